@@ -212,6 +212,14 @@ groups:
         annotations:
           summary: "More was charged and paid out than deposited, or redeemed than paid out"
           runbook: docs/runbook.md#auditfailed
+      - alert: LedgerAwaitsKeepers
+        expr: >-
+          max(quietmeter_ledger_awaits_keepers * quietmeter_ledger_leader) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "Deposits and payouts wait for the store nodes of shard 0"
+          runbook: docs/runbook.md#ledgerawaitskeepers
       - alert: PayoutsPaused
         expr: >-
           max(quietmeter_ledger_payouts_paused * quietmeter_ledger_leader) > 0

@@ -124,7 +124,7 @@ pub async fn run(
         (keys::Keys::default(), ledger.clone().with_patience(limits::KEY_POLL));
     let join = async {
         let (window, maps) = tokio::join!(ledger.watch_heads(&deployment), ledger.watch_map());
-        let config = quietmeter_store_client::Config { credentials, maps: maps.clone(), store_key };
+        let config = quietmeter_store_client::Config { credentials, maps, store_key };
         let store = StoreClient::start(config)?;
         store.ready().await;
         // Either may fail, since direct calls need neither.
@@ -142,10 +142,10 @@ pub async fn run(
             public::Public::start(&deployment, ledger.clone(), window.clone(), memory).await?;
         let mut loader = Loader { eras, deployment, given, window, store, current: 0 };
         loader.load().await?;
-        anyhow::Ok((public, loader, maps))
+        anyhow::Ok((public, loader))
     };
     let Some(joined) = shutdown.run_until_cancelled(join).await else { return Ok(()) };
-    let (public, loader, maps) = joined?;
+    let (public, loader) = joined?;
     let (window, store) = (loader.window.clone(), loader.store.clone());
 
     let (id, stats) = (deployment.id(), Arc::new(stats::Stats::new()));
@@ -201,7 +201,7 @@ pub async fn run(
             gateway.keys.follow(&key_source, &gateway.deployment),
             generations::announce(generations, &ledger),
             loader.follow(),
-            gateway.refunds.fates.follow(gateway.window.clone(), maps),
+            gateway.refunds.fates.follow(gateway.window.clone()),
         ),
         gateway.pools.check(),
         gateway.readiness.follow(&gateway, &store, &ready),

@@ -111,7 +111,7 @@ impl LedgerClient {
         let founder = self.only(first.expect("there is a peer"));
         founder.call(&Request::Found(topology)).await?;
         for node in nodes.iter() {
-            self.only(node).totals().await?;
+            self.only(node).head().await?;
         }
         Ok(())
     }

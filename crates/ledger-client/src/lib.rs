@@ -5,6 +5,7 @@
 
 mod client;
 mod distance;
+mod keeper;
 pub mod limits;
 mod members;
 pub mod message;
@@ -15,12 +16,13 @@ mod watch;
 mod witness;
 
 pub use client::{Error, LedgerClient, Peer};
+pub use keeper::{KeeperAnswer, KeeperConfig, KeeperQuestion, News};
 pub use payouts::{
-    Closure, IfExpired, PayoutAnswer, PayoutQuestion, PayoutStatus, Redemptions, SignedFate,
-    SignedRecap, verdict_as_json,
+    Closure, IfExpired, PayoutAnswer, PayoutQuestion, PayoutStatus, Redemptions, verdict_as_json,
 };
 pub use quietmeter_ledger_core::Calendar;
 pub use quietmeter_ledger_core::deposit::{CodeState, Deposit, DepositRefusal, Receipt, Totals};
+pub use quietmeter_ledger_core::keeping::{Vouch, Wait};
 pub use quietmeter_ledger_core::payouts::{
     Fate, Pause, PayoutSetting, Redemption, Unpaid, Verdict, Voids, VoucherRefusal,
 };

@@ -34,6 +34,13 @@ pub const MEMBERS_POLL: Duration = Duration::from_millis(500);
 /// How often a gateway or a store node shows each ledger node its newest milestone.
 pub const WITNESS_POLL: Duration = Duration::from_millis(500);
 
+/// A keeper asks every ledger node at once, so a silent one holds nothing up and a distant one has time.
+pub const KEEPER_ATTEMPT: Duration = Duration::from_secs(20);
+/// Between a keeper's tries at a ledger node that fails it.
+pub const KEEPER_RETRY: Duration = Duration::from_millis(200);
+/// Of the list that a keeper copies.
+pub const STUBS_PER_MESSAGE: u64 = 16_384;
+
 /// How long a leader with no sealing keys waits for a gateway to hand them back.
 pub const KEYS_RETURNED_WITHIN: Duration = Duration::from_secs(5);
 

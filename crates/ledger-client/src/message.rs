@@ -14,8 +14,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::limits::MESSAGE_BYTES;
 use crate::{
-    Calendar, CodeState, Deposit, DepositRefusal, PayoutAnswer, PayoutQuestion, Peer, Phase,
-    Receipt, Routine, Status, Totals,
+    Calendar, CodeState, Deposit, DepositRefusal, KeeperAnswer, KeeperQuestion, PayoutAnswer,
+    PayoutQuestion, Peer, Phase, Receipt, Routine, Status, Totals,
 };
 
 pub const PROTOCOL: Protocol = Protocol {
@@ -69,6 +69,7 @@ pub enum Request {
     ReturnSealingKeys(Option<(WrappedRing, Duration)>),
     /// Shows the signed milestone that the caller holds, and waits a moment for a newer one.
     Witness(Option<Bytes>),
+    Keeper(KeeperQuestion),
 }
 
 impl Request {
@@ -76,6 +77,7 @@ impl Request {
     pub fn format(&self) -> Format {
         match self {
             Self::Change(command) => command.format(),
+            Self::Keeper(_) => 4,
             _ => OLDEST_SPOKEN,
         }
     }
@@ -110,6 +112,7 @@ pub enum Success {
     KeysWanted(RingRequest),
     /// Signed, and of no meaning to the caller. It takes the place of the one that was shown.
     Milestone(Bytes),
+    Keeper(KeeperAnswer),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, thiserror::Error)]

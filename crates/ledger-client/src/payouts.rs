@@ -1,4 +1,4 @@
-//! Vouchers, and the operator's switches for payouts (W3, W4, W6, W7).
+//! Vouchers, and the operator's switches for payouts (W3, W4, W6).
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -30,10 +30,12 @@ pub enum PayoutQuestion {
     Close(Unpaid),
     ReplayVoids(Vec<Voucher>),
     Voids,
-    Remind(Vec<SignedFate>),
+    /// Only 0.3.1 sends this, and it changes nothing.
+    Remind(Vec<Bytes>),
     /// The page of redemptions that ends before this position.
     RedeemedBefore(u64),
-    Recall(SignedRecap),
+    /// As `Remind`.
+    Recall(Bytes),
     /// As `Close`, for a payout that is too old for a refund of its own epoch (W8).
     Renew(Unpaid),
 }
@@ -47,9 +49,9 @@ pub enum PayoutAnswer {
     /// With whether some of the current generation's may be missing.
     Voids(Voids, bool),
     Closed(Option<Closure>),
-    /// With the position before which there may be more.
-    Redeemed(Vec<VoucherId>, SignedRecap, u64),
-    /// Whether the ledger lacks no older page.
+    /// With the position before which there may be more. The bytes are empty, and only 0.3.1 reads them.
+    Redeemed(Vec<VoucherId>, Bytes, u64),
+    /// Always true, so that 0.3.1 sends no more.
     Recalled(bool),
 }
 
@@ -91,10 +93,6 @@ impl PayoutStatus {
     }
 }
 
-/// The ledger's word of how it closed a payout, which a restored ledger takes back from anyone (W7).
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct SignedFate(pub Bytes);
-
 /// How a payout has ended.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Closure {
@@ -103,19 +101,13 @@ pub struct Closure {
     pub paid_to: Option<PaidTo>,
     /// The epoch that its refund ticket must name, if that is not the payout's own (W8).
     pub renewed_in: Option<Epoch>,
-    pub signed: SignedFate,
+    /// Empty, and only 0.3.1 reads it.
+    pub reminder: Bytes,
 }
-
-/// The ledger's word of some redemptions, and of how much the ended generations have redeemed in all.
-/// A restored ledger takes it back from anyone (W7).
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct SignedRecap(pub Bytes);
 
 /// A copy of the newest redemptions.
 pub struct Redemptions {
     pub ids: Vec<VoucherId>,
-    /// From the newest on.
-    pub pages: Vec<SignedRecap>,
     /// It has every one that was made before it was asked for.
     pub is_whole: bool,
 }
@@ -181,42 +173,17 @@ impl LedgerClient {
     }
 
     async fn last_redeemed(&self) -> Result<Redemptions, Error> {
-        let (mut ids, mut pages, mut before) = (Vec::new(), Vec::new(), u64::MAX);
+        let (mut ids, mut before) = (Vec::new(), u64::MAX);
         while before > 0 && ids.len() < COPIED_REDEMPTIONS {
-            let (more, page, rest) = self.redeemed_before(before).await?;
-            ids.extend(more);
-            pages.push(page);
-            before = rest;
-        }
-        Ok(Redemptions { ids, pages, is_whole: before == 0 })
-    }
-
-    /// The page of redemptions that ends before `position`, and where it begins. Gateways and store nodes only.
-    pub async fn redeemed_before(
-        &self,
-        position: u64,
-    ) -> Result<(Vec<VoucherId>, SignedRecap, u64), Error> {
-        match self.ask_payouts(PayoutQuestion::RedeemedBefore(position)).await? {
-            PayoutAnswer::Redeemed(ids, page, rest) if rest < position => Ok((ids, page, rest)),
-            _ => Err(Error::Mismatch),
-        }
-    }
-
-    /// Gives a restored ledger back as many of those pages as it needs. Gateways and store nodes only.
-    pub async fn recall(&self, pages: impl IntoIterator<Item = SignedRecap>) -> Result<(), Error> {
-        for page in pages {
-            match self.ask_payouts(PayoutQuestion::Recall(page)).await? {
-                PayoutAnswer::Recalled(true) => break,
-                PayoutAnswer::Recalled(false) => {}
+            match self.ask_payouts(PayoutQuestion::RedeemedBefore(before)).await? {
+                PayoutAnswer::Redeemed(more, _, rest) if rest < before => {
+                    ids.extend(more);
+                    before = rest;
+                }
                 _ => return Err(Error::Mismatch),
             }
         }
-        Ok(())
-    }
-
-    /// Gives a restored ledger back what [`close`](Self::close) said. Gateways only.
-    pub async fn remind(&self, fates: &[SignedFate]) -> Result<(), Error> {
-        self.in_batches(fates, PayoutQuestion::Remind).await.map(drop)
+        Ok(Redemptions { ids, is_whole: before == 0 })
     }
 
     /// Closes a payout unpaid, so that its wallet gets the money back. Operator or billing only.

@@ -132,7 +132,7 @@ impl LedgerClient {
         receiver
     }
 
-    /// It begins empty, since a ledger of an older release has no notices to give.
+    /// It begins empty, since the ledger may have no notices to give.
     fn watch_notices(&self, deployment: Deployment) -> watch::Receiver<Arc<Notices>> {
         let ask = |known: Option<&Notices>| notices::watch(known.map(Notices::chain));
         let update = move |known: Option<&Notices>, answer| {

@@ -2,10 +2,12 @@
 //! as a ledger node.
 //!
 //! [`state`] is what Raft replicates, with [`deposit`] and [`payouts`] for the money in it. [`rejoin`] says
-//! when a node that starts may vote. A [`milestone`] and its [`trail`] show when every disk has gone back.
+//! when a node that starts may vote. A [`milestone`] and its [`trail`] show when every disk has gone back,
+//! and [`keeping`] sees to it that somebody holds one.
 
 mod calendar;
 pub mod deposit;
+pub mod keeping;
 pub mod limits;
 pub mod memory;
 pub mod milestone;

@@ -9,3 +9,5 @@ pub const TICK_MS: u64 = 60_000;
 pub const DATES: usize = 1024;
 /// A restore allows for dates that are wrong by this much, and by one epoch more.
 pub const DATE_ERROR_MS: u64 = 3_600_000;
+/// For this long after it has finished, a restore still gives way to one of a later date.
+pub const YOUNG_RESTORE_MS: u64 = 3_600_000;

@@ -73,6 +73,10 @@ impl Stubs for Vec<Stub> {
     fn stub(&self, id: &VoucherId, count: u64) -> io::Result<Option<Stub>> {
         Ok(self[..count as usize].iter().find(|stub| stub.id == *id).copied())
     }
+
+    fn stub_at(&self, position: u64) -> io::Result<Stub> {
+        Ok(self[position as usize])
+    }
 }
 
 impl AppendStubs for Vec<Stub> {
@@ -87,6 +91,10 @@ impl AppendStubs for Vec<Stub> {
 impl<T: Stubs> Stubs for &mut T {
     fn stub(&self, id: &VoucherId, count: u64) -> io::Result<Option<Stub>> {
         T::stub(self, id, count)
+    }
+
+    fn stub_at(&self, position: u64) -> io::Result<Stub> {
+        T::stub_at(self, position)
     }
 }
 

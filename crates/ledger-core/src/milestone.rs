@@ -1,15 +1,19 @@
 //! How far a ledger has come, in a few numbers that only rise. No clock, socket or disk.
 
+use std::io;
 use std::time::Duration;
 
-use quietmeter_protocol::{Extent, Head};
+use quietmeter_protocol::{Deployment, DeploymentId, Document, Extent, Head, HeadKey, Root};
 use quietmeter_shardmap::Version;
 use serde::{Deserialize, Serialize};
 
-use crate::payouts::{Pause, Tally};
-use crate::state::State;
+use crate::keeping::{KEPT_SINCE, Rank};
+use crate::limits::YOUNG_RESTORE_MS;
+use crate::payouts::{Pause, Stub, Stubs, Tally};
+use crate::state::{Leaves, State};
 use crate::trail::Step;
 
+/// Fields are only ever added at the end, where 0.3.1 passes them by.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Milestone {
     pub history: u64,
@@ -20,25 +24,81 @@ pub struct Milestone {
     pub head: Head,
     pub tally: Tally,
     settings: u64,
-    notices: Extent,
-    map: Version,
+    pub notices: Extent,
+    pub map: Version,
     step: Option<Step>,
+    /// The last of the tally, which shows a loss even after others have made up the number.
+    last_stub: Option<Stub>,
+    keepsake: Option<Keepsake>,
+}
+
+/// What format 4 adds.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Keepsake {
+    /// `None` until a restore has finished.
+    rank: Option<Rank>,
+    /// Deposits are confirmed before a head holds them.
+    deposits: u64,
+    root: Root,
 }
 
 impl Milestone {
+    /// Without its [last stub](Self::ending_in).
     pub fn of(state: &State) -> Self {
+        let (keeping, deposits) = (&state.added.keeping, state.frontier.size());
+        let keepsake = || Keepsake {
+            rank: (!state.is_recovering()).then_some((keeping.began, keeping.facts)),
+            deposits,
+            root: state.root_if_known(deposits).expect("the frontier gives it"),
+        };
         Self {
             history: state.history,
             forebears: state.added.forebears.clone(),
             first_version: state.first_version,
             is_restoring: state.map.is_restoring(),
             head: state.head(),
-            tally: state.added.payouts.tally,
+            // A restore may yet put the keepers' list and notices in place of its own.
+            tally: if state.is_recovering() { Tally::default() } else { state.added.payouts.tally },
             settings: state.added.payout_settings,
-            notices: state.added.chain.extent(),
+            notices: if state.is_recovering() {
+                Extent::default()
+            } else {
+                state.added.chain.extent()
+            },
             map: state.map.version(),
             step: state.added.trail.last(),
+            last_stub: None,
+            keepsake: (state.format >= KEPT_SINCE).then(keepsake),
         }
+    }
+
+    /// Adds the last of the `stubs` that its tally counts.
+    pub fn ending_in(self, stubs: &impl Stubs) -> io::Result<Self> {
+        let last_stub =
+            self.tally.count.checked_sub(1).map(|last| stubs.stub_at(last)).transpose()?;
+        Ok(Self { last_stub, ..self })
+    }
+
+    /// As witnesses hold it.
+    pub fn sign(&self, key: &HeadKey, id: &DeploymentId) -> Vec<u8> {
+        Document::Milestone.sign(key, id, &postcard::to_stdvec(self).expect("it is plain data"))
+    }
+
+    /// `None` unless the ledger of `deployment` has signed it.
+    pub fn verify(signed: &[u8], id: &DeploymentId, deployment: &Deployment) -> Option<Self> {
+        let content = Document::Milestone.verify(signed, id, &deployment.head_key).ok()?;
+        // One of 0.3.1 ends before the keepsake, and a zero there says that it has none.
+        postcard::from_bytes(&[content, &[0]].concat()).ok()
+    }
+
+    /// `None` for a ledger that gives its keepers nothing yet.
+    pub fn rank(&self) -> Option<Rank> {
+        self.keepsake.as_ref()?.rank
+    }
+
+    /// Including those that no head holds yet. 0.3.1 does not say.
+    pub fn deposits(&self) -> Option<u64> {
+        self.keepsake.as_ref().map(|it| it.deposits)
     }
 
     /// What `other` had that a ledger at this milestone should have too, and has not. Nothing of an
@@ -54,6 +114,9 @@ impl Milestone {
             _ if self.settings < other.settings => "a setting of payouts",
             _ if other.notices.exceeds(self.notices) => "a notice",
             _ if self.map < other.map => "a change of the shard map",
+            _ if self.keepsake.is_none() && other.keepsake.is_some() => "an upgrade",
+            _ if self.deposits() < other.deposits() => "a deposit",
+            _ if self.rank() < other.rank() => "the end of a restore, or a vouching",
             _ => return None,
         })
     }
@@ -62,7 +125,15 @@ impl Milestone {
     /// a restore ends above every version that the store nodes have held, so above an earlier one's first.
     fn replaces(&self, other: &Self) -> bool {
         self.forebears.contains(&other.history)
-            || (!self.is_restoring && !other.is_restoring && self.first_version > other.map)
+            || match (self.rank(), other.rank()) {
+                // A second founding must not take the keepers' lists from the ledger that holds the money.
+                _ if self.forebears.is_empty() && other.forebears.is_empty() => {
+                    self.deposits() > Some(0) && other.deposits() == Some(0)
+                }
+                (Some((ours, _)), Some((theirs, _))) if ours != theirs => ours > theirs,
+                (_, None) if other.keepsake.is_some() => false,
+                _ => !self.is_restoring && !other.is_restoring && self.first_version > other.map,
+            }
     }
 }
 
@@ -72,6 +143,9 @@ impl State {
         Milestone::of(self).lacks(other).or(match () {
             _ if self.history != other.history => None,
             _ if !self.has_passed(&other.head) => Some("a head"),
+            _ if other.rank().is_some_and(|(began, _)| began != self.added.keeping.began) => {
+                Some("a restore")
+            }
             _ if other.step.is_some_and(|step| self.added.trail.contradicts(step)) => {
                 Some("a change of the shard map, a setting of payouts or a notice")
             }
@@ -79,22 +153,50 @@ impl State {
         })
     }
 
+    /// As [`Self::lacks`], and the lists show a deposit or a redemption that others have outnumbered.
+    pub fn lacks_in(
+        &self,
+        other: &Milestone,
+        leaves: &impl Leaves,
+        stubs: &impl Stubs,
+    ) -> io::Result<Option<&'static str>> {
+        let lost = self.lacks(other);
+        if lost.is_some() || self.history != other.history {
+            return Ok(lost);
+        }
+        if let Some(last) = other.last_stub
+            && stubs.stub_at(other.tally.count - 1)? != last
+        {
+            return Ok(Some("a redemption or a void"));
+        }
+        let Some(Keepsake { deposits, root, .. }) = other.keepsake else { return Ok(None) };
+        let own = self.root_if_known(deposits).map_or_else(|| leaves.root_at(deposits), Ok)?;
+        Ok((own != root).then_some("a deposit"))
+    }
+
+    fn root_if_known(&self, size: u64) -> Option<Root> {
+        let published = self.heads().find(|head| head.size == size).map(|head| head.root);
+        published.or_else(|| (size == self.frontier.size()).then(|| self.frontier.root()))
+    }
+
     /// Whether this is a restore that was given up for `other`, and lacks its deposits. Only their dates
     /// can say so, and a date may have been wrong. So that this halts no honest ledger for good, the other's
     /// must lie before `date`, which is the present: one more restore then comes after both.
     ///
-    /// A snapshot cannot resume payouts before it has met a witness, so a ledger that has is left alone.
+    /// A snapshot soon meets a witness, so a ledger that has served for a while is left alone.
     pub fn was_given_up_for(&self, other: &Milestone, date: Duration) -> bool {
-        self.added.payouts.pause == Some(Pause::Restored)
+        let keeping = &self.added.keeping;
+        let is_young = keeping.began > 0 && self.time < keeping.began_at + YOUNG_RESTORE_MS;
+        (is_young || self.added.payouts.pause == Some(Pause::Restored))
             && self.first_version < other.first_version
             && u128::from(other.first_version) <= date.as_micros()
-            && !self.heads_since(None).any(|own| own.root == other.head.root)
+            && !self.heads().any(|own| own.root == other.head.root)
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use quietmeter_protocol::{Element, Root};
+    use quietmeter_protocol::Element;
     use quietmeter_shardmap::Restoration;
 
     use super::*;
@@ -104,7 +206,15 @@ mod tests {
     fn history(history: u64, forebears: &[u64], first: Version, map: Version) -> Milestone {
         let (forebears, is_restoring) = (forebears.to_vec(), map == first);
         let founded = Milestone::of(&founded(3));
-        Milestone { history, forebears, first_version: first, is_restoring, map, ..founded }
+        Milestone {
+            history,
+            forebears,
+            first_version: first,
+            is_restoring,
+            map,
+            keepsake: None,
+            ..founded
+        }
     }
 
     #[test]

@@ -13,6 +13,7 @@ use quietmeter_shardmap::{Command, MarkReport, Marks, Refusal, Restoration, Shar
 use serde::{Deserialize, Serialize};
 
 use crate::deposit::{CodeState, DepositRefusal, Payment, PaymentsHash, Receipt, Totals};
+use crate::keeping::{self, KEPT_SINCE, Keeping};
 use crate::limits::{DATE_ERROR_MS, DATES, TICK_MS};
 use crate::payouts::{self, AppendStubs, Now, Pause, Payouts, Verdict};
 use crate::trail::Trail;
@@ -88,6 +89,7 @@ pub enum Change {
     DiskMarks(Vec<MarkReport>),
     /// The digest of the sealing keys that are about to be handed out.
     SealingKeys([u8; 32]),
+    Keeping(keeping::Entry),
 }
 
 impl Change {
@@ -115,6 +117,7 @@ impl Change {
                 FIRST_FORMAT
             }
             Self::Upgrade(format) => *format,
+            Self::Keeping(_) => KEPT_SINCE,
             Self::DiskMarks(_) | Self::SealingKeys(_) => 3,
             Self::PaidDeposit(_) | Self::Record(_) => 2,
             Self::Notices(..) | Self::Hurry(_) | Self::Date(..) => 2,
@@ -140,6 +143,7 @@ impl fmt::Display for Change {
             Self::Payouts(_) => "payouts",
             Self::Date(..) => "date",
             Self::DiskMarks(_) => "disk marks",
+            Self::Keeping(_) => "keeping",
         })
     }
 }
@@ -185,6 +189,8 @@ pub struct Added {
     /// The digest of the newest sealing keys, and the [`Now::time`] at which they were made.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub sealing_keys: Option<([u8; 32], u64)>,
+    #[serde(skip_serializing_if = "Keeping::is_unused")]
+    pub keeping: Keeping,
     /// The histories that this one was restored from, oldest first.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub forebears: Vec<u64>,
@@ -233,7 +239,7 @@ pub struct State {
     /// Milliseconds for which the ledger has run. No node's date comes into it.
     pub time: u64,
     /// The newest head of each of the last 64 roots.
-    heads: VecDeque<Head>,
+    pub(crate) heads: VecDeque<Head>,
     pub frontier: Frontier,
     deposited: u128,
     pub map: Arc<ShardMap>,
@@ -280,6 +286,7 @@ impl State {
         heads: &[Head],
     ) -> Result<Self, Refusal> {
         self.added.payouts.pause(Pause::Restored);
+        self.added.keeping.restore(self.added.keeping.to_recover(false));
         self.added.forebears.push(self.history);
         // They have long been replaced.
         self.added.sealing_keys = None;
@@ -353,11 +360,15 @@ impl State {
     }
 
     /// The ledger's chain, joined with one that gives `schedule`. A restored ledger takes a switch
-    /// of the past, but only while every shard is shut.
+    /// of the past, but only while it shows no head.
     pub fn chain_with(&self, chain: &Chain, schedule: &Schedule) -> Result<Chain, Misfit> {
         let merged = self.added.chain.merged(chain)?;
         match schedule.first_epoch(self.added.schedule.newest() + 1) {
-            Some(first) if first <= self.head().epoch && !self.map.awaits_nodes() => {
+            Some(first)
+                if first <= self.head().epoch
+                    && !self.map.awaits_nodes()
+                    && !self.is_recovering() =>
+            {
                 Err(Misfit::Past(first))
             }
             _ => Ok(merged),
@@ -373,11 +384,9 @@ impl State {
         Ok(())
     }
 
-    /// What a watcher that has `known` lacks. Nothing, if it is ahead of this node.
-    pub fn heads_since(&self, known: Option<&Head>) -> impl Iterator<Item = Head> {
-        let behind = known.is_none_or(|known| order(known) < order(&self.head()));
-        let from = known.map_or(0, |known| known.height);
-        self.heads.iter().copied().filter(move |head| behind && head.height >= from)
+    /// The newest head of each of the last 64 roots, whether or not it is shown yet.
+    pub fn heads(&self) -> impl Iterator<Item = Head> {
+        self.heads.iter().copied()
     }
 
     /// Whether `head` can be this state's or an earlier one's, as far as the window shows.
@@ -431,12 +440,13 @@ impl State {
     ) -> io::Result<Outcome> {
         let counts =
             |it: &Self| (it.map.version(), it.added.payout_settings, it.added.chain.extent());
-        let before = counts(self);
+        let (before, facts) = (counts(self), self.facts());
         let outcome = self.take(change, leaves, stubs)?;
         // Members of format 2 keep no trail.
         if self.format >= 3 && counts(self) != before {
             Arc::make_mut(&mut self.added.trail).add(change);
         }
+        self.count_facts(facts);
         Ok(outcome)
     }
 
@@ -502,12 +512,13 @@ impl State {
                 (self.added.audited, self.added.audit_failed) = (self.time, !passed);
             }
             Change::Notices(chain, schedule) => _ = self.take_notices(chain, schedule),
+            Change::Hurry(_) if self.format >= KEPT_SINCE && self.stands_still() => {}
             Change::Hurry(epoch) => self.hurry(*epoch),
             Change::SealingKeys(digest) => {
                 self.added.sealing_keys = Some((*digest, self.now().time))
             }
-            // It could otherwise pass a switch that only the store nodes remember (K4).
-            Change::Tick(_) if self.map.awaits_nodes() => {}
+            Change::Keeping(entry) => self.keep(entry, &mut stubs)?,
+            Change::Tick(_) if self.stands_still() => {}
             Change::Tick(time) if *time == self.next_tick() => self.tick(*time),
             Change::Tick(_) | Change::Upgrade(_) => {}
         }
@@ -536,6 +547,7 @@ impl State {
                 self.deposited += u128::from(leaf.amount.nanos());
                 let index =
                     leaves.append(&mut self.frontier, &mut self.added.payments, leaf, payment)?;
+                assert_eq!(index + 1, self.frontier.size(), "a deposit takes the next index");
                 Ok(Receipt { index, repeated: false })
             }
         })
@@ -594,7 +606,7 @@ impl State {
 
     /// Moves the time on to the start of `epoch`, if that is later. None of it counts as having
     /// passed, so it brings no new day's limit on payouts.
-    fn skip_to(&mut self, epoch: Epoch) {
+    pub(crate) fn skip_to(&mut self, epoch: Epoch) {
         let start = u64::from(epoch.saturating_sub(1)) * self.epoch_ms;
         let skipped = start.saturating_sub(self.time);
         self.time += skipped;
@@ -602,14 +614,20 @@ impl State {
     }
 
     /// Moves on to the start of `epoch`, if that is later. Only a restored ledger skips any (S15).
-    fn reach(&mut self, epoch: Epoch) {
+    pub(crate) fn reach(&mut self, epoch: Epoch) {
         if epoch > self.head().epoch {
             self.time = u64::from(epoch - 1) * self.epoch_ms;
             self.admit(Head { epoch, ..self.head() });
-            let horizon = self.horizon_in(epoch);
-            let announced = Arc::make_mut(&mut self.map).apply(&Command::AnnounceHorizon(horizon));
-            announced.expect("an announcement is never refused");
+            if self.format < KEPT_SINCE {
+                self.announce_horizon();
+            }
         }
+    }
+
+    pub(crate) fn announce_horizon(&mut self) {
+        let horizon = self.horizon_in(self.head().epoch);
+        let announced = Arc::make_mut(&mut self.map).apply(&Command::AnnounceHorizon(horizon));
+        announced.expect("an announcement is never refused");
     }
 
     /// A head with no new root takes its predecessor's place, so that the window's roots stay distinct.

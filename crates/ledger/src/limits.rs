@@ -79,9 +79,14 @@ pub const READY_LASTS: Duration = Duration::from_secs(5);
 
 /// After a start: time for each witness to dial again and show its newest milestone.
 pub const HEARING: Duration = Duration::from_secs(2);
-/// Beside members of an older release, which cannot say whom they have heard, a node then waits only
-/// this long for store nodes. One that is 2 s away takes four round trips.
-pub const LONGER_HEARING: Duration = Duration::from_secs(8);
+/// A node remembers so many milestones that it has checked.
+pub const PASSED_MILESTONES: usize = 256;
+/// An answer waits this long for the keepers, which is less than a client waits for the answer.
+pub const KEPT_WITHIN: Duration = Duration::from_secs(3);
+/// If nothing waits for the log to say what is kept, one entry serves for all facts of this long.
+pub const KEPT_ENTRY_DELAY: Duration = Duration::from_millis(500);
+/// A keeper that has not called for this long no longer counts as heard.
+pub const KEEPER_SILENCE: Duration = Duration::from_secs(15);
 
 /// A follower suspects the leader once it has not been current for this long, or once a tick or a root
 /// is this late.

@@ -1,7 +1,8 @@
 //! Lets the ledger's nodes be upgraded one at a time.
 //!
 //! The replicated state has a [`Format`]. The leader raises it, by an entry of the log, once every
-//! member runs a build that reads the new one. Until then it commits no entry of a newer format, and
+//! member, and a majority of the keepers,
+//! runs a build that reads the new one. Until then it commits no entry of a newer format, and
 //! the state is encoded as the oldest member expects. Afterwards no older build is made a member.
 //!
 //! To add something, append a variant to [`Change`] or to a request and give it its `format`. Keep
@@ -86,6 +87,12 @@ impl Replica {
                 ))
             })?;
         }
+        if !self.keepers.can_keep(&self.applied().state) {
+            return Err(unavailable(
+                "this needs most of shard 0's store nodes running the new release: upgrade them",
+            ));
+        }
+        self.check_wait().await?;
         self.write(Change::Upgrade(FORMAT)).await?;
         tracing::info!(
             "every ledger node runs the new release: the ledger is now in format {FORMAT}"

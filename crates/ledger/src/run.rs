@@ -12,7 +12,9 @@ use tokio_util::sync::CancellationToken;
 
 use crate::disk::{Applied, Disk, FILE_NAME, Reading, Trouble};
 use crate::duties::pace::{self, Pace};
-use crate::duties::{agree, calendar, controller, depose, scrub, sealing, timers, witness};
+use crate::duties::{
+    agree, calendar, controller, depose, keepers, scrub, sealing, timers, witness,
+};
 use crate::node::Node;
 use crate::raft::rejoin;
 use crate::raft::replica::Replica;
@@ -175,7 +177,9 @@ async fn take_part(node: &Node, ready: &watch::Sender<bool>) -> anyhow::Result<(
             depose::watch_progress(node, replica),
             depose::watch_leader(replica),
             witness::sign_milestones(node, replica),
-            witness::ask_peers(replica),
+            keepers::await_keepers(replica),
+            keepers::record_kept(replica),
+            keepers::watch_keepers(replica),
             witness::judge(node, replica),
         )
     };

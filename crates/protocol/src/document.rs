@@ -18,8 +18,7 @@ pub enum Document {
     Notice,
     Switch,
     Voucher,
-    Fate,
-    Recap,
+    Record,
     Milestone,
 }
 
@@ -67,8 +66,7 @@ impl Document {
             Self::Notice => b"quietmeter notice",
             Self::Switch => b"quietmeter switch",
             Self::Voucher => b"quietmeter voucher",
-            Self::Fate => b"quietmeter fate",
-            Self::Recap => b"quietmeter recap",
+            Self::Record => b"quietmeter record",
             Self::Milestone => b"quietmeter milestone",
         };
         [tag, &deployment.0, &[VERSION], content].concat()

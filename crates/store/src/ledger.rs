@@ -8,9 +8,9 @@ use quietmeter_shardmap::{Command, DiskMark, MarkReport, Member, NodeId, ShardMa
 use tokio::sync::{mpsc, watch};
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::Config;
 use crate::limits::{LEDGER_RETRY, REPORTS};
 use crate::milestone::{self, Milestones};
-use crate::{Config, redemptions};
 
 /// The ledger counts the node as up for as long as this lives.
 pub struct Ledger {
@@ -23,7 +23,7 @@ pub struct Ledger {
     pub marks: mpsc::Receiver<(Member, Option<DiskMark>)>,
     mark_reports: mpsc::Sender<MarkReport>,
     reports: mpsc::Sender<Command>,
-    _tasks: [AbortOnDropHandle<()>; 6],
+    _tasks: [AbortOnDropHandle<()>; 5],
 }
 
 impl Ledger {
@@ -35,10 +35,6 @@ impl Ledger {
         let notices = data_dir.join("notices");
         client.return_notices(&notices).await;
         let mut maps = client.watch_map().await;
-        let redeemed = data_dir.join(redemptions::FILE_NAME);
-        if maps.borrow().is_restoring() {
-            redemptions::hand_back(client, &redeemed).await;
-        }
         let id = loop {
             if let Some(id) = maps.borrow_and_update().node_named(name) {
                 break id;
@@ -62,10 +58,7 @@ impl Ledger {
         let (reports, unsent) = mpsc::channel(REPORTS);
         let (epoch, epochs) = watch::channel(0);
         let ((mark_reports, unsent_marks), (answers, marks)) = (mpsc::channel(1), mpsc::channel(1));
-        let keeper = (client.clone(), redeemed, id);
-        let keeps = redemptions::keep(keeper, maps.clone(), schedules.clone(), epochs.clone());
         let tasks = [
-            tokio::spawn(async { _ = keeps.await }),
             tokio::spawn(milestone::keep(data_dir.clone(), milestones)),
             tokio::spawn(send_marks(client.clone(), unsent_marks, answers)),
             tokio::spawn(send_reports(client.clone(), unsent)),

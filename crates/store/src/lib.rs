@@ -14,7 +14,6 @@ mod limits;
 mod metrics;
 mod milestone;
 mod owner;
-mod redemptions;
 mod restarts;
 mod searches;
 mod serving;

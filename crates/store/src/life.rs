@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, bail};
 use quietmeter_disk::{Disk, LockedDirectory, OpenError, Wake};
+use quietmeter_ledger_client::KeeperConfig;
 use quietmeter_protocol::Epoch;
 use quietmeter_store_core::Tenancy;
 use quietmeter_transport::Rest;
@@ -38,6 +39,7 @@ pub async fn live_until_shutdown(
     let _witness = AbortOnDropHandle::new(tokio::spawn(config.ledger.clone().bear_witness(newest)));
     let (mut restarts, mut has_served) = (Restarts::load(data_dir), false);
     let mut tenancy = Tenancy::at(config.address.clone());
+    let mut keeper = None;
     loop {
         let disk_news = Arc::new(Notify::new());
         let (news, resting) = (disk_news.clone(), rest.clone());
@@ -47,6 +49,7 @@ pub async fn live_until_shutdown(
         });
         let starting = async {
             let disk = open(&config, mount.clone(), wake).await?;
+            keeper.get_or_insert_with(|| keep(&config));
             let (tenancy, milestones) = (tenancy.clone(), milestones.clone());
             start(&config, epochs_ahead, &listener, disk, &mut restarts, tenancy, milestones).await
         };
@@ -76,6 +79,16 @@ pub async fn live_until_shutdown(
             End::DiskFailed(error) => tracing::error!("{error}: rejoining as if after a restart"),
         }
     }
+}
+
+/// It lasts through all lives. The directory must be known to be this process's.
+fn keep(config: &Config) -> AbortOnDropHandle<()> {
+    AbortOnDropHandle::new(tokio::spawn(config.ledger.clone().keep(KeeperConfig {
+        data_dir: config.data_dir.clone(),
+        deployment: config.deployment.clone(),
+        address: config.address.clone(),
+        scrub_interval: config.scrub_interval,
+    })))
 }
 
 /// Whether a node that has served should outwait `error`, as that of a disk that is full, failing or

@@ -395,6 +395,7 @@ class Faults(Shop):
     def setUp(self):
         nodes = json.loads((self.cluster / "cluster.json").read_text())["nodes"]
         self.ledgers = [node for node in nodes if node["role"] == "ledger"]
+        self.stores = [node for node in nodes if node["role"] == "store"]
 
     def kill(self, node):
         os.kill(node["pid"], signal.SIGKILL)
@@ -451,7 +452,9 @@ class Faults(Shop):
         where = ["--bundle", str(self.cluster / "nodes" / node["name"]), "--data", node["data_dir"]]
         topology = ["--topology", str(self.cluster / "topology.toml")]
         self.stack.run("restore", *where, str(backup), *topology, "--deposits", str(later))
-        for node in self.ledgers:
+        for node in self.stores:
+            self.kill(node)
+        for node in self.ledgers + self.stores:
             self.start(node)
 
         # Only the export could tell the restored ledger which payment funded the code.

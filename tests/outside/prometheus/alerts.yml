@@ -25,6 +25,7 @@ tests:
       - {series: 'quietmeter_gateway_prices_id{instance="h"}', values: 7x20 8x100}
       - {series: 'quietmeter_ledger_leader{instance="l"}', values: 1x120}
       - {series: 'quietmeter_ledger_audit_failed{instance="l"}', values: 0x20 1x100}
+      - {series: 'quietmeter_ledger_awaits_keepers{instance="l"}', values: 0x20 1x100}
       - {series: 'quietmeter_ledger_payouts_paused{instance="l"}', values: 0x20 1x100}
       - {series: 'quietmeter_ledger_audit_age_seconds{instance="l"}', values: 171000+60x120}
       - {series: 'quietmeter_ledger_backup_age_seconds{instance="l"}', values: 171000+60x120}
@@ -51,6 +52,7 @@ tests:
           - {labels: '{alertname="CertificateExpiring"}', value: 1}
           - {labels: '{alertname="CertificateRevoked"}', value: 1}
           - {labels: '{alertname="DiskKeepsFailing"}', value: 1}
+          - {labels: '{alertname="LedgerAwaitsKeepers"}', value: 1}
           - {labels: '{alertname="PayoutsPaused"}', value: 1}
           - {labels: '{alertname="PricesDiffer"}', value: 1}
           - {labels: '{alertname="PublicCertificateExpiring"}', value: 1}

@@ -92,7 +92,7 @@ impl From<&Voucher> for Stub {
 /// What all generations before `next` have redeemed. Once they have ended, that is final.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Ended {
-    pub next: Generation,
+    next: Generation,
     /// Nano-dollars.
     redeemed: u128,
 }
@@ -120,6 +120,9 @@ impl Tally {
 pub trait Stubs {
     /// The redemption of `id`, if it is among the first `count`.
     fn stub(&self, id: &VoucherId, count: u64) -> io::Result<Option<Stub>>;
+
+    /// The one at `position`, which the state must have reached.
+    fn stub_at(&self, position: u64) -> io::Result<Stub>;
 }
 
 pub trait AppendStubs: Stubs {
@@ -135,7 +138,7 @@ pub enum Entry {
     Set(PayoutSetting),
     Void(Voider, Unpaid),
     ReplayVoids(Vec<Unpaid>),
-    /// Fates that an earlier history signed.
+    /// Fates that an earlier history signed. Only 0.3.1 writes this and the next.
     Remind(Vec<Stub>),
     /// A total that an earlier history signed.
     Recall(Ended),
@@ -215,15 +218,24 @@ impl Payouts {
 
     /// The first generation whose redemptions the ledger may not have in full. Any other voucher of an
     /// earlier one has lapsed, and its wallet may have had the money back.
-    pub fn first_unended(&self, now: Now) -> Generation {
+    fn first_unended(&self, now: Now) -> Generation {
         match self.pause {
             Some(Pause::Restored) => self.whole_before.unwrap_or(0),
             _ => now.generation,
         }
     }
 
-    pub fn ended_before(&self, next: Generation) -> Ended {
+    fn ended_before(&self, next: Generation) -> Ended {
         Ended { next, redeemed: self.redeemed.range(..next).map(|(_, sum)| sum).sum() }
+    }
+
+    /// For a ledger whose time is another than the one that made these. All that was recent then counts
+    /// for one more day.
+    pub(crate) fn moved_to(mut self, now: Now) -> Self {
+        for hours in [&mut self.recent, &mut self.recent_voids] {
+            *hours = [(now.time / HOUR_MS, hours.values().sum())].into();
+        }
+        self
     }
 
     /// What counts against the daily limit.
@@ -267,8 +279,8 @@ impl Payouts {
         self.takes_old_voids(now) && !self.may_lack_voids(now)
     }
 
-    /// A gateway signs a payout's refund ticket by this, so only `Open` may ever change. One of 0.3.0
-    /// would sign a renewed payout's old epoch, so only [`Self::closed`] tells of those.
+    /// A gateway signs a payout's refund ticket by this, so only `Open` may ever change. It does not
+    /// give a renewed payout's epoch, so only [`Self::closed`] tells of those.
     pub fn fate(
         &self,
         generation: Generation,
@@ -311,7 +323,7 @@ impl Payouts {
 
     /// Whether a reminder of `stub` would be recorded. A gateway can have any made-up id called lapsed,
     /// so those count against its voids.
-    pub fn has_forgotten(&self, stub: &Stub, now: Now, stubs: &impl Stubs) -> io::Result<bool> {
+    fn has_forgotten(&self, stub: &Stub, now: Now, stubs: &impl Stubs) -> io::Result<bool> {
         Ok(self.pause == Some(Pause::Restored)
             && (stub.voider().is_some() || stub.generation >= self.first_unended(now))
             && (stub.amount > Money::ZERO || last_day(&self.recent_voids, now) < OLD_VOIDS_A_DAY)
@@ -412,8 +424,17 @@ impl Payouts {
         }))
     }
 
+    fn close(&mut self, stub: &Stub, to: &mut impl AppendStubs) -> io::Result<()> {
+        assert!(to.stub(&stub.id, self.tally.count)?.is_none(), "a payout has one fate");
+        to.append_stub(&mut self.tally, stub)
+    }
+
     fn record(&mut self, stub: &Stub, now: Now, to: &mut impl AppendStubs) -> io::Result<Verdict> {
-        to.append_stub(&mut self.tally, stub)?;
+        assert!(
+            stub.generation >= self.first_unended(now),
+            "a voucher that has lapsed is never paid"
+        );
+        self.close(stub, to)?;
         let amount = u128::from(stub.amount.nanos());
         *self.redeemed.entry(stub.generation).or_default() += amount;
         add_to_day(&mut self.recent, amount, now);
@@ -450,7 +471,8 @@ impl Payouts {
         now: Now,
         to: &mut impl AppendStubs,
     ) -> io::Result<Verdict> {
-        to.append_stub(&mut self.tally, void)?;
+        assert!(void.voider().is_some(), "a void pays nobody");
+        self.close(void, to)?;
         *self.voids.amounts.entry(void.generation).or_default() += u128::from(void.amount.nanos());
         match void.voider() {
             Some(Voider::Billing) => self.voids.by_billing += 1,

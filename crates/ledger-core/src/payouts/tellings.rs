@@ -84,18 +84,6 @@ impl Payouts {
         self.record_void(&stub, now, stubs).map(drop)
     }
 
-    /// What a restored ledger needs to answer `closed` again. A renewal of billing's void does not stand
-    /// under the payout's id, so alone it would leave the voucher open.
-    pub fn reminders(
-        &self,
-        id: &VoucherId,
-        closed: Stub,
-        stubs: &impl Stubs,
-    ) -> io::Result<Vec<Stub>> {
-        let void = stubs.stub(id, self.tally.count)?.filter(|it| *it != closed);
-        Ok(void.into_iter().chain([closed]).collect())
-    }
-
     /// The record that gives the refund of billing's void a new epoch.
     pub(super) fn renewal_of_void(
         &self,

@@ -85,7 +85,9 @@ pub enum VoucherRefusal {
     Paused,
     #[error("this voucher would pass the daily limit on payouts; try again later")]
     DailyLimit,
-    #[error("vouchers can be replayed only between a restore and `quietmeter payouts resume`")]
+    #[error(
+        "the ledger awaits no replay and has no record of this voucher: redeem or void it as usual"
+    )]
     NotReplaying,
     #[error("this payout was redeemed, so it cannot be voided")]
     TooLate,

@@ -311,19 +311,6 @@ fn the_first_telling_of_a_void_or_a_lapse_decides_its_epoch() {
 }
 
 #[test]
-fn a_reminder_of_a_renewed_void_closes_the_voucher_and_keeps_its_epoch() {
-    let (mut rig, voided) = (Rig::recording(), stub(0, 1, "1", "a"));
-    let mut restored = rig.clone();
-    rig.void(Voider::Billing, voided).unwrap();
-    rig.tell(voided, Some(400));
-    let (_, closed) = rig.0.closed(voided.into(), rig.2, &rig.1).unwrap().unwrap();
-    restored.restore();
-    restored.apply(Entry::Remind(rig.0.reminders(&voided.id, closed, &rig.1).unwrap())).unwrap();
-    assert_eq!(restored.replay(voided), Err(VoucherRefusal::Lapsed));
-    assert_eq!((restored.tell(voided, None), &restored.0.voids), (Some(400), &rig.0.voids));
-}
-
-#[test]
 fn nothing_is_renewed_that_may_have_been_told_without_a_record() {
     let resume = PayoutSetting::Resume { redemptions: Some(0) };
     let [lapsed, voided, later] = [(0, 1), (1, 2), (1, 3)].map(|(of, it)| stub(of, it, "1", "a"));
@@ -383,21 +370,4 @@ fn a_void_whose_answer_was_lost_comes_back_to_a_late_wallet() {
     rig.void(Voider::Billing, voided).unwrap();
     rig.tell(voided, None);
     assert_eq!(rig.tell(voided, Some(400)), Some(400), "its refund has expired");
-}
-
-#[test]
-#[should_panic(expected = "a refunded voucher is paid too")]
-fn a_refunded_voucher_is_not_replayed_when_the_list_lacks_the_oldest_redemptions() {
-    let mut rig = Rig::recording();
-    let [oldest, newest, refunded] = [1, 2, 3].map(|it| stub(0, it, "1", "a"));
-    let mut restored = rig.clone();
-    for paid in [oldest, newest] {
-        rig.redeem(paid).unwrap();
-    }
-    restored.restore();
-    restored.2.generation = 1;
-    for entry in [Entry::Remind(vec![newest]), Entry::Recall(rig.0.ended_before(1))] {
-        restored.apply(entry).unwrap();
-    }
-    assert!(restored.replay(refunded).is_err(), "a refunded voucher is paid too");
 }

@@ -47,6 +47,10 @@ impl Stubs for Reading {
         let positions = self.0.open_table(POSITIONS).map_err(fault)?;
         find(&positions, &self.0.open_table(STUBS).map_err(fault)?, id, count)
     }
+
+    fn stub_at(&self, position: u64) -> io::Result<Stub> {
+        at(&self.0.open_table(STUBS).map_err(fault)?, position)
+    }
 }
 
 impl Writing {
@@ -60,6 +64,10 @@ impl Stubs for &Writing {
     fn stub(&self, id: &VoucherId, count: u64) -> io::Result<Option<Stub>> {
         let positions = self.0.open_table(POSITIONS).map_err(fault)?;
         find(&positions, &self.0.open_table(STUBS).map_err(fault)?, id, count)
+    }
+
+    fn stub_at(&self, position: u64) -> io::Result<Stub> {
+        at(&self.0.open_table(STUBS).map_err(fault)?, position)
     }
 }
 

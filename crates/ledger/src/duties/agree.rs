@@ -16,6 +16,7 @@ use openraft::LogIdOptionExt;
 use parking_lot::Mutex;
 use quietmeter_ledger_client::Peer;
 use quietmeter_ledger_client::message::Failure;
+use quietmeter_ledger_core::keeping::KEPT_SINCE;
 use quietmeter_shardmap::majority;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
@@ -47,6 +48,10 @@ impl Mark {
         bytes.extend(state.added.payouts.tally.hash().into_iter().flatten());
         if let Some(step) = state.added.trail.last() {
             bytes.extend(postcard::to_stdvec(&step).expect("it is plain data"));
+        }
+        if state.format >= KEPT_SINCE {
+            let keeping = &state.added.keeping;
+            bytes.extend([keeping.facts, keeping.kept].into_iter().flat_map(u64::to_le_bytes));
         }
         Self { index: applied.index(), hash: blake3::hash(&bytes).into() }
     }
@@ -94,11 +99,12 @@ impl Replica {
         marks.get(marks.partition_point(|mark| mark.index < index)).copied()
     }
 
-    /// As [`Self::current`], and a majority has worked out the same.
+    /// As [`Self::current`], and a majority has worked out the same, and all of it is kept (D1).
     pub async fn agreed(&self) -> Result<Arc<Applied>, Failure> {
         self.hear_witnesses().await?;
         let current = self.current().await?;
-        self.agree(current.index()).await.map(|()| current)
+        self.agree(current.index()).await?;
+        self.until_kept(current.state.added.keeping.facts).await.map(|()| current)
     }
 
     /// Succeeds once a majority has come to the same state as this node, at `index` or later.

@@ -33,6 +33,11 @@ impl Clock {
         }
         self.tick = time;
     }
+
+    /// For while the ledger's time stands still, so that the next tick does not come the moment it goes on.
+    pub fn hold(&mut self, tick_ms: u64, now: Instant) {
+        self.anchor = (self.read(now).min(self.tick + slack(tick_ms)), now);
+    }
 }
 
 /// How far a clock may be from a tick and keep its anchor.

@@ -98,11 +98,13 @@ pub async fn watch_progress(node: &Node, replica: &Replica) {
     loop {
         sleep(TOUCH_EVERY).await;
         let (state, term) = (&replica.applied().state, replica.followed_term());
-        // Time stands still in a restore, and roots do in a dispute.
+        // No leader can do without the keepers, nor publish a root in a dispute.
         let needs_tick = replica.clock.lock().read(Instant::now()) >= state.next_tick()
-            && !state.map.awaits_nodes();
-        let needs_root =
-            state.frontier.size() > state.head().size && !replica.agreement.is_disputed();
+            && !replica.stands_still();
+        let needs_root = state.frontier.size() > state.head().size
+            && !replica.agreement.is_disputed()
+            && !replica.stands_still()
+            && !state.added.keeping.is_withholding();
         let tick = tick.waited(term, needs_tick.then_some(state.time));
         let root = root.waited(term, needs_root.then_some(state.head().height));
         // The leader goes by its own clock, which may be behind this one.

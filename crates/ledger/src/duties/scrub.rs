@@ -28,7 +28,11 @@ pub async fn scrub(node: &Node, replica: &Replica) {
         wait = node.config.scrub_interval;
         let pass = async {
             check_deposits(&node.disk, || replica.applied()).await?;
-            check_redemptions(&node.disk, replica.applied().state.added.payouts.tally).await?;
+            // Until then the keepers' list may take the place of this one.
+            let state = &replica.applied().state;
+            if !state.is_recovering() {
+                check_redemptions(&node.disk, state.added.payouts.tally).await?;
+            }
             check_blocks(&node.disk).await
         };
         match pass.await {

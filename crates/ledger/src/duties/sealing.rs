@@ -10,9 +10,9 @@ use std::time::{Duration, Instant};
 use futures_util::StreamExt;
 use openraft::LogIdOptionExt;
 use parking_lot::Mutex;
+use quietmeter_ledger_client::Phase;
 use quietmeter_ledger_client::limits::KEYS_RETURNED_WITHIN;
 use quietmeter_ledger_client::message::{Failure, Response, Success};
-use quietmeter_ledger_client::{Pause, Phase};
 use quietmeter_ledger_core::state::{Change, State};
 use quietmeter_seal::{
     KeyRing, RingReceiver, RingRequest, WrappedRing, key_period, last_epoch_of_key,
@@ -105,7 +105,7 @@ pub async fn take_back(node: &Node, returned: Option<(WrappedRing, Duration)>) -
 }
 
 fn can_come_back(state: &State) -> bool {
-    state.added.sealing_keys.is_some() || state.added.payouts.pause == Some(Pause::Restored)
+    state.added.sealing_keys.is_some() || !state.added.forebears.is_empty()
 }
 
 /// Whether `ring` may be handed out.

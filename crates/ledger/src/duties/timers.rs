@@ -31,7 +31,9 @@ pub async fn publish_roots(node: &Node, replica: &Replica) {
                 height = head.height;
                 break;
             }
-            let is_due = tree.size() > head.size && replica.raft.is_leader();
+            let is_due = tree.size() > head.size
+                && !applied.state.added.keeping.is_withholding()
+                && replica.raft.is_leader();
             if is_due
                 && replica.hear_witnesses().await.is_ok()
                 && replica.agree(applied.index()).await.is_ok()
@@ -56,6 +58,7 @@ pub async fn mark_checkpoints(replica: &Replica) {
             marked = (head.checkpoint, Instant::now());
         } else if head.checkpoint < head.height
             && marked.1.elapsed() >= CHECKPOINT_AGE
+            && !replica.stands_still()
             && replica.raft.is_leader()
         {
             let _ = replica.commit(Change::Checkpoint).await;
@@ -71,12 +74,16 @@ pub async fn keep_time(node: &Node, replica: &Replica) {
         let mut reached = {
             let mut clock = replica.clock.lock();
             clock.observe(time, applied.state.tick_ms(), Instant::now());
+            if replica.stands_still() {
+                clock.hold(applied.state.tick_ms(), Instant::now());
+            }
             clock.read(Instant::now())
         };
-        if reached >= next && replica.raft.is_leader() && !applied.state.map.awaits_nodes() {
+        if reached >= next && replica.raft.is_leader() && !replica.stands_still() {
             reached = majority_time(node, replica, next).await.unwrap_or(next);
         }
         let wait = if reached < next { Duration::from_millis(next - reached) } else { RETRY };
+        let wait = if replica.stands_still() { wait.min(RETRY) } else { wait };
         replica.applied_when(wait, |newer| newer.state.time != time).await;
     }
 }
@@ -142,5 +149,5 @@ fn report(node: &Node, replica: &Replica, ready: &watch::Sender<bool>) {
     gauge!("quietmeter_ledger_redeemed_dollars").set(dollars(payouts.redeemed.values().sum()));
     gauge!("quietmeter_ledger_deposits").set(state.frontier.size() as f64);
     gauge!("quietmeter_ledger_deposits_waiting")
-        .set((state.frontier.size() - state.head().size) as f64);
+        .set((state.frontier.size() - state.shown_size()) as f64);
 }

@@ -3,152 +3,129 @@
 //! Gateways and store nodes each keep the newest [`Milestone`] that the ledger has signed, and keep
 //! showing it. A stolen one can hide its own, and cannot make one up.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::StreamExt;
 use parking_lot::Mutex;
 use quietmeter_ledger_client::limits::WATCH_HOLD;
-use quietmeter_ledger_client::message::{Failure, Response, Success};
+use quietmeter_ledger_client::message::{Failure, Format, Response, Success};
+use quietmeter_ledger_core::keeping::{KEPT_SINCE, Record};
 use quietmeter_ledger_core::milestone::Milestone;
-use quietmeter_ledger_core::payouts::Stub;
-use quietmeter_protocol::Document;
-use quietmeter_shardmap::ShardMap;
 use quietmeter_transport::{Identity, Role};
-use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use crate::disk::{Applied, Reading};
 use crate::duties::calendar::date;
-use crate::limits::{PEER_CALL, PEER_POLL, RETRY, TOUCH_EVERY, TOUCH_LASTS};
+use crate::limits::{PASSED_MILESTONES, PEER_POLL, RETRY, TOUCH_LASTS};
 use crate::node::Node;
 use crate::raft::peers::{PeerRequest, refused, unavailable};
 use crate::raft::replica::Replica;
 
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
-struct Testimony {
-    milestone: Milestone,
-    /// The last of the tally, which shows a loss even after others have made up the number.
-    last_stub: Option<Stub>,
-}
-
+/// A state that a majority has worked out, as this node hands it to witnesses and to keepers.
 struct Signed {
-    testimony: Testimony,
+    applied: Arc<Applied>,
+    milestone: Milestone,
     bytes: Bytes,
+    record: Option<Bytes>,
 }
 
 #[derive(Default)]
 pub struct Witnesses {
-    /// What this node hands out.
     newest: watch::Sender<Option<Arc<Signed>>>,
     /// What each witness has shown that this node did not have then. It may only have been lagging.
-    unjudged: watch::Sender<BTreeMap<String, Arc<Signed>>>,
-    /// The store nodes that have shown all that they can. A gateway does not count, since it may have
-    /// restarted and know nothing.
-    stores: Mutex<BTreeSet<String>>,
-    has_heard_enough: AtomicBool,
+    unjudged: watch::Sender<BTreeMap<String, Milestone>>,
+    /// Recent ones of this history that need no second look, which would hash a tile of deposits.
+    passed: Mutex<VecDeque<Milestone>>,
 }
 
 impl Witnesses {
-    /// Nobody can hold a milestone of a ledger that `is_new`, so that one waits for nobody.
-    pub fn new(is_new: bool) -> Self {
-        Self { has_heard_enough: is_new.into(), ..Self::default() }
+    /// A signed record of at least so many facts, with its state, if there is one within `limit`.
+    pub async fn record_with(&self, facts: u64, limit: Duration) -> Option<(Bytes, Arc<Applied>)> {
+        let has_them =
+            |it: &Arc<Signed>| it.record.is_some() && it.applied.state.added.keeping.facts >= facts;
+        let signed = self.newest_when(limit, has_them).await?;
+        Some((signed.record.clone()?, signed.applied.clone()))
     }
 
-    /// One store node's disk may be empty or old, but not those of a shard's majority. And until some
-    /// shard has a majority, no call can be paid for anyway.
-    fn note_store_node(&self, name: &str, map: &ShardMap) {
-        if self.awaits_the_store() {
-            let mut stores = self.stores.lock();
-            stores.insert(name.to_owned());
-            let is_heard = |id: &_| map.node(*id).is_some_and(|it| stores.contains(&it.spec.name));
-            if map.shards().any(|(_, it)| it.nodes().filter(is_heard).count() >= it.majority()) {
-                self.end_wait();
-            }
-        }
+    async fn newest_when(
+        &self,
+        limit: Duration,
+        wanted: impl Fn(&Arc<Signed>) -> bool,
+    ) -> Option<Arc<Signed>> {
+        let mut newest = self.newest.subscribe();
+        let found = timeout(limit, newest.wait_for(|it| it.as_ref().is_some_and(&wanted))).await;
+        found.ok()?.ok()?.clone()
     }
 
-    pub fn end_wait(&self) {
-        self.has_heard_enough.store(true, Ordering::SeqCst);
-    }
-
-    fn awaits_the_store(&self) -> bool {
-        !self.has_heard_enough.load(Ordering::SeqCst)
+    fn note_passed(&self, milestone: Milestone) {
+        let mut passed = self.passed.lock();
+        passed.push_front(milestone);
+        passed.truncate(PASSED_MILESTONES);
     }
 }
 
-/// Ends this node's wait for the store once a peer's has ended. So a node that restarts alone, or that
-/// store nodes cannot reach, does not wait for them.
-pub async fn ask_peers(replica: &Replica) {
-    while replica.witnesses.awaits_the_store() {
-        let mut answers = replica.peers.poll(replica.members(), &PeerRequest::Witnessed, PEER_CALL);
-        match answers.next().await {
-            Some(_) => replica.witnesses.end_wait(),
-            None => sleep(TOUCH_EVERY).await,
-        }
-    }
+/// The milestone in `signed`, if this ledger has signed it.
+pub fn verified(node: &Node, signed: &[u8]) -> Result<Milestone, Failure> {
+    let id = node.replica()?.applied().state.deployment;
+    Milestone::verify(signed, &id, &node.config.deployment)
+        .ok_or_else(|| refused("this ledger has signed no such milestone"))
 }
+
+/// Succeeds only if the ledger has all of what `witness` shows. If a majority lacks any, [`judge`] halts it.
+pub async fn check(node: &Node, witness: &str, shown: &Milestone) -> Result<(), Failure> {
+    let replica = node.replica()?;
+    if replica.lacks(replica.applied(), shown).await?.is_none() {
+        return Ok(());
+    }
+    replica
+        .witnesses
+        .unjudged
+        .send_modify(|all| drop(all.insert(witness.to_owned(), shown.clone())));
+    let caught_up = replica.applied_when(RETRY, |it| it.state.lacks(shown).is_none()).await;
+    let applied = match caught_up {
+        Some(applied) => applied,
+        None => replica.current().await?,
+    };
+    replica.lacks(applied, shown).await?.map_or(Ok(()), |_| Err(unavailable(GONE_BACK)))
+}
+
+const GONE_BACK: &str = "a witness has shown what the ledger no longer has";
 
 /// Answers with a newer milestone than the one that `witness` shows, if one comes soon.
-pub async fn answer(node: &Node, witness: &Identity, shown: Option<Bytes>) -> Response {
+pub async fn answer(
+    node: &Node,
+    witness: &Identity,
+    format: Format,
+    shown: Option<Bytes>,
+) -> Response {
     let replica = node.replica()?;
-    let shown = match shown {
-        Some(bytes) => Some(hear(node, &witness.name, bytes).await?),
-        None => None,
+    let newest = replica.witnesses.newest.borrow().clone();
+    let shown = match newest.filter(|own| Some(&own.bytes) == shown.as_ref()) {
+        Some(own) => Some(own.milestone.clone()),
+        None => shown.map(|bytes| verified(node, &bytes)).transpose()?,
     };
-    if witness.role == Role::Store {
-        replica.witnesses.note_store_node(&witness.name, &replica.applied().state.map);
+    // Higher numbers may be a fork's, and the witness would give up the proof of that for them.
+    if let Some(shown) = &shown {
+        check(node, &witness.name, shown).await?;
     }
-    let is_news = |newest: &Option<Arc<Signed>>| match (newest, &shown) {
-        (Some(newest), Some(shown)) => {
-            let (ours, theirs) = (&newest.testimony.milestone, &shown.testimony.milestone);
+    if witness.role == Role::Store && format < KEPT_SINCE {
+        replica.keepers.hear(&witness.name, None, &replica.applied().state);
+    }
+    let is_news = |newest: &Arc<Signed>| {
+        shown.as_ref().is_none_or(|theirs| {
+            let ours = &newest.milestone;
             // A node that is left over from before a restore must not take the witness back.
             let may_speak =
                 ours.history == theirs.history || replica.was_current_within(TOUCH_LASTS);
             ours != theirs && ours.lacks(theirs).is_none() && may_speak
-        }
-        (newest, _) => newest.is_some(),
+        })
     };
-    let mut newest = replica.witnesses.newest.subscribe();
-    let news = timeout(WATCH_HOLD, newest.wait_for(is_news)).await;
-    let Some(news) = news.ok().and_then(|news| news.ok()?.clone()) else {
-        return Ok(Success::Done);
-    };
-    // Higher numbers may be a fork's, and the witness would give up the proof of that for them.
-    match shown {
-        Some(shown) if replica.lacks(&replica.applied(), &shown.testimony).await?.is_some() => {
-            Ok(Success::Done)
-        }
-        _ => Ok(Success::Milestone(news.bytes.clone())),
-    }
-}
-
-/// Checks the signature, and leaves the milestone to [`judge`] if this node has not passed it.
-async fn hear(node: &Node, witness: &str, bytes: Bytes) -> Result<Arc<Signed>, Failure> {
-    let (replica, deployment) = (node.replica()?, &node.config.deployment);
-    let newest = replica.witnesses.newest.borrow().clone();
-    if let Some(own) = newest.filter(|own| own.bytes == bytes) {
-        return Ok(own);
-    }
-    let applied = replica.applied();
-    let content =
-        Document::Milestone.verify(&bytes, &applied.state.deployment, &deployment.head_key);
-    let testimony = postcard::from_bytes(content.map_err(refused)?).map_err(refused)?;
-    let shown = Arc::new(Signed { testimony, bytes });
-    if replica.lacks(&applied, &shown.testimony).await?.is_some() {
-        let unjudged = &replica.witnesses.unjudged;
-        unjudged.send_modify(|all| drop(all.insert(witness.to_owned(), shown.clone())));
-    }
-    Ok(shown)
-}
-
-/// From a ledger node that is about to halt. This one judges for itself.
-pub async fn pass_on(node: &Node, witness: &str, bytes: Bytes) -> Result<(), Failure> {
-    hear(node, witness, bytes).await.map(drop)
+    let news = replica.witnesses.newest_when(WATCH_HOLD, is_news).await;
+    Ok(news.map_or(Success::Done, |news| Success::Milestone(news.bytes.clone())))
 }
 
 /// Halts the node if a majority lacks what a witness has shown.
@@ -163,7 +140,8 @@ pub async fn judge(node: &Node, replica: &Replica) {
         }
     };
     // The others may be out of every witness's reach, and would go on without this node.
-    let request = PeerRequest::Witness(witness.clone(), shown.bytes.clone());
+    let signed = shown.sign(&node.config.head_key, &replica.applied().state.deployment);
+    let request = PeerRequest::Witness(witness.clone(), signed.into());
     node.peers.poll(replica.members(), &request, PEER_POLL).count().await;
     let _ = node.rolled_back.set(format!(
         "{witness} holds this ledger's signed record of {lost} that it no longer has, so its disks \
@@ -174,90 +152,77 @@ pub async fn judge(node: &Node, replica: &Replica) {
 
 /// Signs each milestone that the ledger reaches.
 pub async fn sign_milestones(node: &Node, replica: &Replica) {
-    let newest = &replica.witnesses.newest;
-    let last = || newest.borrow().as_ref().map(|signed| signed.testimony.clone());
+    let mut last = None;
     loop {
         let applied = replica.applied();
-        let sign = |testimony: Testimony| {
-            let content = postcard::to_stdvec(&testimony).expect("it is plain data");
-            let (key, id) = (&node.config.head_key, &applied.state.deployment);
-            let bytes = Document::Milestone.sign(key, id, &content).into();
-            newest.send_replace(Some(Arc::new(Signed { testimony, bytes })));
-        };
-        let milestone = Milestone::of(&applied.state);
-        // A head is on its way to wallets already, and a majority has worked its root out.
-        if let Some(mut early) = last().filter(|last| last.milestone.head != milestone.head) {
-            early.milestone.head = milestone.head;
-            sign(early);
-        }
-        if last().is_none_or(|last| last.milestone != milestone) {
-            // One node that has gone wrong could otherwise halt the others.
-            let agreed = replica.agree(applied.index()).await;
-            let (Ok(()), Ok(last_stub)) = (agreed, replica.last_stub(&milestone).await) else {
+        let reached = Some(Milestone::of(&applied.state));
+        if reached != last {
+            let Ok(signed) = sign(node, applied.clone()).await else {
                 sleep(RETRY).await;
                 continue;
             };
-            sign(Testimony { milestone, last_stub });
+            replica.witnesses.newest.send_replace(Some(signed.into()));
+            last = reached;
         }
         replica.applied_when(Duration::MAX, |newer| newer.last != applied.last).await;
     }
 }
 
-impl Replica {
-    /// As [`Self::account_for_shown`], and enough store nodes must be among the witnesses.
-    pub async fn check_witnessed(&self) -> Result<(), Failure> {
-        if self.witnesses.awaits_the_store() {
-            return Err(unavailable(
-                "the ledger has restarted, and waits until store nodes show that its disks have not \
-                 gone back: start the store nodes",
-            ));
-        }
-        self.account_for_shown().await
-    }
+/// It must not wait for the keepers, who wait for it.
+async fn sign(node: &Node, applied: Arc<Applied>) -> Result<Signed, Failure> {
+    let (replica, state) = (node.replica()?, &applied.state);
+    // One node that has gone wrong could otherwise halt the others.
+    replica.agree(applied.index()).await?;
+    let bare = Milestone::of(state);
+    let milestone = node.disk.read(move |disk| bare.ending_in(disk)).await.map_err(unavailable)?;
+    let (key, id) = (&node.config.head_key, &state.deployment);
+    let record =
+        milestone.rank().map(|_| Record::of(state, milestone.clone()).sign(key, id).into());
+    replica.witnesses.note_passed(milestone.clone());
+    Ok(Signed { bytes: milestone.sign(key, id).into(), record, milestone, applied })
+}
 
+impl Replica {
     /// Fails unless the ledger has all that witnesses have shown to this node.
     pub async fn account_for_shown(&self) -> Result<(), Failure> {
-        match self.find_loss().await? {
-            Some(_) => Err(unavailable("a witness has shown what the ledger no longer has")),
-            None => Ok(()),
-        }
+        self.find_loss().await?.map_or(Ok(()), |_| Err(unavailable(GONE_BACK)))
     }
 
     /// A witness, what it has shown, and what a majority lacks of that. It forgets what is accounted for.
-    async fn find_loss(&self) -> Result<Option<(String, Arc<Signed>, &'static str)>, Failure> {
+    async fn find_loss(&self) -> Result<Option<(String, Milestone, &'static str)>, Failure> {
         let unjudged = &self.witnesses.unjudged;
         let all = unjudged.borrow().clone();
         for (witness, shown) in all {
             // The witness may have it from a node that is ahead of this one.
-            if self.lacks(&self.applied(), &shown.testimony).await?.is_some()
-                && let Some(lost) = self.lacks(&*self.current().await?, &shown.testimony).await?
+            if self.lacks(self.applied(), &shown).await?.is_some()
+                && let Some(lost) = self.lacks(self.current().await?, &shown).await?
             {
                 return Ok(Some((witness, shown, lost)));
             }
-            unjudged.send_modify(|all| all.retain(|_, other| other.bytes != shown.bytes));
+            unjudged.send_modify(|all| all.retain(|_, other| *other != shown));
         }
         Ok(None)
     }
 
     async fn lacks(
         &self,
-        Applied { state, .. }: &Applied,
-        Testimony { milestone, last_stub }: &Testimony,
+        applied: Arc<Applied>,
+        shown: &Milestone,
     ) -> Result<Option<&'static str>, Failure> {
-        let is_overtaken = state.history == milestone.history
-            && state.added.payouts.tally.count > milestone.tally.count;
-        if is_overtaken && self.last_stub(milestone).await? != *last_stub {
-            return Ok(Some("a redemption or a void"));
+        let state = &applied.state;
+        if state.history != shown.history {
+            return Ok(state
+                .lacks(shown)
+                .or(state.was_given_up_for(shown, date()).then_some("a restore")));
+        } else if self.witnesses.passed.lock().contains(shown) {
+            return Ok(None);
         }
-        Ok(state
-            .lacks(milestone)
-            .or(state.was_given_up_for(milestone, date()).then_some("a restore")))
-    }
-
-    /// This node's, at the end of the milestone's tally, which it must have reached.
-    async fn last_stub(&self, milestone: &Milestone) -> Result<Option<Stub>, Failure> {
-        let Some(last) = milestone.tally.count.checked_sub(1) else { return Ok(None) };
-        let read = move |disk: &Reading| disk.stubs(last..last + 1);
-        Ok(self.disk.read(read).await.map_err(unavailable)?.pop())
+        let milestone = shown.clone();
+        let read = move |disk: &Reading| applied.state.lacks_in(&milestone, &disk.tree()?, disk);
+        let lost = self.disk.read(read).await.map_err(unavailable)?;
+        if lost.is_none() {
+            self.witnesses.note_passed(shown.clone());
+        }
+        Ok(lost)
     }
 }

@@ -72,7 +72,7 @@ impl Copier {
         target: &State,
         fetch: impl Fn(Part) -> F,
     ) -> Result<(), Failure> {
-        self.1.catch_up(disk, target.added.payouts.tally, &fetch).await?;
+        self.1.catch_up(disk, target, &fetch).await?;
         let (mut copied, head, target) = (self.0.lock().await, target.head(), Hashed::of(target));
         let own = disk.read(Reading::get::<Applied>).await.map_err(unavailable)?;
         let own = own.map(|own| Hashed::of(&own.state)).unwrap_or_default();

@@ -5,6 +5,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use quietmeter_ledger_client::message::Failure;
 use quietmeter_ledger_core::payouts::{AppendStubs, Stub, Stubs, Tally};
+use quietmeter_ledger_core::state::State;
 use tokio::sync::Mutex;
 
 use crate::disk::{Applied, Disk, Reading, Writing, wrong};
@@ -14,24 +15,26 @@ use crate::raft::peers::unavailable;
 
 /// Remembers how far it got, as the copier of deposits does.
 #[derive(Default)]
-pub struct Copier(Mutex<Tally>);
+pub struct Copier(Mutex<(u64, Tally)>);
 
 impl Copier {
     /// Succeeds only if this disk's redemptions and those that it fetches lead to `target`.
     pub async fn catch_up<F: Future<Output = Result<Bytes, Failure>>>(
         &self,
         disk: &Disk,
-        target: Tally,
+        target: &State,
         fetch: &impl Fn(Part) -> F,
     ) -> Result<(), Failure> {
-        let mut copied = self.0.lock().await;
+        let list = |it: &State| (it.added.keeping.rewrites, it.added.payouts.tally);
+        let ((rewrites, target), (copied_of, copied)) = (list(target), &mut *self.0.lock().await);
         let own = disk.read(Reading::get::<Applied>).await.map_err(unavailable)?;
-        let own = own.map(|own| own.state.added.payouts.tally).unwrap_or_default();
-        if own.count > target.count {
+        let (own_rewrites, own) = own.map(|own| list(&own.state)).unwrap_or_default();
+        if (own_rewrites, own.count) > (rewrites, target.count) {
             return Ok(());
         }
-        if !(own.count + 1..=target.count).contains(&copied.count) {
-            *copied = own;
+        let own = if own_rewrites == rewrites { own } else { Tally::default() };
+        if *copied_of != rewrites || !(own.count + 1..=target.count).contains(&copied.count) {
+            (*copied_of, *copied) = (rewrites, own);
         }
         while copied.count < target.count {
             let (wanted, mut tally) = (step(*copied, target, LEAVES_PER_MESSAGE), *copied);
@@ -52,7 +55,7 @@ impl Copier {
             let written = disk.write(write).await.map_err(unavailable)?;
             *copied = written.ok_or_else(|| unavailable("the source has redeemed an id twice"))?;
         }
-        if std::mem::take(&mut *copied) != target {
+        if std::mem::take(copied) != target {
             return Err(unavailable("the copied redemptions do not lead to the expected hash"));
         }
         Ok(())

@@ -17,10 +17,11 @@ use crate::disk::{Applied, Disk};
 use crate::duties::agree::{Agreement, DISPUTED};
 use crate::duties::clock::Clock;
 use crate::duties::depose::Doubts;
+use crate::duties::keepers::Keepers;
 use crate::duties::witness::Witnesses;
 use crate::limits::{
-    HEARING, LEAST_DEPOSITS, LONGER_HEARING, LONGEST_WRITE, PEER_CALL, READY_LASTS,
-    SYNCS_PER_WRITE, WAITING_CHANGES, WAITING_DEPOSITS,
+    HEARING, KEPT_WITHIN, LEAST_DEPOSITS, LONGEST_WRITE, PEER_CALL, READY_LASTS, SYNCS_PER_WRITE,
+    WAITING_CHANGES, WAITING_DEPOSITS,
 };
 use crate::node::Node;
 use crate::raft::peers::{PeerAnswer, PeerRequest, Peers, mismatch, unavailable};
@@ -44,6 +45,7 @@ pub struct Replica {
     /// the node is first current.
     hearing_ends: OnceLock<Instant>,
     pub witnesses: Witnesses,
+    pub keepers: Keepers,
     waiting_deposits: Semaphore,
     waiting_changes: Semaphore,
 }
@@ -74,7 +76,8 @@ impl Replica {
             applied,
             confirmed: Mutex::default(),
             hearing_ends,
-            witnesses: Witnesses::new(is_new),
+            witnesses: Witnesses::default(),
+            keepers: Keepers::new(is_new),
             waiting_deposits: Semaphore::new(WAITING_DEPOSITS),
             waiting_changes: Semaphore::new(WAITING_CHANGES),
         })
@@ -118,22 +121,19 @@ impl Replica {
 
     /// A node that has just started must not act on money before a witness could have halted it.
     pub async fn hear_witnesses(&self) -> Result<(), Failure> {
+        tokio::try_join!(self.hold_for_witnesses(), self.check_wait())?;
+        self.account_for_shown().await
+    }
+
+    /// Running gateways then halt the ledger even if the keepers' disks have gone back with its own.
+    pub async fn hold_for_witnesses(&self) -> Result<(), Failure> {
         if self.hearing_ends.get().is_none() {
             self.current().await?;
         }
         if let Some(end) = self.hearing_ends.get().filter(|end| **end > Instant::now()) {
             tokio::time::sleep_until((*end).into()).await;
         }
-        // A restored ledger takes deposits before the store nodes have been restarted for it.
-        let applied = self.applied();
-        if (applied.state.format < PeerRequest::Witnessed.format()
-            || applied.state.map.is_restoring())
-            && self.hearing_ends.get().is_some_and(|end| end.elapsed() >= LONGER_HEARING)
-        {
-            return self.account_for_shown().await;
-        }
-        // Refused and not held, since the caller would give up first and never learn the outcome.
-        self.check_witnessed().await
+        Ok(())
     }
 
     /// `limit`, stretched if the other members are far away.
@@ -164,14 +164,21 @@ impl Replica {
         LONGEST_WRITE.min(limit + SYNCS_PER_WRITE * self.disk.sync_time())
     }
 
-    /// Commits `change`, by way of the leader.
+    /// Commits `change`. If it is about money, this returns only once the outcome is kept, even that of a
+    /// repeat which changed nothing (D1).
     pub async fn propose(&self, change: Change) -> Result<Outcome, Failure> {
         if change.moves_money() {
             self.hear_witnesses().await?;
         }
+        self.forward(change).await
+    }
+
+    /// Commits `change` by way of the leader, whether or not this node has heard its keepers.
+    pub async fn forward(&self, change: Change) -> Result<Outcome, Failure> {
         let Some(leader) = self.leader()? else { return self.commit(change).await };
-        let answer =
-            self.peers.call(&leader, PeerRequest::Propose(change), self.write_limit()).await;
+        let limit = self.write_limit()
+            + if change.moves_money() { KEPT_WITHIN / 4 } else { Duration::ZERO };
+        let answer = self.peers.call(&leader, PeerRequest::Propose(change), limit).await;
         match answer.inspect_err(|_| self.doubts.note_failed_write())? {
             PeerAnswer::Outcome(outcome) => Ok(outcome),
             _ => Err(mismatch()),
@@ -212,7 +219,9 @@ impl Replica {
         match timeout(self.paced(self.write_limit()), self.raft.client_write(change)).await {
             // The receipts are this node's own work, until a majority has done the same.
             Ok(Ok(written)) if moves_money => {
-                self.agree(written.log_id.index).await.map(|()| written.data)
+                let facts = self.applied().state.added.keeping.facts;
+                self.agree(written.log_id.index).await?;
+                self.until_kept(facts).await.map(|()| written.data)
             }
             Ok(Ok(written)) => Ok(written.data),
             Ok(Err(_)) => Err(unavailable("the leader changed")),

@@ -1,5 +1,6 @@
 //! The end of a stopped node's log, which holds what it confirmed and also what no majority took.
 
+use quietmeter_ledger_core::keeping::Entry;
 use quietmeter_ledger_core::state::Change;
 use quietmeter_protocol::{Generation, Schedule};
 
@@ -26,8 +27,10 @@ pub fn safe_to_apply(log: Vec<Change>, mut held: Generation, switched: Generatio
     let is_safe = |change: &Change| match change {
         // It would give a view that never was. The store nodes know the others.
         Change::Map(_) => false,
-        // It may since have lapsed and been refunded. Billing replays the others.
+        // It may since have lapsed and been refunded. The keepers have the others.
         Change::Payouts(_) => false,
+        // The new restore hears the keepers for itself.
+        Change::Keeping(entry) => matches!(entry, Entry::Kept(_)),
         // Tickets that were spent after its epoch could be spent again (K4). The store nodes know the others.
         Change::Notices(_, schedule) if !is_committed(schedule) => {
             lacks_switch = true;

@@ -1,6 +1,7 @@
 //! Starts a ledger again from a backup, after a majority of its disks were lost.
 //!
-//! This brings back the deposits, the heads and the notices. The store nodes bring back the shard map (S15).
+//! This brings back the deposits, the heads and the notices. The store nodes bring back the shard map (S15),
+//! and the keepers the payouts (D6).
 
 mod backup;
 mod later;
@@ -89,12 +90,17 @@ pub async fn restore<F: Future<Output = Option<Bytes>>>(
             let disk = Disk::open(draft.path(), Purpose::Backup)?;
             let (mut state, log) = read(config, &disk).await?;
             state.added.payouts.note_whole_generations(state.now());
+            // The log's payouts are left out, so the list is as it was before the log.
+            let is_backup = disk.read(Reading::get).await? == Some(Purpose::Backup);
+            let recovery = state.added.keeping.to_recover(is_backup);
             let switched = joined_notices(config, &state, &since.notices)?.schedule().newest();
             let Safe { changes, lacks_ticks } =
                 safe_to_apply(log, state.added.schedule.newest(), switched);
             let has_log = !changes.is_empty();
             let rewrite = async {
-                let state = if with_log { apply(&disk, state, changes).await?.0 } else { state };
+                let mut state =
+                    if with_log { apply(&disk, state, changes).await?.0 } else { state };
+                state.added.keeping.recovery = Some(recovery);
                 rewrite(config, &disk, (state, !lacks_ticks), since, &records, &tile).await
             };
             match rewrite.await {
@@ -204,7 +210,7 @@ fn joined_heads(
     signed: &[u8],
     notices: &Notices,
 ) -> Result<Vec<Head>> {
-    let mut heads: Vec<Head> = state.heads_since(None).collect();
+    let mut heads: Vec<Head> = state.heads().collect();
     for bytes in signed.chunks(SignedHead::BYTES) {
         let signed = SignedHead::verify(bytes, &state.deployment, &config.deployment.head_key);
         let signed = signed.context("the heads are not this deployment's")?;

@@ -255,7 +255,7 @@ async fn deposit(node: &Node, request: Deposits) -> Result<String, Rejection> {
         }
     }
     let limit = node.config.root_interval + PATIENCE;
-    let published = node.replica()?.applied_when(limit, |now| now.state.head().size >= size).await;
+    let published = node.replica()?.applied_when(limit, |now| now.state.shown_size() >= size).await;
     published.ok_or_else(|| Failure::Unavailable("no root holds the deposits yet".into()))?;
     Ok(format!(r#"{{"results":[{}]}}"#, results.join(",")))
 }

@@ -11,13 +11,13 @@ use quietmeter_ledger_client::message::{Failure, Format, Request, Response, Succ
 use quietmeter_ledger_client::{Phase, Status};
 use quietmeter_ledger_core::deposit::Order;
 use quietmeter_ledger_core::state::{Change, Outcome, State};
-use quietmeter_protocol::{Chain, Extent, Head};
+use quietmeter_protocol::{Extent, Head};
 use quietmeter_shardmap::limits::MAX_SHARDS;
 use quietmeter_shardmap::{Command, Version};
 use quietmeter_transport::{Identity, Role};
 
 use super::deposit::{check_code, deposit};
-use super::{notices, payouts, showing};
+use super::{keepers, notices, payouts, showing};
 use crate::disk::{Applied, Reading};
 use crate::duties::controller::liveness;
 use crate::duties::{sealing, witness};
@@ -33,6 +33,7 @@ fn is_allowed(role: Role, request: &Request) -> bool {
         Request::SealingKeys(_) | Request::ReturnSealingKeys(_) => role == Role::Gateway,
         Request::WatchNotices(_) => true,
         Request::Witness(_) => matches!(role, Role::Gateway | Role::Store),
+        Request::Keeper(question) => keepers::is_allowed(role, question),
         Request::DiskMark(_) => role == Role::Store,
         Request::Payouts(question) => payouts::is_allowed(role, question),
         Request::WatchMap(_) | Request::OfferNotices(_) => role != Role::Billing,
@@ -97,9 +98,12 @@ pub async fn answer(
         Request::Status => status(&node).await.map(|status| Success::Status(status.into())),
         Request::Change(command) => change_map(&node, &caller, command).await.map(Success::Changed),
         Request::WatchHeads(known) => watch_heads(&node, known).await,
-        Request::Witness(shown) => witness::answer(&node, &caller, shown).await,
+        Request::Witness(shown) => witness::answer(&node, &caller, format, shown).await,
+        Request::Keeper(question) => keepers::answer(&node, &caller.name, question).await,
         Request::WatchNotices(known) => watch_notices(&node, known).await,
-        Request::OfferNotices(chain) => notices::offer(&node, &chain).await.map(Success::Notices),
+        Request::OfferNotices(chain) => {
+            notices::offer(&node, caller.role, &chain).await.map(Success::Notices)
+        }
         Request::Switch { generation, at_once } => {
             notices::switch(&node, generation, at_once).await.map(Success::Notices)
         }
@@ -146,7 +150,7 @@ async fn status(node: &Node) -> Result<Status, Failure> {
     let replica = node.replica()?;
     let state = &replica.current().await?.state;
     Ok(Status {
-        head: state.head(),
+        head: state.shown_heads().back().copied().unwrap_or(state.head()),
         totals: state.totals(),
         members: replica.members(),
         map: (*state.map).clone(),
@@ -206,23 +210,26 @@ async fn news(
 }
 
 async fn watch_heads(node: &Node, known: Option<Head>) -> Response {
-    let has_news = |state: &State| state.heads_since(known.as_ref()).next().is_some();
+    let has_news = |state: &State| state.shown_since(known.as_ref()).next().is_some();
     let Some(applied) = news(node, known.is_none(), has_news).await? else {
         return Ok(Success::Done);
     };
     let state = &applied.state;
     super::deposit::knows_epoch(state)?;
+    let Some(&newest) = state.shown_heads().back() else {
+        return Err(unavailable(node.replica()?.wait()));
+    };
     let sign = |head: Head| {
         let generation = state.added.schedule.of(head.epoch);
         node.config.head_key.sign_in(&state.deployment, head, generation).to_bytes()
     };
-    let signed = state.heads_since(known.as_ref()).flat_map(sign).collect();
-    Ok(Success::Heads { newest: state.head(), signed })
+    let signed = state.shown_since(known.as_ref()).flat_map(sign).collect();
+    Ok(Success::Heads { newest, signed })
 }
 
 async fn watch_notices(node: &Node, known: Extent) -> Response {
-    let applied = news(node, false, |state| state.added.chain.extent().exceeds(known)).await?;
-    Ok(applied.map_or(Success::Done, |it| Success::Notices(Chain::clone(&it.state.added.chain))))
+    let applied = news(node, false, |state| state.shown_chain().extent().exceeds(known)).await?;
+    Ok(applied.map_or(Success::Done, |it| Success::Notices(it.state.shown_chain().clone())))
 }
 
 async fn watch_map(node: &Node, known: Option<Version>) -> Response {
@@ -240,7 +247,7 @@ async fn watch_map(node: &Node, known: Option<Version>) -> Response {
 async fn tile(node: &Node, name: &str) -> Result<Option<Bytes>, Failure> {
     let Ok(tile) = name.parse::<TileId>() else { return Ok(None) };
     let replica = node.replica()?;
-    let covers = |applied: &Applied| applied.state.head().size >= tile.min_size();
+    let covers = |applied: &Applied| applied.state.shown_size() >= tile.min_size();
     // The caller may have its head from a node that is ahead of this one.
     if !covers(&replica.applied()) && !covers(&*replica.current().await?) {
         return Ok(None);

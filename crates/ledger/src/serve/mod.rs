@@ -3,11 +3,11 @@
 pub mod billing;
 mod client;
 mod deposit;
+mod keepers;
 pub mod marks;
 pub mod notices;
 mod payouts;
 mod peer;
-mod reminders;
 mod showing;
 
 use std::future::ready;

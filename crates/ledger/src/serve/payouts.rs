@@ -1,18 +1,19 @@
 //! Questions about payouts, from gateways, billing and the operator alike.
 
+use bytes::Bytes;
 use quietmeter_ledger_client::limits::BATCH;
 use quietmeter_ledger_client::message::{Failure, Response, Success};
 use quietmeter_ledger_client::{
-    Fate, IfExpired, Pause, PayoutAnswer, PayoutQuestion, PayoutSetting, PayoutStatus, Unpaid,
-    Verdict, VoucherRefusal,
+    Closure, Fate, IfExpired, Pause, PayoutAnswer, PayoutQuestion, PayoutSetting, PayoutStatus,
+    Unpaid, Verdict, VoucherRefusal,
 };
 use quietmeter_ledger_core::payouts::{Entry, Stub, UNFINISHED_RESTORE, Voider};
 use quietmeter_ledger_core::state::{Change, Outcome};
-use quietmeter_protocol::{Generation, Money, Voucher, VoucherId};
+use quietmeter_protocol::{Generation, Money, PaidTo, Voucher, VoucherId};
 use quietmeter_transport::Role;
 
-use super::reminders::{close_for_gateway, recall, redeemed_before, remind};
 use crate::disk::Reading;
+use crate::limits::LEAVES_PER_MESSAGE;
 use crate::node::Node;
 use crate::raft::copy::{Part, serve_part};
 use crate::raft::peers::{mismatch, refused, unavailable};
@@ -22,8 +23,8 @@ pub fn is_allowed(role: Role, question: &PayoutQuestion) -> bool {
     use PayoutQuestion::*;
     match question {
         Status => matches!(role, Role::Gateway | Role::Billing | Role::Operator),
-        Fate(..) | Close(_) | Renew(_) | Remind(_) => role == Role::Gateway,
-        RedeemedBefore(_) | Recall(_) => matches!(role, Role::Gateway | Role::Store),
+        Fate(..) | Close(_) | Renew(_) | Remind(_) | RedeemedBefore(_) => role == Role::Gateway,
+        Recall(_) => matches!(role, Role::Gateway | Role::Store),
         Check(_) | Redeem(_) | Replay(_) | Void(..) | ReplayVoids(_) | Voids => {
             matches!(role, Role::Billing | Role::Operator)
         }
@@ -43,9 +44,9 @@ pub async fn answer(node: &Node, question: PayoutQuestion) -> Response {
         PayoutQuestion::Renew(payout) => {
             PayoutAnswer::Closed(close_for_gateway(node, payout, true).await?)
         }
-        PayoutQuestion::Remind(fates) => PayoutAnswer::Vouchers(remind(node, fates).await?),
+        PayoutQuestion::Remind(_) => PayoutAnswer::Vouchers(Vec::new()),
         PayoutQuestion::RedeemedBefore(position) => redeemed_before(node, position).await?,
-        PayoutQuestion::Recall(page) => PayoutAnswer::Recalled(recall(node, page).await?),
+        PayoutQuestion::Recall(_) => PayoutAnswer::Recalled(true),
         PayoutQuestion::Void(voucher, if_expired) => {
             PayoutAnswer::Vouchers(vec![void(node, &voucher, if_expired).await?])
         }
@@ -95,6 +96,63 @@ async fn fate(node: &Node, generation: Generation, id: VoucherId) -> Result<Fate
     Box::pin(self::fate(node, generation, id)).await
 }
 
+/// Anyone who knows a payout's nullifier can bring this about, so what would fail stays out of the log.
+async fn close_for_gateway(
+    node: &Node,
+    payout: Unpaid,
+    renews: bool,
+) -> Result<Option<Closure>, Failure> {
+    if let closed @ Some(_) = closure(node, payout).await? {
+        return Ok(closed);
+    }
+    let current = node.replica()?.current().await?;
+    let (state, now) = (&current.clone().state, current.state.now());
+    let read = move |disk: &Reading| {
+        current.state.added.payouts.is_untold(payout.generation, &payout.id, now, disk)
+    };
+    let is_untold = node.disk.read(read).await.map_err(unavailable)?;
+    // A wallet that has yet to see this epoch can spend credit of the one before.
+    let (payouts, epoch) = (&state.added.payouts, state.head().epoch - 1);
+    let (entry, is_taken) = match renews {
+        _ if is_untold => (Entry::Tell(payout, renews.then_some(epoch)), true),
+        true => (Entry::Renew(payout, epoch), payouts.takes_renewals(now)),
+        false => (Entry::Void(Voider::Gateway, payout), payouts.takes_old_voids(now)),
+    };
+    if !is_taken {
+        return Ok(None);
+    }
+    propose(node, entry).await?;
+    closure(node, payout).await
+}
+
+async fn closure(node: &Node, payout: Unpaid) -> Result<Option<Closure>, Failure> {
+    let agreed = node.replica()?.agreed().await?;
+    let read =
+        move |disk: &Reading| agreed.state.added.payouts.closed(payout, agreed.state.now(), disk);
+    Ok(node.disk.read(read).await.map_err(unavailable)?.map(|(fate, stub)| Closure {
+        fate,
+        paid_to: stub
+            .voider()
+            .is_none()
+            .then_some(PaidTo { id: stub.id.0, payee_hash: stub.payee }),
+        renewed_in: stub.renewed_in(),
+        reminder: Bytes::new(),
+    }))
+}
+
+async fn redeemed_before(node: &Node, position: u64) -> Result<PayoutAnswer, Failure> {
+    let state = &node.replica()?.agreed().await?.state;
+    let payouts = &state.added.payouts;
+    if payouts.pause == Some(Pause::Restored) {
+        return Err(refused("the restored ledger may lack redemptions"));
+    }
+    let end = position.min(payouts.tally.count);
+    let start = end.saturating_sub(LEAVES_PER_MESSAGE);
+    let stubs = node.disk.read(move |disk| disk.stubs(start..end)).await.map_err(unavailable)?;
+    let ids = stubs.iter().filter(|stub| stub.voider().is_none()).map(|stub| stub.id).collect();
+    Ok(PayoutAnswer::Redeemed(ids, Bytes::new(), start))
+}
+
 async fn is_open(node: &Node, stub: Stub) -> Result<bool, Failure> {
     let agreed = node.replica()?.agreed().await?;
     let read =
@@ -104,6 +162,10 @@ async fn is_open(node: &Node, stub: Stub) -> Result<bool, Failure> {
 
 /// The entry for `Resume` is older than voids, and must keep its effect. So their rule is applied here.
 async fn set(node: &Node, setting: PayoutSetting) -> Result<(), Failure> {
+    // It takes effect whatever the keepers do, though it succeeds only once they have it.
+    if setting == PayoutSetting::Off {
+        return node.replica()?.forward(Change::Payouts(Entry::Set(setting))).await.map(drop);
+    }
     let state = &node.replica()?.agreed().await?.state;
     let (payouts, now) = (&state.added.payouts, state.now());
     if matches!(setting, PayoutSetting::Resume { .. }) && payouts.pause == Some(Pause::Restored) {
@@ -218,7 +280,7 @@ async fn genuine(node: &Node, vouchers: &[Voucher]) -> Result<Vec<Option<Stub>>,
     vouchers.iter().map(stub).collect()
 }
 
-pub(super) async fn propose(node: &Node, entry: Entry) -> Result<Vec<Verdict>, Failure> {
+async fn propose(node: &Node, entry: Entry) -> Result<Vec<Verdict>, Failure> {
     match node.replica()?.propose(Change::Payouts(entry)).await? {
         Outcome::Payouts(outcome) => outcome.map_err(refused),
         _ => Err(mismatch()),

@@ -78,9 +78,16 @@ pub async fn answer(node: Arc<Node>, (history, request): PeerCall) -> PeerRespon
         }
         PeerRequest::Suspect(term) => PeerAnswer::Seconded(replica()?.second(term).await),
         PeerRequest::Witness(name, shown) => {
-            witness::pass_on(&node, &name, shown).await.map(|()| PeerAnswer::Noted)?
+            witness::check(&node, &name, &witness::verified(&node, &shown)?)
+                .await
+                .map(|()| PeerAnswer::Noted)?
         }
-        PeerRequest::Witnessed => replica()?.check_witnessed().await.map(|()| PeerAnswer::Noted)?,
+        PeerRequest::Witnessed if replica()?.keepers.are_awaited() => {
+            return Err(unavailable("this node waits for the keepers too"));
+        }
+        PeerRequest::Witnessed => {
+            replica()?.account_for_shown().await.map(|()| PeerAnswer::Noted)?
+        }
         PeerRequest::Heard => PeerAnswer::Heard(node.heard.list()),
     })
 }

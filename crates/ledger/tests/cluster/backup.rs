@@ -57,7 +57,7 @@ async fn a_restore_keeps_every_head_and_reuses_no_view() {
         assert!(refusal(&cluster, &file, reversed).await.contains("is out of order"));
 
         restore(&cluster.config(1), &file, &since(list(&cluster, 390..410))).await.unwrap();
-        cluster.start_all();
+        cluster.start_restored().await;
         cluster.check(0, 410).await;
         let next = start_store(&store, NodeId(0)).await;
         assert!(next.incarnation > last.incarnation);
@@ -111,7 +111,7 @@ async fn nodes_left_over_from_before_a_restore_cannot_overwrite_it() {
         fs::read_to_string(&log).unwrap().contains(&refusal).then_some(())
     })
     .await;
-    assert_eq!(cluster.operator_at(0).totals().await.unwrap().deposits, 0);
+    assert_eq!(cluster.operator_at(0).status().await.unwrap().totals.deposits, 0);
     cluster.check(1, 5).await;
 }
 

@@ -98,7 +98,7 @@ async fn a_restore_needs_the_notices_that_its_heads_call_for() {
     assert!(refusal(&cluster, &file, since.clone()).await.contains("--notices"));
     since.notices.push(notices.to_bytes());
     restore(&cluster.config(0), &file, &since).await.unwrap();
-    cluster.start_all();
+    cluster.start_restored().await;
     assert_eq!(chain_of(&cluster.operator()).await, *notices.chain());
     assert_eq!(cluster.operator().watch_heads(&cluster.deployment).await.borrow().generation(), 1);
 }

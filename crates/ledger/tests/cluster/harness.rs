@@ -6,12 +6,11 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use quietmeter_ledger::Config;
-use quietmeter_ledger_client::message::{PROTOCOL, Request, Response};
-use quietmeter_ledger_client::{Deposit, LedgerClient, Peer, Phase};
+use quietmeter_ledger_client::{Deposit, KeeperConfig, LedgerClient, Peer, Phase};
 use quietmeter_protocol::{Commitment, Deployment, DepositCode, Element, HeadKey, Money};
 use quietmeter_shardmap::{NodeSpec, Topology};
 use quietmeter_testkit::{PATIENCE, eventually, free_address};
-use quietmeter_transport::{Authority, Client, Role};
+use quietmeter_transport::{Authority, Role};
 use tempfile::TempDir;
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
@@ -33,8 +32,9 @@ pub struct Cluster {
     pub billing: Option<String>,
     /// For each node, the addresses at which it looks for the others, if not their own.
     pub moved: Vec<watch::Sender<Vec<Peer>>>,
-    /// Whether a store node that holds no milestone calls each node that is started from now on.
+    /// Whether the keepers are started with the next ledger node.
     pub has_a_store: bool,
+    pub keepers: Vec<Keeper>,
     running: Vec<Option<Running>>,
     pub directory: TempDir,
 }
@@ -43,7 +43,17 @@ struct Running {
     ready: watch::Receiver<bool>,
     stop: CancellationToken,
     task: JoinHandle<anyhow::Result<()>>,
-    _store: Option<AbortOnDropHandle<()>>,
+}
+
+pub struct Keeper {
+    pub running: Option<(LedgerClient, AbortOnDropHandle<()>)>,
+    pub disk: TempDir,
+}
+
+impl Default for Keeper {
+    fn default() -> Self {
+        Self { running: None, disk: TempDir::new().unwrap() }
+    }
 }
 
 pub fn head_key() -> HeadKey {
@@ -89,6 +99,7 @@ impl Cluster {
             billing: None,
             moved: Vec::new(),
             has_a_store: true,
+            keepers: <[Keeper; 3]>::default().into(),
             running: Vec::new(),
             directory: TempDir::new().unwrap(),
         };
@@ -103,6 +114,7 @@ impl Cluster {
     }
 
     pub async fn found(&mut self, stores: usize) {
+        self.keepers.resize_with(stores, Keeper::default);
         self.start_all();
         self.operator().found(topology(stores)).await.unwrap();
     }
@@ -142,22 +154,46 @@ impl Cluster {
     pub fn start(&mut self, node: usize) {
         let ((report, ready), stop) = (watch::channel(false), CancellationToken::new());
         let task = tokio::spawn(quietmeter_ledger::run(self.config(node), report, stop.clone()));
-        let _store = self.has_a_store.then(|| self.call_as_the_store(node));
-        assert!(self.running[node].replace(Running { ready, stop, task, _store }).is_none());
+        for number in 0..self.keepers.len() {
+            match &self.keepers[number].running {
+                Some((client, _)) => client.configure(self.peers.clone()),
+                None if self.has_a_store => self.start_keeper(number),
+                None => {}
+            }
+        }
+        assert!(self.running[node].replace(Running { ready, stop, task }).is_none());
     }
 
-    /// A ledger that restarts waits for the store.
-    fn call_as_the_store(&self, node: usize) -> AbortOnDropHandle<()> {
-        let stores = ["store-0", "store-1"].map(|name| {
-            let credentials = self.authority.credentials(name, Role::Store).unwrap();
-            Client::<Request, Response>::new(credentials, self.peers[node].clone().into(), PROTOCOL)
-        });
-        AbortOnDropHandle::new(tokio::spawn(async move {
-            for store in stores.iter().cycle() {
-                _ = store.call(&Request::Witness(None), PATIENCE).await;
-                tokio::time::sleep(Duration::from_millis(100)).await;
-            }
-        }))
+    /// Starts, as a new process would, the part of a store node that keeps the ledger's record.
+    pub fn start_keeper(&mut self, number: usize) {
+        let (client, keeper) =
+            (self.client(&format!("store-{number}"), Role::Store), &mut self.keepers[number]);
+        let config = KeeperConfig {
+            data_dir: keeper.disk.path().into(),
+            deployment: self.deployment.clone(),
+            address: format!("store-{number}.invalid:1"),
+            scrub_interval: Duration::from_hours(1),
+        };
+        keeper.running =
+            Some((client.clone(), AbortOnDropHandle::new(tokio::spawn(client.keep(config)))));
+    }
+
+    /// They stay down until each is started, or `has_a_store` is set again.
+    pub fn stop_keepers(&mut self) {
+        self.has_a_store = false;
+        self.keepers.iter_mut().for_each(|keeper| keeper.running = None);
+    }
+
+    /// Starts a restored ledger, and has each store node show an empty disk.
+    pub async fn start_restored(&mut self) {
+        self.start_all();
+        self.muster().await;
+    }
+
+    pub async fn muster(&self) {
+        for number in 0..3 {
+            crate::showing::show(self, number, Default::default()).await.unwrap();
+        }
     }
 
     pub fn start_all(&mut self) {

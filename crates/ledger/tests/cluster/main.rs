@@ -6,6 +6,7 @@ mod deposits;
 mod generations;
 mod harness;
 mod hop;
+mod keepers;
 mod links;
 mod map;
 mod payouts;

@@ -76,6 +76,7 @@ async fn a_dead_store_node_is_replaced_and_watchers_follow() {
     eventually("a healthy store", &healthy).await;
 
     stores.pop();
+    cluster.keepers.pop();
     let leader = cluster.leader().await;
     cluster.stop(leader).await;
     let emptied = async || healthy().await.filter(|status| status.map.loads()[5] == 0);

@@ -1,11 +1,10 @@
 //! Redeeming vouchers: once, by billing alone, on every node, and through a restore (W3).
 
 use quietmeter_ledger::{SinceBackup, backup};
-use quietmeter_ledger_client::{Error, Fate, PayoutSetting, Redemption, VoucherRefusal};
+use quietmeter_ledger_client::{Error, Fate, PayoutSetting, Redemption, Vouch, VoucherRefusal};
 use quietmeter_protocol::{
     Generation, HeadKey, Keys, Money, Notices, Nullifier, PAYOUT_UNIT, Setup, Voucher, VoucherKey,
 };
-use quietmeter_shardmap::{Command, NodeId};
 use quietmeter_transport::Role;
 
 use crate::backup::restore;
@@ -102,7 +101,8 @@ async fn nodes_that_start_empty_one_after_another_forget_no_redemption() {
 }
 
 #[tokio::test]
-async fn a_restored_ledger_pays_nothing_twice_and_lapses_only_what_was_never_redeemed() {
+async fn a_restored_ledger_without_lists_pays_nothing_twice_and_lapses_only_what_was_never_redeemed()
+ {
     let mut cluster = paying().await;
     let (operator, gateway) = (cluster.operator(), cluster.client("gateway", Role::Gateway));
     let [backed_up, later, unpaid] = [1, 2, 3].map(|number| voucher(&cluster, 0, number, "a"));
@@ -116,22 +116,20 @@ async fn a_restored_ledger_pays_nothing_twice_and_lapses_only_what_was_never_red
     let (heads, notices) = (signed(&window), vec![window.notices().to_bytes()]);
     cluster.stop_all().await;
     (0..3).for_each(|node| cluster.wipe(node));
+    cluster.keepers.fill_with(Default::default);
     let since = SinceBackup { heads, notices, ..Default::default() };
     restore(&cluster.config(0), &file, &since).await.unwrap();
     cluster.start_all();
+    let refusal = async |vouch| operator.vouch_for_keepers(vouch).await.unwrap_err().to_string();
+    assert!(refusal(Vouch::Loss).await.contains("Restart every store node"));
+    cluster.muster().await;
+    assert!(refusal(Vouch::Disks).await.contains("--accept-loss"));
+    operator.vouch_for_keepers(Vouch::Loss).await.unwrap();
 
     let fate = async |it: &Voucher| gateway.fate(it.generation(), it.id()).await.unwrap();
     let resume = |count| operator.set_payouts(PayoutSetting::Resume { redemptions: Some(count) });
     assert_eq!((fate(&backed_up).await, fate(&later).await), (Fate::Redeemed, Fate::Open));
     assert_eq!(operator.redeem(current.clone()).await.unwrap(), Err(VoucherRefusal::Paused));
-    assert!(resume(1).await.unwrap_err().to_string().contains("finish the ledger's restore"));
-    for number in 0..3 {
-        let (store, node) =
-            (cluster.client(&format!("store-{number}"), Role::Store), NodeId(number));
-        let after = store.watch_map().await.borrow().node(node).unwrap().incarnation;
-        let showing = Default::default();
-        store.change_map(Command::Show { node, nonce: 1, after, showing }).await.unwrap();
-    }
     assert!(resume(3).await.unwrap_err().to_string().contains("only 1 of billing's 3"));
     let replayed = operator.replay(&[backed_up, later.clone(), current.clone()]).await.unwrap();
     let [old, new] = [Redemption::AlreadyRedeemed, Redemption::Redeemed].map(Ok);

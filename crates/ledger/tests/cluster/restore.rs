@@ -86,7 +86,7 @@ async fn records_with_indexes_may_come_in_any_order_and_in_several_files() {
     since.deposits = vec![joined, body([record(&cluster, 3)]), some([4, 2, 2])];
     let restored = restore(&cluster.config(0), &file, &since).await.unwrap();
     assert_eq!((restored.head.size, restored.unrecorded, restored.unpublished), (6, 0, 2));
-    cluster.start_all();
+    cluster.start_restored().await;
     cluster.fund(0..8).await;
     cluster.check(2, 8).await;
 }
@@ -103,7 +103,7 @@ async fn tiles_give_the_order_and_what_billing_lacks() {
     };
     let restored = quietmeter_ledger::restore(&cluster.config(0), &file, &since, tile).await;
     assert_eq!(restored.unwrap().unrecorded, 5);
-    cluster.start_all();
+    cluster.start_restored().await;
     cluster.check(1, 600).await;
 }
 
@@ -141,7 +141,7 @@ async fn a_record_with_no_index_and_under_no_head_is_listed_and_not_funded() {
     let restored = restore(&cluster.config(0), &file, &since).await.unwrap();
     let slip = Deposit { amount: Money::from_nanos(200_000).unwrap(), ..cluster.deposit(1) };
     assert_eq!((restored.unpublished, restored.unfunded), (0, vec![slip, cluster.deposit(7)]));
-    cluster.start_all();
+    cluster.start_restored().await;
     cluster.check(0, 2).await;
     let state = cluster.operator().check_code(cluster.deposit(7).code).await.unwrap();
     assert!(matches!(state, CodeState::Usable { .. }), "{state:?}");

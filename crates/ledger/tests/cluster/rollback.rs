@@ -1,5 +1,6 @@
 //! Every disk goes back to a snapshot: what witnesses and backups show of it, and what they must not.
 
+use std::ffi::OsString;
 use std::fs;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -14,30 +15,51 @@ use quietmeter_testkit::{PATIENCE, eventually, until};
 use quietmeter_transport::Role;
 
 use crate::backup::restore;
-use crate::harness::Cluster;
+use crate::harness::{Cluster, Keeper};
 use crate::map::start_store;
 use crate::payouts::{paying, voucher};
 use crate::showing::show;
 
-/// Each node's file, if it has one.
-type Snapshots = Vec<Option<Vec<u8>>>;
+/// Each ledger node's file, if it has one, and each keeper's files by name.
+pub struct Snapshots(Vec<Option<Vec<u8>>>, Vec<Vec<(OsString, Vec<u8>)>>);
 
 /// Of stopped nodes, which it starts.
 async fn snapshot_and_start(cluster: &mut Cluster) -> Snapshots {
-    let snapshots = (0..3).map(|node| fs::read(cluster.file(node)).ok()).collect();
+    let copy = |keeper: &Keeper| {
+        let mut files: Vec<_> = fs::read_dir(&keeper.disk).unwrap().map(Result::unwrap).collect();
+        // The records first, since the keeper may still be writing.
+        files.sort_by_key(|file| std::cmp::Reverse(file.file_name()));
+        files
+            .iter()
+            .filter_map(|file| Some((file.file_name(), fs::read(file.path()).ok()?)))
+            .collect()
+    };
+    let files = (0..3).map(|node| fs::read(cluster.file(node)).ok()).collect();
+    let snapshots = Snapshots(files, cluster.keepers.iter().map(copy).collect());
     cluster.start_all();
     cluster.all_ready().await;
     snapshots
 }
 
-async fn snapshot(cluster: &mut Cluster) -> Snapshots {
+pub async fn snapshot(cluster: &mut Cluster) -> Snapshots {
     cluster.stop_all().await;
     snapshot_and_start(cluster).await
 }
 
+/// The keepers' disks too, so that only a gateway can tell.
 async fn put_back(cluster: &mut Cluster, snapshots: &Snapshots) {
+    for (keeper, files) in cluster.keepers.iter_mut().zip(&snapshots.1) {
+        *keeper = Keeper::default();
+        files
+            .iter()
+            .for_each(|(name, bytes)| fs::write(keeper.disk.path().join(name), bytes).unwrap());
+    }
+    put_the_ledger_back(cluster, snapshots).await;
+}
+
+pub async fn put_the_ledger_back(cluster: &mut Cluster, snapshots: &Snapshots) {
     cluster.stop_all().await;
-    for (node, snapshot) in snapshots.iter().enumerate() {
+    for (node, snapshot) in snapshots.0.iter().enumerate() {
         match snapshot {
             Some(bytes) => fs::write(cluster.file(node), bytes).unwrap(),
             None => cluster.wipe(node),
@@ -46,13 +68,13 @@ async fn put_back(cluster: &mut Cluster, snapshots: &Snapshots) {
     cluster.start_all();
 }
 
-async fn back_up(cluster: &Cluster) -> PathBuf {
+pub async fn back_up(cluster: &Cluster) -> PathBuf {
     let file = cluster.directory.path().join("backup");
     backup(&cluster.operator(), &file).await.map(|_| file).unwrap()
 }
 
 /// It forgets all since `file`, and leaves the nodes stopped.
-async fn lose_and_restore(cluster: &mut Cluster, file: &std::path::Path) {
+pub async fn lose_and_restore(cluster: &mut Cluster, file: &std::path::Path) {
     cluster.stop_all().await;
     (0..3).for_each(|node| cluster.wipe(node));
     restore(&cluster.config(0), file, &SinceBackup::default()).await.unwrap();
@@ -66,7 +88,7 @@ fn gateway_at(cluster: &Cluster, node: usize) -> LedgerClient {
 
 /// What a witness that held `shown` comes to hold, once the ledger has no more news.
 async fn newest(cluster: &Cluster, mut shown: Option<Bytes>) -> Bytes {
-    cluster.operator_at(0).totals().await.unwrap();
+    cluster.operator_at(0).status().await.unwrap();
     let (gateway, first) = (gateway_at(cluster, 0), shown.clone());
     eventually("a new milestone", async || {
         match gateway.call(&Request::Witness(shown.clone())).await.unwrap() {
@@ -79,25 +101,30 @@ async fn newest(cluster: &Cluster, mut shown: Option<Bytes>) -> Bytes {
     .await
 }
 
-/// Shows `milestone` to one node, until so many have halted that no majority is left.
+/// Returns once so many nodes have halted that no majority is left.
+pub async fn halted(cluster: &Cluster, lost: &str) {
+    let says_so =
+        |it: &Result<Phase, Error>| matches!(it, Ok(Phase::Halted(cause)) if cause.contains(lost));
+    until(lost, async || {
+        cluster.operator().phases().await.iter().filter(|it| says_so(&it.1)).count() > 1
+    })
+    .await;
+}
+
+/// Shows `milestone` to one node until then.
 async fn halts(cluster: &Cluster, milestone: &Bytes, lost: &str) {
     let (gateway, request) = (gateway_at(cluster, 0), Request::Witness(Some(milestone.clone())));
-    let says_so = |(_, phase): &(_, Result<Phase, Error>)| matches!(phase, Ok(Phase::Halted(cause)) if cause.contains(lost));
-    let halted = eventually(lost, async || {
-        (cluster.operator().phases().await.iter().filter(|it| says_so(it)).count() > 1)
-            .then_some(())
-    });
     let showing = async {
         while gateway.call(&request).await.is_ok() {}
         std::future::pending().await
     };
     tokio::select! {
-        () = halted => {}
+        () = halted(cluster, lost) => {}
         () = showing => {}
     }
 }
 
-async fn redeem(cluster: &Cluster, number: u64) {
+pub async fn redeem(cluster: &Cluster, number: u64) {
     let verdict = cluster.operator().redeem(voucher(cluster, 0, number, "a")).await.unwrap();
     assert_eq!(verdict, Ok(Redemption::Redeemed));
 }
@@ -138,31 +165,6 @@ async fn a_late_witness_shows_a_lost_redemption_that_others_have_outnumbered() {
 }
 
 #[tokio::test]
-async fn a_ledger_that_starts_waits_until_any_of_its_nodes_has_heard_a_shards_majority() {
-    let mut cluster = paying().await;
-    cluster.fund(0..1).await;
-    cluster.stop_all().await;
-    cluster.has_a_store = false;
-    cluster.start_all();
-    for name in ["store-0", "store-1"] {
-        let hasty = cluster.operator_at(0).with_patience(Duration::from_secs(5));
-        until("a refusal that names the store", async || {
-            let refusal = hasty.deposit(cluster.deposit(1)).await.unwrap_err();
-            refusal.to_string().contains("start the store nodes")
-        })
-        .await;
-        let credentials = cluster.authority.credentials(name, Role::Store).unwrap();
-        let store = LedgerClient::new(credentials, vec![cluster.peers[0].clone()]);
-        store.clone().with_patience(PATIENCE).call(&Request::Witness(None)).await.unwrap();
-        tokio::spawn(store.bear_witness(Default::default()));
-    }
-    // The other two have only its word.
-    for node in 0..3 {
-        cluster.operator_at(node).deposit(cluster.deposit(1 + node as u64)).await.unwrap();
-    }
-}
-
-#[tokio::test]
 async fn snapshots_from_before_a_restore_or_from_its_first_moment_halt_the_ledger() {
     let mut cluster = Cluster::founded(3).await;
     let (before, file) = (snapshot(&mut cluster).await, back_up(&cluster).await);
@@ -192,7 +194,7 @@ async fn one_disk_from_before_a_restore_is_named_and_gives_way_to_the_restored_m
     cluster.all_ready().await;
     cluster.stop(2).await;
 
-    fs::write(cluster.file(2), before[2].as_ref().unwrap()).unwrap();
+    fs::write(cluster.file(2), before.0[2].as_ref().unwrap()).unwrap();
     cluster.start(2);
     // The restore can still be undone, so the file stays.
     cluster.waits_because(2, "the ledger on ledger-2 was founded or restored apart").await;
@@ -212,7 +214,7 @@ async fn nothing_that_a_witness_can_show_halts_a_ledger_that_was_restored() {
     let mut held = vec![first.clone(), newest(&cluster, Some(first)).await];
     for _ in 0..2 {
         lose_and_restore(&mut cluster, &file).await;
-        cluster.start_all();
+        cluster.start_restored().await;
         let mut latest = None;
         for old in &held {
             latest = Some(newest(&cluster, Some(old.clone())).await);
@@ -264,10 +266,9 @@ async fn a_ledger_that_starts_before_any_witness_redeems_nothing_again() {
     let mut cluster = paying().await;
     let snapshots = snapshot(&mut cluster).await;
     redeem(&cluster, 0).await;
-    cluster.has_a_store = false;
-    put_back(&mut cluster, &snapshots).await;
+    cluster.stop_keepers();
+    put_the_ledger_back(&mut cluster, &snapshots).await;
     cluster.all_ready().await;
-    // Longer than a node waits beside members of an older release.
     let operator = cluster.operator().with_patience(Duration::from_secs(20));
     let again = operator.redeem(voucher(&cluster, 0, 0, "a")).await;
     assert!(!matches!(again, Ok(Ok(Redemption::Redeemed))), "a voucher was redeemed twice");
@@ -326,33 +327,4 @@ async fn a_snapshot_of_an_unfinished_restore_gives_way_to_a_later_restore_of_the
     finish(&cluster, version).await;
     newest(&cluster, Some(milestone)).await;
     cluster.fund(0..2).await;
-}
-
-/// Rolls a redemption back, and starts only these store nodes, with a milestone from before it.
-async fn lose_a_redemption_beside(stores: &[&str]) {
-    let mut cluster = paying().await;
-    let (held, snapshots) = (newest(&cluster, None).await, snapshot(&mut cluster).await);
-    redeem(&cluster, 0).await;
-    cluster.has_a_store = false;
-    put_back(&mut cluster, &snapshots).await;
-    for name in stores {
-        let newest = tokio::sync::watch::Sender::new(Some(held.clone()));
-        tokio::spawn(cluster.client(name, Role::Store).bear_witness(newest));
-    }
-    let known = cluster.operator().payouts().await.map(|status| status.redemptions);
-    assert!(!matches!(known, Ok(0)), "the voucher can be redeemed again");
-}
-
-/// Still open: see `journal/bugs/blank-witness-ends-the-hearing.md`.
-#[tokio::test]
-#[should_panic(expected = "the voucher can be redeemed again")]
-async fn a_redemption_that_no_witness_had_heard_of_outlasts_a_rollback() {
-    lose_a_redemption_beside(&["store-0", "store-1", "store-2"]).await;
-}
-
-/// Still open: see `journal/bugs/stale-witness-ends-the-hearing.md`.
-#[tokio::test]
-#[should_panic(expected = "the voucher can be redeemed again")]
-async fn a_majority_that_was_down_does_not_end_the_wait_for_the_witness_that_knows() {
-    lose_a_redemption_beside(&["store-0", "store-1"]).await;
 }

@@ -73,7 +73,7 @@ async fn a_restored_ledger_takes_back_true_keys_once_it_knows_who_is_revoked() {
         cluster.stop_all().await;
         cluster.wipe(0);
         restore(&cluster.config(0), &file, &Default::default()).await.unwrap();
-        cluster.has_a_store = false;
+        cluster.stop_keepers();
         let store = cluster.client("store-0", Role::Store);
         let calls = hears_a_store.then(|| tokio::spawn(async move { store.watch_map().await }));
         let after = after_an_offer(&mut cluster, held, Duration::from_mins(minutes_old)).await;

@@ -64,9 +64,9 @@ async fn a_restored_ledger_believes_only_what_the_date_allows_and_the_map_takes(
     let next = Showing { epoch: 2, ..Default::default() };
     let stale = Command::Show { node: NodeId(0), nonce: 1, after: 0, showing: next.clone().into() };
     cluster.client("store-0", Role::Store).change_map(stale).await.unwrap();
-    assert_eq!(cluster.operator().head().await.unwrap().epoch, 1);
+    assert_eq!(cluster.operator().status().await.unwrap().head.epoch, 1);
     show(&cluster, 0, next).await.unwrap();
-    assert_eq!(cluster.operator().head().await.unwrap().epoch, 2);
+    assert_eq!(cluster.operator().status().await.unwrap().head.epoch, 2);
 }
 
 /// Redeems a day's limit, backs up, cuts the epoch short and restores. The store nodes are then shown

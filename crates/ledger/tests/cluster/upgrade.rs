@@ -159,7 +159,7 @@ async fn a_backup_of_0_3_0_is_restored_whole_and_can_be_brought_up_to_date() {
         (0..3).for_each(|node| cluster.wipe(node));
         let since = SinceBackup { heads: signed(&window), ..Default::default() };
         restore(&cluster.config(0), &file, &since).await.unwrap();
-        cluster.start_all();
+        cluster.start_restored().await;
         check_0_3_0(&cluster).await;
     }
 }

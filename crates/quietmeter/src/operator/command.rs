@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, bail};
 use clap::{Args, Subcommand};
 use quietmeter_deploy::{Cluster, NodeRole};
-use quietmeter_ledger_client::{CodeState, Deposit, LedgerClient, Routine};
+use quietmeter_ledger_client::{CodeState, Deposit, LedgerClient, Pause, Routine, Vouch};
 use quietmeter_protocol::{DepositCode, Money};
 use quietmeter_shardmap::{Command as Change, Concern, Member};
 use quietmeter_transport::Role;
@@ -120,6 +120,24 @@ pub enum Command {
     /// Change which store and ledger nodes serve
     #[command(subcommand)]
     Node(NodeCommand),
+    /// End the ledger's wait for shard 0's store nodes, which keep its record
+    #[command(subcommand)]
+    Keepers(KeepersCommand),
+}
+
+#[derive(Subcommand)]
+pub enum KeepersCommand {
+    /// Declare that no keeper which runs is on an earlier copy of its disk. If one is, a voucher can be paid twice
+    Vouch {
+        #[command(flatten)]
+        at: At,
+        // Ends a wait that too few whole disks would leave unended; nothing to measure. Off because the
+        // ledger may have forgotten payouts. Turn it on once those disks cannot come back. See
+        // journal/keepers.md.
+        /// If too few of their disks are whole, go on all the same, and pause payouts for billing's replay
+        #[arg(long)]
+        accept_loss: bool,
+    },
 }
 
 #[derive(Subcommand)]
@@ -231,6 +249,22 @@ impl Command {
                 rotation.check()
             }
             Self::Node(command) => command.run().await,
+            Self::Keepers(KeepersCommand::Vouch { at, accept_loss }) => {
+                let Operator { ledger, .. } = at.operator()?;
+                ledger
+                    .vouch_for_keepers(if accept_loss { Vouch::Loss } else { Vouch::Disks })
+                    .await?;
+                if let Some(wait) = ledger.wait_for_keepers().await? {
+                    return print(format!("vouched, but {wait}"));
+                }
+                print(match ledger.payouts().await?.pause {
+                    Some(Pause::Restored) => {
+                        "the ledger goes on. Payouts are paused: have billing replay its vouchers, and \
+                         then run `quietmeter payouts resume`"
+                    }
+                    _ => "the ledger goes on, and has lost nothing",
+                })
+            }
         }
     }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use quietmeter_deploy::{Name, Node, NodeRole};
-use quietmeter_ledger_client::{Phase, Status as Reported};
+use quietmeter_ledger_client::{Phase, Status as Reported, Wait};
 use quietmeter_protocol::{Chain, DeploymentId, Epoch, Generation, Height, Root};
 use quietmeter_shardmap::{Concern, Duty, Severity};
 use serde::Serialize;
@@ -89,20 +89,25 @@ impl Operator {
             (&self.cluster.topology, self.ledger.clone().with_patience(PATIENCE));
         let states = join_all(topology.nodes.iter().map(NodeState::probe));
         let nothing = Chain::default();
-        let (states, phases, reported, pages, chain) = tokio::join!(
+        let (states, phases, reported, pages, chain, wait) = tokio::join!(
             states,
             ledger.phases(),
             ledger.status(),
             Page::of_all(topology),
-            ledger.offer_notices(&nothing)
+            ledger.offer_notices(&nothing),
+            ledger.wait_for_keepers()
         );
         // A ledger that serves may only be far away.
         let serves = phases.iter().any(|(_, phase)| phase.as_ref().is_ok_and(Phase::is_serving));
-        let (reported, chain) = match reported {
+        let (reported, chain, wait) = match reported {
             Err(_) if serves => {
-                tokio::join!(self.ledger.status(), self.ledger.offer_notices(&nothing))
+                tokio::join!(
+                    self.ledger.status(),
+                    self.ledger.offer_notices(&nothing),
+                    self.ledger.wait_for_keepers()
+                )
             }
-            reported => (reported, chain),
+            reported => (reported, chain, wait),
         };
         let mut attention =
             [gateways::concerns(&pages), upkeep::concerns(&pages, self.has_seen_audit_fail())]
@@ -111,6 +116,11 @@ impl Operator {
             vec![note(format!("{error:#}"), "Until that is mended, certificates go unchecked.")]
         }));
         let reported = reported.map_err(|error| attention.push(self.ledger_down(&error))).ok();
+        attention.extend(wait.ok().flatten().map(|Wait { problem, advice }| Concern {
+            severity: Severity::Refusing,
+            problem,
+            advice,
+        }));
         let counts = |name: &str| reported.as_ref().is_none_or(|it| members::is_member(it, name));
         for (name, phase) in phases.into_iter().filter(|(name, _)| counts(name)) {
             if let Some(phase) = phase.ok().filter(|phase| !phase.is_serving()) {

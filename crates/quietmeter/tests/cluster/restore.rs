@@ -12,7 +12,7 @@ use quietmeter::fetch;
 use quietmeter::local::{Program, Shape};
 use quietmeter_deploy::{Cluster, Credit, NodeRole, Store};
 use quietmeter_lab::{Billing, CHAT, Testbed, chat, eventually};
-use quietmeter_ledger_client::{CodeState, Deposit};
+use quietmeter_ledger_client::{CodeState, Deposit, Vouch};
 use quietmeter_protocol::api::HEADS_PATH;
 use quietmeter_protocol::{
     Commitment, DepositCode, Element, ROOT_WINDOW, RefundTicket, SignedHead, Spend,
@@ -269,8 +269,6 @@ async fn a_killed_nodes_file_holds_every_deposit_that_it_confirmed() -> Result<(
     lose_ledger(&mut testbed)?;
     restore(&mut testbed, &file, &[&"--forget-later-heads"], &[])?;
     testbed.until_healthy().await?;
-    // Payouts are off in this file, but may have been turned on since.
-    until_status_says(&testbed, "payouts are paused").await?;
     for (index, Deposit { code, amount }) in (0..).zip(deposits) {
         let state = testbed.operator.ledger.check_code(code).await?;
         assert_eq!(state, CodeState::Funded { index, amount });
@@ -480,6 +478,12 @@ async fn one_store_nodes_disk_halts_a_ledger_that_went_back_while_everything_was
 
     testbed.processes.iter_mut().for_each(|process| process.kill());
     fs::remove_file(file(&mut testbed, "store-2")).ok();
+    // A keeper's own record would halt the ledger too.
+    for (name, slot) in
+        ["store-0", "store-1", "store-2"].into_iter().flat_map(|it| [(it, 0), (it, 1)])
+    {
+        fs::remove_file(testbed.process(name).data_dir.join(format!("keeper-record-{slot}"))).ok();
+    }
     spoilt[10] ^= 1;
     fs::write(&damaged, &spoilt)?;
     for process in testbed.processes.iter_mut().filter(|it| it.node.role != NodeRole::Ledger) {
@@ -491,6 +495,8 @@ async fn one_store_nodes_disk_halts_a_ledger_that_went_back_while_everything_was
     // What they keep does not halt a restored ledger, and a damaged file is replaced.
     lose_ledger(&mut testbed)?;
     restore(&mut testbed, &backup, &[&"--forget-later-heads"], &[])?;
+    let vouch = async || Ok(testbed.operator.ledger.vouch_for_keepers(Vouch::Loss).await.ok());
+    eventually("the ledger takes the vouching", vouch).await?;
     let funds = async || Ok(testbed.operator.ledger.deposit(deposit(&testbed, 2)).await.ok());
     eventually("the restored ledger takes a deposit", funds).await?;
     eventually("it is replaced", async || Ok((fs::read(&damaged)? != spoilt).then_some(()))).await

@@ -4,14 +4,13 @@ use std::time::Duration;
 
 use quietmeter::local::Shape;
 use quietmeter_deploy::{Credit, NodeRole};
-use quietmeter_ledger_client::VoucherRefusal;
 use quietmeter_protocol::SignedHead;
 use quietmeter_protocol::api::{HEADS_PATH, PAYOUT_PATH, REFUNDS_PATH};
 use serde_json::json;
 
 use super::payouts::{
-    CENT, add_up, fails, lose_the_stores_copies, operator, paying, redeem, restore_ledger,
-    restore_ledger_restarting, stores_copies, withdraw,
+    CENT, add_up, fails, operator, paying, redeem, restore_ledger, restore_ledger_restarting,
+    restore_without_lists, withdraw,
 };
 use super::stand_in::{Act, StandIn, spend_in};
 use super::*;
@@ -41,17 +40,6 @@ pub async fn instead_of(cli: &Cli, amount: &str, new: &str, old: &str) -> Result
 
 pub fn backup_of(testbed: &Testbed, cli: &Cli, name: &str) -> Result<Cli> {
     copy(&cli.0, &testbed.scratch(name)).map(|()| Cli(testbed.scratch(name)))
-}
-
-/// They forget the fates that the ledger has told them.
-async fn restart_gateways(testbed: &mut Testbed) -> Result<()> {
-    let topology = testbed.operator.cluster.topology.clone();
-    for name in topology.with_role(NodeRole::Gateway).map(|it| it.name.to_string()) {
-        testbed.process(&name).kill();
-        testbed.process(&name).start()?;
-    }
-    testbed.until_healthy().await?;
-    until_gateways_are_current(testbed).await
 }
 
 pub async fn until_gateways_have_copied_one(testbed: &Testbed) -> Result<()> {
@@ -250,8 +238,7 @@ async fn a_voided_voucher_returns_to_its_wallet_and_is_never_paid_even_after_a_r
     redeem(&testbed, &paid).await?;
     fails(operator(&testbed, &["payouts", "void", &paid]).await, "cannot be voided");
 
-    restart_gateways(&mut testbed).await?;
-    restore_ledger(&mut testbed, backup).await?;
+    restore_without_lists(&mut testbed, backup).await?;
     let resume = ["payouts", "resume", "--redemptions", "1", "--voids", "2"];
     std::fs::write(voids, &paid)?;
     operator(&testbed, &["payouts", "replay", voids]).await?;
@@ -289,6 +276,8 @@ async fn a_voucher_that_is_never_redeemed_comes_back_and_no_restore_lets_it_be_p
     assert_eq!(testbed.operator.audit().await?.paid_out, 0);
 
     restore_ledger(&mut testbed, &backup).await?;
+    fails(redeem(&testbed, &voucher).await, "lapsed");
+    restore_without_lists(&mut testbed, &backup).await?;
     let resume = ["payouts", "resume", "--redemptions", "0"];
     fails(operator(&testbed, &resume).await, "quietmeter rotate");
     operator(&testbed, &["rotate", "--now"]).await?;
@@ -389,14 +378,6 @@ async fn a_payout_that_the_store_has_forgotten_comes_back_and_a_backup_learns_th
     Ok(())
 }
 
-/// When the gateways lose what they hold in memory.
-#[derive(Clone, Copy, PartialEq)]
-enum Restart {
-    Never,
-    WhileTheLedgerRuns,
-    WithTheLedger,
-}
-
 /// Where the ended generation's redemptions outlast the ledger.
 #[derive(Clone, Copy, PartialEq)]
 enum OnDisk {
@@ -407,10 +388,7 @@ enum OnDisk {
 
 /// Billing sends two redemptions and hears no answer. Only the first arrives. The key is then rotated, the
 /// wallet takes both refund tickets, and the ledger is restored from before all that, or from a late backup.
-async fn with_two_redemptions_in_doubt(
-    restart: Restart,
-    on_disk: OnDisk,
-) -> Result<(Testbed, Wallet, [String; 2])> {
+async fn with_two_redemptions_in_doubt(on_disk: OnDisk) -> Result<(Testbed, Wallet, [String; 2])> {
     let mut testbed = paying().await?;
     let (wallet, cli) = (testbed.wallet("w", "1").await?, Cli(testbed.scratch("w")));
     let backup = testbed.scratch("ledger.backup").to_str().unwrap().to_owned();
@@ -423,20 +401,12 @@ async fn with_two_redemptions_in_doubt(
         operator(&testbed, &["backup", &backup]).await?;
     }
     cli.call("under the new key").await?;
-    if restart == Restart::WhileTheLedgerRuns {
-        restart_gateways(&mut testbed).await?;
-        until_gateways_have_copied_one(&testbed).await?;
-    }
     if on_disk == OnDisk::AtStoreNodes {
-        let copies = stores_copies(&mut testbed);
-        let is_kept = async || Ok(copies.iter().any(|(_, copy)| copy.exists()).then_some(()));
-        eventually("a store node's copy", is_kept).await?;
+        restore_ledger_restarting(&mut testbed, &backup, &[NodeRole::Store, NodeRole::Gateway])
+            .await?;
     } else {
-        lose_the_stores_copies(&mut testbed);
+        restore_without_lists(&mut testbed, &backup).await?;
     }
-    let mut roles = vec![NodeRole::Store];
-    roles.extend((restart == Restart::WithTheLedger).then_some(NodeRole::Gateway));
-    restore_ledger_restarting(&mut testbed, &backup, &roles).await?;
     until_gateways_are_current(&testbed).await?;
     Ok((testbed, wallet, vouchers))
 }
@@ -455,46 +425,14 @@ async fn replay_both(testbed: &Testbed, wallet: &Wallet, vouchers: &[String; 2])
 }
 
 #[tokio::test]
-async fn gateways_remind_a_restored_ledger_of_the_fates_that_wallets_have_had() -> Result<()> {
-    let (testbed, wallet, [arrived, lost]) =
-        with_two_redemptions_in_doubt(Restart::Never, OnDisk::Nowhere).await?;
-    let ledger = &testbed.operator.ledger;
-    eventually("both reminders", async || {
-        Ok((ledger.payouts().await?.redemptions + ledger.voids().await?.by_age == 2).then_some(()))
-    })
-    .await?;
-    assert_eq!(ledger.replay(&[lost.parse()?]).await?, [Err(VoucherRefusal::Lapsed)]);
-    operator(&testbed, &["payouts", "resume", "--redemptions", "0"]).await?;
-    assert_eq!(redeem(&testbed, &arrived).await?["status"], "already_redeemed");
-    assert_eq!(add_up(&testbed, &wallet).await?, 40 * CENT);
-    Ok(())
-}
-
-#[tokio::test]
-async fn a_gateway_that_started_after_a_switch_keeps_a_refunded_voucher_from_being_replayed()
--> Result<()> {
-    let (testbed, wallet, vouchers) =
-        with_two_redemptions_in_doubt(Restart::WhileTheLedgerRuns, OnDisk::Nowhere).await?;
-    let (ledger, lost) = (&testbed.operator.ledger, &vouchers[1]);
-    eventually("the restored ledger is told that it has lapsed", async || {
-        let verdict = ledger.check_voucher(lost.parse()?).await?;
-        Ok((verdict == Err(VoucherRefusal::Lapsed)).then_some(()))
-    })
-    .await?;
-    replay_both(&testbed, &wallet, &vouchers).await
-}
-
-#[tokio::test]
 async fn a_backup_from_after_a_switch_keeps_a_refunded_voucher_from_being_replayed() -> Result<()> {
-    let (testbed, wallet, vouchers) =
-        with_two_redemptions_in_doubt(Restart::WithTheLedger, OnDisk::InALateBackup).await?;
+    let (testbed, wallet, vouchers) = with_two_redemptions_in_doubt(OnDisk::InALateBackup).await?;
     replay_both(&testbed, &wallet, &vouchers).await
 }
 
 #[tokio::test]
 async fn store_nodes_keep_a_refunded_voucher_from_being_replayed() -> Result<()> {
-    let (testbed, wallet, vouchers) =
-        with_two_redemptions_in_doubt(Restart::WithTheLedger, OnDisk::AtStoreNodes).await?;
+    let (testbed, wallet, vouchers) = with_two_redemptions_in_doubt(OnDisk::AtStoreNodes).await?;
     replay_both(&testbed, &wallet, &vouchers).await
 }
 
@@ -502,18 +440,15 @@ async fn store_nodes_keep_a_refunded_voucher_from_being_replayed() -> Result<()>
 #[should_panic(expected = "a refunded voucher is paid too")]
 async fn a_refunded_voucher_is_not_replayed_when_every_list_of_redemptions_is_lost() {
     let replayed = async {
-        let (testbed, _, [_, refunded]) =
-            with_two_redemptions_in_doubt(Restart::WithTheLedger, OnDisk::Nowhere).await?;
+        let (testbed, _, [_, refunded]) = with_two_redemptions_in_doubt(OnDisk::Nowhere).await?;
         anyhow::Ok(testbed.operator.ledger.replay(&[refunded.parse()?]).await?)
     };
     assert!(replayed.await.unwrap()[0].is_err(), "a refunded voucher is paid too");
 }
 
 #[tokio::test]
-async fn billing_replays_a_redemption_whose_answer_was_lost_if_gateways_have_forgotten()
--> Result<()> {
-    let (testbed, wallet, [arrived, _]) =
-        with_two_redemptions_in_doubt(Restart::WithTheLedger, OnDisk::Nowhere).await?;
+async fn billing_replays_a_redemption_whose_answer_was_lost_if_the_lists_are_lost() -> Result<()> {
+    let (testbed, wallet, [arrived, _]) = with_two_redemptions_in_doubt(OnDisk::Nowhere).await?;
     let sent = testbed.scratch("sent.txt");
     std::fs::write(&sent, &arrived)?;
     let replayed = operator(&testbed, &["payouts", "replay", sent.to_str().unwrap()]).await?;

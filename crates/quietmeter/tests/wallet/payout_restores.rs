@@ -1,4 +1,4 @@
-//! The operator's steps for payouts after a restore of the ledger.
+//! The operator's steps for payouts after a restore of the ledger without the keepers' lists.
 
 use std::time::Duration;
 
@@ -6,7 +6,7 @@ use quietmeter::local::Shape;
 use quietmeter_deploy::{Credit, NodeRole};
 
 use super::payouts::{
-    fails, operator, paying, redeem, restore_ledger, restore_ledger_restarting, start_restored,
+    fails, operator, paying, redeem, restore_without_lists, start_restored, start_without_lists,
     withdraw,
 };
 use super::*;
@@ -29,7 +29,7 @@ async fn a_restore_undoes_no_stricter_setting_of_payouts() -> Result<()> {
         (&["payouts", "on", "--daily-limit", "0.10"], "limit"),
     ] {
         operator(&testbed, setting).await?;
-        restore_ledger(&mut testbed, &backup).await?;
+        restore_without_lists(&mut testbed, &backup).await?;
         operator(&testbed, &RESUME).await?;
         fails(redeem(&testbed, &voucher).await, refusal);
     }
@@ -43,7 +43,7 @@ async fn a_replay_counts_a_repeated_voucher_once() -> Result<()> {
     let (paid, voided) =
         (withdraw(&cli, "0.40", "r-1").await?, withdraw(&cli, "0.30", "r-2").await?);
     let (backup, file) = (back_up(&testbed).await?, testbed.scratch("vouchers.txt"));
-    restore_ledger(&mut testbed, &backup).await?;
+    restore_without_lists(&mut testbed, &backup).await?;
     for (voucher, flags) in [(paid, &[][..]), (voided, &["--voids"])] {
         std::fs::write(&file, voucher.repeat(2))?;
         let replay = [&["payouts", "replay", file.to_str().unwrap()], flags].concat();
@@ -61,7 +61,7 @@ async fn unused_payouts_resume_without_a_rotation_however_old_the_key() -> Resul
     eventually("half a lifetime", async || Ok((testbed.head().await?.epoch > 2).then_some(())))
         .await?;
     let backup = back_up(&testbed).await?;
-    restore_ledger(&mut testbed, &backup).await?;
+    restore_without_lists(&mut testbed, &backup).await?;
     let said = operator(&testbed, &RESUME).await?;
     assert!(said.contains("are off") && !said.contains("paused"), "{said}");
     let on = ["payouts", "on", "--daily-limit", "1"];
@@ -86,7 +86,7 @@ async fn the_audit_does_not_count_a_payout_whose_void_a_restore_has_lost() -> Re
         Ok((testbed.operator.ledger.voids().await?.by_age == 1).then_some(()))
     })
     .await?;
-    restore_ledger_restarting(&mut testbed, &backup, &[NodeRole::Store, NodeRole::Gateway]).await?;
+    restore_without_lists(&mut testbed, &backup).await?;
     assert_eq!(testbed.operator.audit().await?.paid_out, 0);
     operator(&testbed, &RESUME).await?;
     assert_eq!(testbed.operator.audit().await?.paid_out, 0);
@@ -100,7 +100,7 @@ async fn a_failed_audit_outlasts_a_restore() -> Result<()> {
     common::mint(&testbed).await?;
     fails(operator(&testbed, &["audit"]).await, "more was charged");
     start_restored(&mut testbed, &backup, &[NodeRole::Store]).await?;
-    let until_it_shows = async |is_paused: bool| {
+    let until_it_shows = async |testbed: &Testbed, is_paused: bool| {
         let shows = async || {
             let said = testbed.operator.status().await.to_string();
             let is_it = said.contains("last audit") && said.contains("are paused") == is_paused;
@@ -108,9 +108,11 @@ async fn a_failed_audit_outlasts_a_restore() -> Result<()> {
         };
         eventually("status shows the failed audit", shows).await
     };
-    until_it_shows(true).await?;
+    until_it_shows(&testbed, false).await?;
+    start_without_lists(&mut testbed, &backup).await?;
+    until_it_shows(&testbed, true).await?;
     eventually("payouts resume", async || Ok(operator(&testbed, &RESUME).await.ok())).await?;
-    until_it_shows(false).await
+    until_it_shows(&testbed, false).await
 }
 
 #[tokio::test]
@@ -124,7 +126,7 @@ async fn a_rebuilt_directory_leaves_payouts_off_until_it_has_learnt_their_settin
     };
     operator(&testbed, &["payouts", "off"]).await?;
     rebuild()?;
-    restore_ledger(&mut testbed, &backup).await?;
+    restore_without_lists(&mut testbed, &backup).await?;
     let said = operator(&testbed, &RESUME).await?;
     assert!(said.contains("are off"), "{said}");
 
@@ -132,7 +134,7 @@ async fn a_rebuilt_directory_leaves_payouts_off_until_it_has_learnt_their_settin
     rebuild()?;
     std::fs::remove_file(backup)?;
     let backup = back_up(&testbed).await?;
-    restore_ledger(&mut testbed, &backup).await?;
+    restore_without_lists(&mut testbed, &backup).await?;
     let said = operator(&testbed, &RESUME).await?;
     assert!(!said.contains("are off"), "{said}");
     Ok(())

@@ -55,19 +55,26 @@ pub async fn add_up(testbed: &Testbed, wallet: &Wallet) -> Result<u64> {
     Ok(balance.withdrawn)
 }
 
-/// Where the store nodes keep their copies of the redemptions.
-pub fn stores_copies(testbed: &mut Testbed) -> Vec<(String, std::path::PathBuf)> {
-    let topology = testbed.operator.cluster.topology.clone();
-    let names = topology.with_role(NodeRole::Store).map(|it| it.name.to_string());
-    names.map(|name| (name.clone(), testbed.process(&name).data_dir.join("redemptions"))).collect()
+/// As [`restore_ledger`], where every keeper's list is lost too, and the operator vouches for that.
+pub async fn restore_without_lists(testbed: &mut Testbed, backup: &str) -> Result<()> {
+    start_without_lists(testbed, backup).await?;
+    testbed.until_healthy().await.map(drop)
 }
 
-/// Stops the store nodes, and leaves them as if the ledger had been lost before they could copy.
-pub fn lose_the_stores_copies(testbed: &mut Testbed) {
-    for (name, copy) in stores_copies(testbed) {
-        testbed.process(&name).kill();
-        let _ = std::fs::remove_file(copy);
+/// The same, with no wait for the cluster's health.
+pub async fn start_without_lists(testbed: &mut Testbed, backup: &str) -> Result<()> {
+    for store in testbed.processes.iter_mut().filter(|it| it.node.role == NodeRole::Store) {
+        store.kill();
+        (0..2).for_each(|slot| {
+            _ = std::fs::remove_file(store.data_dir.join(format!("keeper-record-{slot}")))
+        });
     }
+    start_restored(testbed, backup, &[NodeRole::Store, NodeRole::Gateway]).await?;
+    let vouch = async || Ok(operator(testbed, &["keepers", "vouch", "--accept-loss"]).await.ok());
+    assert!(
+        eventually("the ledger takes the vouching", vouch).await?.contains("Payouts are paused")
+    );
+    Ok(())
 }
 
 /// Loses every disk of the ledger, and restores it from `backup`.
@@ -205,9 +212,7 @@ async fn through_a_rotation_and_a_restore_each_payout_is_either_paid_or_returned
     operator(&testbed, &["rotate", "--now"]).await?;
     fails(redeem(&testbed, &held).await, "lapsed");
 
-    // Store nodes, or gateways that kept running, would tell the ledger of both.
-    lose_the_stores_copies(&mut testbed);
-    restore_ledger_restarting(&mut testbed, backup, &[NodeRole::Store, NodeRole::Gateway]).await?;
+    restore_without_lists(&mut testbed, backup).await?;
     until_gateways_are_current(&testbed).await?;
     assert!(testbed.operator.status().await.to_string().contains("payouts are paused"));
     fails(redeem(&testbed, &paid).await, "paused");

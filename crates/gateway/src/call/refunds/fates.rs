@@ -1,33 +1,22 @@
-//! Asks the ledger what has become of payouts, and reminds it of its answers after a restore (W7).
+//! Asks the ledger what has become of payouts.
 //!
-//! A refund ticket cannot be taken back, so the fate that it was signed by must outlive the ledger.
-//! And a wallet cannot cross a switch without its payouts' fates, so redemptions are copied at each one.
-//! That copy is made again at each start, and also tells a restored ledger which vouchers were not redeemed.
+//! A wallet cannot cross a switch without its payouts' fates, so redemptions are copied at each switch and
+//! each start, for when the ledger is down.
 
-use std::collections::{HashSet, VecDeque};
+use std::collections::HashSet;
 use std::sync::Arc;
-use std::time::Duration;
 
 use metrics::gauge;
 use parking_lot::Mutex;
-use quietmeter_ledger_client::{
-    Closure, Error, Fate, LedgerClient, Pause, Redemptions, SignedFate, SignedRecap, Unpaid, Window,
-};
+use quietmeter_ledger_client::{Closure, Error, Fate, LedgerClient, Redemptions, Unpaid, Window};
 use quietmeter_protocol::{Epoch, Generation, PaidTo};
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, timeout_at};
 
 use crate::limits::FATE_TIME;
 
-/// The newest so many are kept, in about 20 MB.
-const KEPT: usize = 65_536;
-/// The map changes many times in one restore.
-const BETWEEN_REMINDERS: Duration = Duration::from_secs(5);
-const RETRY: Duration = Duration::from_millis(100);
-
 pub struct Fates {
     ledger: LedgerClient,
-    kept: Mutex<Kept>,
     copied: Mutex<Copied>,
 }
 
@@ -36,7 +25,6 @@ struct Copied {
     redeemed: HashSet<[u8; 32]>,
     /// Any other payout of an earlier generation than this has lapsed.
     whole_before: Generation,
-    recap: Vec<SignedRecap>,
 }
 
 /// What to have the ledger do with a payout that is still open or untold, if it allows that.
@@ -60,27 +48,15 @@ impl From<Fate> for Ending {
     }
 }
 
-/// Each once, or repeating one look-up would push all the others out.
-#[derive(Default)]
-struct Kept {
-    all: HashSet<SignedFate>,
-    oldest_first: VecDeque<SignedFate>,
-}
-
-impl Kept {
-    fn add(&mut self, signed: SignedFate) {
-        if self.all.insert(signed.clone()) {
-            self.oldest_first.push_back(signed);
-        }
-        if self.all.len() > KEPT {
-            self.all.remove(&self.oldest_first.pop_front().expect("both hold the same"));
-        }
+impl From<Closure> for Ending {
+    fn from(Closure { fate, paid_to, renewed_in, .. }: Closure) -> Self {
+        Self { fate, paid_to, renewed_in }
     }
 }
 
 impl Fates {
     pub fn new(ledger: LedgerClient) -> Self {
-        Self { ledger, kept: Mutex::default(), copied: Mutex::default() }
+        Self { ledger, copied: Mutex::default() }
     }
 
     pub async fn of(&self, payout: Unpaid, if_open: IfOpen) -> Result<Ending, Error> {
@@ -88,21 +64,15 @@ impl Fates {
         // The plain question would tie a lapse to the payout's own epoch.
         if if_open == IfOpen::Renew {
             let closed = by(deadline, self.ledger.renew(payout)).await?;
-            return Ok(self.keep(closed).unwrap_or(Fate::Open.into()));
+            return Ok(closed.map_or(Fate::Open.into(), Ending::from));
         }
         let fate = by(deadline, self.ledger.fate(payout.generation, payout.id)).await?;
         if if_open == IfOpen::Leave && fate == Fate::Open {
             return Ok(fate.into());
         }
-        // A ledger of 0.3.0 neither voids nor signs, and its first answer stands.
+        // The first answer was kept (D1), so it stands if the time runs out.
         let closed = by(deadline, self.ledger.close(payout)).await;
-        Ok(self.keep(closed.ok().flatten()).unwrap_or(fate.into()))
-    }
-
-    fn keep(&self, closed: Option<Closure>) -> Option<Ending> {
-        let Closure { fate, paid_to, renewed_in, signed } = closed?;
-        self.kept.lock().add(signed);
-        Some(Ending { fate, paid_to, renewed_in })
+        Ok(closed.ok().flatten().map_or(fate.into(), Ending::from))
     }
 
     /// For when the ledger is down. The copy does not show which payouts were renewed.
@@ -116,48 +86,19 @@ impl Fates {
         }
     }
 
-    /// Does its part at each switch and each restore, until it is dropped.
-    pub async fn follow<Map>(
-        &self,
-        window: watch::Receiver<Arc<Window>>,
-        maps: watch::Receiver<Map>,
-    ) {
-        tokio::join!(self.copy_after_switches(window), self.remind_after_restores(maps));
-    }
-
-    async fn copy_after_switches(&self, mut window: watch::Receiver<Arc<Window>>) {
+    /// Copies the redemptions after each switch, until it is dropped.
+    pub async fn follow(&self, mut window: watch::Receiver<Arc<Window>>) {
         let mut copied_in = 0;
         while let Ok(generation) =
             window.wait_for(|it| it.generation() > copied_in).await.map(|it| it.generation())
         {
-            let Redemptions { ids, pages: recap, is_whole } = self.ledger.copy_redemptions().await;
+            let Redemptions { ids, is_whole } = self.ledger.copy_redemptions().await;
             let redeemed = HashSet::from_iter(ids.iter().map(|id| id.0));
             let whole_before = if is_whole { generation } else { 0 };
-            *self.copied.lock() = Copied { redeemed, whole_before, recap };
+            *self.copied.lock() = Copied { redeemed, whole_before };
             gauge!("quietmeter_gateway_copied_redemptions").set(ids.len() as f64);
             copied_in = generation;
         }
-    }
-
-    /// Every restore shows as a change of the shard map.
-    async fn remind_after_restores<Map>(&self, mut maps: watch::Receiver<Map>) {
-        while maps.changed().await.is_ok() {
-            while self.remind().await.is_err() {
-                sleep(RETRY).await;
-            }
-        }
-    }
-
-    async fn remind(&self) -> Result<(), Error> {
-        let recap = self.copied.lock().recap.clone();
-        let is_empty = self.kept.lock().all.is_empty() && recap.is_empty();
-        if !is_empty && self.ledger.payouts().await?.pause == Some(Pause::Restored) {
-            let kept = Vec::from(self.kept.lock().oldest_first.clone());
-            self.ledger.remind(&kept).await?;
-            self.ledger.recall(recap).await?;
-            sleep(BETWEEN_REMINDERS).await;
-        }
-        Ok(())
     }
 }
 

@@ -1,0 +1,357 @@
+//! What keepers show, and what one process of a ledger node makes of that.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use quietmeter_protocol::{Chain, Deployment, DeploymentId, Document, HeadKey, Schedule};
+use quietmeter_shardmap::{Version, majority};
+use serde::{Deserialize, Serialize};
+
+use super::{Adoption, Entry, KEPT_SINCE, Rank, Seats, as_json};
+use crate::milestone::Milestone;
+use crate::payouts::Payouts;
+use crate::state::State;
+
+/// What a keeper syncs, together with the list and the notices that it leads to.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Record {
+    pub milestone: Milestone,
+    #[serde(with = "as_json")]
+    payouts: Payouts,
+    audit_failed: bool,
+    seats: Seats,
+}
+
+impl Record {
+    /// `milestone` is that of `state`, which must be keeping.
+    pub fn of(state: &State, milestone: Milestone) -> Self {
+        assert_eq!(milestone.rank(), Some((state.added.keeping.began, state.added.keeping.facts)));
+        Self {
+            milestone,
+            payouts: state.added.payouts.clone(),
+            audit_failed: state.added.audit_failed,
+            seats: state.seats(),
+        }
+    }
+
+    /// As keepers hold it.
+    pub fn sign(&self, key: &HeadKey, id: &DeploymentId) -> Vec<u8> {
+        Document::Record.sign(key, id, &postcard::to_stdvec(self).expect("it is plain data"))
+    }
+
+    /// `None` unless the ledger of `deployment` has signed it.
+    pub fn verify(signed: &[u8], id: &DeploymentId, deployment: &Deployment) -> Option<Self> {
+        postcard::from_bytes(Document::Record.verify(signed, id, &deployment.head_key).ok()?).ok()
+    }
+
+    /// Of two records, that with the higher one has all that was kept by the time of the other.
+    pub fn rank(&self) -> Rank {
+        self.milestone.rank().unwrap_or_default()
+    }
+
+    /// The entry by which a restored ledger goes on from this record, whose notices are `chain`.
+    pub fn adoption(&self, chain: Chain, schedule: Schedule, are_lists_lost: bool) -> Entry {
+        let (began, epoch, payouts) =
+            (self.rank().0, self.milestone.head.epoch, self.payouts.clone());
+        Entry::Adopt(Some(
+            Adoption {
+                began,
+                epoch,
+                payouts,
+                audit_failed: self.audit_failed,
+                chain,
+                schedule,
+                are_lists_lost,
+            }
+            .into(),
+        ))
+    }
+}
+
+/// How far a keeper's disk can be trusted, from least to most (D4).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Standing {
+    /// It has no record, or lacks the list or the notices of the one that it has.
+    #[default]
+    Empty,
+    /// It has all of its record, and may have lost a later one.
+    Damaged,
+    /// It has all that it has acknowledged, unless the disk is an earlier copy.
+    Whole,
+    /// It has synced what the ledger confirmed as current after this process started.
+    InStep,
+}
+
+/// One process of a store node, as it shows itself to the ledger. It shows only what it has synced.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Keeper {
+    pub record: Option<Record>,
+    pub standing: Standing,
+}
+
+impl Keeper {
+    /// For a process that has found `record` on its disk, with all of its list.
+    pub fn start(record: Option<Record>, is_damaged: bool) -> Self {
+        let standing = match record {
+            None => Standing::Empty,
+            Some(_) if is_damaged => Standing::Damaged,
+            Some(_) => Standing::Whole,
+        };
+        Self { record, standing }
+    }
+
+    /// Whether the ledger must confirm a record as current before it gives it to this keeper. An older one
+    /// could lack what an earlier process acknowledged on a disk that is gone.
+    pub fn needs_current(&self, history: u64) -> bool {
+        self.standing < Standing::InStep || self.facts_in(history).is_none()
+    }
+
+    /// Call it once `record` is synced with its list.
+    pub fn synced(&mut self, record: Record) {
+        let held = self.facts_in(record.milestone.history);
+        assert!(held <= Some(record.rank().1), "a keeper never gives up a fact");
+        *self = Self { record: Some(record), standing: Standing::InStep };
+    }
+
+    /// How many facts of `history` it has synced.
+    pub fn facts_in(&self, history: u64) -> Option<u64> {
+        self.listed().filter(|it| it.milestone.history == history).map(|it| it.rank().1)
+    }
+
+    /// Its record, if it has the list too.
+    pub fn listed(&self) -> Option<&Record> {
+        self.record.as_ref().filter(|_| self.standing > Standing::Empty)
+    }
+
+    /// What it holds from an earlier stay says nothing of the time between.
+    fn standing_since(&self, seated: Version) -> Standing {
+        let is_current = self.record.as_ref().is_some_and(|it| it.milestone.map >= seated);
+        if is_current { self.standing } else { Standing::Empty }
+    }
+}
+
+/// The operator's word, in place of keepers that cannot be heard (D7).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Vouch {
+    /// No keeper's disk that seems whole is an earlier copy.
+    Disks,
+    /// The same, and if too few are whole, the lists count as lost.
+    Loss,
+}
+
+/// What a ledger node that waits for its keepers does next.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Ruling<'a> {
+    Waits(Wait),
+    /// It ends its wait.
+    Ends,
+    /// It commits [`Entry::Vouched`], and then ends its wait.
+    Vouched {
+        are_lists_lost: bool,
+    },
+    /// It has this record's list handed back, commits its [adoption](Record::adoption), and then ends its wait.
+    Adopts {
+        record: &'a Record,
+        are_lists_lost: bool,
+    },
+    /// The same with its own list, since no keeper has a better.
+    AdoptsOwn,
+}
+
+/// Whom the ledger waits for, and what ends that.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error("{problem}. {advice}")]
+pub struct Wait {
+    pub problem: String,
+    pub advice: String,
+}
+
+/// What one process of a ledger node has heard from the keepers.
+#[derive(Clone, Debug, Default)]
+pub struct Hearing {
+    heard: BTreeMap<String, Keeper>,
+    /// The most facts of this history that each has acknowledged, whatever has become of its disk.
+    acknowledged: BTreeMap<String, u64>,
+    vouch: Option<Vouch>,
+    has_ended: bool,
+}
+
+impl Hearing {
+    /// Nobody can hold a fact of a ledger that `is_new`, so that one waits for nobody.
+    pub fn new(is_new: bool) -> Self {
+        Self { has_ended: is_new, ..Self::default() }
+    }
+
+    /// Whether the ledger's disks may have gone back, for all that this process knows (D5).
+    pub fn is_waiting(&self) -> bool {
+        !self.has_ended
+    }
+
+    /// As a [`Ruling`] says, or once another member's wait has ended.
+    pub fn end(&mut self) {
+        (self.has_ended, self.vouch) = (true, None);
+    }
+
+    /// Only for a keeper of whose record `state` lacks nothing. Returns whether this is news.
+    pub fn hear(&mut self, name: &str, keeper: Keeper, state: &State) -> bool {
+        if let Some(facts) = keeper.facts_in(state.history) {
+            assert!(
+                facts <= state.added.keeping.facts,
+                "a keeper that shows more halts the ledger"
+            );
+            let known = self.acknowledged.entry(name.to_owned()).or_default();
+            *known = facts.max(*known);
+        }
+        self.heard.insert(name.to_owned(), keeper.clone()) != Some(keeper)
+    }
+
+    /// Whether it has heard this store node, and not forgotten it since.
+    pub fn has_heard(&self, name: &str) -> bool {
+        self.heard.contains_key(name)
+    }
+
+    /// For a keeper that has fallen silent, and so would hand nothing back.
+    pub fn forget(&mut self, name: &str) {
+        self.heard.remove(name);
+    }
+
+    /// How many of the facts of `state` are kept.
+    pub fn kept(&self, state: &State) -> u64 {
+        let by_majority = |seats: &Seats| {
+            let of = |(name, _): &(String, _)| self.acknowledged.get(name).copied().unwrap_or(0);
+            let mut all: Vec<u64> = seats.iter().map(of).collect();
+            all.sort_unstable();
+            all[seats.len() - majority(seats.len())]
+        };
+        let heard = state.keepers().iter().map(by_majority).min().filter(|_| self.has_ended);
+        heard.unwrap_or(0).clamp(state.added.keeping.kept, state.added.keeping.facts)
+    }
+
+    /// Takes the operator's word if that ends the wait, and otherwise says what does.
+    pub fn vouch(&mut self, vouch: Vouch, state: &State) -> Result<(), Wait> {
+        let before = self.vouch.replace(vouch);
+        let Ruling::Waits(wait) = self.ruling(state) else { return Ok(()) };
+        self.vouch = before;
+        Err(wait)
+    }
+
+    /// For a node that waits. `state` must have been current at some time since the node started.
+    pub fn ruling(&self, state: &State) -> Ruling<'_> {
+        let keeping = &state.added.keeping;
+        let best = self.heard.values().filter_map(Keeper::listed).max_by_key(|it| it.rank());
+        let mut sets = state.keepers();
+        // A keeper can have synced a move that no store node's view shows.
+        let newest = |seats: &Seats| seats.iter().map(|(_, seated)| *seated).max();
+        let moved = best.filter(|it| state.is_recovering() && newest(&it.seats) > newest(&sets[0]));
+        sets.extend(moved.map(|it| it.seats.clone()));
+
+        let are_all_heard = |seats: &Seats| seats.iter().all(|(name, _)| self.has_heard(name));
+        let suffices = |seats: &Seats| {
+            self.has_majority(seats, Standing::InStep)
+                || self.has_majority(seats, Standing::Whole)
+                    && (are_all_heard(seats) || self.vouch.is_some())
+        };
+        let have_gone_back = keeping.recovery.is_some_and(|it| best.map(Record::rank) < it.floor);
+        let are_whole = sets.iter().all(suffices) && !have_gone_back;
+        let has_nothing_to_lose = !keeping.was_ever_kept() && sets.iter().all(are_all_heard);
+        let accepts_loss = self.vouch == Some(Vouch::Loss);
+        let wait = || Ruling::Waits(self.wait_for(&sets, state, have_gone_back));
+        match (keeping.recovery, best) {
+            (None, _) if state.format < KEPT_SINCE && self.vouch.is_some() => Ruling::Ends,
+            (None, _) if are_whole && self.vouch.is_some() => {
+                Ruling::Vouched { are_lists_lost: false }
+            }
+            (None, _) if are_whole || has_nothing_to_lose => Ruling::Ends,
+            (None, _) if accepts_loss => Ruling::Vouched { are_lists_lost: true },
+            (None, _) => wait(),
+            _ if state.map.awaits_nodes() => Ruling::Waits(Wait {
+                problem:
+                    "the restored ledger waits for the store nodes to show who its keepers are"
+                        .into(),
+                advice: "Restart every store node.".into(),
+            }),
+            (_, Some(record)) if are_whole => Ruling::Adopts { record, are_lists_lost: false },
+            (Some(recovery), Some(record))
+                if accepts_loss && Some(record.rank()) > recovery.own =>
+            {
+                Ruling::Adopts { record, are_lists_lost: true }
+            }
+            (Some(recovery), _) if recovery.own.is_none() && best.is_none() => {
+                Ruling::Waits(Wait {
+                    problem:
+                        "the restored ledger has part of a list, whose keepers have fallen silent"
+                            .into(),
+                    advice:
+                        "Start the store nodes of shard 0. If their disks are lost, restore again."
+                            .into(),
+                })
+            }
+            _ if accepts_loss || has_nothing_to_lose && best.is_none() => Ruling::AdoptsOwn,
+            _ => wait(),
+        }
+    }
+
+    /// Why the facts of `state` are not all kept, for a node whose wait has ended.
+    pub fn hindrance(&self, state: &State) -> Wait {
+        let has_all = |name: &str| self.acknowledged.get(name) >= Some(&state.added.keeping.facts);
+        let lagging = names(&state.keepers(), |name, _| !has_all(name));
+        let moving = " If former keepers are gone for good, run `quietmeter keepers vouch`.";
+        Wait {
+            problem: format!(
+                "the ledger confirms no deposit, payout or epoch until a majority of its keepers has synced \
+                 it, and waits for {lagging}"
+            ),
+            advice: format!(
+                "Start those store nodes, on empty disks if theirs are lost.{}",
+                if state.added.keeping.is_moving() { moving } else { "" }
+            ),
+        }
+    }
+
+    fn standing(&self, name: &str, seated: Version) -> Standing {
+        self.heard.get(name).map_or(Standing::Empty, |keeper| keeper.standing_since(seated))
+    }
+
+    fn has_majority(&self, seats: &Seats, least: Standing) -> bool {
+        let such = seats.iter().filter(|(name, seated)| self.standing(name, *seated) >= least);
+        such.count() >= majority(seats.len())
+    }
+
+    fn wait_for(&self, sets: &[Seats], state: &State, have_gone_back: bool) -> Wait {
+        let silent = names(sets, |name, _| !self.has_heard(name));
+        let broken = names(sets, |name, seated| {
+            self.has_heard(name)
+                && (have_gone_back || self.standing(name, seated) < Standing::Whole)
+        });
+        let mut problem = String::from(match state.is_recovering() {
+            true => "the restored ledger waits for its keepers to hand back the list of payouts",
+            false => {
+                "the ledger has restarted, and waits for its keepers to show that its disks have not gone back"
+            }
+        });
+        let mut advice = String::new();
+        if !silent.is_empty() {
+            problem += &format!("; silent: {silent}");
+            advice += "Start the silent store nodes, on empty disks if theirs are lost. ";
+        }
+        if !broken.is_empty() {
+            problem += &format!("; with an empty, damaged or outdated disk: {broken}");
+            advice += "If a keeper's own disk still exists, start it on that. ";
+        }
+        let is_enough = sets.iter().all(|seats| self.has_majority(seats, Standing::Whole));
+        advice += match is_enough && !have_gone_back || state.format < KEPT_SINCE {
+            true => {
+                "Or, if no other keeper's disk was put back or copied, run `quietmeter keepers vouch`."
+            }
+            false => {
+                "Failing that, run `quietmeter keepers vouch --accept-loss`, which pauses payouts until \
+                      billing has replayed its vouchers."
+            }
+        };
+        Wait { problem, advice }
+    }
+}
+
+fn names(sets: &[Seats], is_meant: impl Fn(&str, Version) -> bool) -> String {
+    let meant = sets.iter().flatten().filter(|(name, seated)| is_meant(name, *seated));
+    Vec::from_iter(meant.map(|(name, _)| &**name).collect::<BTreeSet<_>>()).join(", ")
+}

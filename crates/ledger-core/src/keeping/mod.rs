@@ -1,0 +1,351 @@
+//! The ledger reveals only what shard 0's nodes, its *keepers*, have synced (D1 to D7 in `docs/ledger.md`).
+//!
+//! Raft cannot notice that all of its disks have gone back, and a backup lacks whatever came after it. So
+//! each *fact* also goes to disks that are not the ledger's, and is *kept* once a majority of them has it.
+//!
+//! This file has the part that is replicated. A [`Keeper`] is what one store node knows, and a [`Hearing`] is
+//! what one ledger node has heard from them.
+
+mod hearing;
+#[cfg(test)]
+mod tests;
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::Arc;
+
+use quietmeter_protocol::{Chain, Epoch, Head, Schedule};
+use quietmeter_shardmap::{ShardId, Version};
+use serde::{Deserialize, Serialize};
+
+pub use self::hearing::{Hearing, Keeper, Record, Ruling, Standing, Vouch, Wait};
+use crate::Format;
+use crate::payouts::{AppendStubs, Pause, Payouts, Stub, Tally};
+use crate::state::{State, order};
+
+/// The shard whose nodes are the keepers.
+pub const KEEPERS: ShardId = ShardId(0);
+/// A ledger of an earlier format counts no facts, so none waits.
+pub const KEPT_SINCE: Format = 4;
+
+/// Keepers by name, each with the map's version when it took its seat.
+pub type Seats = Vec<(String, Version)>;
+
+/// Orders the lists of all histories: [`Keeping::began`], and then [`Keeping::facts`].
+pub type Rank = (Version, u64);
+
+/// Stored as JSON, so a field can be added, and must never be renamed.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Keeping {
+    /// Counts the entries that changed something which must be kept.
+    pub facts: u64,
+    /// So many of them are kept, as far as the log says.
+    pub kept: u64,
+    /// 0 from the founding. Each restore that finishes sets a higher one than any before it.
+    pub began: Version,
+    /// The [`State::time`] at that moment.
+    pub(crate) began_at: u64,
+    /// How often a restore has begun the list of stubs anew. Otherwise that only grows.
+    pub rewrites: u64,
+    /// Keepers from before a move, each set with the fact that must be kept to release it (D3).
+    former: Vec<(Seats, u64)>,
+    withheld: Option<Withheld>,
+    /// From a restore until it has the keepers' list (D6).
+    pub recovery: Option<Recovery>,
+}
+
+/// What watchers get in place of the newest heads and notices, `until` that fact is kept (D2).
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Withheld {
+    until: u64,
+    /// A restored ledger has none to show.
+    heads: VecDeque<Head>,
+    chain: Arc<Chain>,
+}
+
+/// What a restored ledger knows of its own list.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Recovery {
+    /// `None` once part of another has been taken in.
+    own: Option<Rank>,
+    /// Keepers that show less than this have gone back too. `None` if nothing was ever kept.
+    floor: Option<Rank>,
+    /// The list that is being taken in.
+    source: Option<Tally>,
+}
+
+/// An entry of the log. Variants are only ever added, at the end.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Entry {
+    /// So many facts are kept.
+    Kept(u64),
+    /// The operator has vouched, which releases former keepers (D7).
+    Vouched { are_lists_lost: bool },
+    /// For a restored ledger: the stubs after `from`, of a list that ends at `source`.
+    Take { source: Tally, from: Tally, stubs: Vec<Stub> },
+    /// Ends a restored ledger's recovery. Without a keeper's record, it goes on with its own list, in doubt.
+    Adopt(Option<Box<Adoption>>),
+}
+
+/// What a restored ledger takes from a keeper's [`Record`], once it has all of that one's list.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Adoption {
+    began: Version,
+    epoch: Epoch,
+    #[serde(with = "as_json")]
+    payouts: Payouts,
+    audit_failed: bool,
+    chain: Chain,
+    schedule: Schedule,
+    are_lists_lost: bool,
+}
+
+/// Everything that must be kept before it is revealed (D1).
+#[derive(PartialEq)]
+pub(crate) struct Facts {
+    is_keeping: bool,
+    deposits: u64,
+    heads: VecDeque<Head>,
+    chain: Arc<Chain>,
+    payouts: Payouts,
+    settings: u64,
+    audit_failed: bool,
+    seats: Seats,
+}
+
+impl Keeping {
+    pub(crate) fn is_unused(&self) -> bool {
+        *self == Self::default()
+    }
+
+    /// For a ledger that is being restored. It shows nothing until it has recovered, and that is kept.
+    pub(crate) fn restore(&mut self, recovery: Recovery) {
+        self.former.clear();
+        self.withheld = Some(Withheld { until: u64::MAX, ..Withheld::default() });
+        (self.kept, self.recovery) = (0, Some(recovery));
+    }
+
+    /// For a restore from this state. A backup holds only what was kept, though its log may not yet say so.
+    pub fn to_recover(&self, is_backup: bool) -> Recovery {
+        let kept = if is_backup { self.facts } else { self.kept };
+        let floor = if kept > 0 {
+            Some((self.began, kept))
+        } else {
+            self.was_ever_kept().then_some((0, 0))
+        };
+        self.recovery.unwrap_or(Recovery {
+            own: Some((self.began, self.facts)),
+            floor,
+            source: None,
+        })
+    }
+
+    /// Until then no keeper need have a list, so an empty one proves no loss.
+    fn was_ever_kept(&self) -> bool {
+        self.recovery.map_or(self.kept > 0 || self.began > 0, |it| it.floor.is_some())
+    }
+
+    /// Whether a keeper's seat has moved, and that is not yet kept.
+    pub fn is_moving(&self) -> bool {
+        !self.former.is_empty()
+    }
+
+    /// Whether the newest head or notice is not yet shown.
+    pub fn is_withholding(&self) -> bool {
+        self.withheld.is_some()
+    }
+}
+
+impl State {
+    /// The present keepers.
+    pub fn seats(&self) -> Seats {
+        let seats = self.map.shard(KEEPERS).expect("a map has a shard").seats.iter();
+        let name = |id| self.map.node(id).expect("a seat's node is in the map").spec.name.clone();
+        seats.map(|seat| (name(seat.member.node), seat.seated)).collect()
+    }
+
+    /// A fact needs a majority of each of these (D3).
+    pub fn keepers(&self) -> Vec<Seats> {
+        let former = self.added.keeping.former.iter().map(|(seats, _)| seats.clone());
+        [self.seats()].into_iter().chain(former).collect()
+    }
+
+    /// Whether the store node of this name is in any of those sets.
+    pub fn is_keeper(&self, name: &str) -> bool {
+        self.keepers().iter().flatten().any(|(keeper, _)| keeper == name)
+    }
+
+    /// Whether this is a restored ledger that has yet to take the keepers' list (D6).
+    pub fn is_recovering(&self) -> bool {
+        self.added.keeping.recovery.is_some()
+    }
+
+    /// The heads that watchers may have, oldest first (D2).
+    pub fn shown_heads(&self) -> &VecDeque<Head> {
+        self.added.keeping.withheld.as_ref().map_or(&self.heads, |it| &it.heads)
+    }
+
+    /// Those that a watcher with `known` lacks. None, if it is ahead of this node.
+    pub fn shown_since(&self, known: Option<&Head>) -> impl Iterator<Item = Head> {
+        let behind = known.map(order) < self.shown_heads().back().map(order);
+        let from = known.map_or(0, |known| known.height);
+        self.shown_heads().iter().copied().filter(move |head| behind && head.height >= from)
+    }
+
+    /// The number of deposits under the newest of them.
+    pub fn shown_size(&self) -> u64 {
+        self.shown_heads().back().map_or(0, |head| head.size)
+    }
+
+    /// The notices that watchers may have.
+    pub fn shown_chain(&self) -> &Chain {
+        self.added.keeping.withheld.as_ref().map_or(&self.added.chain, |it| &it.chain)
+    }
+
+    /// No time passes in an epoch until its beginning is kept. Nor does any in a restore, which could
+    /// otherwise pass a switch that only the store nodes remember (K4).
+    pub fn stands_still(&self) -> bool {
+        self.map.awaits_nodes()
+            || self.shown_heads().back().is_none_or(|it| it.epoch < self.head().epoch)
+    }
+
+    /// Whether anything waits for the log to say that so many facts are kept. Answers need not.
+    pub fn is_released_by(&self, kept: u64) -> bool {
+        let Keeping { withheld, former, .. } = &self.added.keeping;
+        withheld
+            .iter()
+            .map(|it| it.until)
+            .chain(former.iter().map(|(_, until)| *until))
+            .any(|it| it <= kept)
+    }
+
+    pub(crate) fn facts(&self) -> Facts {
+        Facts {
+            is_keeping: self.format >= KEPT_SINCE && !self.is_recovering(),
+            deposits: self.frontier.size(),
+            heads: self.heads.clone(),
+            chain: self.added.chain.clone(),
+            payouts: self.added.payouts.clone(),
+            settings: self.added.payout_settings,
+            audit_failed: self.added.audit_failed,
+            seats: self.seats(),
+        }
+    }
+
+    /// Call it after each entry, with the facts from before it.
+    pub(crate) fn count_facts(&mut self, before: Facts) {
+        let (after, keeping) = (self.facts(), &mut self.added.keeping);
+        if after == before || !after.is_keeping {
+            return;
+        }
+        keeping.facts += 1;
+        let Facts { heads, chain, seats, .. } = before;
+        if (&heads, &chain) != (&after.heads, &after.chain) {
+            keeping.withheld.get_or_insert(Withheld { until: 0, heads, chain }).until =
+                keeping.facts;
+        }
+        if seats.iter().map(|(name, _)| name).ne(after.seats.iter().map(|(name, _)| name)) {
+            keeping.former.push((seats, keeping.facts));
+        }
+    }
+
+    pub(crate) fn keep(&mut self, entry: &Entry, stubs: &mut impl AppendStubs) -> io::Result<()> {
+        match (entry, self.added.keeping.recovery) {
+            (Entry::Kept(facts), None) => self.record_kept(*facts),
+            (Entry::Vouched { are_lists_lost }, None) => {
+                self.added.keeping.former.clear();
+                if *are_lists_lost {
+                    self.doubt_list(self.head().epoch);
+                }
+            }
+            (Entry::Take { source, from, stubs: page }, Some(recovery)) => {
+                let (keeping, tally) = (&mut self.added.keeping, &mut self.added.payouts.tally);
+                // Two keepers may hand back one list, and the second must not undo the first one's work.
+                if from.count == 0 && tally.count > 0 && recovery.source != Some(*source) {
+                    (*tally, keeping.rewrites) = (Tally::default(), keeping.rewrites + 1);
+                }
+                if from == tally {
+                    keeping.recovery =
+                        Some(Recovery { own: None, source: Some(*source), ..recovery });
+                    page.iter().try_for_each(|stub| stubs.append_stub(tally, stub))?;
+                }
+                // A page was false, so an honest keeper must be able to begin again.
+                if tally.count >= source.count
+                    && tally != source
+                    && recovery.source == Some(*source)
+                {
+                    keeping.recovery = Some(Recovery { own: None, source: None, ..recovery });
+                }
+            }
+            (Entry::Adopt(None), Some(recovery)) if recovery.own.is_some() => self.end_recovery(0),
+            (Entry::Adopt(Some(it)), Some(_)) if it.payouts.tally == self.added.payouts.tally => {
+                self.adopt(it)
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn record_kept(&mut self, facts: u64) {
+        let keeping = &mut self.added.keeping;
+        keeping.kept = keeping.kept.max(facts.min(keeping.facts));
+        keeping.former.retain(|(_, until)| *until > facts);
+        if keeping.withheld.take_if(|it| it.until <= facts).is_some() {
+            // Not before, since gateways have gone on in the last epoch that they were shown.
+            self.announce_horizon();
+        }
+    }
+
+    fn adopt(
+        &mut self,
+        Adoption { began, epoch, payouts, audit_failed, chain, schedule, are_lists_lost }: &Adoption,
+    ) {
+        // The file that was restored may hold a switch that was never kept, and so never happened.
+        let is_rival = self.added.schedule.of(*epoch) > schedule.of(*epoch);
+        if is_rival || self.take_notices(chain, schedule).is_err() {
+            (self.added.chain, self.added.schedule) = (chain.clone().into(), schedule.clone());
+        }
+        self.skip_to(*epoch);
+        self.reach(*epoch);
+        self.added.payouts = payouts.clone().moved_to(self.now());
+        self.added.audit_failed = *audit_failed;
+        if *are_lists_lost {
+            self.doubt_list(*epoch);
+        }
+        self.end_recovery(*began);
+    }
+
+    /// The list has all that was closed before `epoch`, and may lack anything since.
+    fn doubt_list(&mut self, epoch: Epoch) {
+        let mut then = self.now();
+        then.generation = self.added.schedule.of(epoch);
+        self.added.payouts.note_whole_generations(then);
+        self.added.payouts.pause(Pause::Restored);
+    }
+
+    /// The map's version is above any that the store nodes have shown, so also above the beginning of any
+    /// history that a silent keeper holds.
+    fn end_recovery(&mut self, after: Version) {
+        let keeping = &mut self.added.keeping;
+        keeping.began = self.map.version().max(keeping.began.max(after) + 1);
+        (keeping.began_at, keeping.recovery) = (self.time, None);
+        keeping.withheld = Some(Withheld { until: keeping.facts + 1, ..Withheld::default() });
+    }
+}
+
+/// For a value that leaves fields out, which postcard cannot read back.
+mod as_json {
+    use serde::de::DeserializeOwned;
+    use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
+
+    pub fn serialize<S: Serializer>(value: &impl Serialize, to: S) -> Result<S::Ok, S::Error> {
+        serde_json::to_string(value).map_err(ser::Error::custom)?.serialize(to)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>, T: DeserializeOwned>(
+        from: D,
+    ) -> Result<T, D::Error> {
+        serde_json::from_str(&String::deserialize(from)?).map_err(de::Error::custom)
+    }
+}

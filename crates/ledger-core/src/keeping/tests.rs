@@ -1,0 +1,252 @@
+//! The rules one by one. The simulator runs them together, with seats that move.
+
+use quietmeter_credit::tree::Leaf;
+use quietmeter_protocol::{Commitment, DeploymentId, Money, Nullifier, PAYOUT_UNIT, VoucherKey};
+use quietmeter_shardmap::{Command, NodeId, Restoration};
+
+use super::*;
+use crate::deposit::Payment;
+use crate::memory::founded;
+use crate::milestone::Milestone;
+use crate::payouts::{self, PayoutSetting, Redemption, Verdict, VoucherRefusal};
+use crate::state::{Change, Offer, Outcome};
+
+#[derive(Clone)]
+struct Ledger(State, Vec<(Leaf, Option<Payment>)>, Vec<Stub>);
+
+impl Ledger {
+    /// With payouts on, which is kept. One store node has no seat.
+    fn paying() -> Self {
+        let mut ledger = Self(founded(4), Vec::new(), Vec::new());
+        let on = PayoutSetting::On { daily_limit: Money::MAX };
+        ledger.apply(Change::Payouts(payouts::Entry::Set(on)));
+        ledger.keep_all();
+        ledger
+    }
+
+    fn apply(&mut self, change: Change) -> Outcome {
+        self.0.apply(&change, &mut self.1, &mut self.2).unwrap()
+    }
+
+    fn keep_all(&mut self) {
+        self.apply(Change::Keeping(Entry::Kept(self.facts())));
+    }
+
+    fn facts(&self) -> u64 {
+        self.0.added.keeping.facts
+    }
+
+    fn redeem(&mut self, number: u64) -> Verdict {
+        let (key, payee) = (VoucherKey::new(0, [1; 32]), "a".parse().unwrap());
+        let voucher =
+            key.sign(&DeploymentId([2; 32]), Nullifier(number.into()), PAYOUT_UNIT, payee);
+        match self.apply(Change::Payouts(payouts::Entry::Redeem((&voucher).into()))) {
+            Outcome::Payouts(Ok(verdicts)) => verdicts[0],
+            other => panic!("{other:?}"),
+        }
+    }
+
+    fn deposit(&mut self, number: u64) {
+        let leaf = Leaf { commitment: Commitment(number.into()), amount: PAYOUT_UNIT };
+        self.apply(Change::Deposit(vec![Offer { leaf, opened: 1 }]));
+    }
+
+    /// Gives the first keeper's seat to the node without one, and returns their names.
+    fn move_a_seat(&mut self) -> [String; 2] {
+        let shard = self.0.map.shard(KEEPERS).unwrap();
+        let to = (0..4).map(NodeId).find(|id| shard.seat_of(*id).is_none()).unwrap();
+        let from = shard.seats[0].member.node;
+        let mut map = (*self.0.map).clone();
+        map.apply(&Command::Replace { shard: KEEPERS, from, to }).unwrap();
+        let before = self.0.facts();
+        self.0.map = map.into();
+        self.0.count_facts(before);
+        [from, to].map(|id| self.0.map.node(id).unwrap().spec.name.clone())
+    }
+
+    fn keeper(&self, standing: Standing) -> Keeper {
+        Keeper { record: Some(Record::of(&self.0, Milestone::of(&self.0))), standing }
+    }
+
+    /// A process that has heard these from the present keepers, in order.
+    fn hearing(&self, keepers: &[&Keeper]) -> Hearing {
+        let mut hearing = Hearing::new(false);
+        for ((name, _), keeper) in self.0.seats().iter().zip(keepers) {
+            hearing.hear(name, Keeper::clone(keeper), &self.0);
+        }
+        hearing
+    }
+
+    fn waits(&self, hearing: &Hearing) -> bool {
+        matches!(hearing.ruling(&self.0), Ruling::Waits(_))
+    }
+
+    /// Restored from this one as a backup, with no store node left to wait for.
+    fn restored(&self, history: u64) -> Self {
+        let restoration = Restoration { version: 1000 * history, ..Default::default() };
+        let state = self.0.clone().restored(history, &restoration, &[self.0.head()]).unwrap();
+        let mut restored = Self(state, self.1.clone(), self.2.clone());
+        (0..4).for_each(|id| drop(restored.apply(Change::Map(Command::WriteOff(NodeId(id))))));
+        restored
+    }
+
+    fn adopt(&mut self, lost: &Self, are_lists_lost: bool) {
+        let (source, from) = (lost.0.added.payouts.tally, Tally::default());
+        let record = lost.keeper(Standing::Whole).record.unwrap();
+        self.apply(Change::Keeping(Entry::Take { source, from, stubs: lost.2.clone() }));
+        self.apply(Change::Keeping(record.adoption(
+            Chain::default(),
+            Schedule::default(),
+            are_lists_lost,
+        )));
+    }
+}
+
+#[test]
+fn a_restart_needs_a_majority_in_step_or_every_keeper_with_a_majority_whole() {
+    use Standing::*;
+    let ledger = Ledger::paying();
+    for (standings, waits) in [
+        (&[InStep, InStep][..], false),
+        (&[Whole, Whole, Empty], false),
+        (&[InStep], true),
+        (&[InStep, Whole], true),
+        (&[InStep, Damaged, Empty], true),
+    ] {
+        let keepers: Vec<_> = standings.iter().map(|it| ledger.keeper(*it)).collect();
+        assert_eq!(
+            ledger.waits(&ledger.hearing(&Vec::from_iter(&keepers))),
+            waits,
+            "{standings:?}"
+        );
+    }
+}
+
+#[test]
+fn a_move_needs_both_majorities_until_it_is_kept_and_an_earlier_stay_is_not_whole() {
+    let mut ledger = Ledger::paying();
+    let (stale, kept) = (ledger.keeper(Standing::InStep), ledger.facts());
+    let [old, _] = ledger.move_a_seat();
+    let synced = ledger.keeper(Standing::InStep);
+    let mut hearing = ledger.hearing(&[&synced, &synced]);
+    assert!(ledger.waits(&hearing));
+    hearing.end();
+    assert_eq!(hearing.kept(&ledger.0), kept);
+    hearing.hear(&old, synced, &ledger.0);
+    assert_eq!(hearing.kept(&ledger.0), kept + 1);
+    ledger.keep_all();
+    assert!(!ledger.0.is_keeper(&old));
+
+    ledger.move_a_seat();
+    ledger.keep_all();
+    assert!(ledger.waits(&ledger.hearing(&[&stale, &ledger.keeper(Standing::InStep)])));
+}
+
+#[test]
+fn a_head_is_shown_and_its_epoch_runs_only_once_it_is_kept() {
+    let mut ledger = Ledger::paying();
+    ledger.deposit(1);
+    ledger.apply(Change::Publish { after: 0, size: 1, root: ledger.0.frontier.root() });
+    ledger.apply(Change::Keeping(Entry::Kept(ledger.facts() - 1)));
+    assert_eq!((ledger.0.head().size, ledger.0.shown_size()), (1, 0));
+    for epoch in 2..8 {
+        let horizon = ledger.0.map.announced_horizon();
+        (0..3).for_each(|_| drop(ledger.apply(Change::Tick(ledger.0.next_tick()))));
+        let shown = ledger.0.shown_heads().back().unwrap().epoch;
+        assert_eq!((ledger.0.head().epoch, shown), (epoch, epoch - 1));
+        assert_eq!(ledger.0.map.announced_horizon(), horizon);
+        ledger.keep_all();
+    }
+    assert_eq!((ledger.0.shown_size(), ledger.0.map.announced_horizon()), (1, 4));
+}
+
+#[test]
+fn a_milestone_shows_a_lost_deposit_that_no_root_held() {
+    let (mut lost, mut fork) = (Ledger::paying(), Ledger::paying());
+    lost.deposit(1);
+    let milestone = Milestone::of(&lost.0);
+    for number in 2..5 {
+        assert!(fork.0.lacks_in(&milestone, &fork.1, &fork.2).unwrap().is_some());
+        assert_eq!(lost.0.lacks_in(&milestone, &lost.1, &lost.2).unwrap(), None);
+        [&mut lost, &mut fork].into_iter().for_each(|ledger| ledger.deposit(number));
+    }
+}
+
+#[test]
+fn vouching_pauses_payouts_only_if_too_few_disks_are_whole() {
+    let mut ledger = Ledger::paying();
+    let (whole, empty) = (ledger.keeper(Standing::Whole), Keeper::default());
+    let mut hearing = ledger.hearing(&[&whole, &whole]);
+    hearing.vouch(Vouch::Loss, &ledger.0).unwrap();
+    assert_eq!(hearing.ruling(&ledger.0), Ruling::Vouched { are_lists_lost: false });
+
+    let mut hearing = ledger.hearing(&[&whole, &empty, &empty]);
+    assert!(hearing.vouch(Vouch::Disks, &ledger.0).unwrap_err().advice.contains("--accept-loss"));
+    hearing.vouch(Vouch::Loss, &ledger.0).unwrap();
+    assert_eq!(hearing.ruling(&ledger.0), Ruling::Vouched { are_lists_lost: true });
+    let before = ledger.facts();
+    ledger.apply(Change::Keeping(Entry::Vouched { are_lists_lost: true }));
+    assert_eq!((ledger.redeem(1), ledger.facts()), (Err(VoucherRefusal::Paused), before + 1));
+}
+
+#[test]
+fn a_restore_takes_the_list_of_the_latest_history_in_place_of_a_longer_one_and_its_own() {
+    let mut first = Ledger::paying();
+    let mut second = first.restored(2);
+    second.adopt(&first, false);
+    (1..9).for_each(|never_kept| _ = first.redeem(never_kept).unwrap());
+    second.redeem(20).unwrap();
+
+    let mut third = first.restored(3);
+    let (long, late) = (first.keeper(Standing::Whole), second.keeper(Standing::Whole));
+    assert!(third.waits(&third.hearing(&[&long, &late])));
+    let (hearing, record) = (third.hearing(&[&long, &late, &late]), late.listed().unwrap());
+    assert_eq!(hearing.ruling(&third.0), Ruling::Adopts { record, are_lists_lost: false });
+    third.adopt(&second, false);
+    assert_eq!(
+        [20, 1].map(|it| third.redeem(it).unwrap()),
+        [Redemption::AlreadyRedeemed, Redemption::Redeemed]
+    );
+    assert!(third.0.shown_heads().is_empty() && third.0.lacks(&record.milestone).is_none());
+    assert_eq!(second.0.lacks(&Milestone::of(&third.0)), Some("a restore"));
+    third.keep_all();
+    assert_eq!(third.0.shown_heads().back(), Some(&third.0.head()));
+}
+
+#[test]
+fn keepers_that_show_less_than_the_backup_are_not_believed() {
+    let mut ledger = Ledger::paying();
+    let old = ledger.keeper(Standing::Whole);
+    ledger.redeem(1).unwrap();
+    ledger.keep_all();
+    let restored = ledger.restored(2);
+    let mut hearing = restored.hearing(&[&old, &old, &old]);
+    assert!(hearing.vouch(Vouch::Disks, &restored.0).is_err());
+    hearing.vouch(Vouch::Loss, &restored.0).unwrap();
+    assert_eq!(hearing.ruling(&restored.0), Ruling::AdoptsOwn);
+}
+
+#[test]
+fn a_restore_also_waits_for_keepers_that_only_a_record_names() {
+    let mut ledger = Ledger::paying();
+    let restored = ledger.restored(2);
+    let [_, new] = ledger.move_a_seat();
+    let whole = ledger.keeper(Standing::Whole);
+    let mut hearing = restored.hearing(&[&whole, &Keeper::default(), &whole]);
+    assert!(restored.waits(&hearing));
+    hearing.hear(&new, whole, &restored.0);
+    assert!(!restored.waits(&hearing));
+}
+
+#[test]
+fn a_false_list_is_not_adopted_and_gives_way_to_the_true_one() {
+    let (mut lost, mut liar) = (Ledger::paying(), Ledger::paying());
+    let mut restored = lost.restored(2);
+    lost.redeem(1).unwrap();
+    liar.redeem(2).unwrap();
+    restored.adopt(&Ledger(lost.0.clone(), Vec::new(), liar.2), false);
+    restored.apply(Change::Keeping(Entry::Adopt(None)));
+    assert!(restored.0.is_recovering());
+    (0..2).for_each(|_| restored.adopt(&lost, false));
+    assert_eq!(restored.redeem(1), Ok(Redemption::AlreadyRedeemed));
+}

@@ -1,0 +1,205 @@
+//! Calls from the keepers, and the operator's about them.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use quietmeter_ledger_client::limits::{BATCH, STUBS_PER_MESSAGE, WATCH_HOLD};
+use quietmeter_ledger_client::message::{Failure, Response, Success};
+use quietmeter_ledger_client::{KeeperAnswer, KeeperQuestion, News};
+use quietmeter_ledger_core::keeping::{
+    Entry, Hearing, KEPT_SINCE, Keeper, Record, Ruling, Standing, Vouch,
+};
+use quietmeter_ledger_core::payouts::{Stub, Tally};
+use quietmeter_ledger_core::state::{Change, State};
+use quietmeter_protocol::Chain;
+use quietmeter_transport::Role;
+use tokio::time::sleep;
+
+use crate::disk::Reading;
+use crate::duties::witness;
+use crate::limits::{HEARING, PEER_CALL};
+use crate::node::Node;
+use crate::raft::peers::{refused, unavailable};
+
+pub fn is_allowed(role: Role, question: &KeeperQuestion) -> bool {
+    match question {
+        KeeperQuestion::Show { .. }
+        | KeeperQuestion::Stubs(_)
+        | KeeperQuestion::HandBack { .. } => role == Role::Store,
+        KeeperQuestion::Wait | KeeperQuestion::Vouch(_) => role == Role::Operator,
+    }
+}
+
+pub async fn answer(node: &Node, name: &str, question: KeeperQuestion) -> Response {
+    let replica = node.replica()?;
+    let answer = match question {
+        KeeperQuestion::Show { record, standing, address } => {
+            let record = record.map(|signed| verified(node, &signed)).transpose()?;
+            show(node, name, Keeper { record, standing }, &address).await?
+        }
+        KeeperQuestion::Stubs(positions) => {
+            replica.check_wait().await?;
+            Some(KeeperAnswer::Stubs(stubs(node, positions).await?))
+        }
+        KeeperQuestion::HandBack { record, from, stubs, chain } => {
+            take_back(node, &verified(node, &record)?, from, stubs, chain).await.map(|()| None)?
+        }
+        KeeperQuestion::Wait => {
+            let facts = replica.current().await?.state.added.keeping.facts;
+            let is_kept = |it: &Hearing, state: &State| !it.is_waiting() && it.kept(state) >= facts;
+            let is_kept = replica.when(replica.paced(HEARING), is_kept).await;
+            Some(KeeperAnswer::Wait((!is_kept).then(|| replica.wait())))
+        }
+        KeeperQuestion::Vouch(word) => vouch(node, word).await.map(|()| None)?,
+    };
+    Ok(answer.map_or(Success::Done, Success::Keeper))
+}
+
+fn verified(node: &Node, signed: &Bytes) -> Result<Record, Failure> {
+    let id = node.replica()?.applied().state.deployment;
+    Record::verify(signed, &id, &node.config.deployment)
+        .ok_or_else(|| refused("this ledger has signed no such record"))
+}
+
+/// Hears a store node, and gives it work if any comes soon.
+async fn show(
+    node: &Node,
+    name: &str,
+    keeper: Keeper,
+    address: &str,
+) -> Result<Option<KeeperAnswer>, Failure> {
+    let replica = node.replica()?;
+    if let Some(record) = &keeper.record {
+        witness::check(node, name, &record.milestone).await?;
+    }
+    let state = &replica.applied().state;
+    // A second process under this name, on an empty disk, must not stand in for the first.
+    let listed = state.map.node_named(name).and_then(|id| state.map.node(id));
+    let counts =
+        keeper.standing > Standing::Empty || listed.is_some_and(|it| it.spec.address == address);
+    if counts {
+        replica.keepers.hear(name, Some(keeper.clone()), state);
+    }
+    if !counts || state.format < KEPT_SINCE || !(state.is_recovering() || state.is_keeper(name)) {
+        sleep(WATCH_HOLD).await;
+        return Ok(None);
+    }
+    let is_wanted = |hearing: &Hearing, state: &State| {
+        keeper.listed().is_some_and(|record| adopts(hearing, state, record).is_some())
+    };
+    if !replica.when(WATCH_HOLD, |it, state| !it.is_waiting() || is_wanted(it, state)).await {
+        return Ok(None);
+    }
+    let state = &replica.applied().state;
+    match replica.keepers.are_awaited() {
+        true => Ok(Some(KeeperAnswer::HandBack(state.added.payouts.tally))),
+        false if state.is_keeper(name) => Ok(news(node, &keeper).await?.map(KeeperAnswer::Sync)),
+        false => Ok(None),
+    }
+}
+
+async fn news(node: &Node, keeper: &Keeper) -> Result<Option<News>, Failure> {
+    let replica = node.replica()?;
+    let history = replica.applied().state.history;
+    let (least, limit) = match keeper.facts_in(history) {
+        Some(held) if !keeper.needs_current(history) => (held + 1, WATCH_HOLD),
+        _ => (replica.current().await?.state.added.keeping.facts, replica.paced(PEER_CALL)),
+    };
+    let Some((record, signed)) = replica.witnesses.record_with(least, limit).await else {
+        return Ok(None);
+    };
+    replica.account_for_shown().await?;
+    let held = keeper.listed().map(|it| &it.milestone).filter(|it| it.history == history);
+    let (added, from) = (&signed.state.added, held.map_or(0, |it| it.tally.count));
+    let lacks_notices = held.is_none_or(|it| it.notices != added.chain.extent());
+    Ok(Some(News {
+        record,
+        extends: held.is_some(),
+        stubs: stubs(node, from..added.payouts.tally.count.min(from + BATCH as u64)).await?,
+        chain: lacks_notices.then(|| Chain::clone(&added.chain)),
+    }))
+}
+
+async fn stubs(node: &Node, positions: Range<u64>) -> Result<Vec<Stub>, Failure> {
+    if positions.is_empty() {
+        return Ok(Vec::new());
+    } else if positions.end - positions.start > STUBS_PER_MESSAGE {
+        return Err(refused(format!("ask for at most {STUBS_PER_MESSAGE} at a time")));
+    } else if positions.end > node.replica()?.applied().state.added.payouts.tally.count {
+        return Err(unavailable("this node lacks that part of the list"));
+    }
+    node.disk.read(move |disk: &Reading| disk.stubs(positions)).await.map_err(unavailable)
+}
+
+/// If a restored ledger is to go on from `record`: whether the lists count as lost all the same.
+fn adopts(hearing: &Hearing, state: &State, record: &Record) -> Option<bool> {
+    match hearing.ruling(state) {
+        Ruling::Adopts { record: best, are_lists_lost } if best.rank() == record.rank() => {
+            Some(are_lists_lost)
+        }
+        _ => None,
+    }
+}
+
+/// The record is signed and gives the hash of its list, so a keeper can hold a restore up and no more (D6).
+async fn take_back(
+    node: &Node,
+    record: &Record,
+    from: Tally,
+    stubs: Vec<Stub>,
+    chain: Option<Chain>,
+) -> Result<(), Failure> {
+    if stubs.len() > BATCH {
+        return Err(refused(format!("one message holds at most {BATCH} stubs")));
+    }
+    let replica = node.replica()?;
+    let state = &replica.current().await?.state;
+    if !state.is_recovering() {
+        return Ok(());
+    }
+    let are_lists_lost = adopts(&replica.keepers.hearing.borrow(), state, record);
+    let are_lists_lost =
+        are_lists_lost.ok_or_else(|| unavailable("this node has not asked for that list"))?;
+    let source = record.milestone.tally;
+    if state.added.payouts.tally != source {
+        replica.forward(Change::Keeping(Entry::Take { source, from, stubs })).await?;
+    }
+    let Some(chain) = chain else { return Ok(()) };
+    let schedule = chain.verify(&node.config.deployment).map_err(refused)?.schedule().clone();
+    if record.milestone.notices.exceeds(chain.extent()) {
+        return Err(refused("those are not all the notices of that record"));
+    }
+    replica.end_wait(Some(record.adoption(chain, schedule, are_lists_lost))).await?;
+    tracing::info!(
+        payouts = source.count,
+        are_lists_lost,
+        "the restored ledger has its keepers' list"
+    );
+    if let missing @ 1.. =
+        record.milestone.deposits().unwrap_or(0).saturating_sub(state.frontier.size())
+    {
+        tracing::warn!(
+            missing,
+            "the lost ledger had more deposits: have billing send its last ones again"
+        );
+    }
+    Ok(())
+}
+
+async fn vouch(node: &Node, word: Vouch) -> Result<(), Failure> {
+    let replica = node.replica()?;
+    // Keepers that run have had their say by then.
+    replica.hold_for_witnesses().await?;
+    let state = &replica.current().await?.state;
+    if replica.keepers.are_awaited() {
+        let mut taken = Ok(());
+        replica.keepers.hearing.send_modify(|hearing| taken = hearing.vouch(word, state));
+        taken.map_err(refused)?;
+    } else if state.added.keeping.is_moving() {
+        replica.forward(Change::Keeping(Entry::Vouched { are_lists_lost: false })).await?;
+    } else {
+        return Ok(());
+    }
+    tracing::warn!(?word, "the operator vouches for the keepers");
+    replica.check_wait().await
+}

@@ -1,0 +1,197 @@
+//! Nothing is revealed until the keepers have it, so neither a rollback nor a restore forgets it (D1 to D7).
+
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use quietmeter_ledger_client::limits::BATCH;
+use quietmeter_ledger_client::{
+    Error, Fate, IfExpired, LedgerClient, PayoutSetting, Redemption, Vouch, VoucherRefusal,
+};
+use quietmeter_protocol::Chain;
+use quietmeter_testkit::until;
+use quietmeter_transport::Role;
+
+use crate::harness::{Cluster, Keeper, topology};
+use crate::payouts::{paying, voucher};
+use crate::rollback::{back_up, halted, lose_and_restore, put_the_ledger_back, redeem, snapshot};
+
+/// It asks one node, for long enough to hear why that waits.
+fn hasty(cluster: &Cluster) -> LedgerClient {
+    cluster.operator_at(0).with_patience(Duration::from_secs(4))
+}
+
+fn is_held_back<T>(answer: Result<T, Error>) -> bool {
+    matches!(answer, Err(Error::Unavailable(_)))
+}
+
+async fn waits_because(cluster: &Cluster, text: &str) {
+    let wait = async || cluster.operator_at(0).wait_for_keepers().await.ok().flatten();
+    until(text, async || wait().await.is_some_and(|it| it.to_string().contains(text))).await;
+}
+
+#[tokio::test]
+async fn with_one_keeper_nothing_is_revealed_even_after_a_restart_and_payouts_stop_at_once() {
+    let mut cluster = paying().await;
+    let (operator, gateway) = (hasty(&cluster), cluster.client("gateway", Role::Gateway));
+    cluster.stop_keepers();
+    cluster.start_keeper(0);
+    let paid = voucher(&cluster, 0, 1, "a");
+    let (deposit, redemption, switch) = tokio::join!(
+        operator.deposit(cluster.deposit(0)),
+        operator.redeem(paid.clone()),
+        operator.switch(1, false)
+    );
+    assert!(is_held_back(deposit) && is_held_back(redemption) && is_held_back(switch));
+    cluster.stop(0).await;
+    cluster.start(0);
+    cluster.ready(0).await;
+    let (code, check, off) = tokio::join!(
+        operator.check_code(cluster.deposit(0).code),
+        operator.check_voucher(paid.clone()),
+        operator.set_payouts(PayoutSetting::Off)
+    );
+    assert!(is_held_back(code) && is_held_back(check) && is_held_back(off));
+    let operator = cluster.operator_at(0);
+    assert_eq!(
+        (operator.head().await.unwrap().size, operator.tile("0/0.1").await.unwrap()),
+        (0, None)
+    );
+    assert!(!gateway.offer_notices(&Chain::default()).await.unwrap().has_switched());
+    waits_because(&cluster, "waits for store-1, store-2").await;
+
+    cluster.start_keeper(2);
+    assert_eq!(operator.payouts().await.unwrap().daily_limit, None);
+    assert_eq!(operator.check_voucher(paid).await.unwrap(), Ok(Redemption::AlreadyRedeemed));
+    assert!(operator.deposit(cluster.deposit(0)).await.unwrap().repeated);
+}
+
+/// Rolls back a redemption that `store-2` has missed, and leaves the keepers down.
+async fn without_a_redemption() -> Cluster {
+    let mut cluster = paying().await;
+    let snapshots = snapshot(&mut cluster).await;
+    cluster.keepers[2].running = None;
+    redeem(&cluster, 0).await;
+    cluster.stop_keepers();
+    put_the_ledger_back(&mut cluster, &snapshots).await;
+    cluster
+}
+
+#[tokio::test]
+async fn a_redemption_in_the_stores_last_moment_outlasts_a_rollback() {
+    let mut cluster = without_a_redemption().await;
+    (0..3).for_each(|number| cluster.start_keeper(number));
+    halted(&cluster, "a redemption").await;
+}
+
+#[tokio::test]
+async fn a_majority_that_was_down_does_not_end_the_wait_for_the_witness_that_knows() {
+    let mut cluster = without_a_redemption().await;
+    cluster.keepers[1] = Keeper::default();
+    (1..3).for_each(|number| cluster.start_keeper(number));
+    waits_because(&cluster, "silent: store-0; with an empty, damaged or outdated disk: store-1")
+        .await;
+    assert!(is_held_back(hasty(&cluster).redeem(voucher(&cluster, 0, 0, "a")).await));
+    assert!(matches!(
+        cluster.operator().vouch_for_keepers(Vouch::Disks).await,
+        Err(Error::Refused(_))
+    ));
+    cluster.start_keeper(0);
+    halted(&cluster, "a redemption").await;
+}
+
+#[tokio::test]
+async fn after_a_power_cut_that_one_keeper_does_not_survive_vouching_loses_nothing() {
+    let mut cluster = paying().await;
+    cluster.keepers[2].running = None;
+    redeem(&cluster, 0).await;
+    cluster.stop_keepers();
+    cluster.stop_all().await;
+    cluster.start_all();
+    (0..2).for_each(|number| cluster.start_keeper(number));
+    waits_because(&cluster, "silent: store-2. Start the silent store nodes").await;
+    cluster.operator_at(0).vouch_for_keepers(Vouch::Disks).await.unwrap();
+    redeem(&cluster, 1).await;
+
+    // These two are now in step, so the ledger can restart without the third.
+    cluster.stop_all().await;
+    cluster.start_all();
+    assert_eq!(cluster.operator().payouts().await.unwrap().redemptions, 2);
+}
+
+#[tokio::test]
+async fn keepers_that_reach_one_node_serve_all_of_them() {
+    let mut cluster = paying().await;
+    cluster.stop_keepers();
+    cluster.stop_all().await;
+    cluster.start_all();
+    let follower = cluster.peers[(cluster.leader().await + 1) % 3].clone();
+    let all = std::mem::replace(&mut cluster.peers, vec![follower]);
+    (0..3).for_each(|number| cluster.start_keeper(number));
+    cluster.peers = all;
+    for node in 0..3 {
+        cluster.operator_at(node).deposit(cluster.deposit(node as u64)).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_restore_forgets_no_payout_setting_or_switch_and_needs_no_replay() {
+    let mut cluster = paying().await;
+    let (operator, gateway) = (cluster.operator(), cluster.client("gateway", Role::Gateway));
+    let (file, count) = (back_up(&cluster).await, BATCH as u64 + 76);
+    for first in (0..count).step_by(100) {
+        let redeem = |number| operator.redeem(voucher(&cluster, 0, number, "a"));
+        assert!(
+            join_all((first..first + 100).map(redeem))
+                .await
+                .into_iter()
+                .all(|it| it.unwrap().is_ok())
+        );
+    }
+    let [voided, lapsed] = [count, count + 1].map(|number| voucher(&cluster, 0, number, "a"));
+    operator.void(voided.clone(), IfExpired::Refuse).await.unwrap().unwrap();
+    operator.switch(1, true).await.unwrap();
+    assert_eq!(gateway.fate(0, lapsed.id()).await.unwrap(), Fate::Lapsed);
+    let before = operator.set_payouts(PayoutSetting::Off).await.unwrap();
+    // The second time, the keeper that was empty has had to copy the whole list.
+    for (wiped, down) in [(0, 2), (2, 1)] {
+        lose_and_restore(&mut cluster, &file).await;
+        cluster.keepers[wiped] = Keeper::default();
+        cluster.start_restored().await;
+        assert_eq!(operator.payouts().await.unwrap(), before);
+        let replayed = operator.replay(&[voided.clone(), lapsed.clone()]).await.unwrap();
+        assert_eq!(replayed, [Err(VoucherRefusal::Lapsed); 2]);
+        cluster.keepers[down].running = None;
+        operator.set_payouts(PayoutSetting::Off).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_restore_from_a_nodes_file_drops_what_was_never_kept() {
+    let mut cluster = paying().await;
+    redeem(&cluster, 0).await;
+    cluster.stop_keepers();
+    assert!(is_held_back(hasty(&cluster).redeem(voucher(&cluster, 0, 1, "a")).await));
+    cluster.stop_all().await;
+    let file = cluster.directory.path().join("survivor");
+    std::fs::copy(cluster.file(0), &file).unwrap();
+    cluster.has_a_store = true;
+    for number in 2..4 {
+        lose_and_restore(&mut cluster, &file).await;
+        cluster.start_restored().await;
+        assert_eq!(cluster.operator().payouts().await.unwrap().redemptions, number - 1);
+        redeem(&cluster, number).await;
+    }
+    redeem(&cluster, 1).await;
+}
+
+#[tokio::test]
+async fn a_second_founding_halts_and_leaves_the_keepers_their_lists() {
+    let mut cluster = Cluster::founded(3).await;
+    cluster.fund(0..1).await;
+    cluster.stop_all().await;
+    (0..3).for_each(|node| cluster.wipe(node));
+    cluster.start_all();
+    let operator = cluster.operator();
+    tokio::spawn(async move { operator.found(topology(3)).await });
+    halted(&cluster, "a restore").await;
+}
