@@ -20,11 +20,18 @@ pub fn make_private_dir(path: &Path) -> io::Result<()> {
     make_dirs(path, adopt)
 }
 
-/// The same, for the user who owns `theirs`, unless that is root.
+/// The same, for the user who owns `theirs`, unless that is root. One that exists is made private, so that
+/// what is made in it goes to its owner.
 pub fn make_private_dir_for(path: &Path, theirs: &Path) -> io::Result<()> {
     match fs::metadata(theirs)? {
-        like if like.uid() == 0 => make_private_dir(path),
-        like => make_dirs(path, |made, _| give(made, &like)),
+        like if like.uid() == 0 => make_private_dir(path)?,
+        like => make_dirs(path, |made, _| give(made, &like))?,
+    }
+    match fs::metadata(path)?.uid() {
+        // Its group may be what lets the user in.
+        0 => Ok(()),
+        _ => restrict(path)
+            .or_else(|it| if it.kind() == ErrorKind::PermissionDenied { Ok(()) } else { Err(it) }),
     }
 }
 
@@ -254,6 +261,11 @@ mod tests {
         make_private_dir_for(&at("a/b"), &at("theirs")).unwrap();
         let owner = |name| fs::metadata(at(name)).unwrap().uid();
         assert_eq!(["a", "a/b"].map(owner), [owner("theirs"); 2]);
+
+        fs::set_permissions(at("a/b"), Permissions::from_mode(0o755)).unwrap();
+        make_private_dir_for(&at("a/b"), dir.path()).unwrap();
+        create(&at("a/b/file"), "").unwrap();
+        assert_eq!(owner("a/b/file"), owner("theirs"));
     }
 
     #[test]
