@@ -12,7 +12,7 @@ pub mod replica;
 #[cfg(test)]
 mod tests;
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use openraft::type_config::alias;
@@ -90,11 +90,10 @@ pub async fn start(
         snapshot_policy: SnapshotPolicy::LogsSinceLast(ENTRIES_PER_SNAPSHOT),
         max_in_snapshot_log_to_keep: ENTRIES_PER_SNAPSHOT,
         enable_pre_vote: Some(true),
-        // A rejoined log is never shorter than the leader knew it. If the operator vouches wrongly it
-        // is, and the leader should then send the entries again, not stop.
-        allow_log_reversion: Some(true),
         ..Default::default()
     };
-    let network = network::Network(peers.clone());
-    Ok(Raft::new(id, config.validate()?.into(), network, disk.clone(), machine).await?)
+    let own = Arc::new(OnceLock::new());
+    let network = network::Network { peers: peers.clone(), raft: own.clone() };
+    let raft = Raft::new(id, config.validate()?.into(), network, disk.clone(), machine).await?;
+    Ok(own.get_or_init(|| raft).clone())
 }

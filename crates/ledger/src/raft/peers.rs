@@ -108,6 +108,11 @@ pub enum PeerAnswer {
     Mark(Option<Mark>),
     Seconded(bool),
     Noted,
+    /// As `Conflict`, from a node that the operator has vouched for. Format 4 has added it.
+    VouchedConflict {
+        log_id: LogId,
+        hint: Option<Vec<LogId>>,
+    },
 }
 
 /// A request, with the history in which its sender votes, if it does.

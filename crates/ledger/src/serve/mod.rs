@@ -24,7 +24,7 @@ use crate::raft::peers::{PeerCall, PeerResponse, unavailable};
 pub async fn link(node: Arc<Node>, link: Link) {
     let (caller, format) = (Arc::new(link.peer.clone()), link.version);
     let ended = if caller.role == Role::Ledger {
-        answer_calls(link, |request| peer::answer(node.clone(), request)).await
+        answer_calls(link, |request| peer::answer(node.clone(), format, request)).await
     } else {
         let sender = link.sender.clone();
         let answer = |request| {

@@ -3,9 +3,9 @@
 use std::fs;
 use std::time::Duration;
 
-use quietmeter_ledger_client::{Error, Phase};
+use quietmeter_ledger_client::{Error, Peer, Phase};
 use quietmeter_shardmap::NodeId;
-use quietmeter_testkit::eventually;
+use quietmeter_testkit::{eventually, free_address, until};
 use quietmeter_transport::Role;
 
 use crate::harness::{Cluster, DAY_MS, topology};
@@ -214,4 +214,27 @@ async fn no_change_of_members_removes_the_living_majority() {
         cluster.stop(0).await;
         cluster.fund(5..10).await;
     }
+}
+
+#[tokio::test]
+async fn a_leader_sends_its_log_again_to_an_old_disk_that_was_vouched_for() {
+    let mut cluster = Cluster::founded(3).await;
+    let node = (cluster.leader().await + 1) % 3;
+    cluster.stop(node).await;
+    let old = fs::read(cluster.file(node)).unwrap();
+    cluster.start(node);
+    cluster.fund(0..3).await;
+    cluster.check(node, 3).await;
+    cluster.stop(node).await;
+    fs::write(cluster.file(node), old).unwrap();
+
+    // It finds nobody to copy from, though the others can call it.
+    let nowhere = |peer: &Peer| Peer { address: free_address(), ..peer.clone() };
+    cluster.moved[node].send_replace(cluster.peers.iter().map(nowhere).collect());
+    cluster.start(node);
+    cluster.operator().vouch_for_member(&cluster.peers[node].name).await.unwrap();
+    let client = cluster.operator_at(node);
+    until("it votes", async || matches!(client.phases().await[0].1, Ok(Phase::CutOff))).await;
+    cluster.moved[node].send_replace(Vec::new());
+    cluster.check(node, 3).await;
 }
