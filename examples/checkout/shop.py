@@ -5,7 +5,6 @@ and every decision rests on what Stripe and the ledger say now. Any step can be 
 """
 
 import logging
-import secrets
 from collections.abc import Iterator
 from dataclasses import dataclass
 from typing import Any
@@ -35,6 +34,12 @@ class UnknownOrder(Exception):
 
 def obstacle_in(checked: Any) -> str | None:
     return None if checked["status"] == "usable" else str(checked.get("message", TAKEN))
+
+
+def own_position(order: Order, result: Any) -> int | None:
+    """Where a funded order's deposit lies. One that names no payment is its own only at its old place."""
+    index: int | None = result.get("index")
+    return None if result["status"] == "in_doubt" and index != order.position else index
 
 
 @dataclass
@@ -103,15 +108,15 @@ class Shop:
             if found["status"] == "already_funded":
                 # A repeat funds nothing now, and shows whether the deposit is this payment's.
                 found = self.ledger.deposit(order.deposit())
-            self.orders.change(order, position=found.get("index"))
+            self.orders.change(order, position=own_position(order, found))
         paid = [order for order in funded if order.kept_cents != 0]
         for start in range(0, len(paid), DEPOSITS_AT_ONCE):
             orders = paid[start : start + DEPOSITS_AT_ONCE]
             results = self.ledger.deposit_all([order.deposit() for order in orders])
             for order, result in zip(orders, results, strict=True):
-                if result.get("index") != order.position:
-                    self.orders.change(order, position=result.get("index"))
-                if result["status"] != "already_funded":
+                if (position := own_position(order, result)) != order.position:
+                    self.orders.change(order, position=position)
+                if result["status"] == "funded" or position is None:
                     yield order, result
 
     def settle(self, intent_id: str) -> Order | None:
@@ -184,16 +189,16 @@ class Shop:
     def adopt(self, order: Order, checked: Any, sent: set[int]) -> Order | None:
         """The order as funded, if its own payment funded the code. A deposit to such a code changes nothing.
 
-        A deposit names no payment if it was made by hand, or if a restore has lost the name. It then takes
-        any payment for a repeat, hence the made-up one, and belongs to the first order that `sent` as much.
+        A deposit names no payment if it was made by hand, or if a restore has lost the name. It is then
+        `in_doubt`, and belongs to the first order that `sent` as much.
         """
         if checked["status"] != "already_funded":
             return None
         own = order.deposit() | {"nano_dollars": checked["nano_dollars"]}
-        if self.ledger.deposit(own)["status"] == "refused":
+        if (status := self.ledger.deposit(own)["status"]) == "refused":
             return None
         cents, index = (checked["nano_dollars"] // NANO_DOLLARS_PER_CENT, checked["index"])
-        if self.ledger.deposit(own | {"payment": secrets.token_hex(16)})["status"] == "refused":
+        if status == "already_funded":
             return self.orders.fund(order, cents, index)
         return self.orders.claim(order, cents, index) if cents in sent else None
 
@@ -203,11 +208,12 @@ class Shop:
         if result["status"] == "funded":
             return self.orders.fund(order, order.cents, result["index"])
         # An earlier try may have arrived first, perhaps for more than is left now.
-        checked = self.ledger.check(order.code) if result["status"] == "refused" else order.deposit() | result
+        checked = self.ledger.check(order.code)
         if funded := self.adopt(order, checked, sent):
             return funded
         self.stripe.v1.payment_intents.update(intent_id, {"metadata": {SENT: ""}})
-        return self.orders.change(order, state="returning", reason=result.get("message", TAKEN))
+        reason = result["message"] if result["status"] == "refused" else TAKEN
+        return self.orders.change(order, state="returning", reason=reason)
 
     def give_back(self, order: Order, intent_id: str) -> None:
         """Stripe forgets the key after a day or more, and a refund that has failed is then tried again."""

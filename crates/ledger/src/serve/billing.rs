@@ -1,5 +1,6 @@
 //! The HTTPS and JSON interface for a billing system. `docs/ledger.md` specifies it.
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::sync::Arc;
 
@@ -10,8 +11,11 @@ use hyper::body::{Body, Incoming};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use quietmeter_ledger_client::limits::{BATCH, PATIENCE};
 use quietmeter_ledger_client::message::Failure;
-use quietmeter_ledger_client::{CodeState, DepositRefusal, IfExpired, Verdict, verdict_as_json};
+use quietmeter_ledger_client::{
+    CodeState, DepositRefusal, IfExpired, Receipt, Verdict, verdict_as_json,
+};
 use quietmeter_ledger_core::deposit::{Deposits, Item, Order};
+use quietmeter_ledger_core::state::Leaves;
 use quietmeter_protocol::{DepositCode, Voucher};
 use quietmeter_transport::{Certificate, CertificateError, Door, Role};
 use serde::Deserialize;
@@ -22,13 +26,20 @@ use tokio::sync::Semaphore;
 use tokio::time::timeout;
 use tokio_rustls::server::TlsStream;
 
+use crate::disk::Reading;
 use crate::limits::{
     BILLING_BODY_BYTES, BILLING_CONNECTIONS, BILLING_DEPOSITS, BILLING_HEADER_BYTES, BILLING_READ,
     BILLING_REQUESTS,
 };
 use crate::node::Node;
+use crate::raft::peers::unavailable;
 use crate::serve;
 use crate::serve::payouts::{self, Closed};
+
+/// To call this a repeat would lose a customer's second payment without a word.
+const IN_DOUBT: &str = "this code already holds that amount, and nothing changed. One of the two deposits \
+     names no `payment`, so only your records can say whether this is a repeat. If it is a second payment, \
+     return it";
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -239,14 +250,27 @@ async fn deposit(node: &Node, request: Deposits) -> Result<String, Rejection> {
         let parse = |item: &Item| Ok(item.order(code(&item.code)?));
         let parsed: Vec<Result<Order, Value>> = items.iter().map(parse).collect();
         let orders: Vec<Order> = parsed.iter().flatten().copied().collect();
-        let mut outcomes = serve::deposit(node, &orders).await?.into_iter();
+        let outcomes = serve::deposit(node, &orders).await?;
+        let named = named_among(
+            node,
+            outcomes.iter().flatten().filter(|it| it.repeated).map(|it| it.index).collect(),
+        )
+        .await?;
+        let mut outcomes = outcomes.into_iter();
         for item in parsed {
-            let outcome = |_| outcomes.next().expect("each deposit has one").map_err(refusal);
+            let outcome = |order| {
+                Ok((order, outcomes.next().expect("each deposit has one").map_err(refusal)?))
+            };
             let result = match item.and_then(outcome) {
-                Ok(receipt) => {
-                    size = size.max(receipt.index + 1);
-                    let status = if receipt.repeated { "already_funded" } else { "funded" };
-                    json!({"status": status, "index": receipt.index})
+                Ok((Order { payment, .. }, Receipt { index, repeated })) => {
+                    size = size.max(index + 1);
+                    match (repeated, payment.is_some() && named.contains(&index)) {
+                        (false, _) => json!({"status": "funded", "index": index}),
+                        (true, true) => json!({"status": "already_funded", "index": index}),
+                        (true, false) => {
+                            json!({"status": "in_doubt", "index": index, "message": IN_DOUBT})
+                        }
+                    }
                 }
                 Err(refused) => refused,
             };
@@ -258,6 +282,23 @@ async fn deposit(node: &Node, request: Deposits) -> Result<String, Rejection> {
     let published = node.replica()?.applied_when(limit, |now| now.state.shown_size() >= size).await;
     published.ok_or_else(|| Failure::Unavailable("no root holds the deposits yet".into()))?;
     Ok(format!(r#"{{"results":[{}]}}"#, results.join(",")))
+}
+
+/// Those of the deposits at `indexes` that named their payment.
+async fn named_among(node: &Node, indexes: BTreeSet<u64>) -> Result<BTreeSet<u64>, Failure> {
+    let Some(&last) = indexes.last() else { return Ok(indexes) };
+    // The leader has made them, and this node may lag.
+    if node.replica()?.applied().state.frontier.size() <= last {
+        node.replica()?.current().await?;
+    }
+    let read = move |disk: &Reading| {
+        let tree = disk.tree()?;
+        indexes
+            .into_iter()
+            .filter_map(|it| Some(tree.payment(it).transpose()?.map(|_| it)))
+            .collect()
+    };
+    node.disk.read(read).await.map_err(unavailable)
 }
 
 async fn check(node: &Node, request: Check) -> Result<Value, Rejection> {

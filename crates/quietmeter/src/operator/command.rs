@@ -166,7 +166,10 @@ impl Command {
                         "deposited {amount}, unless another deposit for this code was made in the \
                          same moment: the ledger's first answer was lost"
                     ),
-                    true => format!("this code was already funded with {amount}; nothing changed"),
+                    true => format!(
+                        "this code was already funded with {amount}; nothing changed. If this is a second \
+                         payment, return it"
+                    ),
                 })
             }
             Self::CheckCode { at, code } => match at.operator()?.ledger.check_code(code).await? {

@@ -142,7 +142,7 @@ async fn billing_deposits_over_https() -> Result<()> {
     let results = billing.post("/v1/deposits", body).await?.1["results"].take();
     assert_eq!(results[0], json!({ "status": "funded", "index": 0 }));
     assert_eq!(results[1]["reason"], "malformed_code");
-    assert_eq!(results[2], json!({ "status": "already_funded", "index": 0 }));
+    assert_eq!([&results[2]["status"], &results[2]["index"]], [&json!("in_doubt"), &json!(0)]);
     assert_eq!(results[3]["reason"], "other_amount");
     assert_eq!(testbed.head().await?.size, 1, "the answer waits for the root");
     assert_eq!(billing.post("/v1/codes/check", check).await?.1["nano_dollars"], 5000);
@@ -187,12 +187,12 @@ async fn billing_s_slips_use_up_no_code_and_a_second_payment_is_refused() -> Res
     assert_eq!(pay(0, Money::MAX.nanos(), Some("a")).await, "amount_too_large");
     assert_eq!(pay(0, TWENTY, Some("a")).await, "funded");
     assert_eq!(pay(0, TWENTY, Some("a")).await, "already_funded");
-    assert_eq!(pay(0, TWENTY, None).await, "already_funded");
+    assert_eq!(pay(0, TWENTY, None).await, "in_doubt");
     assert_eq!(pay(0, TWENTY, Some("b")).await, "other_payment");
     assert_eq!(pay(0, TWENTY + 1, Some("b")).await, "other_payment");
     assert_eq!(pay(0, 20, Some("a")).await, "other_amount");
     assert_eq!(pay(1, TWENTY, None).await, "funded");
-    assert_eq!(pay(1, TWENTY, Some("b")).await, "already_funded");
+    assert_eq!(pay(1, TWENTY, Some("b")).await, "in_doubt");
     assert_eq!(testbed.operator.ledger.totals().await?.deposited, u128::from(2 * TWENTY));
     Ok(())
 }

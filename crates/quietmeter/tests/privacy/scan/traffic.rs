@@ -119,7 +119,7 @@ impl Run {
         let ledgers = cluster.topology.with_role(NodeRole::Ledger).collect::<Vec<_>>();
         let cases = [
             (deposit(item(&code, 1_000_000_000)), "funded"),
-            (deposit(item(&code, 1_000_000_000)), "already_funded"),
+            (deposit(item(&code, 1_000_000_000)), "in_doubt"),
             (deposit(item(&code, 7)), "other_amount"),
             (deposit(item(&future, 7)), "from_the_future"),
             (deposit(item(&unpaid, 0)), "zero_amount"),
