@@ -22,6 +22,7 @@ pub const DAY_MS: u64 = 86_400_000;
 pub struct Cluster {
     pub authority: Authority,
     pub deployment: Deployment,
+    pub head_key: HeadKey,
     pub peers: Vec<Peer>,
 
     pub root_interval: Duration,
@@ -48,11 +49,13 @@ struct Running {
 pub struct Keeper {
     pub running: Option<(LedgerClient, AbortOnDropHandle<()>)>,
     pub disk: TempDir,
+    /// If not that of [`topology`].
+    pub address: Option<String>,
 }
 
 impl Default for Keeper {
     fn default() -> Self {
-        Self { running: None, disk: TempDir::new().unwrap() }
+        Self { running: None, disk: TempDir::new().unwrap(), address: None }
     }
 }
 
@@ -90,6 +93,7 @@ impl Cluster {
         let mut cluster = Self {
             authority: Authority::generate().unwrap(),
             deployment,
+            head_key: head_key(),
             peers: Vec::new(),
 
             root_interval: Duration::from_millis(5),
@@ -142,7 +146,7 @@ impl Cluster {
             moved: self.moved[node].subscribe(),
             data_dir: self.directory.path().join(name),
             deployment: self.deployment.clone(),
-            head_key: head_key(),
+            head_key: self.head_key.clone(),
             root_interval: self.root_interval,
             replace_after: self.replace_after,
             deposits: self.deposits.clone(),
@@ -171,7 +175,7 @@ impl Cluster {
         let config = KeeperConfig {
             data_dir: keeper.disk.path().into(),
             deployment: self.deployment.clone(),
-            address: format!("store-{number}.invalid:1"),
+            address: keeper.address.clone().unwrap_or(format!("store-{number}.invalid:1")),
             scrub_interval: Duration::from_hours(1),
         };
         keeper.running =

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use quietmeter_ledger::{SinceBackup, backup};
 use quietmeter_ledger_client::message::{OLDEST_SPOKEN, PROTOCOL, Request, Response, Success};
-use quietmeter_ledger_client::{Deposit, Error, Peer, Redemption};
-use quietmeter_protocol::Money;
+use quietmeter_ledger_client::{Deposit, Error, Peer, Redemption, VoucherRefusal};
+use quietmeter_protocol::{HeadKey, Money};
 use quietmeter_shardmap::NodeId;
 use quietmeter_testkit::{eventually, free_address, until};
 use quietmeter_transport::{Client, Protocol, Role};
@@ -19,6 +19,7 @@ use crate::backup::restore;
 use crate::harness::{Cluster, DAY_MS};
 use crate::payouts::voucher;
 use crate::restore::signed;
+use crate::rollback::{halted, lose_and_restore};
 
 /// Copies of three running nodes of each release, after 300 deposits and one start of `store-0`. Those of
 /// 0.3.0 and their backup also hold a named payment, notices and two redemptions. Never write them again.
@@ -176,4 +177,41 @@ async fn beside_a_member_of_0_3_1_the_ledger_does_all_that_it_did_and_keeps_its_
 
     operator.remove_member(&old.name).await.unwrap();
     until("the upgrade", async || !can_be_read_by_0_3_1(&cluster).await).await;
+}
+
+/// These are from a `dev` cluster that was killed after two deposits. Of its three vouchers the first was
+/// redeemed and the second voided. The milestone is a store node's.
+#[tokio::test]
+async fn all_that_0_3_1_stored_opens_whole_and_cannot_be_put_back_once_more_is_kept() {
+    let path = |name: &str| format!("{FIXTURES}/0.3.1/{name}");
+    let (mut cluster, read) = (released("0.3.1"), |name| fs::read(path(name)).unwrap());
+    cluster.deployment = serde_json::from_slice(&read("deployment.json")).unwrap();
+    cluster.head_key = HeadKey::from_seed(&read("head-seed").try_into().unwrap());
+    cluster.stop_keepers();
+    cluster.start_all();
+    let operator = cluster.operator();
+    for (number, (_, node)) in operator.status().await.unwrap().map.nodes().enumerate() {
+        cluster.keepers[number].address = Some(node.spec.address.clone());
+        cluster.start_keeper(number);
+    }
+    until("the upgrade", async || !can_be_read_by_0_3_1(&cluster).await).await;
+    let shown = Request::Witness(Some(postcard::from_bytes(&read("milestone")).unwrap()));
+    let answer = cluster.client("gateway", Role::Gateway).call(&shown).await;
+    assert!(answer.is_ok(), "{answer:?}");
+
+    let vouchers = String::from_utf8(read("vouchers")).unwrap();
+    for last in [Redemption::Redeemed, Redemption::AlreadyRedeemed] {
+        assert_eq!(operator.totals().await.unwrap().deposited, 25_000_000_000);
+        let verdicts = [Ok(Redemption::AlreadyRedeemed), Err(VoucherRefusal::Lapsed), Ok(last)];
+        for (voucher, verdict) in vouchers.lines().zip(verdicts) {
+            assert_eq!(operator.redeem(voucher.parse().unwrap()).await.unwrap(), verdict);
+        }
+        lose_and_restore(&mut cluster, path("ledger.backup").as_ref()).await;
+        cluster.start_restored().await;
+    }
+    cluster.stop_all().await;
+    (0..3)
+        .for_each(|it| _ = fs::copy(path(&format!("ledger-{it}.redb")), cluster.file(it)).unwrap());
+    cluster.start_all();
+    halted(&cluster, "a restore").await;
 }
