@@ -10,6 +10,7 @@ use crate::Engine;
 pub const POINTS: usize = 8;
 
 /// `secret` times each point, or `None` if the engine is not IFMA. A point of low order gives zeros.
+#[cfg_attr(not(target_arch = "x86_64"), expect(unused_variables))]
 pub fn multiply(
     engine: Engine,
     secret: &[u8; 32],

@@ -1,11 +1,11 @@
 //! From a shared secret to the keys of one request and its reply (RFC 9180, and RFC 9458 section 4).
 
-use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use hkdf::{Hkdf, HkdfExtract};
 use sha2::Sha256;
 use zeroize::Zeroizing;
 
 use crate::Error;
+use crate::library::AesGcm;
 use crate::xwing::Shared;
 
 pub const KEM: [u8; 2] = [0x64, 0x7a];
@@ -17,37 +17,35 @@ pub const REPLY_NONCE_BYTES: usize = 16;
 
 /// Seals or opens the chunks of one message, in order.
 pub struct Cipher {
-    key: LessSafeKey,
+    key: AesGcm,
     nonce: [u8; 12],
     count: u64,
 }
 
 impl Cipher {
     pub fn new(key: [u8; 16], nonce: [u8; 12]) -> Self {
-        let key = UnboundKey::new(&AES_128_GCM, &*Zeroizing::new(key)).expect("it has 16 bytes");
-        Self { key: LessSafeKey::new(key), nonce, count: 0 }
+        Self { key: AesGcm::new(&Zeroizing::new(key)), nonce, count: 0 }
     }
 
-    fn next_nonce(&mut self) -> Nonce {
+    fn next_nonce(&mut self) -> [u8; 12] {
         let mut nonce = self.nonce;
         nonce[4..].iter_mut().zip(self.count.to_be_bytes()).for_each(|(byte, by)| *byte ^= by);
         self.count += 1;
-        Nonce::assume_unique_for_key(nonce)
+        nonce
     }
 
     /// Appends `text`, encrypted, and its tag.
     pub fn seal(&mut self, label: &[u8], text: &[u8], out: &mut Vec<u8>) {
         let (nonce, start) = (self.next_nonce(), out.len());
         out.extend_from_slice(text);
-        let tag = self.key.seal_in_place_separate_tag(nonce, Aad::from(label), &mut out[start..]);
-        out.extend_from_slice(tag.expect("a chunk is short enough").as_ref());
+        let tag = self.key.seal(nonce, label, &mut out[start..]);
+        out.extend_from_slice(&tag);
     }
 
     /// Decrypts `chunk` where it lies, and returns how many of its first bytes are the text.
     pub fn open(&mut self, label: &[u8], chunk: &mut [u8]) -> Result<usize, Error> {
         let nonce = self.next_nonce();
-        let text = self.key.open_in_place(nonce, Aad::from(label), chunk);
-        text.map(|text| text.len()).map_err(|_| Error::Altered)
+        self.key.open(nonce, label, chunk).ok_or(Error::Altered)
     }
 }
 

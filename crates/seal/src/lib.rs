@@ -9,16 +9,25 @@
 //! | Wallet | [`SealingKey::seal`] | [`ReplyReader`] |
 //! | Gateway | [`ReplyWriter`] | [`OpeningKey::open`] |
 
+#[cfg(not(target_family = "wasm"))]
+mod aws;
 mod binary;
 mod chunks;
 mod handover;
 mod hpke;
 mod key;
 mod padding;
+#[cfg(any(target_family = "wasm", test))]
+mod portable;
 mod reply;
 mod request;
 mod ring;
 mod xwing;
+
+#[cfg(not(target_family = "wasm"))]
+use aws as library;
+#[cfg(target_family = "wasm")]
+use portable as library;
 
 pub use binary::Field;
 pub use handover::{RingReceiver, RingRequest, WrappedRing};
