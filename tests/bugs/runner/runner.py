@@ -1,7 +1,7 @@
 """Runs the scripts of tests/bugs against target/release, from the project's root.
 
 A script in open.txt is expected to fail, and its result is only reported, since some depend on timing.
-So is that of one in on-trial.txt. Any other script must hold. Each one's output is kept in target/bugs.
+Any other script must hold. Each one's output is kept in target/bugs.
 """
 
 import argparse
@@ -68,12 +68,11 @@ def run_required(name: str) -> str:
     return verdict
 
 
-def run_reported(name: str, is_open: bool, deadline: float) -> str:
+def run_open(name: str, deadline: float) -> str:
     verdict, line = "NOT RUN", name
     if time.monotonic() < deadline:
         status, line = execute(name)
-        held, failed = ("HELD THIS TIME", "fails as expected") if is_open else ("holds", "FAILED ON TRIAL")
-        verdict = {HOLDS: held, SET_UP_BROKE: "SET-UP BROKE"}.get(status, failed)
+        verdict = {HOLDS: "HELD THIS TIME", SET_UP_BROKE: "SET-UP BROKE"}.get(status, "fails as expected")
     print(f"{verdict}  {line}", flush=True)
     return verdict
 
@@ -81,25 +80,30 @@ def run_reported(name: str, is_open: bool, deadline: float) -> str:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("-j", type=int, default=max(1, len(os.sched_getaffinity(0)) // 2), help="at once")
+    parser.add_argument("--only", choices=["light", "heavy"], help="by heavy.txt")
     parser.add_argument("names", nargs="*")
     options = parser.parse_args()
     scripts, listed = all_scripts(), names_in("open.txt")
-    reported = names_in("on-trial.txt") + listed
+    slow, heavy = names_in("slow.txt"), names_in("heavy.txt")
     chosen = set(options.names) or scripts
     problems = mismatches(scripts, set(listed)) + [
-        f"{name} is no script" for name in {*chosen, *reported} - scripts
+        f"{name} is no script" for name in {*chosen, *listed, *slow, *heavy} - scripts
     ]
     if problems:
         sys.exit("\n".join(problems))
 
     LOGS.mkdir(parents=True, exist_ok=True)
-    # Those that must hold go first, and with more room.
-    with concurrent.futures.ThreadPoolExecutor(max(1, options.j // 2)) as pool:
-        verdicts = collections.Counter(pool.map(run_required, sorted(chosen - set(reported))))
     deadline = time.monotonic() + OPEN_BUGS_SECONDS
-    with concurrent.futures.ThreadPoolExecutor(options.j) as pool:
-        names = [it for it in reported if it in chosen]
-        verdicts.update(pool.map(lambda it: run_reported(it, it in listed, deadline), names))
+
+    def run(name: str) -> str:
+        return run_open(name, deadline) if name in listed else run_required(name)
+
+    verdicts: collections.Counter[str] = collections.Counter()
+    in_order = sorted(chosen, key=lambda it: (slow.index(it) if it in slow else len(slow), it))
+    for kind, at_once in ("light", options.j), ("heavy", max(1, options.j // 4)):
+        names = [it for it in in_order if (it in heavy) == (kind == "heavy") and options.only in (None, kind)]
+        with concurrent.futures.ThreadPoolExecutor(at_once) as pool:
+            verdicts.update(pool.map(run, names))
     print("; ".join(f"{verdict}: {count}" for verdict, count in sorted(verdicts.items())))
     sys.exit(1 if verdicts["FAILED"] else 0)
 
