@@ -153,6 +153,13 @@ groups:
         annotations:
           summary: "Over a tenth of calls are not charged by reported usage"
           runbook: docs/runbook.md#chargesestimated
+      - alert: ChoicesMiscounted
+        expr: >-
+          sum(increase(quietmeter_gateway_calls_total{basis="miscounted"}[1h])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "A backend's counts contradict its model's choice_counts"
+          runbook: docs/runbook.md#choicesmiscounted
       - alert: ChargesCapped
         expr: >-
           sum(increase(quietmeter_gateway_capped_charges_total[1h])) > 0
