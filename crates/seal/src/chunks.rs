@@ -2,6 +2,7 @@
 //! length zero, runs to the end of the message, and is sealed under a label of its own, so that
 //! nobody can cut a message short unnoticed.
 
+use crate::Error;
 use crate::binary::put_number;
 use crate::hpke::{Cipher, TAG_BYTES};
 
@@ -27,4 +28,13 @@ pub fn put_last(mut cipher: Cipher, text: &[u8], out: &mut Vec<u8>) {
     put(&mut cipher, early, out);
     out.push(0);
     cipher.seal(LAST, last, out);
+}
+
+/// Opens one chunk where it lies, and returns the length of its text. Only the last may be empty, or a
+/// sender could keep a reader busy without ever giving it a byte.
+pub fn open(cipher: &mut Cipher, label: &[u8], chunk: &mut [u8]) -> Result<usize, Error> {
+    match cipher.open(label, chunk)? {
+        0 if label != LAST => Err(Error::Malformed("a chunk before the last is empty")),
+        length => Ok(length),
+    }
 }

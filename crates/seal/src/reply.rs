@@ -133,7 +133,7 @@ impl ReplyReader {
             let Ok(length) = cursor.bytes(length).map(<[u8]>::len) else { break };
             at = self.sealed.len() - cursor.0.len();
             let chunk = &mut self.sealed[at - length..at];
-            let text = cipher.open(&[], chunk)?;
+            let text = chunks::open(cipher, &[], chunk)?;
             self.text.extend_from_slice(&chunk[..text]);
         }
         self.sealed.drain(..at);
@@ -152,7 +152,7 @@ impl ReplyReader {
             return Err(Error::Truncated);
         };
         let start = self.sealed.len() - cursor.0.len();
-        let text = cipher.open(chunks::LAST, &mut self.sealed[start..])?;
+        let text = chunks::open(cipher, chunks::LAST, &mut self.sealed[start..])?;
         self.text.extend_from_slice(&self.sealed[start..start + text]);
         let mut parts = self.parse()?;
         let Next::Padding(trailers) = self.next else { return Err(Error::Truncated) };
@@ -205,5 +205,21 @@ impl Next {
             Self::Padding(_) => return check_padding(std::mem::take(&mut cursor.0)),
         };
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::hpke::{Schedule, TAG_BYTES};
+
+    #[test]
+    fn an_empty_chunk_before_the_last_is_refused() {
+        let secret = || Schedule::new(1).derive(&[3; 32].into(), &[4]).1;
+        let mut writer = ReplyWriter::new(&secret());
+        let mut sealed = writer.beginning();
+        sealed.push(TAG_BYTES as u8);
+        writer.cipher.seal(&[], &[], &mut sealed);
+        assert!(matches!(ReplyReader::new(secret()).feed(&sealed), Err(Error::Malformed(_))));
     }
 }

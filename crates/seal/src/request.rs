@@ -111,7 +111,7 @@ fn open_chunks(mut cipher: Cipher, bytes: &mut Vec<u8>, mut at: usize) -> Result
             0 => (chunks::LAST, bytes.len()),
             _ => (&[][..], start + cursor.bytes(length)?.len()),
         };
-        let text = cipher.open(label, &mut bytes[start..end])?;
+        let text = chunks::open(&mut cipher, label, &mut bytes[start..end])?;
         bytes.copy_within(start..start + text, opened);
         (opened, at) = (opened + text, end);
         if length == 0 {
@@ -153,4 +153,21 @@ fn parse(mut text: Vec<u8>) -> Result<Request, Error> {
     check_padding(cursor.0)?;
     text.truncate(content);
     Ok(Request { method, target, headers, body: text })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_last_chunk_may_be_empty() {
+        for (early, last) in [(&b"text"[..], &b""[..]), (b"", b"text")] {
+            let (mut cipher, mut sealed) = (Cipher::new([1; 16], [2; 12]), Vec::new());
+            sealed.push((early.len() + crate::hpke::TAG_BYTES) as u8);
+            cipher.seal(&[], early, &mut sealed);
+            chunks::put_last(cipher, last, &mut sealed);
+            let opened = open_chunks(Cipher::new([1; 16], [2; 12]), &mut sealed, 0);
+            assert_eq!(opened.is_ok(), last.is_empty());
+        }
+    }
 }
