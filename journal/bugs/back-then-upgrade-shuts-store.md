@@ -14,3 +14,5 @@ Trusting every unmarked disk would trust backups from before the upgrade. Readin
 **Tests.** `disks_that_the_last_release_has_filled_since_the_last_marks_are_true_ones` and `copies_from_before_an_upgrade_stay_outdated_however_often_they_start`. `planted.toml` puts back the bug and the second mistake, and each fails them. Only the script runs 0.3.0 itself.
 
 **Cost.** An old backup on which 0.3.0 has been started counts as whole, as it does for 0.3.0.
+
+**How it ended.** The script went when nodes [stopped serving 0.3.0](../old-programs.md). The two tests remain, since such disks must still open.

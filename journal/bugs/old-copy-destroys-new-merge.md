@@ -1,6 +1,6 @@
 # A copy that still runs 0.3.0 destroys a new copy's merge
 
-**Still open.** `old-copy-destroys-new-merge` was found by a model that tested [the fixes for copies](merge-lost.md).
+`old-copy-destroys-new-merge` was found by a model that tested [the fixes for copies](merge-lost.md).
 
 ## How it showed
 
@@ -54,3 +54,5 @@ Outside a crossing, 0.3.0 chooses a lane by the size of its next call, so no ord
 
 The manual and the changelog say what such a copy can do, and to upgrade every copy first.
 `a_merge_survives_a_copy_that_still_runs_a_release_without_holds` shows the bug in the model, and is expected to fail.
+
+**How it ended.** Gateways now [refuse old wallets](../old-programs.md), so no such copy can spend. The reversed merges of a crossing went with their tests.

@@ -11,3 +11,5 @@
 **Tests.** `a_snapshot_finds_a_payout_that_spent_no_witness_and_only_its_first_payout_looks` in the model, which was seen to fail with one witness. The fixture of 0.3.0 checks the mark. Only the script runs both releases.
 
 **Cost.** A base fee for each lane, once. Those renewals come just before the payout, so they show how many lanes the customer has, as `withdraw all` does.
+
+**How it ended.** An old wallet [cannot pay at a new gateway](../old-programs.md) any more. So the script became part of `full_stop` in `tests/upgrade`, where the old build runs the cluster too.

@@ -11,3 +11,5 @@
 **Test.** `a_snapshot_from_a_release_without_witnesses_asks_about_further_references_though_it_holds_money`, and the script.
 
 **Cost.** One look-up for each such payout before a new one of that amount, or of `all`. It shows the provider that the two are one wallet's. A gateway of 0.3.0 files no note, so behind one the option must still be repeated.
+
+**How it ended.** An old wallet [cannot pay at a new gateway](../old-programs.md) any more. So the script became part of `full_stop` in `tests/upgrade`, where the old build runs the cluster too.

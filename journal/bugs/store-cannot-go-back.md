@@ -9,3 +9,5 @@ Found by a model, in the first independent check of 0.3.0.
 **Test.** `a_node_can_go_back_to_the_older_release_for_as_long_as_it_has_a_peer_of_that`. Only `store-cannot-go-back` runs the old release itself.
 
 **Cost.** One old node now holds back benching in all shards of its peers, and not only in its own.
+
+**How it ended.** Nodes [no longer speak to 0.2.0](../old-programs.md), so the way back is gone, with its test and script.

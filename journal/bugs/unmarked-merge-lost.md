@@ -71,3 +71,5 @@ Finding it would take a wide look-up of every index of the source's lane, and a 
 `a_backup_that_cannot_follow_an_unmarked_merges_source_still_takes_in_its_transfer` shows it, and is expected to fail.
 
 Nor can this release [stop a copy that still runs 0.3.0](old-copy-destroys-new-merge.md) from spending a target.
+
+**How it ended.** Gateways now [refuse old wallets](../old-programs.md), so no second half can arrive late, and suspects need no order. Only the backup that cannot follow the source is left.

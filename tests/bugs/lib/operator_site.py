@@ -16,7 +16,7 @@ import time
 import traceback
 
 from lib.mishaps import attempt
-from lib.rig import RELEASED, Cluster, binary, need
+from lib.rig import Cluster, binary, need
 
 
 def broke(why):
@@ -49,13 +49,7 @@ class Site(Cluster):
     def start(self):
         try:
             self.dir.mkdir()
-            sample = "crates/meter/sample-prices.toml"
-            old = self.program != binary()
-            prices = (
-                subprocess.check_output(["git", "show", f"{RELEASED}:{sample}"])
-                if old
-                else pathlib.Path(sample).read_bytes()
-            )
+            prices = pathlib.Path("crates/meter/sample-prices.toml").read_bytes()
             (self.dir / "prices.toml").write_bytes(prices)
             for role, regions in self.layout:
                 for region in regions:

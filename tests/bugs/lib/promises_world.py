@@ -30,7 +30,6 @@ import threading
 import time
 
 BINARY = os.environ.get("QUIETMETER") or str(pathlib.Path("target/release/quietmeter").resolve())
-OLD_BINARY = str(pathlib.Path("target/7989ded/target/release/quietmeter").resolve())  # 0.2.0
 CHAT, OWN = "/v1/chat/completions", "/quietmeter/v1/"
 DOLLAR, BASE_FEE, TOKEN = (
     10**9,

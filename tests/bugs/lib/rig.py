@@ -4,7 +4,6 @@ Scripts run in the project's root, after `cargo build --release --workspace`.
 """
 
 import contextlib
-import fcntl
 import http.client
 import http.server
 import json
@@ -22,7 +21,6 @@ import urllib.parse
 
 CHAT = "/v1/chat/completions"
 DOLLAR = 10**9
-RELEASED = "7989ded"  # 0.2.0
 
 
 give_up = sys.exit  # Helpers that tell a broken set-up from the bug replace this.
@@ -37,24 +35,6 @@ def binary(name="quietmeter"):
     path = pathlib.Path("target/release", name).resolve()
     need(path.exists(), f"no release build of {name}")
     return str(path)
-
-
-def released(name="quietmeter"):
-    """That binary of 0.2.0, built on first use."""
-    home = pathlib.Path("target", RELEASED).resolve()
-    home.mkdir(parents=True, exist_ok=True)
-    with (home / "building").open("w") as lock:
-        fcntl.flock(lock, fcntl.LOCK_EX)
-        if not (home / "target/release" / name).exists():
-            subprocess.run(
-                ["tar", "-xC", home], input=subprocess.check_output(["git", "archive", RELEASED]), check=True
-            )
-            subprocess.run(
-                ["cargo", "build", "-q", "--release", "--locked", "-p", "quietmeter", "-p", "quietmeter-lab"],
-                cwd=home,
-                check=True,
-            )
-    return str(home / "target/release" / name)
 
 
 def run(*args, name="quietmeter", timeout=50, program=None):

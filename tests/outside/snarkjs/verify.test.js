@@ -42,7 +42,7 @@ function readKey(hex) {
 
 function readSpend(spend) {
   const read = reader(Buffer.from(spend.authorization.replace("Quietmeter ", ""), "base64url"));
-  assert.equal(read.number(1), 1n);
+  assert.equal(read.number(1), 2n);
   const [, ...claim] = [8, 4, 4, 32, 8, 32, 8].map((length) => read.number(length));
   const proof = { pi_a: read.g1(), pi_b: read.g2(), pi_c: read.g1() };
   assert.equal(read.left(), 0);

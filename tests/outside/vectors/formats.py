@@ -7,6 +7,7 @@ from dataclasses import dataclass
 from typing import Any
 
 VERSION = b"\x01"
+SPEND_VERSION = b"\x02"
 DIGEST_PARTS = ("method", "target", "content-type", "anthropic-version", "anthropic-beta", "body")
 BECH32_ALPHABET = "qpzry9x8gf2tvdw0s3jn54khce6mua7l"
 BECH32_GENERATOR = (0x3B6A57B2, 0x26508E6D, 0x1EA119FA, 0x3D4233DD, 0x2A1462B3)
@@ -66,8 +67,8 @@ class Spend:
     @staticmethod
     def parse(authorization: str) -> "Spend":
         data = from_base64url(authorization.removeprefix("Quietmeter "))
-        if len(data) != 481 or data[:1] != VERSION:
-            raise ValueError("not a spend of version 1")
+        if len(data) != 481 or data[:1] != SPEND_VERSION:
+            raise ValueError("not a spend of version 2")
         return Spend(
             height=number(data[1:9]),
             epoch=number(data[9:13]),

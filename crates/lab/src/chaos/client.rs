@@ -198,7 +198,7 @@ impl Client {
         text: Option<&str>,
         reading: Reading,
     ) -> Exchange {
-        let key = if let Prepared::Sealed(sealed) = &request { Some(sealed.key) } else { None };
+        let key = request.sealed.as_ref().map(|(sealed, _)| sealed.key);
         let (from, mut reply) = (self.history.now(), None);
         let sent =
             tokio::time::timeout(SILENCE, self.ways.send(request, reading, &mut reply)).await;

@@ -59,9 +59,6 @@ pub struct Args {
     /// Lanes that pay side by side, each about once a second. A third as many replay old spends
     #[arg(long, default_value_t = 150)]
     lanes: usize,
-    /// Take no payouts, for a --cluster with nodes of a release that has none.
-    #[arg(long)]
-    no_payouts: bool,
     /// Replicas of each shard: 3 or 5
     #[arg(long, default_value_t = 3, conflicts_with = "cluster")]
     replicas: u8,
@@ -151,7 +148,7 @@ async fn record(args: &Args, program: Program, directory: &Path) -> Result<()> {
     let mut wallet = HonestWallet::fund(&operator, &client.ways.gateways, direct, &wallet).await?;
     let lanes = Lane::funded(&operator, args.lanes, "1000".parse()?).await?;
     // A reopened shard may rightly forget a payout.
-    let has_none = args.no_payouts || matches!(args.faults, Scope::Reopen);
+    let has_none = matches!(args.faults, Scope::Reopen);
     let cashing = if has_none { 0 } else { args.lanes.div_ceil(10) };
     let cashing = Lane::funded(&operator, cashing, "1000".parse()?).await?;
     let (lifetime, before) =

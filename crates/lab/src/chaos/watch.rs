@@ -73,7 +73,7 @@ impl Watch {
         loop {
             sleep(POLL).await;
             let request = http::Request::get(HEADS_PATH).body(<_>::default()).expect("it is valid");
-            let (request, mut reply) = (Prepared::Direct(gateway, request), None);
+            let (request, mut reply) = (Prepared::direct(gateway, request), None);
             let asked = history.now();
             _ = timeout(PATIENCE, ways.send(request, Reading::Promptly, &mut reply)).await;
             let Some(reply) = reply.filter(|it| it.is_whole && it.status.is_success()) else {

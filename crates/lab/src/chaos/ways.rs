@@ -4,11 +4,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
+use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use bytes::Bytes;
-use http::Request;
+use http::header::AUTHORIZATION;
+use http::{HeaderValue, Request, StatusCode};
 use parking_lot::Mutex;
 use quietmeter_deploy::{Cluster, Node, NodeRole};
-use quietmeter_protocol::Sector;
+use quietmeter_protocol::api::ErrorBody;
+use quietmeter_protocol::{Sector, Spend};
 
 use crate::caller::{Connection, Reading, Relays, Reply, Route, Sealed, direct, sealed};
 
@@ -23,9 +26,33 @@ pub enum Way {
 }
 
 /// A request that is ready for its way.
-pub enum Prepared {
-    Direct(usize, Request<Bytes>),
-    Sealed(Sealed),
+pub struct Prepared {
+    way: Way,
+    request: Request<Bytes>,
+    /// With the sector that it shows its relay.
+    pub sealed: Option<(Sealed, Sector)>,
+}
+
+impl Prepared {
+    pub fn direct(gateway: usize, request: Request<Bytes>) -> Self {
+        Self { way: Way::Direct(gateway), request, sealed: None }
+    }
+}
+
+/// The same spend in the other release's version, if `reply` refuses it for the one that it has.
+/// While gateways are being upgraded, each takes only its own.
+fn in_the_other_version(request: &Request<Bytes>, reply: &Reply) -> Option<HeaderValue> {
+    let body = (reply.status == StatusCode::BAD_REQUEST).then_some(&reply.body)?;
+    let message = serde_json::from_slice::<ErrorBody>(body).ok()?.error.message;
+    let version = match () {
+        () if message.contains("format version") => Spend::VERSION - 1,
+        () if message.contains("upgrade quietmeter") => Spend::VERSION,
+        () => return None,
+    };
+    let (scheme, text) = request.headers().get(AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
+    let mut spend = BASE64_URL_SAFE_NO_PAD.decode(text).ok()?;
+    spend[0] = version;
+    format!("{scheme} {}", BASE64_URL_SAFE_NO_PAD.encode(spend)).try_into().ok()
 }
 
 pub struct Ways {
@@ -77,35 +104,44 @@ impl Ways {
     }
 
     pub fn prepare(&self, way: Way, request: Request<Bytes>, sector: Sector) -> Prepared {
-        match way {
-            Way::Direct(gateway) => Prepared::Direct(gateway, request),
+        let sealed = match way {
+            Way::Direct(_) => None,
             Way::Sealed { relay, is_detour } => {
-                Prepared::Sealed(self.sealing().seal(&request, relay, sector, is_detour))
+                Some((self.sealing().seal(&request, relay, sector, is_detour), sector))
             }
-        }
+        };
+        Prepared { way, request, sealed }
     }
 
     /// Whatever was read stays in `reply`, even if this fails or is dropped.
     pub async fn send(
         &self,
-        request: Prepared,
+        mut prepared: Prepared,
         reading: Reading,
         reply: &mut Option<Reply>,
     ) -> Result<()> {
-        match request {
-            Prepared::Direct(gateway, request) => {
-                let mut connection = self.to_gateway(gateway).await?;
-                direct::exchange(&mut connection, &self.routes[gateway], request, reading, reply)
-                    .await?;
-                let is_reusable = reply.as_ref().is_some_and(|reply| reply.is_whole);
-                self.idle[gateway].lock().extend(is_reusable.then_some(connection));
-                Ok(())
-            }
-            Prepared::Sealed(request) => {
+        loop {
+            let Prepared { way, mut request, sealed } = prepared;
+            let sector = sealed.as_ref().map(|(_, sector)| *sector);
+            if let Some((request, _)) = sealed {
                 let route = self.sealing().all[request.relay].route.at(self.distance);
                 let client = self.to_relay(request.relay, &route).await?;
-                sealed::exchange(&client, &route, request, reading, reply).await
+                sealed::exchange(&client, &route, request, reading, reply).await?;
+            } else if let Way::Direct(gateway) = way {
+                let (route, mut connection) =
+                    (&self.routes[gateway], self.to_gateway(gateway).await?);
+                direct::exchange(&mut connection, route, request.clone(), reading, reply).await?;
+                let is_reusable = reply.as_ref().is_some_and(|reply| reply.is_whole);
+                self.idle[gateway].lock().extend(is_reusable.then_some(connection));
             }
+            let other = reply.as_ref().and_then(|reply| in_the_other_version(&request, reply));
+            let Some(spend) = other else { return Ok(()) };
+            request.headers_mut().insert(AUTHORIZATION, spend);
+            *reply = None;
+            prepared = match sector {
+                Some(sector) => self.prepare(way, request, sector),
+                None => Prepared { way, request, sealed: None },
+            };
         }
     }
 

@@ -174,7 +174,7 @@ impl Gateways {
         heads
     }
 
-    /// For a route that a gateway of an older release lacks.
+    /// What each gateway has at `path`, leaving out those that fail.
     async fn all(&self, path: &str) -> Vec<Vec<u8>> {
         let replies = join_all(self.urls.iter().map(|url| self.get(url, path))).await;
         replies.into_iter().flatten().map(Vec::from).collect()
