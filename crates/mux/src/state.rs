@@ -40,6 +40,8 @@ pub struct Connection {
     pub streams: HashMap<u32, Open>,
     /// The id of the last stream that the client began.
     pub newest: u32,
+    /// The lowest that a GOAWAY has named. Later streams may have been sent elsewhere since (RFC 9113, 6.8).
+    last_taken: u32,
 
     /// Frames that have yet to be written.
     pub out: Vec<u8>,
@@ -161,6 +163,7 @@ impl Connection {
             phase: Phase::Open,
             streams: HashMap::default(),
             newest: 0,
+            last_taken: LAST_ID,
             out: ours.into(),
             is_urgent: true,
             driver: None,
@@ -433,6 +436,37 @@ impl Connection {
     }
 
     fn go_away(&mut self, last: u32, code: Code) {
-        self.put(frame::GO_AWAY, 0, 0, [last, code as u32].map(u32::to_be_bytes).as_flattened());
+        self.last_taken = last.min(self.last_taken);
+        let payload = [self.last_taken, code as u32].map(u32::to_be_bytes);
+        self.put(frame::GO_AWAY, 0, 0, payload.as_flattened());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_goaway_names_a_later_stream_than_the_one_before() {
+        let (idle, silence, gather) = Default::default();
+        let settings = Settings { streams: 9, window: 1 << 16, idle, silence, gather };
+        let [mut client, mut server] = [true, false].map(|it| Connection::new(settings, it));
+        let mut request = |server: &mut Connection| {
+            let id = client.begin().unwrap();
+            // `GET`, `http` and `/`, from the static table.
+            client.send_fields(id, &[0x82, 0x86, 0x84], true).unwrap();
+            server.receive(&mut &std::mem::take(&mut client.out)[..], &mut Vec::new()).unwrap();
+        };
+        request(&mut server);
+        (0..2).for_each(|_| server.drain());
+        request(&mut server);
+        server.close(Some(Code::NoError));
+
+        let mut sent = &server.out[..];
+        let frames = std::iter::from_fn(|| Frame::take(&mut sent).unwrap());
+        let named =
+            frames.filter(|it| it.kind == frame::GO_AWAY).map(|it| it.payload.first_chunk());
+        let named = Vec::from_iter(named.map(|id| u32::from_be_bytes(*id.unwrap())));
+        assert_eq!(named, [LAST_ID, 1, 1]);
     }
 }
