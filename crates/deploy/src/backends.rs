@@ -83,7 +83,7 @@ impl Pool {
 pub struct Urls(pub Vec<String>);
 
 impl Serialize for Urls {
-    /// One URL is written as 0.2.0 reads it.
+    /// One URL is written as an operator would type it.
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
         if let [only] = &self.0[..] { only.serialize(to) } else { self.0.serialize(to) }
     }

@@ -33,11 +33,11 @@ use crate::{
 };
 
 const SETTINGS: &str = "node.toml";
-/// How the first line of the settings begins. It is a comment, so that 0.2.0 can still read them.
+/// How the first line of the settings begins.
 const LABEL: &str = "# A node of Quietmeter deployment ";
 const COPY_AGAIN: &str = "run `quietmeter provision`, and copy the bundle again";
 const PRICES: &str = "prices.toml";
-/// What follows from the base fee is kept out of the settings, where 0.2.0 would refuse it.
+/// What follows from the base fee is kept apart from the settings, which the operator typed.
 const DEPOSITS: &str = "deposits.toml";
 /// A gateway's list of the others. It is no part of the settings, where 0.3.1 would refuse it.
 const GATEWAYS: &str = "gateways.toml";

@@ -64,14 +64,12 @@ impl Generations {
 
     pub async fn fetch_notices(&self, link: &Link, deployment: &Deployment) -> Result<()> {
         let bytes = link.get(api::NOTICES_PATH, Notices::MAX_BYTES, limits::FETCH_TIME).await?;
-        let offered = match bytes {
-            Some(bytes) if Some(&bytes) == self.notices().as_ref() => return Ok(()),
-            Some(bytes) => {
-                Notices::verify(&bytes, deployment).context("a gateway's notices are refused")?
-            }
-            // A gateway of an older release.
-            None => Notices::default(),
-        };
+        let bytes = bytes.context("a gateway has no notices")?;
+        if Some(&bytes) == self.notices().as_ref() {
+            return Ok(());
+        }
+        let offered =
+            Notices::verify(&bytes, deployment).context("a gateway's notices are refused")?;
         let mut held = self.notices.write();
         let known = held.as_ref().map_or(&offered, |(known, _)| known);
         let merged = known.merged(&offered).context("a gateway's notices are refused")?;

@@ -111,6 +111,7 @@ impl Provider {
             api::RELAYS_PATH => RelayList { number: 1, ..RelayList::default() }
                 .sign(&self.head_key, &self.deployment.id()),
             _ if let Some(page) = self.more.get(path) => page.clone(),
+            api::NOTICES_PATH => quietmeter_protocol::Notices::default().to_bytes(),
             _ if self.withholds_tiles => return None,
             _ => self.tree.tile(path.strip_prefix(api::TILES_PATH)?.parse().ok()?)?.into(),
         })
