@@ -32,7 +32,7 @@ struct Held {
 impl Keys {
     /// The key that wallets should use.
     pub fn current(&self) -> Result<Arc<OpeningKey>, Refusal> {
-        let none = || Refusal::new(Code::UnknownKey, "the ledger has sent no sealing key yet");
+        let none = || Refusal::new(Code::RootUnknown, "the ledger has sent no sealing key yet");
         self.held.load().first().map(|held| held.key.clone()).ok_or_else(none)
     }
 

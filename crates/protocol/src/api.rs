@@ -185,7 +185,7 @@ impl Code {
 
     pub fn status(self) -> u16 {
         match self {
-            Self::InvalidSpend | Self::InvalidRequest | Self::StaleRoot => 400,
+            Self::InvalidSpend | Self::InvalidRequest | Self::StaleRoot | Self::UnknownKey => 400,
             Self::PaymentRequired => 402,
             Self::PayoutsClosed => 403,
             Self::UnknownRoute | Self::NotSpent | Self::NoPage => 404,
@@ -197,7 +197,6 @@ impl Code {
             Self::ShardUnavailable
             | Self::RootUnknown
             | Self::Overloaded
-            | Self::UnknownKey
             | Self::AnswerUnreachable => 503,
         }
     }

@@ -19,13 +19,17 @@ before(async () => {
   const gateways = await serve("dev", "--dir", cluster[1]);
   [relay] = await serve("relay", "--listen", "127.0.0.1:0", ...gateways);
   await fund(gateways);
+  client = await newClient();
+}, patience);
 
+/** `change` may alter the key that the relay gives. */
+async function newClient(change = (config) => config) {
   const suite = new CipherSuite(KEM_MLKEM768_X25519, KDF_HKDF_SHA256, AEAD_AES_128_GCM);
   const keys = await fetch(`${relay}/.well-known/ohttp-gateway`);
   assert.equal(keys.headers.get("content-type"), "application/ohttp-keys");
   const configs = KeyConfig.parseMultiple(new Uint8Array(await keys.arrayBuffer()));
-  client = new ChunkedOHTTPClient(suite, KeyConfig.select(suite, configs));
-}, patience);
+  return new ChunkedOHTTPClient(suite, change(KeyConfig.select(suite, configs)));
+}
 
 function chat(content, more = {}) {
   const body = JSON.stringify({ model: "sim", max_tokens: 900, messages: [{ role: "user", content }], ...more });
@@ -77,4 +81,17 @@ test("a stream arrives in pieces and ends with its refund ticket", patience, asy
   const events = lines.filter((line) => line.startsWith("data: {")).map((line) => JSON.parse(line.slice(6)));
   assert.equal(events.filter((event) => event.choices[0]?.delta.content).length, 60);
   await assertCharged(before, events.at(-1).usage);
+});
+
+test("a key that no gateway has gets the standard problem, and a fresh one pays", patience, async () => {
+  const [call, before] = [chat("Hello."), audit()];
+  const stale = await newClient((config) => ({ ...config, keyId: config.keyId ^ 0x40 }));
+  const { init } = await stale.encapsulateRequest(new Request(`https://gateway${CHAT}`, call));
+  const refusal = await fetch(`${relay}/quietmeter/v1/sealed`, init);
+  assert.equal(refusal.status, 400);
+  assert.equal(refusal.headers.get("content-type"), "application/problem+json");
+  assert.equal((await refusal.json()).type, "https://iana.org/assignments/http-problem-types#ohttp-key");
+
+  client = await newClient();
+  await assertCharged(before, (await (await send(call)).json()).usage);
 });

@@ -16,6 +16,9 @@ use crate::{Gateway, limits};
 pub const JSON: Header = header("content-type", "application/json");
 pub const NO_STORE: Header = header("cache-control", "no-store");
 pub const WHOLE_ANSWER: Header = header(ANSWER_HEADER, WHOLE);
+const PROBLEM: Header = header("content-type", "application/problem+json");
+/// Tells any client of Oblivious HTTP to fetch the key again (RFC 9458, 5.3).
+const KEY_PROBLEM: &str = "https://iana.org/assignments/http-problem-types#ohttp-key";
 
 /// Its message may quote the request, so it goes to the caller and never to a log (P1).
 pub struct Refusal {
@@ -132,6 +135,11 @@ impl Refusal {
         let (price, rates, payout) = (self.price, self.rates.clone(), self.payout.clone());
         let error =
             ErrorDetail { code, message, retryable: code.retryable(), price, rates, payout };
+        if code == Code::UnknownKey {
+            let problem =
+                serde_json::json!({ "type": KEY_PROBLEM, "title": error.message, "error": error });
+            return problem.to_string().into();
+        }
         serde_json::to_vec(&ErrorBody { error }).expect("an error is valid JSON")
     }
 
@@ -164,8 +172,9 @@ impl Refusal {
             Some(name) => (GATEWAY_HEADER.into(), name.to_string().into_bytes().into()),
             None => WHOLE_ANSWER,
         };
+        let kind = if self.code == Code::UnknownKey { PROBLEM } else { JSON };
         let (headers, has_last) =
-            ([JSON, NO_STORE, advice, last], self.is_the_answer || self.gateway.is_some());
+            ([kind, NO_STORE, advice, last], self.is_the_answer || self.gateway.is_some());
         let headers = &headers[..headers.len() - usize::from(!has_last)];
         let (status, ticket) = (self.code.status(), self.ticket.as_deref().copied());
         caller.reply(ReplyHead { status, headers, ticket }, &self.body()).await;

@@ -74,7 +74,12 @@ impl Link {
         let (head, body) = self.send("POST", SEALED_PATH, sealed).await.into_parts();
         let body = String::from_utf8(whole(body).await).unwrap();
         let (status, headers) = (head.status.as_u16(), head.headers);
-        Reply { status, headers, trailers: HeaderMap::new(), body }.refusal()
+        let reply = Reply { status, headers, trailers: HeaderMap::new(), body };
+        // RFC 9458, section 5.3: this is what has other clients fetch the key again.
+        let is_a_key_problem = reply.headers["content-type"] == "application/problem+json"
+            && reply.json()["type"] == "https://iana.org/assignments/http-problem-types#ohttp-key";
+        assert_eq!(is_a_key_problem, reply.refusal().ends_with("unknown_key"), "{reply:?}");
+        reply.refusal()
     }
 }
 
@@ -171,8 +176,8 @@ async fn a_request_that_is_cut_altered_or_smuggling_claims_nothing() {
     for (bytes, refusal) in [
         (sealed[..17_531].into(), "400 invalid_request"),
         (flipped(2), "400 invalid_request"),
-        (flipped(0), "503 unknown_key"),
-        (flipped(sealed.len() - 1), "503 unknown_key"),
+        (flipped(0), "400 unknown_key"),
+        (flipped(sealed.len() - 1), "400 unknown_key"),
     ] {
         assert_eq!(link.refusal(bytes).await, refusal);
     }
@@ -239,7 +244,7 @@ async fn keys_turn_with_no_failed_call_and_an_old_one_is_erased() {
         held = key;
         tokio::time::sleep(Duration::from_millis(20)).await;
     }
-    assert_eq!(one.refusal(seal(&first, &free).0).await, "503 unknown_key");
+    assert_eq!(one.refusal(seal(&first, &free).0).await, "400 unknown_key");
 
     rig.ledger_node.take().unwrap().stop().await;
     until("the key goes on", async || one.call(&held, &free).await.status == 200).await;
