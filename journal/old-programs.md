@@ -27,8 +27,8 @@ The spend's first byte is now 2. Nothing else about it changes, since payouts' s
 The byte is not signed. Someone who changes it can use an old wallet, and risks only his own money.
 
 While gateways are being upgraded, each takes only its own version. A new wallet that is refused for its version offers the same spend at every URL twice, since the second offer takes a detour
-to another gateway behind a relay or balancer. Then it says that the provider has yet to upgrade. Trying for the usual time would only delay that message: an upgrade takes longer.
-Behind one URL with many gateways, two tries can both miss, and that call fails at no charge.
+to another gateway behind a relay or balancer. It treats the refusal as an outage: it goes on for 12 s, and then gives a retryable 503 which says that the provider has yet to upgrade.
+At first the refusal was final, so as to be quick. The upgrade test showed what was wrong with that. Apps got a 400 for a sound request, a relayed call was reported as one that "may yet run", and with three gateways both tries could miss.
 
 The lab's fault test does switch versions, so that its load still reaches both builds during an upgrade.
 

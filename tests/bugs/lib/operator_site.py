@@ -16,7 +16,7 @@ import time
 import traceback
 
 from lib.mishaps import attempt
-from lib.rig import Cluster, binary, need
+from lib.rig import Cluster, need
 
 
 def broke(why):

@@ -296,7 +296,12 @@ impl Courier<'_> {
         let offers = self.offered_to.lock().iter().filter(|to| **to == hop.address.url).count();
         let message = "the provider has yet to upgrade its gateways for this wallet: try again \
                        once it has. No credit is lost";
-        let detail = ErrorDetail { message: message.into(), ..detail };
+        let detail = ErrorDetail {
+            code: Code::Overloaded,
+            message: message.into(),
+            retryable: true,
+            ..detail
+        };
         Miss::Refused(detail, (offers < 2).then_some(Duration::ZERO))
     }
 
