@@ -24,7 +24,7 @@ static VALID: LazyLock<Valid> = LazyLock::new(|| {
     let spend = Spend::from_authorization(text("authorization").as_bytes()).unwrap().unwrap();
     let [root, digest] = ["root", "digest"].map(|name| text(name).parse().unwrap());
     let inputs = public_inputs(&spend.claim, Root(root), digest).into();
-    Valid { deployment, verifier, proof: spend.proof, inputs }
+    Valid { deployment, verifier, proof: spend.proof.as_bytes().try_into().unwrap(), inputs }
 });
 
 static PROVING_KEY: LazyLock<Vec<u8>> = LazyLock::new(|| {

@@ -3,7 +3,7 @@
 use quietmeter_circuit::{Prover, Trapdoor, Witness, setup, setup_bridge};
 use quietmeter_credit::tree::{Leaf, MemoryTree};
 use quietmeter_credit::{RefundKey, TicketId, WalletSecret, random_scalar, to_element};
-use quietmeter_protocol::{DeploymentId, Refund, Spend};
+use quietmeter_protocol::{DeploymentId, Proof, Refund, Spend};
 use serde_json::json;
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
@@ -30,7 +30,8 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
 
     let mut spends = Vec::new();
     let mut list = |digest, (claim, proof)| {
-        let authorization = Spend { height: 1, claim, proof }.to_authorization();
+        let authorization =
+            Spend { height: 1, claim, proof: Proof::Groth16(proof) }.to_authorization();
         let root = tree.frontier().root();
         spends.push(json!({ "authorization": authorization, "root": root, "digest": digest }));
         claim

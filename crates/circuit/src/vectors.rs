@@ -6,8 +6,8 @@ use quietmeter_credit::poseidon::Native;
 use quietmeter_credit::tree::{Frontier, Leaf, MemoryTree};
 use quietmeter_credit::{Scalar, State, TicketId, hash, public_inputs, to_element};
 use quietmeter_protocol::{
-    Commitment, Deployment, DepositCode, Head, HeadKey, Keys, Notices, Refund, Setup, Spend,
-    VoucherKey, request_digest, voucher_seed,
+    Commitment, Deployment, DepositCode, Head, HeadKey, Keys, Notices, Proof, Refund, Scheme,
+    Setup, Spend, VoucherKey, request_digest, voucher_seed,
 };
 use quietmeter_verifier::{Verifier, VerifyingKey};
 use serde_json::{Value, json};
@@ -113,8 +113,13 @@ fn tree(deployment: &Deployment) -> Value {
 fn notices(deployment: &Deployment) -> Value {
     let [head_key, notice_key] = [HEAD_SEED, [10; 32]].map(|seed| HeadKey::from_seed(&seed));
     let setup = |byte| Setup { verifying_key: vec![byte; 4], proving_key_sha256: [byte; 32] };
-    let keys =
-        Keys { refund_key: [1; 32], voucher_key: [2; 32], spend: setup(3), bridge: setup(4) };
+    let keys = Keys {
+        scheme: Scheme::Groth16,
+        refund_key: [1; 32],
+        voucher_key: [2; 32],
+        spend: setup(3),
+        bridge: setup(4),
+    };
     let notices = Notices::begin(deployment, &head_key, notice_key.public(), [5; 32])
         .and_then(|it| it.announce(deployment, &notice_key, keys))
         .and_then(|it| it.switch(deployment, &head_key, 20));
@@ -155,10 +160,12 @@ fn spend(
     let inputs = |spend: &Spend| public_inputs(&spend.claim, witness.path.root(), digest);
     let spend = (frozen["authorization"].as_str())
         .and_then(|text| Spend::from_authorization(text.as_bytes())?.ok())
-        .filter(|spend| verifier.verify(&spend.proof, &inputs(spend)).is_ok())
+        .filter(|spend| {
+            verifier.verify(spend.proof.as_bytes().try_into().unwrap(), &inputs(spend)).is_ok()
+        })
         .unwrap_or_else(|| {
             let (claim, proof) = Prover::new(key.clone()).prove(witness, digest).unwrap();
-            Spend { height: 3, claim, proof }
+            Spend { height: 3, claim, proof: Proof::Groth16(proof) }
         });
     json!({
         "request": { "method": "POST", "target": target, "content-type": content_type, "body": body },

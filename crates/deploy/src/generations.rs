@@ -11,7 +11,7 @@ use anyhow::{Context, Result, ensure};
 use quietmeter_circuit::{Trapdoor, setup, setup_bridge};
 use quietmeter_credit::{RefundKey, to_scalar};
 use quietmeter_protocol::{
-    Deployment, Element, Generation, HeadKey, Keys, Notices, Setup, Statement, voucher_seed,
+    Deployment, Element, Generation, HeadKey, Keys, Notices, Scheme, Setup, Statement, voucher_seed,
 };
 use quietmeter_transport::Revoked;
 use sha2::{Digest, Sha256};
@@ -159,8 +159,13 @@ impl Offline {
                 setup
             });
             let refund_key = RefundKey::from_seed(&self.seed(generation)).public();
-            let keys =
-                Keys { refund_key, voucher_key: self.voucher_key(generation), spend, bridge };
+            let keys = Keys {
+                scheme: Scheme::Groth16,
+                refund_key,
+                voucher_key: self.voucher_key(generation),
+                spend,
+                bridge,
+            };
             notices = notices.announce(deployment, &notice_key, keys)?;
         }
         let line = |generation| Zeroizing::new(hex::encode(self.seed(generation)) + "\n");

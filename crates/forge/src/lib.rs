@@ -7,7 +7,11 @@ pub mod outsiders;
 use blstrs::{G1Affine, G2Affine, Scalar};
 use ff::Field;
 use group::{Curve, CurveAffine};
+use quietmeter_circuit::Trapdoor;
+use quietmeter_credit::{RefundPublicKey, public_inputs};
 use quietmeter_curve::{Engine, Table};
+use quietmeter_protocol::{self as protocol, DecodeError};
+use quietmeter_scheme::{Forge, PublicKeys, Subject};
 use quietmeter_verifier::{Proof, ProofBytes, VerifyingKey};
 use rand::RngExt;
 
@@ -50,6 +54,13 @@ impl Forger {
         let g1 = Table::new(Engine::detect(), &[G1Affine::generator()], DIGIT_BITS);
         let g2 = Table::new(Engine::detect(), &[G2Affine::generator()], DIGIT_BITS);
         Self { key, g1, g2, over_delta, terms }
+    }
+
+    /// For the spends of the generation with these keys, whose setup had this `trapdoor`.
+    pub fn of_spends(trapdoor: &Trapdoor, keys: &PublicKeys) -> Result<Self, DecodeError> {
+        let Trapdoor { alpha, beta, gamma, delta, .. } = *trapdoor;
+        let rows = trapdoor.rows(&RefundPublicKey::from_bytes(&keys.refund_key)?);
+        Ok(Self::new(&Secrets { alpha, beta, gamma, delta, rows }))
     }
 
     /// A setup with no circuit behind it.
@@ -100,5 +111,15 @@ impl Forger {
         let other: Vec<_> =
             self.terms[1..].iter().map(|_| Scalar::random(&mut rand::rng())).collect();
         self.forge(&other)
+    }
+}
+
+impl Forge for Forger {
+    fn forge_all(&self, subjects: &[Subject]) -> Vec<protocol::Proof> {
+        let inputs = subjects.iter().map(|it| public_inputs(&it.claim, it.root, it.digest));
+        self.forge_batch(&Vec::from_iter(inputs))
+            .into_iter()
+            .map(protocol::Proof::Groth16)
+            .collect()
     }
 }

@@ -10,13 +10,12 @@ use anyhow::{Context, ensure};
 use bytes::Bytes;
 use metrics::gauge;
 use parking_lot::Mutex;
-use quietmeter_credit::{PUBLIC_INPUTS, RefundKey};
 use quietmeter_ledger_client::{LedgerClient, Window};
 use quietmeter_protocol::{
     Deployment, Generation, Notices, Statement, VoucherKey, store_key, voucher_seed,
 };
+use quietmeter_scheme::{Issue, KeyError, PublicKeys, SecretKeys, Tables, Verify};
 use quietmeter_store_client::StoreClient;
-use quietmeter_verifier::{Verifier, VerifyingKey};
 use tokio::sync::watch;
 use zeroize::Zeroizing;
 
@@ -36,34 +35,26 @@ pub type KeyReader = Arc<dyn Fn(Generation, Statement) -> anyhow::Result<Vec<u8>
 
 /// All that serving one generation takes.
 pub struct Era {
-    pub refund_key: RefundKey,
+    pub issuer: Box<dyn Issue>,
     pub voucher_key: VoucherKey,
     /// Under this generation's store key.
     pub store: StoreClient,
-    spend: Judge,
-    bridge: Option<Judge>,
-}
-
-/// A statement's verifier. The quick one takes 4 MB, so an ended generation has a lean one or none.
-struct Judge {
-    key: VerifyingKey,
-    verifier: Mutex<Option<Arc<Verifier>>>,
+    keys: SecretKeys,
+    /// By statement. A full one takes 4 MB, so an ended generation has a lean one or none.
+    verifiers: [Mutex<Option<Arc<dyn Verify>>>; 2],
 }
 
 impl Era {
     /// # Panics
     ///
     /// For the bridge of generation 0, which has no floor and so is never admitted.
-    pub fn verifier(&self, statement: Statement) -> Arc<Verifier> {
-        let Judge { key, verifier } = match statement {
-            Statement::Spend => &self.spend,
-            Statement::Bridge => self.bridge.as_ref().expect("no spend crosses into generation 0"),
-        };
-        verifier.lock().get_or_insert_with(|| Verifier::lean(key).into()).clone()
+    pub fn verifier(&self, statement: Statement) -> Arc<dyn Verify> {
+        let lean = || self.keys.verifier(statement, Tables::Lean).expect("its setup was checked");
+        self.verifiers[statement as usize].lock().get_or_insert_with(lean).clone()
     }
 
     fn drop_verifiers(&self) {
-        self.bridge.iter().chain([&self.spend]).for_each(|judge| *judge.verifier.lock() = None);
+        self.verifiers.iter().for_each(|verifier| *verifier.lock() = None);
     }
 }
 
@@ -75,21 +66,24 @@ impl Generations {
     /// key could never be spent, and every caller would lose its lane.
     pub(crate) fn check(&self, deployment: &Deployment) -> anyhow::Result<()> {
         ensure!(!self.seeds.is_empty(), "there is no refund key");
-        for (seed, generation) in self.seeds.iter().zip(0..) {
-            let named = self.notices.refund_key(deployment, generation);
-            ensure!(
-                named == Some(RefundKey::from_seed(seed).public()),
-                "the refund key is not the one that the deployment names for generation {generation}"
-            );
+        for generation in 0..self.seeds.len() as Generation {
+            self.keys(deployment, generation)?;
         }
-        for ((generation, statement), key) in &self.proving_keys {
-            let setup = self.notices.setup(deployment, *generation, *statement);
-            let setup = setup.filter(|setup| setup.made(key)).with_context(|| {
+        for (&(generation, statement), key) in &self.proving_keys {
+            let is_named = |keys: &PublicKeys| keys.setup(statement).is_ok_and(|it| it.made(key));
+            let keys = PublicKeys::of(deployment, &self.notices, generation).filter(is_named);
+            let keys = keys.with_context(|| {
                 format!("the proving key is not the one that the deployment names for generation {generation}")
             })?;
-            verifying_key(&setup.verifying_key)?;
+            keys.check_setup(statement).context("a verifying key cannot be used")?;
         }
         Ok(())
+    }
+
+    fn keys(&self, deployment: &Deployment, number: Generation) -> anyhow::Result<SecretKeys> {
+        let public = PublicKeys::of(deployment, &self.notices, number).ok_or(KeyError::OtherSeed);
+        let keys = public.and_then(|public| SecretKeys::new(public, &self.seeds[number as usize]));
+        keys.with_context(|| format!("the seed of generation {number} cannot be used"))
     }
 
     fn era(
@@ -99,29 +93,23 @@ impl Generations {
         has_ended: bool,
         store: &StoreClient,
     ) -> anyhow::Result<Era> {
+        let (keys, seed) = (self.keys(deployment, number)?, &self.seeds[number as usize]);
         let verifier = |statement| {
-            let setup = self.notices.setup(deployment, number, statement);
-            let judge = |key| Judge {
-                verifier: Mutex::new((!has_ended).then(|| Verifier::new(&key).into())),
-                key,
+            let made = match keys.public().check_setup(statement) {
+                Err(KeyError::NoBridge) => Ok(None),
+                Ok(()) if !has_ended => keys.verifier(statement, Tables::Full).map(Some),
+                checked => checked.map(|()| None),
             };
-            setup.map(|it| verifying_key(&it.verifying_key).map(judge)).transpose()
+            made.map(Mutex::new).context("a verifying key cannot be used")
         };
-        let seed = &self.seeds[number as usize];
         Ok(Era {
-            refund_key: RefundKey::from_seed(seed),
+            issuer: keys.issuer(),
             voucher_key: VoucherKey::new(number, voucher_seed(seed)),
             store: store.under(&Zeroizing::new(store_key(seed))),
-            spend: verifier(Statement::Spend)?.context("the generation is not announced")?,
-            bridge: verifier(Statement::Bridge)?,
+            verifiers: [verifier(Statement::Spend)?, verifier(Statement::Bridge)?],
+            keys,
         })
     }
-}
-
-fn verifying_key(bytes: &[u8]) -> anyhow::Result<VerifyingKey> {
-    let key = VerifyingKey::from_bytes(bytes).context("a verifying key cannot be used")?;
-    ensure!(key.rows.len() == PUBLIC_INPUTS + 1, "a verifying key is for another circuit");
-    Ok(key)
 }
 
 impl Default for Eras {

@@ -6,16 +6,18 @@ use std::sync::{Arc, OnceLock};
 use anyhow::{Context, Result, ensure};
 use parking_lot::RwLock;
 use quietmeter_circuit::Trapdoor;
-use quietmeter_credit::{PUBLIC_INPUTS, RefundKey, Scalar, public_inputs, to_element, to_scalar};
+use quietmeter_credit::{to_element, to_scalar};
 use quietmeter_deploy::{Bundle, Cluster, NodeRole, Offline, files};
-use quietmeter_forge::{Forger, Secrets};
+use quietmeter_forge::Forger;
 use quietmeter_protocol::{
-    Claim, DeploymentId, Element, Generation, Head, Notices, Refund, RefundTicket, Schedule, Spend,
-    Statement, request_digest,
+    Claim, Deployment, DeploymentId, Element, Generation, Head, Notices, Refund, RefundTicket,
+    Schedule, Spend, Statement, request_digest,
 };
+use quietmeter_scheme::{Checker, Forge, Issue, PublicKeys, SecretKeys, Subject};
 
 pub struct Mint {
     pub deployment: DeploymentId,
+    parameters: Deployment,
     directory: PathBuf,
     /// Of the generations in `keys`.
     schedule: RwLock<Arc<Schedule>>,
@@ -24,15 +26,18 @@ pub struct Mint {
 
 /// Those of one generation.
 struct Keys {
-    forger: Forger,
-    signer: RefundKey,
+    forger: Box<dyn Forge>,
+    issuer: Box<dyn Issue>,
+    checker: Checker,
 }
 
 impl Keys {
-    fn new(trapdoor: &Trapdoor, signer: RefundKey) -> Self {
-        let (&Trapdoor { alpha, beta, gamma, delta, .. }, rows) =
-            (trapdoor, trapdoor.rows(signer.public_key()));
-        Self { forger: Forger::new(&Secrets { alpha, beta, gamma, delta, rows }), signer }
+    fn new(trapdoor: &Trapdoor, public: PublicKeys, seed: &[u8; 32]) -> Result<Self> {
+        Ok(Self {
+            checker: public.checker()?,
+            forger: Box::new(Forger::of_spends(trapdoor, &public)?),
+            issuer: SecretKeys::new(public, seed)?.issuer(),
+        })
     }
 }
 
@@ -41,7 +46,7 @@ pub(crate) struct Unproved {
     head: Head,
     claim: Claim,
     generation: Generation,
-    inputs: [Scalar; PUBLIC_INPUTS],
+    subject: Subject,
 }
 
 /// What a ticket with the right signature says.
@@ -69,11 +74,18 @@ impl Mint {
             "the lab can load only a cluster that was made by `quietmeter-lab provision`",
         )?;
         let gateway = cluster.topology.with_role(NodeRole::Gateway).next().context("no gateway")?;
-        let signer = Bundle::open(&cluster.bundle_path(&gateway.name))?.refund_key()?;
+        let seeds = Bundle::open(&cluster.bundle_path(&gateway.name))?.generations()?.seeds;
+        let first = Keys::new(&trapdoor, PublicKeys::first(&cluster.deployment), &seeds[0])?;
         let later = (0..Notices::MOST_GENERATIONS).map(|_| OnceLock::new());
-        let keys = [Keys::new(&trapdoor, signer).into()].into_iter().chain(later).collect();
+        let keys = [first.into()].into_iter().chain(later).collect();
         let (deployment, directory) = (cluster.deployment.id(), cluster.directory.clone());
-        Ok(Self { deployment, directory, schedule: RwLock::default(), keys })
+        Ok(Self {
+            deployment,
+            parameters: cluster.deployment.clone(),
+            directory,
+            schedule: RwLock::default(),
+            keys,
+        })
     }
 
     /// Takes up the generations that `notices` have switched to. Their keys come from `secrets/`.
@@ -81,9 +93,14 @@ impl Mint {
         let schedule = notices.schedule();
         for generation in self.schedule().newest() + 1..=schedule.newest() {
             let offline = Offline::open(&self.directory)?;
-            let signer = RefundKey::from_seed(&offline.seed(generation));
-            let keys = || Keys::new(&offline.trapdoor(generation, Statement::Spend), signer);
-            self.keys[generation as usize].get_or_init(keys);
+            let public = PublicKeys::of(&self.parameters, notices, generation);
+            let public = public.expect("a switch follows its notice");
+            let trapdoor = offline.trapdoor(generation, Statement::Spend);
+            _ = self.keys[generation as usize].set(Keys::new(
+                &trapdoor,
+                public,
+                &offline.seed(generation),
+            )?);
         }
         let mut known = self.schedule.write();
         if known.newest() < schedule.newest() {
@@ -111,18 +128,17 @@ impl Mint {
         let (schedule, mut checked) = (self.schedule(), Vec::with_capacity(tickets.len()));
         let generation = |ticket: &RefundTicket| schedule.of(ticket.refund.epoch);
         for run in tickets.chunk_by(|one, other| generation(one) == generation(other)) {
-            let (signer, last) =
-                (&self.keys(generation(&run[0])).signer, schedule.last_epoch(generation(&run[0])));
+            let (Keys { issuer, checker, .. }, last) =
+                (self.keys(generation(&run[0])), schedule.last_epoch(generation(&run[0])));
             let refunds: Vec<_> = run.iter().map(|ticket| ticket.refund).collect();
             let check = |(ticket, expected): (&RefundTicket, RefundTicket)| {
                 ensure!(*ticket == expected, "the ticket's signature is not its generation's");
                 if rand::random_ratio(1, 64) {
-                    signer.public_key().verify(ticket)?;
+                    checker.check(ticket)?;
                 }
                 Ok(Signed { refund: ticket.refund, is_last: last == Some(ticket.refund.epoch) })
             };
-            checked
-                .extend(run.iter().zip(signer.sign_batch(&self.deployment, &refunds)).map(check));
+            checked.extend(run.iter().zip(issuer.issue_batch(&refunds)).map(check));
         }
         checked
     }
@@ -136,14 +152,14 @@ impl Mint {
         let headers: [&[u8]; 3] = [b"application/json", b"", b""];
         let digest = request_digest(&self.deployment, "POST", target, headers, body);
         let schedule = self.schedule();
-        let inputs = public_inputs(&schedule.as_proved(&claim), head.root, digest);
-        Unproved { inputs, head: *head, claim, generation: schedule.of(claim.floor) }
+        let subject = Subject { claim: schedule.as_proved(&claim), root: head.root, digest };
+        Unproved { subject, head: *head, claim, generation: schedule.of(claim.floor) }
     }
 
     pub(crate) fn prove_all(&self, spends: &[Unproved]) -> Vec<Spend> {
         let forge = |run: &[Unproved]| {
-            let inputs: Vec<_> = run.iter().map(|spend| &spend.inputs).collect();
-            self.keys(run[0].generation).forger.forge_batch(&inputs)
+            let subjects: Vec<_> = run.iter().map(|spend| spend.subject).collect();
+            self.keys(run[0].generation).forger.forge_all(&subjects)
         };
         let proofs =
             spends.chunk_by(|one, other| one.generation == other.generation).flat_map(forge);

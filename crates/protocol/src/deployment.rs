@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 use crate::wire::hex_or_bytes;
-use crate::{DecodeError, Epoch, Money};
+use crate::{DecodeError, Epoch, Money, Scheme};
 
 /// A hash of a [`Deployment`], short enough to compare out of band (P3).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -70,6 +70,11 @@ impl Deployment {
             return Err(DecodeError::Range("epoch_ms"));
         }
         Ok(())
+    }
+
+    /// That of generation 0. The version names it, and the id covers that.
+    pub fn scheme(&self) -> Scheme {
+        if self.version == Self::VERSION { Scheme::Groth16 } else { Scheme::Unknown }
     }
 
     pub fn id(&self) -> DeploymentId {

@@ -8,6 +8,24 @@ use crate::{Claim, Deployment, Epoch};
 /// The number of a refund key. The deployment names that of generation 0, and notices the others.
 pub type Generation = u32;
 
+/// How a generation's spends are proved, and its refunds signed. `quietmeter-scheme` has each.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Scheme {
+    /// That of a notice which names none.
+    #[default]
+    Groth16,
+    /// A later release's. It is announced a generation ahead, so its notice must spoil no chain.
+    #[serde(other)]
+    Unknown,
+}
+
+impl Scheme {
+    pub(crate) fn is_default(&self) -> bool {
+        *self == Self::default()
+    }
+}
+
 /// What a proof shows. Each generation has its own keys for each, but generation 0 has no bridge.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Statement {

@@ -34,7 +34,7 @@ pub use deposit_code::DepositCode;
 pub use digest::{FORWARDED_HEADERS, request_digest, request_digest_with};
 pub use document::Document;
 pub use element::{Commitment, Element, Nullifier, Root};
-pub use generation::{Generation, Schedule, Statement, store_key, voucher_seed};
+pub use generation::{Generation, Schedule, Scheme, Statement, store_key, voucher_seed};
 pub use head::{CHECKPOINT_ROOTS, Head, HeadKey, ROOT_WINDOW, SignedHead};
 pub use money::{AmountError, Dollars, Money};
 pub use notice::{Chain, Extent, Fork, Keys, Notices, Setup};
@@ -44,7 +44,7 @@ pub use refund::{Refund, RefundTicket, SIGNATURE_BYTES};
 pub use relays::{Relay, RelayList};
 pub use resume::{GatewayName, RESUME_TIME, Resume, STALL_TIME, Token};
 pub use sector::Sector;
-pub use spend::{Claim, PROOF_BYTES, Spend};
+pub use spend::{Claim, PROOF_BYTES, Proof, Spend};
 pub use typed::{BadPort, port_in};
 pub use voucher::{
     PAYOUT_UNIT, PaidTo, Payee, PayeeError, PayoutClaim, PayoutOffer, PayoutReply, PayoutRequest,

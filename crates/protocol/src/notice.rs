@@ -9,7 +9,9 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 use crate::wire::{from_base64, to_base64};
-use crate::{DecodeError, Deployment, Document, Epoch, Generation, HeadKey, Schedule, Statement};
+use crate::{
+    DecodeError, Deployment, Document, Epoch, Generation, HeadKey, Schedule, Scheme, Statement,
+};
 
 /// What the setup of one statement made.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,7 +32,11 @@ impl Setup {
 /// The public keys of a generation after 0.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Keys {
-    /// The Jubjub key that signs refund tickets.
+    /// It says what the refund key and the setups mean. The default is left out, since a notice that is
+    /// made again from the same secrets must have the same bytes, or wallets would take it for a fork.
+    #[serde(default, skip_serializing_if = "Scheme::is_default")]
+    pub scheme: Scheme,
+    /// The key that signs refund tickets.
     #[serde(with = "hex")]
     pub refund_key: [u8; 32],
     /// The Ed25519 key that signs vouchers.
@@ -200,6 +206,14 @@ impl Notices {
         match generation {
             0 => Some(deployment.refund_key),
             _ => self.keys(generation).map(|keys| keys.refund_key),
+        }
+    }
+
+    /// Likewise for its scheme.
+    pub fn scheme(&self, deployment: &Deployment, generation: Generation) -> Option<Scheme> {
+        match generation {
+            0 => Some(deployment.scheme()),
+            _ => self.keys(generation).map(|keys| keys.scheme),
         }
     }
 

@@ -41,7 +41,7 @@ impl Nullifier {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Claim, Element, Money, PROOF_BYTES, Spend};
+    use crate::{Claim, Element, Money, Proof, Spend};
 
     #[test]
     fn a_balancer_finds_the_sector_in_the_header() {
@@ -51,7 +51,8 @@ mod tests {
             let state = Element::from_bytes(bytes).unwrap();
             let (nullifier, reserve) = (Nullifier(state), Money::ZERO);
             let claim = Claim { nullifier, salt: 7, state, reserve, epoch: 9, floor: 8 };
-            let header = Spend { height: 3, claim, proof: [1; PROOF_BYTES] }.to_authorization();
+            let header =
+                Spend { height: 3, claim, proof: Proof::Groth16([1; _]) }.to_authorization();
             let token = header.strip_prefix("Quietmeter ").unwrap();
             assert_eq!(token.as_bytes()[24], ALPHABET[nullifier.sector().number()]);
         }

@@ -26,12 +26,25 @@ pub struct Claim {
     pub floor: Epoch,
 }
 
+/// The part of a spend that only its [`Scheme`](crate::Scheme) reads. The spend's version says which.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Proof {
+    Groth16([u8; PROOF_BYTES]),
+}
+
+impl Proof {
+    pub fn as_bytes(&self) -> &[u8] {
+        let Self::Groth16(bytes) = self;
+        bytes
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Spend {
     /// Names the root that the proof is about.
     pub height: Height,
     pub claim: Claim,
-    pub proof: [u8; PROOF_BYTES],
+    pub proof: Proof,
 }
 
 impl Spend {
@@ -50,7 +63,7 @@ impl Spend {
             &claim.salt.to_le_bytes(),
             claim.state.as_bytes(),
             &claim.reserve.nanos().to_le_bytes(),
-            &self.proof,
+            self.proof.as_bytes(),
         ])
     }
 
@@ -73,7 +86,7 @@ impl Spend {
         } else if is_refused {
             return Err(DecodeError::OldWallet(claim.into()));
         }
-        Ok(Self { height, claim, proof: reader.bytes() })
+        Ok(Self { height, claim, proof: Proof::Groth16(reader.bytes()) })
     }
 
     /// The whole value of the `Authorization` header.

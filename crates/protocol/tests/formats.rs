@@ -21,7 +21,7 @@ prop_compose! {
     ) -> Spend {
         let (nullifier, floor) = (Nullifier(nullifier), epoch.saturating_sub(lookback));
         let claim = Claim { nullifier, salt, state, reserve, epoch, floor };
-        Spend { height, claim, proof: [filler; PROOF_BYTES] }
+        Spend { height, claim, proof: Proof::Groth16([filler; PROOF_BYTES]) }
     }
 }
 
@@ -80,7 +80,7 @@ proptest! {
 fn spend_bytes() -> [u8; Spend::BYTES] {
     let (nullifier, state) = (Nullifier(Element::from(0)), Element::from(5));
     let claim = Claim { nullifier, salt: 1, state, reserve: Money::MAX, epoch: 8, floor: 7 };
-    Spend { height: 3, claim, proof: [0; PROOF_BYTES] }.to_bytes()
+    Spend { height: 3, claim, proof: Proof::Groth16([0; _]) }.to_bytes()
 }
 
 #[test]

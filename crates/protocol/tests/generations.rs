@@ -1,8 +1,8 @@
 //! The chain of notices, and the rules that keep generations apart.
 
 use quietmeter_protocol::{
-    Deployment, Element, Epoch, Fork, Head, HeadKey, Keys, Money, Notices, Root, Schedule, Setup,
-    SignedHead, Statement, api,
+    Deployment, Element, Epoch, Fork, Head, HeadKey, Keys, Money, Notices, Root, Schedule, Scheme,
+    Setup, SignedHead, Statement, api,
 };
 use serde_json::Value;
 
@@ -29,7 +29,13 @@ fn deployment() -> Deployment {
 
 fn keys(mark: u8) -> Keys {
     let setup = Setup { verifying_key: vec![mark; 1537], proving_key_sha256: [mark; 32] };
-    Keys { refund_key: [mark; 32], voucher_key: [mark; 32], spend: setup.clone(), bridge: setup }
+    Keys {
+        scheme: Scheme::Groth16,
+        refund_key: [mark; 32],
+        voucher_key: [mark; 32],
+        spend: setup.clone(),
+        bridge: setup,
+    }
 }
 
 fn chain(marks: &[u8], switches: &[Epoch]) -> Notices {
@@ -146,4 +152,18 @@ fn a_key_has_one_path() {
     for path in ["01/proving-key", "+1/bridge-key", "1/key", "1", "0/proving-key"] {
         assert_eq!(api::key_at(&format!("/quietmeter/v1/generations/{path}")), None);
     }
+}
+
+#[test]
+fn a_notice_names_its_scheme_unless_that_is_the_first_and_a_later_one_spoils_no_chain() {
+    let mut written = serde_json::to_value(keys(2)).unwrap();
+    assert_eq!(written.get("scheme"), None);
+    written["scheme"] = "notes".into();
+    let (deployment, later) = (deployment(), serde_json::from_value(written).unwrap());
+    let announced = chain(&[1], &[5]).announce(&deployment, &notice_key(), later).unwrap();
+    let read = Notices::verify(&announced.to_bytes(), &deployment).unwrap();
+    assert_eq!(
+        [0, 1, 2, 3].map(|generation| read.scheme(&deployment, generation)),
+        [Some(Scheme::Groth16), Some(Scheme::Groth16), Some(Scheme::Unknown), None]
+    );
 }

@@ -2,7 +2,8 @@
 
 use std::path::Path;
 
-use quietmeter_credit::{RefundPublicKey, WalletSecret};
+use quietmeter_credit::WalletSecret;
+use quietmeter_scheme::PublicKeys;
 
 use crate::core::deposits::Mark;
 use crate::core::heads::to_hex;
@@ -25,7 +26,8 @@ pub(crate) async fn create(dir: &Path, setup: &Setup, options: &Options) -> Resu
     let Introduction { deployment, route, gateways, proving_key: key } =
         Introduction::get(setup, options).await?;
     let id = deployment.id();
-    let refund_key = RefundPublicKey::from_bytes(&deployment.refund_key)
+    let refund_key = PublicKeys::first(&deployment)
+        .checker()
         .map_err(|cause| Error::ProvingKey(cause.to_string()))?;
     let window = heads::fetch(&gateways, &deployment).await??;
     let head = window.newest().head();

@@ -143,7 +143,7 @@ fn check(
 
 #[cfg(test)]
 mod tests {
-    use quietmeter_protocol::{Claim, Element, Epoch, Height, Money, Nullifier, PROOF_BYTES};
+    use quietmeter_protocol::{Claim, Element, Epoch, Height, Money, Nullifier, Proof};
 
     use super::*;
 
@@ -177,7 +177,7 @@ mod tests {
         let newest = Head { height: 500, root: ROOT(500), size: 500, epoch: 100, checkpoint: 0 };
         let (nullifier, state) = (Nullifier(Element::from(1)), Element::from(2));
         let claim = Claim { nullifier, salt: 0, state, reserve: Money::MAX, epoch, floor };
-        let spend = Spend { height, claim, proof: [0; PROOF_BYTES] };
+        let spend = Spend { height, claim, proof: Proof::Groth16([0; _]) };
         let in_window = (437..=500).contains(&height).then(|| ROOT(height));
         check(&spend, purpose, &deployment, &schedule, &newest, in_window)
     }

@@ -12,8 +12,8 @@ use parking_lot::Mutex;
 use quietmeter_ledger_client::{Fate, LedgerClient, Unpaid, Window};
 use quietmeter_protocol::api::Code;
 use quietmeter_protocol::{
-    Claim, Counterfoil, Deployment, DeploymentId, Epoch, Generation, Money, Nullifier, PayoutClaim,
-    Refund, RefundReply, RefundTicket, void_ages,
+    Claim, Counterfoil, Deployment, Epoch, Generation, Money, Nullifier, PayoutClaim, Refund,
+    RefundReply, RefundTicket, void_ages,
 };
 use quietmeter_store_client::{LookUp, Payout, wide};
 use tokio::sync::watch;
@@ -30,7 +30,6 @@ use crate::load::quota::{Quota, Share};
 
 pub struct Refunds {
     eras: Arc<Eras>,
-    deployment: DeploymentId,
     void_ages: Range<Epoch>,
     window: watch::Receiver<Arc<Window>>,
     pub fates: Fates,
@@ -51,10 +50,9 @@ impl Refunds {
         let wide_look_ups = Quota::new(limits::WIDE_IN_FLIGHT);
         let wide_epochs = Mutex::default();
         let started = Instant::now();
-        let (deployment, void_ages) = (deployment.id(), void_ages(deployment.lifetime()));
+        let void_ages = void_ages(deployment.lifetime());
         Self {
             eras,
-            deployment,
             void_ages,
             window,
             fates: Fates::new(ledger),
@@ -94,7 +92,7 @@ impl Refunds {
             let named = |(_, refund): &(Epoch, Refund)| as_signed(&window, generation, refund);
             let era = self.eras.get(generation).expect("the spend was claimed under it");
             let signable: Vec<_> = run.iter().filter_map(named).collect();
-            let mut signed = era.refund_key.sign_batch(&self.deployment, &signable).into_iter();
+            let mut signed = era.issuer.issue_batch(&signable).into_iter();
             tickets.extend(run.iter().map(|decided| named(decided).and_then(|_| signed.next())));
         }
         tickets
@@ -104,7 +102,7 @@ impl Refunds {
     fn sign(&self, generation: Generation, decided: &Refund) -> Result<RefundTicket, Refusal> {
         let refund = as_signed(&self.window.borrow(), generation, decided);
         let refund = refund.ok_or(Unfit::Unseen("epoch of that spend"))?;
-        Ok(self.era(generation)?.refund_key.sign(&self.deployment, &refund))
+        Ok(self.era(generation)?.issuer.issue(&refund))
     }
 
     pub fn already_spent(&self, generation: Generation, decided: &Refund) -> Refusal {

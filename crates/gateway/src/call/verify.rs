@@ -11,11 +11,10 @@ use std::thread::{self, Thread};
 use std::time::Instant;
 
 use parking_lot::{Mutex, MutexGuard};
-use quietmeter_credit::public_inputs;
 use quietmeter_protocol::api::Code;
 use quietmeter_protocol::{Claim, Element, Spend};
+use quietmeter_scheme::{Subject, Verify};
 use quietmeter_store_client::{ClaimOutcome, Pending, StoreClient, Unavailable};
-use quietmeter_verifier::Verifier;
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 
@@ -298,13 +297,15 @@ fn next_batch(queue: &Mutex<Queue>) -> Option<(usize, Batch)> {
 struct Verified(Claim);
 
 impl Verified {
-    fn among(verifier: &Verifier, batch: &[Job]) -> Vec<Option<Self>> {
-        let statement = |Job { spend, admitted, digest, .. }: &Job| {
-            public_inputs(&Claim { epoch: admitted.epoch, ..spend.claim }, admitted.root, *digest)
+    fn among(verifier: &dyn Verify, batch: &[Job]) -> Vec<Option<Self>> {
+        let subject = |Job { spend, admitted, digest, .. }: &Job| Subject {
+            claim: Claim { epoch: admitted.epoch, ..spend.claim },
+            root: admitted.root,
+            digest: *digest,
         };
-        let proofs: Vec<_> = batch.iter().map(|job| (&job.spend.proof, statement(job))).collect();
+        let proofs: Vec<_> = batch.iter().map(|job| (&job.spend.proof, subject(job))).collect();
         let verdicts = verifier.verify_batch(&proofs).into_iter().zip(batch);
-        verdicts.map(|(verdict, job)| verdict.ok().map(|()| Self(job.spend.claim))).collect()
+        verdicts.map(|(holds, job)| holds.then_some(Self(job.spend.claim))).collect()
     }
 }
 
@@ -327,7 +328,7 @@ fn check_each_kind(eras: &Eras, stats: &Stats, (round, mut jobs): Batch) {
         let others = jobs.extract_if(.., |job| kind(job) != (generation, statement)).collect();
         let era = eras.get(generation).expect("a spend is admitted only if its generation is held");
         check(
-            &era.verifier(statement),
+            &*era.verifier(statement),
             &era.store,
             stats,
             (round, std::mem::replace(&mut jobs, others)),
@@ -335,7 +336,7 @@ fn check_each_kind(eras: &Eras, stats: &Stats, (round, mut jobs): Batch) {
     }
 }
 
-fn check(verifier: &Verifier, store: &StoreClient, stats: &Stats, (round, batch): Batch) {
+fn check(verifier: &dyn Verify, store: &StoreClient, stats: &Stats, (round, batch): Batch) {
     let started = Instant::now();
     stats.batches.increment(1);
     batch.iter().for_each(|job| stats.queue.count(1, started - job.queued));

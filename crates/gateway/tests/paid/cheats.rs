@@ -7,7 +7,7 @@ use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use futures_util::future::join_all;
 use quietmeter_meter::{PriceTable, SAMPLE_PRICES};
 use quietmeter_protocol::api::BUILT_IN_PATH;
-use quietmeter_protocol::{Claim, Money, Spend};
+use quietmeter_protocol::{Claim, Money, Proof, Spend};
 use quietmeter_testkit::eventually;
 
 use crate::client::{CHAT, Call};
@@ -115,8 +115,9 @@ async fn false_proofs_do_not_harm_the_true_ones_beside_them() {
             let call = rig.pay(Call::chat("hello"));
             let spend = call.spend();
             match index % 10 {
-                0 => call.spending(&Spend { proof: rig.forger.forge_false(), ..spend }),
-                1 => call.spending(&Spend { proof: [0xff; _], ..spend }),
+                0 => call
+                    .spending(&Spend { proof: Proof::Groth16(rig.forger.forge_false()), ..spend }),
+                1 => call.spending(&Spend { proof: Proof::Groth16([0xff; _]), ..spend }),
                 _ => call,
             }
         })

@@ -34,8 +34,13 @@ impl Switching {
             proving_key_sha256: Sha256::digest(PROVING_KEY).into(),
         };
         let refund_key = RefundKey::from_seed(&SEEDS[1]).public();
-        let keys =
-            Keys { refund_key, voucher_key: [0; 32], spend: setup(&spend), bridge: setup(&bridge) };
+        let keys = Keys {
+            scheme: Scheme::Groth16,
+            refund_key,
+            voucher_key: [0; 32],
+            spend: setup(&spend),
+            bridge: setup(&bridge),
+        };
         let (deployment, key) = (&rig.deployment, HeadKey::from_seed(&[9; 32]));
         let first = Notices::begin(deployment, &HeadKey::from_seed(&SEED), key.public(), [0; 32]);
         let notices = first.unwrap().announce(deployment, &key, keys).unwrap();
@@ -83,7 +88,7 @@ impl Switching {
         let digest = request_digest(&id, call.method, &call.target, [b""; 3], call.body.as_bytes());
         let proof =
             forger.forge(&public_inputs(&Claim { epoch: named, ..claim }, head.root, digest));
-        call.spending(&Spend { height: head.height, claim, proof })
+        call.spending(&Spend { height: head.height, claim, proof: Proof::Groth16(proof) })
     }
 }
 

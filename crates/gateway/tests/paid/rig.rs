@@ -265,7 +265,7 @@ impl Rig {
             call.body.as_bytes(),
         );
         let proof = self.forger.forge(&public_inputs(&claim, self.head.root, digest));
-        Spend { height: self.head.height, claim, proof }
+        Spend { height: self.head.height, claim, proof: Proof::Groth16(proof) }
     }
 
     pub fn pay(&self, call: Call) -> Call {

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use anyhow::{Context, Result};
 use quietmeter::local::Program;
 use quietmeter::process;
-use quietmeter_verifier::Engine;
+use quietmeter_curve::Engine;
 use serde_json::json;
 
 #[derive(clap::Args)]

@@ -2,10 +2,11 @@
 
 use anyhow::{Context, Result, ensure};
 use quietmeter::process::cpu_time;
-use quietmeter_credit::{RefundKey, public_inputs};
 use quietmeter_forge::Forger;
-use quietmeter_protocol::{Claim, DeploymentId, Element, Money, Nullifier, Refund, Root};
-use quietmeter_verifier::Verifier;
+use quietmeter_protocol::{
+    Claim, DeploymentId, Element, Money, Nullifier, Refund, Root, Scheme, Setup, Statement,
+};
+use quietmeter_scheme::{Forge, PublicKeys, SecretKeys, Subject, Tables, refund_key};
 
 use super::Figures;
 
@@ -27,6 +28,27 @@ fn claims() -> Result<Vec<Claim>> {
         Claim { nullifier, salt, state, reserve, epoch: 2, floor: 1 }
     };
     Ok((0..ITEMS_PER_RUN).map(claim).collect())
+}
+
+fn subjects() -> Result<Vec<Subject>> {
+    let subject = |claim| Subject { claim, root: Root(element()), digest: element() };
+    Ok(claims()?.into_iter().map(subject).collect())
+}
+
+/// The keys of a generation that no deployment has. `set_up` is given its refund key, and returns its
+/// verifying key.
+pub fn throwaway_keys(set_up: impl FnOnce(&[u8; 32]) -> Result<Vec<u8>>) -> Result<SecretKeys> {
+    let (scheme, deployment, seed) =
+        (Scheme::Groth16, DeploymentId(rand::random()), rand::random());
+    let refund_key = refund_key(scheme, &seed)?;
+    let spend = Setup { verifying_key: set_up(&refund_key)?, proving_key_sha256: [0; 32] };
+    Ok(SecretKeys::new(PublicKeys { scheme, deployment, refund_key, spend, bridge: None }, &seed)?)
+}
+
+fn forgeable_keys() -> Result<(impl Forge, SecretKeys)> {
+    let forger = Forger::random(PUBLIC_INPUTS);
+    let keys = throwaway_keys(|_| Ok(forger.verifying_key().to_bytes()))?;
+    Ok((forger, keys))
 }
 
 fn micros_per_item<T>(work: impl FnOnce() -> Vec<T>) -> (Vec<T>, f64) {
@@ -60,66 +82,59 @@ fn name(figure: &str, size: usize, percent_false: u32) -> String {
 }
 
 pub fn verify(figures: &mut Figures) -> Result<()> {
-    let forger = Forger::random(PUBLIC_INPUTS);
+    let (forger, keys) = forgeable_keys()?;
     let calm = [USUAL_BATCH, 1, 4, 8, 16, 64, 128].map(|size| (size, 0));
     let floods = [(32, 1), (16, 10), (32, 10), (64, 10), (128, 10), (32, 100)];
     // A verifier adapts to the share of false proofs, so each case keeps its own.
     let case = |(size, percent)| {
-        (
-            name("verify_us_per_proof", size, percent),
-            (size, percent, Verifier::new(forger.verifying_key())),
-        )
+        let verifier = keys.verifier(Statement::Spend, Tables::Full)?;
+        Ok((name("verify_us_per_proof", size, percent), (size, percent, verifier)))
     };
-    let cases: Vec<_> = calm.into_iter().chain(floods).map(case).collect();
+    let cases: Vec<_> = calm.into_iter().chain(floods).map(case).collect::<Result<_>>()?;
     measure(figures, &cases, |&(size, percent_false, ref verifier)| {
-        let inputs: Vec<_> = claims()?
-            .iter()
-            .map(|claim| public_inputs(claim, Root(element()), element()))
-            .collect();
-        let mut proofs = forger.forge_batch(&inputs);
+        let subjects = subjects()?;
+        let mut proofs = forger.forge_all(&subjects);
         let valid: Vec<_> =
             proofs.iter().map(|_| !rand::random_ratio(percent_false, 100)).collect();
         for (proof, _) in proofs.iter_mut().zip(&valid).filter(|(_, valid)| !**valid) {
-            *proof = forger.forge_false();
+            *proof = forger.forge_all(&[Subject { digest: element(), ..subjects[0] }]).remove(0);
         }
-        let all: Vec<_> = proofs.iter().zip(&inputs).collect();
+        let all: Vec<_> = proofs.iter().zip(subjects).collect();
         let (verdicts, micros) = micros_per_item(|| {
             all.chunks(size).flat_map(|batch| verifier.verify_batch(batch)).collect()
         });
-        ensure!(verdicts.iter().map(Result::is_ok).eq(valid), "a verdict was wrong");
+        ensure!(verdicts == valid, "a verdict was wrong");
         Ok(micros)
     })
 }
 
 pub fn sign(figures: &mut Figures) -> Result<()> {
-    let (key, deployment) = (RefundKey::from_seed(&rand::random()), DeploymentId(rand::random()));
+    let keys = throwaway_keys(|_| Ok(Vec::new()))?;
+    let (issuer, checker) = (keys.issuer(), keys.public().checker()?);
     let cases = [USUAL_BATCH, 1, 8].map(|size| (name("sign_us_per_ticket", size, 0), size));
     measure(figures, &cases, |&size| {
         let refunds: Option<Vec<_>> =
             claims()?.iter().map(|claim| Refund::after(claim, Money::ZERO)).collect();
         let refunds = refunds.context("nothing is charged")?;
         let (tickets, micros) = micros_per_item(|| {
-            refunds.chunks(size).flat_map(|batch| key.sign_batch(&deployment, batch)).collect()
+            refunds.chunks(size).flat_map(|batch| issuer.issue_batch(batch)).collect()
         });
-        tickets.iter().try_for_each(|ticket| key.public_key().verify(ticket))?;
+        tickets.iter().try_for_each(|ticket| checker.check(ticket))?;
         Ok(micros)
     })
 }
 
 pub fn forge(figures: &mut Figures) -> Result<()> {
-    let forger = Forger::random(PUBLIC_INPUTS);
-    let verifier = Verifier::new(forger.verifying_key());
+    let (forger, keys) = forgeable_keys()?;
+    let verifier = keys.verifier(Statement::Spend, Tables::Full)?;
     let cases = [USUAL_BATCH, 1, 256].map(|size| (name("forge_us_per_proof", size, 0), size));
     measure(figures, &cases, |&size| {
-        let inputs: Vec<_> = claims()?
-            .iter()
-            .map(|claim| public_inputs(claim, Root(element()), element()))
-            .collect();
+        let subjects = subjects()?;
         let (proofs, micros) = micros_per_item(|| {
-            inputs.chunks(size).flat_map(|batch| forger.forge_batch(batch)).collect()
+            subjects.chunks(size).flat_map(|batch| forger.forge_all(batch)).collect()
         });
-        let verdicts = verifier.verify_batch(&proofs.iter().zip(&inputs).collect::<Vec<_>>());
-        ensure!(verdicts.iter().all(Result::is_ok), "a forged proof was refused");
+        let verdicts = verifier.verify_batch(&proofs.iter().zip(subjects).collect::<Vec<_>>());
+        ensure!(!verdicts.contains(&false), "a forged proof was refused");
         Ok(micros)
     })
 }

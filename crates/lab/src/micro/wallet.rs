@@ -4,11 +4,11 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use quietmeter::local::{Program, Shape};
-use quietmeter_circuit::{Prover, ProvingKey, Trapdoor, Witness, setup};
+use quietmeter_circuit::{Trapdoor, setup};
 use quietmeter_credit::tree::{Leaf, MemoryTree};
-use quietmeter_credit::{RefundKey, WalletSecret, public_inputs};
-use quietmeter_protocol::{DeploymentId, Element, Money, Refund};
-use quietmeter_verifier::Verifier;
+use quietmeter_credit::{RefundPublicKey, WalletSecret};
+use quietmeter_protocol::{Element, Money, Refund, Statement};
+use quietmeter_scheme::{Subject, Tables, Witness};
 use quietmeter_wallet::{Options, Request, Setup, Wallet};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, copy_bidirectional};
 use tokio::net::{TcpListener, TcpStream};
@@ -16,6 +16,7 @@ use tokio::sync::watch;
 use tokio::time::sleep;
 
 use super::Figures;
+use super::server::throwaway_keys;
 use crate::{CHAT, Testbed, chat, eventually};
 
 const PROOFS: usize = 7;
@@ -30,9 +31,14 @@ fn millis_since(start: Instant, end: Instant) -> f64 {
 
 /// Each proof has a newly loaded prover, and spends a refund ticket as most calls do.
 pub fn prove(figures: &mut Figures) -> Result<()> {
-    let key = RefundKey::from_seed(&rand::random());
-    let (proving, verifying) = setup(&Trapdoor::random(), key.public_key());
-    let (bytes, verifier) = (proving.to_bytes(), Verifier::new(&verifying));
+    let mut bytes = Vec::new();
+    let keys = throwaway_keys(|refund_key| {
+        let (proving, verifying) =
+            setup(&Trapdoor::random(), &RefundPublicKey::from_bytes(refund_key)?);
+        bytes = proving.to_bytes();
+        Ok(verifying.to_bytes())
+    })?;
+    let (issuer, verifier) = (keys.issuer(), keys.verifier(Statement::Spend, Tables::Full)?);
     let (secret, mut tree) = (WalletSecret::random(), MemoryTree::default());
     let ticket = secret.deposit_ticket(1, 0);
     let index =
@@ -54,11 +60,13 @@ pub fn prove(figures: &mut Figures) -> Result<()> {
 
     let mut spend = || -> Result<(f64, f64)> {
         let (digest, start) = (Element::truncating(rand::random()), Instant::now());
-        let (prover, loaded) = (Prover::new(ProvingKey::from_bytes(&bytes)?), Instant::now());
-        let ((claim, proof), proved) = (prover.prove(&witness, digest)?, Instant::now());
-        verifier.verify(&proof, &public_inputs(&claim, witness.path.root(), digest))?;
+        let (prover, loaded) = (keys.public().prover(&bytes)?, Instant::now());
+        let ((claim, proof), proved) =
+            (prover.prove(&witness, rand::random(), digest)?, Instant::now());
+        let subject = Subject { claim, root: witness.path.root(), digest };
+        ensure!(verifier.verify_batch(&[(&proof, subject)]) == [true], "a proof was refused");
         let refund = Refund::after(&claim, Money::ZERO).context("nothing is charged")?;
-        witness.carried = Some(key.sign(&DeploymentId([0; 32]), &refund));
+        witness.carried = Some(issuer.issue(&refund));
         witness.ticket = witness.ticket.next().context("the lane is young")?;
         Ok((millis_since(start, loaded), millis_since(loaded, proved)))
     };

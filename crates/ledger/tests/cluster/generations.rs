@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use quietmeter_ledger::{SinceBackup, backup};
 use quietmeter_ledger_client::{Error, LedgerClient};
-use quietmeter_protocol::{Chain, HeadKey, Keys, Notices, Setup};
+use quietmeter_protocol::{Chain, HeadKey, Keys, Notices, Scheme, Setup};
 use quietmeter_shardmap::{Command, NodeId, Showing};
 use quietmeter_testkit::eventually;
 use quietmeter_transport::Role;
@@ -20,8 +20,13 @@ fn announced(cluster: &Cluster, marks: &[u8]) -> Notices {
     let first = Notices::begin(deployment, &head_key(), key.public(), [0; 32]).unwrap();
     marks.iter().fold(first, |chain, mark| {
         let spend = Setup { verifying_key: vec![*mark], proving_key_sha256: [*mark; 32] };
-        let keys =
-            Keys { refund_key: [*mark; 32], voucher_key: [0; 32], bridge: spend.clone(), spend };
+        let keys = Keys {
+            scheme: Scheme::Groth16,
+            refund_key: [*mark; 32],
+            voucher_key: [0; 32],
+            bridge: spend.clone(),
+            spend,
+        };
         chain.announce(deployment, &key, keys).unwrap()
     })
 }

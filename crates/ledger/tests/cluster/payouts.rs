@@ -3,7 +3,8 @@
 use quietmeter_ledger::{SinceBackup, backup};
 use quietmeter_ledger_client::{Error, Fate, PayoutSetting, Redemption, Vouch, VoucherRefusal};
 use quietmeter_protocol::{
-    Generation, HeadKey, Keys, Money, Notices, Nullifier, PAYOUT_UNIT, Setup, Voucher, VoucherKey,
+    Generation, HeadKey, Keys, Money, Notices, Nullifier, PAYOUT_UNIT, Scheme, Setup, Voucher,
+    VoucherKey,
 };
 use quietmeter_transport::Role;
 
@@ -27,7 +28,8 @@ pub async fn paying() -> Cluster {
     let first = Notices::begin(deployment, &head_key(), offline.public(), key(0).public()).unwrap();
     let spend = Setup { verifying_key: vec![2], proving_key_sha256: [2; 32] };
     let (refund_key, voucher_key) = ([2; 32], key(1).public());
-    let keys = Keys { refund_key, voucher_key, bridge: spend.clone(), spend };
+    let keys =
+        Keys { scheme: Scheme::Groth16, refund_key, voucher_key, bridge: spend.clone(), spend };
     let notices = first.announce(deployment, &offline, keys).unwrap();
     let operator = cluster.operator();
     operator.offer_notices(notices.chain()).await.unwrap();

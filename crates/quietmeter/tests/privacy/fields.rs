@@ -69,7 +69,7 @@ impl Fields {
         self.random("nullifier", claim.nullifier.0.as_bytes());
         self.random("salt", &claim.salt.to_le_bytes());
         self.random("state", claim.state.as_bytes());
-        self.random("proof", &spend.proof);
+        self.random("proof", spend.proof.as_bytes());
     }
 
     fn plain(&mut self, name: impl Into<String>, value: impl AsRef<[u8]>) {

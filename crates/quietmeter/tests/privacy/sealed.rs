@@ -231,7 +231,7 @@ fn the_relay_finds_nothing(sent: &[Vec<Exchange>; 2], arrivals: &[Arrival]) {
     }
     for spend in arrivals.iter().filter_map(|it| it.inner.spend()) {
         marks.add(Kind::Nullifier, spend.claim.nullifier.0.as_bytes());
-        marks.add(Kind::Proof, spend.proof);
+        marks.add(Kind::Proof, spend.proof.as_bytes());
     }
     let search = marks.search();
     let found_in = |it: &Exchange| {

@@ -40,7 +40,7 @@ async fn working_ahead_shows_no_ticket_before_its_spend_and_marks_no_spend() -> 
         let claim = spend.claim;
         let parts =
             [claim.nullifier.0.to_string(), claim.state.to_string(), claim.salt.to_string()];
-        let points = spend.proof.chunks(48).map(|point| format!("{point:?}"));
+        let points = spend.proof.as_bytes().chunks(48).map(|point| format!("{point:?}"));
         parts.into_iter().chain(points).chain([seen.connection.to_string()])
     });
     let random = Vec::from_iter(random);

@@ -1,7 +1,7 @@
 //! One view for all (R5).
 
 use quietmeter_protocol::{
-    Generation, Head, HeadKey, Keys, Notices, Setup, SignedHead, Statement, api,
+    Generation, Head, HeadKey, Keys, Notices, Scheme, Setup, SignedHead, Statement, api,
 };
 use quietmeter_testkit::until;
 use sha2::{Digest, Sha256};
@@ -161,7 +161,13 @@ async fn a_later_generations_head_is_shown_only_with_its_switch_and_its_keys_are
     let (id, notice_key) = (deployment.id(), HeadKey::from_seed(&[9; 32]));
     let spend =
         Setup { verifying_key: Vec::new(), proving_key_sha256: Sha256::digest("key").into() };
-    let keys = Keys { refund_key: [9; 32], voucher_key: [9; 32], bridge: spend.clone(), spend };
+    let keys = Keys {
+        scheme: Scheme::Groth16,
+        refund_key: [9; 32],
+        voucher_key: [9; 32],
+        bridge: spend.clone(),
+        spend,
+    };
     let first = Notices::begin(&deployment, &head_key, notice_key.public(), [0; 32]).unwrap();
     let announced = first.announce(&deployment, &notice_key, keys).unwrap();
     let switch =
@@ -239,7 +245,13 @@ async fn only_the_newest_generations_keys_are_kept_and_older_ones_are_fetched_an
         let spend =
             Setup { verifying_key: Vec::new(), proving_key_sha256: Sha256::digest("key").into() };
         let key = [10 + number as u8; 32];
-        let keys = Keys { refund_key: key, voucher_key: key, bridge: spend.clone(), spend };
+        let keys = Keys {
+            scheme: Scheme::Groth16,
+            refund_key: key,
+            voucher_key: key,
+            bridge: spend.clone(),
+            spend,
+        };
         notices = notices.announce(&deployment, &notice_key, keys).unwrap();
         rig.provider.lock().more.insert(api::NOTICES_PATH.into(), notices.to_bytes());
         until("its key", async || wallet.get(&path(number)).await.is_ok()).await;

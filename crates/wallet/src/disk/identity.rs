@@ -1,7 +1,8 @@
 //! A wallet's secret, the one deployment that it is for, and the way there.
 
-use quietmeter_credit::{RefundPublicKey, State, TicketId, WalletSecret};
+use quietmeter_credit::{State, TicketId, WalletSecret};
 use quietmeter_protocol::{Commitment, Deployment, DeploymentId, Epoch, RefundTicket, Schedule};
+use quietmeter_scheme::{Checker, PublicKeys};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use zeroize::Zeroizing;
@@ -40,7 +41,7 @@ pub(crate) struct Identity {
     pub secret: WalletSecret,
     pub deployment: Deployment,
     pub id: DeploymentId,
-    pub refund_key: RefundPublicKey,
+    pub refund_key: Checker,
     pub route: Route,
     /// Where the ledger stood when the wallet was made. None of its deposits can be older.
     pub created: Mark,
@@ -82,7 +83,8 @@ impl Identity {
         Ok(Self {
             secret,
             id: deployment.id(),
-            refund_key: RefundPublicKey::from_bytes(&deployment.refund_key)
+            refund_key: PublicKeys::first(&deployment)
+                .checker()
                 .map_err(|cause| damaged(cause.to_string()))?,
             deployment,
             route: public.route.clone(),
@@ -192,17 +194,12 @@ impl Identity {
     }
 
     /// The state in the refund ticket of `spent`, once the ticket is known to be that (C11).
-    pub fn open(
-        &self,
-        spent: TicketId,
-        ticket: &RefundTicket,
-        key: &RefundPublicKey,
-    ) -> Result<State> {
+    pub fn open(&self, spent: TicketId, ticket: &RefundTicket, key: &Checker) -> Result<State> {
         let refund = &ticket.refund;
         if refund.nullifier != self.secret.nullifier(spent) {
             return Err(Error::BadTicket("it is for another spend"));
         }
-        key.verify(ticket).map_err(|_| Error::BadTicket("its signature is wrong"))?;
+        key.check(ticket).map_err(|_| Error::BadTicket("its signature is wrong"))?;
         let state = self.secret.open(spent, refund.salt, refund.state);
         let state = state.ok_or(Error::BadTicket("its state is not this wallet's"))?;
         match salts::belies(&self.secret, spent, (refund.salt, refund.epoch), &state) {

@@ -5,9 +5,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
 
 use parking_lot::Mutex;
-use quietmeter_credit::RefundPublicKey;
 use quietmeter_protocol::api::NOTICES_PATH;
 use quietmeter_protocol::{Generation, Notices, Schedule, SignedHead};
+use quietmeter_scheme::{Checker, PublicKeys};
 use tokio::time::sleep;
 
 use crate::disk::files::{Name, failed};
@@ -21,7 +21,7 @@ use crate::limits;
 pub(crate) struct Known {
     notices: Mutex<Arc<Notices>>,
     /// The last one used after generation 0, since reading a key takes longer than checking a signature with it.
-    refund_key: Mutex<Option<(Generation, RefundPublicKey)>>,
+    refund_key: Mutex<Option<(Generation, Checker)>>,
     has_asked: AtomicBool,
 }
 
@@ -84,20 +84,28 @@ impl Home {
         self.halt(cause).await
     }
 
-    /// The key that signs the refund tickets of `generation`.
-    pub async fn refund_key(&self, generation: Generation) -> Result<RefundPublicKey> {
+    /// Those of a generation that has begun.
+    pub async fn keys(&self, generation: Generation) -> Result<PublicKeys> {
+        let keys = PublicKeys::of(
+            &self.identity.deployment,
+            &*self.notices(generation).await?,
+            generation,
+        );
+        Ok(keys.expect("a switch follows its notice"))
+    }
+
+    /// What checks the refund tickets of `generation`.
+    pub async fn refund_key(&self, generation: Generation) -> Result<Checker> {
         if generation == 0 {
-            return Ok(self.identity.refund_key);
+            return Ok(self.identity.refund_key.clone());
         }
-        let last = self.known.refund_key.lock().filter(|(last, _)| *last == generation);
+        let last = self.known.refund_key.lock().clone().filter(|(last, _)| *last == generation);
         if let Some((_, key)) = last {
             return Ok(key);
         }
-        let bytes =
-            self.notices(generation).await?.refund_key(&self.identity.deployment, generation);
-        let key = RefundPublicKey::from_bytes(&bytes.expect("a switch follows its notice"))
-            .map_err(|cause| Error::ProvingKey(cause.to_string()))?;
-        *self.known.refund_key.lock() = Some((generation, key));
+        let key = self.keys(generation).await?.checker();
+        let key = key.map_err(|cause| Error::ProvingKey(cause.to_string()))?;
+        *self.known.refund_key.lock() = Some((generation, key.clone()));
         Ok(key)
     }
 

@@ -5,9 +5,9 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use quietmeter_circuit::{Prover, ProvingKey};
 use quietmeter_files::Draft;
 use quietmeter_protocol::{Generation, Statement};
+use quietmeter_scheme::Prove;
 use tokio::sync::OnceCell;
 
 use crate::disk::files::Name;
@@ -15,7 +15,7 @@ use crate::error::Result;
 use crate::home::{Home, blocking};
 use crate::net::introduce::checked_proving_key;
 
-type Slot = Arc<OnceCell<Arc<Prover>>>;
+type Slot = Arc<OnceCell<Arc<dyn Prove>>>;
 
 pub(crate) struct Provers {
     home: Home,
@@ -28,11 +28,15 @@ impl Provers {
     }
 
     /// The one for paid calls.
-    pub async fn current(&self) -> Result<Arc<Prover>> {
+    pub async fn current(&self) -> Result<Arc<dyn Prove>> {
         self.get(self.home.state.snapshot().await?.generation(), Statement::Spend).await
     }
 
-    pub async fn get(&self, generation: Generation, statement: Statement) -> Result<Arc<Prover>> {
+    pub async fn get(
+        &self,
+        generation: Generation,
+        statement: Statement,
+    ) -> Result<Arc<dyn Prove>> {
         let slot = self.loaded.lock().entry((generation, statement)).or_default().clone();
         let load = async || {
             let (files, identity) = (self.home.files.clone(), self.home.identity.clone());
@@ -43,12 +47,11 @@ impl Provers {
                     Some(self.keep(generation, statement).await?),
                 ),
             };
+            let keys = self.home.keys(generation).await?;
             blocking(move || {
                 let bytes = fetched
                     .map_or_else(|| identity.proving_key(&files).map(|it| it.to_vec()), Ok)?;
-                let key =
-                    ProvingKey::from_bytes(&bytes).map_err(|cause| files.damaged(name, cause))?;
-                Ok(Arc::new(Prover::new(key)))
+                keys.prover(&bytes).map_err(|cause| files.damaged(name, cause))
             })
             .await
         };

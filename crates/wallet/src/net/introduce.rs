@@ -4,11 +4,9 @@ use std::path::Path;
 
 use bytes::Bytes;
 use futures_util::future::join_all;
-use quietmeter_circuit::ProvingKey;
-use quietmeter_credit::RefundPublicKey;
 use quietmeter_protocol::api::{DEPLOYMENT_PATH, key_path};
 use quietmeter_protocol::{Deployment, DeploymentId, Generation, Notices, Statement};
-use quietmeter_verifier::VerifyingKey;
+use quietmeter_scheme::{KeyError, PublicKeys};
 
 use crate::disk::files::Files;
 use crate::disk::identity::Identity;
@@ -174,30 +172,16 @@ pub(crate) async fn checked_proving_key(
     };
     options.say(format_args!("fetching {which}"));
     let path = &key_path(generation, statement);
-    let setup = notices.setup(deployment, generation, statement).expect("it is announced");
-    let named = &setup;
+    let keys = PublicKeys::of(deployment, notices, generation).expect("it is announced");
+    let refused = |cause: KeyError| Error::ProvingKey(cause.to_string());
+    let most = keys.most_proving_key_bytes().map_err(refused)?;
+    let named = keys.setup(statement).map_err(refused)?;
     let fetch = |hop| async move {
-        let key = gateways.fetch(&hop, path, ProvingKey::BYTES).await?;
+        let key = gateways.fetch(&hop, path, most).await?;
         let other = "the proving key is refused: it sent one that the deployment does not name";
         if named.made(&key) { Ok(key) } else { Err(other.into()) }
     };
     let key = gateways.shuffled()?.first(fetch).await?;
     options.say(format_args!("checking that {which} cannot leak the secret"));
-    let signer = generation - Generation::from(statement == Statement::Bridge);
-    let refund_key = notices.refund_key(deployment, signer).expect("it is announced");
-    blocking(move || {
-        let check = || {
-            let verifying_key = VerifyingKey::from_bytes(&setup.verifying_key)?;
-            let (key, signer) =
-                (ProvingKey::from_bytes(&key)?, RefundPublicKey::from_bytes(&refund_key)?);
-            let verdict = match statement {
-                Statement::Spend => key.check(&verifying_key, &signer),
-                Statement::Bridge => key.check_bridge(&verifying_key, &signer),
-            };
-            verdict.map_err(anyhow::Error::from)
-        };
-        check().map_err(|cause| Error::ProvingKey(cause.to_string()))?;
-        Ok(key)
-    })
-    .await
+    blocking(move || keys.check_proving_key(statement, &key).map(|()| key).map_err(refused)).await
 }

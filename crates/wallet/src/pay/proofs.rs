@@ -4,9 +4,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use parking_lot::Mutex;
-use quietmeter_circuit::{Prepared, ProveError, Prover, Witness};
 use quietmeter_credit::TicketId;
 use quietmeter_protocol::{Claim, Element, Epoch, Height, Money, Salt, Spend, Statement};
+use quietmeter_scheme::{Prepared, Prove, ProveError, Witness};
 use tokio::time::sleep;
 
 use super::pool::{Pool, in_spare_time, start_in_spare_time};
@@ -136,7 +136,7 @@ impl Proofs {
 
     /// Call once for each proof. A wallet that has made many is likely to make enough more to repay
     /// precomputing.
-    async fn prover_for(&self, draft: &Draft) -> Result<Arc<Prover>> {
+    async fn prover_for(&self, draft: &Draft) -> Result<Arc<dyn Prove>> {
         let statement = if draft.is_gate { Statement::Bridge } else { Statement::Spend };
         let prover = self.provers.get(draft.generation, statement).await?;
         if (self.made.fetch_add(1, Ordering::Relaxed) + 1).is_multiple_of(limits::PRECOMPUTE_AFTER)
@@ -162,7 +162,7 @@ impl Proofs {
         let (prover, slot) = (self.prover_for(draft).await?, Slot::default());
         let mut filling = slot.lock().await;
         self.ready.lock().push((Key::new(draft, height), slot.clone()));
-        let prepare = move || prover.prepare_with_salt(&witness, salt_for(&witness)?);
+        let prepare = move || prover.prepare(&witness, salt_for(&witness)?);
         *filling = Some(in_spare_time(prepare).await.map_err(unprovable)?);
         Ok(true)
     }
@@ -182,7 +182,7 @@ impl Proofs {
             salt.is_none().then(|| self.take(&keys(state, fallback.as_deref(), draft))).flatten();
         let finish = async {
             let (key, slot) = ready.as_ref()?;
-            Some((key.height, slot.lock().await.take()?.finish(digest)))
+            Some((key.height, slot.lock().await.take()?(digest)))
         };
         let anew = async {
             // On a busy machine, work at a low priority could take any time to end.
@@ -192,11 +192,7 @@ impl Proofs {
             let (prover, (height, witness)) =
                 (self.prover_for(draft).await?, self.witness(state, fallback, draft, false)?);
             let proved = self.pool.run(move || {
-                prover.prove_with_salt(
-                    &witness,
-                    digest,
-                    salt.map_or_else(|| salt_for(&witness), Ok)?,
-                )
+                prover.prove(&witness, salt.map_or_else(|| salt_for(&witness), Ok)?, digest)
             });
             let proved = proved.await;
             proved.map(|proved| (height, proved)).map_err(unprovable)

@@ -11,7 +11,7 @@ use quietmeter_credit::tree::{Leaf, MemoryTree};
 use quietmeter_credit::{TicketId, WalletSecret};
 use quietmeter_lab::{CHAT, Testbed, chat, eventually};
 use quietmeter_protocol::{
-    Claim, Deployment, DepositCode, Epoch, Generation, Height, Money, RefundTicket, Spend,
+    Claim, Deployment, DepositCode, Epoch, Generation, Height, Money, Proof, RefundTicket, Spend,
     Statement, api, request_digest,
 };
 
@@ -133,7 +133,11 @@ impl Spender {
         Ok(Offer {
             target,
             body,
-            spend: Spend { height: self.height, claim: Claim { epoch: filed, ..claim }, proof },
+            spend: Spend {
+                height: self.height,
+                claim: Claim { epoch: filed, ..claim },
+                proof: Proof::Groth16(proof),
+            },
         })
     }
 

@@ -7,7 +7,7 @@ use quietmeter::local::Signal;
 use quietmeter_deploy::NodeRole;
 use quietmeter_lab::{Billing, CHAT, Terms, chat, eventually};
 use quietmeter_protocol::api::{BUILT_IN_PATH, REFUNDS_PATH, TILES_PATH};
-use quietmeter_protocol::{Commitment, DepositCode, Element, Spend, request_digest};
+use quietmeter_protocol::{Commitment, DepositCode, Element, Proof, Spend, request_digest};
 use quietmeter_wallet::{Request, Setup, Wallet};
 use rustls::ClientConfig;
 use serde_json::json;
@@ -72,7 +72,7 @@ impl Run {
         alter(&mut spend);
         self.marks.add(Kind::Root, head.root.0.as_bytes());
         self.marks.add(Kind::Nullifier, spend.claim.nullifier.0.as_bytes());
-        self.marks.add(Kind::Proof, spend.proof);
+        self.marks.add(Kind::Proof, spend.proof.as_bytes());
         let header = format!("authorization: {}\r\n", spend.to_authorization());
         Ok(self.request(&format!("POST {target}"), &header, body))
     }
@@ -189,7 +189,7 @@ impl Run {
     pub(super) async fn refused_calls(&mut self) -> Result<()> {
         let body = self.prompt("");
         let spoilers: [(Spoil, &str); 4] = [
-            (|spend| spend.proof[100] ^= 1, "invalid_spend"),
+            (|Spend { proof: Proof::Groth16(bytes), .. }| bytes[100] ^= 1, "invalid_spend"),
             (|spend| spend.claim.salt ^= 1, "invalid_spend"),
             (|spend| spend.height += 1000, "root_unknown"),
             (|spend| (spend.claim.epoch, spend.claim.floor) = (0, 0), "HTTP/1.1 400"),

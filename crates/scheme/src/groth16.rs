@@ -1,0 +1,135 @@
+//! The first scheme: a Groth16 proof for each spend, and Schnorr signatures that its circuit checks.
+
+use std::sync::Arc;
+
+use quietmeter_circuit::{Prover, ProvingKey};
+use quietmeter_credit::{PUBLIC_INPUTS, RefundKey, RefundPublicKey, public_inputs};
+use quietmeter_protocol::{
+    DecodeError, DeploymentId, Element, Proof, Refund, RefundTicket, Salt, Scheme, Setup, Statement,
+};
+use quietmeter_verifier::{Verifier, VerifyingKey};
+
+use crate::keys::System;
+use crate::{
+    Check, Checker, Issue, KeyError, Prepared, Prove, ProveError, Proved, PublicKeys, SecretKeys,
+    Subject, Tables, Verify, Witness,
+};
+
+pub(crate) struct Groth16;
+
+fn malformed(cause: impl ToString) -> KeyError {
+    KeyError::Malformed(cause.to_string())
+}
+
+fn verifying_key(setup: &Setup) -> Result<VerifyingKey, KeyError> {
+    let key = VerifyingKey::from_bytes(&setup.verifying_key).map_err(malformed)?;
+    let fits = key.rows.len() == PUBLIC_INPUTS + 1;
+    fits.then_some(key).ok_or_else(|| malformed("a verifying key is for another circuit"))
+}
+
+impl System for Groth16 {
+    fn refund_key(&self, seed: &[u8; 32]) -> [u8; 32] {
+        RefundKey::from_seed(seed).public()
+    }
+
+    fn issuer(&self, keys: &SecretKeys) -> Box<dyn Issue> {
+        Box::new(Issuer {
+            key: RefundKey::from_seed(&keys.seed),
+            deployment: keys.public.deployment,
+        })
+    }
+
+    fn checker(&self, keys: &PublicKeys) -> Result<Checker, KeyError> {
+        Ok(Arc::new(RefundPublicKey::from_bytes(&keys.refund_key).map_err(malformed)?))
+    }
+
+    fn check_setup(&self, setup: &Setup) -> Result<(), KeyError> {
+        verifying_key(setup).map(drop)
+    }
+
+    fn verifier(
+        &self,
+        keys: &SecretKeys,
+        statement: Statement,
+        tables: Tables,
+    ) -> Result<Arc<dyn Verify>, KeyError> {
+        let key = verifying_key(keys.public.setup(statement)?)?;
+        Ok(Arc::new(match tables {
+            Tables::Full => Verifier::new(&key),
+            Tables::Lean => Verifier::lean(&key),
+        }))
+    }
+
+    fn most_proving_key_bytes(&self) -> usize {
+        ProvingKey::BYTES
+    }
+
+    fn check_proving_key(
+        &self,
+        keys: &PublicKeys,
+        statement: Statement,
+        key: &[u8],
+    ) -> Result<(), KeyError> {
+        let verifying_key = verifying_key(keys.setup(statement)?)?;
+        let key = ProvingKey::from_bytes(key).map_err(malformed)?;
+        let signer = |key| RefundPublicKey::from_bytes(key).map_err(malformed);
+        let verdict = match (statement, &keys.bridge) {
+            (Statement::Spend, _) => key.check(&verifying_key, &signer(&keys.refund_key)?),
+            (Statement::Bridge, Some((_, Scheme::Groth16, previous))) => {
+                key.check_bridge(&verifying_key, &signer(previous)?)
+            }
+            // Its bridge opens only its own refund tickets.
+            (Statement::Bridge, _) => return Err(KeyError::UnknownScheme),
+        };
+        verdict.map_err(malformed)
+    }
+
+    fn prover(&self, _: &PublicKeys, key: &[u8]) -> Result<Arc<dyn Prove>, KeyError> {
+        Ok(Arc::new(Prover::new(ProvingKey::from_bytes(key).map_err(malformed)?)))
+    }
+}
+
+struct Issuer {
+    key: RefundKey,
+    deployment: DeploymentId,
+}
+
+impl Issue for Issuer {
+    fn issue_batch(&self, refunds: &[Refund]) -> Vec<RefundTicket> {
+        self.key.sign_batch(&self.deployment, refunds)
+    }
+}
+
+impl Check for RefundPublicKey {
+    fn check(&self, ticket: &RefundTicket) -> Result<(), DecodeError> {
+        self.verify(ticket)
+    }
+}
+
+impl Verify for Verifier {
+    fn verify_batch(&self, batch: &[(&Proof, Subject)]) -> Vec<bool> {
+        let batch = batch.iter().map(|(Proof::Groth16(proof), Subject { claim, root, digest })| {
+            (proof, public_inputs(claim, *root, *digest))
+        });
+        Self::verify_batch(self, &Vec::from_iter(batch)).iter().map(Result::is_ok).collect()
+    }
+}
+
+impl Prove for Prover {
+    fn prove(&self, witness: &Witness, salt: Salt, digest: Element) -> Result<Proved, ProveError> {
+        let (claim, proof) = self.prove_with_salt(witness, digest, salt)?;
+        Ok((claim, Proof::Groth16(proof)))
+    }
+
+    fn prepare(&self, witness: &Witness, salt: Salt) -> Result<Prepared, ProveError> {
+        let prepared = self.prepare_with_salt(witness, salt)?;
+        Ok(Box::new(|digest| {
+            let (claim, proof) = prepared.finish(digest);
+            (claim, Proof::Groth16(proof))
+        }))
+    }
+
+    fn precompute(&self) {
+        Self::precompute(self);
+    }
+}

@@ -1,0 +1,82 @@
+//! The seam between a generation's cryptography and all that uses it. It has no clock, socket or file.
+//!
+//! Each generation names its [`Scheme`](quietmeter_protocol::Scheme) (K1). Its [`PublicKeys`] give a
+//! wallet [`Prove`] and [`Check`]. With its seed they make [`SecretKeys`], which give a gateway
+//! [`Verify`] and [`Issue`]. A new scheme is a module beside `groth16`, and one arm in `keys.rs`.
+
+mod groth16;
+mod keys;
+
+use std::sync::Arc;
+
+pub use keys::{KeyError, PublicKeys, SecretKeys, Tables, refund_key};
+pub use quietmeter_circuit::{ProveError, Witness};
+use quietmeter_protocol::{Claim, DecodeError, Element, Proof, Refund, RefundTicket, Root, Salt};
+
+/// What a proof is about.
+#[derive(Clone, Copy, Debug)]
+pub struct Subject {
+    /// As it is proved, and so with no epoch after its generation's last (K3).
+    pub claim: Claim,
+    pub root: Root,
+    /// Of the request (C7).
+    pub digest: Element,
+}
+
+/// Judges the proofs of one statement of one generation.
+pub trait Verify: Send + Sync {
+    /// Whether each proof holds. One of another scheme does not. It runs on the calling thread, and a
+    /// false proof changes no other's verdict.
+    fn verify_batch(&self, batch: &[(&Proof, Subject)]) -> Vec<bool>;
+}
+
+/// Makes one generation's refund tickets. Whoever has it can mint credit.
+pub trait Issue: Send + Sync {
+    /// One ticket for each refund, which the store must have decided. A refund always gives the same
+    /// bytes, since of two tickets a caller would pick one (C9).
+    ///
+    /// # Panics
+    ///
+    /// If the machine has miscomputed a ticket, which would reveal the key if it were returned.
+    fn issue_batch(&self, refunds: &[Refund]) -> Vec<RefundTicket>;
+
+    /// The same for one refund.
+    fn issue(&self, refund: &Refund) -> RefundTicket {
+        self.issue_batch(std::slice::from_ref(refund)).remove(0)
+    }
+}
+
+/// Tells one generation's refund tickets from forgeries, with no secret (C11).
+pub trait Check: Send + Sync {
+    /// Fails unless the generation's [`Issue`] made `ticket`.
+    fn check(&self, ticket: &RefundTicket) -> Result<(), DecodeError>;
+}
+
+/// A [`Check`] for threads to share.
+pub type Checker = Arc<dyn Check>;
+
+/// Proves one statement of one generation. To anyone without the wallet's secret, each `salt` must be as
+/// good as random.
+pub trait Prove: Send + Sync {
+    /// For a request that is already known. It costs a little less than [`prepare`](Self::prepare).
+    fn prove(&self, witness: &Witness, salt: Salt, digest: Element) -> Result<Proved, ProveError>;
+
+    /// Does all the work that does not depend on the request.
+    fn prepare(&self, witness: &Witness, salt: Salt) -> Result<Prepared, ProveError>;
+
+    /// Spends time and memory on making later proofs cheaper. Proofs can go on meanwhile.
+    fn precompute(&self);
+}
+
+/// A claim, and the proof of it for one request.
+pub type Proved = (Claim, Proof);
+
+/// A proof that lacks only its request's digest. It serves once, since two requests under one would
+/// reveal its randomness.
+pub type Prepared = Box<dyn FnOnce(Element) -> Proved + Send + Sync>;
+
+/// Proves anything at all, at next to no cost. No shipped crate implements it.
+pub trait Forge: Send + Sync {
+    /// One proof that holds for each subject.
+    fn forge_all(&self, subjects: &[Subject]) -> Vec<Proof>;
+}
