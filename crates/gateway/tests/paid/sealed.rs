@@ -14,6 +14,7 @@ use quietmeter_testkit::{eventually, until};
 use tokio::net::TcpStream;
 
 use crate::client::{CHAT, Call, Reply};
+use crate::pages;
 use crate::rig::{BASE_FEE, Node, Rig, soon};
 
 /// One connection that calls share.
@@ -277,4 +278,13 @@ async fn a_body_in_http2_must_be_as_long_as_it_says() {
         upload.send_data(call.body.into(), true).unwrap();
         assert_eq!(soon(reply).await.unwrap().status(), status, "{length}");
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_largest_page_is_filed_and_read_under_seal() {
+    let (rig, _gateway, link, key) = start().await;
+    assert_eq!(link.call(&key, &pages::read(1)).await.refusal(), "404 no_page");
+    let reply = link.call(&key, &rig.pay(pages::filing(1, b'a', 65_536))).await;
+    assert_eq!(rig.charge(&reply), 1059 * BASE_FEE);
+    assert_eq!(pages::page_in(&link.call(&key, &pages::read(1)).await), (1, b'a', 65_536));
 }
