@@ -186,6 +186,11 @@ pub enum Error {
     )]
     MayHaveRun,
     #[error(
+        "this repeats a paid call whose answer was lost, so it was not sent. Sending it once more \
+         pays again"
+    )]
+    Repeated,
+    #[error(
         "there is no voucher yet ({0}). No money is lost: run the same command again, with the same \
          payee"
     )]

@@ -55,8 +55,13 @@ pub const RECOVERED_AFTER: usize = 8;
 pub const SPEND_RETRY_TIME: Duration = Duration::from_secs(3);
 /// How long to wait for a spend to be settled once its answer is over or lost.
 pub const SETTLE_TIME: Duration = Duration::from_secs(30);
-/// How long a request that was reported as refused is known again, while its spend is in doubt.
+/// How long a call's repeat is expected after a refusal that left its spend in doubt, or once its proxy
+/// has been seen to be gone.
 pub const DOUBT_MEMORY: Duration = Duration::from_secs(600);
+/// Such calls that are remembered, and as many for each proxy whose answers it has lost.
+pub const LOST_CALLS: usize = CONNECTIONS;
+/// A proxy that has paid for nothing in this long saves which of its calls have ended.
+pub const ROLL_PERIOD: Duration = Duration::from_secs(2);
 /// Spends for one call that may be cut off, and paid again.
 pub const SPENDS_PER_CALL: usize = 4;
 /// A call is silent for this long before its answer is asked for on another connection.

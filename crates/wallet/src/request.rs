@@ -25,6 +25,7 @@ use quietmeter_protocol::{
 
 pub(crate) use self::replies::ReplyFilter;
 use crate::error::{Error, Result};
+use crate::pay::once::Guest;
 use crate::rpc::{self, Ids};
 use crate::wallet::Options;
 use crate::{canonical, limits};
@@ -46,6 +47,8 @@ pub struct Request {
     rates: Option<HeaderValue>,
     /// A body may be megabytes long, and a waiting call is planned many times.
     digest: Arc<OnceLock<(DeploymentId, Element)>>,
+    /// The app that waits for its answer at a proxy.
+    pub(crate) guest: Option<Guest>,
 }
 
 impl Request {
@@ -92,6 +95,7 @@ impl Request {
             body,
             rates: None,
             digest: Arc::default(),
+            guest: None,
         })
     }
 
@@ -126,11 +130,15 @@ impl Request {
 
     /// The same for each of a client's tries, though it may write a form with a new boundary each time,
     /// or give its JSON-RPC calls new ids. A download that is resumed differs in its `Range`.
-    pub(crate) fn likeness(&self, table: &PriceTable, deployment: &DeploymentId) -> Element {
+    pub(crate) fn likeness(
+        &self,
+        table: &PriceTable,
+        kind: Kind,
+        deployment: &DeploymentId,
+    ) -> Element {
         let mut request = self.with_listed_headers(table);
         request.listed.retain(|(name, it)| !headers::tags_a_request(name.as_str(), it.as_bytes()));
-        let is_sold_as_rpc = self.quote(table).is_ok_and(|it| it.kind == Kind::Paid(Api::JsonRpc));
-        if (is_sold_as_rpc || self.mentions_json_rpc())
+        if (kind == Kind::Paid(Api::JsonRpc) || self.mentions_json_rpc())
             && let Ok((renumbered, _)) = request.renumbered()
         {
             return renumbered.digest(deployment);
@@ -472,7 +480,7 @@ mod tests {
             let given = given.map(|(name, value)| (name.parse().unwrap(), value.parse().unwrap()));
             let request =
                 Request::new(Method::POST, "/x", &HeaderMap::from_iter(given), body.into());
-            request.unwrap().likeness(&table, &id)
+            request.unwrap().likeness(&table, Kind::Free, &id)
         };
         let first = likeness("one", "text", "");
         assert_eq!(first, likeness("two", "text", ""));

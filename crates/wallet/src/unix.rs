@@ -66,6 +66,15 @@ pub(crate) fn hold_little_unsent(socket: &TcpStream) -> io::Result<()> {
     Ok(())
 }
 
+/// A corked socket holds a short write back until it is uncorked or closed, or 200 ms have passed.
+pub(crate) fn cork(socket: &TcpStream, is_corked: bool) -> io::Result<()> {
+    #[cfg(target_os = "linux")]
+    SockRef::from(socket).set_tcp_cork(is_corked)?;
+    #[cfg(not(target_os = "linux"))]
+    let _ = (socket, is_corked);
+    Ok(())
+}
+
 /// Ready once the kernel has sent all that was written, or the connection has failed. It does not wait
 /// for the acknowledgement, which may be put off for 40 ms. Only Linux says.
 #[cfg(target_os = "linux")]

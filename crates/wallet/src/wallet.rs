@@ -11,7 +11,7 @@ use http::Method;
 use quietmeter_meter::{Api, Kind, PriceTable};
 use quietmeter_protocol::api::Code;
 use quietmeter_protocol::{
-    DeploymentId, DepositCode, Dollars, Element, Epoch, Money, Provider, Spend, Statement,
+    DeploymentId, DepositCode, Dollars, Epoch, Money, Provider, Spend, Statement,
 };
 use serde::Serialize;
 use tokio::time::{sleep, timeout};
@@ -32,6 +32,7 @@ use crate::limits;
 use crate::net::relays::Status;
 use crate::net::route::Setup;
 use crate::pay::answer::Answer;
+use crate::pay::once::Caller;
 use crate::pay::proofs::Proofs;
 use crate::pay::{background, call, caps, free, jobs};
 use crate::prices::Prices;
@@ -220,7 +221,7 @@ impl Wallet {
     /// A request to a model first loses the fields that could identify its sender, and is refused
     /// if it has one that the wallet does not know. JSON-RPC calls travel under other ids (P2).
     pub async fn call(&self, request: &Request) -> Result<Answer> {
-        Ok(self.call_telling(request, &|_| {}).await?.read_ahead())
+        Ok(self.begin_call(request).await?.read_ahead())
     }
 
     /// Waits up to [`limits::STOP_TIME`] for gateways to hear of the calls and answers that were dropped.
@@ -230,12 +231,8 @@ impl Wallet {
         let _ = timeout(limits::STOP_TIME, self.pursuits.wait()).await;
     }
 
-    /// The same, with the `on_paying` of [`call::pay`].
-    pub(crate) async fn call_telling(
-        &self,
-        request: &Request,
-        on_paying: &(dyn Fn(Element) + Sync),
-    ) -> Result<Answer> {
+    /// [`Self::call`] for a caller that reads ahead by itself.
+    pub(crate) async fn begin_call(&self, request: &Request) -> Result<Answer> {
         let prices = call::get_ready(self).await?;
         let mut request = request.with_plain_headers();
         let is_head = request.method == Method::HEAD;
@@ -256,15 +253,19 @@ impl Wallet {
             Kind::Free => _ = self.prices.consent.accept_as_free(&prices, &request, &quote).await,
             _ => self.warnings.about_the_crowd(&self.home).await?,
         }
+        let caller = |request: &Request| Caller {
+            guest: request.guest.clone(),
+            digest: request.digest(&self.home.identity.id),
+        };
         let mut answer = match kind {
             Kind::Free if is_head => free::call(self, &request).await?.without_body(),
             Kind::Free => free::call(self, &request).await?,
             _ if is_head => return Err(Error::Input("HEAD is only for free routes".into())),
             Kind::Paid(Api::JsonRpc) => {
                 let (request, ids) = request.renumbered()?;
-                call::pay(self, &request, kind, on_paying).await?.restoring(ids)
+                call::pay(self, &request, kind, &caller(&request)).await?.restoring(ids)
             }
-            _ => match call::pay(self, &request, kind, on_paying).await {
+            _ => match call::pay(self, &request, kind, &caller(&request)).await {
                 // The prices have just changed, and no spend is left of this call.
                 Err(Error::FreeRoute) => free::call(self, &request).await?,
                 paid => paid?,

@@ -21,11 +21,8 @@ async fn status_in(app: &mut tokio::net::TcpStream) -> Result<u16> {
 }
 
 async fn until_no_call_is_noted(cli: &Cli) -> Result<()> {
-    let notes = cli.0.join("locks");
     let has_noticed = async {
-        let is_a_call =
-            |it: std::fs::DirEntry| it.file_name().to_string_lossy().starts_with("call-");
-        while std::fs::read_dir(&notes).unwrap().flatten().any(is_a_call) {
+        while std::fs::read_to_string(cli.0.join("state")).unwrap().contains("likeness") {
             tokio::time::sleep(std::time::Duration::from_millis(5)).await;
         }
     };
@@ -204,5 +201,55 @@ async fn a_call_that_its_app_has_left_since_the_next_proxy_started_may_be_made_a
     drop(leaver);
     until_no_call_is_noted(&cli).await?;
     assert_eq!(as_an_sdk(&url, "/echo", job, 0).await?.status(), 200);
+    Ok(())
+}
+
+/// Only `locks` holds files that are not synced, so a crash can do no more than this.
+#[tokio::test]
+async fn a_repeat_is_known_whatever_a_crash_or_the_date_did_to_unsynced_files() -> Result<()> {
+    let testbed = common::start(Shape::default()).await;
+    testbed.wallet("w", "1").await?;
+    let (cli, address) = (Cli(testbed.scratch("w")), fixed_address(&testbed)?);
+    fn redate(path: &Path, seconds: u64) -> std::io::Result<()> {
+        let date = std::time::UNIX_EPOCH + std::time::Duration::from_secs(seconds);
+        std::fs::File::open(path)?.set_modified(date)
+    }
+    let mishaps: [fn(&Path) -> std::io::Result<()>; 4] = [
+        |path| std::fs::remove_file(path),
+        |path| std::fs::write(path, [0; 64]),
+        |path| redate(path, 0),
+        |path| redate(path, 1 << 32),
+    ];
+    let (mut proxy, url) = cli.serve(&address, &[]).await?;
+    for (number, mishap) in mishaps.into_iter().enumerate() {
+        let long = format!("[sim mark=long] {number} {}", "7".repeat(12 << 20));
+        let mut app = sent_in_http_1_0(&url, "/echo", &long).await?;
+        assert_eq!(status_in(&mut app).await?, 200);
+        proxy.kill().await?;
+        std::fs::read_dir(cli.0.join("locks"))?.try_for_each(|file| mishap(&file?.path()))?;
+        proxy = cli.serve(&address, &[]).await?.0;
+        assert_is_final(&as_an_sdk(&url, "/echo", &long, 1).await?);
+    }
+    assert_eq!(testbed.runs("long").await?, 4);
+    Ok(())
+}
+
+#[tokio::test]
+async fn the_twin_of_a_call_at_a_running_proxy_is_served_and_its_repeat_is_not() -> Result<()> {
+    let testbed = common::start(Shape::default()).await;
+    testbed.wallet("w", "1").await?;
+    let cli = Cli(testbed.scratch("w"));
+    let (mut old, url) = cli.serve("127.0.0.1:0", &[]).await?;
+    let long = format!("[sim mark=long] {}", "7".repeat(12 << 20));
+    let mut app = sent_in_http_1_0(&url, "/echo", &long).await?;
+    assert_eq!(status_in(&mut app).await?, 200);
+    let (_new, url) = cli.serve(&fixed_address(&testbed)?, &[]).await?;
+    assert_eq!(as_an_sdk(&url, "/echo", &long, 0).await?.status(), 200);
+    old.kill().await?;
+    assert_is_final(&as_an_sdk(&url, "/echo", &long, 1).await?);
+    assert_eq!(testbed.runs("long").await?, 2);
+
+    until_no_call_is_noted(&cli).await?;
+    assert!(!std::fs::read_to_string(cli.0.join("state.spare"))?.contains("likeness"));
     Ok(())
 }

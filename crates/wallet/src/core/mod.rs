@@ -13,6 +13,7 @@ pub mod lanes;
 #[cfg(test)]
 pub mod model;
 pub mod resume;
+pub mod once;
 
 use std::time::Duration;
 

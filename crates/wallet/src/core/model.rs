@@ -2,6 +2,7 @@
 //! one small step at a time. A seed decides every interleaving and every fault.
 
 mod payouts;
+mod proxies;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -15,8 +16,9 @@ use rand::{RngExt, SeedableRng};
 
 pub use self::payouts::Gateways;
 use super::Millis;
-use super::delivery::{Call, Delivery, Doubts, Heard, Move, Verdict};
+use super::delivery::{Call, Delivery, Heard, Move, Verdict};
 use super::lanes::*;
+use super::once::{Asker, Input, Once};
 
 pub const FEE: u64 = 1_000;
 
@@ -340,7 +342,7 @@ pub struct World {
     pub has_hostile_relay: bool,
     /// What the app was told of each call that got no answer.
     pub verdicts: Vec<(Element, Verdict)>,
-    pub doubts: Doubts,
+    pub once: Once,
     /// The generation in which this process has caught up in order to cross.
     may_cross_in: Option<Generation>,
     /// Each call makes the wallet get ready for one more than it has.
@@ -378,7 +380,7 @@ impl World {
             looks: 0,
             has_hostile_relay: false,
             verdicts: Vec::new(),
-            doubts: Doubts::default(),
+            once: Once::default(),
             may_cross_in: None,
             works_ahead: false,
             races_ahead: false,
@@ -706,7 +708,7 @@ impl World {
             Some(Record { ticket: None, .. }) => self.lanes.in_progress(ticket, self.now),
             Some(_) => {
                 let settled = self.take_in(ticket, None);
-                self.doubts.decided(ticket, &settled, self.now);
+                self.once.handle(self.now, Input::decided(ticket, &settled));
             }
         }
     }
@@ -810,7 +812,7 @@ impl World {
             return Some(Phase::Sent(message, delivery));
         };
         let settled = self.take_in(ticket, Some(salt));
-        self.doubts.decided(ticket, &settled, self.now);
+        self.once.handle(self.now, Input::decided(ticket, &settled));
         let is_answered = news.1.refund.salt == salt && !delivery.is_unanswered();
         if is_answered && message.draft.purpose == Purpose::Call {
             self.paid += 1;
@@ -840,8 +842,10 @@ impl World {
             Move::SameTicket => Step::Pay { lane, reserve: draft.reserve, purpose: Purpose::Call },
             Move::Close => Step::Turn { lane, purpose: Purpose::Cancel },
             Move::Report(verdict) => {
-                if let Verdict::Refused(ticket) = verdict {
-                    self.doubts.add(*digest, ticket, self.now);
+                if verdict == Verdict::Refused {
+                    let (likeness, digest) = (*digest, *digest);
+                    let asker = Asker { likeness, digest, visit: None, inherits: false };
+                    self.once.handle(self.now, Input::Refused(asker, call.refused()));
                 }
                 self.verdicts.push((*digest, verdict));
                 return None;

@@ -1,12 +1,12 @@
 //! What wraps the contents of each file of a wallet: a version, a checksum and the owner.
 //!
 //! ```text
-//! quietmeter-wallet 3 CHECKSUM
+//! quietmeter-wallet 4 CHECKSUM
 //! owner FINGERPRINT
 //! CONTENTS
 //! ```
 //!
-//! Format 1 has no owner. Format 3 adds fields to the state, which a reader of format 2 would drop.
+//! Format 1 has no owner. Formats 3 and 4 add fields to the state, which earlier readers would drop.
 //! Every format keeps the first line as it is, so that an older release tells a newer file from a
 //! damaged one, and does not repair it.
 
@@ -17,7 +17,7 @@ use zeroize::Zeroizing;
 use crate::limits;
 
 pub(crate) const MAGIC: &str = "quietmeter-wallet";
-pub(crate) const VERSION: u32 = 3;
+pub(crate) const VERSION: u32 = 4;
 const OWNER: &str = "owner ";
 
 /// Names a wallet in its files, and says nothing about its secret.
@@ -188,8 +188,8 @@ mod tests {
 
     #[test]
     fn a_newer_format_and_a_misnamed_file_are_told_apart() {
-        let newer = format!("{MAGIC} 4 {}\n{{}}", checksum("state", 4, b"{}"));
-        assert_eq!(unwrap("state", newer.as_bytes()), Err(Flaw::Version(4)));
+        let newer = format!("{MAGIC} 5 {}\n{{}}", checksum("state", 5, b"{}"));
+        assert_eq!(unwrap("state", newer.as_bytes()), Err(Flaw::Version(5)));
         assert!(matches!(unwrap("wallet", &sample(b"{}").0), Err(Flaw::Damage(_))));
     }
 }

@@ -140,6 +140,14 @@ impl Files {
         self.beside(Name::State, "").with_file_name("locks").join(name)
     }
 
+    /// The files among the locks whose names start with `prefix`, each with the rest of its name.
+    pub fn beside_the_locks(&self, prefix: &str) -> impl Iterator<Item = (String, PathBuf)> {
+        let all = fs::read_dir(self.lock_path("")).into_iter().flatten().flatten();
+        all.filter_map(move |it| {
+            Some((it.file_name().to_str()?.strip_prefix(prefix)?.into(), it.path()))
+        })
+    }
+
     pub fn damaged(&self, name: Name, cause: impl ToString) -> Error {
         let remedy = match name {
             Name::Wallet => {

@@ -199,6 +199,10 @@ impl Leases {
         let path = self.lock_path(lane);
         let file = open_private(&path)?;
         match file.try_lock() {
+            // After a crash it may still have word of a takeover, and the lane could then never pay.
+            Ok(()) if file.metadata().is_ok_and(|it| it.len() > 0) => {
+                file.set_len(0).map(|()| Some(file)).map_err(failed("clear", &path))
+            }
             Ok(()) => Ok(Some(file)),
             Err(TryLockError::WouldBlock) => Ok(None),
             Err(TryLockError::Error(cause)) => Err(failed("lock", &path)(cause)),

@@ -4,9 +4,9 @@ use quietmeter_protocol::{Generation, Schedule};
 use serde::{Deserialize, Serialize};
 
 use crate::clock::now;
-use crate::core::delivery::Doubts;
 use crate::core::deposits::{Deposits, Mark, Rescan};
 use crate::core::lanes::Lanes;
+use crate::core::once::Once;
 use crate::error::{Error, Result};
 use crate::history::History;
 
@@ -30,8 +30,8 @@ pub(crate) struct State {
     /// How the provider's notices have contradicted each other (K1).
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub rival_notices: Option<String>,
-    #[serde(default, skip_serializing_if = "Doubts::is_empty")]
-    pub doubts: Doubts,
+    #[serde(default, skip_serializing_if = "Once::is_empty")]
+    pub once: Once,
 }
 
 impl State {
@@ -45,7 +45,7 @@ impl State {
             fork: None,
             schedule: Schedule::default(),
             rival_notices: None,
-            doubts: Doubts::default(),
+            once: Once::default(),
         }
     }
 

@@ -19,6 +19,7 @@ use crate::disk::envelope::Contents;
 use crate::disk::files::{Files, Name, failed};
 use crate::disk::identity::Identity;
 use crate::disk::lock::Lock;
+use crate::disk::old_calls;
 use crate::disk::state::State;
 use crate::error::{Error, Result};
 use crate::unix::{FileId, Version};
@@ -46,8 +47,11 @@ impl Saved {
         if contents.version < 3 && !state.is_blank() {
             state.lanes.inherit();
         }
+        if contents.version == 3 {
+            let old: old_calls::Saved = files.parse(name, contents)?;
+            state.once = old.upgrade(files, &state.lanes);
+        }
         state.lanes.retime(|time| present.carry(&then, time), now());
-        state.doubts.retime(|time| present.carry(&then, time), now());
         state.history.retime(|time| present.carry(&then, time), now());
         Ok(saved)
     }
@@ -236,7 +240,9 @@ impl StateFile {
         // Catching up finds them again, for as long as the spends that the spare does know.
         let only_lanes = state.lanes.progress() == before.lanes.progress()
             && state.is_complete() == before.is_complete()
-            && State { lanes: before.lanes.clone(), ..state.clone() } == *before;
+            && state.lanes != before.lanes
+            && State { lanes: before.lanes.clone(), once: before.once.clone(), ..state.clone() }
+                == *before;
         state.saves += 1;
         let file = match only_lanes {
             true => write(&self.files, Name::State, &state)?,

@@ -9,9 +9,9 @@ use tokio::time::sleep;
 
 use super::answer::Answer;
 use super::caps::{decide, tier_for};
-use super::closing::{clear_doubts, close};
 use super::deliver::{IfRunning, Outcome, Signed, spend};
 use super::jobs::{self, Next};
+use super::once::{Caller, close};
 use super::patience::{Patience, Tally};
 use super::settlement::says_unrun;
 use super::takeover;
@@ -38,19 +38,17 @@ pub(crate) async fn get_ready(wallet: &Wallet) -> Result<Arc<PriceTable>> {
     }
 }
 
-/// Makes the moves of a [`Call`] until it has an answer or a verdict. `on_paying` is told
-/// the digest of its spends before it waits for a lane.
+/// Makes the moves of a [`Call`] until it has an answer or a verdict.
 pub(crate) async fn pay(
     wallet: &Wallet,
     request: &Request,
     kind: Kind,
-    on_paying: &(dyn Fn(Element) + Sync),
+    caller: &Caller,
 ) -> Result<Answer> {
     let mut payer = Payer::new(wallet, request, Purpose::Call);
     let is_a_models = matches!(kind, Kind::Paid(api) if api.is_for_models());
     let (mut call, mut cause) = (Call::new(payer.digest, is_a_models), Error::NoProgress);
-    Box::pin(clear_doubts(wallet, payer.digest)).await?;
-    on_paying(payer.digest);
+    Box::pin(caller.clear(wallet)).await?;
     let mut held = payer.find_lane().await?;
     let mut outcome = payer.offer(&held).await;
     loop {
@@ -97,14 +95,9 @@ pub(crate) async fn pay(
             Move::Report(Verdict::NotRun) => return Err(cause),
             Move::Report(Verdict::Ran(charge)) => return Err(Error::AnswerLost(charge)),
             Move::Report(Verdict::Refunded) => return Err(Error::MayHaveRun),
-            Move::Report(Verdict::Refused(ticket)) => {
-                let digest = payer.digest;
-                let note = move |state: &mut State| {
-                    state.doubts.add(digest, ticket, now());
-                    Ok(())
-                };
-                let is_noted = wallet.home.state.change(note).await.is_ok();
-                let may_retry = is_noted && cause.is_transient();
+            Move::Report(Verdict::Refused) => {
+                let may_retry =
+                    caller.may_retry(wallet, call.refused()).await && cause.is_transient();
                 return Err(if may_retry { cause } else { Error::InDoubt(Box::new(cause)) });
             }
             Move::Report(Verdict::InDoubt) => return Err(Error::InDoubt(Box::new(cause))),

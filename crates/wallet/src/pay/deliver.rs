@@ -146,12 +146,16 @@ impl<'a> Signed<'a> {
         let (path, digest) =
             (self.request.path().to_owned(), self.request.digest(&home.identity.id));
         let (model, cap) = (self.request.model(), home.options.max_day);
-        let leases = home.lane_leases.clone();
+        let (leases, guest) = (home.lane_leases.clone(), self.request.guest.clone());
         let begin = move |state: &mut State| {
             state.check_not_halted()?;
-            Ok(!leases.is_taken_over(lane_of(draft.ticket))
+            let has_begun = !leases.is_taken_over(lane_of(draft.ticket))
                 && caps::allows(cap, state, &draft, now())
-                && state.lanes.begin(&draft, claim, (&path, model, digest), now()))
+                && state.lanes.begin(&draft, claim, (&path, model, digest), now());
+            if let Some(guest) = guest.filter(|_| has_begun) {
+                guest.spends(&mut state.once, draft.ticket, claim.salt)?;
+            }
+            Ok(has_begun)
         };
         home.state.change(begin).await
     }

@@ -14,7 +14,7 @@ use crate::clock::now;
 use crate::core::Millis;
 use crate::core::deposits::Rescan;
 use crate::core::lanes::{PayoutNews, Purpose, Settled, lane_of};
-use crate::disk::call_notes;
+use crate::core::once::Input;
 use crate::disk::state::State;
 use crate::error::{Error, Result};
 use crate::history::{Event, Remarks};
@@ -87,22 +87,14 @@ pub(crate) async fn absorb(
             None => state.lanes.settle((spent, ticket, opened), sent, now()),
         };
         let settled = settled.map_err(|_| Error::BadTicket("it does not match the spend"))?;
-        // A spend that was just sent is reported by its own call, and one that never ran may be repeated.
+        // A call that never ran may be repeated.
         let is_unrun = settled
             .own
             .as_ref()
             .zip(fee)
             .is_some_and(|((_, charge), fee)| says_unrun(*charge, fee));
-        let unreported = if is_just_sent || is_unrun { &Settled::default() } else { &settled };
-        // Its proxy may have died. Short of a doubt, only its note can tell the next one of the charge.
-        if let Some((attempt, charge)) = &unreported.own
-            && attempt.purpose == Purpose::Call
-            && *charge != Money::ZERO
-            && !state.doubts.has(attempt.digest, spent)
-        {
-            call_notes::mark_charged(&own.home.files, attempt.digest);
-        }
-        state.doubts.decided(spent, unreported, now());
+        let news = if is_unrun { &Settled::default() } else { &settled };
+        state.once.handle(now(), Input::decided(spent, news));
         let paid_for = settled.own.as_ref().filter(|(it, _)| it.purpose != Purpose::Payout);
         if let Some((attempt, charge)) = paid_for {
             let event = match attempt.purpose {

@@ -32,22 +32,27 @@ pub(super) async fn serve<F: Future<Output = Response<Body>>>(
     // In HTTP/1.0, which nginx speaks by default, a close is how a whole reply ends. So any other end
     // must be a reset, that of a killed proxy included.
     let _ = SockRef::from(&socket).set_linger(Some(Duration::ZERO));
-    let peer = Peer::of(&socket);
-    match converse(|request, backlog| handle(request, peer, backlog), &mut socket, stop).await {
-        // Only the wait for the next request times out, so the last reply was whole.
-        Err(cause) if !cause.is_timeout() => {}
-        _ => drop(stop.run_until_cancelled(close(socket, peer)).await),
+    let (peer, backlog) = (Peer::of(&socket), Backlog::default());
+    let outlet = Outlet(&mut socket, backlog.clone(), stop);
+    let handle = |request: Request<_>| {
+        backlog.begin(request.version());
+        handle(request, peer, backlog.clone())
+    };
+    let ended = converse(handle, outlet, stop).await;
+    // Only the wait for the next request times out, so the last reply was whole.
+    if ended.err().is_none_or(|cause| cause.is_timeout()) {
+        let closing = close(socket, peer);
+        drop(backlog);
+        stop.run_until_cancelled(closing).await;
     }
 }
 
 async fn converse<F: Future<Output = Response<Body>>>(
-    handle: impl Fn(Request<Incoming>, Backlog) -> F,
-    socket: &mut TcpStream,
+    handle: impl Fn(Request<Incoming>) -> F,
+    socket: Outlet<'_>,
     stop: &CancellationToken,
 ) -> hyper::Result<()> {
-    let backlog = Backlog::default();
-    let socket = Outlet(socket, backlog.clone(), stop);
-    let service = service_fn(|request| handle(request, backlog.clone()).map(Ok::<_, Infallible>));
+    let service = service_fn(|request| handle(request).map(Ok::<_, Infallible>));
     let mut server = http1::Builder::new();
     server.timer(TokioTimer::new()).header_read_timeout(limits::KEEP_ALIVE);
     let mut connection = pin!(server.serve_connection(TokioIo::new(socket), service));

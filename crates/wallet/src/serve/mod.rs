@@ -1,12 +1,10 @@
 //! A local proxy that pays for whatever an unmodified SDK sends it.
 
 mod connection;
-mod cuts;
 mod guard;
 mod outlet;
 mod receipts;
 mod refusal;
-mod under_way;
 
 use std::convert::Infallible;
 use std::net::SocketAddr;
@@ -20,7 +18,7 @@ use http::{HeaderValue, Method, Response, StatusCode};
 use http_body_util::combinators::UnsyncBoxBody;
 use http_body_util::{BodyExt, Full, LengthLimitError, Limited, StreamBody};
 use hyper::body::{Body as _, Frame, Incoming};
-use quietmeter_meter::{PriceTable, QuoteError};
+use quietmeter_meter::{Kind, PriceTable, QuoteError};
 use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
@@ -28,17 +26,16 @@ use tokio::time::{Instant, timeout, timeout_at};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
-use self::cuts::Cuts;
 pub use self::guard::Access;
 use self::guard::{Guard, Peer};
-use self::outlet::Backlog;
+use self::outlet::{Backlog, Escort};
 use self::receipts::Receipts;
 use self::refusal::Refusal;
-use self::under_way::{Inherited, UnderWay};
 use crate::error::{Error, Result};
 use crate::home::blocking;
 use crate::limits;
 use crate::pay::answer::Answer;
+use crate::pay::once::{Caller, Guest, Host};
 use crate::read_ahead::read_ahead;
 use crate::request::Request;
 use crate::wallet::Wallet;
@@ -52,18 +49,23 @@ const TRY_HEADER: &str = "x-stainless-retry-count";
 pub struct Proxy {
     listener: TcpListener,
     handler: Arc<Handler>,
-    /// Its apps may outlive it, and repeat their requests at the next proxy.
-    has_heirs: bool,
 }
 
 struct Handler {
     wallet: Wallet,
     guard: Guard,
     receipts: Arc<Receipts>,
-    cuts: Arc<Cuts>,
-    inherited: Inherited,
-    /// Given as the calls that are left are dropped.
-    stopped: CancellationToken,
+    host: Arc<Host>,
+}
+
+/// Closes the roll when it is dropped, so that calls which are dropped after it do not look as if their
+/// apps had left.
+struct Closing<'a>(&'a Host);
+
+impl Drop for Closing<'_> {
+    fn drop(&mut self) {
+        self.0.roll.close();
+    }
 }
 
 impl Proxy {
@@ -93,11 +95,10 @@ impl Proxy {
         let listener = TcpListener::bind(&found[..]).await.map_err(|cause| bad(&cause))?;
         // No app can come back to a port that the system picks. Free calls need no sound state.
         let may_return = found.iter().all(|address| address.port() != 0);
-        let inherited = Inherited::find(&wallet, may_return).await;
-        let inherited = inherited.inspect_err(|it| wallet.home.options.say(it)).unwrap_or_default();
-        let (receipts, cuts, stopped) = Default::default();
-        let handler = Handler { wallet, guard, receipts, cuts, inherited, stopped };
-        Ok(Self { listener, handler: Arc::new(handler), has_heirs: true })
+        let host = Host::new(&wallet.home, may_return, true);
+        let _ = host.take_over().await.inspect_err(|cause| wallet.home.options.say(cause));
+        let handler = Handler { wallet, guard, receipts: Arc::default(), host };
+        Ok(Self { listener, handler: Arc::new(handler) })
     }
 
     /// For a proxy that ends with its app. It also serves programs of this process's user that lack the
@@ -105,7 +106,7 @@ impl Proxy {
     pub(crate) fn serve_one_app(&mut self) {
         let handler = Arc::get_mut(&mut self.handler).expect("it is not yet running");
         handler.guard.admits_own_user = true;
-        self.has_heirs = false;
+        handler.host = Host::new(&handler.wallet.home, false, false);
     }
 
     pub fn address(&self) -> SocketAddr {
@@ -121,8 +122,8 @@ impl Proxy {
     /// The same until `stop`. It then takes no new request, and gives those under way
     /// [`limits::DRAIN_TIME`] to end, since a call that is cut off is still charged.
     pub async fn run_until(self, stop: impl Future<Output = ()>) {
-        let (Self { listener, handler, has_heirs }, mut connections) = (self, JoinSet::new());
-        let _before_the_connections_go = has_heirs.then(|| handler.stopped.clone().drop_guard());
+        let (Self { listener, handler }, mut connections) = (self, JoinSet::new());
+        let _before_the_connections_go = Closing(&handler.host);
         let serve = async {
             let stopping = CancellationToken::new();
             tokio::select! {
@@ -132,9 +133,11 @@ impl Proxy {
             stopping.cancel();
             let drained = async { while connections.join_next().await.is_some() {} };
             let _ = timeout(limits::DRAIN_TIME, drained).await;
+            let _ = timeout(limits::ROLL_PERIOD, handler.host.save()).await;
         };
         tokio::select! {
             never = handler.wallet.keep_warm() => match never {},
+            never = handler.host.keep_saving() => match never {},
             () = serve => {}
         }
     }
@@ -203,55 +206,53 @@ impl Handler {
     ) -> Result<Response<Body>, Refusal> {
         let refuse = |cause| Refusal::of(cause, &self.wallet);
         let is_an_sdks_repeat = request.headers().get(TRY_HEADER).is_some_and(|it| it != "0");
-        let request = self.read(request).await.map_err(refuse)?;
+        let mut request = self.read(request).await.map_err(refuse)?;
         let prices = self.wallet.prices.get(Duration::MAX).await.map_err(refuse)?;
-        let (id, own) = (self.wallet.home.identity.id, request.clone());
-        let this = move || own.likeness(&prices, &id);
-        if self.cuts.is_repeat(&this) {
-            return Err(Refusal::of_a_repeat(is_an_sdks_repeat));
-        }
-        let under_way = Arc::new(UnderWay::new(&self.stopped));
-        let on_paying = |digest| under_way.begin(&self.wallet.home.files, this(), digest);
-        let outcome = match self.inherited.is_repeat(&self.wallet, &this, &under_way).await {
-            Ok(true) => return Err(Refusal::of_a_repeat(is_an_sdks_repeat)),
-            Ok(false) => self.wallet.call_telling(&request, &on_paying).await,
-            Err(cause) => Err(cause),
-        };
-        let refusal = match outcome {
-            Ok(answer) => {
-                // The app has the start of a model's stream, and its user may well ask anew at once.
-                let is_guarded = !answer.is_free() && !answer.is_a_models_stream();
-                let note = is_guarded.then(|| under_way.clone()).inspect(|it| it.answered());
-                let cut = note.clone().map(|note| (self.cuts.clone(), this.clone(), note));
-                let note_cut =
-                    move || cut.iter().for_each(|(cuts, this, note)| cuts.note(this(), note));
-                let may_have_run = answer.is_of_a_job_that_may_have_run();
-                let until_the_end = note.filter(|_| !may_have_run).map(|it| (it, backlog));
-                match self.pass_on(answer, until_the_end, note_cut).await {
-                    Ok(response) => {
-                        may_have_run.then(|| self.cuts.note(this(), &under_way));
-                        return Ok(response);
-                    }
-                    Err(cause) => refuse(cause),
-                }
+        let kind = request.quote(&prices).map_or(Kind::Free, |quote| quote.kind);
+        let likeness = request.likeness(&prices, kind, &self.wallet.home.identity.id);
+        let stay =
+            self.host.receive(likeness, matches!(kind, Kind::Paid(it) if it.is_for_models()));
+        let guest = &stay.0;
+        request.guest = Some(guest.clone());
+        let mut is_guarded = true;
+        let reply = async {
+            // The repeat of a lost answer is refused even while no gateway can be reached.
+            if kind != Kind::Free && self.host.roll.has_cuts() {
+                Caller { guest: Some(guest.clone()), digest: likeness }.ask(&self.wallet).await?;
             }
-            Err(cause) if request.mentions_json_rpc() => refuse(cause).for_json_rpc(),
-            Err(cause) => refuse(cause),
+            let answer = self.wallet.begin_call(&request).await?;
+            // The app has the start of a model's stream, and its user may well ask anew at once.
+            is_guarded = !answer.is_free() && !answer.is_a_models_stream();
+            answer.is_of_a_job_that_may_have_run().then(|| guest.cut());
+            let response = self.pass_on(answer, is_guarded.then(|| (guest.clone(), backlog.clone()))).await?;
+            Ok(response)
         };
-        if refusal.is_of_a_lost_answer() {
-            self.cuts.note(this(), &under_way);
-        }
-        Err(refusal)
+        let response = match reply.await {
+            Ok(response) => response,
+            Err(Error::Repeated) => {
+                Refusal::of_a_repeat(is_an_sdks_repeat).into_response().map(whole)
+            }
+            Err(cause) => {
+                let refusal = refuse(cause);
+                refusal.is_of_a_lost_answer().then(|| guest.cut());
+                let refusal =
+                    if request.mentions_json_rpc() { refusal.for_json_rpc() } else { refusal };
+                refusal.into_response().map(whole)
+            }
+        };
+        let escort = Some(Escort(Some(stay), backlog)).filter(|_| is_guarded);
+        let escorted = move |cause| {
+            let _kept = &escort;
+            cause
+        };
+        // Unlike the other adapters, this one keeps a refusal's length.
+        Ok(response.map(|body| BodyExt::map_err(body, escorted).boxed_unsync()))
     }
 
     /// Passes each piece on as it arrives, unless the reply is [held](Answer::holding_time). If the
-    /// app hangs up, dropping the answer hangs up too. `on_cut` is called as the app's connection is broken.
-    async fn pass_on(
-        &self,
-        mut answer: Answer,
-        under_way: Option<(Arc<UnderWay>, Backlog)>,
-        on_cut: impl Fn() + Send + 'static,
-    ) -> Result<Response<Body>> {
+    /// app hangs up, dropping the answer hangs up too. The `guest` is cut as its connection is broken.
+    async fn pass_on(&self, mut answer: Answer, guest: Option<(Guest, Backlog)>) -> Result<Response<Body>> {
+        let (guest, backlog) = guest.unzip();
         let (mut held, mut bytes, mut has_ended) = (Vec::new(), 0, false);
         let began = Instant::now();
         while let Some(time) = answer.holding_time(bytes).filter(|_| !has_ended) {
@@ -289,11 +290,10 @@ impl Handler {
             .inspect(move |_| {
                 let _kept = &work;
             })
-            .inspect_err(move |_| on_cut());
+            .inspect_err(move |_| guest.iter().for_each(Guest::cut));
         // A paid reply states no length, so the app has it whole only with the last chunk or the close.
-        let end = stream::iter(under_way).filter_map(|(note, backlog)| async move {
+        let end = stream::iter(backlog).filter_map(|backlog| async move {
             backlog.has_left().await;
-            note.end();
             None
         });
         let pieces = stream::iter(held).chain(rest).chain(end).map_ok(Frame::data);

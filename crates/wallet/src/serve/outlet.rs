@@ -1,39 +1,84 @@
-//! Knowing when all of a reply but its end has left for the app.
+//! Ends an app's [`Stay`] once its reply is sure to arrive whole, and before it does (U2).
 //!
-//! Until then a kill would cut the reply, and the app would repeat its request. Once the end has left,
-//! the same request is a new call. So the note of a call must go between the two.
+//! Any earlier, a kill would cut the reply, and its repeat would be paid for. Any later, an app that
+//! has its reply could stop the proxy, and have its next call taken for a repeat. So the kernel is given
+//! the reply's end to hold, and to send if the proxy dies. The stay ends meanwhile.
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
+use http::Version;
+use socket2::SockRef;
+use tokio::sync::oneshot;
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
-use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
 
+use crate::pay::once::Stay;
 use crate::unix;
 
 /// What hyper and the kernel hold for one connection's app.
 #[derive(Clone, Default)]
-pub(super) struct Backlog(Arc<Mutex<Option<oneshot::Sender<()>>>>);
+pub(super) struct Backlog(Arc<Mutex<Held>>);
+
+#[derive(Default)]
+struct Held {
+    /// Hears when all that the reply's body has given has been sent.
+    waiting: Option<oneshot::Sender<()>>,
+    /// Once hyper has all that the app needs.
+    stay: Option<Stay>,
+    /// In HTTP/1.0, an orderly close makes any reply look whole.
+    is_old: bool,
+    /// The reply lacks only its end mark.
+    is_at_its_end: bool,
+    is_corked: bool,
+}
 
 impl Backlog {
-    /// Ends once all that the reply's body has given so far has left the proxy's socket.
+    /// For the connection's next request, which hyper reads only once the last reply has left.
+    pub fn begin(&self, version: Version) {
+        *self.0.lock() = Held { is_old: version == Version::HTTP_10, ..Held::default() };
+    }
+
+    /// Ends once all that the reply's body has given has left the proxy's socket. Call at its end.
     pub async fn has_left(self) {
         let (tell, told) = oneshot::channel();
-        *self.0.lock() = Some(tell);
+        self.0.lock().waiting = Some(tell);
         // Hyper may have flushed already in this turn, and does so again in the next.
         tokio::task::yield_now().await;
         let _ = told.await;
+        self.0.lock().is_at_its_end = true;
     }
 }
 
-/// A socket that tells its [`Backlog`] when that is empty. Hyper flushes it only once it holds nothing itself.
-/// A proxy that is stopping does not wait for the kernel, which goes on sending after an orderly close.
+/// Goes with a reply's body, which hyper drops in the turn in which it takes the last of it.
+pub(super) struct Escort(pub Option<Stay>, pub Backlog);
+
+impl Drop for Escort {
+    fn drop(&mut self) {
+        let Self(stay, Backlog(held)) = self;
+        held.lock().stay = stay.take();
+    }
+}
+
+/// A socket that empties its [`Backlog`]. Hyper flushes it only once it holds nothing itself. A proxy that
+/// is stopping does not wait for the kernel, which goes on sending after the orderly close that follows.
 pub(super) struct Outlet<'a>(pub &'a mut TcpStream, pub Backlog, pub &'a CancellationToken);
+
+impl Outlet<'_> {
+    fn for_writing(&mut self) -> Pin<&mut TcpStream> {
+        let Self(socket, Backlog(held), _) = self;
+        let mut held = held.lock();
+        if held.stay.is_some() && !held.is_old && !std::mem::replace(&mut held.is_corked, true) {
+            let _ = unix::cork(socket, true).and(SockRef::from(&**socket).set_linger(None));
+        }
+        Pin::new(socket)
+    }
+}
 
 impl AsyncRead for Outlet<'_> {
     fn poll_read(
@@ -51,7 +96,7 @@ impl AsyncWrite for Outlet<'_> {
         cx: &mut Context,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut *self.0).poll_write(cx, bytes)
+        self.for_writing().poll_write(cx, bytes)
     }
 
     fn poll_write_vectored(
@@ -59,7 +104,7 @@ impl AsyncWrite for Outlet<'_> {
         cx: &mut Context,
         pieces: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut *self.0).poll_write_vectored(cx, pieces)
+        self.for_writing().poll_write_vectored(cx, pieces)
     }
 
     fn is_write_vectored(&self) -> bool {
@@ -67,20 +112,32 @@ impl AsyncWrite for Outlet<'_> {
     }
 
     fn poll_flush(self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
-        let Self(socket, Backlog(waiting), stopping) = &*self;
-        let mut waiting = waiting.lock();
-        if waiting.is_some() {
+        let Self(socket, Backlog(held), stopping) = &*self;
+        let mut held = held.lock();
+        if !(held.is_old && held.is_at_its_end) {
+            held.stay = None;
+        }
+        if held.is_corked {
+            let _ = unix::cork(socket, false);
+        }
+        if held.is_corked || held.waiting.is_some() {
             // A system that cannot say must not cost the app its reply.
             let _ = match stopping.is_cancelled() {
                 true => unix::hold_little_unsent(socket),
                 false => ready!(unix::poll_all_sent(socket, cx)),
             };
-            let _ = waiting.take().map(|tell| tell.send(()));
+            let _ = held.waiting.take().map(|tell| tell.send(()));
+        }
+        if std::mem::take(&mut held.is_corked) && !stopping.is_cancelled() {
+            let _ = SockRef::from(&**socket).set_linger(Some(Duration::ZERO));
         }
         Poll::Ready(Ok(()))
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
-        Pin::new(&mut *self.0).poll_shutdown(cx)
+        let Self(socket, Backlog(held), _) = &mut *self;
+        let _ = SockRef::from(&**socket).set_linger(None);
+        held.lock().stay = None;
+        Pin::new(socket).poll_shutdown(cx)
     }
 }

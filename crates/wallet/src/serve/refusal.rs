@@ -29,9 +29,7 @@ impl Refusal {
     /// `x-should-retry`. Other clients go by the status, and 400 is one that they all take as final.
     pub fn of_a_repeat(is_an_sdks: bool) -> Self {
         let status = if is_an_sdks { StatusCode::BAD_GATEWAY } else { StatusCode::BAD_REQUEST };
-        let message = "this repeats a paid call whose answer was lost, so it was not sent. \
-                       Sending it once more pays again";
-        Self::new(status, ANSWER_LOST, message)
+        Self::new(status, ANSWER_LOST, &Error::Repeated.to_string())
     }
 
     /// Whether the call ran or may have, so that a repeat would run and pay again.

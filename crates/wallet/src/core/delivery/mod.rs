@@ -4,7 +4,6 @@
 //! charged at most once. A [`Call`] follows one request of the app through all of its spends, so that
 //! it runs at most once, and never after it has been reported as not run (C13).
 
-mod doubts;
 #[cfg(test)]
 mod tests;
 
@@ -13,8 +12,8 @@ use std::time::Duration;
 use quietmeter_credit::TicketId;
 use quietmeter_protocol::{Element, Money, Salt};
 
-pub(crate) use self::doubts::Doubts;
 use super::lanes::{Lanes, Settled};
+use super::once::Spends;
 use super::{Millis, after, elapsed};
 use crate::limits;
 
@@ -139,9 +138,9 @@ pub(crate) enum Verdict {
     Ran(Money),
     /// It was refunded in full, as when its gateway has died, and may have run before that.
     Refunded,
-    /// Gateways refused every offer, but a relay could still deliver its spend of this ticket. It may
-    /// be repeated once that is among the [`Doubts`].
-    Refused(TicketId),
+    /// Gateways refused every offer, but a relay could still deliver its spends. It may be
+    /// repeated once [`super::once::Once`] has [those](Call::refused).
+    Refused,
     /// It may have run, or may yet, but only once.
     InDoubt,
     /// It was cut off and paid again, time after time.
@@ -149,11 +148,13 @@ pub(crate) enum Verdict {
 }
 
 /// One request of the app, which may take several spends.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct Call {
     digest: Element,
     /// The ticket of its spends that are in doubt. It pays with no other until that one is decided.
     bound: Option<TicketId>,
+    /// The salts of those spends.
+    salts: Vec<Salt>,
     /// An offer of the ticket that is being decided went unanswered.
     met_silence: bool,
     /// A second run does no harm, as with a model, which only answers.
@@ -165,8 +166,8 @@ pub(crate) struct Call {
 
 impl Call {
     pub fn new(digest: Element, may_repeat: bool) -> Self {
-        let (bound, met_silence, is_closing, has_given_up, cuts) = Default::default();
-        Self { digest, bound, met_silence, may_repeat, is_closing, has_given_up, cuts }
+        let (bound, salts, met_silence, is_closing, has_given_up, cuts) = Default::default();
+        Self { digest, bound, salts, met_silence, may_repeat, is_closing, has_given_up, cuts }
     }
 
     pub fn is_closing(&self) -> bool {
@@ -179,7 +180,15 @@ impl Call {
         if delivery.is_in_doubt() {
             let bound = *self.bound.get_or_insert(delivery.ticket);
             assert_eq!(bound, delivery.ticket, "a call is in doubt on one ticket at most");
+            self.salts.extend((!self.is_closing).then_some(delivery.salt));
         }
+    }
+
+    /// The spends behind [`Verdict::Refused`]. A claim that a shard's outage left half made is refunded
+    /// in full, so that does not count as a run.
+    pub fn refused(&self) -> Spends {
+        let ticket = self.bound.expect("only a call that is in doubt ends so");
+        Spends { ticket, salts: self.salts.clone(), may_repeat: true }
     }
 
     /// Takes in a spend that ended with a refund ticket, before [`Self::decided`].
@@ -191,7 +200,7 @@ impl Call {
     pub fn failed(&mut self, may_pass: bool) -> Move {
         if self.is_closing {
             let refused = self.bound.filter(|_| !self.met_silence);
-            return Move::Report(refused.map_or(Verdict::InDoubt, Verdict::Refused));
+            return Move::Report(refused.map_or(Verdict::InDoubt, |_| Verdict::Refused));
         }
         self.has_given_up = !may_pass;
         match (self.bound, may_pass) {
@@ -237,6 +246,7 @@ impl Call {
 
     fn start_over(&mut self) -> Move {
         (self.bound, self.met_silence, self.is_closing) = (None, false, false);
+        self.salts.clear();
         if self.has_given_up {
             Move::Report(Verdict::NotRun)
         } else if self.cuts == limits::SPENDS_PER_CALL {

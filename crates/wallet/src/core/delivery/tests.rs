@@ -5,6 +5,7 @@ use rayon::prelude::*;
 use super::*;
 use crate::core::lanes::{Demand, Purpose};
 use crate::core::model::{FEE, Goal, World, money};
+use crate::core::once::{Asker, Effect, Input, Loss};
 
 const CENT: u64 = 10_000_000;
 
@@ -56,13 +57,15 @@ fn behind_a_hostile_relay(seed: u64) -> World {
 
 /// As an app does after a 503. The wallet lets it through only once no doubt about it is left.
 fn repeat_a_refused_call(world: &mut World) {
-    let is_refused = |(_, verdict): &(Element, Verdict)| matches!(verdict, Verdict::Refused(_));
+    let is_refused = |(_, verdict): &(Element, Verdict)| *verdict == Verdict::Refused;
     let Some(at) = world.verdicts.iter().position(is_refused) else { return };
     let (digest, since) = (world.verdicts[at].0, world.now);
-    match world.doubts.about(digest, since).map(|doubt| doubt.charge) {
-        Some(Some(charge)) => world.verdicts[at].1 = Verdict::Ran(charge),
-        Some(None) => world.start(Goal::Cancel(since)),
-        None => {
+    let asker = Asker { likeness: digest, digest, visit: None, inherits: false };
+    match world.once.handle(since, Input::Asks(asker)).unwrap() {
+        Effect::Refuse(Loss::Charged(charge)) => world.verdicts[at].1 = Verdict::Ran(charge),
+        Effect::Refuse(other) => panic!("a refused call has ended as {other:?}"),
+        Effect::Decide(_) => world.start(Goal::Cancel(since)),
+        Effect::Pay => {
             world.verdicts.remove(at);
             let (price, tier, prepared) = (money(CENT), money(CENT), vec![]);
             let (shares, queue, crowd) = (false, 0, 1);
@@ -83,7 +86,7 @@ fn whatever_a_relay_holds_back_a_call_runs_at_most_once_and_as_reported() {
             let expected = match verdict {
                 Verdict::NotRun | Verdict::KeptFailing => 0,
                 Verdict::Ran(_) => 1,
-                Verdict::InDoubt | Verdict::Refunded | Verdict::Refused(_) => continue,
+                Verdict::InDoubt | Verdict::Refunded | Verdict::Refused => continue,
             };
             assert_eq!(world.store.runs_of(*digest), expected, "seed {seed}: {verdict:?}");
         }

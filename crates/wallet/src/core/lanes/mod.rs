@@ -27,7 +27,6 @@ mod unmarked;
 mod upkeep;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use quietmeter_credit::TicketId;
 use quietmeter_protocol::{Claim, Element, Epoch, Generation, Money, RefundTicket, Salt, Schedule};
@@ -563,13 +562,12 @@ impl Lanes {
         lanes.into_iter().rev().map(Lane::id)
     }
 
-    /// The ticket and the request's digest of each call that is undecided, and has left within `time`.
-    pub fn open_calls(&self, time: Duration, now: Millis) -> Vec<(TicketId, Element)> {
-        let attempts =
-            self.lanes.values().flat_map(|lane| lane.live_attempts().map(|it| (lane.ticket, it)));
-        let calls =
-            attempts.filter(|(_, it)| it.purpose == Purpose::Call && elapsed(it.at, now) < time);
-        calls.map(|(ticket, it)| (ticket, it.digest)).collect()
+    /// The salts of the undecided spends of `ticket` for the request with this digest.
+    pub fn salts_for(&self, ticket: TicketId, digest: Element) -> Vec<Salt> {
+        let lane = self.lanes.get(&lane_of(ticket)).filter(|lane| lane.ticket == ticket);
+        let own = lane.iter().flat_map(|lane| &lane.attempts).filter(|it| it.is_for(digest));
+        let salt = |&(Earlier::Claim(salt, ..) | Earlier::Salt(salt)): &Earlier| salt;
+        own.flat_map(|it| it.earlier.iter().map(salt).chain([it.claim.salt])).collect()
     }
 
     /// The next ticket of each lane.

@@ -1,0 +1,255 @@
+//! Drives [`Once`]: tells it of apps and their spends, and has the store decide the tickets that it
+//! asks about.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Instant;
+
+use quietmeter_credit::TicketId;
+use quietmeter_protocol::api::Code;
+use quietmeter_protocol::{Element, Salt};
+use tokio::time::sleep;
+
+use super::deliver::{IfRunning, Outcome};
+use super::jobs::{self, Next};
+use super::patience::Patience;
+use crate::clock::now;
+use crate::core::lanes::{Job, LaneId, Plan, Purpose, Scene, Step, lane_of};
+use crate::core::once::{Asker, Effect, Input, Loss, Once, Spends, Visit};
+use crate::disk::old_calls;
+use crate::disk::rolls::{self, RollFile};
+use crate::disk::state::State;
+use crate::error::{Error, Result};
+use crate::home::Home;
+use crate::limits;
+use crate::wallet::Wallet;
+
+/// A proxy, as far as paying once goes.
+pub(crate) struct Host {
+    home: Home,
+    pub roll: Arc<RollFile>,
+    /// The apps of other proxies may come to this one.
+    inherits: bool,
+    /// Its apps may outlive it, and repeat their requests at the next proxy.
+    has_heirs: bool,
+    /// A spend has lately been saved, and the rolls were called with it.
+    has_spent: AtomicBool,
+}
+
+/// An app that waits at a proxy. It goes with its request.
+#[derive(Clone)]
+pub(crate) struct Guest {
+    host: Arc<Host>,
+    visit: Visit,
+    likeness: Element,
+    /// A second run does no harm, as with a model, which only answers.
+    may_repeat: bool,
+}
+
+/// Dropping it says that the app has hung up, or that the end of its reply has left.
+pub(crate) struct Stay(pub Guest);
+
+impl Host {
+    pub fn new(home: &Home, inherits: bool, has_heirs: bool) -> Arc<Self> {
+        let (home, roll) = (home.clone(), RollFile::new(&home.files));
+        Arc::new(Self { home, roll, inherits, has_heirs, has_spent: false.into() })
+    }
+
+    pub fn receive(self: &Arc<Self>, likeness: Element, may_repeat: bool) -> Stay {
+        let (proxy, number) = (self.roll.proxy, self.roll.arrive());
+        let visit = Visit { proxy, number, has_heirs: self.has_heirs };
+        Stay(Guest { host: self.clone(), visit, likeness, may_repeat })
+    }
+
+    /// Takes in what earlier proxies have left, and deletes their files.
+    pub async fn take_over(&self) -> Result<()> {
+        self.save().await?;
+        let files = self.home.files.clone();
+        let sweep = move |state: &Arc<State>| {
+            rolls::sweep(&files, &state.once);
+            old_calls::sweep(&files);
+            Ok(())
+        };
+        self.home.state.look(sweep).await
+    }
+
+    /// Saves what the rolls say, if that is news.
+    pub async fn save(&self) -> Result<()> {
+        let files = self.home.files.clone();
+        self.home.state.change(move |state| rolls::call(&files, &mut state.once)).await
+    }
+
+    /// Does so whenever no call has for a while, so that no call waits for it. Otherwise the hash of the
+    /// last request would stay on disk, and after a crash that request would be refused once.
+    pub async fn keep_saving(&self) -> Infallible {
+        loop {
+            sleep(limits::ROLL_PERIOD).await;
+            if !self.has_spent.swap(false, Relaxed) {
+                // Upkeep reports a state that cannot be used.
+                let _ = self.save().await;
+            }
+        }
+    }
+}
+
+impl Guest {
+    /// Call in the change that saves the spend.
+    pub fn spends(&self, once: &mut Once, ticket: TicketId, salt: Salt) -> Result<()> {
+        let Self { ref host, visit, likeness, may_repeat } = *self;
+        self.call_the_rolls(once)?;
+        host.has_spent.store(true, Relaxed);
+        let spends = Spends { ticket, salts: vec![salt], may_repeat };
+        once.handle(now(), Input::Spends { visit, likeness, spends });
+        Ok(())
+    }
+
+    /// Call before the app hears that its answer is lost.
+    pub fn cut(&self) {
+        self.host.roll.change(|roll| roll.cut(self.visit.number, now()));
+    }
+
+    fn call_the_rolls(&self, once: &mut Once) -> Result<()> {
+        self.host.roll.announce()?;
+        rolls::call(&self.host.home.files, once)
+    }
+}
+
+impl std::fmt::Debug for Guest {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        self.visit.fmt(f)
+    }
+}
+
+impl Drop for Stay {
+    fn drop(&mut self) {
+        self.0.host.roll.change(|roll| roll.leave(self.0.visit.number, now()));
+    }
+}
+
+/// A request that is to be paid for, and the app behind it if it came through a proxy.
+#[derive(Clone)]
+pub(crate) struct Caller {
+    pub guest: Option<Guest>,
+    /// See [`Asker::digest`].
+    pub digest: Element,
+}
+
+impl Caller {
+    fn asker(&self) -> Asker {
+        let (guest, digest) = (self.guest.as_ref(), self.digest);
+        Asker {
+            likeness: guest.map_or(digest, |it| it.likeness),
+            digest,
+            visit: guest.map(|it| it.visit),
+            inherits: guest.is_some_and(|it| it.host.inherits),
+        }
+    }
+
+    fn judge(&self, once: &mut Once) -> Result<Effect> {
+        self.guest.iter().try_for_each(|guest| guest.call_the_rolls(once))?;
+        Ok(once.handle(now(), Input::Asks(self.asker())).expect("a request is always judged"))
+    }
+
+    /// Fails if the request repeats a call whose answer was lost, or else names a ticket that must be
+    /// decided first. It asks no gateway, and only a refusal writes anything.
+    pub async fn ask(&self, wallet: &Wallet) -> Result<Option<TicketId>> {
+        let (state, own) = (&wallet.home.state, self.clone());
+        let mut effect = state.look(move |state| own.judge(&mut state.once.clone())).await?;
+        if let Effect::Refuse(_) = effect {
+            let own = self.clone();
+            effect = state.change(move |state| own.judge(&mut state.once)).await?;
+        }
+        match effect {
+            Effect::Pay => Ok(None),
+            Effect::Decide(ticket) => Ok(Some(ticket)),
+            Effect::Refuse(Loss::Known) => Err(Error::Repeated),
+            Effect::Refuse(Loss::Charged(charge)) => Err(Error::AnswerLost(charge)),
+            Effect::Refuse(Loss::MayHaveRun) => Err(Error::MayHaveRun),
+        }
+    }
+
+    /// Returns once the request may be paid for.
+    pub async fn clear(&self, wallet: &Wallet) -> Result<()> {
+        let (began, mut patience) = (Instant::now(), Patience::default());
+        while let Some(ticket) = self.ask(wallet).await? {
+            if began.elapsed() > limits::RETRY_TIME {
+                return Err(still_open());
+            }
+            decide(wallet, ticket, &mut patience).await?;
+        }
+        Ok(())
+    }
+
+    /// Whether the app may be told to try again, though a relay could still deliver `spends`.
+    pub async fn may_retry(&self, wallet: &Wallet, spends: Spends) -> bool {
+        let asker = self.asker();
+        let note = move |state: &mut State| {
+            // Another process may have taken the lane over, and the decision with it.
+            let is_open = state.lanes.is_next(spends.ticket);
+            is_open.then(|| state.once.handle(now(), Input::Refused(asker, spends)));
+            Ok(is_open)
+        };
+        wallet.home.state.change(note).await.unwrap_or(false)
+    }
+}
+
+fn still_open() -> Error {
+    Error::Unreachable("an earlier spend for this request is still open".into())
+}
+
+/// Takes one step towards a decision on `ticket`.
+async fn decide(wallet: &Wallet, ticket: TicketId, patience: &mut Patience) -> Result<()> {
+    // Not every ticket leaves the lanes with a refund: it may have expired, or been paid out.
+    let has_gone = move |State { lanes, once, .. }: &mut State| {
+        let has_gone = !lanes.is_next(ticket);
+        has_gone.then(|| once.handle(now(), Input::Decided(ticket, None)));
+        Ok(has_gone)
+    };
+    if wallet.home.state.change(has_gone).await? {
+        return Ok(());
+    }
+    let lane = lane_of(ticket);
+    let plan = move |state: &State, scene: &Scene| {
+        let is_free = state.lanes.is_next(ticket) && !scene.busy.contains_key(&lane);
+        Ok(if is_free { Job::Turn { lane, purpose: Purpose::Cancel }.into() } else { Plan::Wait })
+    };
+    let fee = wallet.up_to_date().await?.base_fee();
+    let outcome = match jobs::next(wallet, fee, plan).await? {
+        Next::Run(leased) if !leased.is_empty() => close(wallet, lane, patience).await,
+        _ => Outcome::Overtaken,
+    };
+    match outcome {
+        Outcome::Failed(Error::Unsettled, _) => return Err(still_open()),
+        Outcome::Failed(cause, _) => return Err(cause),
+        Outcome::Overtaken => sleep(limits::RETRY_PAUSE).await,
+        Outcome::Settled(..) | Outcome::Answered(..) => {}
+    }
+    Ok(())
+}
+
+/// Spends the ticket of `lane` on a built-in call, unless some other spend of it gets there first.
+/// It has what is left of the call's `patience`.
+pub(crate) async fn close(wallet: &Wallet, lane: LaneId, patience: &mut Patience) -> Outcome {
+    let cancel = || async {
+        let (step, fee) =
+            (Step::Turn { lane, purpose: Purpose::Cancel }, wallet.up_to_date().await?.base_fee());
+        jobs::built_in(wallet, step, fee, IfRunning::Wait).await
+    };
+    let mut rationed = Patience::default();
+    loop {
+        let cause = match cancel().await {
+            Ok(settled) => {
+                return settled.map_or(Outcome::Overtaken, |it| Outcome::Settled(it, None));
+            }
+            // An ended generation's calls are rationed, and every wallet makes them at once.
+            Err(cause) if cause.code() == Some(Code::RateLimited) => {
+                rationed.endure(cause).await.err()
+            }
+            Err(cause) => patience.endure(cause).await.err(),
+        };
+        if let Some(cause) = cause {
+            return Outcome::Failed(cause, None);
+        }
+    }
+}
