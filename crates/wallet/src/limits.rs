@@ -239,6 +239,8 @@ pub const DRAIN_TIME: Duration = Duration::from_secs(60);
 pub const MENTIONS: usize = 64;
 /// A JSON-RPC reply, which is held whole so that its ids can be put back.
 pub const RPC_REPLY_BYTES: usize = 256 << 20;
+/// The newest JSON-RPC calls, which an app can still cancel by their ids.
+pub const RPC_CALLS: usize = 2 * CONNECTIONS;
 
 /// A price may rise to this many times what the owner accepted before it is refused.
 pub const PRICE_RISE: u64 = 2;

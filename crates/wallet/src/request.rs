@@ -139,7 +139,7 @@ impl Request {
         let mut request = self.with_listed_headers(table);
         request.listed.retain(|(name, it)| !headers::tags_a_request(name.as_str(), it.as_bytes()));
         if (kind == Kind::Paid(Api::JsonRpc) || self.mentions_json_rpc())
-            && let Ok((renumbered, _)) = request.renumbered()
+            && let Ok(renumbered) = request.renumbered()
         {
             return renumbered.digest(deployment);
         }
@@ -355,9 +355,16 @@ impl Request {
         self.body.windows(9).any(|word| word == br#""jsonrpc""#)
     }
 
-    /// A JSON-RPC request with its calls numbered from 1, and the ids that they had.
-    pub(crate) fn renumbered(&self) -> Result<(Self, Ids)> {
-        rpc::renumbered(&self.body).map(|(body, ids)| (self.with_body(JSON, body), ids))
+    /// A JSON-RPC request with its calls numbered from 1.
+    pub(crate) fn renumbered(&self) -> Result<Self> {
+        rpc::renumbered(&self.body).map(|body| self.with_body(JSON, body))
+    }
+
+    /// The same under fresh ids, and the ids that they had.
+    pub(crate) fn disguised(&self, recent: &rpc::Recent) -> Result<(Self, Ids)> {
+        let session = self.others.get("mcp-session-id").map(HeaderValue::as_bytes);
+        let (body, ids) = recent.disguised(&self.body, &self.target, session)?;
+        Ok((self.with_body(JSON, body), ids))
     }
 
     fn with_body(&self, content_type: HeaderValue, body: impl Into<Bytes>) -> Self {

@@ -1,24 +1,91 @@
-//! Numbers the calls of each JSON-RPC request from 1, and puts the app's ids back in the reply.
+//! Sends each JSON-RPC call under a random id, and puts the app's back in the reply.
 //!
-//! A client counts its calls, so its ids would link each request to the one before (P2).
+//! A client counts its calls, so its ids would link each request to the one before (P2). A fixed id
+//! will not do either, since a server with sessions, as MCP has, tells calls apart by their ids.
 
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use quietmeter_meter::scan;
 
 use crate::canonical::{self, Object};
 use crate::error::{Error, Result};
 use crate::limits;
 
-/// The app's ids, as it wrote them. The first was sent as 1.
-#[derive(Debug, Default)]
-pub(crate) struct Ids(Vec<String>);
-
+/// All have ten digits, and any server can hold them: in 32 bits, or as a float printed to 14 places.
+const FRESH: Range<u32> = 1_000_000_000..1 << 31;
 const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
-/// The request in one spelling. A notification, whose id is absent or null, stays one.
-pub(crate) fn renumbered(body: &[u8]) -> Result<(String, Ids)> {
+/// The keys that lead from a message to one of its values.
+type Path = &'static [&'static str];
+
+/// Where MCP repeats a call's id. Its SDKs use the id as the token.
+const ASKS_FOR_PROGRESS: Path = &["params", "_meta", "progressToken"];
+const PROGRESS: Path = &["params", "progressToken"];
+const CANCELLED: Path = &["params", "requestId"];
+const SUBSCRIPTION: &str = "io.modelcontextprotocol/subscriptionId";
+const ECHOES: [Path; 3] =
+    [CANCELLED, &["params", "_meta", SUBSCRIPTION], &["result", "_meta", SUBSCRIPTION]];
+
+/// The calls of one request.
+#[derive(Debug, Default)]
+pub(crate) struct Ids(Vec<Call>);
+
+#[derive(Debug)]
+struct Call {
+    sent: u32,
+    /// As the app wrote it.
+    id: Vec<u8>,
+    progress_token: Option<Vec<u8>>,
+}
+
+/// The newest calls that an app could cancel: a hash of each one's session and id, and what was sent.
+#[derive(Default)]
+pub(crate) struct Recent(Mutex<VecDeque<(blake3::Hash, u32)>>);
+
+impl Recent {
+    /// The request to send to `target`, in the MCP `session` that the app names, if any.
+    pub fn disguised(
+        &self,
+        body: &[u8],
+        target: &str,
+        session: Option<&[u8]>,
+    ) -> Result<(Vec<u8>, Ids)> {
+        let body = respelled(body)?;
+        let name = |id: &[u8]| {
+            blake3::hash(&[target.as_bytes(), session.unwrap_or_default(), id].join(&b'\n'))
+        };
+        let (count, is_kept) =
+            (messages(&body).count(), session.is_some() || !body.starts_with(b"["));
+        let (mut recent, mut fresh) = (self.0.lock(), BTreeSet::new());
+        while fresh.len() < count {
+            let id = rand::random_range(FRESH);
+            fresh.extend(Some(id).filter(|id| !is_kept || recent.iter().all(|(_, it)| it != id)));
+        }
+        // Without a session, two apps may have used one id. Cancelling neither is safe.
+        let cancelled = |id: &[u8]| {
+            let name = name(id);
+            let mut found = recent.iter().filter(|(it, _)| *it == name).map(|(_, sent)| *sent);
+            let sent = found.next().filter(|_| session.is_some() || found.next().is_none());
+            Some(sent.unwrap_or_else(|| rand::random_range(FRESH)))
+        };
+        // They rise, for servers that sort a batch's answers and apps that go by their order.
+        let (body, ids) = with_ids(&body, fresh.into_iter(), cancelled);
+        ids.0.iter().filter(|_| is_kept).for_each(|it| recent.push_front((name(&it.id), it.sent)));
+        recent.truncate(limits::RPC_CALLS);
+        Ok((body, ids))
+    }
+}
+
+/// The request with its calls numbered from 1, which is the same for each of an app's tries.
+pub(crate) fn renumbered(body: &[u8]) -> Result<Vec<u8>> {
+    Ok(with_ids(&respelled(body)?, 1.., |_| None).0)
+}
+
+/// The request in one spelling.
+fn respelled(body: &[u8]) -> Result<Vec<u8>> {
     let is_batch = body.trim_ascii_start().starts_with(b"[");
     let calls = match is_batch {
         true => serde_json::from_slice::<Vec<Object>>(body),
@@ -26,37 +93,95 @@ pub(crate) fn renumbered(body: &[u8]) -> Result<(String, Ids)> {
     };
     let calls =
         calls.map_err(|cause| Error::Input(format!("the body is not JSON-RPC: {cause}")))?;
-    let mut ids = Vec::new();
-    let spelled = calls.into_iter().map(|call| {
-        canonical::object(call, |name, value| {
-            if name != "id" || value == "null" {
-                return canonical::compact(value);
-            }
-            ids.push(value.to_owned());
-            ids.len().to_string()
-        })
-    });
+    let spelled =
+        calls.into_iter().map(|call| canonical::object(call, |_, it| canonical::compact(it)));
     let joined = spelled.collect::<Vec<_>>().join(",");
-    Ok((if is_batch { format!("[{joined}]") } else { joined }, Ids(ids)))
+    Ok(if is_batch { format!("[{joined}]") } else { joined }.into())
+}
+
+/// A notification, whose id is absent or null, stays one. An answer to the server keeps the server's id.
+fn with_ids(
+    body: &[u8],
+    mut numbers: impl Iterator<Item = u32>,
+    cancelled: impl Fn(&[u8]) -> Option<u32>,
+) -> (Vec<u8>, Ids) {
+    let (mut calls, mut edits) = (Vec::new(), Vec::new());
+    for message in messages(body) {
+        let message = &members(message);
+        let value = |path| values_at(message, path).pop().filter(|it| *it != b"null");
+        match (value(&["method"]), value(&["id"])) {
+            (None, _) if is_an_answer(message) => {}
+            (_, Some(id)) => {
+                let (sent, token) =
+                    (numbers.next().expect("each has one"), value(ASKS_FOR_PROGRESS));
+                edits.extend([id].into_iter().chain(token).map(|it| (it, sent.to_string())));
+                calls.push(Call { sent, id: id.into(), progress_token: token.map(Into::into) });
+            }
+            (Some(br#""notifications/cancelled""#), None) => {
+                edits.extend(value(CANCELLED).and_then(|id| Some((id, cancelled(id)?.to_string()))))
+            }
+            _ => {}
+        }
+    }
+    let mut out = Vec::new();
+    splice(body, body, edits, &mut out);
+    (out, Ids(calls))
+}
+
+/// Appends `text` with other bytes at the places of some parts of `json`, which is as long.
+fn splice(text: &[u8], json: &[u8], mut edits: Vec<(&[u8], impl AsRef<[u8]>)>, out: &mut Vec<u8>) {
+    edits.sort_by_key(|(part, _)| part.as_ptr());
+    let mut done = 0;
+    for (part, other) in edits {
+        let start = part.as_ptr().addr() - json.as_ptr().addr();
+        out.extend_from_slice(&text[done..start]);
+        out.extend_from_slice(other.as_ref());
+        done = start + part.len();
+    }
+    out.extend_from_slice(&text[done..]);
 }
 
 impl Ids {
+    /// Some servers send a number back as a string or a float.
+    fn call(&self, sent: &[u8]) -> Option<&Call> {
+        let number: f64 = str::from_utf8(sent).ok()?.trim_matches('"').parse().ok()?;
+        self.0
+            .binary_search_by(|it| f64::from(it.sent).total_cmp(&number))
+            .ok()
+            .map(|at| &self.0[at])
+    }
+
     /// Appends `reply` with the app's ids, and changes no other byte. `json` is as long as `reply`, with
     /// blanks for whatever frames its JSON. What is not JSON-RPC, such as an error page, stays as it is.
-    fn restore(&self, reply: &[u8], json: &[u8], out: &mut Vec<u8>) {
-        let place = |sent: &[u8]| -> Option<(Range<usize>, &String)> {
-            let digits = str::from_utf8(sent).ok()?.trim_matches('"').trim_end_matches(".0");
-            let id = self.0.get(digits.parse::<usize>().ok()?.checked_sub(1)?)?;
-            let start = sent.as_ptr().addr() - json.as_ptr().addr();
-            Some((start..start + sent.len(), id))
-        };
-        let mut done = 0;
-        for (sent, id) in messages(json).flat_map(ids_answered).filter_map(place) {
-            out.extend_from_slice(&reply[done..sent.start]);
-            out.extend_from_slice(id.as_bytes());
-            done = sent.end;
+    fn restore(&self, reply: &[u8], json: &[u8], out: &mut Vec<u8>) -> Result<()> {
+        let mut edits = Vec::new();
+        for message in messages(json) {
+            let message = &members(message);
+            let at = |path| values_at(message, path).into_iter().filter(|it| *it != b"null");
+            // The id of the server's own request is its own too.
+            let asks = at(&["method"]).next().is_some() && !is_an_answer(message);
+            for sent in at(&["id"]).filter(|_| !asks) {
+                // The app could take any other id for that of another of its calls.
+                edits.push(match self.call(sent) {
+                    Some(call) => (sent, &call.id[..]),
+                    None if at(&["error"]).next().is_some() && at(&["result"]).next().is_none() => {
+                        (sent, &b"null"[..])
+                    }
+                    None if !is_an_answer(message) => continue,
+                    None => {
+                        let cause =
+                            "the server sent a result under an id that no call of this request has";
+                        return Err(Error::Interrupted(cause.into()));
+                    }
+                });
+            }
+            let token = |sent| Some((sent, self.call(sent)?.progress_token.as_deref()?));
+            edits.extend(at(PROGRESS).filter_map(token));
+            let id = |sent| Some((sent, &self.call(sent)?.id[..]));
+            edits.extend(ECHOES.into_iter().flat_map(at).filter_map(id));
         }
-        out.extend_from_slice(&reply[done..]);
+        splice(reply, json, edits, out);
+        Ok(())
     }
 }
 
@@ -80,18 +205,27 @@ fn messages(json: &[u8]) -> impl Iterator<Item = &[u8]> {
     })
 }
 
-/// The values of a message's `id`, unless it is the server's own request, whose id is its own too.
-fn ids_answered(message: &[u8]) -> Vec<&[u8]> {
-    let (mut ids, mut asks, mut answers) = (Vec::new(), false, false);
-    for (key, value) in scan::entries(message) {
-        match serde_json::from_slice::<String>(&[b"\"", key, b"\""].concat()).as_deref() {
-            Ok("id") => ids.push(value),
-            Ok("method") => asks = value != b"null",
-            Ok("result" | "error") => answers = true,
-            _ => {}
-        }
-    }
-    if asks && !answers { Vec::new() } else { ids }
+/// An object's keys, still escaped, and its values.
+type Members<'a> = Vec<(&'a [u8], &'a [u8])>;
+
+fn members(json: &[u8]) -> Members<'_> {
+    scan::entries(json).collect()
+}
+
+/// There are several if a key is repeated.
+fn values_at<'a>(object: &Members<'a>, path: &[&str]) -> Vec<&'a [u8]> {
+    let (name, rest) = path.split_first().expect("a path has a key");
+    let is_named = |key: &[u8]| {
+        let unescaped = || serde_json::from_slice::<String>(&[b"\"", key, b"\""].concat());
+        key == name.as_bytes() || key.contains(&b'\\') && unescaped().is_ok_and(|it| it == *name)
+    };
+    let within =
+        |value| if rest.is_empty() { vec![value] } else { values_at(&members(value), rest) };
+    object.iter().filter(|(key, _)| is_named(key)).flat_map(|(_, value)| within(*value)).collect()
+}
+
+fn is_an_answer(message: &Members) -> bool {
+    ["result", "error"].iter().any(|name| !values_at(message, &[name]).is_empty())
 }
 
 fn ends_line(byte: &u8) -> bool {
@@ -150,7 +284,7 @@ impl Restorer {
                 // A line end that stands alone is what is left of the event before.
                 let event = &self.held[done..end];
                 if event.last_chunk::<2>().map_or(ends_line(&event[0]), |pair| ends_event(pair)) {
-                    self.ids.restore(event, &data_of(event), &mut out);
+                    self.ids.restore(event, &data_of(event), &mut out)?;
                     done = end;
                 }
             }
@@ -162,7 +296,7 @@ impl Restorer {
                 return Err(Error::Interrupted("the JSON-RPC reply is not in UTF-8".into()));
             }
             let data = is_event_stream.then(|| data_of(rest));
-            self.ids.restore(rest, data.as_deref().unwrap_or(rest), &mut out);
+            self.ids.restore(rest, data.as_deref().unwrap_or(rest), &mut out)?;
             done = self.held.len();
         }
         self.held.drain(..done);
@@ -172,13 +306,15 @@ impl Restorer {
 
 #[cfg(test)]
 mod tests {
+    use serde_json::{Value, json};
+
     use super::*;
 
     const BATCH: &str = r#"[{"method": "a", "id": "x-7"}, {"method": "b"}, {"id": 90071992547409931,
         "params": {"z": 1.0, "id": 1}, "method": "c"}, {"id": null}, {"id": "x-7"}]"#;
 
     fn restored(reply: &str, size: usize) -> String {
-        let mut restorer = Restorer::new(renumbered(BATCH.as_bytes()).unwrap().1);
+        let mut restorer = Restorer::new(with_ids(BATCH.as_bytes(), 1.., |_| None).1);
         let pieces = reply.as_bytes().chunks(size).map(Some).chain([None]);
         String::from_utf8(pieces.flat_map(|piece| restorer.feed(piece).unwrap()).collect()).unwrap()
     }
@@ -186,10 +322,10 @@ mod tests {
     #[test]
     fn only_ids_change_on_the_way_out() {
         assert_eq!(
-            renumbered(BATCH.as_bytes()).unwrap().0,
-            r#"[{"id":1,"method":"a"},{"method":"b"},{"id":2,"method":"c","params":{"z":1.0,"id":1}},{"id":null},{"id":3}]"#
+            renumbered(BATCH.as_bytes()).unwrap(),
+            br#"[{"id":1,"method":"a"},{"method":"b"},{"id":2,"method":"c","params":{"z":1.0,"id":1}},{"id":null},{"id":3}]"#
         );
-        assert_eq!(renumbered(br#" {"id": 41}"#).unwrap().0, r#"{"id":1}"#);
+        assert_eq!(renumbered(br#" {"id": 41}"#).unwrap(), br#"{"id":1}"#);
     }
 
     #[test]
@@ -233,7 +369,7 @@ mod tests {
                 assert_eq!(restored, reply.replace("ID", r#""x-7""#));
             }
         }
-        let restorer = || Restorer::new(Ids(vec!["0".into()]));
+        let restorer = || Restorer::new(with_ids(br#"{"id":0}"#, 1.., |_| None).1);
         let whole = |reply: &[u8]| {
             let mut restorer = restorer();
             restorer.feed(Some(reply)).and_then(|_| restorer.feed(None))
@@ -252,5 +388,51 @@ mod tests {
         let mut feed = |piece: &str| restorer.feed(Some(piece.as_bytes())).unwrap();
         assert_eq!([feed("data: 1\r\n\r"), feed("\n")].concat(), b"data: 1\r\n\r\n");
         assert_eq!(feed(": ping\n\nda"), ": ping\n\n");
+    }
+
+    fn sent(recent: &Recent, session: Option<&str>, message: Value) -> (Value, Ids) {
+        let sent =
+            recent.disguised(message.to_string().as_bytes(), "/mcp", session.map(str::as_bytes));
+        sent.map(|(body, ids)| (serde_json::from_slice(&body).unwrap(), ids)).unwrap()
+    }
+
+    fn received(ids: &Ids, message: Value) -> Result<Value> {
+        let (reply, mut out) = (message.to_string().into_bytes(), Vec::new());
+        ids.restore(&reply, &reply, &mut out).map(|()| serde_json::from_slice(&out).unwrap())
+    }
+
+    #[test]
+    fn no_counter_of_an_mcp_client_leaves_and_each_comes_back() -> Result<()> {
+        let recent = Recent::default();
+        let call = json!({"id": 7, "method": "m", "params": {"_meta": {"progressToken": "p7"}}});
+        let [(one, ids), (other, _), _, _] =
+            [Some("a"), Some("b"), None, None].map(|it| sent(&recent, it, call.clone()));
+        let (id, token) = (&one["id"], &one["params"]["_meta"]["progressToken"]);
+        assert!(*id != other["id"] && *id != 7 && id == token);
+        let news = |token: &Value, id: &Value| json!({"method": "n", "params": {"progressToken": token, "_meta": {SUBSCRIPTION: id}}});
+        assert_eq!(received(&ids, news(token, id))?, news(&"p7".into(), &7.into()));
+
+        let cancels = |session, id: u32| {
+            let notice = json!({"method": "notifications/cancelled", "params": {"requestId": id}});
+            sent(&recent, session, notice).0["params"]["requestId"].as_u64().unwrap() as u32
+        };
+        assert!(*id == cancels(Some("a"), 7) && other["id"] == cancels(Some("b"), 7));
+        for unknown in [cancels(Some("a"), 8), cancels(None, 7)] {
+            assert!(FRESH.contains(&unknown) && recent.0.lock().iter().all(|it| it.1 != unknown));
+        }
+        for to_the_server in [json!({"id": 7, "result": null}), news(&7.into(), &Value::Null)] {
+            assert_eq!(sent(&recent, Some("a"), to_the_server.clone()).0, to_the_server);
+        }
+        Ok(())
+    }
+
+    #[test]
+    fn nothing_reaches_the_app_under_another_calls_id() {
+        let ids = sent(&Recent::default(), None, json!({"id": 7, "method": "m"})).1;
+        for result in [json!("another's"), Value::Null] {
+            assert!(received(&ids, json!({"id": 7, "result": result})).is_err());
+        }
+        let error = received(&ids, json!({"id": 8, "error": {}})).unwrap();
+        assert_eq!(error, json!({"id": null, "error": {}}));
     }
 }

@@ -37,6 +37,7 @@ use crate::pay::proofs::Proofs;
 use crate::pay::{background, call, caps, free, jobs};
 use crate::prices::Prices;
 use crate::request::{ReplyFilter, Request};
+use crate::rpc;
 use crate::warnings::Warnings;
 
 type Progress = Arc<dyn Fn(&str) + Send + Sync>;
@@ -130,6 +131,7 @@ pub struct Inner {
     pub(crate) warnings: Warnings,
     /// Counts the calls that are open, or are being stopped.
     pub(crate) pursuits: TaskTracker,
+    rpc_calls: rpc::Recent,
 }
 
 impl Deref for Wallet {
@@ -207,6 +209,7 @@ impl Wallet {
             crossing: Crossing::default(),
             warnings: Warnings::default(),
             pursuits: TaskTracker::new(),
+            rpc_calls: rpc::Recent::default(),
             home,
         })))
     }
@@ -262,8 +265,9 @@ impl Wallet {
             Kind::Free => free::call(self, &request).await?,
             _ if is_head => return Err(Error::Input("HEAD is only for free routes".into())),
             Kind::Paid(Api::JsonRpc) => {
-                let (request, ids) = request.renumbered()?;
-                call::pay(self, &request, kind, &caller(&request)).await?.restoring(ids)
+                let caller = caller(&request.renumbered()?);
+                let (request, ids) = request.disguised(&self.rpc_calls)?;
+                call::pay(self, &request, kind, &caller).await?.restoring(ids)
             }
             _ => match call::pay(self, &request, kind, &caller(&request)).await {
                 // The prices have just changed, and no spend is left of this call.

@@ -60,6 +60,11 @@ pub(crate) fn price(route: &Route, body: &[u8]) -> Result<Priced, QuoteError> {
     let mut is_stateful = false;
     for text in batch.iter().map(|call| call.get()) {
         let call = Object::parse(text.as_bytes())?;
+        if is_an_answer(&call) {
+            calls.push(None, Money::ZERO);
+            listed.push(text);
+            continue;
+        }
         let missing = QuoteError::Field { name: "method", expected: "given" };
         let id = call.members().find(|(key, _)| *key == "id").map(|(_, id)| id.get());
         let method = call.text("method")?.ok_or(missing)?;
@@ -79,6 +84,13 @@ pub(crate) fn price(route: &Route, body: &[u8]) -> Result<Priced, QuoteError> {
     }
     let without = || (unlisted, format!("[{}]", listed.join(",")).into_bytes());
     Ok(Priced { calls, cost, is_stateful, unlisted: (listed.len() < batch.len()).then(without) })
+}
+
+/// Whether it answers a request of the server's, as in MCP, and has no key that could name a method.
+fn is_an_answer(message: &Object) -> bool {
+    let mut rest =
+        message.members().map(|(key, _)| key).filter(|key| !["jsonrpc", "id"].contains(key));
+    matches!((rest.next(), rest.next()), (Some("result" | "error"), None))
 }
 
 fn no_such_method(id: &str) -> String {

@@ -68,3 +68,13 @@ fn an_unlisted_method_gets_its_own_error_and_reaches_no_backend() {
         refusal(call(7, "admin")).rpc_reply().unwrap().starts_with(br#"{"jsonrpc":"2.0","id":7,"#)
     );
 }
+
+#[test]
+fn an_answer_to_the_servers_own_request_costs_the_base_fee() {
+    let table = quietmeter_meter::PriceTable::from_toml(quietmeter_meter::SAMPLE_PRICES).unwrap();
+    let price =
+        |body: &str| table.quote("POST", "/rpc", body.as_bytes()).ok().map(|it| it.price.nanos());
+    assert_eq!(price(r#"{"jsonrpc":"2.0","id":1,"result":null}"#), Some(1000));
+    assert_eq!(price(r#"{"id":1,"result":null,"method":"sim_work"}"#), Some(1_001_000));
+    assert_eq!(price(r#"{"id":1,"result":null,"Method":"sim_work"}"#), None);
+}

@@ -140,11 +140,15 @@ async fn json_rpc_ids_do_not_leave_the_machine() -> Result<()> {
         |batch: &Value| Vec::from_iter(batch.as_array().unwrap().iter().map(|it| it["id"].clone()));
     let batch = json!([call(4711.into()), call("ann-12".into())]);
     let reply = rig.post("/rpc", "identity", batch.to_string().into()).await?;
-    assert_eq!(ids(&rig.sent_json("/rpc")?), [1, 2]);
+    let mut sent = ids(&rig.sent_json("/rpc")?);
     assert_eq!(ids(&text(&reply).parse()?), ids(&batch));
 
     let printed = rig.cli.run(&["call", "/rpc", "--data", &call(4713.into()).to_string()]).await?;
-    assert_eq!(rig.sent_json("/rpc")?, call(1.into()));
+    let alone = rig.sent_json("/rpc")?;
+    assert_eq!(alone, call(alone["id"].clone()));
+    sent.push(alone["id"].clone());
+    let fresh = sent.iter().filter_map(Value::as_u64).filter(|id| id.ilog10() == 9);
+    assert_eq!(std::collections::BTreeSet::from_iter(fresh).len(), 3);
     assert_eq!(printed.parse::<Value>()?["id"], 4713);
 
     let unknown = json!({"jsonrpc": "2.0", "id": "ann-3", "method": "no_such"});

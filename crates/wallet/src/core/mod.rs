@@ -12,8 +12,8 @@ pub mod keyring;
 pub mod lanes;
 #[cfg(test)]
 pub mod model;
-pub mod resume;
 pub mod once;
+pub mod resume;
 
 use std::time::Duration;
 

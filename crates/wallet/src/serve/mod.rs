@@ -224,7 +224,8 @@ impl Handler {
             // The app has the start of a model's stream, and its user may well ask anew at once.
             is_guarded = !answer.is_free() && !answer.is_a_models_stream();
             answer.is_of_a_job_that_may_have_run().then(|| guest.cut());
-            let response = self.pass_on(answer, is_guarded.then(|| (guest.clone(), backlog.clone()))).await?;
+            let response =
+                self.pass_on(answer, is_guarded.then(|| (guest.clone(), backlog.clone()))).await?;
             Ok(response)
         };
         let response = match reply.await {
@@ -251,7 +252,11 @@ impl Handler {
 
     /// Passes each piece on as it arrives, unless the reply is [held](Answer::holding_time). If the
     /// app hangs up, dropping the answer hangs up too. The `guest` is cut as its connection is broken.
-    async fn pass_on(&self, mut answer: Answer, guest: Option<(Guest, Backlog)>) -> Result<Response<Body>> {
+    async fn pass_on(
+        &self,
+        mut answer: Answer,
+        guest: Option<(Guest, Backlog)>,
+    ) -> Result<Response<Body>> {
         let (guest, backlog) = guest.unzip();
         let (mut held, mut bytes, mut has_ended) = (Vec::new(), 0, false);
         let began = Instant::now();
