@@ -1,4 +1,4 @@
-//! Whom `wallet run` serves, and what it hands on to its command.
+//! Whom the proxy serves, and what `wallet run` hands on to its command.
 
 use quietmeter::local::Shape;
 use rustix::process::{
@@ -25,6 +25,37 @@ async fn start(command: &mut Command) -> Result<(Child, String, Lines<BufReader<
     Ok((run, lines.next_line().await?.context("it ended")?, lines))
 }
 
+/// The status of a paid call.
+async fn as_another_user(url: &str, key: &str) -> Result<String> {
+    let script = r"exec 3<>/dev/tcp/127.0.0.1/$0
+        printf 'POST /echo HTTP/1.1\r\nHost: localhost\r\nx-api-key: %s\r\n\r\n' $1 >&3
+        head -1 <&3";
+    let mut other = Command::new("bash");
+    other.args(["-c", script, &port_of(url).to_string(), key]).current_dir("/").uid(65534);
+    Ok(String::from_utf8(other.output().await?.stdout)?
+        .split(' ')
+        .nth(1)
+        .context("no reply")?
+        .into())
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn serve_lets_another_user_spend_only_with_a_token() -> Result<()> {
+    let testbed = common::start(Shape::default()).await;
+    testbed.wallet("w", "1").await?;
+    let (cli, file) = (Cli(testbed.scratch("w")), testbed.scratch("token"));
+    let (_own, own) = cli.serve("127.0.0.1:0", &[]).await?;
+    let (_open, open) =
+        cli.serve("127.0.0.1:0", &["--token-file", &file.to_string_lossy()]).await?;
+    assert_eq!(post(&own, &chat("hello"), &[("x-api-key", "any")]).await?.status(), 200);
+    if geteuid().is_root() {
+        assert_eq!(as_another_user(&own, "any").await?, "401");
+        assert_eq!(as_another_user(&open, std::fs::read_to_string(file)?.trim()).await?, "200");
+    }
+    Ok(())
+}
+
 #[tokio::test]
 async fn another_user_needs_the_key_that_the_command_was_given() -> Result<()> {
     let testbed = common::start(Shape::default()).await;
@@ -38,14 +69,8 @@ async fn another_user_needs_the_key_that_the_command_was_given() -> Result<()> {
     assert!(post(url, &chat("hello"), &[("host", "a.example")]).await?.status().is_client_error());
     // Only root can act as another user.
     if geteuid().is_root() {
-        let script = r"exec 3<>/dev/tcp/127.0.0.1/$0
-            printf 'POST /echo HTTP/1.1\r\nHost: localhost\r\nx-api-key: %s\r\n\r\n' $1 >&3
-            head -1 <&3";
         for (key, status) in [("quietmeter", "401"), (key, "200")] {
-            let mut other = Command::new("bash");
-            other.args(["-c", script, &port_of(url).to_string(), key]).current_dir("/").uid(65534);
-            let said = String::from_utf8(other.output().await?.stdout)?;
-            assert_eq!(said.split(' ').nth(1), Some(status), "{said}");
+            assert_eq!(as_another_user(url, key).await?, status);
         }
     }
     Ok(())

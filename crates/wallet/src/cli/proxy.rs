@@ -9,6 +9,7 @@ use tokio::process::Command;
 
 use super::news::Queued;
 use super::{print, say, upkeep};
+use crate::serve::knows_users;
 use crate::unix::{Signals, Witness, allow_huge_pages, nth_signal};
 use crate::{Access, Proxy, Wallet};
 
@@ -26,7 +27,7 @@ pub(super) struct ServeArgs {
     /// Let --listen name any address, as apps in containers need. The traffic is not encrypted
     #[arg(long, requires_all = ["token_file", "max_day"])]
     allow_remote: bool,
-    /// Serve only apps that give this file's contents as their API key. A missing file is made
+    /// Serve the apps of any user that give this file's contents as their API key, and no others. A missing file is made
     #[arg(long, value_name = "FILE")]
     token_file: Option<PathBuf>,
 }
@@ -34,12 +35,14 @@ pub(super) struct ServeArgs {
 impl ServeArgs {
     pub async fn serve(self, wallet: Wallet) -> anyhow::Result<()> {
         let _news = Queued::start();
-        let token = self.token_file.as_deref().map(token_in).transpose()?;
+        let own = || (!knows_users()).then(|| wallet.home.files.dir().join("token"));
+        let token_file = self.token_file.or_else(own);
+        let token = token_file.as_deref().map(token_in).transpose()?;
         let access = Access { origins: self.allow_origin, token, remote: self.allow_remote };
         let (proxy, url) = listen(wallet, &self.listen, &access).await?;
         let (first, second) = (nth_signal(1)?, nth_signal(2)?);
         print(format_args!("ready {url}"))?;
-        let key = match self.token_file {
+        let key = match token_file {
             Some(file) => format!("the token in {} as the API key", file.display()),
             None => "any API key".into(),
         };

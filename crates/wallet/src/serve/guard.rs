@@ -16,12 +16,13 @@ use crate::error::{Error, Result};
 use crate::limits;
 use crate::unix::SocketState;
 
-/// Who may use a [`super::Proxy`]. By default: any program on this machine, and no web page.
+/// Who may use a [`super::Proxy`]. By default: the programs of this process's user, and no web page.
 #[derive(Clone, Default)]
 pub struct Access {
     /// Origins whose web pages may spend, such as `https://app.example`.
     pub origins: Vec<String>,
-    /// What every app must give as its API key.
+    /// What every app must give as its API key, whoever runs it. It is required where the system does
+    /// not say whose a connection is, as outside Linux.
     pub token: Option<String>,
     /// Lets the proxy listen beyond loopback. It then needs a token, and a wallet with a daily cap.
     pub remote: bool,
@@ -59,6 +60,16 @@ impl Peer {
     }
 }
 
+/// Whether the system says whose a connection is. It is tried, since a sandbox may not allow the question.
+pub(crate) fn knows_users() -> bool {
+    ["127.0.0.1:0", "[::1]:0"].into_iter().flat_map(std::net::TcpListener::bind).any(|listener| {
+        let Ok(app) = listener.local_addr().and_then(std::net::TcpStream::connect) else {
+            return false;
+        };
+        Peer { ends: app.local_addr().ok().zip(app.peer_addr().ok()) }.is_own_user()
+    })
+}
+
 /// A page whose own name has been pointed at 127.0.0.1 is same-origin, but still sends that name.
 fn is_loopback(host: &HeaderValue) -> bool {
     Authority::try_from(host.as_bytes()).is_ok_and(|authority| {
@@ -83,6 +94,10 @@ impl Guard {
                 limits::TOKEN_BYTES
             )));
         }
+        if token.is_none() && !knows_users() {
+            let cause = "this system does not say which user a connection is from, so the proxy needs a token";
+            return Err(Error::Input(cause.into()));
+        }
         let origin = |text: &String| {
             let uri = text.parse::<Uri>().ok().filter(|uri| uri.path() == "/");
             let parts =
@@ -94,23 +109,26 @@ impl Guard {
         Ok(Self {
             origins: origins.iter().map(origin).collect::<Result<_>>()?,
             token: token.as_ref().map(|token| blake3::hash(token.as_bytes())),
-            admits_own_user: false,
+            admits_own_user: token.is_none(),
         })
     }
 
     /// OpenAI's SDKs give their key as a bearer token, Anthropic's as `x-api-key`, and Azure's as `api-key`.
     pub fn check_token(&self, headers: &HeaderMap, peer: Peer) -> Result<(), Refusal> {
-        let Some(token) = self.token else { return Ok(()) };
         let names = [AUTHORIZATION.as_str(), "x-api-key", "api-key"];
         let values = names.into_iter().flat_map(|name| headers.get_all(name));
         let mut keys = values.filter_map(|value| value.as_bytes().rsplit(|it| *it == b' ').next());
-        if keys.any(|key| blake3::hash(key) == token) {
+        if keys.any(|key| Some(blake3::hash(key)) == self.token) {
             return Ok(());
         }
         let advice = match self.admits_own_user {
             false => "give the token in the wallet's --token-file as the API key",
             // The user's browser is one of those programs, and `admit` has let any name pass.
             true if names_loopback(headers) && peer.is_own_user() => return Ok(()),
+            true if self.token.is_none() => {
+                "this wallet serves only the user who runs it. To let others spend, start it with \
+                 --token-file FILE, and have them give that token as the API key"
+            }
             true => "give the key that `wallet run` has put in OPENAI_API_KEY as the API key",
         };
         Err(Refusal::new(StatusCode::UNAUTHORIZED, "invalid_api_key", advice))

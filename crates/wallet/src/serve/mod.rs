@@ -27,6 +27,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 pub use self::guard::Access;
+pub(crate) use self::guard::knows_users;
 use self::guard::{Guard, Peer};
 use self::outlet::{Backlog, Escort};
 use self::receipts::Receipts;
