@@ -22,7 +22,8 @@ use crate::request::Request;
 
 /// The table that the owner accepted, and then each later one under which something new was first
 /// called. Each rate is measured against the first of them in which it is accepted, so no rise hides
-/// behind something new in the request or in the table.
+/// behind something new in the request or in the table. No rate of a later table is accepted above the
+/// dearest of its kind in the owner's own, so new things cannot raise each other's limits.
 #[derive(Clone, Debug)]
 pub(crate) struct Accepted {
     tables: Vec<PriceTable>,
@@ -126,16 +127,18 @@ impl Accepted {
             if is_its_first && lowest(BASE_FEE) == Some(Money::ZERO) {
                 accepted[BASE_FEE] = Some(Money::ZERO);
             }
-            for (at, was) in accepted.iter_mut().enumerate() {
-                *was = was.or(lowest(at));
+            for ((at, was), dearest) in
+                accepted.iter_mut().enumerate().zip(self.tables[0].dearest_for(quote))
+            {
+                *was = was.or(lowest(at).map(|it| if place == 0 { it } else { it.min(dearest) }));
             }
         }
-        let rate = |((name, now), was): ((String, Option<Line>), _)| {
+        let rate = |(((name, now), was), dearest): (((String, Option<Line>), _), _)| {
             let (what, Line { item, amount }) =
                 (format!("the rate `{name}` of {}", request.path()), now?);
-            Some(Rate { what, item, now: amount, was })
+            Some(Rate { what, item, now: amount, was, dearest })
         };
-        now.into_iter().zip(accepted).map(rate).collect()
+        now.into_iter().zip(accepted).zip(self.tables[0].dearest_for(quote)).map(rate).collect()
     }
 
     /// Accepts these items of `table` too, unless there is no room for it.
@@ -158,6 +161,8 @@ struct Rate {
     now: Money,
     /// `None` if it is new.
     was: Option<Money>,
+    /// The most that the owner has accepted for anything of its kind.
+    dearest: Money,
 }
 
 /// Where the same call of an app may have gone under `earlier`. The proxy adds or drops a `/v1` to
@@ -272,6 +277,10 @@ impl Consent {
             }
             if rates[ROUTE].was.is_none() {
                 self.check_if_sent_on(request, price)?;
+            }
+            if let Some(new) = rates.iter().find(|it| it.was.is_none() && is_too_dear(it.dearest, it.now)) {
+                let what = format!("{} is new, and with it the dearest of its kind", new.what);
+                return Err(Error::PriceRise { what, was: new.dearest, now: new.now });
             }
             if self.accept_what_is_new(table, &rates, price).await? {
                 let path = request.path();

@@ -118,6 +118,35 @@ impl PriceTable {
         }
         rates
     }
+
+    /// The most that this table asks for anything of the same kind as each of [`Self::rates_for`], in
+    /// that order. It is zero for a kind that the table does not sell.
+    pub fn dearest_for(&self, quote: &Quote) -> impl Iterator<Item = Money> + use<> {
+        let dearest = |rate: &dyn Fn(&Route) -> Option<Money>| {
+            self.table.routes.iter().filter_map(rate).max().unwrap_or_default()
+        };
+        let unit = |route: &Route| {
+            route.variants.iter().map(|it| it.unit_price).chain(route.unit_price).max()
+        };
+        let method = dearest(&|route| route.methods.values().copied().chain(route.price).max());
+        let all_units = |route: &Route| Some(cost_of(Units::whole(route.max_units?), unit(route)?));
+        let call = method.max(dearest(&all_units));
+        let mut rates = vec![self.base_fee(), call];
+        if let Some(terms) = quote.tariff.terms() {
+            let models =
+                self.table.models.values().map(|it| it.schedule().highest(terms.input_bound));
+            let of =
+                |kind: usize| models.clone().map(|rates| rates.0[kind]).max().unwrap_or_default();
+            rates.extend((0..NAMES.len()).map(of));
+        }
+        if quote.tariff.unit_terms().is_some() {
+            rates.extend([
+                dearest(&|it| unit(it).filter(|_| quote.kind == Kind::Paid(it.api))),
+                call,
+            ]);
+        }
+        rates.into_iter().chain(std::iter::repeat(method))
+    }
 }
 
 impl Quote {

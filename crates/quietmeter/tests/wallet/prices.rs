@@ -329,3 +329,29 @@ async fn a_free_route_does_not_begin_to_cost_the_base_fee() -> Result<()> {
     }
     Ok(())
 }
+
+#[tokio::test]
+async fn nothing_new_costs_over_twice_the_dearest_of_its_kind_without_consent() -> Result<()> {
+    let testbed = common::start(Shape::default()).await;
+    testbed.wallet("w", "20").await?;
+    let cli = Cli(testbed.scratch("w"));
+    let sign = async |path, body: &str| cli.run(&["sign", path, "--data", body]).await;
+    let ask = |model| format!(r#"{{"model":"{model}","max_tokens":1,"messages":[]}}"#);
+    let more = "[[routes]]\npath = '/job'\napi = 'per-call'\nprice = '$3'
+        [[routes]]\npath = '/nodes'\napi = 'json-rpc'\nmethods = { a = '$0.0021' }
+        [[routes]]\npath = '/units'\napi = 'per-unit'\nunit_price = '$0.001'\nmax_units = 1
+        [models.fair]\ninput = '$2'\noutput = '$7.5'\ncontext_tokens = 1000
+        [models.dear]\ninput = '$2'\noutput = '$9'\ncontext_tokens = 1000
+        [models.sim]";
+    reprice(&testbed, ("[models.sim]", more), 9 * DOLLAR).await?;
+    sign(CHAT, &ask("fair")).await?;
+    let dear =
+        [(CHAT, &*ask("dear")), ("/job", "{}"), ("/units", "{}"), ("/nodes", r#"{"method":"a"}"#)];
+    for (path, body) in dear {
+        assert_fails_with(sign(path, body).await, "is new");
+    }
+    reprice(&testbed, ("$7.5", "$8.5"), 8_500_000_000).await?;
+    assert_fails_with(sign(CHAT, &ask("fair")).await, "prices --accept");
+    cli.run(&["prices", "--accept"]).await?;
+    sign(CHAT, &ask("dear")).await.map(drop)
+}
