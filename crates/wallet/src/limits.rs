@@ -78,6 +78,10 @@ pub const RESUME_SPREAD: Duration = Duration::from_secs(1);
 pub const RESUME_TICK: Duration = Duration::from_secs(1);
 /// How often a gateway is told to go on keeping an answer that has not all arrived.
 pub const TOUCH_PERIOD: Duration = Duration::from_secs(15);
+/// A silent answer is left this long to wait for its turn on a connection that others crowd.
+pub const CROWDED_SILENCE: Duration = Duration::from_secs(60);
+/// A read of this size is part of a download, which may be filling the line.
+pub const BULK_BYTES: usize = 1200;
 /// An answer is given up once so many connections in a row have broken without bringing any of it.
 pub const VAIN_BREAKS: u32 = 32;
 /// How long a process that is ending waits for gateways to hear of the calls that it has dropped.

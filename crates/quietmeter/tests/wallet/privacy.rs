@@ -136,6 +136,7 @@ async fn requests_carry_nothing_of_the_app_and_the_tree_costs_under_a_megabyte()
                     "authorization",
                     "te",
                     "connection",
+                    "quietmeter-resume",
                     "host",
                     "content-length"
                 ]

@@ -145,6 +145,27 @@ async fn a_long_reply_is_whole_however_often_its_connection_breaks() -> Result<(
     Ok(())
 }
 
+/// Each resume fetches again what was on its way, so too many would choke the line.
+#[tokio::test]
+async fn answers_that_crowd_a_slow_line_all_arrive_though_it_breaks() -> Result<()> {
+    let testbed = common::start(Shape::default()).await;
+    let (wallet, line) = behind_a_line(&testbed).await?;
+    let body = format!("[sim mark=crowd delay=6s] {}", "7".repeat(100_000));
+    let echo = async |_| {
+        anyhow::Ok(wallet.call(&Request::post("/echo", body.clone())?).await?.bytes().await?)
+    };
+    let slow_down = async {
+        until_runs(&testbed, "crowd", 16).await?;
+        *line.down.rate.lock().unwrap() = Some(62_500);
+        *line.down.breaks_after.lock().unwrap() = Some(600_000);
+        Ok(())
+    };
+    let (answers, ()) = tokio::try_join!(try_join_all((0..16).map(echo)), slow_down)?;
+    assert!(answers.iter().all(|answer| answer == body.as_bytes()));
+    assert_eq!(testbed.runs("crowd").await?, 16);
+    Ok(())
+}
+
 /// The reply is longer than all that the wallet reads ahead.
 #[tokio::test]
 async fn a_library_callers_pause_loses_nothing_though_its_relay_restarts() -> Result<()> {

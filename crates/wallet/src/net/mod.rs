@@ -15,12 +15,17 @@ pub mod sealed;
 mod tls;
 pub mod way;
 
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
 use bytes::Bytes;
 use http::header::HOST;
 use http::{HeaderValue, Request, Response};
 use http_body_util::Full;
 use hyper::client::conn::http1::{self, SendRequest};
 use hyper_util::rt::TokioIo;
+use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite};
 
 pub(crate) use self::address::Address;
@@ -29,10 +34,12 @@ pub(crate) use self::kept::Pool;
 use self::proxy::Proxies;
 pub(crate) use self::pulse::Pulse;
 use self::tls::Tls;
+use crate::core::elapsed;
 use crate::error::Result;
 use crate::net::round::Miss;
 use crate::net::route::Route;
 use crate::wallet::Options;
+use crate::{clock, limits};
 
 trait Io: AsyncRead + AsyncWrite + Unpin + Send {}
 impl<T: AsyncRead + AsyncWrite + Unpin + Send> Io for T {}
@@ -40,6 +47,8 @@ impl<T: AsyncRead + AsyncWrite + Unpin + Send> Io for T {}
 pub(crate) struct Connector {
     proxies: Proxies,
     tls: Tls,
+    /// For each URL of the route, when a download from it last moved.
+    busy_at: Mutex<HashMap<String, Arc<AtomicU64>>>,
 }
 
 /// A connection on which nothing has been said yet.
@@ -65,7 +74,11 @@ impl Connector {
     pub fn new(route: &Route, options: &Options) -> Result<Self> {
         let variable = |name: &str| std::env::var(name).ok();
         let proxies = Proxies::new(route.socks5.clone(), variable, options);
-        Ok(Self { proxies, tls: Tls::new(route.ca_pem.as_deref(), route.is_relayed())? })
+        Ok(Self {
+            proxies,
+            tls: Tls::new(route.ca_pem.as_deref(), route.is_relayed())?,
+            busy_at: Mutex::default(),
+        })
     }
 
     /// The variable that names the proxy for `to`, if the environment's is used.
@@ -77,13 +90,22 @@ impl Connector {
         self.proxies.has_one_for(to)
     }
 
+    fn busy_at(&self, to: &Address) -> Arc<AtomicU64> {
+        self.busy_at.lock().entry(to.url.clone()).or_default().clone()
+    }
+
+    /// Whether a download is arriving from `to`. That shows it to be up, and may starve other connections.
+    pub fn is_busy(&self, to: &Address) -> bool {
+        elapsed(self.busy_at(to).load(Relaxed), clock::now()) < limits::RESUME_TICK
+    }
+
     async fn reach(&self, to: &Address) -> Result<Reached, Miss> {
         let get_ready = async {
             if to.tls {
                 self.tls.get_ready();
             }
         };
-        let pulse = Pulse::default();
+        let pulse = Pulse::new(self.busy_at(to));
         let stream = pulse.taken_of(tokio::join!(biased; self.proxies.reach(to), get_ready).0?);
         let (stream, has_agreed) =
             if to.tls { self.tls.secure(stream, to).await? } else { (stream, false) };

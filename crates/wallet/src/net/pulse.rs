@@ -16,14 +16,14 @@ use tokio::sync::Notify;
 use tokio::time::sleep;
 
 use super::Io;
-use crate::limits;
+use crate::{clock, limits};
 
 /// Every wait is made of so many sleeps. A wallet that is suspended loses one of them, and so does
 /// not wake up to take its own silence for the other end's.
 const STEPS: u32 = 8;
 
 /// The signs of life of one connection.
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub(crate) struct Pulse(Arc<Signs>);
 
 #[derive(Default)]
@@ -31,6 +31,8 @@ struct Signs {
     lived: Count,
     moved: Count,
     uploaded: Count,
+    /// When a download last moved on any connection to the same address.
+    busy_at: Arc<AtomicU64>,
     /// A write has had to wait since anything last arrived, so a ping may be behind an upload.
     has_backlog: AtomicBool,
     has_pings: AtomicBool,
@@ -67,6 +69,10 @@ impl Count {
 }
 
 impl Pulse {
+    pub(super) fn new(busy_at: Arc<AtomicU64>) -> Self {
+        Self(Arc::new(Signs { busy_at, ..Signs::default() }))
+    }
+
     /// `socket` must lie below TLS, which holds back a record until it is whole.
     pub(super) fn taken_of(&self, socket: Box<dyn Io>) -> Box<dyn Io> {
         Box::new(Watched { socket, signs: self.0.clone(), is_blocked: false })
@@ -191,6 +197,9 @@ impl AsyncRead for Watched {
         }
         if bytes >= limits::PACKET_BYTES {
             self.signs.moved.add();
+        }
+        if bytes >= limits::BULK_BYTES {
+            self.signs.busy_at.store(clock::now(), Relaxed);
         }
         outcome
     }

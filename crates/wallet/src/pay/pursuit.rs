@@ -106,6 +106,7 @@ impl Pursuit {
             biased;
             reply = channel.send(request, Some(call.sector)) => reply,
             () = is_given_up => Err(SILENT.into()),
+            never = call.watch_backlog(&line) => match never {},
             never = Box::pin(call.watch_offer(&line, resume.turn, bytes)) => match never {},
         };
         if !reply.as_ref().is_ok_and(|reply| reply.headers().contains_key(ANSWER_HEADER)) {
@@ -226,21 +227,12 @@ impl Link {
     /// The next piece, or `None` at the end. Once the link has broken, this waits for ever.
     async fn next(&mut self, call: &Call) -> Option<Frame<Bytes>> {
         let Self { turn, line, body } = self;
-        let watch_backlog = async {
-            // What came with the last piece is no backlog.
-            sleep(limits::RESUME_TICK).await;
-            loop {
-                if line.pulse.moves_within(limits::RESUME_TICK).await {
-                    call.tell(Resumption::crowded);
-                }
-            }
-        };
         if let Some(open) = body {
             let frame = tokio::select! {
                 biased;
                 frame = open.frame() => frame,
                 never = call.watch_pongs(line, *turn) => match never {},
-                never = watch_backlog => never,
+                never = call.watch_backlog(line) => match never {},
             };
             if let Ok(frame) = frame {
                 return frame;
@@ -358,7 +350,16 @@ impl Call {
 
     async fn make(self: Arc<Self>, attempt: Try) -> Option<Got> {
         let patience = if attempt.ask == Ask::Await { Duration::MAX } else { RESUME_TIME };
-        let outcome = timeout(patience, self.ask(attempt)).await.ok().flatten();
+        let ask = async {
+            let hop = &self.hop_for(attempt)?;
+            let is_busy =
+                || sleep(limits::RESUME_TICK).map(|()| hop.connector.is_busy(&hop.address));
+            tokio::select! {
+                outcome = self.ask(hop, attempt) => outcome,
+                never = self.watch_queue(attempt.resume.turn, limits::SILENCE / 2, is_busy) => match never {},
+            }
+        };
+        let outcome = timeout(patience, ask).await.ok().flatten();
         let heard = |word| self.tell(|it, now| it.heard(attempt, word, now));
         outcome.unwrap_or(Err(Word::Nothing)).map_err(heard).ok()
     }
@@ -366,10 +367,10 @@ impl Call {
     /// `None` unless a gateway has replied.
     async fn ask(
         &self,
-        attempt @ Try { ask, resume, number, .. }: Try,
+        hop: &Hop,
+        Try { ask, resume, number, .. }: Try,
     ) -> Option<Result<Got, Word>> {
-        let hop = self.hop_for(attempt)?;
-        let channel = self.wallet.home.gateways.connect(&hop, 0).await;
+        let channel = self.wallet.home.gateways.connect(hop, 0).await;
         let channel = channel.inspect_err(|_| hop.failed()).ok()?;
         let path = match ask {
             Ask::Resume => RESUME_PATH,
@@ -394,9 +395,11 @@ impl Call {
                 pending().await
             }
         };
+        let moves = || pulse.moves_within(limits::RESUME_TICK);
         let mut reply = tokio::select! {
             biased;
             reply = channel.send(request, Some(sector)) => reply.ok()?,
+            never = self.watch_queue(resume.turn, limits::TOUCH_PERIOD, moves) => match never {},
             () = is_mute => return None,
         };
         let owner = owner_in(reply.headers());
@@ -456,6 +459,33 @@ impl Call {
         self.watch_pongs(line, turn).await
     }
 
+    async fn watch_backlog(&self, line: &Line) -> Infallible {
+        loop {
+            if line.pulse.moves_within(limits::RESUME_TICK).await {
+                self.tell(Resumption::crowded);
+                sleep(limits::RESUME_TICK).await;
+            }
+        }
+    }
+
+    /// Puts the next try off while the reply to this one `may_be_queued`, for up to `longest`.
+    async fn watch_queue<F: Future<Output = bool>>(
+        &self,
+        turn: Turn,
+        longest: Duration,
+        may_be_queued: impl Fn() -> F,
+    ) -> Infallible {
+        let watch = async {
+            loop {
+                if may_be_queued().await {
+                    self.tell(|it, now| it.queued(turn, now));
+                }
+            }
+        };
+        let _: Result<Infallible, _> = timeout(longest, watch).await;
+        pending().await
+    }
+
     async fn watch_pongs(&self, line: &Line, turn: Turn) -> Infallible {
         loop {
             if !self.machine.borrow().is_mute(turn) {
@@ -467,6 +497,9 @@ impl Call {
 
     async fn while_mute(&self, Line { hop, pulse }: &Line, turn: Turn) {
         pulse.retire();
+        if hop.connector.is_busy(&hop.address) && pulse.answers(limits::SILENCE).await {
+            return self.tell(|it, now| it.set_mute(turn, false, now));
+        }
         hop.failed();
         self.tell(|it, now| it.set_mute(turn, true, now));
         while !pulse.answers(limits::RESUME_TICK).await {}

@@ -162,10 +162,14 @@ pub(crate) struct Resumption {
     hidden_until: Millis,
     /// When the owner last showed that it has the call.
     lived_at: Millis,
+    /// When the newest link was made, or last brought anything.
+    moved_at: Millis,
     /// From when silence is counted.
     heard_at: Millis,
     /// When a backlog last crossed the link's connection. The answer may be waiting its turn there.
     crowded_at: Option<Millis>,
+    /// A link that seemed mute has come back, so on this line a late pong shows little.
+    is_line_slow: bool,
     touch_at: Millis,
     /// Links that were read, and links that broke, since the last new byte.
     vain_links: u32,
@@ -205,8 +209,10 @@ impl Resumption {
             awaited: None,
             hidden_until: 0,
             lived_at: 0,
+            moved_at: 0,
             heard_at: 0,
             crowded_at: None,
+            is_line_slow: false,
             touch_at: after(0, limits::TOUCH_PERIOD),
             vain_links: 0,
             breaks: 0,
@@ -239,6 +245,7 @@ impl Resumption {
     pub fn set_mute(&mut self, turn: Turn, is_mute: bool, now: Millis) {
         self.doubt(turn, now);
         let Some(health) = self.links.get_mut(&turn) else { return };
+        self.is_line_slow |= *health == Health::Mute && !is_mute;
         *health = if is_mute { Health::Mute } else { Health::Open };
         if is_mute {
             let delay = self.spread();
@@ -246,7 +253,18 @@ impl Resumption {
         }
     }
 
-    /// A backlog is crossing the connection of the link that is being read.
+    /// The reply to a try may be waiting its turn on the line. Another would only fetch it again.
+    pub fn queued(&mut self, turn: Turn, now: Millis) {
+        let next_try = after(self.clock.read(now), 2 * self.pace());
+        let is_awaited = self.awaited.is_some_and(|(newest, _)| newest == turn && turn != TOUCH);
+        if let Some(search) =
+            self.search.as_mut().filter(|_| is_awaited && self.stage == Stage::Wanted)
+        {
+            search.next_try = next_try;
+        }
+    }
+
+    /// A backlog is crossing a link's connection.
     pub fn crowded(&mut self, now: Millis) {
         self.crowded_at = Some(self.clock.read(now));
     }
@@ -294,7 +312,7 @@ impl Resumption {
         assert!(asked.offset <= self.offset, "no request skips a byte");
         (self.read, self.stage) = (Some((asked.turn, asked.offset)), Stage::Wanted);
         self.links = [(asked.turn, Health::Open)].into();
-        self.vain_links += 1;
+        (self.vain_links, self.moved_at) = (self.vain_links + 1, self.clock.own);
         self.confirmed(owner);
         self.rest();
         true
@@ -303,7 +321,7 @@ impl Resumption {
     /// The link has brought so many `bytes`, which are 0 for part of a sealed piece. Returns how many of
     /// the first an earlier link had brought.
     pub fn received(&mut self, bytes: usize, now: Millis) -> usize {
-        self.lived_at = self.clock.read(now);
+        self.unread(now);
         let (_, position) = self.read.as_mut().expect("a body follows its head");
         let known = (self.offset - *position).min(bytes as u64);
         *position += bytes as u64;
@@ -312,14 +330,15 @@ impl Resumption {
             // What was gone may have been only these bytes.
             self.is_gone = self.kind == Kind::BuiltIn;
         }
+        self.is_line_slow |= self.has(Health::Mute);
         self.links.values_mut().for_each(|health| *health = Health::Open);
-        self.rest();
         known as usize
     }
 
     /// The link is not being read, since the app is behind.
     pub fn unread(&mut self, now: Millis) {
-        self.lived_at = self.clock.read(now);
+        self.moved_at = self.clock.read(now);
+        self.lived_at = self.moved_at;
         self.rest();
     }
 
@@ -333,8 +352,7 @@ impl Resumption {
             Word::Missing if self.owner.is_none() => {
                 self.touch_at = after(own, limits::TOUCH_PERIOD)
             }
-            Word::Missing => self.vain_links = 0,
-            Word::Nothing => {}
+            Word::Missing | Word::Nothing => {}
         }
         if ask == Ask::Await {
             self.closed(resume.turn, now);
@@ -355,6 +373,7 @@ impl Resumption {
             (Stage::Stopping, Word::Nothing) => {}
             (Stage::Stopping, Word::Missing) if self.owner.is_some() => {}
             (Stage::Stopping, _) if !self.lacks_a_ticket() => self.end(),
+            (Stage::Wanted, Word::Running(_)) if self.awaits_its_turn() => self.rest(),
             (Stage::Wanted, Word::Running(_)) if self.read.is_none() => {
                 self.wants_a_link = true;
                 self.rest();
@@ -456,7 +475,8 @@ impl Resumption {
             }
             let ask = if self.stage == Stage::Stopping { Ask::Stop } else { Ask::Resume };
             let avoids_the_link = ask == Ask::Resume && !self.has(Health::Open);
-            let (resume, number) = (self.next_turn(), search.tries);
+            let resume = if self.awaits_its_turn() { self.header(TOUCH) } else { self.next_turn() };
+            let number = search.tries;
             (search.tries, search.next_try) = (number + 1, after(now, self.pace()));
             self.awaited = Some((resume.turn, now));
             Action::Send(Try { ask, resume, number, avoids_the_link })
@@ -481,12 +501,12 @@ impl Resumption {
         let (ask, resume) = if self.lacks_a_link() {
             let resume = self.next_turn();
             self.links.insert(resume.turn, Health::Open);
-            self.wants_a_link = false;
+            (self.wants_a_link, self.moved_at) = (false, self.clock.own);
             (Ask::Await, resume)
         } else if self.touch_at <= self.clock.own && !self.is_gone && !self.links.is_empty() {
             // Bytes can trickle in for minutes after they have left the owner, which would forget them.
             self.touch_at = after(self.clock.own, 2 * self.pace());
-            (Ask::Resume, if self.read.is_some() { self.header(TOUCH) } else { self.next_turn() })
+            (Ask::Resume, self.header(TOUCH))
         } else {
             return None;
         };
@@ -588,15 +608,23 @@ impl Resumption {
         self.overdue = doubted.map(|(turn, _)| *turn).fold(self.overdue, Turn::max);
     }
 
-    /// A resume on a slow line begins its piece anew, so there each gets twice as long as the last.
     fn is_silent(&self) -> bool {
-        let doublings = if self.is_crowded() { 1 + self.vain_links.min(3) } else { 0 };
         (self.has(Health::Open) || self.has(Health::Mute))
-            && elapsed(self.heard_at, self.clock.own) >= limits::SILENCE * (1 << doublings)
+            && elapsed(self.heard_at, self.clock.own) >= limits::SILENCE
+    }
+
+    /// Whether the answer may be behind others on its connection, so that a search must leave it there.
+    /// A resume begins its piece anew, so each one in vain doubles the wait for the next.
+    fn awaits_its_turn(&self) -> bool {
+        let patience = limits::CROWDED_SILENCE * (1 << self.vain_links.min(3));
+        (self.has(Health::Open) || self.has(Health::Mute) && self.is_line_slow)
+            && self.is_crowded()
+            && elapsed(self.moved_at, self.clock.own) < patience
     }
 
     fn is_crowded(&self) -> bool {
-        self.crowded_at.is_some_and(|at| elapsed(at, self.clock.own) < limits::SILENCE / 2)
+        let lately = if self.is_line_slow { limits::SILENCE } else { limits::SILENCE / 2 };
+        self.crowded_at.is_some_and(|at| elapsed(at, self.clock.own) < lately)
     }
 
     fn has(&self, wanted: Health) -> bool {

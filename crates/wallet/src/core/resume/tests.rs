@@ -360,6 +360,18 @@ fn a_silent_link_is_given_up_only_on_evidence() {
 }
 
 #[test]
+fn an_answer_on_a_crowded_connection_is_left_there_for_two_minutes() {
+    let mut machine = begun(Kind::Paid, 1);
+    let taken = (0..200_000).step_by(STEP as usize).find(|&now| {
+        machine.crowded(now);
+        let Some(Action::Send(attempt)) = machine.poll(now) else { return false };
+        machine.heard(attempt, Word::Running(name()), now);
+        attempt.resume.turn != TOUCH
+    });
+    assert!(matches!(taken, Some(120_000..132_000)), "{taken:?}");
+}
+
+#[test]
 fn a_stop_is_repeated_until_nothing_is_left_to_stop_or_to_fetch() {
     for (kind, word, fate, second) in [
         (Kind::Free, Some(Word::Gone), Fate::Unknown, 0),
