@@ -181,6 +181,51 @@ async fn a_library_callers_pause_loses_nothing_though_its_relay_restarts() -> Re
     assert_books_balance(&testbed, &wallet).await
 }
 
+fn signal(child: &Child, signal: Signal) -> Result<()> {
+    let process = Pid::from_raw(child.id().context("it has ended")?.try_into()?);
+    Ok(kill_process(process.context("it has no id")?, signal)?)
+}
+
+/// A long reply outgrows its gateway's tail. A short one has left the gateway, which then forgets it.
+#[tokio::test]
+async fn a_command_that_is_suspended_for_over_a_minute_keeps_its_answer() -> Result<()> {
+    let testbed = common::start(Shape::default()).await;
+    let suspend = async |child: &Child, mark: &str| {
+        until_runs(&testbed, mark, 1).await?;
+        signal(child, Signal::STOP)?;
+        sleep(Duration::from_secs(80)).await;
+        signal(child, Signal::CONT)
+    };
+    let case = async |number: u8| {
+        let [is_direct, is_run, is_long] = [1, 2, 4].map(|bit| number & bit != 0);
+        let mark = format!("case{number}");
+        match is_direct {
+            true => wallet_via(&testbed, &mark, &[&testbed.gateways()[0]]).await?,
+            false => testbed.wallet(&mark, "1").await?,
+        };
+        let (cli, file) = (Cli(testbed.scratch(&mark)), testbed.scratch(&format!("{mark}.body")));
+        let mut body = format!("[sim mark={mark} delay=2s] ").into_bytes();
+        body.extend(
+            (0..if is_long { 20u32 << 20 } else { 1100 << 10 }).map(|at| b'a' + (at % 23) as u8),
+        );
+        let answer = if is_run {
+            let (child, url) = run(&cli).await?;
+            let request = http::Request::post(format!("{url}/echo")).body(body.clone().into())?;
+            tokio::try_join!(fetch::send(request), suspend(&child, &mark))?.0.into_body().into()
+        } else {
+            std::fs::write(&file, &body)?;
+            let mut call =
+                cli.command(&["call", "/echo", "--data", &format!("@{}", file.display())]);
+            let child = call.stdout(Stdio::piped()).spawn()?;
+            suspend(&child, &mark).await?;
+            child.wait_with_output().await?.stdout
+        };
+        ensure!(answer == body, "{mark}: {} of {} bytes came", answer.len(), body.len());
+        Ok(())
+    };
+    try_join_all((0..8).map(case)).await.map(drop)
+}
+
 /// A bare hang-up would leave each running for [`RESUME_TIME`].
 #[tokio::test]
 async fn a_call_is_stopped_however_its_app_leaves() -> Result<()> {
@@ -204,9 +249,6 @@ async fn a_call_is_stopped_however_its_app_leaves() -> Result<()> {
     let mut call =
         cli.command(&["call", CHAT, "--data", &endless]).stdout(Stdio::piped()).spawn()?;
     call.stdout.as_mut().unwrap().read_u8().await?;
-    let signal = |child: &Child, signal| {
-        kill_process(Pid::from_raw(child.id().unwrap() as _).unwrap(), signal)
-    };
     signal(&call, Signal::TERM)?;
     assert_eq!(std::os::unix::process::ExitStatusExt::signal(&call.wait().await?), Some(15));
     assert_stops("a signal to `call`").await?;
