@@ -8,7 +8,9 @@ use quietmeter_ledger_core::deposit::as_text;
 pub use quietmeter_ledger_core::{FORMAT, Format, OLDEST_SPOKEN};
 use quietmeter_protocol::{Chain, DepositCode, Extent, Generation, Head};
 use quietmeter_seal::{RingRequest, WrappedRing};
-use quietmeter_shardmap::{Command, Delta, DiskMark, MarkReport, ShardMap, Topology, Version};
+use quietmeter_shardmap::{
+    Command, Delta, DiskMark, Lineage, MarkReport, ShardMap, Topology, Version,
+};
 use quietmeter_transport::Protocol;
 use serde::{Deserialize, Serialize};
 
@@ -70,6 +72,10 @@ pub enum Request {
     /// Shows the signed milestone that the caller holds, and waits a moment for a newer one.
     Witness(Option<Bytes>),
     Keeper(KeeperQuestion),
+    /// As `WatchMap`, for a caller that holds a map's signed milestone. It gets only a map that descends from that (M2).
+    FollowMap(Option<Version>, Bytes),
+    /// The hashes of the trail's steps at these positions.
+    BackupSteps(Range<u64>),
 }
 
 impl Request {
@@ -77,7 +83,7 @@ impl Request {
     pub fn format(&self) -> Format {
         match self {
             Self::Change(command) => command.format(),
-            Self::Keeper(_) => 4,
+            Self::Keeper(_) | Self::FollowMap(..) | Self::BackupSteps(_) => 4,
             _ => OLDEST_SPOKEN,
         }
     }
@@ -113,6 +119,9 @@ pub enum Success {
     /// Signed, and of no meaning to the caller. It takes the place of the one that was shown.
     Milestone(Bytes),
     Keeper(KeeperAnswer),
+    /// These two are `Map` and `MapDelta`, with the map's lineage and its signed milestone.
+    AttestedMap(Box<ShardMap>, Lineage, Bytes),
+    AttestedDelta(Delta, Lineage, Bytes),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, thiserror::Error)]

@@ -6,6 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use quietmeter_protocol::{
     Deployment, Generation, Head, Height, Notices, ROOT_WINDOW, Root, SignedHead,
 };
@@ -147,11 +148,35 @@ impl LedgerClient {
 
     /// Likewise for the shard map. A store node counts as up for as long as it keeps this watch.
     pub async fn watch_map(&self) -> watch::Receiver<Arc<ShardMap>> {
-        let ask = |known: Option<&ShardMap>| Request::WatchMap(known.map(ShardMap::version));
-        let update = |known: Option<&ShardMap>, answer| match (known, answer) {
-            (_, Success::Map(map)) => Ok(*map),
-            (Some(old), Success::MapDelta(delta)) => old.patched(delta).ok_or(Error::Mismatch),
-            _ => Err(Error::Mismatch),
+        self.watch_map_after(None).await
+    }
+
+    /// For a store node whose disk has a signed `milestone`. Each map descends from the one before (M2).
+    pub async fn watch_map_after(
+        &self,
+        milestone: Option<Bytes>,
+    ) -> watch::Receiver<Arc<ShardMap>> {
+        let ask = move |known: Option<&ShardMap>| {
+            let (version, own) =
+                (known.map(ShardMap::version), known.and_then(ShardMap::milestone));
+            match own.map(Bytes::copy_from_slice).or_else(|| milestone.clone()) {
+                Some(shown) => Request::FollowMap(version, shown),
+                None => Request::WatchMap(version),
+            }
+        };
+        let update = |known: Option<&ShardMap>, answer| {
+            let patched = |delta| known.and_then(|old| old.patched(delta)).ok_or(Error::Mismatch);
+            match answer {
+                Success::Map(map) => Ok(*map),
+                Success::MapDelta(delta) => patched(delta),
+                Success::AttestedMap(map, lineage, signed) => {
+                    Ok(map.attested(lineage, (*signed).into()))
+                }
+                Success::AttestedDelta(delta, lineage, signed) => {
+                    Ok(patched(delta)?.attested(lineage, (*signed).into()))
+                }
+                _ => Err(Error::Mismatch),
+            }
         };
         self.follow(ask, update).await
     }
@@ -167,16 +192,16 @@ impl LedgerClient {
 
     async fn follow<T: Send + Sync + 'static>(
         &self,
-        ask: fn(Option<&T>) -> Request,
+        ask: impl Fn(Option<&T>) -> Request + Send + Sync + 'static,
         update: impl Fn(Option<&T>, Success) -> Result<T, Error> + Send + Sync + 'static,
     ) -> watch::Receiver<Arc<T>> {
-        self.follow_from(self.next(None, ask, &update).await, ask, update)
+        self.follow_from(self.next(None, &ask, &update).await, ask, update)
     }
 
     fn follow_from<T: Send + Sync + 'static>(
         &self,
         first: Arc<T>,
-        ask: fn(Option<&T>) -> Request,
+        ask: impl Fn(Option<&T>) -> Request + Send + Sync + 'static,
         update: impl Fn(Option<&T>, Success) -> Result<T, Error> + Send + Sync + 'static,
     ) -> watch::Receiver<Arc<T>> {
         let (sender, receiver) = watch::channel(first);
@@ -185,7 +210,7 @@ impl LedgerClient {
             loop {
                 let known = sender.borrow().clone();
                 tokio::select! {
-                    news = client.next(Some(&*known), ask, &update) => sender.send_replace(news),
+                    news = client.next(Some(&*known), &ask, &update) => sender.send_replace(news),
                     () = sender.closed() => return,
                 };
             }
@@ -215,7 +240,7 @@ impl LedgerClient {
     pub(crate) async fn next<T>(
         &self,
         known: Option<&T>,
-        ask: fn(Option<&T>) -> Request,
+        ask: impl Fn(Option<&T>) -> Request,
         update: &impl Fn(Option<&T>, Success) -> Result<T, Error>,
     ) -> Arc<T> {
         let mut warned = false;

@@ -9,6 +9,7 @@ mod calendar;
 pub mod deposit;
 pub mod keeping;
 pub mod limits;
+pub mod map;
 pub mod memory;
 pub mod milestone;
 pub mod payouts;

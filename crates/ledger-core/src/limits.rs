@@ -11,3 +11,5 @@ pub const DATES: usize = 1024;
 pub const DATE_ERROR_MS: u64 = 3_600_000;
 /// For this long after it has finished, a restore still gives way to one of a later date.
 pub const YOUNG_RESTORE_MS: u64 = 3_600_000;
+/// Versions of the map that wait to be kept, each for its own fact. Any more wait for the newest.
+pub const UNKEPT_MAPS: usize = 16;

@@ -11,7 +11,10 @@ use crate::keeping::{KEPT_SINCE, Rank};
 use crate::limits::YOUNG_RESTORE_MS;
 use crate::payouts::{Pause, Stub, Stubs, Tally};
 use crate::state::{Leaves, State};
-use crate::trail::Step;
+use crate::trail::{ShortStep, Step, Steps};
+
+/// What a ledger has lost whose trail lacks a step.
+pub const TRAILED: &str = "a change of the shard map, a setting of payouts or a notice";
 
 /// Fields are only ever added at the end, where 0.3.1 passes them by.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,7 +29,7 @@ pub struct Milestone {
     settings: u64,
     pub notices: Extent,
     pub map: Version,
-    step: Option<Step>,
+    step: Option<ShortStep>,
     /// The last of the tally, which shows a loss even after others have made up the number.
     last_stub: Option<Stub>,
     keepsake: Option<Keepsake>,
@@ -40,6 +43,7 @@ struct Keepsake {
     /// Deposits are confirmed before a head holds them.
     deposits: u64,
     root: Root,
+    step: Step,
 }
 
 impl Milestone {
@@ -50,6 +54,7 @@ impl Milestone {
             rank: (!state.is_recovering()).then_some((keeping.began, keeping.facts)),
             deposits,
             root: state.root_if_known(deposits).expect("the frontier gives it"),
+            step: state.added.whole_trail.last,
         };
         Self {
             history: state.history,
@@ -146,19 +151,18 @@ impl State {
             _ if other.rank().is_some_and(|(began, _)| began != self.added.keeping.began) => {
                 Some("a restore")
             }
-            _ if other.step.is_some_and(|step| self.added.trail.contradicts(step)) => {
-                Some("a change of the shard map, a setting of payouts or a notice")
-            }
+            _ if other.step.is_some_and(|step| self.added.trail.contradicts(step)) => Some(TRAILED),
             _ => None,
         })
     }
 
-    /// As [`Self::lacks`], and the lists show a deposit or a redemption that others have outnumbered.
+    /// As [`Self::lacks`], and the lists show a deposit, a redemption or a step that others have outnumbered.
     pub fn lacks_in(
         &self,
         other: &Milestone,
         leaves: &impl Leaves,
         stubs: &impl Stubs,
+        steps: &impl Steps,
     ) -> io::Result<Option<&'static str>> {
         let lost = self.lacks(other);
         if lost.is_some() || self.history != other.history {
@@ -169,7 +173,10 @@ impl State {
         {
             return Ok(Some("a redemption or a void"));
         }
-        let Some(Keepsake { deposits, root, .. }) = other.keepsake else { return Ok(None) };
+        let Some(Keepsake { deposits, root, step, .. }) = other.keepsake else { return Ok(None) };
+        if !self.added.whole_trail.has_passed(step, steps)? {
+            return Ok(Some(TRAILED));
+        }
         let own = self.root_if_known(deposits).map_or_else(|| leaves.root_at(deposits), Ok)?;
         Ok((own != root).then_some("a deposit"))
     }

@@ -15,8 +15,9 @@ use serde::{Deserialize, Serialize};
 use crate::deposit::{CodeState, DepositRefusal, Payment, PaymentsHash, Receipt, Totals};
 use crate::keeping::{self, KEPT_SINCE, Keeping};
 use crate::limits::{DATE_ERROR_MS, DATES, TICK_MS};
+use crate::map::MapFacts;
 use crate::payouts::{self, AppendStubs, Now, Pause, Payouts, Verdict};
-use crate::trail::Trail;
+use crate::trail::{ShortTrail, Trail};
 use crate::{Calendar, FIRST_FORMAT, FORMAT, Format};
 
 /// The deposits themselves, which are the only part of the state that grows.
@@ -198,8 +199,13 @@ pub struct Added {
     #[serde(skip_serializing_if = "is_zero")]
     pub payout_settings: u64,
     /// Since then too.
+    #[serde(skip_serializing_if = "ShortTrail::is_empty")]
+    pub trail: Arc<ShortTrail>,
+    /// Since format 4. Whoever applies an entry must store its last step, if that is new.
     #[serde(skip_serializing_if = "Trail::is_empty")]
-    pub trail: Arc<Trail>,
+    pub whole_trail: Trail,
+    #[serde(skip_serializing_if = "MapFacts::is_unused")]
+    pub map_facts: MapFacts,
 }
 
 fn is_zero(count: &u64) -> bool {
@@ -260,7 +266,7 @@ impl State {
         let head = Head { height: 0, root: frontier.root(), size: 0, epoch: 1, checkpoint: 0 };
         let mut added = Added::default();
         added.payouts.record_tellings_from(0);
-        Self {
+        let mut founded = Self {
             deployment: deployment.id(),
             history,
             first_version: map.version(),
@@ -274,7 +280,9 @@ impl State {
             map: Arc::new(map),
             format: FORMAT,
             added,
-        }
+        };
+        founded.note_map();
+        founded
     }
 
     /// A new history that goes on from this one and from `heads`, which are in order and end with this
@@ -442,9 +450,12 @@ impl State {
             |it: &Self| (it.map.version(), it.added.payout_settings, it.added.chain.extent());
         let (before, facts) = (counts(self), self.facts());
         let outcome = self.take(change, leaves, stubs)?;
-        // Members of format 2 keep no trail.
-        if self.format >= 3 && counts(self) != before {
-            Arc::make_mut(&mut self.added.trail).add(change);
+        self.note_map();
+        match self.format {
+            _ if counts(self) == before => {}
+            KEPT_SINCE.. => self.added.whole_trail.add(change),
+            3 => Arc::make_mut(&mut self.added.trail).add(change),
+            _ => {}
         }
         self.count_facts(facts);
         Ok(outcome)

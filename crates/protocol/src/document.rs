@@ -20,6 +20,7 @@ pub enum Document {
     Voucher,
     Record,
     Milestone,
+    ShardMap,
 }
 
 impl Document {
@@ -68,6 +69,7 @@ impl Document {
             Self::Voucher => b"quietmeter voucher",
             Self::Record => b"quietmeter record",
             Self::Milestone => b"quietmeter milestone",
+            Self::ShardMap => b"quietmeter shard map",
         };
         [tag, &deployment.0, &[VERSION], content].concat()
     }

@@ -96,6 +96,12 @@ pub enum Command {
 }
 
 impl Command {
+    /// Whether it only describes nodes, and touches no shard. A ledger that waits for shard 0's nodes takes
+    /// these, since one of those may need a new address (M3).
+    pub fn only_describes(&self) -> bool {
+        matches!(self, Self::Add(_) | Self::Drain(_) | Self::SetRoundTrips(_))
+    }
+
     /// The first of the ledger's formats that has this command.
     pub fn format(&self) -> u16 {
         match self {
@@ -131,9 +137,6 @@ impl ShardMap {
         let mut next = self.version + 1;
         let changed = match command {
             Command::Keep(version) => self.keep(*version, next),
-            Command::Resume(at_least) if at_least >> (VERSION_BITS - 1) > 0 => {
-                return Err(Refusal::Invalid("the date is centuries ahead".into()));
-            }
             Command::Resume(at_least) => self.leap(*at_least, next).map(|end| next = end).is_some(),
             Command::Start { node, .. } if self.wants_showing(*node) => {
                 let cause = "a start must show the ledger its disk: upgrade the node";

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::limits::{GAPS, UNKEPT_CHANGES};
+use crate::limits::{GAPS, UNKEPT_CHANGES, VERSION_BITS};
 use crate::{Bench, Command, NodeId, Refusal, ShardId, ShardMap, Version};
 
 /// Where a map comes from. Every copy has it.
@@ -100,29 +100,33 @@ impl ShardMap {
         self.announcements.contains_key(&shard)
     }
 
-    /// Whether anything waits for a [`Command::Keep`].
-    pub fn awaits_keeping(&self) -> bool {
-        self.gains_by_keeping(self.version)
+    /// Whether a change after `version` waits for a [`Command::Keep`].
+    pub fn awaits_keeping_since(&self, version: Version) -> bool {
+        self.awaits_keeping(version.max(self.lineage.kept.unwrap_or(self.version)), self.version)
     }
 
-    /// Keeping raises the version too, so it would never end if it were recorded for its own sake.
-    pub fn gains_by_keeping(&self, version: Version) -> bool {
-        let Some(kept) = self.lineage.kept else { return true };
-        let starts = self.nodes.iter().map(|node| node.incarnation);
+    /// Keeping raises the version too, so it would never end if every change waited for it.
+    fn awaits_keeping(&self, after: Version, up_to: Version) -> bool {
+        let views = self.shards.iter().map(|shard| shard.view_number);
+        let starts = self.nodes.iter().map(|node| node.incarnation).chain(views);
         let announcements = self.announcements.values().map(|(made, _)| *made);
-        let leap = self.lineage.gaps.last().map(|gap| gap.end);
-        let mut awaited =
-            starts.chain(announcements).chain(leap).chain([kept + UNKEPT_CHANGES / 8]);
-        awaited.any(|made| kept < made && made <= version)
+        let leaps = self.lineage.gaps.iter().map(|gap| gap.end);
+        up_to >= after + UNKEPT_CHANGES / 8
+            || starts.chain(announcements).chain(leaps).any(|made| after < made && made <= up_to)
     }
 
     /// Turns away what must wait for shard 0's nodes.
     pub(crate) fn check_unkept(&self, command: &Command) -> Result<(), Refusal> {
-        // No epoch begins until the last one is kept, so horizons cannot pile up.
-        let is_exempt =
-            matches!(command, Command::Keep(_) | Command::Resume(_) | Command::AnnounceHorizon(_));
-        let is_full = !self.is_kept(self.version.saturating_sub(UNKEPT_CHANGES / 2));
-        if !is_exempt && (self.is_resuming() || is_full) { Err(Refusal::Unkept) } else { Ok(()) }
+        let waits = match command {
+            // No epoch begins until the last one is kept, so horizons cannot pile up.
+            Command::Keep(_) | Command::Resume(_) | Command::AnnounceHorizon(_) => false,
+            _ if !self.is_kept(self.version.saturating_sub(UNKEPT_CHANGES * 3 / 4)) => true,
+            _ if command.only_describes() => false,
+            _ => {
+                self.is_resuming() || !self.is_kept(self.version.saturating_sub(UNKEPT_CHANGES / 2))
+            }
+        };
+        if waits { Err(Refusal::Unkept) } else { Ok(()) }
     }
 
     /// Announces an admission whose conditions hold in the shard's view. Returns whether that is news.
@@ -146,7 +150,8 @@ impl ShardMap {
     }
 
     pub(crate) fn keep(&mut self, version: Version, next: Version) -> bool {
-        if version > self.version || !self.gains_by_keeping(version) {
+        let version = version.min(self.version);
+        if self.lineage.kept.is_some_and(|kept| !self.awaits_keeping(kept, version)) {
             return false;
         }
         self.lineage.kept = Some(version);
@@ -176,6 +181,8 @@ impl ShardMap {
     /// has one [is in line with](Self::is_in_line_with) a version beyond it.
     pub(crate) fn leap(&mut self, at_least: Version, next: Version) -> Option<Version> {
         self.lineage.kept?;
+        // A date that is centuries ahead must leave room for later versions.
+        let at_least = at_least.min(1 << (VERSION_BITS - 2));
         let (gaps, end) = (&mut self.lineage.gaps, at_least.max(next + 2 * UNKEPT_CHANGES));
         gaps.push(next..end);
         gaps.drain(..gaps.len().saturating_sub(GAPS));

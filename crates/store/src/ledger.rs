@@ -28,13 +28,18 @@ pub struct Ledger {
 
 impl Ledger {
     /// Waits, for as long as it takes, until the ledger answers and its map has a node of this name.
-    pub async fn join(config: &Config, milestones: Milestones) -> (Self, NodeId) {
+    /// `noted` is the signed milestone of the disk's views.
+    pub async fn join(
+        config: &Config,
+        milestones: Milestones,
+        noted: Option<Vec<u8>>,
+    ) -> (Self, NodeId) {
         let Config { ledger: client, data_dir, address, .. } = config;
         let name = config.credentials.identity().name.as_str();
         // Before the node shows its epoch, or a restored ledger could reach a switch unawares (K4).
         let notices = data_dir.join("notices");
         client.return_notices(&notices).await;
-        let mut maps = client.watch_map().await;
+        let mut maps = client.watch_map_after(noted.map(Into::into)).await;
         let id = loop {
             if let Some(id) = maps.borrow_and_update().node_named(name) {
                 break id;

@@ -8,7 +8,7 @@ use anyhow::{Context, bail};
 use quietmeter_disk::{Disk, LockedDirectory, OpenError, Wake};
 use quietmeter_ledger_client::KeeperConfig;
 use quietmeter_protocol::Epoch;
-use quietmeter_store_core::Tenancy;
+use quietmeter_store_core::{Tenancy, noted_milestone};
 use quietmeter_transport::Rest;
 use tokio::sync::{Notify, watch};
 use tokio_util::sync::CancellationToken;
@@ -135,7 +135,8 @@ async fn start(
         tracing::warn!(?pause, "the last few starts did not last: waiting before this one");
         tokio::time::sleep(pause).await;
     }
-    let (ledger, id) = Ledger::join(config, milestones).await;
+    let noted = noted_milestone(&disk);
+    let (ledger, id) = Ledger::join(config, milestones, noted).await;
     let listener = listener.try_clone()?.try_into()?;
     Ok(Serving::new(id, disk, ledger, listener, config.credentials.clone(), epochs_ahead, tenancy))
 }

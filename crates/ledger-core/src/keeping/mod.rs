@@ -112,6 +112,7 @@ pub(crate) struct Facts {
     settings: u64,
     audit_failed: bool,
     seats: Seats,
+    map: Version,
 }
 
 impl Keeping {
@@ -217,6 +218,7 @@ impl State {
             .iter()
             .map(|it| it.until)
             .chain(former.iter().map(|(_, until)| *until))
+            .chain(self.added.map_facts.awaited())
             .any(|it| it <= kept)
     }
 
@@ -230,6 +232,7 @@ impl State {
             settings: self.added.payout_settings,
             audit_failed: self.added.audit_failed,
             seats: self.seats(),
+            map: self.added.map_facts.newest,
         }
     }
 
@@ -295,6 +298,7 @@ impl State {
             // Not before, since gateways have gone on in the last epoch that they were shown.
             self.announce_horizon();
         }
+        self.keep_map(facts);
     }
 
     fn adopt(

@@ -58,6 +58,7 @@ impl Ledger {
         let from = shard.seats[0].member.node;
         let mut map = (*self.0.map).clone();
         map.apply(&Command::Replace { shard: KEEPERS, from, to }).unwrap();
+        map.apply(&Command::Keep(map.version())).unwrap();
         let before = self.0.facts();
         self.0.map = map.into();
         self.0.count_facts(before);
@@ -166,8 +167,8 @@ fn a_milestone_shows_a_lost_deposit_that_no_root_held() {
     lost.deposit(1);
     let milestone = Milestone::of(&lost.0);
     for number in 2..5 {
-        assert!(fork.0.lacks_in(&milestone, &fork.1, &fork.2).unwrap().is_some());
-        assert_eq!(lost.0.lacks_in(&milestone, &lost.1, &lost.2).unwrap(), None);
+        assert!(fork.0.lacks_in(&milestone, &fork.1, &fork.2, &Vec::new()).unwrap().is_some());
+        assert_eq!(lost.0.lacks_in(&milestone, &lost.1, &lost.2, &Vec::new()).unwrap(), None);
         [&mut lost, &mut fork].into_iter().for_each(|ledger| ledger.deposit(number));
     }
 }

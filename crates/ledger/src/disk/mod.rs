@@ -10,6 +10,7 @@ pub mod simulated;
 mod stubs;
 #[cfg(test)]
 mod tests;
+mod trail;
 mod tree;
 mod trouble;
 

@@ -52,6 +52,7 @@ impl Mark {
         if state.format >= KEPT_SINCE {
             let keeping = &state.added.keeping;
             bytes.extend([keeping.facts, keeping.kept].into_iter().flat_map(u64::to_le_bytes));
+            bytes.extend(state.added.whole_trail.last.hash.to_le_bytes());
         }
         Self { index: applied.index(), hash: blake3::hash(&bytes).into() }
     }

@@ -89,7 +89,9 @@ pub async fn control(node: &Node, replica: &Replica) {
                 let steps = mover.plan(&map, &liveness, began.elapsed());
                 at_rest_with = facts.filter(|_| steps.is_empty() && mover.is_idle());
                 report(Some((&map, &liveness)));
-                join_all(steps.into_iter().map(|step| take(replica, &map, step))).await;
+                if !steps.is_empty() && replica.check_map_is_open().await.is_ok() {
+                    join_all(steps.into_iter().map(|step| take(replica, &map, step))).await;
+                }
             }
         }
     }
@@ -102,6 +104,8 @@ async fn take(replica: &Replica, map: &ShardMap, step: Command) {
     let outcome = replica.commit(Change::Map(step)).await;
     let has_moved =
         || replica.applied().state.map.shard(shard).is_some_and(|it| it.seat_of(to).is_some());
+    // It is only announced at first (M4).
+    replica.applied_when(CONTROL_EVERY, |it| !it.state.map.is_announced(shard)).await;
     if matches!(outcome, Ok(Outcome::Map(Ok(_)))) && has_moved() {
         let name = |id| map.node(id).map(|store| store.spec.name.as_str());
         tracing::info!(%shard, from = name(from), to = name(to), "moved a seat");

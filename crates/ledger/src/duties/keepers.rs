@@ -11,11 +11,13 @@ use metrics::gauge;
 use parking_lot::Mutex;
 use quietmeter_ledger_client::message::Failure;
 use quietmeter_ledger_core::keeping::{Entry, Hearing, Keeper, Ruling, Wait};
+use quietmeter_ledger_core::map::MapGate;
 use quietmeter_ledger_core::state::{Change, State};
 use quietmeter_shardmap::majority;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
+use crate::duties::calendar::date;
 use crate::limits::{
     HEARING, KEEPER_SILENCE, KEPT_ENTRY_DELAY, KEPT_WITHIN, PEER_CALL, PEER_POLL, RETRY,
     TOUCH_EVERY,
@@ -25,13 +27,18 @@ use crate::raft::replica::Replica;
 
 pub struct Keepers {
     pub hearing: watch::Sender<Hearing>,
+    pub map_gate: Mutex<MapGate>,
     /// When each store node was last heard, and whether its release can keep.
     callers: Mutex<BTreeMap<String, (Instant, bool)>>,
 }
 
 impl Keepers {
     pub fn new(is_new: bool) -> Self {
-        Self { hearing: watch::Sender::new(Hearing::new(is_new)), callers: Mutex::default() }
+        Self {
+            hearing: watch::Sender::new(Hearing::new(is_new)),
+            map_gate: Mutex::default(),
+            callers: Mutex::default(),
+        }
     }
 
     /// Call it once the ledger is known to have all that the store node shows. One of 0.3.1 is no `keeper`.
@@ -123,12 +130,18 @@ impl Replica {
     /// The one way in which a node ends its wait on its own evidence. It commits `entry` first.
     pub async fn end_wait(&self, entry: Option<Entry>) -> Result<(), Failure> {
         self.account_for_shown().await?;
+        let resumption = self.current().await?.state.resumption(entry.as_ref(), date());
         if let Some(entry) = entry {
             self.forward(Change::Keeping(entry)).await?;
             if self.current().await?.state.is_recovering() {
                 return Err(unavailable("the restored ledger does not have all of that list"));
             }
         }
+        for change in resumption {
+            self.forward(change).await?;
+        }
+        // No keeper and no watcher may be given a state from before those.
+        self.current().await?;
         self.keepers.hearing.send_modify(Hearing::end);
         Ok(())
     }

@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use quietmeter_ledger_client::limits::WATCH_HOLD;
 use quietmeter_ledger_client::message::{Failure, Format, Response, Success};
 use quietmeter_ledger_core::keeping::{KEPT_SINCE, Record};
+use quietmeter_ledger_core::map::MapMilestone;
 use quietmeter_ledger_core::milestone::Milestone;
 use quietmeter_transport::{Identity, Role};
 use tokio::sync::watch;
@@ -33,11 +34,18 @@ struct Signed {
     record: Option<Bytes>,
 }
 
+/// What a witness has shown.
+#[derive(Clone, PartialEq)]
+enum Shown {
+    Ledger(Box<Milestone>),
+    Map(MapMilestone),
+}
+
 #[derive(Default)]
 pub struct Witnesses {
     newest: watch::Sender<Option<Arc<Signed>>>,
     /// What each witness has shown that this node did not have then. It may only have been lagging.
-    unjudged: watch::Sender<BTreeMap<String, Milestone>>,
+    unjudged: watch::Sender<BTreeMap<String, Shown>>,
     /// Recent ones of this history that need no second look, which would hash a tile of deposits.
     passed: Mutex<VecDeque<Milestone>>,
 }
@@ -49,6 +57,11 @@ impl Witnesses {
             |it: &Arc<Signed>| it.record.is_some() && it.applied.state.added.keeping.facts >= facts;
         let signed = self.newest_when(limit, has_them).await?;
         Some((signed.record.clone()?, signed.applied.clone()))
+    }
+
+    /// A state that a majority has worked out, with a map of at least this version, if there is one within `limit`.
+    pub async fn map_with(&self, version: u64, limit: Duration) -> Option<Arc<Applied>> {
+        Some(self.newest_when(limit, |it| it.milestone.map >= version).await?.applied.clone())
     }
 
     async fn newest_when(
@@ -77,6 +90,26 @@ pub fn verified(node: &Node, signed: &[u8]) -> Result<Milestone, Failure> {
 
 /// Succeeds only if the ledger has all of what `witness` shows. If a majority lacks any, [`judge`] halts it.
 pub async fn check(node: &Node, witness: &str, shown: &Milestone) -> Result<(), Failure> {
+    check_shown(node, witness, &Shown::Ledger(shown.clone().into())).await
+}
+
+/// As [`check`], for the signed milestone of a map (M2).
+pub async fn check_map(node: &Node, witness: &str, signed: &[u8]) -> Result<MapMilestone, Failure> {
+    let id = node.replica()?.applied().state.deployment;
+    let shown = MapMilestone::verify(signed, &id, &node.config.deployment);
+    let shown = shown.ok_or_else(|| refused("this ledger has signed no such map"))?;
+    check_shown(node, witness, &Shown::Map(shown.clone())).await.map(|()| shown)
+}
+
+/// From a ledger node that is about to halt. This one judges for itself.
+pub async fn pass_on(node: &Node, witness: &str, signed: &[u8]) -> Result<(), Failure> {
+    match verified(node, signed) {
+        Ok(shown) => check(node, witness, &shown).await,
+        Err(_) => check_map(node, witness, signed).await.map(drop),
+    }
+}
+
+async fn check_shown(node: &Node, witness: &str, shown: &Shown) -> Result<(), Failure> {
     let replica = node.replica()?;
     if replica.lacks(replica.applied(), shown).await?.is_none() {
         return Ok(());
@@ -85,7 +118,12 @@ pub async fn check(node: &Node, witness: &str, shown: &Milestone) -> Result<(), 
         .witnesses
         .unjudged
         .send_modify(|all| drop(all.insert(witness.to_owned(), shown.clone())));
-    let caught_up = replica.applied_when(RETRY, |it| it.state.lacks(shown).is_none()).await;
+    let caught_up = match shown {
+        Shown::Ledger(shown) => {
+            replica.applied_when(RETRY, |it| it.state.lacks(shown).is_none()).await
+        }
+        Shown::Map(_) => None,
+    };
     let applied = match caught_up {
         Some(applied) => applied,
         None => replica.current().await?,
@@ -140,7 +178,11 @@ pub async fn judge(node: &Node, replica: &Replica) {
         }
     };
     // The others may be out of every witness's reach, and would go on without this node.
-    let signed = shown.sign(&node.config.head_key, &replica.applied().state.deployment);
+    let (key, id) = (&node.config.head_key, &replica.applied().state.deployment);
+    let signed = match shown {
+        Shown::Ledger(shown) => shown.sign(key, id),
+        Shown::Map(shown) => shown.sign(key, id),
+    };
     let request = PeerRequest::Witness(witness.clone(), signed.into());
     node.peers.poll(replica.members(), &request, PEER_POLL).count().await;
     let _ = node.rolled_back.set(format!(
@@ -189,7 +231,7 @@ impl Replica {
     }
 
     /// A witness, what it has shown, and what a majority lacks of that. It forgets what is accounted for.
-    async fn find_loss(&self) -> Result<Option<(String, Milestone, &'static str)>, Failure> {
+    async fn find_loss(&self) -> Result<Option<(String, Shown, &'static str)>, Failure> {
         let unjudged = &self.witnesses.unjudged;
         let all = unjudged.borrow().clone();
         for (witness, shown) in all {
@@ -207,8 +249,18 @@ impl Replica {
     async fn lacks(
         &self,
         applied: Arc<Applied>,
-        shown: &Milestone,
+        shown: &Shown,
     ) -> Result<Option<&'static str>, Failure> {
+        let shown = &match shown.clone() {
+            Shown::Ledger(shown) => *shown,
+            Shown::Map(shown) if MapMilestone::of(&applied.state).as_ref() == Some(&shown) => {
+                return Ok(None);
+            }
+            Shown::Map(shown) => {
+                let read = move |disk: &Reading| applied.state.lacks_map(&shown, disk);
+                return self.disk.read(read).await.map_err(unavailable);
+            }
+        };
         let state = &applied.state;
         if state.history != shown.history {
             return Ok(state
@@ -218,7 +270,8 @@ impl Replica {
             return Ok(None);
         }
         let milestone = shown.clone();
-        let read = move |disk: &Reading| applied.state.lacks_in(&milestone, &disk.tree()?, disk);
+        let read =
+            move |disk: &Reading| applied.state.lacks_in(&milestone, &disk.tree()?, disk, disk);
         let lost = self.disk.read(read).await.map_err(unavailable)?;
         if lost.is_none() {
             self.witnesses.note_passed(shown.clone());

@@ -1,4 +1,4 @@
-//! Fetches the deposits and redemptions that a state covers and this disk lacks: for a snapshot, a rejoin or a backup.
+//! Fetches the deposits, redemptions and steps that a state covers and this disk lacks: for a snapshot, a rejoin or a backup.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -10,6 +10,7 @@ use quietmeter_ledger_client::PayoutQuestion;
 use quietmeter_ledger_client::message::{Failure, Request};
 use quietmeter_ledger_core::deposit::{Payment, PaymentsHash};
 use quietmeter_ledger_core::state::{AppendLeaves, Leaves, State};
+use quietmeter_ledger_core::trail::Trail;
 use tokio::sync::Mutex;
 
 use crate::disk::{Applied, Disk, Reading, Trouble, Writing};
@@ -21,6 +22,7 @@ pub enum Part {
     Leaves(Range<u64>),
     Payments(Range<u64>),
     Stubs(Range<u64>),
+    Steps(Range<u64>),
 }
 
 impl From<Part> for Request {
@@ -29,6 +31,7 @@ impl From<Part> for Request {
             Part::Leaves(range) => Self::BackupLeaves(range),
             Part::Payments(range) => Self::BackupPayments(range),
             Part::Stubs(range) => Self::Payouts(PayoutQuestion::Backup(range)),
+            Part::Steps(range) => Self::BackupSteps(range),
         }
     }
 }
@@ -39,6 +42,7 @@ impl From<Part> for PeerRequest {
             Part::Leaves(range) => Self::Leaves(range),
             Part::Payments(range) => Self::Payments(range),
             Part::Stubs(range) => Self::Stubs(range),
+            Part::Steps(range) => Self::Steps(range),
         }
     }
 }
@@ -73,6 +77,7 @@ impl Copier {
         fetch: impl Fn(Part) -> F,
     ) -> Result<(), Failure> {
         self.1.catch_up(disk, target, &fetch).await?;
+        copy_trail(disk, target.added.whole_trail, &fetch).await?;
         let (mut copied, head, target) = (self.0.lock().await, target.head(), Hashed::of(target));
         let own = disk.read(Reading::get::<Applied>).await.map_err(unavailable)?;
         let own = own.map(|own| Hashed::of(&own.state)).unwrap_or_default();
@@ -113,6 +118,43 @@ impl Copier {
     }
 }
 
+/// The trail is short beside the deposits, so a copy that breaks off begins again.
+async fn copy_trail<F: Future<Output = Result<Bytes, Failure>>>(
+    disk: &Disk,
+    target: Trail,
+    fetch: &impl Fn(Part) -> F,
+) -> Result<(), Failure> {
+    let own = disk.read(Reading::get::<Applied>).await.map_err(unavailable)?;
+    let own = own.map(|own| own.state.added.whole_trail).unwrap_or_default();
+    if own.last.count > target.last.count {
+        return Ok(());
+    }
+    // This disk's own steps may be a fork's.
+    for mut copied in [own, Trail::default()] {
+        while copied.last.count < target.last.count {
+            let from = copied.last.count;
+            let count = LEAVES_PER_MESSAGE.min(target.last.count - from);
+            let steps =
+                postcard::from_bytes::<Vec<u128>>(&fetch(Part::Steps(from..from + count)).await?);
+            let steps = steps.ok().filter(|steps| steps.len() as u64 == count);
+            let steps = steps.ok_or_else(|| unavailable("the copied trail is malformed"))?;
+            let write = move |disk: &Writing| {
+                for step in steps {
+                    let before = copied.last;
+                    copied.push(step);
+                    disk.note_step(before, copied.last)?;
+                }
+                Ok(copied)
+            };
+            copied = disk.write(write).await.map_err(unavailable)?;
+        }
+        if copied == target {
+            return Ok(());
+        }
+    }
+    Err(unavailable("the copied trail does not lead to the expected hash"))
+}
+
 /// `None` if a code comes a second time after the `published` deposits, which stand as they are.
 fn append(
     disk: &Writing,
@@ -135,7 +177,8 @@ fn append(
 
 /// The other end of a copy.
 pub async fn serve_part(disk: &Disk, part: Part) -> Result<Bytes, Failure> {
-    let (Part::Leaves(range) | Part::Payments(range) | Part::Stubs(range)) = &part;
+    let (Part::Leaves(range) | Part::Payments(range) | Part::Stubs(range) | Part::Steps(range)) =
+        &part;
     let end = range.end;
     if range.is_empty() || end - range.start > LEAVES_PER_MESSAGE {
         return Err(refused(format!("ask for 1 to {LEAVES_PER_MESSAGE} deposits at a time")));
@@ -143,12 +186,16 @@ pub async fn serve_part(disk: &Disk, part: Part) -> Result<Bytes, Failure> {
     let read = move |disk: &Reading| {
         let size = disk.get::<Applied>()?.map_or(0, |Applied { state, .. }| match part {
             Part::Stubs(_) => state.added.payouts.tally.count,
+            Part::Steps(_) => state.added.whole_trail.last.count,
             _ => state.frontier.size(),
         });
         let bytes = || match part {
             Part::Leaves(range) => disk.tree()?.leaves(range),
             Part::Payments(range) => {
                 postcard::to_stdvec(&disk.tree()?.payments(range)?).map_err(io::Error::other)
+            }
+            Part::Steps(range) => {
+                postcard::to_stdvec(&disk.steps(range)?).map_err(io::Error::other)
             }
             Part::Stubs(range) => {
                 postcard::to_stdvec(&disk.stubs(range)?).map_err(io::Error::other)

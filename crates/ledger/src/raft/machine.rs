@@ -48,6 +48,7 @@ pub fn apply(
     let mut outcomes = Vec::new();
     for Entry { log_id, payload } in entries {
         applied.last = Some(log_id);
+        let step = applied.state.added.whole_trail.last;
         let outcome = match payload {
             EntryPayload::Blank => Outcome::Done,
             EntryPayload::Normal(change) => applied.state.apply(&change, &mut tree, disk)?,
@@ -56,6 +57,7 @@ pub fn apply(
                 Outcome::Done
             }
         };
+        disk.note_step(step, applied.state.added.whole_trail.last)?;
         outcomes.push((outcome, Mark::of(applied)));
     }
     tree.finish()?;

@@ -68,6 +68,8 @@ pub enum PeerRequest {
     Witness(String, Bytes),
     /// Succeeds if the node has heard enough store nodes, and the ledger has all that it was shown.
     Witnessed,
+    /// As `Payments`, for the steps of the trail.
+    Steps(Range<u64>),
 }
 
 impl PeerRequest {
@@ -79,6 +81,7 @@ impl PeerRequest {
             }
             Self::Snapshot { applied, .. } => applied.state.format,
             Self::Propose(change) => change.format(),
+            Self::Steps(_) => 4,
             _ => OLDEST_SPOKEN,
         }
     }

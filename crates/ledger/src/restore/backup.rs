@@ -7,7 +7,7 @@ use futures_util::TryFutureExt;
 use quietmeter_credit::tree::{Frontier, Tiles};
 use quietmeter_ledger_client::message::{Request, Success};
 use quietmeter_ledger_client::{Error, LedgerClient};
-use quietmeter_ledger_core::milestone::Milestone;
+use quietmeter_ledger_core::milestone::{Milestone, TRAILED};
 use quietmeter_ledger_core::state::State;
 
 use crate::disk::{Applied, Disk, Purpose, Reading};
@@ -71,7 +71,19 @@ async fn lost_since(
             return Ok(Some("a deposit"));
         }
     }
-    Ok(now.lacks(&Milestone::of(old)).filter(|_| now.deployment == old.deployment))
+    let lost = now.lacks(&Milestone::of(old)).filter(|_| now.deployment == old.deployment);
+    let step = old.added.whole_trail.last;
+    if lost.is_some() || !is_same_history || step.count == 0 {
+        return Ok(lost);
+    } else if step.count > now.added.whole_trail.last.count {
+        return Ok(Some(TRAILED));
+    }
+    let Success::Backup(own) =
+        ledger.call(&Request::BackupSteps(step.count - 1..step.count)).await?
+    else {
+        bail!(Error::Mismatch)
+    };
+    Ok((postcard::from_bytes::<Vec<u128>>(&own)? != [step.hash]).then_some(TRAILED))
 }
 
 /// The file gets its name once it is whole. Half of one, left by a full disk, would stop every retry.

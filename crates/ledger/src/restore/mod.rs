@@ -189,8 +189,12 @@ fn fund_again(state: &State, deposits: impl Iterator<Item = (Leaf, Option<Paymen
 async fn apply(disk: &Disk, mut state: State, changes: Vec<Change>) -> Result<(State, Outcome)> {
     let write = move |disk: &Writing| {
         let mut tree = disk.tree()?;
-        let last =
-            changes.iter().try_fold(Outcome::Done, |_, it| state.apply(it, &mut tree, disk))?;
+        let mut last = Outcome::Done;
+        for change in &changes {
+            let step = state.added.whole_trail.last;
+            last = state.apply(change, &mut tree, disk)?;
+            disk.note_step(step, state.added.whole_trail.last)?;
+        }
         tree.finish().map(|()| (state, last))
     };
     Ok(disk.write(write).await?)

@@ -10,21 +10,21 @@ use quietmeter_ledger_client::limits::WATCH_HOLD;
 use quietmeter_ledger_client::message::{Failure, Format, Request, Response, Success};
 use quietmeter_ledger_client::{Phase, Status};
 use quietmeter_ledger_core::deposit::Order;
-use quietmeter_ledger_core::state::{Change, Outcome, State};
+use quietmeter_ledger_core::keeping::KEPT_SINCE;
+use quietmeter_ledger_core::state::{Change, State};
 use quietmeter_protocol::{Extent, Head};
-use quietmeter_shardmap::limits::MAX_SHARDS;
-use quietmeter_shardmap::{Command, Version};
+use quietmeter_shardmap::Command;
 use quietmeter_transport::{Identity, Role};
 
 use super::deposit::{check_code, deposit};
-use super::{keepers, notices, payouts, showing};
+use super::{keepers, map, notices, payouts};
 use crate::disk::{Applied, Reading};
 use crate::duties::controller::liveness;
 use crate::duties::{sealing, witness};
 use crate::limits::TOUCH_LASTS;
 use crate::node::Node;
 use crate::raft::copy::{Part, serve_part};
-use crate::raft::peers::{mismatch, refused, unavailable};
+use crate::raft::peers::{refused, unavailable};
 use crate::raft::rejoin;
 
 fn is_allowed(role: Role, request: &Request) -> bool {
@@ -36,7 +36,9 @@ fn is_allowed(role: Role, request: &Request) -> bool {
         Request::Keeper(question) => keepers::is_allowed(role, question),
         Request::DiskMark(_) => role == Role::Store,
         Request::Payouts(question) => payouts::is_allowed(role, question),
-        Request::WatchMap(_) | Request::OfferNotices(_) => role != Role::Billing,
+        Request::WatchMap(_) | Request::FollowMap(..) | Request::OfferNotices(_) => {
+            role != Role::Billing
+        }
         Request::Deposit(_) | Request::CheckCode(_) | Request::Totals => {
             matches!(role, Role::Operator | Role::Billing)
         }
@@ -68,6 +70,7 @@ fn is_allowed(role: Role, request: &Request) -> bool {
         | Request::Switch { .. }
         | Request::BackupState
         | Request::BackupLeaves(_)
+        | Request::BackupSteps(_)
         | Request::BackupPayments(_) => role == Role::Operator,
     }
 }
@@ -95,8 +98,10 @@ pub async fn answer(
         }
         Request::CheckCode(code) => check_code(&node, code).await.map(Success::Code),
         Request::Totals => Ok(Success::Totals(node.replica()?.agreed().await?.state.totals())),
-        Request::Status => status(&node).await.map(|status| Success::Status(status.into())),
-        Request::Change(command) => change_map(&node, &caller, command).await.map(Success::Changed),
+        Request::Status => status(&node, format).await.map(|status| Success::Status(status.into())),
+        Request::Change(command) => {
+            map::change(&node, &caller, command).await.map(Success::Changed)
+        }
         Request::WatchHeads(known) => watch_heads(&node, known).await,
         Request::Witness(shown) => witness::answer(&node, &caller, format, shown).await,
         Request::Keeper(question) => keepers::answer(&node, &caller.name, question).await,
@@ -107,8 +112,13 @@ pub async fn answer(
         Request::Switch { generation, at_once } => {
             notices::switch(&node, generation, at_once).await.map(Success::Notices)
         }
-        Request::WatchMap(known) => watch_map(&node, known).await,
+        Request::WatchMap(known) => map::watch(&node, format, known, None).await,
+        Request::FollowMap(known, shown) => {
+            let shown = witness::check_map(&node, &caller.name, &shown).await?;
+            map::watch(&node, format, known, Some(shown)).await
+        }
         Request::DiskMark(report) => {
+            node.replica()?.check_map_is_open().await?;
             super::marks::answer(&node, &caller, report).await.map(Success::DiskMark)
         }
         Request::SealingKeys(asked) => sealing::for_gateway(&node, asked).map(Success::SealingKeys),
@@ -140,55 +150,30 @@ pub async fn answer(
         Request::BackupLeaves(range) => {
             serve_part(&node.disk, Part::Leaves(range)).await.map(Success::Backup)
         }
+        Request::BackupSteps(range) => {
+            serve_part(&node.disk, Part::Steps(range)).await.map(Success::Backup)
+        }
         Request::BackupPayments(range) => {
             serve_part(&node.disk, Part::Payments(range)).await.map(Success::Backup)
         }
     }
 }
 
-async fn status(node: &Node) -> Result<Status, Failure> {
+async fn status(node: &Node, format: Format) -> Result<Status, Failure> {
     let replica = node.replica()?;
     let state = &replica.current().await?.state;
+    let map = (*state.map).clone();
     Ok(Status {
         head: state.shown_heads().back().copied().unwrap_or(state.head()),
         totals: state.totals(),
         members: replica.members(),
-        map: (*state.map).clone(),
+        map: if format < KEPT_SINCE { map.without_lineage() } else { map },
         liveness: liveness(node, replica, &state.map, Duration::MAX).await,
     })
 }
 
-async fn change_map(node: &Node, caller: &Identity, command: Command) -> Result<Version, Failure> {
-    let replica = node.replica()?;
-    let (about, reports) = match &command {
-        Command::Start { node, .. } => (Some(*node), 0),
-        Command::Observe { member, shards } => (Some(member.node), shards.len()),
-        Command::Unbench { member, seats } => (Some(member.node), seats.len()),
-        Command::Show { node, showing, .. } => (Some(*node), showing.holdings.len()),
-        Command::CaughtUp { member, shards } => (Some(member.node), shards.len()),
-        Command::Closed { member, shards } => (Some(member.node), shards.len()),
-        Command::Add(spec) => spec.check().map(|()| (None, 0)).map_err(refused)?,
-        _ => (None, 0),
-    };
-    if reports > MAX_SHARDS as usize {
-        return Err(refused(format!("a report covers at most {MAX_SHARDS} shards")));
-    }
-    // A name never changes its number, so an old map is as good as any unless it lacks the name.
-    let is_caller = |applied: &Applied| applied.state.map.node_named(&caller.name) == about;
-    if about.is_some() && !is_caller(&replica.applied()) && !is_caller(&*replica.current().await?) {
-        return Err(refused(format!("{} may speak only for itself", caller.name)));
-    }
-    if let Command::Show { showing, .. } = &command {
-        showing::screen(replica, showing).await?;
-    }
-    match replica.propose(Change::Map(command)).await? {
-        Outcome::Map(outcome) => outcome.map_err(refused),
-        _ => Err(mismatch()),
-    }
-}
-
 /// For a new watcher, the current state. For an old one, the first with news, if it comes soon.
-async fn news(
+pub async fn news(
     node: &Node,
     is_new_watcher: bool,
     has_news: impl Fn(&State) -> bool,
@@ -230,18 +215,6 @@ async fn watch_heads(node: &Node, known: Option<Head>) -> Response {
 async fn watch_notices(node: &Node, known: Extent) -> Response {
     let applied = news(node, false, |state| state.shown_chain().extent().exceeds(known)).await?;
     Ok(applied.map_or(Success::Done, |it| Success::Notices(it.state.shown_chain().clone())))
-}
-
-async fn watch_map(node: &Node, known: Option<Version>) -> Response {
-    let has_news = |state: &State| Some(state.map.version()) > known;
-    let Some(applied) = news(node, known.is_none(), has_news).await? else {
-        return Ok(Success::Done);
-    };
-    let state = &applied.state;
-    Ok(match known.filter(|known| *known >= state.first_version) {
-        Some(known) => Success::MapDelta(state.map.delta_since(known)),
-        None => Success::Map(Box::new(state.map.for_watchers())),
-    })
 }
 
 async fn tile(node: &Node, name: &str) -> Result<Option<Bytes>, Failure> {

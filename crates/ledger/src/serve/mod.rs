@@ -4,11 +4,11 @@ pub mod billing;
 mod client;
 mod deposit;
 mod keepers;
+mod map;
 pub mod marks;
 pub mod notices;
 mod payouts;
 mod peer;
-mod showing;
 
 use std::future::ready;
 use std::sync::Arc;

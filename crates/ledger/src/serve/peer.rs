@@ -40,6 +40,9 @@ pub async fn answer(node: Arc<Node>, format: Format, (history, request): PeerCal
         PeerRequest::Stubs(range) => {
             PeerAnswer::Leaves(serve_part(&node.disk, Part::Stubs(range)).await?)
         }
+        PeerRequest::Steps(range) => {
+            PeerAnswer::Leaves(serve_part(&node.disk, Part::Steps(range)).await?)
+        }
         PeerRequest::Append(request) if replica()?.doubts.shuns(request.vote.leader_id.term) => {
             return Err(unavailable("this node wants another leader"));
         }
@@ -84,9 +87,7 @@ pub async fn answer(node: Arc<Node>, format: Format, (history, request): PeerCal
         }
         PeerRequest::Suspect(term) => PeerAnswer::Seconded(replica()?.second(term).await),
         PeerRequest::Witness(name, shown) => {
-            witness::check(&node, &name, &witness::verified(&node, &shown)?)
-                .await
-                .map(|()| PeerAnswer::Noted)?
+            witness::pass_on(&node, &name, &shown).await.map(|()| PeerAnswer::Noted)?
         }
         PeerRequest::Witnessed if replica()?.keepers.are_awaited() => {
             return Err(unavailable("this node waits for the keepers too"));

@@ -10,6 +10,7 @@ mod payouts;
 mod peers;
 mod replays;
 mod returns;
+mod rollback;
 mod searches;
 mod support;
 mod thin;

@@ -115,9 +115,7 @@ pub struct Cluster {
     pub maps: watch::Receiver<Arc<ShardMap>>,
     ledger_nodes: Vec<Running>,
     ledger_peers: Vec<Peer>,
-    deployment: Deployment,
-    scrub_interval: Duration,
-    epochs_ahead: u32,
+    plan: Plan,
     dir: TempDir,
 }
 
@@ -128,25 +126,8 @@ impl Cluster {
         let (authority, dir) = (Authority::generate().unwrap(), TempDir::new().unwrap());
         let peer = |index| Peer { name: format!("ledger-{index}"), address: free_address() };
         let ledger_peers: Vec<Peer> = (0..3).map(peer).collect();
-        let start_ledger = |peer: &Peer| {
-            let config = quietmeter_ledger::Config {
-                moved: tokio::sync::watch::channel(Vec::new()).1,
-                credentials: authority.credentials(&peer.name, Role::Ledger).unwrap(),
-                listen: peer.address.clone(),
-                billing_listen: None,
-                peers: ledger_peers.clone(),
-                data_dir: dir.path().join(&peer.name),
-                deployment: deployment(&plan),
-                head_key: HeadKey::from_seed(&HEAD_SEED),
-                root_interval: Duration::from_millis(100),
-                replace_after: plan.replace_after,
-                deposits: Money::ZERO..=Money::MAX,
-                scrub_interval: Duration::from_hours(1),
-                threads: 1,
-            };
-            Running::spawn(|ready, shutdown| quietmeter_ledger::run(config, ready, shutdown))
-        };
-        let ledger_nodes = ledger_peers.iter().map(start_ledger).collect();
+        let config = |node| ledger_config(&plan, &authority, &ledger_peers, &dir, node);
+        let ledger_nodes = (0..3).map(config).map(run_ledger).collect();
 
         let operator = authority.credentials("operator", Role::Operator).unwrap();
         let ledger = LedgerClient::new(operator, ledger_peers.clone()).with_patience(PATIENCE);
@@ -160,7 +141,7 @@ impl Cluster {
         };
         let stores: Vec<Store> = (0..plan.stores).map(store).collect();
         let nodes = stores.iter().map(|store| store.spec.clone()).collect();
-        let Plan { replicas, shards, scrub_interval, .. } = plan;
+        let Plan { replicas, shards, .. } = plan;
         ledger.found(Topology { nodes, replicas, shards, round_trips: Vec::new() }).await.unwrap();
         let maps = ledger.watch_map().await;
 
@@ -172,9 +153,7 @@ impl Cluster {
             maps,
             ledger_nodes,
             ledger_peers,
-            deployment: deployment(&plan),
-            scrub_interval,
-            epochs_ahead: plan.epochs_ahead,
+            plan: plan.clone(),
             dir,
         };
         (0..plan.stores).for_each(|index| cluster.start_store(index));
@@ -198,9 +177,9 @@ impl Cluster {
             credentials,
             listen: self.stores[index].listen.clone(),
             address: spec.address.clone(),
-            deployment: self.deployment.clone(),
+            deployment: deployment(&self.plan),
             data_dir: self.data_dir(index),
-            scrub_interval: self.scrub_interval,
+            scrub_interval: self.plan.scrub_interval,
         }
     }
 
@@ -212,7 +191,13 @@ impl Cluster {
         let config = self.config(index);
         self.stores[index].running = Some(match self.devices.get(index) {
             Some(device) => Running::spawn(|ready, shutdown| {
-                quietmeter_store::run_on(device.mount(), self.epochs_ahead, config, ready, shutdown)
+                quietmeter_store::run_on(
+                    device.mount(),
+                    self.plan.epochs_ahead,
+                    config,
+                    ready,
+                    shutdown,
+                )
             }),
             None => Self::run(config),
         });
@@ -247,6 +232,14 @@ impl Cluster {
         self.start_store(index);
         self.ledger.change_map(Command::Add(spec)).await.unwrap();
         index
+    }
+
+    pub fn ledger_config(&self, node: usize) -> quietmeter_ledger::Config {
+        ledger_config(&self.plan, &self.authority, &self.ledger_peers, &self.dir, node)
+    }
+
+    pub fn start_ledger(&mut self) {
+        self.ledger_nodes = (0..3).map(|node| run_ledger(self.ledger_config(node))).collect();
     }
 
     pub async fn stop_ledger(&mut self) {
@@ -291,6 +284,35 @@ impl Cluster {
         let operator = self.credentials("operator", Role::Operator);
         quietmeter_store_client::audit(&operator, self.maps.clone()).await.unwrap()
     }
+}
+
+fn ledger_config(
+    plan: &Plan,
+    authority: &Authority,
+    peers: &[Peer],
+    dir: &TempDir,
+    node: usize,
+) -> quietmeter_ledger::Config {
+    let Peer { name, address } = &peers[node];
+    quietmeter_ledger::Config {
+        moved: watch::channel(Vec::new()).1,
+        credentials: authority.credentials(name, Role::Ledger).unwrap(),
+        listen: address.clone(),
+        billing_listen: None,
+        peers: peers.to_vec(),
+        data_dir: dir.path().join(name),
+        deployment: deployment(plan),
+        head_key: HeadKey::from_seed(&HEAD_SEED),
+        root_interval: Duration::from_millis(100),
+        replace_after: plan.replace_after,
+        deposits: Money::ZERO..=Money::MAX,
+        scrub_interval: Duration::from_hours(1),
+        threads: 1,
+    }
+}
+
+fn run_ledger(config: quietmeter_ledger::Config) -> Running {
+    Running::spawn(|ready, shutdown| quietmeter_ledger::run(config, ready, shutdown))
 }
 
 fn spec(index: usize, regions: usize) -> NodeSpec {
