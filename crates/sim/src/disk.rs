@@ -99,6 +99,8 @@ pub struct SimDisk {
     pub filed: Vec<(Slot, Settlement)>,
     /// What a reopening has given up. It may be settled again, under another epoch than this disk has it in.
     pub given_up: Vec<Slot>,
+    /// What the node has synced as one of the ledger's keepers.
+    pub(crate) kept: Option<Box<crate::world::Kept>>,
 }
 
 fn totals(settlements: &[Entry]) -> Totals {
@@ -188,6 +190,7 @@ impl SimDisk {
             batch: 2,
             filed: Vec::new(),
             given_up: Vec::new(),
+            kept: None,
         }
     }
 

@@ -1,8 +1,9 @@
-//! Tests the nullifier store's production cores under every fault that they are meant to survive.
+//! Tests the production cores of the store and the ledger under every fault that they are meant to survive.
 //!
 //! The simulator ([`run`]) plays whole clusters from a seed. The [`model`] tries every order of
 //! events for one nullifier. [`planted`] shows that they can fail, by breaking the store on purpose.
 
+mod books;
 mod checker;
 mod cli;
 mod dice;
@@ -24,6 +25,9 @@ pub use disk::SimDisk;
 pub use profile::{Fault, Profile, Weather};
 pub use report::{Counts, Report, Violation};
 use world::World;
+
+/// From this seed on, runs have the whole ledger, which restarts, goes back and is restored.
+pub const ROLLBACK_SEEDS: u64 = 1_000_000_000;
 
 /// Runs each seed, on all cores. A seed decides everything about its run.
 pub fn run(seeds: Range<u64>) -> Report {
@@ -51,7 +55,11 @@ pub fn run_one(seed: u64, profile: Option<Profile>, trace: bool) -> Report {
     // Every fifth seed is an extra, so that those leave all the other runs as they are.
     let is_extra = seed % 5 == 4;
     let mut dice = Dice::new(if is_extra { !seed } else { seed - seed / 5 });
-    let draw = if is_extra { Profile::draw_extra } else { Profile::draw };
+    let draw = match seed {
+        ROLLBACK_SEEDS.. => Profile::draw_with_rollbacks,
+        _ if is_extra => Profile::draw_extra,
+        _ => Profile::draw,
+    };
     let profile = profile.unwrap_or_else(|| draw(&mut dice));
     if trace {
         println!("{profile:?}");

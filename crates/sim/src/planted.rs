@@ -10,8 +10,19 @@ use anyhow::{Context, Result, bail, ensure};
 use serde::Deserialize;
 
 /// The simulator, and all that it depends on.
-const CRATES: [&str; 5] = ["protocol", "rate", "shardmap", "store-core", "sim"];
+const CRATES: [&str; 9] = [
+    "credit",
+    "curve",
+    "forge",
+    "ledger-core",
+    "protocol",
+    "rate",
+    "shardmap",
+    "store-core",
+    "sim",
+];
 const SEEDS: &str = "0..40000";
+const ROLLBACK_SEEDS: &str = "1000000000..1000020000";
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -29,6 +40,8 @@ pub struct Bug {
 #[serde(rename_all = "snake_case")]
 enum Catcher {
     Sim,
+    /// The seeds that have the whole ledger.
+    Rollbacks,
     Model,
     /// The scripted schedules in this crate's tests.
     Scenes,
@@ -61,6 +74,9 @@ impl Catcher {
         let run = ["run", "--quiet", "--package", "quietmeter-sim", "--"];
         match self {
             Self::Sim => [&run[..], &["sim", "--fail-fast", "--seeds", SEEDS]].concat(),
+            Self::Rollbacks => {
+                [&run[..], &["sim", "--fail-fast", "--seeds", ROLLBACK_SEEDS]].concat()
+            }
             Self::Model => [&run[..], &["model"]].concat(),
             Self::Scenes => vec!["test", "--package", "quietmeter-sim", "--test", "scenes"],
             Self::Restores => vec!["test", "--package", "quietmeter-shardmap", "--test", "restore"],

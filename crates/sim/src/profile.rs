@@ -53,6 +53,14 @@ pub enum Fault {
     NoRoom,
     /// A seat is benched, or a covered one moves and the ledger goes down at once.
     Stranding,
+    /// Every ledger node restarts.
+    LedgerRestart,
+    /// The same, on disks that have gone back by a few entries or to a snapshot of any age.
+    LedgerRollback,
+    /// Many keepers sync nothing for the ledger, while their store nodes go on.
+    KeeperOutage,
+    /// Every keeper loses what it has synced for the ledger.
+    LostLists,
 }
 
 impl Fault {
@@ -89,6 +97,10 @@ impl Fault {
             Stranding,
         ]
     };
+
+    /// These need the whole ledger, and are not among [`ALL`](Self::ALL).
+    pub const OF_THE_LEDGER: [Self; 4] =
+        [Self::LedgerRestart, Self::LedgerRollback, Self::KeeperOutage, Self::LostLists];
 
     /// These come only in runs of their own, so that they do not thin out the others.
     const RARE: [Self; 5] =
@@ -200,6 +212,40 @@ impl Profile {
             (storm.nodes, storm.benching) = (storm.nodes + 1, true);
         }
         storm
+    }
+
+    /// A storm in which seats move and the ledger goes back.
+    pub fn draw_with_rollbacks(dice: &mut Dice) -> Self {
+        use Fault::*;
+        let mut storm = Self::draw_in(Weather::Storm, false, dice);
+        let menu = [
+            MoveShard,
+            FalseAlarm,
+            CleanStop,
+            StaleDisk,
+            EmptyDisk,
+            Zombie,
+            KeeperOutage,
+            LedgerRestart,
+        ];
+        storm.faults.extend([(); 6].map(|()| dice.pick(&menu)));
+        storm.faults.extend([LedgerRollback, KeeperOutage, MoveShard]);
+        storm.faults.extend(dice.percent(10).then_some(LostLists));
+        Self {
+            nodes: storm.nodes + 1,
+            fault_gap: dice.pick(&[400, 1_000, 2_000]),
+            benching: true,
+            ..storm
+        }
+    }
+
+    pub fn has_whole_ledger(&self) -> bool {
+        self.faults.iter().any(|fault| Fault::OF_THE_LEDGER.contains(fault))
+    }
+
+    /// Whether the operator says, truthfully, that the keepers' disks are current.
+    pub fn vouches_for_keepers(&self) -> bool {
+        self.faults.contains(&Fault::Vouch)
     }
 
     fn draw_in(weather: Weather, has_rare_faults: bool, dice: &mut Dice) -> Self {

@@ -36,6 +36,14 @@ pub struct Counts {
     pub reopened: u64,
     /// Calls that had ended before a reopening's window, and were seen to be kept.
     pub remembered: u64,
+    /// Times that the ledger went back, and that it was halted for that.
+    pub rollbacks: u64,
+    pub halts: u64,
+    /// Maps that it served while some process had one that it had lost.
+    pub forks: u64,
+    /// Restores that took a keeper's list, and waits that the operator's word ended.
+    pub adoptions: u64,
+    pub vouchings: u64,
     pub faults: BTreeMap<Fault, u64>,
 }
 
@@ -73,6 +81,11 @@ impl Report {
         sum.remembered += more.remembered;
         sum.planned_moves += more.planned_moves;
         sum.waivers += more.waivers;
+        sum.rollbacks += more.rollbacks;
+        sum.halts += more.halts;
+        sum.forks += more.forks;
+        sum.adoptions += more.adoptions;
+        sum.vouchings += more.vouchings;
         sum.covers += more.covers;
         sum.searches += more.searches;
         sum.restarts_beside_the_dead += more.restarts_beside_the_dead;
@@ -103,6 +116,14 @@ impl fmt::Display for Report {
             f,
             "{covers} covers, {restarts} power cuts beside a dead node, {reopened} shards reopened, {searches} wide searches"
         )?;
+        if let Counts { rollbacks: rollbacks @ 1.., halts, forks, adoptions, vouchings, .. } =
+            self.counts
+        {
+            writeln!(
+                f,
+                "{rollbacks} rollbacks, {halts} halts, {forks} maps of forks, {adoptions} lists handed back, {vouchings} vouchings"
+            )?;
+        }
         let faults: Vec<_> =
             self.counts.faults.iter().map(|(fault, n)| format!("{fault:?} {n}")).collect();
         writeln!(f, "faults: {}", faults.join(", "))?;

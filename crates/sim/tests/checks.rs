@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use quietmeter_sim::{Fault, model, planted, run};
+use quietmeter_sim::{Fault, ROLLBACK_SEEDS, model, planted, run};
 
 #[test]
 fn a_slice_of_seeds_meets_every_fault_and_breaks_no_promise() {
@@ -22,8 +22,19 @@ fn a_slice_of_seeds_meets_every_fault_and_breaks_no_promise() {
 }
 
 #[test]
+fn a_ledger_that_goes_back_or_is_restored_loses_nothing_that_was_confirmed() {
+    let report = run(ROLLBACK_SEEDS..ROLLBACK_SEEDS + 300);
+    assert_eq!(report.violations, []);
+    let counts = report.counts;
+    assert!(Fault::OF_THE_LEDGER.iter().all(|it| counts.faults.contains_key(it)), "{counts:?}");
+    let reached = [counts.halts, counts.forks, counts.adoptions, counts.faults[&Fault::MoveShard]];
+    assert!(reached.iter().all(|count| *count >= 30) && counts.vouchings > 0, "{counts:?}");
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     assert_eq!(run(0..20), run(0..20));
+    assert_eq!(run(ROLLBACK_SEEDS..ROLLBACK_SEEDS + 5), run(ROLLBACK_SEEDS..ROLLBACK_SEEDS + 5));
     assert_ne!(run(0..1).history, run(1..2).history);
 }
 

@@ -1,5 +1,6 @@
 //! Breaks things, as far as the fault budget allows.
 
+use quietmeter_ledger_core::keeping::KEEPERS;
 use quietmeter_shardmap::{Bench, Command, Member, NodeId, Outlook, ShardId, Standing};
 use quietmeter_store_core::Tick;
 use quietmeter_store_core::limits::RETURN_PATIENCE;
@@ -102,6 +103,14 @@ impl World {
                 self.schedule(outage + 1, Event::Input(pid, Input::Overloaded(false)));
             }
             Fault::LedgerOutage => self.network.ledger_down_until = until,
+            Fault::LedgerRestart => {
+                let (marks, disk) = (self.marks.clone(), self.ledger().disk.clone());
+                self.restart_ledger(disk);
+                self.marks = marks;
+            }
+            Fault::LedgerRollback => self.roll_ledger_back(),
+            Fault::KeeperOutage => self.cut_keepers(75, until),
+            Fault::LostLists => self.lose_lists(),
             Fault::CutLink => self.cut_link(pid, node, outage),
             Fault::ShortCut => self.cut_gateway_off(outage),
             _ => self.crash_gateway(),
@@ -188,6 +197,7 @@ impl World {
         copy.kill();
         self.machine(node).running = Err(copy);
         self.zombies.insert(pid);
+        self.end_keeper(node, Some(pid));
         if self.dice.percent(80) {
             self.network.ledger_cuts.insert(pid, Tick::MAX);
         }
@@ -219,11 +229,13 @@ impl World {
         // Damage that has yet to take effect would hit the new seat after it had been counted as sound.
         let incarnation = self.map.node(to)?.incarnation;
         let ailing = self.disk(to).has_rot() || incarnation <= self.machine(to).damaged_at;
-        if ailing || self.damaged_beside(shard, from) >= self.profile.budget() {
+        let is_spared = shard != KEEPERS || self.keepers_can_spare(from);
+        if ailing || !is_spared || self.damaged_beside(shard, from) >= self.profile.budget() {
             return None;
         }
         let before = self.map.version();
         self.apply(&Command::Replace { shard, from, to });
+        self.has_unkept_move |= self.map.is_announced(shard);
         (self.map.version() > before).then_some(())
     }
 
@@ -231,7 +243,9 @@ impl World {
         let shards = self.restores.shards_of(node);
         let incarnation = self.map.node(node)?.incarnation;
         let before = self.map.version();
-        if shards.into_iter().all(|shard| !self.is_damaged(shard, node)) {
+        if self.map.is_kept(incarnation)
+            && shards.into_iter().all(|shard| !self.is_damaged(shard, node))
+        {
             self.apply(&Command::Vouch(Member { node, incarnation }));
         }
         (self.map.version() > before).then_some(())
@@ -239,7 +253,9 @@ impl World {
 
     pub(super) fn mark_damaged(&mut self, node: NodeId) {
         self.machine(node).damaged = self.restores.shards_of(node).into_iter().collect();
-        self.machine(node).damaged_at = self.map.version();
+        self.machine(node).damaged_at =
+            self.ledger.as_ref().map_or(&self.map, |it| &it.served).version();
+        self.damage_keeper(node);
     }
 
     /// Damage ends when a process that started after it has caught up.
@@ -277,6 +293,7 @@ impl World {
             && seat.member.incarnation > self.machine(node).damaged_at
             && !self.disk(node).has_rot()
             && !self.map.is_restoring()
+            && self.map.is_kept(self.restores.seating(shard).view_number)
     }
 
     fn damaged_beside(&mut self, shard: ShardId, node: NodeId) -> usize {
@@ -287,7 +304,10 @@ impl World {
 
     pub(super) fn may_damage(&mut self, node: NodeId) -> bool {
         let shards = self.restores.shards_of(node);
+        self.has_unkept_move &= !self.ledger_is_at_rest();
         shards.into_iter().all(|shard| self.damaged_beside(shard, node) < self.profile.budget())
+            && self.keepers_can_spare(node)
+            && !self.has_unkept_move
     }
 
     fn back_up(&mut self, node: NodeId) {
@@ -299,6 +319,9 @@ impl World {
 
     /// What goes on in the background of a real cluster.
     pub(super) fn upkeep(&mut self) -> Verdict {
+        if self.ledger.is_some() {
+            self.attend_ledger();
+        }
         self.publish_map();
         if self.profile.faults.contains(&Fault::LedgerRestore) {
             self.operate();

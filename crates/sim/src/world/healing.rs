@@ -23,6 +23,7 @@ impl World {
             self.collapse()?;
         }
         self.network = Network::default();
+        self.keepers.cuts.clear();
         self.zombies.clone().into_iter().for_each(|pid| self.end_zombie(pid));
         self.pass(QUIET.max(self.profile.outage))?;
         for pid in self.pids() {
@@ -32,6 +33,9 @@ impl World {
             world.calls.is_empty() && world.errands.is_empty()
         })?;
         self.serve_without_the_dead()?;
+        if self.ledger.is_some() {
+            self.heal_ledger()?;
+        }
         let may_stay_shut = matches!(self.profile.weather, Weather::Ruin | Weather::Collapse)
             || (self.restores.met_benching && self.map.is_restoring());
         if may_stay_shut && !self.is_healthy() {
@@ -72,7 +76,7 @@ impl World {
             self.wait_for("the living to serve beside the dead", are_ready)?;
         }
         let may_bench = self.map.shards().all(|(_, it)| it.has_view() && self.map.may_bench(it));
-        if self.profile.benching && may_bench && are_ready(self) {
+        if self.profile.benching && may_bench && self.ledger_is_at_rest() && are_ready(self) {
             self.wait_for("the dead to be covered", are_covered)?;
             living.iter().for_each(|node| self.kill_store(*node, 10));
             self.wait_for("the others to restart beside the dead", are_ready)?;
@@ -113,7 +117,8 @@ impl World {
     /// Whether the nodes that have been added so far are healthy.
     pub(super) fn serves(&mut self) -> bool {
         let (version, listed) = (self.map.version(), self.map.nodes().count());
-        self.pids().into_iter().all(|pid| self.process(pid).map_version == version)
+        self.pids().into_iter().all(|pid| self.process(pid).map.version() == version)
+            && self.ledger_is_at_rest()
             && self.nodes().take(listed).all(|node| {
                 self.store(node).is_some_and(|store| store.is_ready() && !store.storage().has_rot())
             })

@@ -8,7 +8,7 @@ use super::process::{Input, Pid};
 
 impl World {
     pub(super) fn answer_mark(&mut self, pid: Pid, report: MarkReport) {
-        if self.network.ledger_down_until > self.now {
+        if !self.map_is_open() {
             return;
         }
         let node = report.member.node;

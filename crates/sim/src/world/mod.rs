@@ -3,6 +3,8 @@
 mod cuts;
 mod faults;
 mod healing;
+mod keepers;
+mod ledger;
 mod marks;
 mod moves;
 mod network;
@@ -24,6 +26,10 @@ use quietmeter_shardmap::{
 use quietmeter_store_core::{Job, Tenancy, Tick};
 use rustc_hash::FxHasher;
 
+pub use self::keepers::Kept;
+use self::keepers::{KeeperEvent, Keepers, Kid};
+use self::ledger::Ledger;
+pub use self::ledger::LedgerDisk;
 use self::network::Network;
 use self::pages::Name;
 use self::process::{Input, Pid, Process};
@@ -40,6 +46,7 @@ enum Event {
     Input(Pid, Input),
     Ledger(Command),
     Mark(Pid, MarkReport),
+    Keeper(Kid, KeeperEvent),
     StartStore(NodeId),
     /// The process has heard of a restored ledger.
     Exit(Pid, NodeId),
@@ -87,6 +94,11 @@ pub struct World {
     events: Vec<Option<Event>>,
     network: Network,
     map: Arc<ShardMap>,
+    /// Without it, the ledger is only its map and marks, and nothing waits to be kept.
+    ledger: Option<Ledger>,
+    keepers: Keepers,
+    /// A seat's move has been announced, and a rollback could still make it or make it anew.
+    has_unkept_move: bool,
     marks: Marks,
     mover: Mover,
     restores: Restores,
@@ -131,11 +143,16 @@ impl World {
             damaged: BTreeSet::new(),
             damaged_at: 0,
         };
-        let map = Arc::new(ShardMap::found(&topology).expect("profiles are valid topologies"));
+        let map = ShardMap::found(&topology).expect("profiles are valid topologies");
+        let ledger = profile.has_whole_ledger().then(|| Ledger::found(map.clone()));
+        let map = ledger.as_ref().map_or(Arc::new(map), |it| it.disk.state.map.clone());
         Self {
             machines: (0..profile.nodes).map(machine).collect(),
             restores: Restores::new(&map),
             map,
+            ledger,
+            keepers: Keepers::default(),
+            has_unkept_move: false,
             marks: Marks::default(),
             mover: Mover::default(),
             // A reopening gives pages up as it does spends, and only the spends are followed there.
@@ -174,9 +191,10 @@ impl World {
         if self.profile.weather == Weather::Moving {
             let heeds = |world: &mut Self| world.map.nodes().all(|(_, node)| node.heeds_benching);
             self.wait_for("the shards to open", |world| world.serves() && heeds(world))?;
-        } else if self.profile.is_mild() || self.dice.percent(80) {
+        } else if self.profile.is_mild() || self.ledger.is_some() || self.dice.percent(80) {
             self.wait_for("the shards to open", Self::serves)?;
         }
+        self.ledger.iter_mut().for_each(Ledger::forget_the_founding);
         self.schedule(0, Event::Work);
         self.schedule(0, Event::Fault);
         // A rising horizon has every replica make a full round, which leaves a survivor nothing to miss.
@@ -235,6 +253,7 @@ impl World {
             Event::Input(pid, input) => self.deliver(pid, input)?,
             Event::Ledger(command) => self.apply(&command),
             Event::Mark(pid, report) => self.answer_mark(pid, report),
+            Event::Keeper(kid, event) => _ = self.on_keeper(kid, event),
             Event::StartStore(node) => self.start_store(node)?,
             Event::Exit(pid, node) => {
                 if self.machine(node).running.as_ref().is_ok_and(|running| *running == pid) {
@@ -252,6 +271,9 @@ impl World {
             _ if self.healing => {}
             Event::Work => {
                 self.work()?;
+                if self.ledger.is_some() && self.dice.below(800) < self.profile.work_gap as usize {
+                    self.call_ledger();
+                }
                 self.repeat(self.profile.work_gap, Event::Work);
             }
             Event::Ambush => self.inject(),
@@ -270,6 +292,9 @@ impl World {
 
     /// The ledger is one map here. Its own replication has its own model.
     fn apply(&mut self, command: &Command) {
+        if self.ledger.is_some() {
+            return self.change_map(command);
+        }
         let mut map = ShardMap::clone(&self.map);
         let command = match *command {
             Command::Show { node, nonce, after, .. }

@@ -22,7 +22,7 @@ pub(super) struct Network {
 
 impl World {
     /// After how long each copy of a message arrives.
-    fn fates(&mut self) -> impl Iterator<Item = Tick> + use<> {
+    pub(super) fn fates(&mut self) -> impl Iterator<Item = Tick> + use<> {
         let rough = !self.healing;
         let lost = rough && self.dice.percent(self.profile.lost);
         let late = rough && self.dice.percent(self.profile.late);
@@ -56,7 +56,7 @@ impl World {
         }
     }
 
-    fn hears_ledger(&self, pid: Pid) -> bool {
+    pub(super) fn hears_ledger(&self, pid: Pid) -> bool {
         let until = self.network.ledger_cuts.get(&pid).copied().unwrap_or(0);
         until.max(self.network.ledger_down_until) <= self.now
     }
@@ -87,7 +87,9 @@ impl World {
     /// Offers the map to every process that lacks it.
     pub(super) fn publish_map(&mut self) {
         for pid in self.pids() {
-            if self.process(pid).map_version < self.map.version() {
+            if self.ledger.is_some() {
+                self.offer_map(pid);
+            } else if self.process(pid).map.version() < self.map.version() {
                 self.send_from_ledger(pid, Input::Map(self.map.clone().into()));
             }
         }

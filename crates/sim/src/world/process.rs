@@ -8,7 +8,8 @@ use quietmeter_shardmap::{Command, DiskMark, Member, NodeId, ShardMap, Version};
 use quietmeter_store_core::limits::SEARCH_WAIT;
 use quietmeter_store_core::wide::WideSearch;
 use quietmeter_store_core::{
-    Barrier, Coordinator, Effect, Fetched, Node, Output, PeerMessage, Reply, Request, Tenancy, Tick,
+    Barrier, Coordinator, Effect, Fetched, Node, Output, PeerMessage, Reply, Request, Tenancy,
+    Tick, noted_milestone,
 };
 
 use super::{Event, World};
@@ -28,6 +29,8 @@ pub(super) enum Input {
     Reply(NodeId, Reply),
     Peer(NodeId, PeerMessage),
     Map(Published),
+    /// The answer to a process that showed the milestone of this version.
+    MapAfter(Version, Published),
     Mark(Member, Option<DiskMark>),
     Link(NodeId, Option<Tick>),
     /// The sync of so many writes has finished.
@@ -46,7 +49,8 @@ pub(super) enum Core {
 pub(super) struct Process {
     pub core: Core,
     pub paused_until: Tick,
-    pub map_version: Version,
+    /// The newest that has reached it.
+    pub map: Arc<ShardMap>,
     /// Its clock reads `offset` plus `rate` percent of the true time.
     pub offset: Tick,
     rate: u64,
@@ -111,12 +115,12 @@ impl World {
     fn spawn(&mut self, core: impl FnOnce(Tick, [u8; 32], Arc<ShardMap>) -> Core) -> Pid {
         let rate = if self.profile.skew { self.dice.between(50..=300) } else { 100 };
         let offset = self.dice.span(1 << 30);
-        let core = core(offset + self.now * rate / 100, self.dice.seed(), self.map.clone());
-        let map_version = self.map.version();
+        let map = self.ledger.as_ref().map_or(&self.map, |ledger| &ledger.served).clone();
+        let core = core(offset + self.now * rate / 100, self.dice.seed(), map.clone());
         let process = Process {
             core,
             paused_until: 0,
-            map_version,
+            map,
             offset,
             rate,
             alarm: None,
@@ -135,7 +139,13 @@ impl World {
         if self.machine(node).running.is_ok() || self.machine(node).is_dead {
             return Ok(());
         }
-        if self.map.node(node).is_none() {
+        let is_served = self.ledger.is_none() || {
+            self.start_keeper(node);
+            let is_cut = self.keepers.cuts.get(&node).is_some_and(|until| *until > self.now);
+            let (shown, is_slow) = (noted_milestone(self.disk(node)), self.dice.percent(50));
+            !(is_cut && is_slow) && self.checks_descent(shown.as_deref())
+        };
+        if !is_served || self.map.node(node).is_none() {
             self.schedule(300, Event::StartStore(node));
             return Ok(());
         }
@@ -182,6 +192,7 @@ impl World {
             self.machine(node).running = Err(end(*store));
             self.schedule(outage, Event::StartStore(node));
         }
+        self.end_keeper(node, None);
         self.disk(node).kill();
     }
 
@@ -217,8 +228,14 @@ impl World {
             return Ok(());
         }
         let now = process.clock(self.now);
-        if let Input::Map(Published(map)) = &input {
-            process.map_version = process.map_version.max(map.version());
+        let input = match input {
+            Input::MapAfter(shown, map) if shown == process.map.version() => Input::Map(map),
+            input => input,
+        };
+        if let Input::Map(Published(map)) = &input
+            && map.version() > process.map.version()
+        {
+            process.map = map.clone();
         }
         if let Input::Peer(_, PeerMessage::Fetched { fetched, .. }) = &input {
             match fetched {
@@ -228,6 +245,7 @@ impl World {
             }
         }
         process.alarm.take_if(|alarm| *alarm <= self.now);
+        let asks_again = self.ledger.is_some() && matches!(input, Input::Map(_));
         match (&mut process.core, input) {
             (Core::Store(_, store), input) => match input {
                 Input::Request(from, request) => store.on_request(now, from as u64, request),
@@ -243,7 +261,7 @@ impl World {
                     store.storage().sync(writes);
                     store.synced(now, barrier);
                 }
-                Input::Tick | Input::Reply(..) => store.tick(now),
+                Input::Tick | Input::Reply(..) | Input::MapAfter(..) => store.tick(now),
             },
             (Core::Gateway(gateway), Input::Reply(from, reply)) => {
                 gateway.on_reply(now, from, reply)
@@ -251,6 +269,9 @@ impl World {
             (Core::Gateway(gateway), Input::Map(Published(map))) => gateway.on_map(map),
             (Core::Gateway(gateway), Input::Link(node, trip)) => gateway.on_link(now, node, trip),
             (Core::Gateway(gateway), _) => gateway.tick(now),
+        }
+        if asks_again {
+            self.offer_map(pid);
         }
         self.drain(pid)
     }
@@ -339,7 +360,11 @@ impl World {
                 self.process(pid).held = Some(report.member.incarnation);
                 self.send_mark(pid, report);
             }
-            Output::Forked => panic!("no ledger has gone back"),
+            Output::Forked => {
+                assert!(self.counts.rollbacks > 0, "a node refuses a ledger that never went back");
+                self.note(format_args!("node {node} refuses a fork's map"));
+                self.ledger().is_refused = true;
+            }
             Output::Outdated => self.note(format_args!("node {node} finds its disk outdated")),
             Output::Damaged(_) if self.zombies.contains(&pid) => {}
             Output::Damaged(damaged) => {

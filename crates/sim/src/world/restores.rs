@@ -12,7 +12,7 @@ use crate::profile::{Profile, Weather};
 
 const MAX_BACKUPS: usize = 3;
 /// More versions than a run uses.
-const LEAP: u64 = 1 << 20;
+pub(super) const LEAP: u64 = 1 << 20;
 
 pub(super) struct Restores {
     /// The first is from the founding, and stays.
@@ -72,6 +72,12 @@ impl World {
         if !is_due || !self.restores.seatings.iter().all(|shard| shard.open) {
             return false;
         }
+        self.restore_now();
+        true
+    }
+
+    pub(super) fn restore_now(&mut self) {
+        self.note(format_args!("the ledger is restored"));
         // With several shards, a write-off that one needs could be a second fault in another.
         let may_lack_views = self.profile.shards == 1 && self.profile.weather == Weather::Storm;
         self.restores.met_benching |= self.restores.seatings.iter().any(Shard::has_benched);
@@ -86,18 +92,20 @@ impl World {
         let knows_topology = self.restores.had_no_views || self.dice.percent(40);
         let topology = (0..self.profile.nodes).map(|number| spec(&self.profile, number));
         let restoration = Restoration {
-            version: self.map.version() + LEAP,
+            version: self.ledger.as_ref().map_or(self.map.version(), |it| it.highest) + LEAP,
             topology: knows_topology.then(|| topology.collect()),
             knows_epoch: true,
         };
+        self.restores.first_since = self.processes.len();
+        if self.ledger.is_some() {
+            return self.restore_whole_ledger(&restoration);
+        }
         let backup = self.restores.backups[self.dice.below(self.restores.backups.len())].clone();
         if self.dice.percent(50) {
             self.marks = Marks::default();
         }
-        self.restores.first_since = self.processes.len();
         let restored = Arc::unwrap_or_clone(backup).restored(&restoration);
         self.install(restored.expect("the topology is valid"));
-        true
     }
 
     /// Follows the map's views, so that faults are counted against the seats that hold the records.

@@ -1,0 +1,92 @@
+//! What the ledger has told anybody. No rollback and no restore may take that back (D1, D2, D6).
+
+use std::collections::BTreeMap;
+
+use quietmeter_credit::tree::Leaf;
+use quietmeter_ledger_core::deposit::Payment;
+use quietmeter_ledger_core::payouts::Stub;
+use quietmeter_ledger_core::state::{State, order};
+use quietmeter_protocol::{Head, Height, Money};
+
+use crate::world::LedgerDisk;
+
+#[derive(Default)]
+pub struct Books {
+    pub deposits: Vec<(Leaf, Option<Payment>)>,
+    stubs: Vec<Stub>,
+    /// Each setting of payouts has a lower one than the last.
+    daily_limit: Option<Money>,
+    heads: BTreeMap<Height, Head>,
+    drawn: u64,
+    /// The ledger may then forget, but must pause payouts if it does (D7).
+    pub may_have_lost_lists: bool,
+}
+
+impl Books {
+    /// A higher number each time.
+    pub fn draw(&mut self) -> u64 {
+        self.drawn += 1;
+        self.drawn
+    }
+
+    /// A caller has been answered from this state.
+    pub fn tell(&mut self, told: &LedgerDisk) {
+        assert_eq!(self.forgotten_by(told), None, "the ledger has forgotten what it confirmed");
+        self.take(told);
+    }
+
+    /// A ledger has ended its wait, and may now answer from this state.
+    pub fn go_on_from(&mut self, disk: &LedgerDisk) {
+        if self.may_have_lost_lists && disk.state.added.payouts.pause.is_some() {
+            self.heads = disk.state.shown_heads().iter().map(|head| (head.height, *head)).collect();
+            return (self.deposits, self.stubs, self.daily_limit) = Default::default();
+        }
+        assert_eq!(self.forgotten_by(disk), None, "the ledger has forgotten what it confirmed");
+        let epoch = self.heads.values().map(|head| head.epoch).max();
+        assert!(epoch <= Some(disk.state.head().epoch), "the ledger has forgotten an epoch");
+    }
+
+    /// Watchers can have these.
+    pub fn show_heads(&mut self, state: &State) {
+        for head in state.shown_heads() {
+            let known = self.heads.entry(head.height).or_insert(*head);
+            assert!(known.root == head.root || self.may_have_lost_lists, "two roots at one height");
+            *known = std::cmp::max_by_key(*known, *head, order);
+        }
+    }
+
+    /// Whether `restore` would take this file, whose deposits must lead to the signed roots.
+    pub fn fits(&self, file: &LedgerDisk) -> bool {
+        let is_rival =
+            |own: Head| self.heads.get(&own.height).is_some_and(|it| it.root != own.root);
+        let agrees = self.deposits.iter().zip(&file.leaves).all(|(told, own)| told == own);
+        self.may_have_lost_lists || agrees && !file.state.heads().any(is_rival)
+    }
+
+    /// The heads of a file, joined with the gateways'.
+    pub fn heads_after(&self, file: &State) -> Vec<Head> {
+        let is_later =
+            |it: &Head| order(it) > order(&file.head()) && it.size <= file.frontier.size();
+        file.heads().chain(self.heads.values().copied().filter(is_later)).collect()
+    }
+
+    fn take(&mut self, LedgerDisk { state, leaves, stubs, .. }: &LedgerDisk) {
+        self.deposits.clone_from(leaves);
+        self.stubs = stubs[..state.added.payouts.tally.count as usize].to_vec();
+        self.daily_limit = state.added.payouts.daily_limit;
+    }
+
+    fn forgotten_by(
+        &self,
+        LedgerDisk { state, leaves, stubs, .. }: &LedgerDisk,
+    ) -> Option<&'static str> {
+        let payouts = &state.added.payouts;
+        let is_older = |told| payouts.daily_limit.is_none_or(|own| own > told);
+        Some(match () {
+            _ if !stubs[..payouts.tally.count as usize].starts_with(&self.stubs) => "a redemption",
+            _ if !leaves.starts_with(&self.deposits) => "a deposit",
+            _ if self.daily_limit.is_some_and(is_older) => "a setting of payouts",
+            _ => return None,
+        })
+    }
+}

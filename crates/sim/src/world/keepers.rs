@@ -1,0 +1,304 @@
+//! The keepers' processes, the callers who give the ledger facts to keep, and its operator (D1 to D7).
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use quietmeter_credit::tree::Leaf;
+use quietmeter_ledger_core::keeping::{Entry, Keeper, Record, Ruling, Vouch};
+use quietmeter_ledger_core::milestone::Milestone;
+use quietmeter_ledger_core::payouts::{self, PayoutSetting, Stub, Tally};
+use quietmeter_ledger_core::state::{Change, Offer};
+use quietmeter_protocol::{Commitment, DeploymentId, Money, Nullifier, PAYOUT_UNIT, VoucherKey};
+use quietmeter_shardmap::NodeId;
+use quietmeter_store_core::Tick;
+
+use super::ledger::{Ledger, LedgerDisk};
+use super::process::{Core, Pid};
+use super::{Event, World, restores};
+use crate::checker::Verdict;
+
+/// Each takes milliseconds to hash.
+const MAX_DEPOSITS: usize = 3;
+
+/// A record and its list, as a keeper syncs them.
+pub type Kept = (Record, Vec<Stub>);
+
+/// A number that no two keepers' processes share.
+pub(super) type Kid = u64;
+
+#[derive(Clone, Debug)]
+pub(super) enum KeeperEvent {
+    /// For the ledger's process of this life.
+    Show(u64, Box<Keeper>),
+    /// The answer to a keeper that showed this.
+    Sync(Box<Keeper>, Box<Kept>),
+}
+
+/// It begins before its store node's core, which needs a map.
+pub(super) struct KeeperProcess {
+    node: NodeId,
+    /// Its disk is this process's, and otherwise the machine's.
+    zombie: Option<Pid>,
+    keeper: Keeper,
+}
+
+#[derive(Default)]
+pub(super) struct Keepers {
+    running: BTreeMap<Kid, KeeperProcess>,
+    started: Kid,
+    /// Those that wait at the ledger for news, with what they showed.
+    pub waiting: BTreeMap<Kid, Keeper>,
+    /// Until when each node's keeper and the ledger do not hear each other.
+    pub cuts: BTreeMap<NodeId, Tick>,
+    /// The nodes that have synced a record since their disks were damaged, or they became keepers.
+    sound: BTreeSet<NodeId>,
+    /// The keepers of the last ledger that ended its wait.
+    sets: Vec<Vec<NodeId>>,
+}
+
+impl World {
+    pub(super) fn start_keeper(&mut self, node: NodeId) {
+        if !self.keepers.running.values().any(|it| it.node == node && it.zombie.is_none()) {
+            let keeper = Keeper::start(self.disk(node).kept.as_ref().map(|it| it.0.clone()), false);
+            self.keepers.started += 1;
+            self.keepers
+                .running
+                .insert(self.keepers.started, KeeperProcess { node, zombie: None, keeper });
+            self.show_keeper(self.keepers.started);
+        }
+    }
+
+    /// It lives on if its process becomes a `zombie`.
+    pub(super) fn end_keeper(&mut self, node: NodeId, zombie: Option<Pid>) {
+        self.keepers.running.retain(|_, it| {
+            let is_own = it.node == node && it.zombie.is_none();
+            it.zombie = it.zombie.or(zombie.filter(|_| is_own));
+            !is_own || zombie.is_some()
+        });
+    }
+
+    fn show_keeper(&mut self, kid: Kid) {
+        let (life, process) = (self.ledger().life, &self.keepers.running[&kid]);
+        let is_cut = self.keepers.cuts.get(&process.node).is_some_and(|until| *until > self.now);
+        if !is_cut && process.zombie.is_none_or(|pid| self.hears_ledger(pid)) {
+            self.send_about(kid, &KeeperEvent::Show(life, process.keeper.clone().into()));
+        }
+    }
+
+    fn send_about(&mut self, kid: Kid, event: &KeeperEvent) {
+        self.fates().for_each(|delay| self.schedule(delay, Event::Keeper(kid, event.clone())));
+    }
+
+    fn kept_by(&mut self, kid: Kid) -> Option<&mut Option<Box<Kept>>> {
+        let &KeeperProcess { node, zombie, .. } = self.keepers.running.get(&kid)?;
+        let Some(pid) = zombie else { return Some(&mut self.disk(node).kept) };
+        let Core::Store(_, store) = &mut self.processes[pid].as_mut()?.core else { return None };
+        Some(&mut store.storage().kept)
+    }
+
+    pub(super) fn on_keeper(&mut self, kid: Kid, event: KeeperEvent) -> Option<()> {
+        self.kept_by(kid)?;
+        let &KeeperProcess { node, zombie, .. } = &self.keepers.running[&kid];
+        match event {
+            KeeperEvent::Show(life, keeper)
+                if life == self.ledger().life && self.ledger_is_up() =>
+            {
+                self.hear_keeper(kid, node, *keeper)
+            }
+            KeeperEvent::Sync(shown, kept) if *shown == self.keepers.running[&kid].keeper => {
+                self.keepers.running.get_mut(&kid)?.keeper.synced(kept.0.clone());
+                *self.kept_by(kid)? = Some(kept);
+                self.keepers.sound.extend(zombie.is_none().then_some(node));
+                self.show_keeper(kid);
+            }
+            _ => {}
+        }
+        Some(())
+    }
+
+    fn hear_keeper(&mut self, kid: Kid, node: NodeId, keeper: Keeper) {
+        let (name, disk) = (self.name_of(node), self.ledger().disk.clone());
+        if let Some(Record { milestone, .. }) = &keeper.record {
+            let lost = disk.state.lacks_in(milestone, &disk.leaves, &disk.stubs, &disk.steps);
+            self.halt_if(lost.expect("memory does not fail"));
+        }
+        if !self.ledger_is_up() {
+            return;
+        }
+        let held = self.kept_by(kid).and_then(|held| held.clone());
+        let hearing = &mut self.ledger().hearing;
+        hearing.hear(&name, keeper.clone(), &disk.state);
+        if hearing.is_waiting()
+            && let Ruling::Adopts { record: best, are_lists_lost } = hearing.ruling(&disk.state)
+            && let Some((record, stubs)) = held.map(|held| *held).filter(|held| held.0 == *best)
+        {
+            let (source, from) = (record.milestone.tally, Tally::default());
+            if disk.state.added.payouts.tally != source {
+                self.commit(&Change::Keeping(Entry::Take { source, from, stubs }));
+            }
+            self.counts.adoptions += 1;
+            self.end_wait(Some(record.adoption(
+                Default::default(),
+                Default::default(),
+                are_lists_lost,
+            )));
+        }
+        self.keepers.waiting.insert(kid, keeper);
+        self.run_ledger();
+    }
+
+    /// A ledger node that lags signs old records. So a keeper gets the oldest that the rules allow.
+    pub(super) fn answer_keepers(&mut self) {
+        let Ledger { hearing, disk: current, .. } = self.ledger();
+        if hearing.is_waiting() {
+            return;
+        }
+        let current = current.clone();
+        let node = |(name, _): (String, _)| current.state.map.node_named(&name);
+        let sets = current.state.keepers().into_iter();
+        self.keepers.sets =
+            sets.map(|seats| seats.into_iter().filter_map(node).collect()).collect();
+        self.keepers.sound.retain(|node| self.keepers.sets.iter().any(|set| set.contains(node)));
+
+        for (kid, keeper) in std::mem::take(&mut self.keepers.waiting) {
+            let node = self.keepers.running.get(&kid).map(|it| it.node);
+            if !node.is_some_and(|node| current.state.is_keeper(&self.name_of(node))) {
+                continue;
+            }
+            let (history, lags) = (current.state.history, self.dice.percent(30));
+            let mut news = self.ledger().recent.iter().filter(|it| {
+                !it.state.is_recovering() && Some(it.facts()) > keeper.facts_in(history)
+            });
+            let news = match keeper.needs_current(history) {
+                true => Some(&current),
+                false if lags => news.next(),
+                false => news.next_back(),
+            };
+            let Some(LedgerDisk { state, stubs, .. }) = news.map(|it| &**it) else {
+                self.keepers.waiting.insert(kid, keeper);
+                continue;
+            };
+            let milestone = Milestone::of(state).ending_in(stubs).expect("memory does not fail");
+            let list = stubs[..milestone.tally.count as usize].to_vec();
+            let kept = (Record::of(state, milestone), list);
+            self.send_about(kid, &KeeperEvent::Sync(keeper.into(), kept.into()));
+        }
+    }
+
+    fn name_of(&self, node: NodeId) -> String {
+        restores::spec(&self.profile, node.0 as usize).name
+    }
+
+    /// Each keeper is out of touch with this chance, while its store node goes on.
+    pub(super) fn cut_keepers(&mut self, chance: u64, until: Tick) {
+        for node in self.nodes() {
+            self.keepers.cuts.extend(self.dice.percent(chance).then_some((node, until)));
+        }
+    }
+
+    pub(super) fn hide_keepers_beyond(&mut self, snapshot: &LedgerDisk, until: Tick) {
+        let own = (snapshot.state.added.keeping.began, snapshot.facts());
+        for node in self.nodes() {
+            if self.disk(node).kept.as_ref().is_some_and(|it| it.0.rank() > own) {
+                self.keepers.cuts.insert(node, until);
+            } else {
+                self.keepers.cuts.remove(&node);
+            }
+        }
+    }
+
+    /// A keeper's damage counts even where its seat is covered.
+    pub(super) fn keepers_can_spare(&self, node: NodeId) -> bool {
+        self.keepers.sets.iter().filter(|set| set.contains(&node)).all(|set| {
+            let damaged = set.iter().filter(|it| **it != node && !self.keepers.sound.contains(it));
+            damaged.count() < self.profile.budget()
+        })
+    }
+
+    pub(super) fn damage_keeper(&mut self, node: NodeId) {
+        self.keepers.sound.remove(&node);
+    }
+
+    /// Beyond the budget: every keeper loses its record and list, and nothing else.
+    pub(super) fn lose_lists(&mut self) {
+        self.zombies.clone().into_iter().for_each(|pid| self.end_zombie(pid));
+        for node in self.nodes() {
+            self.kill_store(node, 10);
+            self.disk(node).kept = None;
+            self.machine(node).backups.iter_mut().for_each(|(_, copy)| copy.kept = None);
+            self.damage_keeper(node);
+        }
+        self.ledger().books.may_have_lost_lists = true;
+    }
+
+    /// A redemption, a deposit, a root, a setting of payouts, an epoch or a backup.
+    pub(super) fn call_ledger(&mut self) {
+        let (kind, Ledger { disk, books, .. }) = (self.dice.below(10), self.ledger());
+        let (number, state) = (books.draw(), &disk.state);
+        let (head, size) = (state.head(), state.frontier.size());
+        let payouts = &state.added.payouts;
+        let change = match kind {
+            _ if kind == 0 || payouts.daily_limit.is_none() => {
+                let daily_limit =
+                    Money::from_nanos(Money::MAX.nanos() - number).expect("it is less");
+                Change::Payouts(payouts::Entry::Set(PayoutSetting::On { daily_limit }))
+            }
+            1 | 2 if size > head.size => {
+                Change::Publish { after: head.height, size, root: state.frontier.root() }
+            }
+            1 if disk.leaves.len() < MAX_DEPOSITS => {
+                let leaf = Leaf { commitment: Commitment(number.into()), amount: PAYOUT_UNIT };
+                Change::Deposit(vec![Offer { leaf, opened: head.epoch }])
+            }
+            3 if head.epoch < 10 => Change::Tick(state.next_tick()),
+            4 => return self.answer_when_kept(true),
+            _ => {
+                let (key, payee) =
+                    (VoucherKey::new(0, [1; 32]), "a".parse().expect("it is a payee"));
+                let voucher =
+                    key.sign(&DeploymentId([2; 32]), Nullifier(number.into()), PAYOUT_UNIT, payee);
+                Change::Payouts(payouts::Entry::Redeem((&voucher).into()))
+            }
+        };
+        self.write(&change);
+    }
+
+    /// The keepers' polls, and the operator.
+    pub(super) fn attend_ledger(&mut self) {
+        self.keepers
+            .running
+            .retain(|_, it| it.zombie.is_none_or(|pid| self.zombies.contains(&pid)));
+        Vec::from_iter(self.keepers.running.keys().copied())
+            .into_iter()
+            .for_each(|kid| self.show_keeper(kid));
+        self.run_ledger();
+        let acts = self.healing || self.dice.percent(25);
+        let Ledger { is_halted, is_refused, .. } = *self.ledger();
+        if acts && (is_halted || is_refused) {
+            self.restore_now();
+        } else if acts
+            && self.keepers.sets.iter().flatten().all(|it| self.keepers.sound.contains(it))
+        {
+            self.vouch_for_keepers(Vouch::Disks);
+        }
+    }
+
+    fn vouch_for_keepers(&mut self, word: Vouch) {
+        let is_allowed = word == Vouch::Loss || !self.healing && self.profile.vouches_for_keepers();
+        let Ledger { hearing, disk, .. } = self.ledger();
+        if is_allowed && hearing.is_waiting() && hearing.vouch(word, &disk.state).is_ok() {
+            self.note(format_args!("the operator vouches for the keepers: {word:?}"));
+            self.counts.vouchings += 1;
+            self.run_ledger();
+        }
+    }
+
+    /// With every node back, the ledger needs no operator's word unless the lists were lost.
+    pub(super) fn heal_ledger(&mut self) -> Verdict {
+        if self.ledger().books.may_have_lost_lists {
+            self.vouch_for_keepers(Vouch::Loss);
+        }
+        self.wait_for("the ledger to hear its keepers", |world| world.ledger_is_at_rest())?;
+        self.call_ledger();
+        self.wait_for("the ledger to answer", |world| world.ledger_is_at_rest())
+    }
+}
