@@ -13,3 +13,5 @@ pub const DATE_ERROR_MS: u64 = 3_600_000;
 pub const YOUNG_RESTORE_MS: u64 = 3_600_000;
 /// Versions of the map that wait to be kept, each for its own fact. Any more wait for the newest.
 pub const UNKEPT_MAPS: usize = 16;
+/// More than a ledger makes between two restarts of all its nodes: a thousand a second for 30 years.
+pub const FACTS_PER_RESUMPTION: u64 = 1 << 40;

@@ -12,7 +12,7 @@ use quietmeter_shardmap::{Command, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::keeping::{Entry, Hearing, KEPT_SINCE};
-use crate::limits::UNKEPT_MAPS;
+use crate::limits::{FACTS_PER_RESUMPTION, UNKEPT_MAPS};
 use crate::state::{Change, State};
 use crate::trail::{Step, Steps};
 
@@ -56,6 +56,8 @@ pub struct MapFacts {
     pub(crate) newest: Version,
     /// Each such fact that is not known to be kept, and its version. Oldest first.
     unkept: Vec<(u64, Version)>,
+    /// How often the ledger has resumed after a restart of all its nodes.
+    pub(crate) resumptions: u64,
 }
 
 impl MapFacts {
@@ -121,6 +123,16 @@ impl State {
         commands.into_iter().map(Change::Map).collect()
     }
 
+    /// Whether so many `facts` may be revealed, given how many are `kept` (D1). The keepers must have them
+    /// in a record that outranks those of any lost fork.
+    pub fn may_reveal(&self, facts: u64, kept: u64) -> bool {
+        !self.map.is_resuming() && kept >= facts.max(self.first_fact())
+    }
+
+    fn first_fact(&self) -> u64 {
+        self.added.map_facts.resumptions * FACTS_PER_RESUMPTION
+    }
+
     /// Call it after each entry, before its facts are counted.
     pub(crate) fn note_map(&mut self) {
         if self.format < KEPT_SINCE {
@@ -129,6 +141,11 @@ impl State {
         if self.added.map_facts.is_unused() {
             self.change_own_map(Command::Keep(Version::MAX));
             self.added.map_facts.newest = self.map.version();
+        }
+        // One keeper may hold more facts of a fork that was lost than this ledger has, and a restore takes
+        // the highest count. No such fork has had as many resumptions kept, or this ledger would have halted.
+        if !self.map.is_resuming() {
+            self.added.keeping.facts = self.added.keeping.facts.max(self.first_fact());
         }
         let (is_recovering, facts) = (self.is_recovering(), &mut self.added.map_facts);
         if !is_recovering && self.map.awaits_keeping_since(facts.newest) {

@@ -118,9 +118,9 @@ impl Milestone {
             _ if ours.count <= theirs.count && ours != theirs => "a redemption or a void",
             _ if self.settings < other.settings => "a setting of payouts",
             _ if other.notices.exceeds(self.notices) => "a notice",
-            _ if self.map < other.map => "a change of the shard map",
             _ if self.keepsake.is_none() && other.keepsake.is_some() => "an upgrade",
             _ if self.deposits() < other.deposits() => "a deposit",
+            _ if self.map < other.map => TRAILED,
             _ if self.rank() < other.rank() => "the end of a restore, or a vouching",
             _ => return None,
         })

@@ -490,6 +490,8 @@ impl State {
                 if let Command::Show { showing, .. } = command {
                     self.reach(showing.epoch);
                 }
+                self.added.map_facts.resumptions +=
+                    u64::from(matches!(command, Command::Resume(_)));
                 let map = Arc::make_mut(&mut self.map);
                 let outcome = map.apply(command).map(|()| map.version());
                 if outcome.is_ok() && matches!(command, Command::Reopen { .. }) {

@@ -253,7 +253,7 @@ impl ShardMap {
 
     /// The map as gateways and store nodes get it.
     pub fn for_watchers(&self) -> Self {
-        Self { muster: None, ..self.clone() }.without_lineage()
+        Self { muster: None, milestone: None, ..self.clone() }.without_lineage()
     }
 
     /// Why each shard without a view has none. A watcher's copy does not say.

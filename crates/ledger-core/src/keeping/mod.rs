@@ -291,10 +291,12 @@ impl State {
     }
 
     fn record_kept(&mut self, facts: u64) {
+        let is_shown =
+            self.added.keeping.withheld.as_ref().is_some_and(|it| self.may_reveal(it.until, facts));
         let keeping = &mut self.added.keeping;
         keeping.kept = keeping.kept.max(facts.min(keeping.facts));
         keeping.former.retain(|(_, until)| *until > facts);
-        if keeping.withheld.take_if(|it| it.until <= facts).is_some() {
+        if keeping.withheld.take_if(|_| is_shown).is_some() {
             // Not before, since gateways have gone on in the last epoch that they were shown.
             self.announce_horizon();
         }

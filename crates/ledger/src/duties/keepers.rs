@@ -77,12 +77,15 @@ impl Replica {
 
     /// Succeeds once so many facts are kept, if that is soon. Only then may they be revealed (D1).
     pub async fn until_kept(&self, facts: u64) -> Result<(), Failure> {
-        self.until(|hearing, state| !hearing.is_waiting() && hearing.kept(state) >= facts).await
+        self.until(|hearing, state| {
+            !hearing.is_waiting() && state.may_reveal(facts, hearing.kept(state))
+        })
+        .await
     }
 
     /// Likewise, and the log says so, by which watchers have the heads and notices among them (D2).
     pub async fn until_shown(&self, facts: u64) -> Result<(), Failure> {
-        self.until(|_, state| state.added.keeping.kept >= facts).await
+        self.until(|_, state| state.may_reveal(facts, state.added.keeping.kept)).await
     }
 
     /// Whom this node waits for, given that it does.

@@ -40,7 +40,7 @@ async fn a_ledger_that_has_gone_back_starts_no_node_and_its_restore_has_every_sp
     let witnesses = staying.iter().flat_map(|node| fs::read_dir(cluster.data_dir(*node)).unwrap());
     let witnesses = witnesses.map(|entry| entry.unwrap().path()).filter(|path| {
         let name = path.file_name().unwrap().to_str().unwrap();
-        name == "milestone" || name.starts_with("kept")
+        name == "milestone" || name.starts_with("keeper-")
     });
     let hidden =
         Vec::from_iter(witnesses.zip((0..).map(|it| directory.path().join(format!("{it}")))));
