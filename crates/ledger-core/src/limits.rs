@@ -1,6 +1,6 @@
 //! Every limit of the replicated rules.
 
-/// A witness can still show a fork after this many changes of the map, the settings or the notices.
+/// The steps that the trail of format 3 remembers.
 pub const TRAIL_STEPS: usize = 1024;
 
 /// The ledger's time is written down this often, so a restart sets it back by no more than this.

@@ -197,7 +197,7 @@ impl World {
         copy.kill();
         self.machine(node).running = Err(copy);
         self.zombies.insert(pid);
-        self.end_keeper(node, Some(pid));
+        self.end_keeper(node);
         if self.dice.percent(80) {
             self.network.ledger_cuts.insert(pid, Tick::MAX);
         }

@@ -11,8 +11,8 @@ use quietmeter_protocol::{Commitment, DeploymentId, Money, Nullifier, PAYOUT_UNI
 use quietmeter_shardmap::NodeId;
 use quietmeter_store_core::Tick;
 
+use super::healing::QUIET;
 use super::ledger::{Ledger, LedgerDisk};
-use super::process::{Core, Pid};
 use super::{Event, World, restores};
 use crate::checker::Verdict;
 
@@ -33,11 +33,10 @@ pub(super) enum KeeperEvent {
     Sync(Box<Keeper>, Box<Kept>),
 }
 
-/// It begins before its store node's core, which needs a map.
+/// It begins before its store node's core, which needs a map. It ends when its node is cloned, since D5
+/// assumes that a keeper has one process.
 pub(super) struct KeeperProcess {
     node: NodeId,
-    /// Its disk is this process's, and otherwise the machine's.
-    zombie: Option<Pid>,
     keeper: Keeper,
 }
 
@@ -57,29 +56,22 @@ pub(super) struct Keepers {
 
 impl World {
     pub(super) fn start_keeper(&mut self, node: NodeId) {
-        if !self.keepers.running.values().any(|it| it.node == node && it.zombie.is_none()) {
+        if !self.keepers.running.values().any(|it| it.node == node) {
             let keeper = Keeper::start(self.disk(node).kept.as_ref().map(|it| it.0.clone()), false);
             self.keepers.started += 1;
-            self.keepers
-                .running
-                .insert(self.keepers.started, KeeperProcess { node, zombie: None, keeper });
+            self.keepers.running.insert(self.keepers.started, KeeperProcess { node, keeper });
             self.show_keeper(self.keepers.started);
         }
     }
 
-    /// It lives on if its process becomes a `zombie`.
-    pub(super) fn end_keeper(&mut self, node: NodeId, zombie: Option<Pid>) {
-        self.keepers.running.retain(|_, it| {
-            let is_own = it.node == node && it.zombie.is_none();
-            it.zombie = it.zombie.or(zombie.filter(|_| is_own));
-            !is_own || zombie.is_some()
-        });
+    pub(super) fn end_keeper(&mut self, node: NodeId) {
+        self.keepers.running.retain(|_, it| it.node != node);
     }
 
     fn show_keeper(&mut self, kid: Kid) {
         let (life, process) = (self.ledger().life, &self.keepers.running[&kid]);
         let is_cut = self.keepers.cuts.get(&process.node).is_some_and(|until| *until > self.now);
-        if !is_cut && process.zombie.is_none_or(|pid| self.hears_ledger(pid)) {
+        if !is_cut {
             self.send_about(kid, &KeeperEvent::Show(life, process.keeper.clone().into()));
         }
     }
@@ -88,16 +80,8 @@ impl World {
         self.fates().for_each(|delay| self.schedule(delay, Event::Keeper(kid, event.clone())));
     }
 
-    fn kept_by(&mut self, kid: Kid) -> Option<&mut Option<Box<Kept>>> {
-        let &KeeperProcess { node, zombie, .. } = self.keepers.running.get(&kid)?;
-        let Some(pid) = zombie else { return Some(&mut self.disk(node).kept) };
-        let Core::Store(_, store) = &mut self.processes[pid].as_mut()?.core else { return None };
-        Some(&mut store.storage().kept)
-    }
-
     pub(super) fn on_keeper(&mut self, kid: Kid, event: KeeperEvent) -> Option<()> {
-        self.kept_by(kid)?;
-        let &KeeperProcess { node, zombie, .. } = &self.keepers.running[&kid];
+        let node = self.keepers.running.get(&kid)?.node;
         match event {
             KeeperEvent::Show(life, keeper)
                 if life == self.ledger().life && self.ledger_is_up() =>
@@ -106,8 +90,8 @@ impl World {
             }
             KeeperEvent::Sync(shown, kept) if *shown == self.keepers.running[&kid].keeper => {
                 self.keepers.running.get_mut(&kid)?.keeper.synced(kept.0.clone());
-                *self.kept_by(kid)? = Some(kept);
-                self.keepers.sound.extend(zombie.is_none().then_some(node));
+                self.disk(node).kept = Some(kept);
+                self.keepers.sound.insert(node);
                 self.show_keeper(kid);
             }
             _ => {}
@@ -124,7 +108,7 @@ impl World {
         if !self.ledger_is_up() {
             return;
         }
-        let held = self.kept_by(kid).and_then(|held| held.clone());
+        let held = self.disk(node).kept.clone();
         let hearing = &mut self.ledger().hearing;
         hearing.hear(&name, keeper.clone(), &disk.state);
         if hearing.is_waiting()
@@ -220,7 +204,6 @@ impl World {
 
     /// Beyond the budget: every keeper loses its record and list, and nothing else.
     pub(super) fn lose_lists(&mut self) {
-        self.zombies.clone().into_iter().for_each(|pid| self.end_zombie(pid));
         for node in self.nodes() {
             self.kill_store(node, 10);
             self.disk(node).kept = None;
@@ -264,16 +247,17 @@ impl World {
 
     /// The keepers' polls, and the operator.
     pub(super) fn attend_ledger(&mut self) {
-        self.keepers
-            .running
-            .retain(|_, it| it.zombie.is_none_or(|pid| self.zombies.contains(&pid)));
         Vec::from_iter(self.keepers.running.keys().copied())
             .into_iter()
             .for_each(|kid| self.show_keeper(kid));
         self.run_ledger();
         let acts = self.healing || self.dice.percent(25);
         let Ledger { is_halted, is_refused, .. } = *self.ledger();
-        if acts && (is_halted || is_refused) {
+        // A snapshot of a restore that was given up waits for processes that have a later one's map.
+        let (version, waits) = (self.map.version(), self.healing && self.map.awaits_nodes());
+        let is_outdated =
+            waits && self.pids().into_iter().any(|it| self.process(it).map.version() > version);
+        if acts && (is_halted || is_refused || is_outdated) {
             self.restore_now();
         } else if acts
             && self.keepers.sets.iter().flatten().all(|it| self.keepers.sound.contains(it))
@@ -296,6 +280,12 @@ impl World {
     pub(super) fn heal_ledger(&mut self) -> Verdict {
         if self.ledger().books.may_have_lost_lists {
             self.vouch_for_keepers(Vouch::Loss);
+            // A restore that has taken in part of a list which is now lost must be made again.
+            if self.ledger().disk.state.is_recovering() {
+                self.restore_now();
+                self.pass(QUIET + 2 * self.profile.outage)?;
+                self.vouch_for_keepers(Vouch::Loss);
+            }
         }
         self.wait_for("the ledger to hear its keepers", |world| world.ledger_is_at_rest())?;
         self.call_ledger();

@@ -186,7 +186,9 @@ impl World {
         let (slot, is_idle) = (self.dice.below(OLD), self.dice.percent(30));
         let Ledger { hearing, disk, unanswered, books, backups, .. } = self.ledger();
         let kept = hearing.kept(&disk.state);
-        for (told, is_backup) in unanswered.extract_if(.., |(told, _)| told.facts() <= kept) {
+        for (told, is_backup) in
+            unanswered.extract_if(.., |(told, _)| disk.state.may_reveal(told.facts(), kept))
+        {
             books.tell(&told);
             backups.extend(is_backup.then_some((slot, told)));
         }
@@ -287,6 +289,9 @@ impl World {
             }
         }
         self.hide_keepers_beyond(&snapshot, until);
+        if snapshot.state.map.is_restoring() {
+            self.restores.first_since = self.processes.len();
+        }
         self.restart_ledger(snapshot);
     }
 
@@ -294,7 +299,7 @@ impl World {
     pub(super) fn restore_whole_ledger(&mut self, restoration: &Restoration) {
         let (pick, takes_own_file) = (self.dice.below(OLD), self.dice.percent(25));
         let Ledger { disk: own, backups, books, is_refused, highest, .. } = self.ledger();
-        let is_backup = !(takes_own_file && books.fits(own));
+        let is_backup = !(takes_own_file && books.fits(own) && !books.may_have_lost_lists);
         let fitting = Vec::from_iter(backups.values().filter(|backup| books.fits(backup)));
         let mut disk =
             LedgerDisk::clone(if is_backup { fitting[pick % fitting.len()] } else { own });

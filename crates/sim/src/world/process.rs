@@ -192,7 +192,7 @@ impl World {
             self.machine(node).running = Err(end(*store));
             self.schedule(outage, Event::StartStore(node));
         }
-        self.end_keeper(node, None);
+        self.end_keeper(node);
         self.disk(node).kill();
     }
 

@@ -20,7 +20,7 @@ pub(super) struct Restores {
     /// Each shard's last view, which is where its records are whatever a restored ledger believes.
     seatings: Vec<Shard>,
     /// Processes before this one began under a ledger that has been lost.
-    first_since: Pid,
+    pub first_since: Pid,
     /// Whether the disks have ever been made to look as if version 0.2.0 had written them.
     had_no_views: bool,
     /// A benched seat is no witness. So beside one, a single lost disk can keep a restored shard shut.
