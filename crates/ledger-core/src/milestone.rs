@@ -165,7 +165,8 @@ impl State {
         steps: &impl Steps,
     ) -> io::Result<Option<&'static str>> {
         let lost = self.lacks(other);
-        if lost.is_some() || self.history != other.history {
+        // Lost money is the better thing to name.
+        if lost.is_some_and(|it| it != TRAILED) || self.history != other.history {
             return Ok(lost);
         }
         if let Some(last) = other.last_stub
@@ -173,12 +174,11 @@ impl State {
         {
             return Ok(Some("a redemption or a void"));
         }
-        let Some(Keepsake { deposits, root, step, .. }) = other.keepsake else { return Ok(None) };
-        if !self.added.whole_trail.has_passed(step, steps)? {
-            return Ok(Some(TRAILED));
+        let Some(Keepsake { deposits, root, step, .. }) = other.keepsake else { return Ok(lost) };
+        if root != self.root_if_known(deposits).map_or_else(|| leaves.root_at(deposits), Ok)? {
+            return Ok(Some("a deposit"));
         }
-        let own = self.root_if_known(deposits).map_or_else(|| leaves.root_at(deposits), Ok)?;
-        Ok((own != root).then_some("a deposit"))
+        Ok(lost.or((!self.added.whole_trail.has_passed(step, steps)?).then_some(TRAILED)))
     }
 
     fn root_if_known(&self, size: u64) -> Option<Root> {

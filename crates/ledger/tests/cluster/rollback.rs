@@ -6,9 +6,10 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::future::join_all;
 use quietmeter_ledger::{SinceBackup, backup};
 use quietmeter_ledger_client::message::{Request, Success};
-use quietmeter_ledger_client::{Error, LedgerClient, PayoutSetting, Phase, Redemption};
+use quietmeter_ledger_client::{Error, LedgerClient, PayoutSetting, Phase, Redemption, Vouch};
 use quietmeter_protocol::PAYOUT_UNIT;
 use quietmeter_shardmap::{NodeId, Roster, Showing};
 use quietmeter_testkit::{PATIENCE, eventually, until};
@@ -295,6 +296,27 @@ async fn a_late_witness_shows_a_lost_setting_of_payouts_that_another_has_replace
     let milestone = newest(&cluster, Some(before)).await;
     put_back(&mut cluster, &snapshots).await;
     cluster.operator().set_payouts(PayoutSetting::On { daily_limit: PAYOUT_UNIT }).await.unwrap();
+    halts(&cluster, &milestone, "a setting of payouts").await;
+}
+
+#[tokio::test]
+async fn a_lost_payouts_off_halts_a_ledger_that_was_vouched_for_even_1100_settings_later() {
+    let mut cluster = paying().await;
+    let (snapshots, before) = (snapshot(&mut cluster).await, newest(&cluster, None).await);
+    let operator = cluster.operator();
+    operator.set_payouts(PayoutSetting::Off).await.unwrap();
+    let milestone = newest(&cluster, Some(before)).await;
+    cluster.keepers.fill_with(Keeper::default);
+    put_the_ledger_back(&mut cluster, &snapshots).await;
+    cluster.all_ready().await;
+    let on = PayoutSetting::On { daily_limit: PAYOUT_UNIT };
+    let hasty = cluster.operator_at(0).with_patience(Duration::from_secs(3));
+    assert!(matches!(hasty.set_payouts(on).await, Err(Error::Unavailable(_))));
+
+    operator.vouch_for_keepers(Vouch::Loss).await.unwrap();
+    for _ in 0..22 {
+        join_all((0..50).map(async |_| operator.set_payouts(on).await.unwrap())).await;
+    }
     halts(&cluster, &milestone, "a setting of payouts").await;
 }
 
