@@ -9,18 +9,6 @@ use std::process::{Command, Output};
 use anyhow::{Context, Result, bail, ensure};
 use serde::Deserialize;
 
-/// The simulator, and all that it depends on.
-const CRATES: [&str; 9] = [
-    "credit",
-    "curve",
-    "forge",
-    "ledger-core",
-    "protocol",
-    "rate",
-    "shardmap",
-    "store-core",
-    "sim",
-];
 const SEEDS: &str = "0..40000";
 const ROLLBACK_SEEDS: &str = "1000000000..1000020000";
 
@@ -114,8 +102,7 @@ pub fn run(source: &Path, filter: &str) -> Result<()> {
     ensure!(!bugs.is_empty(), "no bug has `{filter}` in its name");
     let scratch = tempfile::tempdir()?;
     let (scratch, crates) = (scratch.path(), scratch.path().join("crates"));
-    let copies = CRATES.map(|name| format!("crates/{name}"));
-    for path in copies.iter().map(String::as_str).chain(["Cargo.toml", "Cargo.lock"]) {
+    for path in ["crates", "Cargo.toml", "Cargo.lock"] {
         copy(&source.join(path), &scratch.join(path))
             .with_context(|| format!("copying {path}: is {} a checkout?", source.display()))?;
     }
