@@ -13,4 +13,5 @@ The third case came with [the wait for a distant ledger](distant-regions-have-no
 
 **Cost.** One entry in the state for each such payout. A wallet that has since been restored or copied needs `--new` for that amount, or for `all`.
 
-**Left.** Read in the code, and not run: a snapshot with no witness does not look for the note of a payout that it has already closed in this way.
+**How it ended.** A snapshot with no witness did not look for the note of a payout that it had already closed in this way, and withdrew again when that was run.
+[Slips](../payout-slips.md) have replaced the doubts, the witnesses and `--new`, and the test named above with them.

@@ -48,7 +48,8 @@ pub use spend::{Claim, PROOF_BYTES, Proof, Spend};
 pub use typed::{BadPort, port_in};
 pub use voucher::{
     PAYOUT_UNIT, PaidTo, Payee, PayeeError, PayoutClaim, PayoutOffer, PayoutReply, PayoutRequest,
-    RefundReply, Voucher, VoucherId, VoucherKey, reference_note, void_ages,
+    RefundReply, SLIPS_PER_PAYOUT, SLIPS_PER_TICKET, Voucher, VoucherId, VoucherKey,
+    reference_note, void_ages,
 };
 pub use wire::DecodeError;
 

@@ -106,8 +106,8 @@ enum Command {
         /// Withdraw nothing more, and get a new voucher for the payout that had this reference
         #[arg(long, value_name = "REFERENCE")]
         instead_of: Option<Payee>,
-        /// This is none of the payouts that a restored wallet has found, so make a new one
-        #[arg(long, conflicts_with = "instead_of")]
+        /// Does nothing. Release 0.3.1 asked for it
+        #[arg(long, hide = true)]
         new: bool,
     },
     /// Take back spends that were signed and never arrived
@@ -280,9 +280,8 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
             upkeep(&wallet).await;
             Ok(())
         }
-        Command::Withdraw { amount, payee, instead_of, new } => {
-            let plain = if new { WhichPayout::New } else { WhichPayout::Any };
-            let which = instead_of.map_or(plain, WhichPayout::InsteadOf);
+        Command::Withdraw { amount, payee, instead_of, new: _ } => {
+            let which = instead_of.map_or(WhichPayout::Any, WhichPayout::InsteadOf);
             print(open(options)?.withdraw_as(amount, &payee, which).await?)
         }
         Command::Cancel => {

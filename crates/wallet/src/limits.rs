@@ -25,6 +25,14 @@ pub const LOOK_AGAIN: Duration = Duration::from_millis(500);
 /// How long a call waits for held money before it settles for a reserve that is not a tier.
 pub const TIER_PATIENCE: Duration = Duration::from_secs(10);
 
+/// The places for a reference's slips, and so how often a payout can be begun for it within a lifetime.
+/// Every copy must read all that any other may use, so this can never change.
+pub const SLIP_PLACES: usize = 8;
+/// A payout is made at most this many epochs after its slip.
+pub const SLIP_EPOCHS: u32 = 2;
+/// The proofs, for slips and for vouchers, after which a withdrawal gives up.
+pub const PROOFS_PER_PAYOUT: usize = 16;
+
 /// How long a call waits for held money at all. The SDKs give up after ten minutes.
 pub const QUEUE_TIME: Duration = Duration::from_secs(540);
 /// How long a waiting call lets cheaper ones that came later go first.

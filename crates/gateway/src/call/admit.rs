@@ -1,7 +1,9 @@
 //! Admit: the checks on a spend's root, epoch, floor and generation (C8, K3), which come before any costly work.
 
 use quietmeter_ledger_client::Window;
-use quietmeter_protocol::api::{BRIDGE_PATH, BUILT_IN_PATH, Code, PAGES_PATH, PAYOUT_PATH};
+use quietmeter_protocol::api::{
+    BRIDGE_PATH, BUILT_IN_PATH, Code, PAGES_PATH, PAYOUT_PATH, SLIPS_PATH,
+};
 use quietmeter_protocol::{Deployment, Epoch, Generation, Head, Root, Schedule, Spend, Statement};
 
 use crate::exchange::Refusal;
@@ -25,7 +27,7 @@ impl Purpose {
         match target {
             BUILT_IN_PATH => Self::Noop,
             BRIDGE_PATH => Self::Bridge,
-            PAYOUT_PATH => Self::Payout,
+            PAYOUT_PATH | SLIPS_PATH => Self::Payout,
             PAGES_PATH => Self::Page,
             _ => Self::Call,
         }

@@ -1,10 +1,11 @@
-//! The `payout` call, which turns a spend's whole reserve into a voucher (W1, W2).
+//! The `payout` call, which turns a spend's whole reserve into a voucher (W1, W2), and its slips (W10).
 
 use quietmeter_ledger_client::{LedgerClient, PayoutStatus};
-use quietmeter_protocol::api::{Code, PAYOUT_PATH};
+use quietmeter_protocol::api::{Code, PAYOUT_PATH, SLIPS_PATH};
 use quietmeter_protocol::{
-    Claim, DecodeError, Element, Generation, Money, PAYOUT_UNIT, PayoutOffer, PayoutReply,
-    PayoutRequest, Spend, reference_note, request_digest,
+    Claim, DecodeError, Element, Filing, FilingOutcome, FilingReply, Generation, Money, Nullifier,
+    PAYOUT_UNIT, Page, PageName, Payee, PayoutOffer, PayoutReply, PayoutRequest, SLIPS_PER_PAYOUT,
+    SLIPS_PER_TICKET, Spend, request_digest,
 };
 use quietmeter_store_client::LookUp;
 use tokio::sync::Mutex;
@@ -12,7 +13,7 @@ use tokio::time::Instant;
 
 use super::pay::current;
 use super::verify::Offer;
-use super::{Purpose, Unfit, admit};
+use super::{Purpose, Unfit, admit, pages};
 use crate::exchange::{Caller, JSON, NO_STORE, Refusal, ReplyHead, Request};
 use crate::load::holder::Holder;
 use crate::{Gateway, limits};
@@ -39,7 +40,7 @@ impl Payouts {
     }
 }
 
-/// Answers any request to the route.
+/// Answers any request to the two routes.
 pub async fn answer(
     gateway: &Gateway,
     request: Request,
@@ -48,7 +49,7 @@ pub async fn answer(
 ) -> Result<(), Refusal> {
     let holder = &caller.holder().clone();
     let reply = match (&*request.head.method, spend) {
-        ("GET", None) => {
+        ("GET", None) if request.head.target == PAYOUT_PATH => {
             drop(request);
             let generation = gateway.window.borrow().generation();
             serde_json::to_vec(&PayoutOffer { most: most(gateway, generation).await? })
@@ -57,7 +58,14 @@ pub async fn answer(
             // It pays no fee, so a source that sends little else goes behind those who do.
             holder.source().wasted();
             let spend = current(gateway, spend, holder).await?;
-            serde_json::to_vec(&pay(gateway, request, spend, holder).await?)
+            let (asked, digest) = read(gateway, request)?;
+            let proved = Proved::check(gateway, spend, digest, holder).await?;
+            match asked {
+                Asked::Voucher(payee) => serde_json::to_vec(&proved.pay(payee).await?),
+                Asked::Slip(slip) => {
+                    serde_json::to_vec(&FilingReply { outcome: proved.file(&slip).await? })
+                }
+            }
         }
         _ => return Err(invalid("a payout is a POST with a spend, and a GET has none")),
     };
@@ -81,63 +89,134 @@ async fn most(gateway: &Gateway, generation: Generation) -> Result<Money, Refusa
     Ok(most)
 }
 
-async fn pay(
+enum Asked {
+    Voucher(Payee),
+    Slip(Filing),
+}
+
+/// What a request asks for, and its digest. Its memory is free from here on.
+fn read(
     gateway: &Gateway,
-    Request { head, body, memory, .. }: Request,
-    spend: Box<Spend>,
-    holder: &Holder,
-) -> Result<PayoutReply, Refusal> {
-    if body.len() > limits::PAYOUT_BODY_BYTES {
+    Request { head, body, .. }: Request,
+) -> Result<(Asked, Element), Refusal> {
+    let asked = if head.target == SLIPS_PATH {
+        let filing = Filing::from_bytes(&body).ok();
+        let slip = filing.filter(|it| it.page.as_bytes().len() == Page::MIN_BYTES);
+        Asked::Slip(slip.ok_or_else(|| invalid("a slip's body is the filing of a smallest page"))?)
+    } else if body.len() > limits::PAYOUT_BODY_BYTES {
         return Err(invalid("a payout's body names its payee, and nothing else"));
-    }
-    let PayoutRequest { payee } = serde_json::from_slice(&body)
-        .map_err(|cause| invalid(format!("a payout's body must name its payee: {cause}")))?;
-    let headers = head.forwarded.each_ref().map(Vec::as_slice);
-    let digest = request_digest(&gateway.id, "POST", PAYOUT_PATH, headers, &body);
-    drop((head, body, memory));
-
-    let (claim, refunds) = (spend.claim, &gateway.refunds);
-    let admitted = match admit(gateway, &spend, Purpose::Payout, &mut None).await {
-        Ok(admitted) => admitted,
-        Err(unfit @ (Unfit::Stale(_) | Unfit::Ended)) => {
-            return Err(refunds.unless_spent(&claim, unfit.into(), holder).await);
-        }
-        Err(unfit) => return Err(unfit.into()),
+    } else {
+        let PayoutRequest { payee } = serde_json::from_slice(&body)
+            .map_err(|cause| invalid(format!("a payout's body must name its payee: {cause}")))?;
+        Asked::Voucher(payee)
     };
-    let offer = Offer { spend, admitted, digest, source: holder.source(), in_line: None };
-    gateway.verifiers.verify(offer, std::future::pending()).await?;
+    let headers = head.forwarded.each_ref().map(Vec::as_slice);
+    Ok((asked, request_digest(&gateway.id, "POST", &head.target, headers, &body)))
+}
 
-    let (generation, era) = (admitted.generation, refunds.era(admitted.generation)?);
-    let found = match most(gateway, generation).await.and_then(|most| check(claim.reserve, most)) {
-        Ok(()) => era.store.pay_out(claim).await?,
-        // One that was decided earlier gets its voucher again, whatever has changed since.
-        Err(refusal) => {
-            let epochs = claim.floor..=gateway.window.borrow().newest().epoch;
-            match refunds.search(generation, claim.nullifier, epochs, holder).await? {
+/// The spend of a payout whose proof holds.
+struct Proved<'a> {
+    gateway: &'a Gateway,
+    holder: &'a Holder,
+    claim: Claim,
+    generation: Generation,
+}
+
+impl<'a> Proved<'a> {
+    async fn check(
+        gateway: &'a Gateway,
+        spend: Box<Spend>,
+        digest: Element,
+        holder: &'a Holder,
+    ) -> Result<Self, Refusal> {
+        let claim = spend.claim;
+        let admitted = match admit(gateway, &spend, Purpose::Payout, &mut None).await {
+            Ok(admitted) => admitted,
+            Err(unfit @ (Unfit::Stale(_) | Unfit::Ended)) => {
+                return Err(gateway.refunds.unless_spent(&claim, unfit.into(), holder).await);
+            }
+            Err(unfit) => return Err(unfit.into()),
+        };
+        let offer = Offer { spend, admitted, digest, source: holder.source(), in_line: None };
+        gateway.verifiers.verify(offer, std::future::pending()).await?;
+        Ok(Self { gateway, holder, claim, generation: admitted.generation })
+    }
+
+    async fn pay(&self, payee: Payee) -> Result<PayoutReply, Refusal> {
+        let Self { gateway, generation, .. } = *self;
+        let era = gateway.refunds.era(generation)?;
+        let found = match self.may_be_made().await {
+            Ok(()) => era.store.pay_out(self.claim).await?,
+            // One that was decided earlier gets its voucher again, whatever has changed since.
+            Err(refusal) => match self.search().await? {
                 LookUp::NotFound => return Err(refusal),
                 found => found,
+            },
+        };
+        self.holder.turn().await;
+        match found {
+            LookUp::PaidOut(payout) => {
+                let key = &era.voucher_key;
+                let voucher = key.sign(&gateway.id, payout.nullifier(), payout.amount(), payee);
+                Ok(PayoutReply { voucher, counterfoil: key.counterfoil(payout.lapsed()) })
             }
+            LookUp::Settled(refund) => Err(gateway.refunds.already_spent(generation, &refund)),
+            LookUp::InProgress | LookUp::NotFound => Err(Refusal::in_progress()),
         }
-    };
-    holder.turn().await;
-    match found {
-        LookUp::PaidOut(payout) => {
-            // A wallet that holds nothing more can leave its snapshots no other trace of this reference.
-            if payout.lapsed().salt != claim.salt {
-                let nullifier = reference_note(claim.nullifier, &payee);
-                let note =
-                    Claim { nullifier, state: Element::default(), reserve: Money::ZERO, ..claim };
-                if matches!(era.store.pay_out(note).await?, LookUp::InProgress | LookUp::NotFound) {
-                    return Err(Refusal::in_progress());
+    }
+
+    /// A slip is free, so that all of a wallet's money can leave. But a proof that is not claimed can be made
+    /// again and again, so each name first takes one of the ticket's few tallies.
+    async fn file(&self, slip: &Filing) -> Result<FilingOutcome, Refusal> {
+        let Self { gateway, holder, claim, generation } = *self;
+        let (unproven, refusal) = match self.may_be_made().await {
+            Ok(()) => (SLIPS_PER_TICKET, None),
+            Err(refusal) => (0, Some(refusal)),
+        };
+        pages::check_room(gateway, &slip.name, holder).await?;
+        for number in 0..SLIPS_PER_PAYOUT {
+            if number == unproven {
+                match self.search().await? {
+                    LookUp::PaidOut(_) => {}
+                    LookUp::Settled(refund) => {
+                        Err(gateway.refunds.already_spent(generation, &refund))?
+                    }
+                    LookUp::InProgress => Err(Refusal::in_progress())?,
+                    LookUp::NotFound => break,
                 }
             }
-            let key = &era.voucher_key;
-            let voucher = key.sign(&gateway.id, payout.nullifier(), payout.amount(), payee);
-            Ok(PayoutReply { voucher, counterfoil: key.counterfoil(payout.lapsed()) })
+            match pages::file(gateway, &tally(claim.nullifier, number, &slip.name), claim.epoch)
+                .await?
+            {
+                FilingOutcome::Filed => return pages::file(gateway, slip, claim.epoch).await,
+                FilingOutcome::Unknown => return Ok(FilingOutcome::Unknown),
+                FilingOutcome::Taken => {}
+            }
         }
-        LookUp::Settled(refund) => Err(refunds.already_spent(generation, &refund)),
-        LookUp::InProgress | LookUp::NotFound => Err(Refusal::in_progress()),
+        let used_up = "this ticket has been offered for too many references. Unless it has been paid out, \
+                       withdraw again, or withdraw a cent less";
+        Err(refusal.unwrap_or_else(|| invalid(used_up)))
     }
+
+    async fn may_be_made(&self) -> Result<(), Refusal> {
+        check(self.claim.reserve, most(self.gateway, self.generation).await?)
+    }
+
+    async fn search(&self) -> Result<LookUp, Refusal> {
+        let Self { gateway, holder, claim, generation } = *self;
+        let epochs = claim.floor..=gateway.window.borrow().newest().epoch;
+        gateway.refunds.search(generation, claim.nullifier, epochs, holder).await
+    }
+}
+
+/// The page that gives one of a ticket's slips to `name`. To whoever lacks the nullifier, as a store does, it
+/// looks like any other.
+fn tally(ticket: Nullifier, number: u8, name: &PageName) -> Filing {
+    let mut hasher = blake3::Hasher::new_derive_key("quietmeter slip tally 1");
+    let own = PageName(hasher.update(ticket.0.as_bytes()).update(&[number]).finalize().into());
+    let mut bytes = [0; Page::MIN_BYTES];
+    hasher.update(&name.0).finalize_xof().fill(&mut bytes);
+    Filing { name: own, floor: 0, page: Page::new(bytes).expect("it has a page's length") }
 }
 
 /// A voucher above the daily limit could never be redeemed.

@@ -12,8 +12,12 @@ use quietmeter::fetch;
 use quietmeter::local::{Program, Shape};
 use quietmeter_deploy::Credit;
 use quietmeter_lab::{CHAT, Lane, Terms, Testbed, chat, eventually};
-use quietmeter_protocol::api::{Code, ErrorBody, HEADS_PATH, PAYOUT_PATH, REFUNDS_PATH};
-use quietmeter_protocol::{Claim, Head, Money, PayoutReply, ROOT_WINDOW, SignedHead};
+use quietmeter_protocol::api::{
+    Code, ErrorBody, HEADS_PATH, PAYOUT_PATH, REFUNDS_PATH, SLIPS_PATH,
+};
+use quietmeter_protocol::{
+    Claim, Filing, Head, Money, Page, PageName, PayoutReply, ROOT_WINDOW, SignedHead,
+};
 use serde_json::json;
 
 use common::until_gateways_are_current;
@@ -279,6 +283,46 @@ async fn a_rush_of_deposits_leaves_an_earlier_root_in_the_window() -> Result<()>
 }
 
 #[tokio::test]
+async fn a_ticket_files_two_free_slips_and_a_payout_sixteen() -> Result<()> {
+    let testbed = common::start(Shape::default()).await;
+    let claim = testbed.spend(&mut testbed.lanes(1).await?[0], "").await?.claim;
+    until_gateways_are_current(&testbed).await?;
+    let (head, gateways) = (testbed.head().await?, testbed.gateways());
+    let send = async |claim: Claim, target: &str, body: Vec<u8>| {
+        let spend = testbed.mint.spend(claim, &head, target, &body);
+        let url = format!("{}{target}", gateways[usize::from(body[1] % 2)]);
+        let request = http::Request::post(url).header("content-type", "application/json");
+        let request =
+            request.header("authorization", spend.to_authorization()).body(body.into())?;
+        eventually("a final answer", async || {
+            let reply: serde_json::Value =
+                serde_json::from_slice(fetch::send(request.clone()).await?.body())?;
+            let word = reply["outcome"].as_str().or(reply["error"]["code"].as_str());
+            Ok((reply["error"]["retryable"] != true).then(|| word.unwrap_or("voucher").to_owned()))
+        })
+        .await
+    };
+    let file = |claim, name: u8, bytes: usize| {
+        let page = Page::new(vec![0; bytes]).unwrap();
+        send(claim, SLIPS_PATH, Filing { name: PageName([name; 32]), floor: 0, page }.to_bytes())
+    };
+    assert_eq!(file(claim, 99, 512).await?, "payouts_closed");
+    testbed.operator.open_payouts().await?;
+    assert_eq!(file(claim, 99, 1024).await?, "invalid_request");
+    assert_eq!(file(Claim { reserve: Money::ZERO, ..claim }, 99, 512).await?, "invalid_request");
+    for names in [2, 16] {
+        for name in (0..names).chain([0]) {
+            assert_eq!(file(claim, name, 512).await?, "filed");
+        }
+        assert_eq!(file(claim, 99, 512).await?, "invalid_request");
+        assert_eq!(send(claim, PAYOUT_PATH, br#"{"payee":"p"}"#.into()).await?, "voucher");
+    }
+    let refused = fetch::get(&format!("{}{}", gateways[0], PageName([99; 32]).path(0))).await?;
+    assert_eq!(fetch::refusal(&refused), Some(Code::NoPage));
+    Ok(())
+}
+
+#[tokio::test]
 async fn one_claim_that_is_proved_for_a_call_and_a_payout_gets_only_one_of_them() -> Result<()> {
     let testbed = common::start(Shape::default()).await;
     testbed.operator.open_payouts().await?;
@@ -324,8 +368,7 @@ async fn one_claim_that_is_proved_for_a_call_and_a_payout_gets_only_one_of_them(
     // Only the calls were charged, and the counters have yet to show the last few of them.
     let (name, audit) =
         ("quietmeter_gateway_charged_nano_dollars_total", testbed.operator.audit().await?);
-    // Each payout was proved again with another salt, which leaves a note (W2).
-    assert_eq!(u128::from(audit.spends), served + 2 * (lanes.len() as u128 - served));
+    assert_eq!(audit.spends, lanes.len() as u64);
     let shown = testbed.metric("gateway-0", &format!("{name}{{model=\"sim\"}}")).await?;
     assert_eq!(shown as u128, audit.charged / served * (served / 20 * 20));
 

@@ -119,11 +119,11 @@ async fn a_restored_wallet_knows_which_payout_is_whose_redeemed_or_not() -> Resu
     }
     redeem(&testbed, &vouchers[0]).await?;
     fails(withdraw(&restored, "0.10", "r-0").await, "redeemed already");
-    fails(withdraw(&restored, "all", "r-4").await, "add --new");
     for (payee, at) in [("r-2", 2), ("r-1", 1)] {
         assert_eq!(withdraw(&restored, "all", payee).await?, vouchers[at]);
     }
     assert_eq!(testbed.operator.audit().await?.paid_out, (40 * CENT).into());
+    // Release 0.3.1 asked for this option here.
     restored.run(&["withdraw", "0.10", "--payee", "r-4", "--new"]).await?;
     assert_eq!(add_up(&testbed, &Wallet::open(&restored.0)?).await?, 50 * CENT);
     Ok(())
@@ -191,9 +191,15 @@ async fn all_is_never_a_part_and_a_failure_names_its_cause() -> Result<()> {
 #[tokio::test]
 async fn a_withdrawal_that_meets_a_rotation_crosses_and_goes_on() -> Result<()> {
     let (testbed, stand_in, wallet, cli) = behind_a_stand_in().await?;
-    stand_in.next_spend(Act::Freeze);
+    let is_a_payout = |it: &http::Request<Bytes>| it.uri() == PAYOUT_PATH && spend_in(it).is_some();
+    let (frozen, mut is_frozen) = tokio::sync::watch::channel(false);
+    stand_in.rule(move |request| match is_a_payout(request) && !frozen.send_replace(true) {
+        true => Act::Freeze,
+        false => Act::Pass,
+    });
     let mut killed =
         cli.command(&["withdraw", "1", "--payee", "r-1"]).stderr(Stdio::null()).spawn()?;
+    is_frozen.wait_for(|it| *it).await?;
     let is_saved = async || Ok((cli.balance().await?.1 > 0).then_some(()));
     eventually("the payout is begun", is_saved).await?;
     killed.kill().await?;

@@ -58,7 +58,7 @@ async fn renew_fails_while_a_call_keeps_the_money_under_an_ended_key() -> Result
     let call = tokio::spawn(async move { wallet.call(&stuck).await.map(drop) });
     until_runs(&testbed, "long", 1).await?;
     rotate_now(&testbed).await?;
-    assert_fails_with(cli.run(&["renew"]).await, "$1.00 is not renewed yet");
+    assert_fails_with(cli.run(&["renew"]).await, "$0.999999 is not renewed yet");
     call.abort();
     assert_eq!(cli.run(&["renew"]).await?, "base fees paid: 2\n");
     Ok(())

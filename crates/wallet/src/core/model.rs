@@ -3,18 +3,21 @@
 
 mod payouts;
 mod proxies;
+mod slips;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use quietmeter_credit::{State, TicketId};
 use quietmeter_protocol::{
     Claim, DeploymentId, Element, Epoch, Generation, Money, Nullifier, PAYOUT_UNIT, Payee, Refund,
-    RefundTicket, Salt, Schedule, VoucherKey,
+    RefundTicket, Salt, Schedule, Voucher, VoucherKey,
 };
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
 pub use self::payouts::Gateways;
+pub use self::slips::SlipMistake;
+use self::slips::{Run, Slips};
 use super::Millis;
 use super::delivery::{Call, Delivery, Heard, Move, Verdict};
 use super::lanes::*;
@@ -79,6 +82,9 @@ pub struct Store {
     /// The digest and the amount of each payout that has not lapsed.
     pub payouts: BTreeMap<TicketId, (Element, u64)>,
     pub lapses: usize,
+    slips: Slips,
+    /// Billing redeems nothing unless a test has it do so.
+    pub holds_vouchers: bool,
     /// Payouts from before this are kept only for their counterfoils to find.
     horizon: Epoch,
 }
@@ -221,10 +227,14 @@ impl Store {
             record.is_paid_out = true;
             self.payouts.insert(id, (digest, claim.reserve.nanos()));
             // Billing redeems half of them at once, and the others never.
-            if claim.salt.is_multiple_of(2) {
+            let is_current = record.message.draft.generation == self.schedule.newest();
+            if claim.salt.is_multiple_of(2) && is_current && !self.holds_vouchers {
                 record.sign(&self.schedule, claim.reserve);
             }
             self.lapse();
+            if is_current {
+                self.name_payout(digest, id);
+            }
         } else {
             record.sign(&self.schedule, money(charge));
             self.charged += charge;
@@ -295,12 +305,16 @@ pub enum Goal {
     Check(Millis),
     /// The number names the payee, and is the digest of its request.
     Withdraw(u64, Money, Millis),
+    /// Gets a voucher for the first payee, for the payout of the second.
+    InsteadOf(u64, u64, Millis),
 }
 
 enum Phase {
     Planning,
     Looking(LaneId),
     Tracing(LaneId),
+    Reading(Payee),
+    Filing(Draft, Slip, usize),
     Proving(Draft),
     Sent(Message, Delivery),
 }
@@ -313,6 +327,7 @@ struct Task {
     phase: Phase,
     leases: Vec<(LaneId, Busy)>,
     job: Option<Job>,
+    withdrawal: Option<Box<Run>>,
     /// If the goal is a call that the wallet sends itself.
     call: Option<(Element, Call)>,
 }
@@ -352,6 +367,9 @@ pub struct World {
     pub jobs_ahead: usize,
     /// Some calls come with a withdrawal, for one of so many payees.
     pub payees: u64,
+    /// How each withdrawal has ended that did not fail on the way.
+    pub withdrawals: Vec<Result<Voucher, Refusal>>,
+    pub mistake: Option<SlipMistake>,
     pub gateways: Gateways,
     pub lies: usize,
     /// The most lanes that are sought at once, as when the prover is busy.
@@ -386,6 +404,8 @@ impl World {
             races_ahead: false,
             jobs_ahead: 0,
             payees: 0,
+            withdrawals: Vec::new(),
+            mistake: None,
             gateways: Gateways::Honest,
             lies: 0,
             most_opened: usize::MAX,
@@ -451,6 +471,15 @@ impl World {
             }
             _ => None,
         };
+        let withdrawal = match goal {
+            Goal::Withdraw(number, amount, since) => {
+                Some(Run::new(number, Some(amount), None, since))
+            }
+            Goal::InsteadOf(number, former, since) => {
+                Some(Run::new(number, None, Some(former), since))
+            }
+            _ => None,
+        };
         self.tasks.push(Task {
             id,
             parent: 0,
@@ -458,6 +487,7 @@ impl World {
             phase: Phase::Planning,
             leases: vec![],
             job: None,
+            withdrawal: withdrawal.map(Box::new),
             call,
         });
     }
@@ -538,6 +568,10 @@ impl World {
                 self.trace(target, &scene, lose);
                 None
             }
+            Phase::Reading(payee) => self.read_slips(&mut task, payee, lose),
+            Phase::Filing(draft, slip, place) => {
+                self.file_slip(&mut task, (draft, slip, place), lose)
+            }
             Phase::Proving(draft) => self.send(&mut task, draft, &scene),
             Phase::Sent(..) if lose => None,
             Phase::Sent(message, delivery) => self.hear(&mut task, message, delivery, &scene),
@@ -589,30 +623,10 @@ impl World {
                 self.jobs_ahead += usize::from(plan != Plan::Nothing);
                 (plan, None)
             }
-            Goal::Withdraw(number, amount, since) => {
-                let payee = payee(number);
-                if self.lanes.withdrawal(&payee).is_some_and(|it| it.voucher.is_some()) {
-                    return None;
-                }
-                match self.lanes.plan_payout(&payee, amount, since, scene) {
-                    Plan::Pay { lane, reserve } => {
-                        self.lanes
-                            .assign(&payee, lane, reserve)
-                            .expect("the plan could not be kept");
-                        task.leases = vec![(lane, Busy::Paying)];
-                        return Some(self.draft(Step::PayOut { lane }, scene));
-                    }
-                    Plan::Nothing => {
-                        let is_possible = match self.lanes.withdrawal(&payee) {
-                            Some(begun) => self.lanes.can_prove(begun, scene),
-                            None => self.lanes.most_payable(scene) == amount,
-                        };
-                        assert!(!is_possible, "a withdrawal gives up");
-                        return None;
-                    }
-                    plan => (plan, None),
-                }
-            }
+            Goal::Withdraw(..) | Goal::InsteadOf(..) => match self.withdraw(task, scene) {
+                Ok(phase) => return phase,
+                Err(plan) => (plan, None),
+            },
             Goal::Upkeep => (self.lanes.upkeep(true, scene), None),
             Goal::Renew(since, epoch) => {
                 let plan = self.lanes.renew((since, epoch), scene);
@@ -671,6 +685,7 @@ impl World {
             phase,
             leases: job.lanes(),
             job: Some(job),
+            withdrawal: None,
             call: None,
         });
     }
@@ -726,8 +741,7 @@ impl World {
         self.lanes.settle_unmarked(news, sent, money(FEE), self.now).unwrap()
     }
 
-    fn send(&mut self, task: &mut Task, draft: Draft, scene: &Scene) -> Option<Phase> {
-        let salt = self.rng.random();
+    fn claim_for(&self, draft: &Draft, salt: Salt) -> Claim {
         let floor = if draft.purpose.is_call() {
             draft.epoch - 1
         } else {
@@ -736,17 +750,23 @@ impl World {
         let first = self.store.schedule.first_epoch(draft.generation).unwrap();
         let floor = floor.max(first);
         let nullifier = Nullifier(draft.ticket.lane().into());
-        let claim = Claim {
+        Claim {
             nullifier,
             salt,
             state: salt.into(),
             reserve: draft.reserve,
             epoch: draft.epoch,
             floor,
-        };
+        }
+    }
+
+    fn send(&mut self, task: &mut Task, draft: Draft, scene: &Scene) -> Option<Phase> {
+        let salt = self.rng.random();
+        let salt = task.withdrawal.as_ref().map_or(salt, |run| run.salt(salt));
+        let claim = self.claim_for(&draft, salt);
         let digest = match &task.goal {
             Some(Goal::Pay(demand, _)) if draft.purpose.is_call() => demand.digest,
-            Some(Goal::Withdraw(number, ..)) => (*number).into(),
+            Some(Goal::Withdraw(number, ..) | Goal::InsteadOf(number, ..)) => (*number).into(),
             _ => Element::default(),
         };
         if !self.lanes.begin(&draft, claim, ("", None, digest), self.now) {
@@ -791,15 +811,17 @@ impl World {
         }
         self.close_payout(ticket);
         let Record { is_paid_out, ticket: signed, .. } = self.store.records[&ticket];
-        if let Some(Goal::Withdraw(number, amount, _)) = task.goal
+        if let Some(number) = task.withdrawal.as_ref().map(|run| run.number())
             && self.store.payouts.contains_key(&ticket)
         {
-            let (key, nullifier) = (VoucherKey::new(0, [0; 32]), message.claim.nullifier);
-            let voucher = key.sign(&DeploymentId([0; 32]), nullifier, amount, payee(number));
+            let (key, Claim { nullifier, reserve, .. }) =
+                (VoucherKey::new(0, [0; 32]), message.claim);
+            let voucher = key.sign(&DeploymentId([0; 32]), nullifier, reserve, payee(number));
+            self.vouch(message.digest, ticket);
             self.lanes.keep_voucher(ticket, &voucher);
             self.lanes.paid_out(ticket, None, (self.epoch, self.now));
             self.give_counterfoil(ticket);
-            return None;
+            return Some(Phase::Planning);
         }
         if is_paid_out && signed.is_none() {
             let Some(settled) = self.say_paid_out(ticket) else {

@@ -133,6 +133,45 @@ async fn a_state_in_format_1_is_not_taken_for_another_wallets() {
 }
 
 #[tokio::test]
+async fn a_wallet_of_0_3_1_keeps_all_that_it_knew_of_its_payouts_and_will_catch_up_once() {
+    let dir = copy_of("written-by-0.3.1/payouts");
+    let vouchers = fs::read_to_string(dir.path().join("vouchers")).unwrap();
+    let text = fs::read_to_string(dir.path().join("state")).unwrap();
+    let written: serde_json::Value = serde_json::from_str(text.lines().nth(2).unwrap()).unwrap();
+    let written = &written["state"]["lanes"];
+    // The first turn upgrades it, and the second reads what that wrote.
+    for _ in 0..2 {
+        let wallet = Wallet::open(dir.path()).unwrap();
+        let lanes = &wallet.home.state.snapshot().await.unwrap().lanes;
+        let totals = lanes.totals(1, 365);
+        assert_eq!(
+            (totals.balance, totals.pending, lanes.withdrawn()),
+            (4_298_995_000, 1_000_000, 700_000_000)
+        );
+        for (payee, voucher) in ["typo", "order-17"].into_iter().zip(vouchers.lines()) {
+            let kept = &lanes.withdrawal(&payee.parse().unwrap()).unwrap().voucher;
+            assert_eq!(kept.as_ref().unwrap().to_string(), voucher);
+        }
+        let stored = serde_json::to_value(lanes).unwrap();
+        assert_eq!(stored["is_inherited"], true, "it may be a snapshot from before a payout");
+        assert_eq!(stored["redeemed_elsewhere"][0]["amount"], 100_000_000);
+        assert_eq!(stored["redeemed_elsewhere"], written["redeemed_elsewhere"]);
+        for (id, lane) in written["lanes"].as_object().unwrap() {
+            for field in [
+                "/ticket",
+                "/attempts",
+                "/incoming",
+                "/paid_out",
+                "/payout/claim",
+                "/payout/counterfoil",
+            ] {
+                assert_eq!(stored["lanes"][id].pointer(field), lane.pointer(field), "{field}");
+            }
+        }
+    }
+}
+
+#[tokio::test]
 async fn a_wallet_of_0_3_0_keeps_its_accepted_prices() {
     let dir = copy_of("written-by-0.3.0/busy");
     let dearer = quietmeter_meter::SAMPLE_PRICES.replace("$0.000001", "$0.5");

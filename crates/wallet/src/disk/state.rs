@@ -77,15 +77,12 @@ impl State {
     /// Has everything looked up before the next spend, since another copy may have moved on.
     pub fn fall_behind(&mut self, rescan: Rescan) {
         self.lanes.fall_behind();
-        if matches!(rescan, Rescan::SinceCopied) {
-            self.lanes.doubt_references();
-        }
         self.deposits.ask_for(rescan);
     }
 
     /// Whether it has never handed out a code or held money.
     pub fn is_blank(&self) -> bool {
-        self.lanes == Lanes::default() && self.deposits.is_blank()
+        self.lanes.is_blank() && self.deposits.is_blank()
     }
 
     /// Whether it accounted for all of the wallet's money when it was saved.

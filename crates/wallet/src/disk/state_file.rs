@@ -44,7 +44,7 @@ impl Saved {
             state.history.upgrade_from_format_1();
             present.of_dates()
         });
-        if contents.version < 3 && !state.is_blank() {
+        if contents.version < 4 {
             state.lanes.inherit();
         }
         if contents.version == 3 {

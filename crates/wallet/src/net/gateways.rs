@@ -13,8 +13,8 @@ use quietmeter_protocol::api::{
     Code, ErrorBody, ErrorDetail, REFUND_HEADER, REFUNDS_PATH, SEALING_KEYS_PATH, SECTOR_HEADER,
 };
 use quietmeter_protocol::{
-    Counterfoil, Deployment, DeploymentId, Epoch, Generation, Nullifier, PaidTo, PayoutClaim,
-    RefundReply, RefundTicket, Sector,
+    Counterfoil, Deployment, DeploymentId, Epoch, FiledPage, Generation, Nullifier, Page, PageName,
+    PaidTo, PayoutClaim, RefundReply, RefundTicket, Sector,
 };
 use quietmeter_seal::{SealingKey, key_period};
 use tokio::time::{sleep, timeout};
@@ -431,6 +431,21 @@ impl Gateways {
         }
     }
 
+    /// The page that has been filed under `name` within a lifetime. An error is never "no page".
+    pub async fn read_page(&self, name: PageName) -> Result<Option<Page>> {
+        let target = &name.path(0);
+        let ask = |gateway| async move {
+            let reply = self.exchange(&gateway, get(target)?, 2 * Page::MAX_BYTES).await?;
+            if let Ok(filed) = FiledPage::from_bytes(reply.body()) {
+                return Ok(Some(filed.page));
+            }
+            let refusal = refusal_in(reply.body()).ok_or_else(|| stranger(reply.status()))?;
+            let pause = refusal.retryable.then(|| retry_after(reply.headers()));
+            if refusal.code == Code::NoPage { Ok(None) } else { Err(Miss::Refused(refusal, pause)) }
+        };
+        persist(|| self.shuffled(), ask, while_in_time()).await
+    }
+
     async fn find(&self, suspect: Option<&Hop>, target: &str) -> Result<Found> {
         let ask = |gateway| async move {
             let reply = self.exchange(&gateway, get(target)?, limits::REFUSAL_BYTES).await?;
@@ -448,10 +463,14 @@ impl Gateways {
             };
             Err(Miss::Refused(refusal, pause))
         };
-        let deadline = Instant::now() + limits::RETRY_TIME;
-        let again = |asked: Option<Duration>| asked.filter(|_| Instant::now() < deadline);
-        persist(|| Ok(self.shuffled()?.with_last(suspect)), ask, again).await
+        persist(|| Ok(self.shuffled()?.with_last(suspect)), ask, while_in_time()).await
     }
+}
+
+/// Grants each pause that a refusal asks for, for [`limits::RETRY_TIME`] from now.
+fn while_in_time() -> impl Fn(Option<Duration>) -> Option<Duration> {
+    let deadline = Instant::now() + limits::RETRY_TIME;
+    move |asked| asked.filter(|_| Instant::now() < deadline)
 }
 
 /// The cause for a reply that came from a captive portal, a balancer or some other server.

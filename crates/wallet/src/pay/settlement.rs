@@ -4,12 +4,12 @@ use std::time::Duration;
 
 use quietmeter_credit::TicketId;
 use quietmeter_protocol::{
-    Dollars, Generation, Money, PayoutClaim, PayoutReply, Refund, RefundTicket, Salt,
+    Dollars, Generation, Money, PayoutClaim, PayoutReply, RefundTicket, Salt,
 };
 use tokio::time::sleep;
 
 use super::deliver::Sent;
-use super::withdraw::salts::empty_claim;
+use super::withdraw::salts::{emptied_by, empty_claim};
 use crate::clock::now;
 use crate::core::Millis;
 use crate::core::deposits::Rescan;
@@ -62,15 +62,8 @@ pub(crate) async fn absorb(
 ) -> Result<(Settled, Funds)> {
     let key = wallet.home.refund_key(generation.unwrap_or(0)).await?;
     let (opened, own) = (wallet.home.identity.open(spent, &ticket, &key)?, wallet.clone());
-    let Refund { salt, state, epoch, amount, .. } = ticket.refund;
-    let claim = || {
-        empty_claim(
-            &wallet.home.identity.secret,
-            spent,
-            &PayoutClaim { salt, state, epoch, counterfoil: None, is_unsure: false },
-        )
-    };
-    let emptied = (amount == Money::ZERO).then(claim).flatten();
+    let salt = ticket.refund.salt;
+    let emptied = emptied_by(&wallet.home.identity.secret, spent, &ticket.refund);
     let fee_if_unmarked = match salts::is_marked(&wallet.home.identity.secret, spent, salt) {
         true => None,
         false => Some(wallet.prices.get(Duration::MAX).await?.base_fee()),

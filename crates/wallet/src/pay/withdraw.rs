@@ -1,39 +1,58 @@
-//! `wallet withdraw`: gathers an amount in one lane, pays that out, and keeps the voucher.
+//! `wallet withdraw`: carries out what [`Withdrawing`] decides, with real proofs, pages and look-ups.
 
-mod choice;
-mod references;
 pub(super) mod salts;
+mod slips;
 
+use std::sync::Arc;
+use std::time::Instant;
+
+use futures_util::future::try_join_all;
 use http::{HeaderMap, Method};
+use parking_lot::Mutex;
 use quietmeter_credit::TicketId;
-use quietmeter_protocol::api::{Code, PAYOUT_PATH};
+use quietmeter_protocol::api::{Code, PAYOUT_PATH, SLIPS_PATH};
 use quietmeter_protocol::{
-    Dollars, Money, PAYOUT_UNIT, Payee, PayoutOffer, PayoutReply, PayoutRequest, Voucher,
+    Dollars, FilingOutcome, FilingReply, Generation, Money, Nullifier, PAYOUT_UNIT, Payee,
+    PayoutOffer, PayoutReply, PayoutRequest, Voucher, reference_note,
 };
+use serde::de::DeserializeOwned;
 
-pub use self::choice::WhichPayout;
-use self::choice::{Choice, Order};
+use self::slips::Place;
 use super::answer::{Answer, Reply};
 use super::deliver::{IfRunning, Outcome, spend};
 use super::jobs::{self, Next};
 use super::{free, settlement};
 use crate::clock::now;
-use crate::core::lanes::{FoundPayout, Lanes, Plan, Scene, Step};
+use crate::core::deposits::Rescan;
+use crate::core::lanes::{
+    Action, Fate, Filed, IsFor, Lanes, Order, Payout, Plan, Proof, Reading, Refusal, Scene, Slip,
+    Step, Withdrawing, lane_of,
+};
+use crate::disk::leases::Lease;
 use crate::disk::state::State;
 use crate::error::{Error, Result};
 use crate::limits;
-use crate::net::gateways::{refusal_in, stranger};
+use crate::net::gateways::{Found, Sought, refusal_in, stranger};
 use crate::request::Request;
 use crate::wallet::Wallet;
 
 const WHAT_IT_SHOWS: &str = "a payout tells the provider what you have spent in all, which is your \
      deposits less your payouts. If you have made only a few calls, that can point to them";
 
+/// The payout to get a voucher for, if the payee has none yet.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum WhichPayout {
+    /// A new one, unless another copy of the wallet has made one for this payee.
+    Any,
+    /// The one for that payee, and never a new one. Of the two vouchers, billing can redeem only one.
+    InsteadOf(Payee),
+}
+
 impl Wallet {
     /// Turns `amount`, or with `None` all of the balance, into a voucher for the provider's billing.
     ///
-    /// Each payee gets one payout. After any failure or crash, the same call goes on where that one
-    /// stopped, and once there is a voucher it returns that one.
+    /// Each payee gets one payout, from all copies of the wallet together. After any failure or crash,
+    /// the same call goes on where that one stopped, and once there is a voucher it returns that one.
     pub async fn withdraw(&self, amount: Option<Money>, payee: &Payee) -> Result<Voucher> {
         self.withdraw_as(amount, payee, WhichPayout::Any).await
     }
@@ -50,102 +69,151 @@ impl Wallet {
         if !amount.is_none_or(is_whole) {
             return Err(Error::Input(format!("a payout is whole cents, from {PAYOUT_UNIT} up")));
         }
-        let order = Order { amount, payee: payee.clone(), which, since: now() };
-        if order.may_be_new(&self.home.state.snapshot().await?.lanes) {
+        let instead_of = match which {
+            WhichPayout::Any => None,
+            WhichPayout::InsteadOf(former) => Some(former),
+        };
+        let is_known = self.home.state.snapshot().await?.lanes.withdrawal(payee).is_some();
+        if instead_of.is_none() && !is_known {
             self.home.options.say(WHAT_IT_SHOWS);
         }
-        let cause = match self.fulfil(&order).await {
+        let order = Order { amount, payee: payee.clone(), instead_of, since: now() };
+        let mut run = Withdrawing::new(order, self.reader_of_salts());
+        let cause = match Box::pin(self.fulfil(&mut run)).await {
             Err(cause) if cause.is_transient() || matches!(cause, Error::InProgress) => cause,
             outcome => return outcome,
         };
-        let Some(voucher) = order.saved(&self.home.state.snapshot().await?.lanes)? else {
+        let Ok(Some(voucher)) = run.saved(&self.home.state.snapshot().await?.lanes) else {
             return Err(cause);
         };
         self.home.options.say(format_args!("this voucher may have lapsed since: {cause}"));
         Ok(voucher)
     }
 
-    /// Each round chooses afresh, since a switch or another copy's spends can change what is meant.
-    async fn fulfil(&self, order: &Order) -> Result<Voucher> {
+    async fn fulfil(&self, run: &mut Withdrawing) -> Result<Voucher> {
         self.look_for_deposits().await?;
-        self.look_for_other_copies_deposits(order).await?;
-        self.rule_out_further_references(order).await?;
-        let (mut fell_short, mut witnesses, mut is_witnessed) = (None, Vec::new(), false);
-        for _ in 0..2 * limits::SPENDS_PER_CALL {
-            self.prepare_payout(order).await?;
+        let (payee, mut proofs) = (run.order.payee.clone(), 0..limits::PROOFS_PER_PAYOUT);
+        loop {
             let fee = self.up_to_date().await?.base_fee();
-            let state = self.home.state.snapshot().await?;
-            if let Some(voucher) = order.saved(&state.lanes)? {
-                return Ok(voucher);
-            }
-            let scene = jobs::scene(self, &state, fee);
-            let sum = match order.choose(&state.lanes, &scene)? {
-                Choice::Begun(sum) => sum,
-                Choice::Existing(..) if !is_witnessed => {
-                    self.spend_witness(state.lanes.witnesses(&scene).first().copied()).await?;
-                    is_witnessed = true;
-                    continue;
+            let Some((action, scene, _lease)) = self.decide(run, fee).await? else { continue };
+            match action {
+                Action::Work(_) => self.work_for(run, fee).await?,
+                Action::Read(payee) => run.read(&payee, self.read_slips(&payee).await?),
+                Action::CatchUpWith(slip) => self.catch_up_with(slip).await?,
+                Action::CatchUpWithOldPayouts => self.catch_up_with_old_payouts().await?,
+                Action::Ask(slip, generation, search) => {
+                    let fate = self.fate_of(&slip, generation, search, &scene).await?;
+                    run.heard(&slip, fate, &scene);
                 }
-                Choice::Existing(ticket, sum) => {
-                    self.name_payout(order, ticket, sum).await?;
-                    continue;
+                Action::AskForNote(ticket, generation, search) => {
+                    let note = reference_note(self.home.identity.secret.nullifier(ticket), &payee);
+                    let found = self.find(note, generation, search, &scene).await?;
+                    run.noted(ticket, !matches!(found, Found::NotSpent));
                 }
-                Choice::New(sum) => {
-                    if witnesses.is_empty() {
-                        witnesses = state.lanes.witnesses(&scene);
-                    }
-                    self.check_new(sum, order, fee).await?
-                }
-            };
-            let (own, grounds, witnesses) =
-                (order.clone(), order.grounds(&state.lanes), witnesses.clone());
-            let plan = move |lanes: &Lanes, scene: &Scene| match own.grounds(lanes) == grounds {
-                true => match lanes.plan_payout(&own.payee, sum, own.since, scene) {
-                    // No fee is wasted on a payout that cannot be made.
-                    Plan::Nothing => Plan::Nothing,
-                    plan => lanes.witnessed(plan, &witnesses, scene),
-                },
-                false => Plan::Nothing,
-            };
-            match jobs::work_through(self, plan.clone()).await {
-                Err(Error::InProgress) => return Err(self.short_of(sum, order, fee).await?),
-                worked => worked?,
-            };
-            match jobs::next(self, fee, move |state, scene| Ok(plan(&state.lanes, scene))).await? {
-                Next::Pay { lane, lease: _lease, .. } => {
-                    let (step, payee) = (Step::PayOut { lane }, order.payee.clone());
-                    let leases = self.home.lane_leases.clone();
-                    let assign =
-                        self.home.state.change(move |it| match leases.is_taken_over(lane) {
-                            true => Ok(None),
-                            false => Ok(it.lanes.assign(&payee, lane, sum)),
-                        });
-                    if let Some(ticket) = assign.await? {
-                        self.pay_out((step, ticket), fee, sum, order.payee.clone()).await?;
+                Action::AskForOffer => run.offered(self.largest_payout().await?),
+                Action::Prove(payout, proof) => {
+                    proofs.next().ok_or(Error::NoVoucher("the lanes kept changing".into()))?;
+                    match proof {
+                        _ if !self.assign(&payee, payout, proof).await? => {}
+                        Proof::ForVoucher => self.pay_out(payout, &payee, fee).await?,
+                        Proof::ForSlip(slip, place) => {
+                            if slip.is_further && run.order.instead_of.is_none() {
+                                self.say_it_is_the_same(slip.amount);
+                            }
+                            run.filed(slip, self.file(slip, (&payee, place), fee).await?);
+                            // The lease keeps calls off the lane meanwhile, or the slip would be wasted.
+                            run.read(&payee, self.read_slips(&payee).await?);
+                        }
                     }
                 }
-                Next::Nothing if fell_short.replace((sum, grounds)) == Some((sum, grounds)) => {
-                    return Err(self.short_of(sum, order, fee).await?);
+                Action::Done(voucher) => return Ok(voucher),
+                Action::Refuse(refusal) => {
+                    return Err(self.error_for(refusal, &run.order, &scene).await?);
                 }
-                Next::Nothing | Next::Run(_) | Next::Wait => {}
             }
         }
-        let saved = order.saved(&self.home.state.snapshot().await?.lanes)?;
-        saved.ok_or(Error::NoVoucher("the lanes kept changing".into()))
     }
 
-    /// A further reference would otherwise leave no trace for a snapshot to find.
-    async fn spend_witness(&self, witness: Option<TicketId>) -> Result<()> {
-        let plan = move |lanes: &Lanes, scene: &Scene| {
-            lanes.witnessed(lanes.before_payout(scene), witness.as_slice(), scene)
+    /// The next action, the scene that it follows from, and the lease of the lane that it proves.
+    /// `None` if the wallet must search for deposits first.
+    async fn decide(
+        &self,
+        run: &Withdrawing,
+        fee: Money,
+    ) -> Result<Option<(Action, Scene, Option<Lease>)>> {
+        let decided = Arc::new(Mutex::new(None));
+        let (run, latest) = (run.clone(), decided.clone());
+        let plan = move |state: &State, scene: &Scene| {
+            let action = run.next(&state.lanes, scene);
+            let plan = match action {
+                Action::Prove(it, _) => Plan::Pay { lane: lane_of(it.ticket), reserve: it.amount },
+                _ => Plan::Nothing,
+            };
+            *latest.lock() = Some((action, scene.clone()));
+            Ok(plan)
         };
-        jobs::work_through(self, plan).await.map(drop)
+        let lease = match jobs::next(self, fee, plan).await? {
+            Next::Pay { lease, .. } => Some(lease),
+            _ => None,
+        };
+        Ok(decided.lock().take().map(|(action, scene)| (action, scene, lease)))
     }
 
-    /// A snapshot that held no money has no witness to a payout that it missed. It has missed a deposit, though.
-    async fn look_for_other_copies_deposits(&self, order: &Order) -> Result<()> {
+    /// Does jobs until `run` has something else to do.
+    async fn work_for(&self, run: &Withdrawing, fee: Money) -> Result<()> {
+        let own = run.clone();
+        let plan = move |lanes: &Lanes, scene: &Scene| match own.next(lanes, scene) {
+            Action::Work(plan) => plan,
+            _ => Plan::Nothing,
+        };
+        let Err(cause) = jobs::work_through(self, plan).await else { return Ok(()) };
         let state = self.home.state.snapshot().await?;
-        if order.may_be_new(&state.lanes) && !state.deposits.has_searched_all() {
+        let (lanes, scene) = (&state.lanes, jobs::scene(self, &state, fee));
+        let waits_for_money = matches!(cause, Error::InProgress)
+            && !lanes.is_behind()
+            && lanes.tied_up(&scene) > 0
+            && run.saved(lanes) == Ok(None);
+        Err(if waits_for_money { held_up(&run.order, lanes, &scene) } else { cause })
+    }
+
+    fn reader_of_salts(&self) -> IsFor {
+        let wallet = self.clone();
+        Arc::new(move |ticket, claim, payee| {
+            let identity = &wallet.home.identity;
+            salts::is_for(
+                &identity.secret,
+                ticket,
+                claim,
+                payout_request(payee).digest(&identity.id),
+            )
+        })
+    }
+
+    async fn read_slips(&self, payee: &Payee) -> Result<Reading> {
+        let read = |number| async move {
+            let place = Place::new(&self.home.identity.secret, payee, number);
+            let Some(page) = self.home.gateways.read_page(place.name).await? else {
+                return Ok(None);
+            };
+            place.open(&page).map(Some).ok_or_else(|| used_up(payee))
+        };
+        let slips = try_join_all((0..limits::SLIP_PLACES).map(read)).await?;
+        Ok(slips.try_into().expect("each place was read"))
+    }
+
+    async fn catch_up_with(&self, slip: Slip) -> Result<()> {
+        self.home.options.say("another copy of this wallet has used this reference: catching up");
+        let fall_behind = move |state: &mut State| {
+            state.lanes.catch_up_with(slip);
+            state.deposits.ask_for(Rescan::Everything);
+            Ok(())
+        };
+        self.home.state.change(fall_behind).await
+    }
+
+    /// Most wallets that do this have no other copy, so its search of the tree holds up no call.
+    async fn catch_up_with_old_payouts(&self) -> Result<()> {
+        if !self.home.state.snapshot().await?.deposits.has_searched_all() {
             let reopen = |state: &mut State| {
                 state.deposits.reopen_search();
                 Ok(())
@@ -153,85 +221,46 @@ impl Wallet {
             self.home.state.change(reopen).await?;
             self.ledger.find_deposits().await?;
         }
-        Ok(())
+        self.home.state.note(Lanes::catch_up_with_old_payouts).await
     }
 
-    /// Brings the lanes up to what [`Order::choose`] needs. It asks about no unspent ticket, whose later
-    /// spend the provider could tie to this customer.
-    async fn prepare_payout(&self, order: &Order) -> Result<()> {
-        let own = order.clone();
-        let catch_up = move |lanes: &Lanes, scene: &Scene| match lanes.before_payout(scene) {
-            Plan::Nothing => {
-                let mut checks =
-                    own.payees().filter_map(|it| lanes.check_payout(it, own.since, scene));
-                checks.next().unwrap_or(Plan::Nothing)
-            }
-            plan => plan,
-        };
-        jobs::work_through(self, catch_up).await?;
-        self.recognise_payouts(order).await?;
-        // One that has been redeemed since then says whom it paid.
-        let own = order.clone();
-        let check = move |lanes: &Lanes, scene: &Scene| {
-            let mut tickets = own.candidates(lanes).into_iter().map(|it| it.ticket);
-            tickets.find_map(|it| lanes.check_ticket(it, own.since, scene)).unwrap_or(Plan::Nothing)
-        };
-        jobs::work_through(self, check).await?;
-        self.recognise_payouts(order).await?;
-        if order.amount.is_none() && order.may_be_new(&self.home.state.snapshot().await?.lanes) {
-            let since = now();
-            match jobs::work_through(self, move |lanes, scene| lanes.gather_all(since, scene)).await
-            {
-                // The choice names the calls that are in the way.
-                Ok(_) | Err(Error::InProgress) => self.recognise_payouts(order).await?,
-                Err(cause) => return Err(cause),
+    /// Looks up a nullifier that is no lane's, and waits while its spend is running.
+    async fn find(
+        &self,
+        nullifier: Nullifier,
+        generation: Generation,
+        search: Filed,
+        scene: &Scene,
+    ) -> Result<Found> {
+        let sought = Sought { nullifier, generation: scene.name_of(generation) };
+        let (epochs, began) = (jobs::epochs_of(self, search, scene), Instant::now());
+        while began.elapsed() < limits::SETTLE_TIME {
+            match self.home.gateways.look_up(sought, epochs).await? {
+                Found::InProgress => tokio::time::sleep(limits::LOOK_AGAIN).await,
+                found => return Ok(found),
             }
         }
-        Ok(())
+        Err(Error::InProgress)
     }
 
-    /// Finds the payouts that another copy has made for the payees of `order`.
-    async fn recognise_payouts(&self, order: &Order) -> Result<()> {
-        let (identity, state) = (&self.home.identity, self.home.state.snapshot().await?);
-        for payee in order.payees() {
-            let digest = payout_request(payee)?.digest(&identity.id);
-            let is_it = |it: &FoundPayout| {
-                let is_first = |claim| salts::is_for(&identity.secret, it.ticket, &claim, digest);
-                it.marked.is_some_and(is_first) || it.paid_to.is_some_and(|paid| paid.is(payee))
-            };
-            let found = state.lanes.found_payouts().find(is_it);
-            if let Some(FoundPayout { ticket, amount, .. }) = found {
-                let payee = payee.clone();
-                self.home
-                    .state
-                    .note(move |lanes| lanes.name_payout(&payee, ticket, amount))
-                    .await?;
+    async fn fate_of(
+        &self,
+        slip: &Slip,
+        generation: Generation,
+        search: Filed,
+        scene: &Scene,
+    ) -> Result<Fate> {
+        let (identity, ticket) = (&self.home.identity, slip.ticket);
+        match self.find(identity.secret.nullifier(ticket), generation, search, scene).await? {
+            Found::NotSpent | Found::InProgress => Ok(Fate::Unspent),
+            Found::PaidOut(_) => Ok(Fate::PaidOut),
+            Found::Settled(signed, _) => {
+                identity.open(ticket, &signed, &self.home.refund_key(generation).await?)?;
+                // Only its salt tells a redeemed payout from a call that used up its lane.
+                let emptied = salts::emptied_by(&identity.secret, ticket, &signed.refund);
+                let is_redeemed = emptied.is_some_and(|claim| claim.is_marked || slip.is_further);
+                Ok(if is_redeemed { Fate::Redeemed } else { Fate::Dead })
             }
-        }
-        Ok(())
-    }
-
-    async fn name_payout(&self, order: &Order, ticket: TicketId, amount: Money) -> Result<()> {
-        if order.which == WhichPayout::Any {
-            self.home.options.say(format_args!(
-                "another copy of this wallet has withdrawn {amount}: this is a voucher for that same \
-                 payout, which is paid only once. For a new one, run this again with another payee \
-                 and --new"
-            ));
-        }
-        let payee = order.payee.clone();
-        self.home.state.note(move |lanes| lanes.name_payout(&payee, ticket, amount)).await
-    }
-
-    /// Sees that a new payout of `amount` can be made, so that no fee is wasted.
-    async fn check_new(&self, amount: Money, order: &Order, fee: Money) -> Result<Money> {
-        let most = self.largest_payout().await?;
-        match amount {
-            Money::ZERO => Err(self.short_of(PAYOUT_UNIT, order, fee).await?),
-            _ if amount > most => {
-                Err(Error::Input(format!("the provider pays out at most {most} at a time")))
-            }
-            _ => Ok(amount),
         }
     }
 
@@ -246,60 +275,74 @@ impl Wallet {
         })
     }
 
-    async fn short_of(&self, amount: Money, order: &Order, fee: Money) -> Result<Error> {
-        let state = self.home.state.snapshot().await?;
-        let scene = jobs::scene(self, &state, fee);
-        let (free, tied_up) = (state.lanes.most_payable(&scene), state.lanes.tied_up(&scene));
-        if tied_up > 0 && free.nanos() + tied_up >= amount.nanos() {
-            return Ok(order.held_up(&state.lanes, &scene));
-        }
-        let totals = state.lanes.totals(scene.epoch, scene.lifetime);
-        let [balance, pending] = [totals.balance, totals.pending].map(|it| Dollars(it.into()));
-        Ok(Error::Input(format!(
-            "cannot withdraw {amount}: of a balance of {balance}, {free} is free after the fees, and \
-             {pending} more is reserved by calls"
-        )))
+    async fn assign(&self, payee: &Payee, payout: Payout, proof: Proof) -> Result<bool> {
+        let (leases, payee) = (self.home.lane_leases.clone(), payee.clone());
+        let assign = move |state: &mut State| {
+            Ok(!leases.is_taken_over(lane_of(payout.ticket))
+                && state.lanes.assign(&payee, payout, proof))
+        };
+        self.home.state.change(assign).await
     }
 
-    /// One spend. What became of it is in the lanes afterwards.
+    /// Sends a slip, and returns whether a gateway has said that it is filed.
+    async fn file(&self, slip: Slip, (payee, place): (&Payee, usize), fee: Money) -> Result<bool> {
+        let identity = &self.home.identity;
+        let body = Place::new(&identity.secret, payee, place).filing(&slip).to_bytes();
+        let request = Request::new(Method::POST, SLIPS_PATH, &HeaderMap::new(), body.into())?;
+        let outcome = self.prove(slip.ticket, &request, fee).await;
+        let digest = request.digest(&identity.id);
+        self.home.state.note(move |lanes| lanes.slip_was_sent(slip.ticket, digest, now())).await?;
+        match outcome {
+            Outcome::Answered(reply, _) => {
+                let FilingReply { outcome } = self.read_json(reply).await?;
+                Ok(outcome == FilingOutcome::Filed)
+            }
+            Outcome::Failed(cause, _) if !calls_for_a_new_proof(&cause) => {
+                if !cause.is_transient() {
+                    let payee = payee.clone();
+                    self.home.state.note(move |lanes| lanes.abandon_withdrawal(&payee)).await?;
+                }
+                Err(cause)
+            }
+            _ => Ok(false),
+        }
+    }
+
+    /// Asks for the voucher. What became of that is in the lanes afterwards.
     async fn pay_out(
         &self,
-        (step, ticket): (Step, TicketId),
+        Payout { ticket, amount }: Payout,
+        payee: &Payee,
         fee: Money,
-        amount: Money,
-        payee: Payee,
     ) -> Result<()> {
-        let request = payout_request(&payee)?;
-        let cause = match spend(self, step, fee, &request, IfRunning::Wait).await {
+        match self.prove(ticket, &payout_request(payee), fee).await {
             Outcome::Answered(reply, sent) => {
-                let generation = sent.generation.unwrap_or(0);
-                let reply = self.read_voucher(reply).await?;
-                let voucher = &reply.voucher;
-                if (voucher.generation(), voucher.amount(), voucher.payee())
-                    != (generation, amount, &payee)
-                {
-                    return Err(Error::NoVoucher("the gateway's is for something else".into()));
+                let reply: PayoutReply = self.read_json(reply).await?;
+                self.check_voucher(&reply.voucher, (sent.generation.unwrap_or(0), amount, payee))
+                    .await?;
+                settlement::paid_out(self, ticket, None, Some(reply)).await.map(drop)
+            }
+            Outcome::Failed(cause, _) if !calls_for_a_new_proof(&cause) => {
+                match self.home.state.snapshot().await?.lanes.binding_withdrawal(payee) {
+                    Some(_) => Err(Error::NoVoucher(cause.to_string())),
+                    None => Err(cause),
                 }
-                return settlement::paid_out(self, ticket, None, Some(reply)).await.map(drop);
             }
-            Outcome::Settled(..) | Outcome::Overtaken => {
-                // A gateway also says that a ticket was paid out when the root is stale.
-                self.forget();
-                return Ok(());
-            }
-            Outcome::Failed(cause, _) => cause,
-        };
-        let own = payee.clone();
-        self.home.state.note(move |lanes| lanes.abandon_withdrawal(&own)).await?;
-        let is_in_doubt = self.home.state.snapshot().await?.lanes.withdrawal(&payee).is_some();
-        match cause.code() {
-            Some(Code::StaleRoot | Code::GenerationEnded) => Ok(()),
-            _ if is_in_doubt => Err(Error::NoVoucher(cause.to_string())),
-            _ => Err(cause),
+            _ => Ok(()),
         }
     }
 
-    async fn read_voucher(&self, reply: Reply) -> Result<PayoutReply> {
+    async fn prove(&self, ticket: TicketId, request: &Request, fee: Money) -> Outcome {
+        let step = Step::PayOut { lane: lane_of(ticket) };
+        let outcome = spend(self, step, fee, request, IfRunning::Wait).await;
+        if matches!(outcome, Outcome::Settled(..) | Outcome::Overtaken) {
+            // A gateway also says that a ticket was paid out when the root is stale.
+            self.forget();
+        }
+        outcome
+    }
+
+    async fn read_json<T: DeserializeOwned>(&self, reply: Reply) -> Result<T> {
         let mut answer = Answer::new(self, reply, None).await;
         let read = async {
             let mut body = Vec::new();
@@ -310,21 +353,110 @@ impl Wallet {
             }
             Ok::<_, Error>(body)
         };
-        let bad = |cause: &str| Error::NoVoucher(format!("the gateway's answer {cause}"));
         let body = tokio::time::timeout(limits::READ_TIME, read).await;
-        let body = body.ok().and_then(Result::ok).ok_or_else(|| bad("broke off"))?;
-        let reply: PayoutReply = serde_json::from_slice(&body).map_err(|_| bad("holds none"))?;
-        let voucher = &reply.voucher;
+        let body = body.ok().and_then(Result::ok).ok_or_else(|| bad_answer("broke off"))?;
+        serde_json::from_slice(&body).map_err(|_| bad_answer("holds none"))
+    }
+
+    async fn check_voucher(
+        &self,
+        voucher: &Voucher,
+        asked: (Generation, Money, &Payee),
+    ) -> Result<()> {
         let mut key = self.home.notices(0).await?.voucher_key(voucher.generation());
         if key.is_none() {
             key = self.home.fetch_notices().await?.voucher_key(voucher.generation());
         }
-        let is_signed = key.is_some_and(|key| voucher.verify(&self.home.identity.id, &key).is_ok());
-        is_signed.then_some(reply).ok_or_else(|| bad("has a false signature"))
+        if key.is_none_or(|key| voucher.verify(&self.home.identity.id, &key).is_err()) {
+            return Err(bad_answer("has a false signature"));
+        }
+        match (voucher.generation(), voucher.amount(), voucher.payee()) == asked {
+            true => Ok(()),
+            false => Err(bad_answer("is for something else")),
+        }
+    }
+
+    fn say_it_is_the_same(&self, amount: Money) {
+        self.home.options.say(format_args!(
+            "this wallet or a copy has withdrawn {amount} already: this is a voucher for that same \
+             payout, which is paid only once. For a new one, run this again with another payee"
+        ));
+    }
+
+    async fn error_for(&self, refusal: Refusal, order: &Order, scene: &Scene) -> Result<Error> {
+        let (lanes, payee) = (&self.home.state.snapshot().await?.lanes, &order.payee);
+        Ok(Error::Input(match refusal {
+            Refusal::OtherAmount(payee, amount) => format!(
+                "the payout for {payee} is of {amount}. Give that amount for its voucher, or ask the \
+                 provider for another reference"
+            ),
+            Refusal::Closed(payee) => format!(
+                "the payout for {payee} was redeemed already, or its credit is past its lifetime, so \
+                 no gateway gives a voucher for it again"
+            ),
+            Refusal::NoPayout(former) => format!(
+                "there is no payout for {former}, so nothing was withdrawn. If it has lapsed, its money \
+                 is back in the balance, and can be withdrawn without --instead-of"
+            ),
+            Refusal::HasAnother => format!("there is a payout for {payee} already"),
+            Refusal::UsedUp(payee) => return Ok(used_up(&payee)),
+            Refusal::Unclear(amounts) => format!(
+                "nothing was withdrawn, since {payee} may be a reference of a payout that an earlier \
+                 release has made: {}. For the voucher of that one, give its first reference as \
+                 --instead-of. For a new payout, give another reference and another amount",
+                Vec::from_iter(amounts.iter().map(Money::to_string)).join(", ")
+            ),
+            Refusal::TooLarge(most) => format!("the provider pays out at most {most} at a time"),
+            Refusal::HeldUp => return Ok(held_up(order, lanes, scene)),
+            Refusal::Short(amount) => {
+                let (free, tied_up) = (lanes.most_payable(scene), lanes.tied_up(scene));
+                if tied_up > 0 && free.nanos() + tied_up >= amount.nanos() {
+                    return Ok(held_up(order, lanes, scene));
+                }
+                let totals = lanes.totals(scene.epoch, scene.lifetime);
+                let [balance, pending] =
+                    [totals.balance, totals.pending].map(|it| Dollars(it.into()));
+                format!(
+                    "cannot withdraw {amount}: of a balance of {balance}, {free} is free after the \
+                     fees, and {pending} more is reserved by calls"
+                )
+            }
+        }))
     }
 }
 
-fn payout_request(payee: &Payee) -> Result<Request> {
+/// Why money that the wallet has cannot be withdrawn just now.
+fn held_up(order: &Order, lanes: &Lanes, scene: &Scene) -> Error {
+    if let Some(out_of_reach) = lanes.awaited_from_a_newer_state(scene) {
+        return Error::OutOfReach(out_of_reach);
+    }
+    let tied_up = Dollars(lanes.tied_up(scene).into());
+    Error::NoVoucher(match lanes.failed_since(order.since) {
+        true => format!("the provider's store cannot be reached, which holds up {tied_up}"),
+        false => format!(
+            "{tied_up} is held up by spends that have not ended: let the calls finish, or take back \
+             signed spends with `quietmeter wallet cancel`"
+        ),
+    })
+}
+
+fn used_up(payee: &Payee) -> Error {
+    Error::Input(format!(
+        "nothing was withdrawn, since {payee} has been used too often, or for a payout whose voucher \
+         this copy of the wallet cannot get. If no other copy has that voucher, ask the provider for \
+         another reference"
+    ))
+}
+
+fn bad_answer(cause: &str) -> Error {
+    Error::NoVoucher(format!("the gateway's answer {cause}"))
+}
+
+fn calls_for_a_new_proof(cause: &Error) -> bool {
+    matches!(cause.code(), Some(Code::StaleRoot | Code::GenerationEnded))
+}
+
+fn payout_request(payee: &Payee) -> Request {
     let body = serde_json::to_vec(&PayoutRequest { payee: payee.clone() });
-    Request::post(PAYOUT_PATH, body.expect("it is plain data"))
+    Request::post(PAYOUT_PATH, body.expect("it is plain data")).expect("it is valid")
 }

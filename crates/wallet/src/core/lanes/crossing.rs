@@ -121,7 +121,7 @@ impl Lanes {
     /// Has every lane looked up before anything is sent to a gate. Unlike [`Self::fall_behind`], it does
     /// not take an expired lane for a sign that a newer copy has its money.
     pub fn catch_up_to_cross(&mut self, scene: &Scene) {
-        self.is_routine_pass |= !self.is_behind();
+        self.pass.is_routine |= !self.is_behind();
         for lane in self.lanes.values_mut() {
             lane.unchecked |= !lane.is_expired(scene.epoch, scene.lifetime);
             lane.look = None;
@@ -135,7 +135,7 @@ impl Lanes {
     /// here. Dust expires in every copy.
     pub fn may_miss_a_lane(&self, scene: &Scene) -> bool {
         let totals = self.totals(scene.epoch, scene.lifetime);
-        let left = self.lanes.values().filter(|lane| lane.left_behind);
+        let left = self.lanes.values().filter(|lane| lane.is_left_behind());
         let left = left.filter(|lane| !lane.is_expired(scene.epoch, scene.lifetime));
         let left: u64 = left.map(Lane::value).sum();
         scene.may_miss_a_deposit
@@ -148,7 +148,7 @@ impl Lanes {
     pub fn kept_back(&self, epoch: Epoch, lifetime: Epoch, schedule: &Schedule) -> u64 {
         let waits = |lane: &&Lane| {
             (schedule.of(lane.born) < schedule.of(epoch) || lane.is_suspect())
-                && !(lane.left_behind || lane.is_expired(epoch, lifetime))
+                && !(lane.is_left_behind() || lane.is_expired(epoch, lifetime))
         };
         self.lanes.values().filter(|_| self.out_of_reach > 0).filter(waits).map(Lane::value).sum()
     }
@@ -230,7 +230,7 @@ impl Lanes {
             // Only a wallet that is ready to cross knows all of its gates.
             false => {
                 lane.is_worth_moving(scene)
-                    && (!scene.may_cross && !lane.left_behind
+                    && (!scene.may_cross && !lane.is_left_behind()
                         || self.free_gates(lane, scene).next().is_some())
             }
         }
@@ -244,7 +244,7 @@ impl Lanes {
                     Status::Expired => {
                         self.has_a_last_word(lane, scene) && lane.cancel(scene).is_some()
                     }
-                    Status::Idle | Status::Promised if lane.left_behind => {
+                    Status::Idle | Status::Promised if lane.is_left_behind() => {
                         self.can_cross(lane, scene)
                             || self.is_awaited(lane) && lane.cancel(scene).is_some()
                     }
@@ -290,7 +290,9 @@ impl Lanes {
                     || self.is_awaited(lane) && is_due && !can_be_spent
             }
             // The answer is what marks it as left behind.
-            Status::Idle | Status::Promised => !lane.left_behind && !self.can_cross(lane, scene),
+            Status::Idle | Status::Promised => {
+                !lane.is_left_behind() && !self.can_cross(lane, scene)
+            }
             Status::Returning | Status::Paying | Status::Held => false,
         }
     }

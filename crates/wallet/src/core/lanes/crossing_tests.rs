@@ -38,7 +38,7 @@ fn money_is_conserved_and_all_crosses_through_any_faults() {
         let all = balance + expired + unresolved + store.charged;
         assert_eq!((all, pending), (store.deposited, 0), "seed {seed}");
         assert_eq!(current(&world), balance, "seed {seed}: money is stuck");
-        let mut left = world.lanes.lanes.values().filter(|lane| lane.left_behind);
+        let mut left = world.lanes.lanes.values().filter(|lane| lane.is_left_behind());
         let is_dust = |lane: &Lane| lane.value() <= 2 * FEE;
         assert!(left.all(is_dust), "seed {seed}: money has no gate");
         world.lanes.used_gates.len()

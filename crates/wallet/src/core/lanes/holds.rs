@@ -40,6 +40,15 @@ pub(super) fn last_arrival(filed: Epoch) -> Epoch {
     filed.saturating_add(2)
 }
 
+/// A ticket that may yet send to a lane's. Spending that first would lose the money (C12).
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) struct Held {
+    pub source: TicketId,
+    /// The last epoch in which a gateway could accept the transfer, once that is known.
+    pub until: Option<Epoch>,
+    pub trace: Option<Trace>,
+}
+
 /// The last look-up of a source that is none of this copy's tickets, which left the hold open.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct Trace {
@@ -66,25 +75,25 @@ impl Lanes {
         let may_send = |source: &Lane| {
             source.value() >= scene.fee.nanos()
                 || source.may_be_claimed()
-                || source.held_for.is_some()
+                || source.held_for().is_some()
         };
         // Releases up to 0.3.0 sealed no hold. Catching up does not wait for a lane with a call out,
         // which may be the source of such a merge.
         let may_be_a_target =
-            lane.is_anothers && lane.incoming.is_none() && lane.attempts.is_empty();
-        lane.held_for.is_some() && self.source_of(lane).is_none_or(may_send)
+            lane.is_anothers() && lane.incoming.is_none() && lane.attempts.is_empty();
+        lane.held_for().is_some() && self.source_of(lane).is_none_or(may_send)
             || may_be_a_target && self.is_behind()
             || self.awaits_a_newer_state(lane, scene)
     }
 
     pub(super) fn is_awaited(&self, source: &Lane) -> bool {
-        self.lanes.values().any(|lane| lane.held_for == Some(source.ticket))
+        self.lanes.values().any(|lane| lane.held_for() == Some(source.ticket))
     }
 
     /// For when `source` is decided, or can no longer be spent.
     pub(super) fn end_holds_for(&mut self, source: TicketId) {
         for target in self.lanes.values_mut() {
-            target.held_for.take_if(|it| *it == source);
+            target.hold.take_if(|it| it.source == source);
         }
     }
 
@@ -113,9 +122,8 @@ impl Lanes {
         let is_old =
             |it: Trace| scene.epoch > it.epoch || elapsed(it.at, scene.now) >= limits::IDLE;
         let is_due = |lane: &&Lane| {
-            lane.held_for.is_some()
+            lane.hold.is_some_and(|hold| hold.trace.is_none_or(is_old))
                 && self.source_of(lane).is_none()
-                && lane.trace.is_none_or(is_old)
                 && !scene.busy.contains_key(&lane.id())
         };
         targets.find(is_due).map(|lane| Job::Trace { target: lane.id() })
@@ -124,23 +132,24 @@ impl Lanes {
     /// The ticket that `target` is held for, its generation, and where to search for it.
     pub fn trace(&self, target: LaneId, scene: &Scene) -> Option<(TicketId, Generation, Filed)> {
         let lane = self.lanes.get(&target)?;
-        Some((lane.held_for?, lane.generation(scene), lane.any_epoch(scene)))
+        Some((lane.held_for()?, lane.generation(scene), lane.any_epoch(scene)))
     }
 
     /// Takes in what the look-up of `source` found. Of a refund ticket it takes only the transfer.
     pub fn traced(&mut self, target: LaneId, source: TicketId, found: Traced, scene: &Scene) {
-        let held = self.lanes.get_mut(&target).filter(|lane| lane.held_for == Some(source));
+        let held = self.lanes.get_mut(&target).filter(|lane| lane.held_for() == Some(source));
         let Some(lane) = held else { return };
         // In an ended generation the ticket does not say when it was filed. The wallet's head may lag by one.
         let filed = if lane.is_current(scene) { lane.born } else { scene.epoch + 1 };
-        let until = *lane.held_until.get_or_insert(last_arrival(filed));
-        (lane.trace, lane.failed_at) = (Some(Trace { at: scene.now, epoch: scene.epoch }), None);
+        let hold = lane.hold.as_mut().expect("it is held");
+        let until = *hold.until.get_or_insert(last_arrival(filed));
+        (hold.trace, lane.failed_at) = (Some(Trace { at: scene.now, epoch: scene.epoch }), None);
         match found {
             Traced::Settled(ticket, state) if state.to == Some(lane.ticket) => {
                 lane.receive(Transfer { from: source, ticket, amount: state.sent });
             }
-            Traced::Settled(..) => lane.held_for = None,
-            Traced::NotFound if scene.epoch > until => lane.held_for = None,
+            Traced::Settled(..) => lane.hold = None,
+            Traced::NotFound if scene.epoch > until => lane.hold = None,
             Traced::NotFound | Traced::Running => {}
         }
     }
@@ -153,16 +162,20 @@ impl Lanes {
     }
 
     pub(super) fn source_of(&self, held: &Lane) -> Option<&Lane> {
-        let source = held.held_for?;
-        self.lanes.get(&lane_of(source)).filter(|lane| lane.ticket == source && !lane.is_lead)
+        let source = held.held_for()?;
+        self.lanes.get(&lane_of(source)).filter(|lane| lane.ticket == source && !lane.is_lead())
     }
 }
 
 impl Lane {
+    pub(super) fn held_for(&self) -> Option<TicketId> {
+        self.hold.map(|hold| hold.source)
+    }
+
     /// A ticket gets at most one transfer, so this ends its hold.
     pub(super) fn receive(&mut self, transfer: Transfer) {
         let transfer = Some(transfer).filter(|it| it.amount > Money::ZERO);
-        (self.incoming, self.held_for, self.left_behind) =
-            (self.incoming.or(transfer), None, false);
+        (self.incoming, self.hold) = (self.incoming.or(transfer), None);
+        self.set_left_behind(false);
     }
 }

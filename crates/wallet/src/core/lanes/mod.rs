@@ -19,6 +19,7 @@ pub mod rehearsal;
 mod renewal;
 pub mod reserves;
 mod spend;
+mod stored;
 mod strays;
 #[cfg(test)]
 mod tests;
@@ -30,14 +31,17 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use quietmeter_credit::TicketId;
 use quietmeter_protocol::{Claim, Element, Epoch, Generation, Money, RefundTicket, Salt, Schedule};
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Serialize};
 
 pub(crate) use self::crossing::Remainder;
-use self::holds::Trace;
+use self::holds::Held;
 pub(crate) use self::holds::Traced;
 pub(crate) use self::meetings::is_meeting;
-pub(crate) use self::payouts::{EmptyClaim, FoundPayout, PayoutNews, Withdrawal};
-use self::payouts::{PayoutNotes, RedeemedElsewhere};
+pub(crate) use self::payouts::{
+    Action, EmptyClaim, Fate, IsFor, Order, Payout, PayoutNews, Proof, Reading, Refusal, Slip,
+    Withdrawal, Withdrawing,
+};
+use self::payouts::{PayoutSigns, PayoutState, Payouts};
 pub(crate) use self::plan::{Demand, Job, Plan, Start};
 pub(crate) use self::spend::{Draft, Filed, Settled, Step};
 pub(crate) use super::Millis;
@@ -51,81 +55,56 @@ pub(crate) fn lane_of(ticket: TicketId) -> LaneId {
     LaneId::from(ticket.opened()) << u64::BITS | LaneId::from(ticket.lane())
 }
 
-/// Releases up to 0.2.0 filed each lane under its `lane` alone.
-fn by_ticket<'de, D: Deserializer<'de>>(from: D) -> Result<BTreeMap<LaneId, Lane>, D::Error> {
-    let stored = BTreeMap::<String, Lane>::deserialize(from)?;
-    Ok(stored.into_values().map(|lane| (lane.id(), lane)).collect())
-}
-
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(from = "stored::Lanes", into = "stored::Lanes")]
 pub(crate) struct Lanes {
-    #[serde(deserialize_with = "by_ticket")]
     lanes: BTreeMap<LaneId, Lane>,
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
     unfunded: Vec<Lane>,
     /// The gates that have been sent money, by any copy of the wallet. More would be lost.
-    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     used_gates: BTreeSet<TicketId>,
     /// The meeting tickets that are known to be spent.
-    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     meetings: BTreeSet<TicketId>,
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    withdrawals: Vec<Withdrawal>,
-    /// The payouts whose lanes are gone, in nano-dollars.
-    #[serde(default)]
-    closed_payouts: u64,
-    /// The part of those whose fate the wallet never learnt.
-    #[serde(default)]
-    payouts_in_doubt: u64,
-    /// A release up to 0.3.0 has had these lanes, and no payout has been made from them since.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    is_inherited: bool,
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    redeemed_elsewhere: Vec<RedeemedElsewhere>,
-    /// Transfers met while catching up, whose targets have not been reached yet.
-    ahead: Vec<(TicketId, Transfer)>,
-    /// The last tickets of the lanes that have ended meanwhile. What was sent to those has moved on.
-    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
-    closed: BTreeSet<TicketId>,
-    /// Those of them that were redeemed as payouts, and to which a transfer may yet be found.
-    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
-    closed_as_payouts: BTreeSet<TicketId>,
+    payouts: Payouts,
+    pass: Pass,
     /// The tickets from which lanes were followed whose earlier spends are unknown.
-    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     joined: BTreeSet<TicketId>,
-    /// A spend of another copy has been met since the lanes were last marked unchecked.
-    #[serde(default)]
-    news_in_pass: bool,
-    /// They were marked before a crossing, with no sign of another copy.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    is_routine_pass: bool,
     /// A spend was found settled that no process was waiting for. These lanes may then be a snapshot
     /// from the middle of a burst, which the next payer alone does not show.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     was_interrupted: bool,
     /// Credit that outlived its lifetime, in nano-dollars.
     written_off: u64,
     /// The part of that which is not in the history yet.
-    #[serde(default)]
     unbooked: u64,
     /// The reserves that were still out when their lanes were written off.
-    #[serde(default)]
     unresolved: u64,
     /// What lanes held that were too old to follow when catching up, until the owner gives it up.
-    #[serde(default)]
     out_of_reach: u64,
     /// Some credit has been out of reach, so a better copy of these lanes may exist.
-    #[serde(default)]
     lost_track: bool,
     /// The epoch of the newest spend known.
-    #[serde(default)]
     last_spent: Epoch,
     /// The ticket and reserve of the last call, if its wallet was getting another lane ready meanwhile.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
     gives_way: Option<(TicketId, Money)>,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+/// What catching up has met so far. It passes over all lanes until it meets nothing new.
+#[derive(Clone, Debug, Default, PartialEq)]
+struct Pass {
+    /// Transfers whose targets have not been reached yet.
+    ahead: Vec<(TicketId, Transfer)>,
+    /// The last tickets of the lanes that have ended meanwhile. What was sent to those has moved on.
+    closed: BTreeSet<TicketId>,
+    /// Those of them that were redeemed as payouts, and to which a transfer may yet be found.
+    closed_as_payouts: BTreeSet<TicketId>,
+    /// A spend of another copy has been met since the lanes were last marked unchecked.
+    has_news: bool,
+    /// They were marked as a precaution, with no sign of another copy.
+    is_routine: bool,
+    /// It is part of a withdrawal, so the provider knows whose tickets it looks up.
+    names_the_owner: bool,
+}
+
+#[derive(Clone, Debug, PartialEq)]
 struct Lane {
     /// The next ticket to spend.
     ticket: TicketId,
@@ -134,46 +113,47 @@ struct Lane {
     own: Money,
     carried: Option<RefundTicket>,
     incoming: Option<Transfer>,
-    /// A ticket that may yet send to this one. Spending first would lose that money (C12).
-    held_for: Option<TicketId>,
-    /// The last epoch in which a gateway could accept that transfer, once that is known.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    held_until: Option<Epoch>,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    trace: Option<Trace>,
+    origin: Origin,
+    hold: Option<Held>,
     /// Proofs of `ticket` that have left the machine. The store may accept any one of them.
     attempts: Vec<Attempt>,
     /// What a gateway last said about `ticket`.
     look: Option<Look>,
     /// Another copy of the wallet may have spent `ticket`.
     unchecked: bool,
-    /// Another copy's spend issued `ticket`, perhaps as the first half of a merge.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    is_anothers: bool,
-    /// That spend may have been the first half of an [`unmarked`] merge.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    is_unmarked: bool,
     /// It comes from one deposit's ticket, and has sent only to meetings and to that deposit's gates.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     is_undivided: bool,
-    /// All that is known is that `ticket` has been spent. Its refund ticket will tell the rest.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    is_lead: bool,
-    /// Its value has been counted as out of reach.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    untraceable: bool,
-    /// Its generation has ended, and the fees for crossing would take all of it. It counts as expired.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    left_behind: bool,
-    /// `ticket` was settled as a payout, and has no refund ticket yet (W1).
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    paid_out: bool,
-    #[serde(default, skip_serializing_if = "PayoutNotes::is_blank")]
-    payout: PayoutNotes,
+    /// `ticket` was looked up beside a payout, so a call that it paid for would have a name.
+    is_shown: bool,
+    write_off: Option<WriteOff>,
+    payout: PayoutState,
+    signs: PayoutSigns,
     /// When the lane was opened, or last paid for a call.
     used_at: Millis,
     /// When the shard of `ticket` could not be reached.
     failed_at: Option<Millis>,
+}
+
+/// How a lane came to its ticket.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Origin {
+    /// It opens the lane, or this copy's spend issued it.
+    Own,
+    /// Another copy's spend issued it, perhaps as the first half of a merge.
+    AnotherCopy,
+    /// The same, and that merge may be an [`unmarked`] one.
+    Unmarked,
+    /// All that is known is that it has been spent. Its refund ticket will tell the rest.
+    Lead,
+}
+
+/// Why a lane's value no longer counts in the balance, though the lane is kept.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum WriteOff {
+    /// Its generation has ended, and the fees for crossing would take all of it.
+    LeftBehind,
+    /// It is too old to follow, and another copy may have moved its money.
+    OutOfReach,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -343,20 +323,16 @@ impl Lane {
             own: Money::ZERO,
             carried: None,
             incoming: None,
-            held_for: None,
-            held_until: None,
-            trace: None,
+            origin: Origin::Own,
+            hold: None,
             attempts: Vec::new(),
             look: None,
             unchecked: false,
-            is_anothers: false,
-            is_unmarked: false,
             is_undivided: false,
-            is_lead: false,
-            untraceable: false,
-            left_behind: false,
-            paid_out: false,
-            payout: PayoutNotes::default(),
+            is_shown: false,
+            write_off: None,
+            payout: PayoutState::None,
+            signs: PayoutSigns::default(),
             used_at,
             failed_at: None,
         }
@@ -367,7 +343,7 @@ impl Lane {
     }
 
     fn value(&self) -> u64 {
-        if self.paid_out { 0 } else { self.funds() }
+        if self.is_paid_out() { 0 } else { self.funds() }
     }
 
     /// What a proof of `ticket` shows it to hold.
@@ -375,16 +351,38 @@ impl Lane {
         self.own.nanos() + self.incoming.map_or(0, |transfer| transfer.amount.nanos())
     }
 
+    fn is_anothers(&self) -> bool {
+        matches!(self.origin, Origin::AnotherCopy | Origin::Unmarked)
+    }
+
+    fn is_lead(&self) -> bool {
+        self.origin == Origin::Lead
+    }
+
+    fn is_left_behind(&self) -> bool {
+        self.write_off == Some(WriteOff::LeftBehind)
+    }
+
+    fn is_out_of_reach(&self) -> bool {
+        self.write_off == Some(WriteOff::OutOfReach)
+    }
+
+    fn set_left_behind(&mut self, is_left: bool) {
+        if !self.is_out_of_reach() {
+            self.write_off = is_left.then_some(WriteOff::LeftBehind);
+        }
+    }
+
     fn is_deposit(&self) -> bool {
         self.carried.is_none() && self.own != Money::ZERO
     }
 
     fn live_attempts(&self) -> impl Iterator<Item = &Attempt> {
-        self.attempts.iter().filter(|attempt| !attempt.refused && !self.paid_out)
+        self.attempts.iter().filter(|attempt| !attempt.refused && !self.is_paid_out())
     }
 
     fn pending(&self) -> u64 {
-        if self.payout.is_rumoured {
+        if self.is_rumoured() {
             return self.value();
         }
         self.live_attempts().map(|attempt| attempt.claim.reserve.nanos()).max().unwrap_or(0)
@@ -462,7 +460,6 @@ pub(crate) struct Totals {
 impl Lanes {
     /// Call once for each deposit.
     pub fn deposit(&mut self, ticket: TicketId, amount: Money, now: Millis) {
-        self.doubt_witnesses();
         let lane = Lane { own: amount, ..Lane::new(ticket, ticket.opened(), now) };
         self.lanes.insert(lane.id(), Lane { unchecked: self.is_behind(), ..lane });
     }
@@ -474,7 +471,8 @@ impl Lanes {
 
     /// Makes every lane wait for a look-up, because another copy may have used any of them.
     pub fn fall_behind(&mut self) {
-        (self.news_in_pass, self.is_routine_pass) = (false, false);
+        (self.pass.has_news, self.pass.is_routine) = (false, false);
+        self.payouts.may_have_more_references |= !self.payouts.withdrawals.is_empty();
         self.lanes.extend(self.unfunded.drain(..).map(|lane| (lane.id(), lane)));
         for lane in self.lanes.values_mut() {
             lane.unchecked = true;
@@ -518,7 +516,8 @@ impl Lanes {
         for lane in self.lanes.values_mut().chain(&mut self.unfunded) {
             let attempts = lane.attempts.iter_mut().map(|attempt| &mut attempt.at);
             let look = lane.look.as_mut().map(|look| &mut look.at).into_iter();
-            let look = look.chain(lane.trace.as_mut().map(|trace| &mut trace.at));
+            let trace = lane.hold.as_mut().and_then(|hold| hold.trace.as_mut());
+            let look = look.chain(trace.map(|trace| &mut trace.at));
             for time in attempts.chain(look).chain(&mut lane.failed_at).chain([&mut lane.used_at]) {
                 *time = carry(*time).min(now);
             }
@@ -533,13 +532,13 @@ impl Lanes {
     pub fn totals(&self, epoch: Epoch, lifetime: Epoch) -> Totals {
         let Self { written_off: expired, unresolved, out_of_reach, .. } = *self;
         let mut totals = Totals { expired, unresolved, out_of_reach, ..Totals::default() };
-        for lane in self.lanes.values().filter(|lane| !lane.paid_out) {
+        for lane in self.lanes.values().filter(|lane| !lane.is_paid_out()) {
             if lane.is_expired(epoch, lifetime) {
                 totals.expired += lane.loss().expired;
                 totals.unresolved += lane.loss().unresolved;
                 continue;
             }
-            if lane.left_behind {
+            if lane.is_left_behind() {
                 totals.expired += lane.value();
                 continue;
             }
@@ -588,7 +587,7 @@ impl Lanes {
     /// Whether the lane's ticket came from a look-up that gateways have just seen.
     pub fn was_just_found(&self, id: LaneId, now: Millis) -> bool {
         let recent = |lane: &Lane| lane.unchecked && elapsed(lane.used_at, now) < limits::REST;
-        self.news_in_pass && self.lanes.get(&id).is_some_and(recent)
+        self.pass.has_news && self.lanes.get(&id).is_some_and(recent)
     }
 
     /// Whether `ticket` is the one that its lane would spend now.
@@ -608,7 +607,7 @@ impl Lanes {
                 Status::Paying
             }
             Some(_) => Status::Returning,
-            None if lane.paid_out => Status::PaidOut,
+            None if lane.is_paid_out() => Status::PaidOut,
             None if lane.may_be_claimed() => Status::Open,
             None if lane.is_expired(scene.epoch, scene.lifetime) => Status::Expired,
             None if lane.is_promised(scene) => Status::Promised,

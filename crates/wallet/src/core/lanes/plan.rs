@@ -253,7 +253,7 @@ impl<'a> Planner<'a> {
             // `balance` shows a deposit's ticket beside a payment that names the customer. Renewing it
             // any sooner would only have `balance` show the next one.
             let is_stale = lane.born.saturating_add(1) < self.scene.epoch;
-            (is_stale || lane.is_deposit()).then_some(Purpose::Renew)
+            (is_stale || lane.is_deposit() || lane.is_shown).then_some(Purpose::Renew)
         }
     }
 
@@ -427,7 +427,7 @@ impl<'a> Planner<'a> {
     /// Frees money that no running call holds.
     fn free_more(&self) -> Option<Plan> {
         let asked = |lane: &Lane| {
-            lane.look.is_some_and(|look| match look.in_progress && !lane.payout.is_rumoured {
+            lane.look.is_some_and(|look| match look.in_progress && !lane.is_rumoured() {
                 true => elapsed(look.at, self.scene.now) < limits::LOOK_AGAIN,
                 false => look.at >= self.demand.since,
             })
@@ -444,7 +444,7 @@ impl<'a> Planner<'a> {
     /// Whether waiting could yield a lane of `need`.
     fn will_have(&self, need: u64) -> bool {
         // A payout that gateways cannot prove stays open for months, unlike a call.
-        let open = || self.with(&[Status::Open]).filter(|lane| !lane.payout.is_rumoured);
+        let open = || self.with(&[Status::Open]).filter(|lane| !lane.is_rumoured());
         let coming = || self.with(&[Status::Returning, Status::Paying]).chain(open());
         let at_most = self.with(&[Status::Idle, Status::Held]).chain(coming());
         coming().next().is_some() && at_most.map(Lane::value).sum::<u64>() >= need

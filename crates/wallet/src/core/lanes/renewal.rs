@@ -12,7 +12,7 @@ impl Lane {
         // No renewal carries credit past the end of its generation.
         self.born < scene.schedule.named(self.generation(scene), epoch)
             && self.is_worth_moving(scene)
-            && !self.left_behind
+            && !self.is_left_behind()
     }
 }
 

@@ -3,10 +3,10 @@
 use quietmeter_credit::{State, TicketId};
 use quietmeter_protocol::{Claim, Element, Epoch, Generation, Money, Refund, RefundTicket, Salt};
 
-use super::holds::{Hold, last_arrival, sealed_in};
+use super::holds::{Held, Hold, last_arrival, sealed_in};
 use super::{
-    Attempt, Earlier, Lane, LaneId, Lanes, Look, Loss, Millis, PayoutNews, Purpose, Scene,
-    Transfer, is_meeting, lane_of,
+    Attempt, Earlier, Lane, LaneId, Lanes, Look, Loss, Millis, Origin, PayoutNews, Purpose, Scene,
+    Transfer, WriteOff, is_meeting, lane_of,
 };
 use crate::limits;
 
@@ -135,7 +135,7 @@ impl Lanes {
         let generation = lane.generation(scene);
         let is_allowed = match step {
             Step::PayOut { .. } => lane.is_current(scene),
-            _ if lane.paid_out => false,
+            _ if lane.is_paid_out() => false,
             // A split in an ended generation would open a lane in the next, and lose what it sent.
             Step::Pay { .. } | Step::Split { .. } => lane.is_current(scene),
             Step::Hold { source, .. } => [lane, self.lanes.get(&source)?]
@@ -163,7 +163,7 @@ impl Lanes {
             Step::Merge(Hold { source, target, amount, .. }) => {
                 let held = self.lanes.get(&lane_of(target))?;
                 let intact =
-                    (lane.ticket, held.ticket, held.held_for) == (source, target, Some(source));
+                    (lane.ticket, held.ticket, held.held_for()) == (source, target, Some(source));
                 Some(intact.then_some((target, amount.map_or(rest, |amount| amount.min(rest))))?)
             }
             Step::Cross { .. } if self.goes_alone(lane, scene) => self.own_gate(lane, scene),
@@ -213,12 +213,19 @@ impl Lanes {
         if lane.has_sent(claim.salt) {
             return false;
         }
+        let sent = draft.send.map_or(0, |(_, amount)| amount.nanos());
+        assert!(claim.reserve == draft.reserve, "the proof is of another draft");
+        assert!(
+            draft.reserve.nanos() + sent <= lane.funds() || lane.is_deposit(),
+            "a spend exceeds its lane"
+        );
         if lane.attempts.len() == limits::ATTEMPTS {
             lane.fold_an_attempt();
         }
         let purpose = draft.purpose;
         lane.attempts.push(Attempt::of(draft, claim, request, now));
-        (lane.look, lane.left_behind) = (None, false);
+        lane.look = None;
+        lane.set_left_behind(false);
         if purpose.is_call() || purpose == Purpose::Renew {
             let gives_way = purpose == Purpose::Call && draft.works_ahead;
             self.gives_way = gives_way.then_some((draft.ticket, draft.reserve));
@@ -267,13 +274,13 @@ impl Lanes {
             lane.look.is_some_and(|look| look.in_progress || !own.covers(lane.born, scene.epoch))
         };
         // A payout may be another copy's, and filed in any epoch.
-        let search = match epochs().min().zip(epochs().max()).filter(|_| !lane.paid_out) {
+        let search = match epochs().min().zip(epochs().max()).filter(|_| !lane.is_paid_out()) {
             Some((first, last))
                 if !lane.unchecked && !ending && !asks_again(Filed::Between(first, last)) =>
             {
                 Filed::Between(first, last)
             }
-            _ if lane.is_lead => lane.any_epoch(scene),
+            _ if lane.is_lead() => lane.any_epoch(scene),
             _ => Filed::Since(lane.born),
         };
         Some((lane.ticket, lane.generation(scene), search))
@@ -281,14 +288,14 @@ impl Lanes {
 
     /// Takes in that a look-up in `scene` found nothing. Returns what expired with that.
     pub fn not_spent(&mut self, ticket: TicketId, search: Filed, scene: &Scene) -> Option<Loss> {
-        let lane = self.lanes.get(&lane_of(ticket)).filter(|lane| !lane.paid_out)?;
-        if lane.is_lead && lane.ticket == ticket {
+        let lane = self.lanes.get(&lane_of(ticket)).filter(|lane| !lane.is_paid_out())?;
+        if lane.is_lead() && lane.ticket == ticket {
             self.lose_lead(ticket);
             return None;
         }
         let is_alive = scene.epoch <= lane.born.saturating_add(scene.lifetime);
         let left_behind = is_alive && !lane.is_current(scene) && !self.can_cross(lane, scene);
-        let may_be_old = !self.is_routine_pass;
+        let (may_be_old, is_named) = (!self.pass.is_routine, self.pass.names_the_owner);
         let lane = self.at(ticket)?;
         let thorough = matches!(search, Filed::Since(_));
         if lane.unchecked && !thorough {
@@ -307,9 +314,12 @@ impl Lanes {
             && lane.is_expired(scene.epoch, scene.lifetime)
             && lane.is_worth_moving(scene);
         // Catching up may pass over a lane more than once.
-        let is_news = untraceable && !std::mem::replace(&mut lane.untraceable, true);
+        let is_news = untraceable && !lane.is_out_of_reach();
+        lane.write_off = is_news.then_some(WriteOff::OutOfReach).or(lane.write_off);
         let out_of_reach = if is_news { lane.value() } else { 0 };
-        (lane.unchecked, lane.failed_at, lane.left_behind) = (false, None, left_behind);
+        lane.is_shown |= is_named;
+        (lane.unchecked, lane.failed_at) = (false, None);
+        lane.set_left_behind(left_behind);
         // Only a gate that was searched for, and not found, is a lane with nothing in it.
         let is_empty = lane.value() == 0;
         let lost = (thorough && lane.is_beyond_recall(scene)).then(|| lane.loss());
@@ -340,14 +350,14 @@ impl Lanes {
         sent: Option<Salt>,
         now: Millis,
     ) -> Result<Settled, Mismatch> {
-        let is_routine_pass = self.is_routine_pass;
+        let is_routine_pass = self.pass.is_routine;
         let Some(lane) = self.at(spent) else { return Ok(Settled::default()) };
         let refund = ticket.refund;
         // The epoch says whose key signed it, and an earlier generation's may have been stolen.
-        if refund.epoch < lane.born && !lane.is_lead {
+        if refund.epoch < lane.born && !lane.is_lead() {
             return Err(Mismatch);
         }
-        let was_searched_for = lane.funds() == 0 && spent.index() == 0 && !lane.is_lead;
+        let was_searched_for = lane.funds() == 0 && spent.index() == 0 && !lane.is_lead();
         let as_spent = lane.before_renewal(refund);
         let own = match lane.attempts.iter().find(|attempt| attempt.claim.salt == refund.salt) {
             None => lane.folded_attempt(&as_spent, &state)?,
@@ -368,10 +378,13 @@ impl Lanes {
         let next = Lane {
             own: state.left.checked_add(refund.amount).ok_or(Mismatch)?,
             carried: Some(ticket),
-            held_for,
-            held_until: held_for.and(filed).map(last_arrival),
+            hold: held_for.map(|source| Held {
+                source,
+                until: filed.map(last_arrival),
+                trace: None,
+            }),
             unchecked,
-            is_anothers: own.is_none(),
+            origin: if own.is_some() { Origin::Own } else { Origin::AnotherCopy },
             is_undivided: was_undivided
                 && (state.sent == Money::ZERO || state.to.is_some_and(is_meeting)),
             ..Lane::new(spent.next().ok_or(Mismatch)?, refund.epoch, used_at)
@@ -383,7 +396,7 @@ impl Lanes {
 
         if next.own == Money::ZERO {
             self.lanes.remove(&next.id());
-            self.closed.insert(spent);
+            self.pass.closed.insert(spent);
         } else {
             self.lanes.insert(next.id(), next);
         }
@@ -394,7 +407,7 @@ impl Lanes {
                     was_undivided && to.lane() == spent.lane() && state.left == Money::ZERO;
             }
             payout = payout.or(self.add_to_payout(to, state.sent));
-            self.ahead.push((to, Transfer { from: spent, ticket, amount: state.sent }));
+            self.pass.ahead.push((to, Transfer { from: spent, ticket, amount: state.sent }));
             self.used_gates.extend((refund.epoch < to.opened()).then_some(to));
         }
         self.used_gates.extend(was_searched_for.then_some(spent));
@@ -402,10 +415,7 @@ impl Lanes {
             self.met(spent, own.is_none(), now);
         }
         self.last_spent = self.last_spent.max(refund.epoch);
-        self.news_in_pass |= own.is_none();
-        if own.is_none() {
-            self.doubt_references();
-        }
+        self.pass.has_news |= own.is_none();
         self.was_interrupted |=
             sent.is_none() && own.as_ref().is_some_and(|own| own.0.purpose != Purpose::Signed);
         self.end_holds_for(spent);
@@ -423,17 +433,17 @@ impl Lanes {
     /// Delivers transfers to their targets, and sees whether catching up has ended.
     pub(super) fn tidy_up(&mut self) {
         self.write_off_skipped_transfers();
-        for (to, transfer) in std::mem::take(&mut self.ahead) {
-            match self.lanes.get_mut(&lane_of(to)).filter(|lane| !lane.is_lead) {
+        for (to, transfer) in std::mem::take(&mut self.pass.ahead) {
+            match self.lanes.get_mut(&lane_of(to)).filter(|lane| !lane.is_lead()) {
                 Some(lane) if lane.ticket == to => lane.receive(transfer),
                 // The copy that made the transfer has spent the target too, and took it along.
                 Some(lane) if lane.ticket > to => {}
-                _ => self.ahead.push((to, transfer)),
+                _ => self.pass.ahead.push((to, transfer)),
             }
         }
         // Catching up ends only with a pass over all lanes that meets nothing new. This may be a
         // backup taken halfway through a pass, and the lanes checked by then may have moved on.
-        if !self.is_behind() && self.news_in_pass {
+        if !self.is_behind() && self.pass.has_news {
             self.fall_behind();
         }
         if !self.is_behind() {
@@ -528,7 +538,7 @@ impl Lane {
 
     /// A held lane stays, so that what was sent to it is counted as expired too.
     pub(super) fn is_beyond_recall(&self, scene: &Scene) -> bool {
-        self.is_past_its_last_chance(scene) && self.held_for.is_none()
+        self.is_past_its_last_chance(scene) && self.held_for().is_none()
     }
 
     /// Whether a call of this wallet's own is out, and no look-up has been made since.

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use quietmeter_credit::TicketId;
 
-use super::{Filed, Lane, Lanes, Scene, lane_of};
+use super::{Filed, Lane, Lanes, Origin, Pass, Scene, lane_of};
 
 impl Lane {
     /// Every epoch of its generation that the store remembers.
@@ -23,16 +23,18 @@ impl Lanes {
     pub(super) fn follow_strays(&mut self) {
         // A restored snapshot may have taken a lane for expired before it knew that it was behind.
         let may_miss_a_lane = self.lost_track || self.written_off + self.unresolved > 0;
-        let closed: BTreeSet<_> = self.closed.iter().copied().map(lane_of).collect();
-        self.ahead.retain(|(to, _)| may_miss_a_lane && !closed.contains(&lane_of(*to)));
+        let closed: BTreeSet<_> = self.pass.closed.iter().copied().map(lane_of).collect();
+        self.pass.ahead.retain(|(to, _)| may_miss_a_lane && !closed.contains(&lane_of(*to)));
         // The earliest comes first, since the lane may have passed that money on before the next.
-        self.ahead.sort_by_key(|(to, _)| *to);
-        for (to, transfer) in &self.ahead {
-            let is_unknown = self.lanes.get(&lane_of(*to)).is_none_or(|lane| lane.untraceable);
+        self.pass.ahead.sort_by_key(|(to, _)| *to);
+        for (to, transfer) in &self.pass.ahead {
+            let is_unknown =
+                self.lanes.get(&lane_of(*to)).is_none_or(|lane| lane.is_out_of_reach());
             if let Some(before) = to.previous().filter(|_| is_unknown) {
                 let lead = Lane::new(before, transfer.ticket.refund.epoch, 0);
-                let lost =
-                    self.lanes.insert(lead.id(), Lane { unchecked: true, is_lead: true, ..lead });
+                let lost = self
+                    .lanes
+                    .insert(lead.id(), Lane { unchecked: true, origin: Origin::Lead, ..lead });
                 // The lane's old ticket may have sent money to others, which are not found with it.
                 let lost = lost.as_ref().map_or(0, Lane::value);
                 (self.written_off, self.unbooked) = (self.written_off + lost, self.unbooked + lost);
@@ -41,9 +43,7 @@ impl Lanes {
             }
         }
         if !self.is_behind() {
-            self.ahead.clear();
-            self.closed.clear();
-            self.closed_as_payouts.clear();
+            self.pass = Pass { is_routine: self.pass.is_routine, ..Pass::default() };
         }
     }
 
@@ -51,7 +51,7 @@ impl Lanes {
     /// gate that was searched for, or from a lead. Following it again would count its payouts twice.
     pub(super) fn was_followed(&self, first: TicketId) -> bool {
         let is_its = |ticket: &TicketId| lane_of(*ticket) == lane_of(first);
-        self.used_gates.contains(&first) || self.closed.iter().chain(&self.joined).any(is_its)
+        self.used_gates.contains(&first) || self.pass.closed.iter().chain(&self.joined).any(is_its)
     }
 
     /// Takes in that the store has forgotten the `lead` too. What was sent just after it is out of reach.
@@ -71,7 +71,7 @@ impl Lanes {
     }
 
     fn write_off_transfers(&mut self, is_lost: impl Fn(TicketId) -> bool) {
-        let lost = self.ahead.extract_if(.., |(to, _)| is_lost(*to));
+        let lost = self.pass.ahead.extract_if(.., |(to, _)| is_lost(*to));
         let lost: u64 = lost.map(|(_, transfer)| transfer.amount.nanos()).sum();
         for sum in [&mut self.written_off, &mut self.unbooked, &mut self.out_of_reach] {
             *sum += lost;

@@ -29,7 +29,7 @@ impl Lanes {
         let is_unfunded = |lane: &Lane| {
             lost.iter().any(|funded| lane.fits(*funded))
                 && !leaves.iter().any(|(funded, _)| lane.fits(*funded))
-                && !(lane.unchecked || lane.may_be_claimed() || lane.paid_out)
+                && !(lane.unchecked || lane.may_be_claimed() || lane.is_paid_out())
         };
         let unfunded = self.lanes.extract_if(.., |_, lane| is_unfunded(lane));
         self.unfunded = unfunded.map(|(_, lane)| lane).collect();

@@ -9,12 +9,12 @@ use quietmeter_credit::{State, TicketId};
 use quietmeter_protocol::{Money, RefundTicket, Salt};
 
 use super::spend::Mismatch;
-use super::{Lane, Lanes, Millis, Scene, Settled};
+use super::{Lane, Lanes, Millis, Origin, Scene, Settled};
 
 impl Lane {
     /// A ticket gets at most one transfer, and a spend that has left cannot be held back.
     pub(super) fn is_suspect(&self) -> bool {
-        self.is_unmarked && self.incoming.is_none() && self.attempts.is_empty()
+        self.origin == Origin::Unmarked && self.incoming.is_none() && self.attempts.is_empty()
     }
 }
 
@@ -32,10 +32,10 @@ impl Lanes {
         // A built-in call is charged all of its reserve, or nothing if its gateway dies. A payout that has
         // come back looks like the latter, but left nothing in its lane, which no merge's first half does.
         if let Some((funds, next)) = funds.zip(spent.next().and_then(|next| self.at(next)))
-            && (next.is_anothers && state.to.is_none() && state.left > Money::ZERO)
+            && (next.is_anothers() && state.to.is_none() && state.left > Money::ZERO)
             && ([Money::ZERO, fee].contains(&ticket.refund.amount) || next.own.nanos() == funds)
         {
-            next.is_unmarked = true;
+            next.origin = Origin::Unmarked;
         }
         Ok(settled)
     }

@@ -112,13 +112,13 @@ impl Lanes {
     /// The lanes with no spend running that no gateway has called unspent from `since` on.
     pub fn unconfirmed(&self, since: Millis) -> usize {
         let is_running = |lane: &Lane| lane.pending() > 0 && lane.may_be_claimed();
-        let lanes = self.lanes.values().filter(|lane| !lane.paid_out && !is_running(lane));
+        let lanes = self.lanes.values().filter(|lane| !lane.is_paid_out() && !is_running(lane));
         lanes.filter(|lane| !lane.is_confirmed(since)).count()
     }
 
     /// Whether a call is running that this copy of the wallet did not make.
     pub fn is_in_use_by_a_copy(&self) -> bool {
-        let is_running = |lane: &Lane| lane.may_be_claimed() && !lane.payout.is_rumoured;
+        let is_running = |lane: &Lane| lane.may_be_claimed() && !lane.is_rumoured();
         self.lanes.values().any(|lane| lane.attempts.is_empty() && is_running(lane))
     }
 

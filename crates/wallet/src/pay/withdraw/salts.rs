@@ -5,7 +5,7 @@
 //! secret they look as random as any salt. A repeated salt shows nothing, since every payout's state is zero.
 
 use quietmeter_credit::{State, TicketId, WalletSecret};
-use quietmeter_protocol::{Element, Epoch, PayoutClaim, Salt};
+use quietmeter_protocol::{Element, Epoch, Money, PayoutClaim, Refund, Salt};
 use zeroize::Zeroizing;
 
 use crate::core::lanes::EmptyClaim;
@@ -28,6 +28,13 @@ pub fn empty_claim(
     let is_marked = salt.to_le_bytes().starts_with(&marked[..NONCE_BYTES + HASH_BYTES]);
     let is_empty = secret.seal(ticket, salt, &State::default()) == state;
     is_empty.then_some(EmptyClaim { salt, epoch, is_marked })
+}
+
+/// The claim of the spend that `refund` settles, if nothing is left of `ticket` after it.
+pub fn emptied_by(secret: &WalletSecret, ticket: TicketId, refund: &Refund) -> Option<EmptyClaim> {
+    let Refund { salt, state, epoch, amount, .. } = *refund;
+    let claim = PayoutClaim { salt, state, epoch, counterfoil: None, is_unsure: false };
+    (amount == Money::ZERO).then(|| empty_claim(secret, ticket, &claim)).flatten()
 }
 
 /// Whether `claim` was made for the request with this `digest`.

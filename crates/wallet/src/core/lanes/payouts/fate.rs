@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 
 use quietmeter_credit::TicketId;
-use quietmeter_protocol::{Counterfoil, Epoch, Money, PaidTo, Payee, Salt, void_ages};
+use quietmeter_protocol::{Counterfoil, Epoch, Money, PaidTo, Payee, Refund, Salt, void_ages};
 use serde::{Deserialize, Serialize};
 
 use crate::core::lanes::{
@@ -28,42 +28,41 @@ pub(crate) struct EmptyClaim {
     pub is_marked: bool,
 }
 
-/// What a lane knows about a payout of its ticket.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-#[serde(default)]
-pub(in crate::core::lanes) struct PayoutNotes {
-    /// A gateway has said that it was paid out, and has not shown that. All of it counts as pending.
-    pub is_rumoured: bool,
-    pub(super) claim: Option<EmptyClaim>,
-    /// Another copy made it or has had it, and may have given it references that this one has not heard of.
-    pub(super) is_anothers: bool,
-    paid_to: Option<PaidTo>,
-    /// The epoch in which a gateway last answered about it.
-    asked_in: Epoch,
-    /// The ledger's answer to the last question about it has not come.
-    #[serde(skip_serializing_if = "std::ops::Not::not")]
-    is_unanswered: bool,
-    pub(super) counterfoil: Option<Counterfoil>,
-    pub(super) renewed_in: Option<Epoch>,
+/// Whether a lane's ticket has been paid out.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(in crate::core::lanes) enum PayoutState {
+    None,
+    /// A gateway has said so, and has not shown it. All of the lane counts as pending.
+    Rumoured,
+    /// It was settled as a payout, and has no refund ticket yet (W1).
+    Open(OpenPayout),
 }
 
-impl PayoutNotes {
-    pub fn is_blank(&self) -> bool {
-        *self == Self::default()
-    }
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(in crate::core::lanes) struct OpenPayout {
+    /// The epoch in which a gateway last answered about it.
+    pub asked_in: Epoch,
+    /// The ledger's answer to the last question about it has not come.
+    pub is_unanswered: bool,
+    pub counterfoil: Option<Counterfoil>,
+    pub renewed_in: Option<Epoch>,
+}
+
+/// What gateways have shown of a payout, which can tell whose it is.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(in crate::core::lanes) struct PayoutSigns {
+    pub claim: Option<EmptyClaim>,
+    pub paid_to: Option<PaidTo>,
 }
 
 /// A payout that has been redeemed, perhaps for a reference that only another copy has given it.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub(in crate::core::lanes) struct RedeemedElsewhere {
+pub(in crate::core::lanes) struct Redeemed {
     pub(super) ticket: TicketId,
     pub(super) amount: Money,
     pub(super) claim: EmptyClaim,
     #[serde(default)]
     pub(super) paid_to: Option<PaidTo>,
-    /// Nobody has said whom it paid, and there is no sign yet of a copy that gave it another reference.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub(super) is_presumed_own: bool,
 }
 
 impl Lanes {
@@ -80,37 +79,28 @@ impl Lanes {
     ) -> Option<Settled> {
         let Some(lane) = self.at(ticket) else { return Some(Settled::default()) };
         let is_own = lane.attempts.iter().any(|attempt| attempt.purpose == Purpose::Payout);
-        if !lane.paid_out && !is_own && shown.is_none_or(|claim| lane.has_sent(claim.salt)) {
-            // Gateways of 0.3.0 show no claim, and catching up must get past their true word too.
-            (lane.payout.is_rumoured, lane.unchecked, lane.failed_at) = (true, false, Some(now));
+        if !lane.is_paid_out() && !is_own && shown.is_none_or(|claim| lane.has_sent(claim.salt)) {
+            // Catching up goes on without it, or one lie would stop every lane.
+            (lane.payout, lane.unchecked, lane.failed_at) =
+                (PayoutState::Rumoured, false, Some(now));
             lane.look = Some(Look { in_progress: true, ..Look::at(now) });
             self.tidy_up();
             return None;
         }
-        let is_news = !std::mem::replace(&mut lane.paid_out, true);
+        let is_news = !lane.is_paid_out();
         let (amount, by_a_copy) = (lane.funds(), is_news && !is_own);
-        let (claim, is_anothers) =
-            (lane.payout.claim.or(shown), lane.payout.is_anothers || by_a_copy);
-        let PayoutNotes { counterfoil, is_unanswered, .. } = lane.payout;
-        lane.payout = PayoutNotes {
-            claim,
-            is_anothers,
-            counterfoil,
-            asked_in: epoch,
-            is_unanswered,
-            ..PayoutNotes::default()
-        };
+        let known = lane.open_payout().copied().unwrap_or_default();
+        lane.payout = PayoutState::Open(OpenPayout { asked_in: epoch, renewed_in: None, ..known });
+        lane.signs = PayoutSigns { claim: lane.signs.claim.or(shown), paid_to: None };
         let fell_behind = by_a_copy && !lane.unchecked;
-        self.news_in_pass |= by_a_copy;
-        if by_a_copy {
-            self.doubt_references();
-        }
+        self.pass.has_news |= by_a_copy;
         if fell_behind {
             self.fall_behind();
         }
         let lane = self.at(ticket).expect("it was just there");
-        (lane.unchecked, lane.failed_at, lane.held_for) = (false, None, None);
-        (lane.left_behind, lane.look) = (false, Some(Look::at(now)));
+        (lane.unchecked, lane.failed_at, lane.hold) = (false, None, None);
+        lane.look = Some(Look::at(now));
+        lane.set_left_behind(false);
         // It will send nothing.
         self.end_holds_for(ticket);
         self.tidy_up();
@@ -119,40 +109,33 @@ impl Lanes {
     }
 
     pub fn is_paid_out(&self, ticket: TicketId) -> bool {
-        self.holding(ticket).is_some_and(|lane| lane.paid_out)
+        self.holding(ticket).is_some_and(|lane| lane.is_paid_out())
     }
 
     /// Save `true` before a look-up of a payout leaves. If the payout was closed unpaid, that question
     /// decides when its refund expires, whether or not the answer arrives (W9).
     pub fn set_unanswered(&mut self, ticket: TicketId, is_unanswered: bool) {
-        if let Some(lane) = self.at(ticket).filter(|lane| lane.paid_out) {
-            lane.payout.is_unanswered = is_unanswered;
+        if let Some(open) = self.at(ticket).and_then(Lane::open_payout_mut) {
+            open.is_unanswered = is_unanswered;
         }
-    }
-
-    /// For a backup, and at any sign of another copy. That one may have given the payouts more references.
-    pub fn doubt_references(&mut self) {
-        let is_named =
-            |lane: &&mut Lane| self.withdrawals.iter().any(|it| it.ticket == lane.ticket);
-        self.lanes.values_mut().filter(is_named).for_each(|lane| lane.payout.is_anothers = true);
-        self.redeemed_elsewhere.iter_mut().for_each(|it| it.is_presumed_own = false);
     }
 
     /// Saves a gateway's word of whom `ticket` has paid. It is not signed, and moves no money: a lie can
     /// only call another copy's spend a payout, or have one reference refused.
     pub fn was_paid_to(&mut self, ticket: TicketId, paid_to: PaidTo) {
         if let Some(lane) = self.at(ticket) {
-            lane.payout.paid_to = Some(paid_to);
+            lane.signs.paid_to = Some(paid_to);
         }
     }
 
     /// Call before `settle`, for a refund ticket of nothing. Only the claim's mark or a gateway's word
     /// tells another copy's redeemed payout from a call that used up its whole lane.
     pub fn was_redeemed(&mut self, ticket: TicketId, claim: EmptyClaim) {
-        let is_a_payout =
-            |lane: &&mut Lane| lane.paid_out || claim.is_marked || lane.payout.paid_to.is_some();
+        let is_a_payout = |lane: &&mut Lane| {
+            lane.is_paid_out() || claim.is_marked || lane.signs.paid_to.is_some()
+        };
         if let Some(lane) = self.at(ticket).filter(is_a_payout) {
-            lane.payout.claim = Some(claim);
+            lane.signs.claim = Some(claim);
         }
     }
 
@@ -161,21 +144,23 @@ impl Lanes {
     pub fn payout_not_found(&mut self, ticket: TicketId, scene: &Scene) -> Option<PayoutNews> {
         let payee = self.payee_of(ticket);
         let has_voucher =
-            self.withdrawals.iter().any(|it| it.ticket == ticket && it.voucher.is_some());
+            self.payouts.withdrawals.iter().any(|it| it.ticket == ticket && it.voucher.is_some());
         let lane = self.at(ticket)?;
-        if !lane.paid_out || !has_voucher && scene.epoch <= lane.born.saturating_add(scene.lifetime)
+        if !lane.is_paid_out()
+            || !has_voucher && scene.epoch <= lane.born.saturating_add(scene.lifetime)
         {
-            lane.payout = PayoutNotes::default();
-            let was_believed = std::mem::take(&mut lane.paid_out);
+            let was_believed = lane.is_paid_out();
+            (lane.payout, lane.signs) = (PayoutState::None, PayoutSigns::default());
             return was_believed.then(|| PayoutNews::Lapsed(payee, lane.funds()));
         }
         (lane.unchecked, lane.look) = (false, Some(Look::at(scene.now)));
-        (lane.payout.asked_in, lane.payout.is_unanswered) = (scene.epoch, false);
+        let open = lane.open_payout_mut().expect("it is paid out");
+        (open.asked_in, open.is_unanswered) = (scene.epoch, false);
         // In an ended generation it would otherwise hold up the crossing for good.
         if !lane.is_current(scene) || !lane.can_be_asked_about_in(scene.epoch, scene) {
             let amount = self.lanes.remove(&lane_of(ticket)).map_or(0, |it| it.funds());
-            self.closed_payouts += amount;
-            self.payouts_in_doubt += amount;
+            self.payouts.closed += amount;
+            self.payouts.in_doubt += amount;
         }
         self.tidy_up();
         None
@@ -189,39 +174,26 @@ impl Lanes {
         left: Money,
     ) -> Option<PayoutNews> {
         let (lane, payee) = (self.holding(spent)?, self.payee_of(spent));
-        let PayoutNotes { claim, is_anothers, paid_to, .. } = lane.payout;
+        let PayoutSigns { claim, paid_to } = lane.signs;
         let taken = lane.funds().saturating_sub(left.nanos());
         let redeemed = match own {
-            _ if lane.paid_out => taken,
+            _ if lane.is_paid_out() => taken,
             Some((attempt, charge)) if attempt.purpose == Purpose::Payout => charge.nanos(),
             None if claim.is_some() => taken,
             _ => 0,
         };
-        let news = match lane.paid_out {
+        let news = match lane.is_paid_out() {
             true => (left > Money::ZERO).then_some(PayoutNews::Lapsed(payee.clone(), left.nanos())),
             false => (redeemed > 0).then_some(PayoutNews::Made(payee.clone(), redeemed)),
         };
         if redeemed > 0 && own.is_none() && lane.incoming.is_none() {
-            self.closed_as_payouts.insert(spent);
+            self.pass.closed_as_payouts.insert(spent);
         }
-        if matches!(news, Some(PayoutNews::Lapsed(..))) {
-            self.doubt_witnesses();
-        }
-        self.closed_payouts += redeemed;
-        self.withdrawals.retain(|it| it.ticket != spent || redeemed > 0);
-        let is_to_keep = |claim: &EmptyClaim| match paid_to {
-            Some(paid_to) => !self.withdrawals.iter().any(|it| paid_to.is(&it.payee)),
-            None => payee.is_some() || claim.is_marked,
-        };
+        self.payouts.closed += redeemed;
+        self.payouts.withdrawals.retain(|it| it.ticket != spent || redeemed > 0);
         let amount = Money::from_nanos(redeemed).filter(|_| redeemed > 0);
-        if let Some((amount, claim)) = amount.zip(claim.filter(is_to_keep)) {
-            self.redeemed_elsewhere.push(RedeemedElsewhere {
-                ticket: spent,
-                amount,
-                claim,
-                paid_to,
-                is_presumed_own: paid_to.is_none() && payee.is_some() && !is_anothers,
-            });
+        if let Some((amount, claim)) = amount.zip(claim) {
+            self.payouts.redeemed.push(Redeemed { ticket: spent, amount, claim, paid_to });
         }
         news
     }
@@ -233,9 +205,10 @@ impl Lanes {
         target: TicketId,
         sent: Money,
     ) -> Option<PayoutNews> {
-        let is_redeemed = self.closed_as_payouts.remove(&target);
-        self.closed_payouts += if is_redeemed { sent.nanos() } else { 0 };
-        let is_open = self.holding(target).is_some_and(|it| it.paid_out && it.incoming.is_none());
+        let is_redeemed = self.pass.closed_as_payouts.remove(&target);
+        self.payouts.closed += if is_redeemed { sent.nanos() } else { 0 };
+        let is_open =
+            self.holding(target).is_some_and(|it| it.is_paid_out() && it.incoming.is_none());
         (is_redeemed || is_open).then(|| PayoutNews::Made(self.payee_of(target), sent.nanos()))
     }
 
@@ -244,7 +217,7 @@ impl Lanes {
     /// generation lasts.
     pub fn time_to_reclaim(&self, epoch: Epoch, lifetime: Epoch) -> Option<RangeInclusive<Epoch>> {
         let ages = void_ages(lifetime);
-        let made = self.lanes.values().filter(|lane| lane.paid_out).map(Lane::paid_in);
+        let made = self.lanes.values().filter(|lane| lane.is_paid_out()).map(Lane::paid_in);
         let spans =
             made.map(|made| made.saturating_add(ages.start)..=made.saturating_add(ages.end) - 1);
         spans.filter(|span| !span.is_empty() && *span.end() >= epoch).min_by_key(|span| *span.end())
@@ -286,7 +259,7 @@ impl Lanes {
 
     /// A crossing asks about those of ended generations.
     fn may_be_told(&self, lane: &Lane, scene: &Scene) -> bool {
-        lane.payout.is_unanswered
+        lane.open_payout().is_some_and(|open| open.is_unanswered)
             && self.status(lane, scene) == Status::PaidOut
             && lane.is_current(scene)
     }
@@ -312,21 +285,105 @@ impl Lanes {
             }
             true => first + slack,
         };
-        lane.paid_out
-                && self.status(lane, scene) == Status::PaidOut
-                && lane.is_current(scene)
-                // Once more after its lifetime, when the last answer may have been lost.
-                && lane.payout.asked_in < scene.epoch
-                && lane.can_be_asked_about_in(lane.payout.asked_in, scene)
-                && scene.epoch >= lane.paid_in().saturating_add(start(lane))
+        // Once more after its lifetime, when the last answer may have been lost.
+        let is_due = |open: &OpenPayout| {
+            open.asked_in < scene.epoch && lane.can_be_asked_about_in(open.asked_in, scene)
+        };
+        lane.open_payout().is_some_and(is_due)
+            && self.status(lane, scene) == Status::PaidOut
+            && lane.is_current(scene)
+            && scene.epoch >= lane.paid_in().saturating_add(start(lane))
+    }
+}
+
+/// Asking about a payout that the store has forgotten, and taking it back as new credit (W8).
+impl Lanes {
+    /// Only gateways can check one, so a later one never takes the place of the first.
+    pub fn keep_counterfoil(&mut self, ticket: TicketId, counterfoil: Counterfoil) {
+        let amount = counterfoil.payout().amount.nanos();
+        let lane = self.at(ticket).filter(|lane| lane.funds() == amount);
+        if let Some(open) = lane.and_then(Lane::open_payout_mut) {
+            open.counterfoil.get_or_insert(counterfoil);
+        }
+    }
+
+    /// For a look-up of `ticket`, once a refund of the payout's own epoch would come too late.
+    pub fn counterfoil_to_show(&self, ticket: TicketId, scene: &Scene) -> Option<Counterfoil> {
+        let counterfoil = self.holding(ticket)?.counterfoil()?;
+        let age = scene.epoch.saturating_sub(counterfoil.payout().epoch);
+        (age >= scene.lifetime).then_some(counterfoil)
+    }
+
+    /// Whether a refund ticket for `ticket` may name `epoch` as that of a renewed payout. One of another
+    /// generation could come from a stolen key, and could never be spent.
+    pub fn is_renewal(&self, ticket: TicketId, epoch: Epoch, scene: &Scene) -> bool {
+        let (lane, shown) = (self.holding(ticket), self.counterfoil_to_show(ticket, scene));
+        lane.zip(shown).is_some_and(|(lane, shown)| {
+            (shown.payout().epoch + 1..=scene.epoch).contains(&epoch)
+                && scene.schedule.of(epoch) == lane.generation(scene)
+        })
+    }
+
+    /// Call before `settle`, if it [is one](Self::is_renewal).
+    pub fn was_renewed(&mut self, ticket: TicketId, epoch: Epoch) {
+        if let Some(open) = self.at(ticket).and_then(Lane::open_payout_mut) {
+            open.renewed_in = Some(epoch);
+        }
+    }
+
+    /// Whether the lane that `spent` was on can no longer be spent from.
+    pub fn has_outlived(&self, spent: TicketId, epoch: Epoch, lifetime: Epoch) -> bool {
+        let lane = self.lanes.get(&lane_of(spent));
+        lane.is_some_and(|lane| epoch > lane.born.saturating_add(lifetime))
+    }
+
+    /// A payout that 0.3.0 made has none, and the owner's renewal may be the last run in its lifetime.
+    pub(in crate::core::lanes) fn fetch_counterfoil(
+        &self,
+        since: Millis,
+        scene: &Scene,
+    ) -> Option<Job> {
+        let mut open = self.with_status(Status::PaidOut, scene);
+        let lacks_one =
+            |lane: &&Lane| lane.counterfoil().is_none() && !lane.was_asked_about(since, scene);
+        open.find(lacks_one).map(|lane| Job::Look { lane: lane.id() })
     }
 }
 
 impl Lane {
+    pub(in crate::core::lanes) fn open_payout(&self) -> Option<&OpenPayout> {
+        let PayoutState::Open(open) = &self.payout else { return None };
+        Some(open)
+    }
+
+    fn open_payout_mut(&mut self) -> Option<&mut OpenPayout> {
+        let PayoutState::Open(open) = &mut self.payout else { return None };
+        Some(open)
+    }
+
+    pub(in crate::core::lanes) fn is_paid_out(&self) -> bool {
+        self.open_payout().is_some()
+    }
+
+    pub(in crate::core::lanes) fn is_rumoured(&self) -> bool {
+        self.payout == PayoutState::Rumoured
+    }
+
+    fn counterfoil(&self) -> Option<Counterfoil> {
+        self.open_payout()?.counterfoil
+    }
+
+    /// `refund` with the epoch of its spend, so that it can be checked against that (C11).
+    pub(in crate::core::lanes) fn before_renewal(&self, refund: Refund) -> Refund {
+        let renewed = self.open_payout().filter(|open| open.renewed_in == Some(refund.epoch));
+        let counterfoil = renewed.and_then(|open| open.counterfoil);
+        Refund { epoch: counterfoil.map_or(refund.epoch, |it| it.payout().epoch), ..refund }
+    }
+
     /// Whether a payout of it is known to have been redeemed, given a refund ticket of this `amount`.
     /// No copy can then have gone on from it, so that ticket is no reason to catch up.
     pub(in crate::core::lanes) fn ends_with(&self, amount: Money) -> bool {
-        self.paid_out && amount == Money::ZERO
+        self.is_paid_out() && amount == Money::ZERO
     }
 
     pub(in crate::core::lanes) fn has_sent(&self, salt: Salt) -> bool {
@@ -335,14 +392,15 @@ impl Lane {
     }
 
     fn can_be_asked_about_in(&self, epoch: Epoch, scene: &Scene) -> bool {
-        self.payout.counterfoil.is_some() || epoch <= self.paid_in().saturating_add(scene.lifetime)
+        self.counterfoil().is_some() || epoch <= self.paid_in().saturating_add(scene.lifetime)
     }
 
     /// The epoch of its payout, or an earlier one where the wallet cannot be sure.
-    fn paid_in(&self) -> Epoch {
+    pub(super) fn paid_in(&self) -> Epoch {
         let own = self.attempts.iter().filter(|attempt| attempt.purpose == Purpose::Payout);
-        let first = own.map(|attempt| attempt.claim.epoch).min();
-        let made = self.payout.claim.map(|claim| claim.epoch).or(first);
+        // A slip's proof may be of an earlier epoch than the payout's.
+        let first = own.map(|attempt| (attempt.refused, attempt.claim.epoch)).min().map(|it| it.1);
+        let made = self.signs.claim.map(|claim| claim.epoch).or(first);
         made.unwrap_or(0).max(self.born)
     }
 }

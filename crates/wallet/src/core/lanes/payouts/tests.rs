@@ -6,7 +6,7 @@ use quietmeter_protocol::{PaidTo, VoucherId};
 use crate::core::lanes::tests::{
     CENT, DOLLAR, Weather, accepted, begun, funded, run_in, run_with_faults_in,
 };
-use crate::core::lanes::{Lanes, Purpose, Step, Totals, lane_of};
+use crate::core::lanes::{Lanes, Purpose, Refusal, Step, Totals, lane_of};
 use crate::core::model::{FEE, Gateways, Goal, World, money, payee};
 
 fn withdraw(world: &mut World, payee: u64, amount: u64) {
@@ -30,11 +30,8 @@ fn money_is_conserved_and_a_payee_gets_one_payout_through_any_faults() {
         let paid_out: u64 = store.payouts.values().map(|(_, amount)| amount).sum();
         let all = balance + expired + unresolved + store.charged + paid_out;
         assert_eq!((all, pending), (store.deposited, 0), "seed {seed}");
-        // A backup knows nothing of the payees that came after it.
-        if !seed.is_multiple_of(2) {
-            let payees = store.payouts.values().map(|(digest, _)| *digest.as_bytes());
-            assert_eq!(BTreeSet::from_iter(payees).len(), store.payouts.len(), "seed {seed}");
-        }
+        let payees = store.payouts.values().map(|(digest, _)| *digest.as_bytes());
+        assert_eq!(BTreeSet::from_iter(payees).len(), store.payouts.len(), "seed {seed}");
         assert_eq!(world.lanes.withdrawn(), paid_out, "seed {seed}");
         (store.payouts.len(), store.lapses)
     };
@@ -233,8 +230,9 @@ fn a_redeemed_payout_with_a_random_salt_is_known_by_whom_it_paid() {
     world.lanes.was_paid_to(ticket, paid_to);
     let check = Goal::Check(world.now);
     run(&mut world, check);
-    let found = Vec::from_iter(world.lanes.found_payouts().map(|it| (it.marked, it.paid_to)));
-    assert_eq!((world.lanes.withdrawn(), found), (DOLLAR, vec![(None, Some(paid_to))]));
+    let found =
+        Vec::from_iter(world.lanes.found_payouts().map(|it| (it.is_unmarked(), it.paid_to)));
+    assert_eq!((world.lanes.withdrawn(), found), (DOLLAR, vec![(true, Some(paid_to))]));
 }
 
 #[test]
@@ -291,8 +289,8 @@ fn a_backup_counts_the_payout_that_it_missed_and_does_not_spend_it() {
         assert_eq!((world.paid, balance + world.store.charged), (1, 60 * CENT));
         let unproved = if gateways == Gateways::Old { 40 * CENT } else { 0 };
         assert_eq!((pending, withdrawn), (unproved, 40 * CENT - unproved));
-        let found = Vec::from_iter(world.lanes.found_payouts().map(|it| (it.amount, it.is_open)));
-        assert_eq!(found, [(money(40 * CENT), !is_redeemed)]);
+        let found = Vec::from_iter(world.lanes.found_payouts().map(|it| it.amount.nanos()));
+        assert_eq!(found.iter().sum::<u64>(), withdrawn);
     }
 }
 
@@ -347,7 +345,8 @@ fn a_deposit_near_its_end_is_paid_out_from_a_new_ticket_if_the_amount_leaves_a_f
         withdraw(&mut world, 1, if asks_for_all { most } else { DOLLAR });
         world.epoch += 100;
         let (lanes, scene) = (&world.lanes, world.scene());
-        let can_prove = lanes.can_prove(lanes.withdrawal(&payee(1)).unwrap(), &scene);
+        let can_prove =
+            lanes.holding(lanes.withdrawal(&payee(1)).unwrap().ticket).unwrap().is_provable(&scene);
         assert_eq!((lanes.withdrawn(), can_prove), (paid, asks_for_all));
     }
 }
@@ -391,49 +390,9 @@ fn a_snapshot_finds_a_payout_from_a_lane_that_it_takes_for_expired() {
     for age in 8..12 {
         let mut world = (0..).find_map(redeemed).unwrap();
         (world.epoch, world.now) = (world.epoch + age, world.now + 10_000_000);
-        withdraw(&mut world, 2, CENT);
+        withdraw(&mut world, 1, CENT);
+        assert_eq!(world.withdrawals.pop(), Some(Err(Refusal::Closed(payee(1)))));
         let found = Vec::from_iter(world.lanes.found_payouts().map(|it| it.amount));
         assert_eq!(found, [money(DOLLAR)], "at an age of {age}");
     }
-}
-
-#[test]
-fn a_snapshot_finds_a_payout_that_spent_no_witness_and_only_its_first_payout_looks() {
-    let mut world = funded(DOLLAR);
-    world.now += 1000;
-    world.deposit(5 * DOLLAR);
-    let snapshot = world.lanes.clone();
-    // As 0.3.0 does, the model pays from the largest lane alone.
-    withdraw(&mut world, 1, 2 * DOLLAR);
-    world.lanes = snapshot;
-    world.lanes.inherit();
-    world.deposit(50 * DOLLAR);
-    let spent = world.lanes.witnesses(&world.scene());
-    assert!(spent.iter().any(|it| world.store.ticket(*it).is_some()), "it would not find out");
-    withdraw(&mut world, 2, CENT);
-    assert_eq!(world.lanes.witnesses(&world.scene()).len(), 1);
-}
-
-#[test]
-fn a_snapshot_from_a_release_without_witnesses_asks_about_further_references_though_it_holds_money()
-{
-    let (mut world, _) = with_a_payout(365, 40 * CENT, false);
-    assert_eq!(world.lanes.unwitnessed_payouts(&world.scene()), []);
-    world.lanes.inherit();
-    // Its first payout spends every lane, which shows nothing of a reference.
-    withdraw(&mut world, 2, CENT);
-    let doubted = world.lanes.unwitnessed_payouts(&world.scene());
-    assert_eq!(Vec::from_iter(doubted.iter().map(|it| it.0.amount)), [money(40 * CENT)]);
-}
-
-#[test]
-fn a_payout_that_was_redeemed_for_an_unnamed_payee_is_doubted_once_another_copy_shows() {
-    let (mut world, _) = with_a_payout(365, 40 * CENT, true);
-    world.lanes.fall_behind();
-    let check = Goal::Check(world.now);
-    run(&mut world, check);
-    assert_eq!(world.lanes.found_payouts().count(), 0, "an only copy is asked nothing");
-    world.lanes.doubt_references();
-    let found = Vec::from_iter(world.lanes.found_payouts().map(|it| (it.amount, it.is_open)));
-    assert_eq!(found, [(money(40 * CENT), false)]);
 }

@@ -1,0 +1,283 @@
+//! The form in which the lanes are saved. It reads what every release has written, so a field here is
+//! never renamed, and a new one has a default.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Not;
+
+use quietmeter_credit::TicketId;
+use quietmeter_protocol::{Counterfoil, Epoch, Money, PaidTo, RefundTicket};
+use serde::{Deserialize, Serialize};
+
+use super::holds::{Held, Trace};
+use super::payouts::{self, EmptyClaim, OpenPayout, PayoutSigns, PayoutState, Payouts, Slip};
+use super::{Attempt, Look, Millis, Origin, Pass, Transfer, Withdrawal, WriteOff};
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Lanes {
+    /// Releases up to 0.2.0 made these keys another way, so they are not read.
+    lanes: BTreeMap<String, Lane>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    unfunded: Vec<Lane>,
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    used_gates: BTreeSet<TicketId>,
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    meetings: BTreeSet<TicketId>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    withdrawals: Vec<Withdrawal>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    slips: Vec<Slip>,
+    #[serde(default)]
+    closed_payouts: u64,
+    #[serde(default)]
+    payouts_in_doubt: u64,
+    #[serde(default, skip_serializing_if = "Not::not")]
+    is_inherited: bool,
+    #[serde(default, skip_serializing_if = "Not::not")]
+    may_have_more_references: bool,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    redeemed_elsewhere: Vec<payouts::Redeemed>,
+    ahead: Vec<(TicketId, Transfer)>,
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    closed: BTreeSet<TicketId>,
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    closed_as_payouts: BTreeSet<TicketId>,
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    joined: BTreeSet<TicketId>,
+    #[serde(default)]
+    news_in_pass: bool,
+    #[serde(default, skip_serializing_if = "Not::not")]
+    is_routine_pass: bool,
+    #[serde(default, skip_serializing_if = "Not::not")]
+    pass_names_the_owner: bool,
+    #[serde(default, skip_serializing_if = "Not::not")]
+    was_interrupted: bool,
+    written_off: u64,
+    #[serde(default)]
+    unbooked: u64,
+    #[serde(default)]
+    unresolved: u64,
+    #[serde(default)]
+    out_of_reach: u64,
+    #[serde(default)]
+    lost_track: bool,
+    #[serde(default)]
+    last_spent: Epoch,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    gives_way: Option<(TicketId, Money)>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Lane {
+    ticket: TicketId,
+    born: Epoch,
+    own: Money,
+    carried: Option<RefundTicket>,
+    incoming: Option<Transfer>,
+    held_for: Option<TicketId>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    held_until: Option<Epoch>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    trace: Option<Trace>,
+    attempts: Vec<Attempt>,
+    look: Option<Look>,
+    unchecked: bool,
+    #[serde(default, skip_serializing_if = "Not::not")]
+    is_anothers: bool,
+    #[serde(default, skip_serializing_if = "Not::not")]
+    is_unmarked: bool,
+    #[serde(default, skip_serializing_if = "Not::not")]
+    is_undivided: bool,
+    #[serde(default, skip_serializing_if = "Not::not")]
+    is_shown: bool,
+    #[serde(default, skip_serializing_if = "Not::not")]
+    is_lead: bool,
+    #[serde(default, skip_serializing_if = "Not::not")]
+    untraceable: bool,
+    #[serde(default, skip_serializing_if = "Not::not")]
+    left_behind: bool,
+    #[serde(default, skip_serializing_if = "Not::not")]
+    paid_out: bool,
+    #[serde(default, skip_serializing_if = "PayoutNotes::is_blank")]
+    payout: PayoutNotes,
+    used_at: Millis,
+    failed_at: Option<Millis>,
+}
+
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+struct PayoutNotes {
+    is_rumoured: bool,
+    claim: Option<EmptyClaim>,
+    /// Format 3 kept `may_have_more_references` here, for each payout.
+    #[serde(skip_serializing)]
+    is_anothers: bool,
+    paid_to: Option<PaidTo>,
+    asked_in: Epoch,
+    #[serde(skip_serializing_if = "Not::not")]
+    is_unanswered: bool,
+    counterfoil: Option<Counterfoil>,
+    renewed_in: Option<Epoch>,
+}
+
+impl PayoutNotes {
+    fn is_blank(&self) -> bool {
+        *self == Self::default()
+    }
+}
+
+impl From<Lanes> for super::Lanes {
+    fn from(it: Lanes) -> Self {
+        let was_doubted = it.lanes.values().any(|lane| lane.payout.is_anothers);
+        let lanes = it.lanes.into_values().map(super::Lane::from);
+        Self {
+            lanes: lanes.map(|lane| (lane.id(), lane)).collect(),
+            unfunded: it.unfunded.into_iter().map(Into::into).collect(),
+            used_gates: it.used_gates,
+            meetings: it.meetings,
+            payouts: Payouts {
+                withdrawals: it.withdrawals,
+                slips: it.slips,
+                closed: it.closed_payouts,
+                in_doubt: it.payouts_in_doubt,
+                redeemed: it.redeemed_elsewhere,
+                is_inherited: it.is_inherited,
+                may_have_more_references: it.may_have_more_references || was_doubted,
+            },
+            pass: Pass {
+                ahead: it.ahead,
+                closed: it.closed,
+                closed_as_payouts: it.closed_as_payouts,
+                has_news: it.news_in_pass,
+                is_routine: it.is_routine_pass,
+                names_the_owner: it.pass_names_the_owner,
+            },
+            joined: it.joined,
+            was_interrupted: it.was_interrupted,
+            written_off: it.written_off,
+            unbooked: it.unbooked,
+            unresolved: it.unresolved,
+            out_of_reach: it.out_of_reach,
+            lost_track: it.lost_track,
+            last_spent: it.last_spent,
+            gives_way: it.gives_way,
+        }
+    }
+}
+
+impl From<super::Lanes> for Lanes {
+    fn from(it: super::Lanes) -> Self {
+        Self {
+            lanes: it.lanes.into_iter().map(|(id, lane)| (id.to_string(), lane.into())).collect(),
+            unfunded: it.unfunded.into_iter().map(Into::into).collect(),
+            used_gates: it.used_gates,
+            meetings: it.meetings,
+            withdrawals: it.payouts.withdrawals,
+            slips: it.payouts.slips,
+            closed_payouts: it.payouts.closed,
+            payouts_in_doubt: it.payouts.in_doubt,
+            is_inherited: it.payouts.is_inherited,
+            may_have_more_references: it.payouts.may_have_more_references,
+            redeemed_elsewhere: it.payouts.redeemed,
+            ahead: it.pass.ahead,
+            closed: it.pass.closed,
+            closed_as_payouts: it.pass.closed_as_payouts,
+            joined: it.joined,
+            news_in_pass: it.pass.has_news,
+            is_routine_pass: it.pass.is_routine,
+            pass_names_the_owner: it.pass.names_the_owner,
+            was_interrupted: it.was_interrupted,
+            written_off: it.written_off,
+            unbooked: it.unbooked,
+            unresolved: it.unresolved,
+            out_of_reach: it.out_of_reach,
+            lost_track: it.lost_track,
+            last_spent: it.last_spent,
+            gives_way: it.gives_way,
+        }
+    }
+}
+
+impl From<Lane> for super::Lane {
+    fn from(it: Lane) -> Self {
+        let PayoutNotes {
+            claim, paid_to, asked_in, is_unanswered, counterfoil, renewed_in, ..
+        } = it.payout;
+        Self {
+            ticket: it.ticket,
+            born: it.born,
+            own: it.own,
+            carried: it.carried,
+            incoming: it.incoming,
+            origin: match (it.is_lead, it.is_unmarked, it.is_anothers) {
+                (true, ..) => Origin::Lead,
+                (_, true, _) => Origin::Unmarked,
+                (.., true) => Origin::AnotherCopy,
+                _ => Origin::Own,
+            },
+            hold: it.held_for.map(|source| Held { source, until: it.held_until, trace: it.trace }),
+            attempts: it.attempts,
+            look: it.look,
+            unchecked: it.unchecked,
+            is_undivided: it.is_undivided,
+            is_shown: it.is_shown,
+            write_off: match (it.untraceable, it.left_behind) {
+                (true, _) => Some(WriteOff::OutOfReach),
+                (_, true) => Some(WriteOff::LeftBehind),
+                _ => None,
+            },
+            payout: match (it.paid_out, it.payout.is_rumoured) {
+                (true, _) => PayoutState::Open(OpenPayout {
+                    asked_in,
+                    is_unanswered,
+                    counterfoil,
+                    renewed_in,
+                }),
+                (_, true) => PayoutState::Rumoured,
+                _ => PayoutState::None,
+            },
+            signs: PayoutSigns { claim, paid_to },
+            used_at: it.used_at,
+            failed_at: it.failed_at,
+        }
+    }
+}
+
+impl From<super::Lane> for Lane {
+    fn from(it: super::Lane) -> Self {
+        let OpenPayout { asked_in, is_unanswered, counterfoil, renewed_in } =
+            it.open_payout().copied().unwrap_or_default();
+        Self {
+            ticket: it.ticket,
+            born: it.born,
+            own: it.own,
+            carried: it.carried,
+            incoming: it.incoming,
+            held_for: it.held_for(),
+            held_until: it.hold.and_then(|hold| hold.until),
+            trace: it.hold.and_then(|hold| hold.trace),
+            look: it.look,
+            unchecked: it.unchecked,
+            is_anothers: it.is_anothers(),
+            is_unmarked: it.origin == Origin::Unmarked,
+            is_undivided: it.is_undivided,
+            is_shown: it.is_shown,
+            is_lead: it.is_lead(),
+            untraceable: it.is_out_of_reach(),
+            left_behind: it.is_left_behind(),
+            paid_out: it.is_paid_out(),
+            payout: PayoutNotes {
+                is_rumoured: it.is_rumoured(),
+                claim: it.signs.claim,
+                is_anothers: false,
+                paid_to: it.signs.paid_to,
+                asked_in,
+                is_unanswered,
+                counterfoil,
+                renewed_in,
+            },
+            used_at: it.used_at,
+            failed_at: it.failed_at,
+            attempts: it.attempts,
+        }
+    }
+}
