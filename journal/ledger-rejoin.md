@@ -59,3 +59,11 @@ root. The epoch comes from those heads too, since a typed or computed one could 
 Rereading the code turned up one more hole. A node of the old history that is still running has higher terms, and its entries were
 taken by a restored node. Every call between ledger nodes now names its history. Without that check, the test for it trips an
 assertion in openraft.
+
+## Two settings of openraft
+
+`allow_log_reversion` was always on, which would have hidden a rejoin that lost entries. A node that was vouched for now says so when it reports a conflict, and only then does the leader allow one reversion.
+Telling the leader at the vouch lost on paper: a log reverts only if the node could not reach the leader then.
+
+Raft sends no heartbeat while one is unanswered, and ours could take 3 s, which is past an election. Its own limit of 187 ms is less than a trip between continents, and reads are confirmed by heartbeats too.
+A longer interval would slow every failover. So the limit is Raft's, plus twice what heartbeats to that follower have lately taken.

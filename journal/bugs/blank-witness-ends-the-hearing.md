@@ -30,3 +30,5 @@ No rule at the start can mend it, since every disk is as it would be had the red
 **The fix shut a restored ledger.** The checkout's test of a restore found that in a whole run of the tests, and then in 11 runs of 16. Its store nodes had not been restarted, and the restored ledger refused deposits for as long as the test waited.
 Why it counted no majority in those runs was not traced. The backup is taken just after the cluster starts, so its map may have had no seats yet.
 A ledger whose restore is unfinished now waits 10 s at most, as all did before. That test shows it. The cost is that snapshots of an unfinished restore are guarded only by a witness that comes within that time.
+
+**How it ended.** [Keepers](../keepers.md) closed it, and the 10 s are gone. The restored ledger had counted no majority because store nodes exit when they see its map, and the checkout's test restarted none.

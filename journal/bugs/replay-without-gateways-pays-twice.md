@@ -23,3 +23,5 @@ or over 400,000 redemptions must follow the backup (`a_refunded_voucher_is_not_r
 
 One idea is left, for the moment before the copy alone, and was not built. The ledger could tell nobody of a lapse, and give gateways no list, until a store node has reported its copy.
 That takes a new entry in the log. Every wallet with an open payout would then be unable to cross, and so to pay, while shard 0's members cannot write the file or the ledger fails before their report.
+
+**How it ended.** That idea became the [keepers](../keepers.md). Only the loss of every list is left.

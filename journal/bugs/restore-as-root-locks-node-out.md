@@ -11,3 +11,5 @@
 **Test.** `a_directory_is_made_for_the_owner_of_another`, which needs root, and the script, which was seen to fail without the fix.
 
 **Cost.** None.
+
+**A second case.** A directory of the node's user that others could enter, as `mkdir` makes it, still left the file to root. `restore` now makes it private first.

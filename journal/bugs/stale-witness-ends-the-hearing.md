@@ -10,3 +10,5 @@ Found on real processes by a model that tested [the fix before](blank-witness-en
 The runbook starts every store node before the ledger, which avoids it.
 
 **Test.** `a_majority_that_was_down_does_not_end_the_wait_for_the_witness_that_knows` is expected to fail.
+
+**How it ended.** [Keepers](../keepers.md) closed it, and that test passes.
