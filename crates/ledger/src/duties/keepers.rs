@@ -225,11 +225,11 @@ pub async fn record_kept(replica: &Replica) {
         };
         replica
             .when(
-                if leads {
+                replica.paced(replica.beside_syncs(if leads {
                     KEPT_ENTRY_DELAY
                 } else {
-                    replica.paced(replica.beside_syncs(PEER_POLL))
-                },
+                    PEER_POLL
+                })),
                 is_due,
             )
             .await;

@@ -44,9 +44,9 @@ impl Pulse {
         PEER_CALL.min(rafts + 2 * self.0)
     }
 
-    /// One that was given up counts too, so the limit grows until it suffices.
-    fn took(&mut self, time: Duration) {
-        self.0 = time.max(self.0 * 7 / 8);
+    /// One that was given up counts double, so the limit soon suffices.
+    fn took(&mut self, time: Duration, is_answered: bool) {
+        self.0 = PEER_CALL.min(if is_answered { time } else { 2 * time }).max(self.0 * 15 / 16);
     }
 }
 
@@ -107,7 +107,7 @@ impl RaftNetworkV2<Types> for Connection {
         let limit = self.pulse.as_ref().map_or(limit, |pulse| pulse.limit(option.soft_ttl()));
         let sent = Instant::now();
         let mut answer = self.call(PeerRequest::Append(request), limit).await;
-        self.pulse.iter_mut().for_each(|pulse| pulse.took(sent.elapsed()));
+        self.pulse.iter_mut().for_each(|pulse| pulse.took(sent.elapsed(), answer.is_ok()));
         // A rejoined log is never shorter than the leader knew it, unless the operator has vouched wrongly.
         if let Ok(PeerAnswer::VouchedConflict { log_id, hint }) = answer {
             if let Some(raft) = self.raft.get() {
@@ -189,7 +189,7 @@ mod tests {
         for (trip, most_lost) in [(ms(1400), 2), (ms(200), 0)] {
             let lost = (0..50).filter(|_| {
                 let limit = pulse.limit(rafts);
-                pulse.took(trip.min(limit));
+                pulse.took(trip.min(limit), trip <= limit);
                 limit < trip
             });
             assert!(lost.count() <= most_lost);

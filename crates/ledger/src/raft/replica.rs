@@ -10,6 +10,7 @@ use quietmeter_ledger_client::message::{Failure, OLDEST_SPOKEN};
 use quietmeter_ledger_client::{Peer, Phase};
 use quietmeter_ledger_core::payouts::Entry;
 use quietmeter_ledger_core::state::{Change, Outcome};
+use quietmeter_shardmap::{Command, ShardMap};
 use tokio::sync::{Semaphore, watch};
 use tokio::time::timeout;
 
@@ -191,7 +192,9 @@ impl Replica {
         if needed > self.applied().state.format {
             self.upgrade(needed).await?;
         }
+        let map = self.applied().state.map.clone();
         match change {
+            Change::Map(report) if is_idle(&report, &map) => Ok(Outcome::Map(Ok(map.version()))),
             Change::DiskMarks(reports) => self.write_marks(reports).await,
             change => self.write(change).await,
         }
@@ -256,6 +259,16 @@ impl Replica {
             let wait = self.raft.wait(Some(self.paced(PEER_CALL / 3)));
             let _ = wait.metrics(|now| now.current_leader == Some(heir), "handing over").await;
         }
+    }
+}
+
+/// Whether this is a store node's report that would change nothing. Nodes repeat each until the map shows it,
+/// and on slow disks the repeats would fill the log and so delay the very map that ends them.
+fn is_idle(command: &Command, map: &ShardMap) -> bool {
+    use Command::{CaughtUp, Closed, Observe, Unbench};
+    matches!(command, CaughtUp { .. } | Closed { .. } | Observe { .. } | Unbench { .. }) && {
+        let mut tried = map.clone();
+        tried.apply(command).is_ok() && tried.version() == map.version()
     }
 }
 
