@@ -39,11 +39,23 @@ struct Backlog {
     bytes: usize,
     /// How much longer it is waited for, once there has been a sign of it.
     patience: Option<Duration>,
+    /// When there last was a sign, while the call was still wanted.
+    seen: Option<Instant>,
 }
 
 impl Backlog {
+    /// A row reads on between a hang-up and its stop, which may then find the sockets just emptied.
+    fn note(&mut self, read: usize) {
+        if read >= limits::BACKLOG_SIGN_BYTES {
+            self.seen = Some(Instant::now());
+        }
+    }
+
     /// Its next piece. [`Stop::HungUp`] is its end.
     async fn next(&mut self, answer: &mut BackendReply) -> Result<Vec<u8>, Stop> {
+        if self.seen.take().is_some_and(|at| at.elapsed() < limits::BACKLOG_WAIT) {
+            self.patience.get_or_insert(limits::BACKLOG_WAIT);
+        }
         let piece = match &mut self.patience {
             _ if self.bytes > limits::BACKLOG_BYTES => None,
             Some(patience) if !patience.is_zero() => {
@@ -153,6 +165,7 @@ impl<C: Caller> Forward<'_, C> {
             self.send_or_leave(&events, &mut stream.answer).await;
             drop(events);
             count(0, &stream);
+            backlog.note(bytes);
             let Metered { answer, meter } = &mut *stream;
             match flow {
                 Flow::Ended(last) => break End::Last(last),
