@@ -57,14 +57,13 @@ fn zone(region: &str, gateways: &[&Node]) -> String {
 }
 
 fn nginx_http(region: &str, gateways: &[&Node]) -> String {
-    let (mut choices, mut sealed, mut pinged) = (String::new(), String::new(), String::new());
+    let (mut choices, mut sealed) = (String::new(), String::new());
     let mut upstreams = upstream("quietmeter_any", gateways, gateways);
     for (run, owner) in gateways.iter().enumerate() {
         let sectors = Sector::all().filter(|sector| sector.run_among(gateways.len()) == run);
         let sectors: Vec<_> = sectors.collect();
         for sector in &sectors {
             sealed += &format!("    {} quietmeter_to_{};\n", sector.number(), owner.name);
-            pinged += &format!("    {} quietmeter_only_{};\n", sector.number(), owner.name);
         }
         let letters: String =
             sectors.iter().map(|sector| BASE64URL[sector.number()] as char).collect();
@@ -72,7 +71,6 @@ fn nginx_http(region: &str, gateways: &[&Node]) -> String {
         if letters.is_empty() {
             continue;
         }
-        upstreams += &upstream(&format!("quietmeter_only_{}", owner.name), &[owner], &[]);
         let spend = format!("(?i:quietmeter) +.{{24}}[{}]", letters.replace('-', r"\-"));
         let mut others = gateways.to_vec();
         others.retain(|other| gateways.len() == 1 || other.name != owner.name);
@@ -91,10 +89,8 @@ fn nginx_http(region: &str, gateways: &[&Node]) -> String {
          # sector's gateway has let it down, which nginx cannot see if the gateway is frozen.\n\
          map \"$http_quietmeter_detour:$http_authorization\" $quietmeter_upstream {{\n\
          {choices}    default $quietmeter_sealed;\n}}\n\n\
-         # A relay names the sector of a sealed call, and a wallet that of a free one.\n\
+         # A relay names the sector of a sealed call, and a wallet that of a free one or a resume.\n\
          map $http_quietmeter_sector $quietmeter_sealed {{\n{sealed}    default quietmeter_any;\n}}\n\n\
-         # A ping has no back-up, which nginx would also ask for a while after any failure.\n\
-         map $http_quietmeter_sector $quietmeter_pinged {{\n{pinged}    default quietmeter_any;\n}}\n\n\
          # The spends that nginx would otherwise send a second time.\n\
          map \"$request_method:$http_authorization\" $quietmeter_once {{\n    \
          \"~^(POST|PATCH):\" 0;\n    \"~*^[^:]+:quietmeter \" 1;\n    default 0;\n}}\n{upstreams}"

@@ -115,7 +115,7 @@ impl Public {
             )
         };
         let prices = || self.prices.of(&gateway.prices.borrow(), |it| it.to_json().into());
-        let (source, mut status, mut ticket) = (caller.holder().source().clone(), 200, None);
+        let (source, mut ticket) = (caller.holder().source().clone(), None);
         let (headers, body) = match request.target.as_str() {
             _ if !matches!(&*request.method, "GET" | "HEAD") => return Err(unknown()),
             api::DEPLOYMENT_PATH => (FRESH_JSON, self.deployment.clone()),
@@ -130,12 +130,6 @@ impl Public {
             api::PRICES_PATH => (FRESH_JSON, prices()),
             api::CAUGHT_UP_PATH => {
                 source.unjudged.catch_up().await;
-                (FRESH_BYTES, Bytes::new())
-            }
-            api::PING_PATH => {
-                if request.call.is_some_and(|name| !gateway.running.has(name)) {
-                    status = 204;
-                }
                 (FRESH_BYTES, Bytes::new())
             }
             api::RELAYS_PATH => (FRESH_BYTES, gateway.relays.borrow().clone().ok_or_else(unknown)?),
@@ -165,7 +159,7 @@ impl Public {
                 (FRESH_JSON, serde_json::to_vec(&found).expect("it is plain data").into())
             }
         };
-        caller.reply(ReplyHead { status, headers, ticket }, &body).await;
+        caller.reply(ReplyHead { status: 200, headers, ticket }, &body).await;
         Ok(())
     }
 

@@ -37,9 +37,6 @@ pub const PAGES_PATH: &str = "/quietmeter/v1/pages";
 pub const SEALED_PATH: &str = "/quietmeter/v1/sealed";
 /// `GET`: answered once the gateway has judged the sealed requests that this address sent before.
 pub const CAUGHT_UP_PATH: &str = "/quietmeter/v1/caught-up";
-/// `GET`: nothing. A balancer takes it to the gateway of its [`SECTOR_HEADER`], and waits for that one.
-/// The status is 204 if its [`CALL_HEADER`] names a call that this gateway does not have, and otherwise 200.
-pub const PING_PATH: &str = "/quietmeter/v1/ping";
 /// `POST` with [`RESUME_HEADER`]: a call's answer from an offset on, behind its own head. It is
 /// [`Code::InProgress`] at once if that head has yet to come.
 pub const RESUME_PATH: &str = "/quietmeter/v1/resume";
@@ -121,8 +118,6 @@ pub const OPEN: &str = "open";
 pub const TOKENS_COMMENT: &str = ": quietmeter-tokens ";
 /// Tells a balancer the sector of a request that shows no spend, as a number.
 pub const SECTOR_HEADER: &str = "quietmeter-sector";
-/// The [`CallName`](crate::CallName) of a free call, or of the call that a ping asks about.
-pub const CALL_HEADER: &str = "quietmeter-call";
 /// The request header that holds a [`Resume`](crate::Resume).
 pub const RESUME_HEADER: &str = "quietmeter-resume";
 /// The reply header with the [`GatewayName`](crate::GatewayName) of the gateway that can resume it.

@@ -4,7 +4,6 @@
 //! without building the proof system. `docs/protocol.md` specifies the formats.
 
 pub mod api;
-mod call_name;
 mod counterfoil;
 mod deployment;
 mod deposit_code;
@@ -27,7 +26,6 @@ mod typed;
 mod voucher;
 mod wire;
 
-pub use call_name::CallName;
 pub use counterfoil::Counterfoil;
 pub use deployment::{Deployment, DeploymentId};
 pub use deposit_code::DepositCode;

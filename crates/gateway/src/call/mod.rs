@@ -17,7 +17,6 @@ mod quote;
 mod refunds;
 mod rounds;
 mod route;
-mod running;
 mod settle;
 mod stream;
 mod verify;
@@ -35,7 +34,6 @@ use forward::{Expected, Forward};
 pub use pages::Pages;
 pub use payouts::Payouts;
 pub use refunds::Refunds;
-pub use running::Running;
 use settle::{Payment, Signer};
 pub use verify::Verifiers;
 
@@ -80,8 +78,6 @@ impl Context {
 /// Answers one request.
 pub async fn serve(context: &Context, request: Request, caller: &mut impl Caller) {
     let (Context { gateway, kept, signer, .. }, holder) = (context, &caller.holder().clone());
-    let name = request.head.call.filter(|_| !request.head.target.starts_with(OWN_PATHS));
-    let _listed = name.map(|name| gateway.running.list(name));
     let resume = request.head.resume.filter(|_| !request.head.target.starts_with(OWN_PATHS));
     // Boxed, so that an open stream does not carry the state of the phases before it.
     let cleared = match Box::pin(clear(context, request, caller)).await {

@@ -116,8 +116,6 @@ impl<C: Caller> Forward<'_, C> {
                 drop(memory);
                 return Box::pin(self.flow(answer, body, shape, meter, payment)).await;
             };
-            let name = payment.claimed.as_ref().map(|it| it.claim().nullifier.into());
-            let _listed = name.map(|name| self.gateway.running.list(name));
             let ticket = payment.settle_now(charge).await;
             self.begin_open(&mut answer, ticket, Ending::Plain);
             drop(memory);

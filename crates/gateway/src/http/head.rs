@@ -4,8 +4,8 @@ use std::borrow::Cow;
 
 use httparse::{EMPTY_HEADER, Status};
 use quietmeter_meter::dialect::headers::joined;
-use quietmeter_protocol::api::{CALL_HEADER, RESUME_HEADER, RETURNED_HEADERS};
-use quietmeter_protocol::{CallName, DecodeError, FORWARDED_HEADERS, Resume, Spend, quoted};
+use quietmeter_protocol::api::{RESUME_HEADER, RETURNED_HEADERS};
+use quietmeter_protocol::{DecodeError, FORWARDED_HEADERS, Resume, Spend, quoted};
 
 use super::{Body, Fault};
 use crate::limits;
@@ -21,13 +21,12 @@ pub const fn header(name: &'static str, value: &'static str) -> Header {
 }
 
 /// The headers that are read on every route.
-const READ: [&str; 7] = [
+const READ: [&str; 6] = [
     FORWARDED_HEADERS[0],
     FORWARDED_HEADERS[1],
     FORWARDED_HEADERS[2],
     "authorization",
     quoted::HEADER,
-    CALL_HEADER,
     RESUME_HEADER,
 ];
 /// What else wallets and relays send with every request. No route can list these.
@@ -48,8 +47,6 @@ pub struct RequestHead {
     pub spend: Option<Result<Box<Spend>, DecodeError>>,
     /// The value of [`quoted::HEADER`], or nothing.
     pub quoted: Box<[u8]>,
-    /// What [`CALL_HEADER`] says.
-    pub call: Option<CallName>,
     /// What [`RESUME_HEADER`] says.
     pub resume: Option<Resume>,
     /// Until the route is known: the other headers, each as `name:value` and a line feed.
@@ -109,29 +106,17 @@ impl RequestHead {
             }
         }
         others.shrink_to(limits::UNCOUNTED_BYTES);
-        let [forwarded @ .., authorization, quoted, call, resume] = read;
+        let [forwarded @ .., authorization, quoted, resume] = read;
         let unreadable =
             Fault::Malformed("Quietmeter-Resume is a token, a turn, an offset and perhaps a name");
         let resume = resume.map(|it| Resume::parse(it).ok_or(unreadable)).transpose()?;
-        let unreadable = Fault::Malformed("a call's name is 16 hex digits");
-        let call = call.map(|name| CallName::parse(name).ok_or(unreadable)).transpose()?;
         let quoted = quoted.unwrap_or_default().into();
         forwarded.into_iter().flatten().try_for_each(check_value)?;
         let forwarded = forwarded.map(|value| value.unwrap_or_default().to_vec());
         let spend = authorization.and_then(Spend::from_authorization);
         let spend = spend.map(|spend| spend.map(Box::new));
         let (method, target) = (method.into(), target.into());
-        Ok(Self {
-            method,
-            target,
-            forwarded,
-            spend,
-            quoted,
-            call,
-            resume,
-            others,
-            listed: Vec::new(),
-        })
+        Ok(Self { method, target, forwarded, spend, quoted, resume, others, listed: Vec::new() })
     }
 
     /// Keeps those of the other headers that `names` gives for this method and target, in its order.

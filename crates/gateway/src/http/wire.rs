@@ -346,6 +346,7 @@ mod tests {
         let caller = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
         let mut wire = Wire::new(Either::Left(listener.accept().await.unwrap().0));
         tokio::time::sleep(Duration::from_millis(1)).await;
+        assert!(wire.closed().now_or_never().is_none());
         // Each is writable at once, and Tokio takes 1,024 events in a turn.
         crate::front::connection_limit();
         let _others = Vec::from_iter((0..600).map(|_| tokio::net::UnixStream::pair().unwrap()));

@@ -102,16 +102,12 @@ impl<'a, C: Caller> Resumable<'a, C> {
         holder: &'a Holder,
         caller: &'a mut C,
     ) -> Self {
-        // No claim keeps a relay from running a free call again, which must not end the first.
-        let is_replay = |it: &Resume| {
-            let earlier = rows.table.find(it.token);
-            earlier.is_some_and(|entry| entry.change(|row| row.turn >= it.turn))
-        };
-        let first =
-            resume.filter(|it| is_paid || !is_replay(it)).map(|Resume { token, turn, .. }| {
-                is_paid.then(|| caller.bear_stalls(STALL_TIME));
-                FirstLink { entry: rows.table.open(token, turn, is_paid), turn }
-            });
+        let first = resume.and_then(|Resume { token, turn, .. }| {
+            Some(FirstLink { entry: rows.table.open(token, turn, is_paid)?, turn })
+        });
+        if is_paid && first.is_some() {
+            caller.bear_stalls(STALL_TIME);
+        }
         Self { caller, holder, rows, first, is_linked: true }
     }
 

@@ -70,15 +70,23 @@ impl Table {
         &self.shards[usize::from(token.0[0]) % ROW_SHARDS]
     }
 
-    /// A new row. One that had the same token is closed, since nothing could stop it any more.
-    pub fn open(&self, token: Token, turn: u32, is_paid: bool) -> Arc<Entry> {
+    /// A new row. One that had the same token is closed, since nothing could stop it any more. But a
+    /// relay can run a free call again, or deliver a spend late, and that gets `None`.
+    pub fn open(&self, token: Token, turn: u32, is_paid: bool) -> Option<Arc<Entry>> {
+        let entries = &mut self.shard(token).lock().entries;
+        let stays = |row: &mut Row| {
+            (row.turn < turn).then(|| row.close());
+            !row.is_closed()
+        };
+        if entries.get(&token).is_some_and(|earlier| earlier.change(stays)) {
+            return None;
+        }
         let row = Row::new(turn, is_paid);
         self.room.used.fetch_add(row.memory(), Relaxed);
         let shared = Shared { row, call: None, reader: None, review: None }.into();
         let entry = Arc::new(Entry { token, room: self.room.clone(), shared });
-        let earlier = self.shard(token).lock().entries.insert(token, entry.clone());
-        earlier.inspect(|it| it.change(Row::close));
-        entry
+        entries.insert(token, entry.clone());
+        Some(entry)
     }
 
     pub fn find(&self, token: Token) -> Option<Arc<Entry>> {
@@ -302,7 +310,7 @@ mod tests {
 
     /// A row that has sent so many bytes, and has so many more to send. From 200 on it is free.
     fn row(table: &Table, number: u8, sent: usize, unsent: usize) -> Arc<Entry> {
-        let entry = table.open(Token([number; 16]), 1, number < 200);
+        let entry = table.open(Token([number; 16]), 1, number < 200).unwrap();
         entry.write(|row| {
             row.begin(
                 Head { status: 200, headers: vec![], ticket: None, ending: Ending::Plain }.into(),
@@ -347,6 +355,14 @@ mod tests {
         rows.into_iter().for_each(|it| table.leave(&it, 3, RESUME_TIME));
         table.expire(now() + RESUME_TIME);
         assert!(!table.has_answers() && table.memory() == 0);
+    }
+
+    #[test]
+    fn a_call_that_is_sent_again_ends_the_first_only_if_its_turn_is_higher() {
+        let (table, token) = (Table::new(usize::MAX), Token([200; 16]));
+        let first = row(&table, 200, 9, 0);
+        assert!(table.open(token, 1, false).is_none() && can_resume(&first, 2, 0));
+        assert!(table.open(token, 3, false).is_some() && !can_resume(&first, 4, 0));
     }
 
     /// A map and a heap may be half empty.

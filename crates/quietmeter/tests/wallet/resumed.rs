@@ -104,6 +104,26 @@ async fn answers_outlive_a_relay_that_is_frozen() -> Result<()> {
 }
 
 #[tokio::test]
+async fn answers_outlive_a_relay_that_is_killed_while_their_gateway_drains() -> Result<()> {
+    let mut testbed = common::start(Shape { relays: 2, ..Shape::default() }).await;
+    testbed.wallet("w", "20").await?;
+    ["relay-1", "gateway-1"].into_iter().for_each(|node| testbed.process(node).kill());
+    let fault = async |testbed: &mut Testbed| {
+        ["relay-1", "gateway-1"]
+            .into_iter()
+            .for_each(|node| testbed.process(node).start().unwrap());
+        let unlinked =
+            async || testbed.metric("gateway-0", "quietmeter_gateway_unlinked_gateways").await;
+        eventually("they are linked", async || Ok((unlinked().await? == 0.0).then_some(())))
+            .await
+            .unwrap();
+        testbed.process("gateway-0").signal(Signal::TERM);
+        testbed.process("relay-0").kill();
+    };
+    all_arrive_whole(testbed, fault).await
+}
+
+#[tokio::test]
 async fn direct_answers_come_by_another_gateway_when_the_line_to_theirs_dies() -> Result<()> {
     let testbed = common::start(Shape::default()).await;
     let [first, second] = [Line::to(&testbed.gateways()[0])?, Line::to(&testbed.gateways()[1])?];

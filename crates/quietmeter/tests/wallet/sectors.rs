@@ -156,21 +156,6 @@ async fn nginx_routes_by_sector_and_changes_nothing_but_who_is_calling() -> Resu
 
 #[tokio::test]
 #[ignore = "needs nginx: tests/outside/nginx/run"]
-async fn nginx_lets_no_other_gateway_answer_a_ping() -> Result<()> {
-    let mut testbed = one_region().await;
-    let nginx = balancer(&testbed).await?;
-    testbed.process("gateway-0").kill();
-    for sector in Sector::all() {
-        let ping = http::Request::get(format!("{}/quietmeter/v1/ping", nginx.url));
-        let ping = ping.header("quietmeter-sector", sector.number()).body(Bytes::new())?;
-        let is_answered = fetch::send(ping).await?.status().is_success();
-        assert_eq!(is_answered, sector.run_among(GATEWAYS) != 0, "sector {}", sector.number());
-    }
-    Ok(())
-}
-
-#[tokio::test]
-#[ignore = "needs nginx: tests/outside/nginx/run"]
 async fn nginx_sends_no_spend_twice_whatever_its_method() -> Result<()> {
     let mut testbed = one_region().await;
     testbed.process("gateway-0").kill();
