@@ -137,6 +137,14 @@ groups:
         annotations:
           summary: "Gateways have different prices"
           runbook: docs/runbook.md#pricesdiffer
+      - alert: GatewaysUnlinked
+        expr: >-
+          quietmeter_gateway_unlinked_gateways > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot pass a resumed answer on from every gateway"
+          runbook: docs/runbook.md#gatewaysunlinked
       - alert: PaidCallsCut
         expr: >-
           increase(quietmeter_gateway_evictions_total{paid="true"}[15m]) > 0

@@ -9,5 +9,6 @@ Script: `piped-uploads-starve-each-other`. Found by a tester of calls, a model. 
 **Tried.** Once 1 MiB of the reply had come, a call asked in one step for room for a reply as long as its request, so that the calls would take turns. Two of four still failed, after 2.6 s and 4.3 s, long before the 20 s that a call waits for memory.
 By the code, the budget stops a large paid call that lags 2 s while another waits for room, and sending to a backend does not count as progress. So a wait for room ends other calls, whatever the size of the step.
 
-**Still open.** Counting that progress would let a slow backend's calls keep memory from others for longer, and needs the floods run again. Taking the room before the claim would count every large upload four times, piped or not.
-Give such a gateway more memory.
+**Considered and dropped.** Taking the room before the claim would count every large upload four times, piped or not.
+
+**How it ended.** A paid call now [gives way](../table-of-streams.md#who-gives-way) only if its caller has stopped reading, and one of several that wait for each other may overdraw. All four are served, in 6 s, and the floods still pass.

@@ -1,0 +1,63 @@
+# Keeping an answer past its connection
+
+## The problem
+
+A paid answer lasted only as long as its connection. When a relay was killed, 0 of 8 streams arrived whole, and packet loss did the same. The caller had paid, and could only pay again.
+[Answers that resume](../docs/resuming.md) has the rules that came of this. This page is about the gateway's side.
+
+## Who writes to the caller
+
+| Option | |
+|---|---|
+| The call writes only to its row, and a second task always sends from there | One path. But each piece would be encoded, decoded and handed between two tasks, for the sake of the rare call that resumes |
+| A resume hands its connection to the call's task | Connections are of several types, live on other threads, and may be at another gateway |
+| **The first connection is written to as before, and the row keeps a copy** | Chosen. `Resumable` wraps any caller, as the seal does, so metering and settling do not know of rows. Only a resume reads the tail |
+
+A resume at the row's own gateway goes through the same messages as one from another, over a link with no socket. That costs a task and a channel for a rare request, and leaves one path to test.
+
+## The tail
+
+Sealed bytes cannot be sent again under a new seal, and would take 18 GB at 5,200 chats a second. Plain events would take about 14.
+
+The plan was to keep each event as its difference from the one before. That needs the last event kept apart, and rewritten each time. So an event is compared with one that stands whole in the same block, which also lets a block be dropped by itself.
+A common start and end is not enough, since a running count comes long after the token. Where two events differ they are inside a value of JSON, so the comparison goes on from the next quote in each. A general compressor was not tried: its state for each stream is larger than the tail.
+
+| 310 events | Plain | Kept, with its blocks' slack |
+|---|--:|--:|
+| Chat | 69,901 | 4,192 |
+| With running counts | 93,041 | 16,576 |
+
+A model on paper had said 4 to 10 kB. Blocks never grow, since the allocator would keep a copy that nobody wipes.
+
+## Finding the row
+
+| Option | |
+|---|---|
+| Send the resume by the spend's sector | A sector finds another gateway in each region, after a failover, and during a drain |
+| A port for links | A new setting for each gateway, and a new rule in each firewall |
+| Dial the public port when needed | A draining gateway has closed it, and must, or a balancer would not fail over. A cold link also takes five round trips |
+| **Links that are kept, begun on the public port, on which either end may ask** | Chosen. They need no setting and no new certificate, outlast the listener, and show a closed firewall before they are needed. A new gateway dials the old ones, whose bundles can wait |
+
+The dialler knocks in plain text and waits for one byte, so the listener has read nothing of the TLS that follows. A port with TLS costs one more system call for each connection, to look at the first byte.
+
+A drain now lasts 30 s beyond the last answer. That would have slowed the stop of every whole cluster, and kept a lone gateway charging for calls that nobody could stop. So gateways tell each other that they drain, and one that no caller could reach does not wait.
+
+## Memory
+
+The plan gave tails 2 GiB of their own. But `memory` is a promise about the whole process, by which operators set a container's limit. So rows take an eighth of it, and half of what callers leave unused. They give way to callers, and never the other way round. At 5,200 chats a second a gateway will need 4 to 12 GiB to keep every tail whole.
+
+## Wrong guesses
+
+- **That one limit could cover sent and unsent bytes.** The row's model lost answers with no pressure at all: until a gateway notices a break, the call writes on, and those unsent bytes pushed out sent ones that had not arrived. The limit now counts only what has been sent. The same slip kept the search for room from ever reaching its goal.
+- **That 30 s after the last byte has left is enough.** On a slow line those bytes take longer than that to arrive. So turn 0 keeps a row without taking it.
+- **That a request which takes nothing need not use up its turn.** A relay could send it again once the head had come, and take the answer then.
+- **That a stop is just a later hang-up.** A call that stops meters what its backend has already sent, and waits for more only after a long read. A row makes that read between the hang-up and the stop, so 4,378 of 6,000 tokens were charged in three runs of four. A long read just before the stop now counts too.
+
+The model in `rows/row.rs` runs a call, a line that breaks, resumes and replays, and catches four planted mistakes.
+
+Rejected on paper: acknowledgements on later calls link them. Treating a relay's reset as a stop fails, since behind a proxy a relay cannot tell a stop from a break.
+
+## What it costs
+
+[The table of streams](table-of-streams.md) has the runs. A row adds 8% to a chat, which the table more than takes back, and nothing that shows to a short call.
+A killed wallet pays for up to 30 s more. A gateway's memory holds half a minute of answers.
