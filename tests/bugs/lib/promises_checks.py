@@ -977,7 +977,9 @@ def plants(r):
             (
                 "116 a paid answer outlives its relay and its connections",
                 edit("calls", call, whole=False, hung_up=False, **before_any_fault)
-                | more("faults", fault | dict(kind="relay: kill", start=-101, held=-101, lifted=-98, end=-98)),
+                | more(
+                    "faults", fault | dict(kind="relay: kill", start=-101, held=-101, lifted=-98, end=-98)
+                ),
             ),
             ("57 no honest fault looks like a cheat", edit("calls", call, code="provider_inconsistent")),
             ("58 wallets pay again", more("lulls", lull | dict(unpaid={"planted"}))),

@@ -170,19 +170,19 @@ async fn a_long_reply_is_whole_however_often_its_connection_breaks() -> Result<(
 async fn answers_that_crowd_a_slow_line_all_arrive_though_it_breaks() -> Result<()> {
     let testbed = common::start(Shape::default()).await;
     let (wallet, line) = behind_a_line(&testbed).await?;
-    let body = format!("[sim mark=crowd delay=6s] {}", "7".repeat(100_000));
+    let body = format!("[sim mark=crowd delay=8s] {}", "7".repeat(100_000));
     let echo = async |_| {
         anyhow::Ok(wallet.call(&Request::post("/echo", body.clone())?).await?.bytes().await?)
     };
     let slow_down = async {
-        until_runs(&testbed, "crowd", 16).await?;
+        until_runs(&testbed, "crowd", 32).await?;
         *line.down.rate.lock().unwrap() = Some(62_500);
         *line.down.breaks_after.lock().unwrap() = Some(600_000);
         Ok(())
     };
-    let (answers, ()) = tokio::try_join!(try_join_all((0..16).map(echo)), slow_down)?;
+    let (answers, ()) = tokio::try_join!(try_join_all((0..32).map(echo)), slow_down)?;
     assert!(answers.iter().all(|answer| answer == body.as_bytes()));
-    assert_eq!(testbed.runs("crowd").await?, 16);
+    assert_eq!(testbed.runs("crowd").await?, 32);
     Ok(())
 }
 
@@ -208,12 +208,12 @@ fn signal(child: &Child, signal: Signal) -> Result<()> {
 
 /// A long reply outgrows its gateway's tail. A short one has left the gateway, which then forgets it.
 #[tokio::test]
-async fn a_command_that_is_suspended_for_over_a_minute_keeps_its_answer() -> Result<()> {
+async fn a_command_that_is_suspended_for_long_keeps_its_answer() -> Result<()> {
     let testbed = common::start(Shape::default()).await;
     let suspend = async |child: &Child, mark: &str| {
         until_runs(&testbed, mark, 1).await?;
         signal(child, Signal::STOP)?;
-        sleep(Duration::from_secs(80)).await;
+        sleep(Duration::from_secs(110)).await;
         signal(child, Signal::CONT)
     };
     let case = async |number: u8| {
