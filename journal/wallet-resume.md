@@ -1,6 +1,6 @@
 # How the wallet resumes an answer
 
-[The gateway's side](resumable-answers.md) has its own page.
+[The gateway's side](rows.md) has its own page.
 
 ## The problem
 
