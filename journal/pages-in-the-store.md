@@ -63,3 +63,15 @@ so a disk that 0.3.1 wrote remembers that it is being upgraded until it has reac
 
 A refusal after the claim would charge for each retry, so a gateway first asks the page's shard for room. That is one more round trip. A fixed margin of 64 MiB is 16 s of pages, so they must also leave room to rewrite all live tables.
 A share of the disk was rejected, since a laptop with 10 GB free of 500 would refuse every page.
+
+## What it costs a paid call
+
+Its record has the same bytes in every file. The disk engine's user CPU for 2 million calls, by `capacity DIR load 2000000` in release builds, taken in turn on a busy machine:
+
+| Median of seven or nine runs | Before | After |
+|---|---|---|
+| As first written | 1.67 s | 1.89 s |
+| Stubs made in place, and a flush's cache misses overlapped | 1.60 s | 1.69 s |
+| Streams without `flat_map` | 1.66 s | 1.74 s |
+
+That leaves 0.04 µs for each replica, of the 50 µs that the store spends on a call. The likely cause is a record that is 8 bytes longer and has a destructor.

@@ -14,9 +14,9 @@ use crate::batch::{Batch, Fate};
 use crate::blocks::{self, BlockWriter, Label};
 use crate::error::{Damage, Halt};
 use crate::files::{Directory, FileKind, FileName};
-use crate::limits::{BLOCK_BYTES, BLOCKS_PER_CHUNK, OPEN_LEVEL};
+use crate::limits::{BLOCK_BYTES, BLOCKS_PER_CHUNK, OPEN_LEVEL, RECORDS_FETCHED_TOGETHER};
 use crate::memtable::Entry;
-use crate::merge::{Stream, Union};
+use crate::merge::{Stream, Union, flatten};
 use crate::sealed::Sealed;
 use crate::state::Garbage;
 use crate::table::Section;
@@ -50,10 +50,12 @@ pub(crate) fn flush(
             let mut sorted: Vec<_> = entries.map(|(key, entry)| (*key, entry)).collect();
             let (first, count) = (memtables[0].first_arrival(), sorted.len() as u64);
             sorted.sort_unstable_by_key(|(key, _)| *key);
-            let numbered = sorted
-                .into_iter()
-                .map(|(key, entry)| Ok((key, Entry { arrival: first, ..entry.clone() })));
-            let entries = Union::of([Box::new(numbered) as Stream<Entry>])?;
+            // Each entry is a cache miss. Copied in a tight loop, they are waited for together.
+            let numbered = sorted.chunks(RECORDS_FETCHED_TOGETHER).map(|chunk| {
+                let number = |entry: &Entry| Entry { arrival: first, ..entry.clone() };
+                Ok(chunk.iter().map(|&(key, entry)| (key, number(entry))).collect())
+            });
+            let entries = Union::of([flatten(numbered)])?;
             let label = Label { shard, epoch, file: writer.name };
             sections.push(Section::write(&mut writer, label, level, count, entries)?);
         }

@@ -46,6 +46,9 @@ pub(crate) const BLOCK_BYTES: usize = 4096;
 /// Sequential work moves this many blocks at a time.
 pub(crate) const BLOCKS_PER_CHUNK: u64 = 64;
 
+/// A flush brings this many records into the processor's cache at a time.
+pub(crate) const RECORDS_FETCHED_TOGETHER: usize = 64;
+
 /// Background files are synced this often, so that a log sync never queues behind much of one.
 pub(crate) const BACKGROUND_SYNC_BYTES: u64 = 1 << 20;
 

@@ -59,11 +59,13 @@ impl AreaWriter {
     }
 
     /// Appends the settlement's state, if that is long.
+    #[inline]
     pub fn push(&mut self, writer: &mut BlockWriter, settlement: &Settlement) -> io::Result<()> {
-        if settlement.long_bytes() == 0 {
-            return Ok(());
-        }
-        for mut rest in [settlement.state.head(), settlement.state.annex()] {
+        if settlement.long_bytes() == 0 { Ok(()) } else { self.append(writer, &settlement.state) }
+    }
+
+    fn append(&mut self, writer: &mut BlockWriter, state: &State) -> io::Result<()> {
+        for mut rest in [state.head(), state.annex()] {
             while let Some(part) = rest.split_off(..BODY_BYTES - self.body.len()) {
                 self.body.extend_from_slice(part);
                 writer.push(self.label, &self.body)?;
@@ -94,17 +96,18 @@ impl Pointer {
     }
 }
 
-/// The record to write for `settlement`. `end` is that of the long states before it, and moves past its own.
+/// Makes a stub of `settlement` if its state is long. `end` is that of the long states before it, and
+/// moves past its own.
 #[inline]
-pub(crate) fn stow(settlement: Settlement, end: &mut u64) -> Settlement {
+pub(crate) fn stow(settlement: &mut Settlement, end: &mut u64) {
     let length = settlement.long_bytes() as u64;
-    if length == 0 {
-        return settlement;
+    if length > 0 {
+        let words =
+            [*end, length, settlement.kind as u64, State::SHORT_BELOW].map(u64::to_le_bytes);
+        settlement.state = State::from_bytes(words.as_flattened()).expect("four words make a head");
+        settlement.kind = Kind::Call;
+        *end += length;
     }
-    let words = [*end, length, settlement.kind as u64, State::SHORT_BELOW].map(u64::to_le_bytes);
-    *end += length;
-    let state = State::from_bytes(words.as_flattened()).expect("four words make a head");
-    Settlement { state, kind: Kind::Call, ..settlement }
 }
 
 /// Adds the settlement that `record` stands for, without reading it. `None` unless a stub points to the

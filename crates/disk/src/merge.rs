@@ -34,10 +34,17 @@ impl<'a, T> Union<'a, T> {
 
 /// Turns a stream of batches into a stream of their items.
 pub(crate) fn flatten<'a, T: 'a>(
-    batches: impl Iterator<Item = Result<Vec<(Key, T)>, Damage>> + 'a,
+    mut batches: impl Iterator<Item = Result<Vec<(Key, T)>, Damage>> + 'a,
 ) -> Stream<'a, T> {
-    Box::new(batches.flat_map(|batch| {
-        let damage = batch.as_ref().err().copied();
-        batch.unwrap_or_default().into_iter().map(Ok).chain(damage.map(Err))
+    // `flat_map` would move each record several times over.
+    let mut batch = Vec::new().into_iter();
+    Box::new(std::iter::from_fn(move || {
+        while batch.len() == 0 {
+            match batches.next()? {
+                Ok(next) => batch = next.into_iter(),
+                Err(damage) => return Some(Err(damage)),
+            }
+        }
+        batch.next().map(Ok)
     }))
 }

@@ -90,10 +90,10 @@ impl Sealed {
         let first_home = writer.position();
         let mut sealed = Self { homes, blocks: first_home, ..Intake::new(label).sealed };
         let (mut records, mut block, mut end) = (records()?, BlockBuilder::default(), 0);
-        while let Some((key, settlement)) = records.pop()? {
-            sealed.totals.add(key, &settlement);
-            let (home, record) =
-                (first_home + sealed.home_of(key), long::stow(settlement, &mut end));
+        while let Some((key, mut record)) = records.pop()? {
+            sealed.totals.add(key, &record);
+            long::stow(&mut record, &mut end);
+            let home = first_home + sealed.home_of(key);
             while sealed.blocks < home || !block.try_push(key, &record) {
                 writer.push(label, &block.finish(homes))?;
                 sealed.blocks += 1;
@@ -114,9 +114,9 @@ impl Sealed {
         mut records: Union<Settlement>,
     ) -> Result<u32, Halt> {
         let (mut block, mut full_blocks, mut end) = (BlockBuilder::default(), 0, 0);
-        while let Some((key, settlement)) = records.pop()? {
-            area.push(writer, &settlement)?;
-            let record = long::stow(settlement, &mut end);
+        while let Some((key, mut record)) = records.pop()? {
+            area.push(writer, &record)?;
+            long::stow(&mut record, &mut end);
             while !block.try_push(key, &record) {
                 block.clear();
                 full_blocks += 1;

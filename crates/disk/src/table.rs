@@ -119,13 +119,14 @@ impl Section {
         let (mut oldest, mut newest) = (u64::MAX, 0);
         let mut body = Vec::with_capacity(BODY_BYTES);
         for written in 1..=count {
-            let (key, entry) = entries.pop()?.expect("the count is the sum of the inputs' counts");
+            let (key, mut entry) =
+                entries.pop()?.expect("the count is the sum of the inputs' counts");
             if body.is_empty() {
                 fences.push(top_bits(key));
             }
             area.push(&mut ahead, &entry.settlement)?;
-            let settlement = long::stow(entry.settlement, &mut section.place.long_bytes);
-            encode(key, &Entry { settlement, ..entry }, &mut body);
+            long::stow(&mut entry.settlement, &mut section.place.long_bytes);
+            encode(key, &entry, &mut body);
             filter.insert(key);
             (oldest, newest) = (entry.arrival.min(oldest), entry.arrival.max(newest));
             if written.is_multiple_of(ENTRIES_PER_BLOCK) || written == count {

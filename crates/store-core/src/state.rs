@@ -44,6 +44,7 @@ impl State {
     /// keeps one in 255 bits, and can use this very number to say that a state is kept elsewhere.
     pub const SHORT_BELOW: u64 = u64::MAX >> 1;
 
+    #[inline]
     pub fn new(head: [u8; Self::HEAD_BYTES], annex: &[u8]) -> Self {
         Self { head, annex: (!annex.is_empty()).then(|| Arc::new(annex.into())) }
     }
