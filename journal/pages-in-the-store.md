@@ -34,7 +34,7 @@ Totals cover keys and charges, and a peer may seal again while its file is being
 carries its file's fingerprint.
 
 Batches closed by count, and the open one is kept in memory and rewritten every 20 s. That would have been 8 GiB of pages. They now close by weight, so 128 large pages can close a batch that hides few calls.
-That costs what 131,072 built-in calls do, which could always close one.
+That costs what 131,072 built-in calls do, which could always close one. Two places at first rounded weights differently, so annexes could make a flush due that then closed nothing, for ever.
 
 ## A name can recur
 

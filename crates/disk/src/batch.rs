@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use quietmeter_protocol::Epoch;
 use quietmeter_shardmap::ShardId;
+use quietmeter_store_core::Totals;
 
 use crate::memtable::Memtable;
 use crate::state::State;
@@ -58,8 +59,11 @@ impl Sizes {
         }
         self.drawn.retain(|epoch, _| all.contains_key(epoch));
         let batch = |(epoch, shards): (Epoch, Vec<Part>)| {
-            let records =
-                shards.iter().flat_map(|(_, parts)| parts).map(|part| part.weight()).sum();
+            let parts = || shards.iter().flat_map(|(_, parts)| parts);
+            let count = parts().map(|part| part.len()).sum();
+            let long_bytes = parts().map(|part| part.long_bytes()).sum();
+            // Rounded once, so that it is no less than any sum by which this flush came due.
+            let records = Totals { count, long_bytes, ..Totals::default() }.weight();
             let fate = if epoch < seal_below || self.is_full(epoch, records) {
                 Fate::Closes
             } else {

@@ -19,7 +19,7 @@ pub(crate) struct Memtable {
     entries: Vec<(Key, Entry)>,
     /// An unkeyed hasher is safe, because keys are secret hashes already.
     places: FxHashMap<Key, u32>,
-    weight: u64,
+    long_bytes: u64,
 }
 
 impl Memtable {
@@ -27,9 +27,9 @@ impl Memtable {
         self.entries.len() as u64
     }
 
-    /// That of all its settlements.
-    pub fn weight(&self) -> u64 {
-        self.weight
+    /// Those of all its settlements.
+    pub fn long_bytes(&self) -> u64 {
+        self.long_bytes
     }
 
     /// Oldest first.
@@ -43,7 +43,7 @@ impl Memtable {
     }
 
     pub fn push(&mut self, key: Key, entry: Entry) {
-        self.weight += entry.settlement.weight();
+        self.long_bytes += entry.settlement.long_bytes() as u64;
         self.places.insert(key, self.entries.len() as u32);
         self.entries.push((key, entry));
     }

@@ -174,3 +174,18 @@ fn pages_stop_while_there_is_still_room_to_seal_them() {
     rig.seal_below(2);
     assert_eq!((rig.disk.room(), rig.disk.usage().sealed_records), (Room::Ample, pages));
 }
+
+#[test]
+fn a_batch_that_only_the_odd_bytes_of_its_annexes_fill_closes() {
+    // Each weighs 1 alone, and together they weigh 198. A flush that disagreed would recur for ever.
+    let records = (0..100).map(|number| record(number, 1));
+    let mut rig = Rig::open(&Memory::default(), Config { batch_records: 99, ..small() });
+    for (key, settlement) in records {
+        rig.disk.settle(Slot { shard: SHARD, key }, &with_state(settlement, Kind::Call, 63));
+    }
+    rig.disk.commit();
+    let mut polls = 0..500;
+    rig.until(|disk, _| disk.batches(SHARD, 1).closed.count == 100 || polls.next().is_none())
+        .unwrap();
+    assert_eq!(rig.disk.batches(SHARD, 1).closed.count, 100);
+}
