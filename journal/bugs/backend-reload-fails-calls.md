@@ -63,3 +63,6 @@ Head first spares the handshakes of TLS, and the accept queue that sank the seco
 **Rejected.** Sending only the first bytes of a bodiless request would check its connection too. But only some servers count a connection as busy from its first byte.
 
 **Not built.** The head could leave while the spend is being claimed, which would hide the wait. The backend would then see the heads of calls that are refused.
+
+**What is left.** A tester, a model, put a TCP hop beside the gateway, with nginx 40 ms behind it. 12 of 168 calls failed in 30 reloads, and none of 169 without the hop. The kernel's round trip is the hop's.
+Learning the wait from such failures would let one crash slow every later call, and a model's time to its first byte is no round trip. It is a known issue.

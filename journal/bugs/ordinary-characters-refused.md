@@ -6,6 +6,7 @@ Found by a model that tried the product as a user.
 |---|---|---|
 | A path under a prefix with `;`, `//`, `%25`, `%2E` or `%5C`, such as a router's `13.3,52.5;13.4,52.6` | "No route" | Served |
 | A path with a space or a letter outside ASCII, typed into `wallet call` | "Not a path", or a gateway's refusal | The wallet encodes it |
+| A URL with a bare `<` or `"`, sent to the proxy | 400 with no body | Refused, with the cause |
 | A prompt that JavaScript cut inside an emoji | "Unexpected end of hex escape" | Served, with U+FFFD |
 | JSON saved with a byte order mark | "Expected value at line 1" | Served without it |
 | A key such as `first name` or `año` | Refused, naming no key | Served |

@@ -470,6 +470,22 @@ mod tests {
         }
     }
 
+    /// The handshake was the tunnel's, and the close comes from far behind it.
+    #[tokio::test]
+    #[should_panic(expected = "it crossed the close")]
+    async fn a_body_never_crosses_a_close_from_behind_a_tunnel() {
+        let (head, (link, socket)) =
+            (RequestHead::new("POST", "/", &[]).unwrap(), connected().await);
+        let (link, mut tried) = (Link { was_kept: true, ..link }, Tried::default());
+        let sending = link.send_parts(None, &head, true, b"{}", EarlyRoom::new(None), &mut tried);
+        let (sent, ()) = tokio::join!(biased; sending, async move {
+            socket.readable().await.unwrap();
+            tokio::time::sleep(limits::CROSSING_TIME / 2).await;
+            drop(socket)
+        });
+        assert!(matches!(sent, Ok(None)), "it crossed the close");
+    }
+
     /// Node.js runs a request that comes after `socket.end()`.
     #[cfg(target_os = "linux")]
     #[tokio::test]

@@ -6,10 +6,12 @@ use std::time::Duration;
 
 use futures_util::FutureExt;
 use http::{Request, Response};
+use http_body_util::BodyExt;
 use hyper::body::Incoming;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
+use serde_json::json;
 use socket2::SockRef;
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
@@ -36,15 +38,37 @@ pub(super) async fn serve<F: Future<Output = Response<Body>>>(
     let outlet = Outlet(&mut socket, backlog.clone(), stop);
     let handle = |request: Request<_>| {
         backlog.begin(request.version());
+        let answering = backlog.while_answering();
+        let keep = move |cause| (&answering, cause).1;
         handle(request, peer, backlog.clone())
+            .map(|reply| reply.map(|body| Body::new(body.map_err(keep))))
     };
     let ended = converse(handle, outlet, stop).await;
+    let unparsed = ended.as_ref().err().filter(|_| backlog.owes_a_refusal());
+    if let Some(cause) = unparsed {
+        let _ = timeout(limits::LINGER_TIME, socket.write_all(refusal(cause).as_bytes())).await;
+    }
     // Only the wait for the next request times out, so the last reply was whole.
-    if ended.err().is_none_or(|cause| cause.is_timeout()) {
+    if unparsed.is_some() || ended.err().is_none_or(|cause| cause.is_timeout()) {
         let closing = close(socket, peer);
         drop(backlog);
         stop.run_until_cancelled(closing).await;
     }
+}
+
+/// The whole reply to a request that hyper could not parse.
+fn refusal(cause: &hyper::Error) -> String {
+    let (status, advice) = match cause.is_parse_too_large() {
+        true => (431, ""),
+        false => (400, ". A URL must percent-encode any space, quotation mark, <, > or backtick"),
+    };
+    let message = format!("quietmeter wallet: the request is not valid HTTP: {cause}{advice}");
+    let body = json!({"error": {"code": "invalid_request", "message": message}}).to_string();
+    format!(
+        "HTTP/1.1 {status} {message}\r\ncontent-type: application/json\r\ncontent-length: {}\r\n\
+         connection: close\r\n\r\n{body}",
+        body.len()
+    )
 }
 
 async fn converse<F: Future<Output = Response<Body>>>(
@@ -86,6 +110,24 @@ mod tests {
 
     use super::*;
     use crate::serve::whole;
+
+    #[tokio::test]
+    async fn a_request_that_cannot_be_parsed_is_told_why() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut app = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        tokio::spawn(async move {
+            let handle = |_, _, _| async { Response::new(whole("fine".into())) };
+            serve(handle, listener.accept().await.unwrap().0, &CancellationToken::new()).await
+        });
+        app.write_all(b"GET /a HTTP/1.1\r\n\r\nGET /a?b<c HTTP/1.1\r\n\r\n").await.unwrap();
+        let mut replies = String::new();
+        app.read_to_string(&mut replies).await.unwrap();
+        let (_, second) = replies.split_once("fine").unwrap();
+        assert!(
+            second.starts_with("HTTP/1.1 400") && second.contains("percent-encode"),
+            "{second}"
+        );
+    }
 
     #[tokio::test]
     async fn an_app_that_pauses_for_long_still_gets_the_end_of_its_reply() {

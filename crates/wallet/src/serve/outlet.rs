@@ -36,12 +36,41 @@ struct Held {
     /// The reply lacks only its end mark.
     is_at_its_end: bool,
     is_corked: bool,
+    turn: Turn,
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Turn {
+    #[default]
+    BetweenRequests,
+    Answering,
+    /// Hyper has all of the reply.
+    Answered,
+    /// Hyper could not parse a request. Its own reply names no cause, and was not sent.
+    Unparsed,
 }
 
 impl Backlog {
     /// For the connection's next request, which hyper reads only once the last reply has left.
     pub fn begin(&self, version: Version) {
-        *self.0.lock() = Held { is_old: version == Version::HTTP_10, ..Held::default() };
+        *self.0.lock() =
+            Held { is_old: version == Version::HTTP_10, turn: Turn::Answering, ..Held::default() };
+    }
+
+    /// What a reply's body must hold for as long as it lives.
+    pub fn while_answering(&self) -> impl Sized + use<> {
+        struct Answering(Backlog);
+        impl Drop for Answering {
+            fn drop(&mut self) {
+                self.0.0.lock().turn = Turn::Answered;
+            }
+        }
+        Answering(self.clone())
+    }
+
+    /// Whether the app is owed the refusal of a request that is not HTTP.
+    pub fn owes_a_refusal(&self) -> bool {
+        self.0.lock().turn == Turn::Unparsed
     }
 
     /// Ends once all that the reply's body has given has left the proxy's socket. Call at its end.
@@ -70,13 +99,18 @@ impl Drop for Escort {
 pub(super) struct Outlet<'a>(pub &'a mut TcpStream, pub Backlog, pub &'a CancellationToken);
 
 impl Outlet<'_> {
-    fn for_writing(&mut self) -> Pin<&mut TcpStream> {
+    /// `None` if what is written answers no request.
+    fn for_writing(&mut self) -> Option<Pin<&mut TcpStream>> {
         let Self(socket, Backlog(held), _) = self;
         let mut held = held.lock();
+        if let Turn::BetweenRequests | Turn::Unparsed = held.turn {
+            held.turn = Turn::Unparsed;
+            return None;
+        }
         if held.stay.is_some() && !held.is_old && !std::mem::replace(&mut held.is_corked, true) {
             let _ = unix::cork(socket, true).and(SockRef::from(&**socket).set_linger(None));
         }
-        Pin::new(socket)
+        Some(Pin::new(socket))
     }
 }
 
@@ -96,7 +130,7 @@ impl AsyncWrite for Outlet<'_> {
         cx: &mut Context,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        self.for_writing().poll_write(cx, bytes)
+        self.for_writing().map_or(Poll::Ready(Ok(bytes.len())), |it| it.poll_write(cx, bytes))
     }
 
     fn poll_write_vectored(
@@ -104,7 +138,8 @@ impl AsyncWrite for Outlet<'_> {
         cx: &mut Context,
         pieces: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
-        self.for_writing().poll_write_vectored(cx, pieces)
+        let dropped = || Poll::Ready(Ok(pieces.iter().map(|piece| piece.len()).sum()));
+        self.for_writing().map_or_else(dropped, |it| it.poll_write_vectored(cx, pieces))
     }
 
     fn is_write_vectored(&self) -> bool {
@@ -114,6 +149,9 @@ impl AsyncWrite for Outlet<'_> {
     fn poll_flush(self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
         let Self(socket, Backlog(held), stopping) = &*self;
         let mut held = held.lock();
+        if held.turn == Turn::Answered {
+            held.turn = Turn::BetweenRequests;
+        }
         if !(held.is_old && held.is_at_its_end) {
             held.stay = None;
         }
@@ -135,6 +173,9 @@ impl AsyncWrite for Outlet<'_> {
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+        if self.1.owes_a_refusal() {
+            return Poll::Ready(Ok(()));
+        }
         let Self(socket, Backlog(held), _) = &mut *self;
         let _ = SockRef::from(&**socket).set_linger(None);
         held.lock().stay = None;
