@@ -5,8 +5,10 @@ use std::path::PathBuf;
 
 use quietmeter_meter::QuoteError;
 use quietmeter_protocol::api::{Code, ErrorDetail};
-use quietmeter_protocol::{DeploymentId, Dollars, Epoch, Generation, Money};
+use quietmeter_protocol::{DeploymentId, Dollars, Epoch, Generation, Head, Money};
 
+use crate::core::heads::{Fork, Lag, to_hex};
+use crate::core::keyring::KeyBreaks;
 use crate::limits;
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -202,6 +204,27 @@ pub enum Error {
         limits::SPENDS_PER_CALL
     )]
     NoProgress,
+}
+
+impl From<Fork> for Error {
+    fn from(Fork(one, other): Fork) -> Self {
+        Self::Fork(one, other)
+    }
+}
+
+impl From<Lag> for Error {
+    fn from(Lag { held, shown, .. }: Lag) -> Self {
+        let place = |Head { height, epoch, checkpoint, .. }| {
+            format!("height {height} (epoch {epoch}, checkpoint {checkpoint})")
+        };
+        Self::HeadAhead { held: place(*held.head()), shown: place(shown), signed: to_hex(&held) }
+    }
+}
+
+impl From<KeyBreaks> for Error {
+    fn from(KeyBreaks: KeyBreaks) -> Self {
+        Self::KeyBreaks
+    }
 }
 
 fn file_advice(cause: &io::Error) -> &'static str {

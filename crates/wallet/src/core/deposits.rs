@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::lanes::Draft;
 use super::{Millis, elapsed};
-use crate::limits;
+use crate::core::limits;
 
 /// The epoch of a deposit code, and its number within that epoch.
 pub(crate) type Code = (Epoch, u32);

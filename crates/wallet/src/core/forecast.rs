@@ -7,7 +7,7 @@ use quietmeter_protocol::Money;
 
 use super::lanes::Busy;
 use super::{Millis, elapsed};
-use crate::limits;
+use crate::core::limits;
 
 /// One lane that a task of this process is using.
 #[derive(Clone, Copy, Debug)]

@@ -10,8 +10,7 @@ use quietmeter_protocol::{CHECKPOINT_ROOTS, Head, Height, SignedHead};
 use super::deposits::Deposits;
 use super::lanes::Lanes;
 use super::{Millis, elapsed};
-use crate::error::Error;
-use crate::limits;
+use crate::core::limits;
 
 /// Heads that one honest ledger could have published, oldest first. Never empty.
 #[derive(Debug)]
@@ -20,12 +19,6 @@ pub(crate) struct Window(Vec<SignedHead>);
 /// Two signed heads of which neither can follow the other, in hex.
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) struct Fork(pub String, pub String);
-
-impl From<Fork> for Error {
-    fn from(Fork(one, other): Fork) -> Self {
-        Self::Fork(one, other)
-    }
-}
 
 impl Window {
     pub fn new(mut heads: Vec<SignedHead>) -> Result<Self, Fork> {
@@ -55,7 +48,7 @@ pub(crate) fn to_hex(head: &SignedHead) -> String {
 /// Fetches in a row that have all stopped short of a head that the wallet holds.
 #[derive(Clone, Copy)]
 pub(crate) struct Lag {
-    held: SignedHead,
+    pub held: SignedHead,
     pub shown: Head,
     first: Millis,
     last: Millis,
@@ -66,15 +59,6 @@ impl Lag {
     pub fn is_outdated(&self, deposits: &Deposits) -> bool {
         let held = self.held.head();
         deposits.head.is_some_and(|newest| newest != *held && newest.may_follow(held))
-    }
-}
-
-impl From<Lag> for Error {
-    fn from(Lag { held, shown, .. }: Lag) -> Self {
-        let place = |Head { height, epoch, checkpoint, .. }| {
-            format!("height {height} (epoch {epoch}, checkpoint {checkpoint})")
-        };
-        Self::HeadAhead { held: place(*held.head()), shown: place(shown), signed: to_hex(&held) }
     }
 }
 

@@ -9,9 +9,8 @@ use std::time::Duration;
 use quietmeter_protocol::Epoch;
 use quietmeter_seal::SealingKey;
 
+use crate::core::limits;
 use crate::core::{Millis, elapsed};
-use crate::error::{Error, Result};
-use crate::limits;
 
 pub(crate) struct Keyring {
     period: Duration,
@@ -22,6 +21,9 @@ pub(crate) struct Keyring {
     epoch_turns: Vec<Millis>,
     breaks: Vec<Break>,
 }
+
+/// Too many keys have come out of turn.
+pub(crate) struct KeyBreaks;
 
 /// A key came that did not follow from the one before.
 struct Break {
@@ -143,13 +145,13 @@ impl Keyring {
 
     /// A ledger seldom restarts, so keys that keep changing out of turn stop paid calls.
     /// Where periods are short, turns alone sort users as finely, so breaks count for one period.
-    pub fn check(&mut self, now: Millis) -> Result<()> {
+    pub fn check(&mut self, now: Millis) -> Result<(), KeyBreaks> {
         self.breaks.retain(|it| elapsed(it.at, now) < self.period);
         // Emergency switches cut epochs short, and the ledger then turns a key early that has reached
         // its last. Each epoch explains one such turn, and costs every user some of their credit's life.
         let early = self.breaks.iter().filter(|it| it.between[0].last_epoch() <= self.epoch);
         let unexplained = self.breaks.len() - early.count().min(self.epoch_turns.len());
-        if unexplained > limits::KEY_BREAKS { Err(Error::KeyBreaks) } else { Ok(()) }
+        if unexplained > limits::KEY_BREAKS { Err(KeyBreaks) } else { Ok(()) }
     }
 }
 

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use super::lanes::Settled;
 use super::{Millis, elapsed};
-use crate::limits;
+use crate::core::limits;
 
 /// Names one run of a proxy. It is random.
 pub(crate) type ProxyId = u64;

@@ -318,7 +318,7 @@ impl Gateways {
 
     /// Whether paid calls may be made. Collecting refunds and renewing credit never wait for this.
     pub fn check_keys(&self) -> Result<()> {
-        self.sealing().keys.lock().check(now())
+        Ok(self.sealing().keys.lock().check(now())?)
     }
 
     /// The body of a public document. A relay gives it from its cache, so the caller must check it (R5).

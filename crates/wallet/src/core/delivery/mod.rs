@@ -15,7 +15,7 @@ use quietmeter_protocol::{Element, Money, Salt};
 use super::lanes::{Lanes, Settled};
 use super::once::Spends;
 use super::{Millis, after, elapsed};
-use crate::limits;
+use crate::core::limits;
 
 /// How far a spend has got. It only moves forward.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -14,7 +14,7 @@ use quietmeter_credit::TicketId;
 use quietmeter_protocol::{Epoch, Generation, Money, Schedule};
 
 use super::{Job, Lane, Lanes, Plan, Purpose, Scene, Status, Step, elapsed, lane_of};
-use crate::limits;
+use crate::core::limits;
 
 /// Whether a call is waiting for the crossing. If not, failed lanes rest and look-ups thin out.
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -8,7 +8,7 @@ use quietmeter_protocol::{Epoch, Generation, Money, RefundTicket};
 use serde::{Deserialize, Serialize};
 
 use super::{Filed, Job, Lane, LaneId, Lanes, Millis, Scene, Status, Transfer, elapsed, lane_of};
-use crate::limits;
+use crate::core::limits;
 
 /// The right to send to a held ticket.
 ///

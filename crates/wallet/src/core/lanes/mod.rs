@@ -46,7 +46,7 @@ pub(crate) use self::plan::{Demand, Job, Plan, Start};
 pub(crate) use self::spend::{Draft, Filed, Settled, Step};
 pub(crate) use super::Millis;
 use super::elapsed;
-use crate::limits;
+use crate::core::limits;
 
 /// A ticket's `opened` and `lane` together. A gate has the `lane` of its deposit (K5).
 pub(crate) type LaneId = u128;

@@ -16,7 +16,7 @@ use super::holds::Hold;
 use super::lane_of;
 use super::reserves::round_reserves;
 use super::{Busy, Lane, LaneId, Lanes, Millis, Purpose, Scene, Status, Step, elapsed};
-use crate::limits;
+use crate::core::limits;
 
 /// A call that needs a lane.
 #[derive(Clone, Debug)]

@@ -4,7 +4,7 @@ use quietmeter_protocol::Epoch;
 
 use super::crossing::Urgency;
 use super::{Job, Lane, Lanes, Millis, Plan, Purpose, Scene, Status, elapsed};
-use crate::limits;
+use crate::core::limits;
 
 impl Lane {
     /// Whether it was born before `epoch`, and a renewal would give it longer.

@@ -3,7 +3,7 @@
 use quietmeter_protocol::Money;
 
 use super::{Busy, Job, Lane, LaneId, Lanes, Millis, Plan, Purpose, Scene, Status, elapsed};
-use crate::limits;
+use crate::core::limits;
 
 /// What to reserve for `price` where its tier is too much, best first: the price rounded up to one
 /// digit, then to two, and so on. A reserve is stored for a year, and the price itself is the length

@@ -8,7 +8,7 @@ use super::{
     Attempt, Earlier, Lane, LaneId, Lanes, Look, Loss, Millis, Origin, PayoutNews, Purpose, Scene,
     Transfer, WriteOff, is_meeting, lane_of,
 };
-use crate::limits;
+use crate::core::limits;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Step {

@@ -4,7 +4,7 @@ use quietmeter_protocol::Money;
 
 use super::crossing::Urgency;
 use super::{Busy, Job, Lane, Lanes, Millis, Plan, Purpose, Scene, Status, elapsed};
-use crate::limits;
+use crate::core::limits;
 
 impl Lane {
     /// A merge costs two base fees.

@@ -5,9 +5,9 @@ use rand::seq::IndexedRandom;
 use rayon::prelude::*;
 
 use super::*;
+use crate::core::limits;
 use crate::core::once::{Effect, Loss, Roll, Spends, Visit};
 use crate::core::{after, elapsed};
-use crate::limits;
 
 const CENT: u64 = 10_000_000;
 

@@ -11,7 +11,7 @@ use rand::seq::{IteratorRandom, SliceRandom};
 use super::{Phase, Record, Store, Task, World, payee};
 use crate::core::Millis;
 use crate::core::lanes::*;
-use crate::limits;
+use crate::core::limits;
 
 /// How the process that carries out a withdrawal errs, to show that the model would notice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -19,7 +19,7 @@ use rand::RngExt;
 use rand::rngs::StdRng;
 
 use super::{Millis, after, elapsed};
-use crate::limits;
+use crate::core::limits;
 
 /// Numbers the requests about one call, from 1.
 pub(crate) type Turn = u32;

@@ -10,7 +10,7 @@ use crate::core::lanes::{
     Attempt, Earlier, Job, Lane, Lanes, Look, Millis, Purpose, Scene, Settled, Status, elapsed,
     lane_of,
 };
-use crate::limits;
+use crate::core::limits;
 
 /// A change in what has been paid out. The payee is unknown if another copy chose it.
 #[derive(Clone, Debug, PartialEq, Eq)]

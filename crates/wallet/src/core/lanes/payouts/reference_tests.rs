@@ -8,8 +8,8 @@ use rand::seq::IndexedRandom;
 
 use crate::core::lanes::tests::{CENT, DOLLAR, for_each_seed, funded, tend};
 use crate::core::lanes::{Purpose, Refusal, Totals};
+use crate::core::limits;
 use crate::core::model::{FEE, Gateways, Goal, SlipMistake, Twin, World, money, payee};
-use crate::limits;
 
 /// Three copies withdraw for three references, amid kills, snapshots, lost and late messages, voids,
 /// redemptions, switches and pruning. Most payouts are whole deposits, which no other copy's spend gives away.

@@ -9,7 +9,7 @@ use quietmeter_protocol::{Epoch, Money, Payee};
 use serde::{Deserialize, Serialize};
 
 use crate::core::lanes::{Lane, Lanes, Scene};
-use crate::limits;
+use crate::core::limits;
 
 /// A copy's word that it may ask for a voucher for `ticket`. The store keeps this form for a lifetime.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
