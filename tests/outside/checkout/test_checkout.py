@@ -246,6 +246,17 @@ class Payments(Shop):
             [self.ledger.check(kept)["index"], None],
         )
 
+    def test_a_refunded_order_takes_no_deposit_that_names_no_payment(self):
+        code, by_hand = self.code(), self.code()
+        intent, _ = self.pay(self.session(code))
+        self.tool("reconcile")
+        self.ledger.deposit({"code": by_hand, "nano_dollars": 5 * DOLLAR})
+        # As a restore that forgot this order's deposit leaves it, once its code has been funded by hand.
+        Orders(self.database).run("UPDATE orders SET code = ? WHERE code = ?", by_hand, code)
+        self.stripe.refund(intent, 500)
+        self.tool("reconcile")
+        self.assertIsNone(self.order_of(by_hand).position)
+
     def test_stripe_keeps_what_was_sent_unless_the_ledger_refused_it(self):
         code = self.code()
         (one, first), (other, second) = map(self.pay, [self.session(code), self.session(code)])
