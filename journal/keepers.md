@@ -50,7 +50,7 @@ debug build, on a machine with a load of over 100. So the rows for 1 ms are an u
 So a payout costs one more round trip and a deposit two, beside the 2 s between roots. A paid call costs nothing more.
 
 With syncs of 0.45 s, the further entries at first filled the log: a store node took 31 to 37 s to start, against 8 s. Nodes repeat each report every second until the map shows it, and each repeat had cost a sync.
-A report that changes nothing now gets no entry, and an entry that no head waits for is put off for longer on a slow disk. Together they brought the start to 6 s. A deposit there takes about 5 s, against 3.
+A report or a start that changes nothing now gets no entry, and an entry that no head waits for is put off for longer on a slow disk. Together they brought the start to 6 s. A deposit there takes about 5 s, against 3.
 
 In availability: deposits, payouts, epochs, rotations and backups stop while shard 0 has no majority. After a power cut that one keeper does not survive, they wait for `quietmeter keepers vouch`, even if that keeper was covered.
 With 300 store nodes, that is one in a hundred of the cuts that kill one node. With three it is every one.

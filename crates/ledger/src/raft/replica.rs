@@ -265,10 +265,14 @@ impl Replica {
 /// Whether this is a store node's report that would change nothing. Nodes repeat each until the map shows it,
 /// and on slow disks the repeats would fill the log and so delay the very map that ends them.
 fn is_idle(command: &Command, map: &ShardMap) -> bool {
-    use Command::{CaughtUp, Closed, Observe, Unbench};
-    matches!(command, CaughtUp { .. } | Closed { .. } | Observe { .. } | Unbench { .. }) && {
-        let mut tried = map.clone();
-        tried.apply(command).is_ok() && tried.version() == map.version()
+    use Command::{CaughtUp, Closed, Observe, Show, Unbench};
+    match command {
+        Show { node, nonce, .. } => map.started(*node, *nonce).is_some(),
+        CaughtUp { .. } | Closed { .. } | Observe { .. } | Unbench { .. } => {
+            let mut tried = map.clone();
+            tried.apply(command).is_ok() && tried.version() == map.version()
+        }
+        _ => false,
     }
 }
 
