@@ -106,6 +106,10 @@ pub const EVENT_BLOCK_BYTES: Range<usize> = 2 << 10..8 << 10;
 /// What a row is counted as, beside its headers and its tail.
 pub const ROW_BYTES: usize = 1152;
 pub const ROW_SHARDS: usize = 64;
+/// Free calls have one part in so many of the rows' memory.
+pub const FREE_ROWS_SHARE: usize = 16;
+/// Paid bytes that have been sent keep one part in so many, whatever unsent ones take.
+pub const SENT_BYTES_SHARE: usize = 4;
 /// A resumed answer is read in such pieces,
 pub const RESUMED_PIECE_BYTES: usize = 32 << 10;
 /// at most this far ahead of its caller, and its call writes at most as far ahead of that.

@@ -70,7 +70,7 @@ impl Wish {
 impl Rows {
     /// [`Self::keep`] must be running.
     pub fn new(credentials: Credentials, peers: watch::Receiver<Vec<Peer>>) -> Self {
-        let table = Arc::new(Table::new(usize::MAX));
+        let table = Arc::new(Table::new());
         let peers = Peers::new(&table, credentials, peers);
         Self {
             name_header: (GATEWAY_HEADER.into(), peers.own.name.to_string().into_bytes().into()),

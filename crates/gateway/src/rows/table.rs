@@ -13,12 +13,16 @@ use parking_lot::Mutex;
 use quietmeter_protocol::Token;
 
 use super::row::{Part, Row};
-use crate::limits::{FREE_TAIL_BYTES, ROW_SHARDS, TAIL_BLOCK_BYTES, TAIL_BYTES};
+use crate::limits::{
+    FREE_ROWS_SHARE, FREE_TAIL_BYTES, RESUMED_PIECE_BYTES, ROW_SHARDS, SENT_BYTES_SHARE,
+    TAIL_BLOCK_BYTES, TAIL_BYTES,
+};
 
 pub struct Table {
     /// Several, so that neither a search for room nor a growing map holds up many calls.
     shards: [Mutex<Shard>; ROW_SHARDS],
-    room: Arc<Room>,
+    /// That of free calls' rows, and that of paid ones. Neither takes from the other.
+    rooms: [Arc<Room>; 2],
 }
 
 #[derive(Default)]
@@ -28,7 +32,7 @@ struct Shard {
     reviews: BinaryHeap<Reverse<(Instant, [u8; 16])>>,
 }
 
-/// The memory of all rows.
+/// The memory of all rows of one kind.
 struct Room {
     used: AtomicUsize,
     limit: AtomicUsize,
@@ -57,13 +61,17 @@ pub fn now() -> Instant {
 }
 
 impl Table {
-    pub fn new(limit: usize) -> Self {
-        let room = Room { used: 0.into(), limit: limit.into(), level: TAIL_BYTES.into() };
-        Self { shards: std::array::from_fn(|_| Mutex::default()), room: room.into() }
+    /// It has no limit until the first [`Self::fit`].
+    pub fn new() -> Self {
+        let room = || Room { used: 0.into(), limit: usize::MAX.into(), level: TAIL_BYTES.into() };
+        Self {
+            shards: std::array::from_fn(|_| Mutex::default()),
+            rooms: [room().into(), room().into()],
+        }
     }
 
     pub fn memory(&self) -> usize {
-        self.room.used.load(Relaxed)
+        self.rooms.iter().map(|room| room.used.load(Relaxed)).sum()
     }
 
     fn shard(&self, token: Token) -> &Mutex<Shard> {
@@ -82,9 +90,10 @@ impl Table {
             return None;
         }
         let row = Row::new(turn, is_paid);
-        self.room.used.fetch_add(row.memory(), Relaxed);
+        let room = self.rooms[usize::from(is_paid)].clone();
+        room.used.fetch_add(row.memory(), Relaxed);
         let shared = Shared { row, call: None, reader: None, review: None }.into();
-        let entry = Arc::new(Entry { token, room: self.room.clone(), shared });
+        let entry = Arc::new(Entry { token, room, shared });
         entries.insert(token, entry.clone());
         Some(entry)
     }
@@ -136,32 +145,52 @@ impl Table {
         }
     }
 
-    /// Brings the rows within `limit`. Free calls' tails, and then the longest, lose their oldest
-    /// bytes, and only sent ones.
+    /// Brings the rows within `limit`, of which those of free calls have a share.
     pub fn fit(&self, limit: usize) {
-        let (Room { level, .. }, used) = (&*self.room, self.memory());
-        self.room.limit.store(limit, Relaxed);
+        let ([free, paid], share) = (&self.rooms, limit / FREE_ROWS_SHARE);
+        free.limit.store(share, Relaxed);
+        paid.limit.store(limit - share, Relaxed);
+        if free.used.load(Relaxed) > share {
+            self.shed_free_rows();
+        }
+        self.trim_paid_rows();
+    }
+
+    /// Keeps only those that have a link and little to send. A free call can be made again.
+    fn shed_free_rows(&self) {
+        self.retain(false, |row| {
+            row.trim(0);
+            row.goes_at().is_none() && row.memory() < RESUMED_PIECE_BYTES
+        });
+    }
+
+    /// The longest tails lose their oldest bytes, and only sent ones.
+    fn trim_paid_rows(&self) {
+        let Room { used, limit, level } = &*self.rooms[1];
+        let [used, limit] = [used, limit].map(|it| it.load(Relaxed));
         if used < limit / 8 * 7 {
             level.store(TAIL_BYTES.min(2 * level.load(Relaxed) + 1024), Relaxed);
-        }
-        if used > limit {
-            self.trim(|row| if row.is_paid { usize::MAX } else { 0 });
-            let (mut sizes, excess) = (Vec::new(), self.memory().saturating_sub(limit / 16 * 15));
-            self.each(|entry| sizes.push(entry.shared.lock().row.sent_memory()));
-            let most = level_for(sizes, excess);
+        } else if used > limit {
+            let mut sizes = Vec::new();
+            self.retain(true, |row| (sizes.push(row.sent_memory()), true).1);
+            // Otherwise a few long answers that nobody fetches would cost every other its tail.
+            let spare = sizes.iter().sum::<usize>().saturating_sub(limit / SENT_BYTES_SHARE);
+            let most = level_for(sizes, spare.min(used - limit / 16 * 15));
             level.store(most, Relaxed);
-            self.trim(|_| most);
+            self.retain(true, |row| (row.trim(most), most > 0 || !row.is_useless()).1);
         }
     }
 
-    /// Cuts each tail to its allowance. A row with none goes, once it is of no more use.
-    fn trim(&self, allowance: impl Fn(&Row) -> usize) {
-        let is_kept = |row: &mut Row| {
-            row.trim(allowance(row));
-            allowance(row) > 0 || !row.is_useless()
-        };
+    /// Closes and drops each row of one kind that is not to stay.
+    fn retain(&self, is_paid: bool, mut stays: impl FnMut(&mut Row) -> bool) {
         for shard in &self.shards {
-            shard.lock().entries.retain(|_, it| it.counted(&mut it.shared.lock().row, is_kept));
+            shard.lock().entries.retain(|_, entry| {
+                let shared = &mut *entry.shared.lock();
+                let stays =
+                    shared.row.is_paid != is_paid || entry.counted(&mut shared.row, &mut stays);
+                (!stays).then(|| entry.change_locked(shared, Row::close));
+                stays
+            });
         }
     }
 
@@ -328,21 +357,37 @@ mod tests {
 
     #[test]
     fn the_longest_tails_give_up_their_oldest_sent_bytes_and_no_others() {
-        let table = Table::new(usize::MAX);
+        let table = Table::new();
         let short = Vec::from_iter((0..100).map(|number| row(&table, number, 5000, 0)));
         let (long, behind) = (row(&table, 100, 4 << 20, 0), row(&table, 101, 1 << 20, 2 << 20));
-        let free = row(&table, 200, 5000, 0);
-        (0..9).for_each(|_| table.fit(7 << 19));
-        assert!(!can_resume(&free, 2, 0));
-        assert!(table.memory() <= 7 << 19);
+        (0..9).for_each(|_| table.fit(4 << 20));
+        assert!(table.memory() <= 4 << 20);
         assert!(short.iter().all(|it| can_resume(it, 2, 0)));
         assert!(!can_resume(&long, 2, 0) && can_resume(&long, 3, (4 << 20) - 100_000));
         assert!(!can_resume(&behind, 2, 0) && can_resume(&behind, 3, 1 << 20));
     }
 
     #[test]
+    fn answers_that_nobody_fetches_cost_no_paid_chat_its_tail() {
+        for first in [100, 200] {
+            let table = Table::new();
+            let chats = Vec::from_iter((0..50).map(|number| row(&table, number, 5000, 0)));
+            let left = Vec::from_iter((first..first + 50).map(|it| row(&table, it, 0, 240_000)));
+            left.iter().for_each(|it| table.leave(it, 1, RESUME_TIME));
+            (0..9).for_each(|_| table.fit(4 << 20));
+            assert!(chats.iter().all(|it| can_resume(it, 2, 0)));
+            // Paid ones stay and hold their backends back, and free ones go.
+            let is_held_back = |it: &Arc<Entry>| it.write(|row| !row.has_room(it.allowance(row)));
+            match first {
+                100 => assert!(left.iter().all(|it| is_held_back(it) && can_resume(it, 2, 0))),
+                _ => assert!(table.memory() < 1 << 20),
+            }
+        }
+    }
+
+    #[test]
     fn a_row_goes_half_a_minute_after_its_last_link_and_gives_all_its_memory_back() {
-        let (table, second) = (Table::new(usize::MAX), Duration::from_secs(1));
+        let (table, second) = (Table::new(), Duration::from_secs(1));
         let (rows, before) = ([0, 1, 2].map(|number| row(&table, number, 999, 0)), now());
         rows[..2].iter().for_each(|it| table.leave(it, 1, RESUME_TIME));
         table.leave(&rows[2], 1, STALL_TIME);
@@ -359,7 +404,7 @@ mod tests {
 
     #[test]
     fn a_call_that_is_sent_again_ends_the_first_only_if_its_turn_is_higher() {
-        let (table, token) = (Table::new(usize::MAX), Token([200; 16]));
+        let (table, token) = (Table::new(), Token([200; 16]));
         let first = row(&table, 200, 9, 0);
         assert!(table.open(token, 1, false).is_none() && can_resume(&first, 2, 0));
         assert!(table.open(token, 3, false).is_some() && !can_resume(&first, 4, 0));
