@@ -17,6 +17,7 @@ Each was written at the time, so its figures are of that day's build. The [manua
 - [The prover's speed](prover.md). From a stock prover's 824 ms to our own.
 - [The cost of a refund signature](signing.md). Signing many refund tickets at once.
 - [Following the tree without showing one's leaf](tiles.md). Wallets read cacheable tiles, and never ask for a path.
+- [A seam for a second scheme](a-seam-for-schemes.md). A generation names its scheme, and what is still Groth16's.
 
 ## Sealed calls and privacy
 
@@ -28,6 +29,7 @@ Each was written at the time, so its figures are of that day's build. The [manua
 - [An independent check of generations, payouts and units](review-money-and-leaks.md). Four faults, what held, and what remains.
 - [Checking that nothing links calls](privacy-checks.md). Searching the servers, and comparing two wallets byte by byte.
 - [Taking the order of arrival off the disk](arrival-order.md). Records are filed in large batches, in key order.
+- [Consent to relays, and the first contact](relay-consent.md). With an `init` that contacts no gateway.
 
 ## Bills
 
@@ -51,6 +53,9 @@ Each was written at the time, so its figures are of that day's build. The [manua
 - [What the wallet tells an app](telling-apps.md). Cost, balance and tokens, and who counts them.
 - [Telling a customer where to pay, and taking the payment](checkout.md). A signed checkout link, and an example for Stripe.
 - [Four suspected bugs that the manual describes](repeats-and-waits-as-documented.md). Each was run, and none breaks a promise.
+- [Paying once: one machine, saved with the spend](paying-once.md). One state machine, saved with the spend.
+- [One payout for a reference](payout-slips.md). Slips in place of witnesses, and why they are free.
+- [How the wallet resumes an answer](wallet-resume.md). Four holes in the first rules, and why a suspended caller needs no worker.
 
 ## The gateway
 
@@ -64,6 +69,8 @@ Each was written at the time, so its figures are of that day's build. The [manua
 - [Paying callers first](paying-callers-first.md). One memory budget, in which unpaid work gives way.
 - [Several backends, and when a request may be sent again](backend-pools.md). A request moves on only if the first server cannot have had it.
 - [Getting real clients to a sector's gateway](routing-clients.md). By balancer or by DNS name, and never by the wallet's list.
+- [Keeping an answer past its connection](rows.md). Rows, tails, and the links between gateways.
+- [Steady streams in a table, and counting what they hold](table-of-streams.md). Counting what streams hold, and who gives way.
 
 ## The store
 
@@ -82,6 +89,7 @@ Each was written at the time, so its figures are of that day's build. The [manua
 - [The sealed format](sealed-format.md). An old record in under 64 bytes, found with one read.
 - [A store's disk that is full, flaky or forgetful](disk-mishaps.md). Four ordinary accidents, and their fixes.
 - [Repair that destroys nothing](repair.md). A store node sets damaged files aside, and deletes them last.
+- [Pages in the store](pages-in-the-store.md). Long states on disk, names that recur, and the page key.
 
 ## The ledger and operations
 
@@ -95,6 +103,9 @@ Each was written at the time, so its figures are of that day's build. The [manua
 - [Giving money back](payouts.md). Vouchers that the ledger redeems once.
 - [Generations on the servers](generations.md). Where a new refund key comes from, and who sets the switch.
 - [One way to start a node](deployment.md). One topology, one `provision` and one `run`, which `dev` uses too.
+- [The ledger answers only what shard 0 has synced](keepers.md). A majority of shard 0 holds each fact first, and what that costs.
+- [Old programs are refused, and old data is kept](old-programs.md). Old programs are refused, and old data is kept.
+- [A second deposit that names no payment is in doubt](unnamed-payments.md). Billing is told, and nothing is dropped in silence.
 
 ## Testing and measuring
 

@@ -16,7 +16,6 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [`balance` ties a wallet's first call to its deposit](balance-shows-first-ticket.md). Not wholly fixed
 - [The shipped balancer dropped paid replies and listed headers](balancer-drops-listed-header.md)
 - [A ledger that had gone back moved money before it met a witness that knew](blank-witness-ends-the-hearing.md). Not wholly fixed
-- [Store nodes that had been down ended the wait for a witness](stale-witness-ends-the-hearing.md). Not fixed
 - [A stalled log reader hung calls](blocked-stderr-hangs-calls.md)
 - [A busy backend or a slow caller was cut off long before the stated limit](busy-http2-backend.md)
 - [A backend that said it was busy was paid for the prompt](busy-notice-charged-for-prompt.md)
@@ -39,7 +38,6 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [Cheap calls starved a dear one](dear-call-starves.md)
 - [`deposit` said "nothing changed" of what it had just done](deposit-says-nothing-changed.md)
 - [A ledger disk from before a restore never caught up, and blamed the sound nodes](disk-from-before-restore-blames-others.md)
-- [Undoing a restore node by node discarded the true ledger](undone-restore-discards-the-ledger.md)
 - [With 1.4 s between all regions, no deposit is funded](distant-regions-have-no-ledger.md)
 - [A draining relay cut the end off a paid answer](drain-cuts-slow-reader.md)
 - [An early success cut its upload off, and was charged in full](early-answer-cuts-upload.md)
@@ -119,10 +117,13 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A replaced store process took its name back](old-store-ousts-replacement.md)
 - [One crash while a seat moved shut shards until that node returned](one-crash-during-drain-shuts-shards.md)
 - [One cut link had a running call refunded](one-cut-link-makes-calls-free.md)
+- [Ordinary requests were refused for their characters](ordinary-characters-refused.md)
 - [Another API's request was taken for a model's](other-api-taken-for-model.md)
 - [In an outage, calls took minutes to fail](outage-queues-calls.md)
 - [New changes hid the ones that a ledger had lost](outnumbered-change-goes-unnoticed.md)
+- [Lost packets, a dead relay or a long pause cost a paid answer](packet-loss-loses-paid-answers.md)
 - [The fixes for slow readers and cut replies lost paused answers, and held streams back](paused-app-loses-answer.md)
+- [A backup counted only part of a payout](payout-counted-before-its-merge.md)
 - [An upload hung if its backend answered before it had read all of it](piped-upload-hangs.md)
 - [Large piped uploads push each other out of a small gateway](piped-uploads-starve-each-other.md). Not wholly fixed
 - [The guard on redirects missed a kept POST, and stopped honest calls](price-guard-by-kept-post.md)
@@ -205,12 +206,12 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [`balance` called a wrong figure current](snapshot-balance.md)
 - [A snapshot missed a payout that 0.3.0 had made](snapshot-misses-old-payout.md)
 - [A snapshot of a 0.3.0 wallet withdrew again for a second reference](snapshot-misses-old-second-reference.md)
-- [A snapshot withdrew again when nobody said whom its payout had paid](unnamed-redemption-withdraws-again.md)
 - [A snapshot missed a payout from a lane that it took for expired](snapshot-with-expired-lane-withdraws-again.md)
 - [A disk snapshot withdrew again](snapshot-withdraws-again.md)
 - [Behind a proxy that buffers, a slow upload never arrived](socks-upload-never-arrives.md)
 - [A request that had run was sent again, or the app was told to send it again](spend-sent-twice.md)
 - [A stale spend was told that its ticket was unspent, after a later proof had spent it](spent-ticket-called-unspent.md)
+- [Store nodes that had been down ended the wait for a witness](stale-witness-ends-the-hearing.md). Not fixed
 - [`status` and `node` went by the topology where the ledger knows better](status-dead-member.md)
 - [`status` was healthy while calls were refused, or an audit had failed](status-healthy-on-full-disks.md)
 - [A restore's pause of payouts did not show](status-hidden-pause.md)
@@ -230,8 +231,10 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [Stalled TLS callers, and a large tree, took a gateway past its memory](tls-outgrows-its-count.md)
 - [Two copies sent to one gate](two-copies-one-gate.md). Not wholly fixed
 - [Two store nodes on outdated disks let spends run twice](two-old-disks-run-twice.md)
+- [Undoing a restore node by node discarded the true ledger](undone-restore-discards-the-ledger.md)
 - [A job with no report: failed and charged, or finished and free](unknown-failure-costs-max-units.md). Not wholly fixed
 - [A copy destroyed the money in a merge that 0.3.0 made](unmarked-merge-lost.md). Not wholly fixed
+- [A snapshot withdrew again when nobody said whom its payout had paid](unnamed-redemption-withdraws-again.md)
 - [A client that did not number its tries paid twice for a cut reply](unnumbered-retry-pays-twice.md)
 - [An unread answer kept its lane](unread-answer-blocks-wallet.md)
 - [A body that the backend left unread failed the next caller's call](unread-post-fails-next-call.md)
@@ -245,4 +248,3 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [The waits of a call, measured against the manual](waits-against-the-manual.md). Not wholly fixed
 - [`withdraw` took only a part, or gave a false reason for failing](withdraw-all.md)
 - [Lists of names mistook work for errors, and errors for work](work-after-error-is-free.md)
-- [Ordinary requests were refused for their characters](ordinary-characters-refused.md)
