@@ -197,7 +197,8 @@ impl State {
         (is_young || self.added.payouts.pause == Some(Pause::Restored))
             && self.first_version < other.first_version
             && u128::from(other.first_version) <= date.as_micros()
-            && !self.heads().any(|own| own.root == other.head.root)
+            && (other.deposits() > Some(self.frontier.size())
+                || !self.heads().any(|own| own.root == other.head.root))
     }
 }
 
@@ -258,6 +259,9 @@ mod tests {
             assert_eq!(ours.was_given_up_for(&funded(date), now), gives_way, "{date}");
         }
         assert!(!ours.was_given_up_for(&history(2, &[0], 2000, 2009), now));
+        let keepsake = Milestone::of(&backup).keepsake.map(|it| Keepsake { deposits: 1, ..it });
+        let unpublished = Milestone { keepsake, ..history(2, &[0], 2000, 2009) };
+        assert!(ours.was_given_up_for(&unpublished, now));
         ours.added.payouts.pause = None;
         assert!(!ours.was_given_up_for(&funded(2000), now));
     }

@@ -117,14 +117,13 @@ impl ShardMap {
 
     /// Turns away what must wait for shard 0's nodes.
     pub(crate) fn check_unkept(&self, command: &Command) -> Result<(), Refusal> {
+        let resumed = self.lineage.gaps.last().map_or(0, |gap| gap.end);
+        let unkept = self.lineage.kept.map_or(0, |kept| self.version - kept.max(resumed));
         let waits = match command {
             // No epoch begins until the last one is kept, so horizons cannot pile up.
             Command::Keep(_) | Command::Resume(_) | Command::AnnounceHorizon(_) => false,
-            _ if !self.is_kept(self.version.saturating_sub(UNKEPT_CHANGES * 3 / 4)) => true,
-            _ if command.only_describes() => false,
-            _ => {
-                self.is_resuming() || !self.is_kept(self.version.saturating_sub(UNKEPT_CHANGES / 2))
-            }
+            _ if command.only_describes() => unkept >= UNKEPT_CHANGES * 3 / 4,
+            _ => self.is_resuming() || unkept >= UNKEPT_CHANGES / 2,
         };
         if waits { Err(Refusal::Unkept) } else { Ok(()) }
     }

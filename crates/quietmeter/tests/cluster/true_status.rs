@@ -7,7 +7,7 @@ use std::process::Command;
 use anyhow::{Context, Result, ensure};
 use quietmeter::fetch;
 use quietmeter::local::Shape;
-use quietmeter::operator::{Operator, Status};
+use quietmeter::operator::{NodeState, Operator, Status};
 use quietmeter_deploy::{Address, Cluster, Node, NodeRole, Pool, Topology, files};
 use quietmeter_lab::{Testbed, eventually};
 use quietmeter_protocol::api::PRICES_PATH;
@@ -94,6 +94,23 @@ async fn a_full_disk_a_stale_gateway_and_a_followers_word_of_an_audit_are_named(
         let status = status_if(&testbed, redirect).await;
         assert!(!status.healthy && says(&status, problem), "{status}");
     }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_drain_ends_only_when_the_node_has_deleted_its_files() -> Result<()> {
+    let testbed = common::start(Shape { stores: 4, ..Shape::default() }).await;
+    let is_drained = |status: &Status| status.nodes.iter().any(|it| it.state == NodeState::Drained);
+    let keeps = "keeping the files of seats that have moved: store-3";
+    quietmeter(&testbed, &["node", "drain", "store-3"])?;
+    eventually("it is drained", async || {
+        Ok(is_drained(&testbed.operator.status().await).then_some(()))
+    })
+    .await?;
+
+    let admin = showing("quietmeter_store_shards_leaving 1\n".into()).await?;
+    let status = status_if(&testbed, |it| node(it, "store-3").admin = admin).await;
+    assert!(says(&status, keeps) && !is_drained(&status), "{status}");
     Ok(())
 }
 

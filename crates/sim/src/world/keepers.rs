@@ -1,6 +1,7 @@
 //! The keepers' processes, the callers who give the ledger facts to keep, and its operator (D1 to D7).
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use quietmeter_credit::tree::Leaf;
 use quietmeter_ledger_core::keeping::{Entry, Keeper, Record, Ruling, Vouch};
@@ -103,7 +104,10 @@ impl World {
         let (name, disk) = (self.name_of(node), self.ledger().disk.clone());
         if let Some(Record { milestone, .. }) = &keeper.record {
             let lost = disk.state.lacks_in(milestone, &disk.leaves, &disk.stubs, &disk.steps);
-            self.halt_if(lost.expect("memory does not fail"));
+            let is_given_up = disk.state.was_given_up_for(milestone, Duration::MAX);
+            self.halt_if(
+                lost.expect("memory does not fail").or(is_given_up.then_some("a restore")),
+            );
         }
         if !self.ledger_is_up() {
             return;

@@ -2,6 +2,7 @@
 
 mod benching;
 mod costs;
+mod keepers;
 mod leases;
 mod liars;
 mod marks;

@@ -1,7 +1,13 @@
 //! M2 to M6: a ledger goes back by changes that shard 0's nodes had not kept, and nobody halts it.
 
+use quietmeter_ledger_core::keeping::Hearing;
+use quietmeter_ledger_core::map::MapGate;
+use quietmeter_ledger_core::memory::deployment;
+use quietmeter_ledger_core::state::State;
 use quietmeter_shardmap::limits::UNKEPT_CHANGES;
-use quietmeter_shardmap::{Bench, Command, Marks, NodeId, Refusal, Restoration, ShardMap};
+use quietmeter_shardmap::{
+    Bench, Command, Marks, NodeId, NodeSpec, Refusal, Restoration, ShardMap,
+};
 use quietmeter_sim::SimDisk;
 use quietmeter_store_core::{Request, noted_milestone};
 
@@ -57,6 +63,30 @@ impl Stage {
     fn seats(&self, node: usize) -> bool {
         self.map.shard(SHARD).unwrap().seat_of(NodeId(node as u32)).is_some()
     }
+}
+
+/// None of the three has anything later to show, so checking each node would let them all start.
+#[test]
+fn nodes_that_were_down_while_their_seats_moved_get_no_map_before_the_keepers_are_heard() {
+    let mut stage = Stage::keeping(3, 3);
+    let (snapshot, old_disks) = (stage.snapshot(), [X, Y, Z].map(|pid| stage.backup(pid)));
+    for from in 0..3 {
+        stage
+            .map
+            .apply(&Command::Replace { shard: SHARD, from: NodeId(from), to: NodeId(from + 3) })
+            .unwrap();
+        stage.talk_and_keep(&Vec::from_iter(from as usize + 1..6), &[]);
+    }
+    assert!(stage.grants(W, A) && stage.grants(W + 1, A));
+
+    (stage.map, stage.marks) = snapshot;
+    let state = State::found(&deployment(), stage.map.clone(), 0);
+    let runs_again = MapGate::default().is_open(&Hearing::new(false), &state) && {
+        let old = [X, Y, Z].map(|pid| stage.restore(pid, &old_disks[pid]));
+        stage.talk(&old, A_WHILE);
+        old.iter().all(|pid| stage.grants(*pid, B))
+    };
+    assert!(!runs_again);
 }
 
 /// Y never hears of X's start. Had X voted with Z, its copy would now make a majority with Y.
@@ -167,6 +197,10 @@ fn a_restarted_ledger_makes_the_changes_that_it_had_announced_before_any_other()
 
     (stage.map, stage.marks) = snapshot;
     stage.map.apply(&Command::Resume(0)).unwrap();
+    // A keeper may need a new address before anything can be kept.
+    let moved =
+        NodeSpec { address: "new".into(), ..stage.map.node(NodeId(1)).unwrap().spec.clone() };
+    stage.map.apply(&Command::Add(moved)).unwrap();
     let x = stage.restart(X);
     stage.talk_and_keep(&[x], &[]);
     assert!(stage.seats(W) && !stage.votes(x));

@@ -1,0 +1,161 @@
+//! D3 to D6 and M1 on the production rules, without the store. A whole cluster seldom has a keeper that lags, one
+//! that has lost its disk and a rollback at once. Here every rollback is tried after every step.
+
+use std::time::Duration;
+
+use quietmeter_ledger_core::keeping::{Entry, Hearing, KEEPERS, Keeper, Record, Ruling};
+use quietmeter_ledger_core::map::MapMilestone;
+use quietmeter_ledger_core::memory::deployment;
+use quietmeter_ledger_core::milestone::Milestone;
+use quietmeter_ledger_core::payouts::{self, PayoutSetting};
+use quietmeter_ledger_core::state::{Change, State};
+use quietmeter_shardmap::{Command, NodeId, NodeSpec, ShardMap, Topology};
+use quietmeter_sim::Dice;
+
+struct Walk {
+    /// The state after each entry.
+    log: Vec<State>,
+    hearing: Hearing,
+    /// Each node's process, and every record that it has ever synced.
+    nodes: Vec<(Keeper, Vec<Record>)>,
+    /// How many facts have been revealed.
+    revealed: u64,
+    dice: Dice,
+}
+
+impl Walk {
+    fn new(seats: u8, seed: u64) -> Self {
+        let spec =
+            |n: u8| NodeSpec { name: n.to_string(), region: n.to_string(), address: "-".into() };
+        let nodes = (0..=seats).map(spec).collect();
+        let map = ShardMap::found(&Topology {
+            nodes,
+            replicas: seats,
+            shards: Some(1),
+            round_trips: vec![],
+        });
+        let mut walk = Self {
+            log: vec![State::found(&deployment(), map.unwrap(), 0)],
+            hearing: Hearing::new(true),
+            nodes: vec![Default::default(); usize::from(seats) + 1],
+            revealed: 0,
+            dice: Dice::new(seed),
+        };
+        walk.make_a_fact();
+        (0..walk.nodes.len()).for_each(|node| walk.sync(node));
+        walk.record_kept();
+        walk
+    }
+
+    fn state(&self) -> &State {
+        self.log.last().unwrap()
+    }
+
+    fn commit(&mut self, change: Change) {
+        let mut state = self.state().clone();
+        state.apply(&change, &mut Vec::new(), Vec::new()).unwrap();
+        self.log.extend((state != *self.state()).then_some(state));
+    }
+
+    fn make_a_fact(&mut self) {
+        self.commit(Change::Payouts(payouts::Entry::Set(PayoutSetting::Off)));
+    }
+
+    fn record_kept(&mut self) {
+        self.commit(Change::Keeping(Entry::Kept(self.hearing.kept(self.state()))));
+    }
+
+    /// From a ledger node that lags as far as the rules allow.
+    fn sync(&mut self, node: usize) {
+        let (current, (keeper, synced)) = (self.log.last().unwrap(), &mut self.nodes[node]);
+        let lagging = &self.log[self.dice.below(self.log.len())];
+        let lags =
+            !keeper.needs_current(0) && Some(lagging.added.keeping.facts) > keeper.facts_in(0);
+        let state = if lags { lagging } else { current };
+        if current.is_keeper(&node.to_string()) {
+            keeper.synced(Record::of(state, Milestone::of(state)));
+            synced.extend(keeper.record.clone());
+            self.hearing.hear(&node.to_string(), keeper.clone(), current);
+        }
+    }
+
+    /// A keeper that has more would halt the ledger, so only the others are heard.
+    fn can_forget(&self) -> bool {
+        self.log.iter().filter(|old| old.added.keeping.facts < self.revealed).any(|old| {
+            let mut hearing = Hearing::new(false);
+            for (node, (keeper, _)) in self.nodes.iter().enumerate() {
+                if keeper.record.as_ref().is_none_or(|it| old.lacks(&it.milestone).is_none()) {
+                    hearing.hear(&node.to_string(), keeper.clone(), old);
+                }
+            }
+            // Until something is kept, a ledger takes empty disks for new ones.
+            old.added.keeping.kept > 0 && !matches!(hearing.ruling(old), Ruling::Waits(_))
+        })
+    }
+}
+
+#[test]
+fn no_rollback_forgets_a_fact_while_keepers_move_and_any_are_wiped_or_a_minority_goes_back() {
+    let mut moves = 0;
+    for seed in 0..2_000 {
+        let (seats, wipes) = ([3, 5][seed as usize % 2], seed % 4 < 2);
+        let (mut walk, mut old_copies) = (Walk::new(seats, seed), 0..seats / 2);
+        for _ in 0..40 {
+            let (node, seat) = (walk.dice.below(walk.nodes.len()), walk.dice.below(seats.into()));
+            let (keeper, synced) = &mut walk.nodes[node];
+            match walk.dice.below(14) {
+                0 => walk.make_a_fact(),
+                1 | 2 => walk.record_kept(),
+                3 => {
+                    let from = walk.state().map.shard(KEEPERS).unwrap().seats[seat].member.node;
+                    walk.commit(Change::Map(Command::Replace {
+                        shard: KEEPERS,
+                        from,
+                        to: NodeId(node as u32),
+                    }));
+                }
+                4 => *keeper = Keeper::start(keeper.record.clone(), false),
+                5 if wipes => *keeper = Keeper::start(None, false),
+                5 if synced.len() > 1 && old_copies.next().is_some() => {
+                    *keeper =
+                        Keeper::start(Some(synced[walk.dice.below(synced.len())].clone()), false)
+                }
+                _ => walk.sync(node),
+            }
+            walk.revealed = walk.revealed.max(walk.hearing.kept(walk.state()));
+            assert!(!walk.can_forget(), "seed {seed}");
+        }
+        moves += usize::from(walk.state().seats() != walk.log[0].seats());
+    }
+    assert!(moves > 200, "{moves}");
+}
+
+/// The two go on from one state: `lost` by facts that are never kept, and `fork` after a rollback.
+fn lost_and_fork() -> (Walk, Walk) {
+    let (mut lost, mut fork) = (Walk::new(3, 0), Walk::new(3, 0));
+    (0..8).for_each(|_| lost.make_a_fact());
+    fork.state().resumption(None, Duration::ZERO).into_iter().for_each(|it| fork.commit(it));
+    (0..4).for_each(|node| fork.nodes[node].0 = Keeper::default());
+    (0..4).for_each(|node| fork.sync(node));
+    fork.record_kept();
+    (lost, fork)
+}
+
+/// One keeper may hold the lost record, and a restore takes the highest.
+#[test]
+fn whatever_is_revealed_after_a_rollback_outranks_all_that_was_lost() {
+    let (lost, fork) = lost_and_fork();
+    let revealing = |state: &&State| fork.state().may_reveal(0, state.added.keeping.facts);
+    let first = fork.log.iter().find(revealing).unwrap();
+    assert!(Milestone::of(first).rank() > Milestone::of(lost.state()).rank());
+}
+
+#[test]
+fn a_fork_with_more_changes_does_not_descend_from_a_map_that_it_has_lost() {
+    let (lost, mut fork) = lost_and_fork();
+    (0..20).for_each(|_| fork.make_a_fact());
+    let mut steps = Vec::from_iter(fork.log[1..].iter().map(|it| it.added.whole_trail.last.hash));
+    steps.dedup();
+    let lacks = |of| fork.state().lacks_map(&MapMilestone::of(of).unwrap(), &steps).unwrap();
+    assert!(lacks(lost.state()).is_some() && lacks(&lost.log[1]).is_none());
+}
