@@ -15,3 +15,6 @@ Keeping every hash beside the state, as redemptions are, needs a new table in co
 **Tests.** `a_late_witness_shows_a_lost_change_of_the_map_that_others_have_outnumbered` was an expected failure. Another has a setting of payouts. The unit test in `trail.rs` compares every pair of histories of up to six changes of two kinds.
 
 **Cost and limits.** The state grows by up to 11 kB, within format 3. A witness that is over 1,024 changes late shows nothing. Store nodes make nearly all changes of the map and are witnesses themselves, and settings [wait for them](blank-witness-ends-the-hearing.md).
+
+**How it ended.** A model showed that limit on real processes: after 1,100 settings, a gateway that held a lost `payouts off` halted nothing. The ledger now [keeps every step](../map-after-a-rollback.md), with 128 bits, in a table of its own.
+`a_lost_payouts_off_halts_a_ledger_that_was_vouched_for_even_1100_settings_later` is the test.
