@@ -56,3 +56,5 @@ Nor is every note without an open spend taken as charged, since that would refus
 ## Later finds
 
 The notes missed [the tail of a download](restart-pays-twice-for-short-download.md), [a call that was waiting for money](restart-pays-twice-for-queued-call.md) and [an answer that the old proxy had lost](restart-pays-twice-for-cut-in-drain.md).
+
+**How it ended.** The notes and doubts gave way to [one state machine](../paying-once.md), which also holds across a crash.

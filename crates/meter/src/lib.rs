@@ -3,6 +3,7 @@
 //! A wallet and a gateway both call [`PriceTable::quote`], so they agree on the least reserve.
 //! The gateway then meters the reply with the quote's [`Tariff`]. `docs/pricing.md` has the rules.
 
+mod cache;
 mod calls;
 mod choices;
 mod content;
@@ -29,6 +30,7 @@ mod units;
 mod usage;
 mod walk;
 
+pub use cache::{Isolation, salted};
 pub use calls::Calls;
 pub use dialect::Api;
 pub use dialect::rpc::UnlistedCalls;

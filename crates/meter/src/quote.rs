@@ -7,7 +7,7 @@ use crate::dialect::rpc;
 use crate::form::Form;
 use crate::request;
 use crate::table::Route;
-use crate::{Api, Calls, PriceTable, Tariff, UnlistedCalls, json, limits, units};
+use crate::{Api, Calls, Isolation, PriceTable, Tariff, UnlistedCalls, json, limits, units};
 
 /// Codex CLI offers the backend's search tool unless it is told not to.
 const CODEX_ADVICE: &str = " (in Codex CLI, with -c web_search=disabled)";
@@ -120,6 +120,8 @@ pub struct Quote {
     /// What the gateway sends to the backend in place of the body, if it has to differ.
     /// A wallet ignores this: it signs and sends the body that it asked about.
     pub edited_body: Option<Vec<u8>>,
+    /// What the gateway then does to the body, for the backend's prompt cache.
+    pub isolation: Isolation,
     /// The output cap that the gateway sets, if the request named none or a higher one.
     pub added_cap: Option<u64>,
     /// The calls of a JSON-RPC batch that `edited_body` leaves out, for the gateway to answer.
@@ -145,6 +147,7 @@ impl Quote {
             output_price: Money::ZERO,
             tariff,
             edited_body: None,
+            isolation: Isolation::NONE,
             added_cap: None,
             unlisted_calls: None,
             calls: None,
@@ -217,14 +220,22 @@ impl PriceTable {
                 })
             }
             (_, Some(dialect)) => {
-                let request::Priced { model, terms, most, for_output, edited_body, added_cap } =
-                    request::price(self, route, dialect, body)?;
+                let request::Priced {
+                    model,
+                    terms,
+                    most,
+                    for_output,
+                    edited_body,
+                    isolation,
+                    added_cap,
+                } = request::price(self, route, dialect, body)?;
                 let quote =
                     Quote::new(kind, fixed.and_then(|fixed| fixed.with_tokens(terms, most)))?;
                 Ok(Quote {
                     model: Some(model),
                     output_price: for_output,
                     edited_body,
+                    isolation,
                     added_cap,
                     body_type: BodyType::Json,
                     ..quote

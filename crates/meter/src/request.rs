@@ -10,7 +10,7 @@ use crate::features::Features;
 use crate::json::Object;
 use crate::table::{Model, Route, StreamUsage};
 use crate::tariff::{Added, Terms};
-use crate::{PriceTable, QuoteError, Usage, guess};
+use crate::{Isolation, PriceTable, QuoteError, Usage, guess};
 
 /// What a tokenizer puts around a prompt that has no chat template.
 const MARKER_TOKENS: u64 = 2;
@@ -27,6 +27,7 @@ pub(crate) struct Priced {
     pub most: Money,
     pub for_output: Money,
     pub edited_body: Option<Vec<u8>>,
+    pub isolation: Isolation,
     pub added_cap: Option<u64>,
 }
 
@@ -55,7 +56,9 @@ pub(crate) fn price(
     survey.tools.iter().try_for_each(|tools| features.check_tools(tools, 0))?;
 
     let prompts = prompts(&request, dialect)?;
-    let input = input(body.len() as u64, prompts, &survey, &features, model, dialect);
+    let isolation = Isolation::of(&request, route.api, model.prompt_cache.unwrap_or_default())?;
+    let bytes = isolation.prompt_bytes(body.len()) as u64;
+    let input = input(bytes, prompts, &survey, &features, model, dialect);
     let mut edits = Vec::new();
     let (choices, output, added_cap) = match &dialect.cap {
         None => (0, Output::default(), None),
@@ -121,6 +124,7 @@ pub(crate) fn price(
         most,
         for_output: most.saturating_sub(cost(input.bound, 0)?),
         edited_body: is_edited.then(|| request.edited(&CAPS, &edits).into_bytes()),
+        isolation,
         added_cap,
     })
 }

@@ -201,6 +201,11 @@ struct LimitArgs {
     /// Remove the fields that the wallet does not know, in place of refusing their request
     #[arg(long)]
     drop_unknown_fields: bool,
+    // Gains the cached rate for a prefix that conversations share; not measured. Off because the
+    // provider can then link them. Turn it on for a batch of like prompts. See journal/cache-salts.md.
+    /// Give all calls one prompt cache, in place of one for each conversation. This links them
+    #[arg(long)]
+    share_cache: bool,
 }
 
 impl RouteArgs {
@@ -212,13 +217,15 @@ impl RouteArgs {
 
 impl LimitArgs {
     fn apply(self, options: Options) -> Options {
-        let Self { max_call, max_day, allow_field, allow_header, drop_unknown_fields } = self;
+        let Self { max_call, max_day, allow_field, allow_header, drop_unknown_fields, share_cache } =
+            self;
         Options {
             max_call,
             max_day,
             allow_fields: allow_field,
             allow_headers: allow_header,
             drop_unknown_fields,
+            share_cache,
             ..options
         }
     }

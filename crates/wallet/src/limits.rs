@@ -162,3 +162,8 @@ pub const LATER_TABLES: usize = 64;
 pub const NAMED_PLACES: usize = 256;
 /// Names of reply headers that are remembered. A further one is withheld from the app.
 pub const HANDED_HEADERS: usize = 1024;
+/// How long a conversation with a model keeps its cache salt without a turn.
+pub const TURN_MEMORY: Duration = Duration::from_secs(3600);
+/// The newest turns that are remembered for that, and the choices of each.
+pub const TURNS: usize = CONNECTIONS;
+pub const TURN_CHOICES: u64 = 4;

@@ -1,5 +1,6 @@
 //! A request, cut down to what cannot tell one sender from another (P2).
 
+pub(crate) mod conversations;
 pub(crate) mod form;
 mod replies;
 
@@ -365,6 +366,13 @@ impl Request {
         let session = self.others.get("mcp-session-id").map(HeaderValue::as_bytes);
         let (body, ids) = recent.disguised(&self.body, &self.target, session)?;
         Ok((self.with_body(JSON, body), ids))
+    }
+
+    /// A model request with a salt for the backend's prompt cache.
+    pub(crate) fn salted(&self, salt: u128) -> Self {
+        let body = quietmeter_meter::salted(self.body.to_vec(), salt);
+        // The gateway then draws one.
+        if body.len() > limits::REQUEST_BYTES { self.clone() } else { self.with_body(JSON, body) }
     }
 
     fn with_body(&self, content_type: HeaderValue, body: impl Into<Bytes>) -> Self {

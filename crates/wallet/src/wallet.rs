@@ -26,7 +26,7 @@ use crate::disk::state::State;
 use crate::error::{Error, Result};
 use crate::generations::crossing::Crossing;
 use crate::history::Entry;
-use crate::home::Home;
+use crate::home::{Home, blocking};
 use crate::ledger::Ledger;
 use crate::limits;
 use crate::net::relays::Status;
@@ -36,6 +36,7 @@ use crate::pay::once::Caller;
 use crate::pay::proofs::Proofs;
 use crate::pay::{background, call, caps, free, jobs};
 use crate::prices::Prices;
+use crate::request::conversations::{Conversations, Listener};
 use crate::request::{ReplyFilter, Request};
 use crate::rpc;
 use crate::warnings::Warnings;
@@ -58,6 +59,8 @@ pub struct Options {
     pub allow_headers: Vec<String>,
     /// Removes the fields that the wallet does not know, in place of refusing their request.
     pub drop_unknown_fields: bool,
+    /// Gives all calls one prompt cache, in place of one for each conversation. The provider can link them.
+    pub share_cache: bool,
     /// Hears about slow work and about anything odd, a sentence at a time.
     pub progress: Option<Progress>,
 }
@@ -132,6 +135,9 @@ pub struct Inner {
     /// Counts the calls that are open, or are being stopped.
     pub(crate) pursuits: TaskTracker,
     rpc_calls: rpc::Recent,
+    conversations: Conversations,
+    /// See [`Options::share_cache`].
+    shared_salt: u128,
 }
 
 impl Deref for Wallet {
@@ -210,6 +216,8 @@ impl Wallet {
             warnings: Warnings::default(),
             pursuits: TaskTracker::new(),
             rpc_calls: rpc::Recent::default(),
+            conversations: Conversations::default(),
+            shared_salt: rand::random(),
             home,
         })))
     }
@@ -269,11 +277,14 @@ impl Wallet {
                 let (request, ids) = request.disguised(&self.rpc_calls)?;
                 call::pay(self, &request, kind, &caller).await?.restoring(ids)
             }
-            _ => match call::pay(self, &request, kind, &caller(&request)).await {
-                // The prices have just changed, and no spend is left of this call.
-                Err(Error::FreeRoute) => free::call(self, &request).await?,
-                paid => paid?,
-            },
+            _ => {
+                let (salted, listener) = self.salted(&request, &prices).await?;
+                match call::pay(self, &salted, kind, &caller(&request)).await {
+                    // The prices have just changed, and no spend is left of this call.
+                    Err(Error::FreeRoute) => free::call(self, &request).await?,
+                    paid => paid?.heard_by(listener),
+                }
+            }
         };
         answer.status = request.safe_status(kind, answer.status);
         let filter = ReplyFilter {
@@ -289,6 +300,32 @@ impl Wallet {
         self.prices.consent.hand_over(&prices, &quote.reply_headers, &mut answer.headers).await;
         self.prices.consent.sent_on.note(&request, answer.status, &answer.headers, price);
         Ok(answer)
+    }
+
+    /// A request with a salt for the backend's prompt cache, if it needs one.
+    async fn salted(
+        &self,
+        request: &Request,
+        prices: &PriceTable,
+    ) -> Result<(Request, Option<Listener>)> {
+        let isolation = request.quote(prices)?.isolation;
+        if isolation.is_shared() {
+            let (model, path) = (request.model().unwrap_or_default(), request.path());
+            self.home.mention(format!(
+                "all callers of {model:?} on {path} share one prompt cache, so another can confirm a guess at your prompt"
+            ));
+        }
+        if !isolation.lacks_a_salt() {
+            return Ok((request.clone(), None));
+        }
+        if self.home.options.share_cache {
+            return Ok((request.salted(self.shared_salt), None));
+        }
+        let (own, body) = (self.clone(), request.body.clone());
+        let turn = move || own.conversations.turn(&body, now());
+        let is_large = request.body.len() > limits::LARGE_UPLOAD;
+        let (salt, listener) = if is_large { blocking(turn).await } else { turn() };
+        Ok((request.salted(salt), Some(listener)))
     }
 
     /// What [`Self::call`] would reserve for `request`. It needs no funds, and fetches only the prices.

@@ -169,6 +169,7 @@ fn prepare<'a>(
     let Quote { body_type, is_stateful, mut reply_headers, units_at, calls, .. } = quote;
     let Request { mut head, body, mut memory, .. } = request;
     let body = edited_body.unwrap_or(body);
+    let body = quote.isolation.apply(body, rand::random());
     memory.set(body.capacity());
     if let BodyType::Form(content_type) = &body_type {
         head.forwarded[0] = content_type.as_bytes().into();

@@ -28,7 +28,9 @@ async fn stage(scheme: &str) -> Stage {
             "[[routes]]\nmethod = '{method}'\npath = '/jobs/*'\napi = 'per-call'\nprice = '$0.01'\n"
         )
     };
-    let prices = [SAMPLE_PRICES.into(), route("GET"), route("DELETE")].concat();
+    // These backends know a request by its bytes, so it must gain no salt.
+    let sample = SAMPLE_PRICES.replace("prompt_cache = \"salt\"", "prompt_cache = \"shared\"");
+    let prices = [sample, route("GET"), route("DELETE")].concat();
     rig.prices.send_replace(PriceTable::from_toml(&prices).unwrap().into());
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("{scheme}://{}", listener.local_addr().unwrap());

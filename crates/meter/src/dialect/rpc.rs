@@ -61,6 +61,7 @@ pub(crate) fn price(route: &Route, body: &[u8]) -> Result<Priced, QuoteError> {
     for text in batch.iter().map(|call| call.get()) {
         let call = Object::parse(text.as_bytes())?;
         if is_an_answer(&call) {
+            is_stateful = true;
             calls.push(None, Money::ZERO);
             listed.push(text);
             continue;

@@ -3,6 +3,7 @@
 use quietmeter_protocol::Money;
 use serde::{Deserialize, Serialize};
 
+use crate::cache::PromptCache;
 use crate::limits;
 use crate::rates::{NAMES, Rates, Schedule};
 
@@ -40,6 +41,8 @@ pub(crate) struct Model<A = Money> {
     pub max_choices: u32,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub choice_counts: Option<ChoiceCounts>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub prompt_cache: Option<PromptCache>,
     #[serde(default)]
     pub stream_usage: StreamUsage,
     #[serde(default)]

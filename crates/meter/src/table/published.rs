@@ -5,6 +5,7 @@ use serde_json::Value;
 
 use super::{OnHangUp, PriceTable, StreamUsage, TableError};
 use crate::Api;
+use crate::cache::PromptCache;
 
 pub(super) const VERSION: u32 = 2;
 
@@ -23,6 +24,11 @@ impl PriceTable {
         }
         let models = table.get_mut("models").and_then(Value::as_object_mut);
         for model in models.into_iter().flatten().filter_map(|(_, model)| model.as_object_mut()) {
+            if let Some(method) =
+                model.get_mut("prompt_cache").filter(|it| !is_known::<PromptCache>(it))
+            {
+                *method = "shared".into();
+            }
             model.retain(|setting, value| match setting.as_str() {
                 "stream_usage" => is_known::<StreamUsage>(value),
                 "on_hang_up" => is_known::<OnHangUp>(value),

@@ -1,5 +1,6 @@
 //! The meter from outside: price files and requests go in, and reserves and charges come out.
 
+mod caches;
 mod charges;
 mod failures;
 mod features;

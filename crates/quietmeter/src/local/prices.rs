@@ -23,6 +23,8 @@ pub enum Server {
     /// It may refuse a request for running counts.
     #[default]
     Other,
+    /// The same, and it refuses or ignores `cache_salt`, as OpenAI and Ollama do.
+    Vendor,
     /// It keeps running counts, which this `stream_usage` asks for.
     Counting { stream_usage: &'static str, context_tokens: Option<u64> },
 }
@@ -33,6 +35,9 @@ impl Server {
 
     /// Asks the server at `url` what it is. One that does not say is [`Self::Other`].
     pub async fn at(url: &str, key: Option<&str>) -> Self {
+        if url.starts_with("https://") {
+            return Self::Vendor;
+        }
         let list = tokio::time::timeout(PATIENCE, list_models(url, key)).await;
         list.ok().and_then(Result::ok).map(|list| Self::of(&list)).unwrap_or_default()
     }
@@ -57,6 +62,7 @@ impl Server {
                 let context_tokens = context_tokens.into_iter().chain(more).min();
                 Self::Counting { stream_usage, context_tokens }
             }
+            (Self::Vendor, _) | (_, Self::Vendor) => Self::Vendor,
             _ => Self::Other,
         }
     }
@@ -69,6 +75,7 @@ impl Server {
         let stream_usage = match model["owned_by"].as_str().or(server) {
             Some("llamacpp" | "llama.cpp") => "timings",
             Some("vllm" | "sglang") => "continuous",
+            Some("openai" | "system" | "library") => return Self::Vendor,
             _ => return Self::Other,
         };
         let context = model["max_model_len"].as_u64().or(model["meta"]["n_ctx"].as_u64());
@@ -78,15 +85,17 @@ impl Server {
     /// The sample prices for this server. With `any_model`, every name is priced like `sim`.
     pub(super) fn price_file(self, any_model: bool) -> String {
         let (stream_usage, context) = match self {
-            Self::Other => ("at-end", None),
+            Self::Other | Self::Vendor => ("at-end", None),
             Self::Counting { stream_usage, context_tokens } => (stream_usage, context_tokens),
         };
         let counts = format!("stream_usage = \"{stream_usage}\"\n");
         let context = context.unwrap_or(USUAL_CONTEXT_TOKENS);
+        let salt = SAMPLE_PRICES.split_inclusive('\n').find(|it| it.starts_with("prompt_cache"));
+        let salt = salt.expect("the sample has this setting");
         let others = format!(
-            "\n[models.\"*\"]\ninput = \"$1\"\noutput = \"$4\"\ncontext_tokens = {context}\n{counts}"
+            "\n[models.\"*\"]\ninput = \"$1\"\noutput = \"$4\"\ncontext_tokens = {context}\n{salt}{counts}"
         );
-        match any_model {
+        let file = match any_model {
             // llama.cpp answers to the name `sim` too, and counts only one choice of several.
             true if stream_usage == "timings" => {
                 SAMPLE_PRICES.replace("max_choices = 128\n", "") + &counts + &others
@@ -98,6 +107,11 @@ impl Server {
             true => [SAMPLE_PRICES, &counts, &others].concat(),
             // The simulated backend reports the seconds of every transcription.
             false => SAMPLE_PRICES.replace("# allow = ", "allow = ") + &counts,
+        };
+        if self == Self::Vendor || stream_usage == "timings" {
+            file.replace(salt, "")
+        } else {
+            file
         }
     }
 }

@@ -39,8 +39,16 @@ impl Rig {
         requests.rfind(|request| request.uri() == path)
     }
 
+    /// Without the salt that each model request gains.
     fn sent_json(&self, path: &str) -> Result<Value> {
-        Ok(serde_json::from_slice(self.sent(path).context("nothing was sent")?.body())?)
+        let mut sent: Value =
+            serde_json::from_slice(self.sent(path).context("nothing was sent")?.body())?;
+        if [CHAT, "/v1/messages"].contains(&path) {
+            sent.as_object_mut()
+                .and_then(|it| it.remove("cache_salt"))
+                .context("it has no salt")?;
+        }
+        Ok(sent)
     }
 
     async fn post(&self, path: &str, coding: &str, body: Vec<u8>) -> Result<Response<Bytes>> {
@@ -290,5 +298,40 @@ async fn the_default_requests_of_coding_agents_and_langchain_are_served() -> Res
     let socket =
         http::Request::get(format!("{}/v1/responses", rig.url)).header("upgrade", "websocket");
     assert_eq!(fetch::send(socket.body(Bytes::new())?).await?.status(), 426);
+    Ok(())
+}
+
+#[tokio::test]
+async fn only_the_turns_of_one_conversation_share_a_prompt_cache() -> Result<()> {
+    let backend = StandIn::to("http://127.0.0.1:1").await?;
+    let said = json!({"role": "assistant", "content": "It is so."});
+    let usage = json!({"prompt_tokens": 1, "completion_tokens": 1});
+    let reply = json!({"choices": [{"message": said, "finish_reason": "stop"}], "usage": usage});
+    backend.rule(move |_| Act::Reply(200, reply.to_string().into()));
+    let testbed =
+        common::start(Shape { backend_url: Some(backend.url.clone()), ..Shape::default() }).await;
+    let (wallet, cli) = (testbed.wallet("w", "1").await?, Cli(testbed.scratch("w")));
+    let asks = json!({"role": "user", "content": "Is it?"});
+    let [first, next] = [json!([asks]), json!([asks, said, asks])]
+        .map(|messages| json!({"model": "sim", "max_tokens": 9, "messages": messages}).to_string());
+    let (_proxy, url) = cli.serve("127.0.0.1:0", &[]).await?;
+    let (_sharer, shared) = cli.serve("127.0.0.1:0", &["--share-cache"]).await?;
+    for (url, body) in
+        [(&url, &first), (&url, &next), (&url, &first), (&shared, &first), (&shared, &first)]
+    {
+        assert_eq!(post(url, body, &[]).await?.status(), 200);
+    }
+    for _ in 0..2 {
+        let spend = wallet.sign(&Request::post(CHAT, first.clone())?).await?.to_authorization();
+        post(&testbed.gateways()[0], &first, &[("authorization", &spend)]).await?;
+    }
+    let bodies = backend
+        .take()
+        .into_iter()
+        .flat_map(|it| serde_json::from_slice::<Value>(it.request.body()));
+    let salts =
+        Vec::from_iter(bodies.filter_map(|it| it["cache_salt"].as_str().map(str::to_owned)));
+    let firsts = salts.iter().filter_map(|salt| salts.iter().position(|it| it == salt));
+    assert_eq!(Vec::from_iter(firsts), [0, 0, 2, 3, 3, 5, 6]);
     Ok(())
 }

@@ -24,6 +24,7 @@ use crate::pay::events::TicketFilter;
 use crate::pay::pursuit::Pursuit;
 use crate::pay::settlement;
 use crate::pay::unread::WhileRead;
+use crate::request::conversations::Listener;
 use crate::rpc::{Ids, Restorer};
 use crate::wallet::Wallet;
 
@@ -80,6 +81,7 @@ pub struct Answer {
     pursuit: Option<Pursuit>,
     filter: Option<TicketFilter>,
     restorer: Option<Restorer>,
+    listener: Option<Listener>,
     cap: Option<CapWatch>,
     payment: Payment,
     /// From the reply's head.
@@ -132,6 +134,7 @@ impl Answer {
             rest: reply.rest,
             pursuit: reply.pursuit,
             restorer: None,
+            listener: None,
             is_a_models: false,
             payment: sent.map_or(Payment::Free, Payment::Open),
             lease: None,
@@ -162,6 +165,10 @@ impl Answer {
         Self { start: Bytes::new(), rest: None, pursuit: None, ..self }
     }
 
+    pub(crate) fn heard_by(self, listener: Option<Listener>) -> Self {
+        Self { listener, ..self }
+    }
+
     pub(crate) fn restoring(mut self, ids: Ids) -> Self {
         self.headers.remove(CONTENT_LENGTH);
         Self { restorer: Some(Restorer::new(ids)), ..self }
@@ -172,6 +179,9 @@ impl Answer {
         self.lease.iter().for_each(|lease| lease.set_awaited(true));
         let chunk = self.restored_piece().await;
         self.lease.iter().for_each(|lease| lease.set_awaited(false));
+        if let (Some(listener), Ok(piece)) = (&mut self.listener, &chunk) {
+            listener.hear(piece.as_deref(), is_event_stream(&self.headers));
+        }
         chunk
     }
 

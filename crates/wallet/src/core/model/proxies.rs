@@ -401,7 +401,7 @@ fn run(seed: u64, mistake: Option<Mistake>) -> Result<Vec<Loss>, String> {
 
 #[test]
 fn whatever_befalls_the_proxies_no_repeat_runs_and_no_new_call_is_refused() {
-    let seeds = std::env::var("WALLET_SEEDS").map_or(1000, |seeds| seeds.parse().unwrap());
+    let seeds = std::env::var("WALLET_SEEDS").map_or(2000, |seeds| seeds.parse().unwrap());
     let refusals: Vec<_> =
         (0..seeds).into_par_iter().flat_map(|it| run(it, None).unwrap()).collect();
     for kind in [Loss::Known, Loss::Charged(money(FEE)), Loss::MayHaveRun] {
