@@ -5,10 +5,7 @@ use std::sync::LazyLock;
 
 use quietmeter_fuzz::{check_charge, however_split};
 use quietmeter_meter::{Flow, PriceTable, Quote, SAMPLE_PRICES, StreamMeter};
-
-// The wallet does not export this, so its source is compiled here.
-#[path = "../../crates/wallet/src/pay/events.rs"]
-mod events;
+use quietmeter_wallet_core::answer::TicketFilter;
 
 static QUOTES: LazyLock<[Quote; 5]> = LazyLock::new(|| {
     let two_choices = r#""max_tokens":9,"n":2,"stream_options":{"include_usage":true}"#;
@@ -45,7 +42,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     }
 
     let (passed, ticket) = however_split(input, |pieces| {
-        let (mut filter, mut passed, mut ticket) = (events::TicketFilter::default(), vec![], None);
+        let (mut filter, mut passed, mut ticket) = (TicketFilter::default(), vec![], None);
         for (bytes, found) in pieces.map(|piece| filter.feed(piece)) {
             passed.extend(bytes);
             ticket = found.or(ticket);

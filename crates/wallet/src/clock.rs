@@ -6,13 +6,10 @@
 use std::sync::LazyLock;
 use std::time::{SystemTime, UNIX_EPOCH};
 
-use serde::{Deserialize, Serialize};
+use quietmeter_wallet_core::Millis;
+use quietmeter_wallet_core::stored::reading::{Reading, START};
 
-use crate::core::Millis;
 use crate::unix;
-
-/// The steady clock's reading when the machine starts, which leaves room for all that came before.
-const START: Millis = 1 << 42;
 
 /// The steady clock. It runs on while the machine sleeps.
 pub(crate) fn now() -> Millis {
@@ -24,52 +21,8 @@ pub(crate) fn wall() -> u64 {
     SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |time| time.as_millis() as u64)
 }
 
-/// Both clocks, read together and saved beside the times that were taken from the steady one.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Reading {
-    /// Names this run of the machine, where the system does that.
-    boot: Option<String>,
-    steady: Millis,
-    wall: u64,
-}
-
-impl Reading {
-    pub fn take() -> Self {
-        static BOOT: LazyLock<Option<String>> = LazyLock::new(unix::boot_id);
-        Self { boot: BOOT.clone(), steady: now(), wall: wall() }
-    }
-
-    /// Stands for the reading of a file in format 1, whose times are dates.
-    pub fn of_dates(&self) -> Self {
-        Self { boot: None, steady: self.wall, wall: self.wall }
-    }
-
-    /// Carries a time that was `saved` with another reading over to this one's steady clock.
-    pub fn carry(&self, saved: &Self, time: Millis) -> Millis {
-        if self.boot.is_some() && self.boot == saved.boot && self.steady >= saved.steady {
-            return time;
-        }
-        let away = self.wall.saturating_sub(saved.wall);
-        time.saturating_add(self.steady).saturating_sub(saved.steady.saturating_add(away))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    const YEAR: u64 = 365 * 86_400_000;
-
-    #[test]
-    fn only_a_restart_lets_the_date_age_a_time_and_nothing_makes_it_younger() {
-        let at =
-            |boot: &str, up, wall| Reading { boot: Some(boot.into()), steady: START + up, wall };
-        let saved = at("first", 9_000, 50 * YEAR);
-        let age = |now: Reading| now.steady - now.carry(&saved, saved.steady - 100);
-        for wall in [0, 50 * YEAR, 51 * YEAR] {
-            assert_eq!(age(at("first", 10_000, wall)), 1_100);
-        }
-        assert_eq!(age(at("second", 5, 51 * YEAR)), YEAR + 100);
-        assert_eq!(age(at("second", 20_000, 0)), 100);
-    }
+/// Both clocks.
+pub(crate) fn reading() -> Reading {
+    static BOOT: LazyLock<Option<String>> = LazyLock::new(unix::boot_id);
+    Reading { boot: BOOT.clone(), steady: now(), wall: wall() }
 }

@@ -1,191 +1,22 @@
-//! The prices that the owner has accepted, and the refusal to pay much more than those.
+//! Keeps what the owner has accepted, and asks the core's rules before each call and fee.
 
 mod handed;
-mod sent_on;
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use quietmeter_meter::{Line, PriceTable, Quote};
+use quietmeter_meter::{PriceTable, Quote};
 use quietmeter_protocol::{Money, quoted};
-use serde::{Deserialize, Serialize};
-use serde_json::value::RawValue;
+use quietmeter_wallet_core::consent::{
+    Accepted, Passed, Price, SentOn, Stored, compared, needs_no_consent,
+};
+use quietmeter_wallet_core::error::{Error, Result};
+use quietmeter_wallet_core::lanes::{Draft, Step};
+use quietmeter_wallet_core::request::Request;
 
-use self::sent_on::SentOn;
-use crate::core::lanes::{Draft, Purpose, Step};
 use crate::disk::files::{Files, Name};
-use crate::error::{Error, Result};
 use crate::home::{Home, blocking};
-use crate::limits;
-use crate::request::Request;
-
-/// The table that the owner accepted, and then each later one under which something new was first
-/// called. Each rate is measured against the first of them in which it is accepted, so no rise hides
-/// behind something new in the request or in the table. No rate of a later table is accepted above the
-/// dearest of its kind in the owner's own, so new things cannot raise each other's limits.
-#[derive(Clone, Debug)]
-pub(crate) struct Accepted {
-    tables: Vec<PriceTable>,
-    /// By a table's place, the only items of it that are accepted. The others are accepted whole.
-    called: BTreeMap<usize, BTreeSet<String>>,
-    /// See [`handed`]. No consent to prices changes it.
-    handed: BTreeSet<String>,
-}
-
-#[derive(Serialize, Deserialize)]
-struct Stored {
-    tables: Vec<Box<RawValue>>,
-    /// Formats 1 and 2 lack it.
-    #[serde(default)]
-    called: BTreeMap<usize, BTreeSet<String>>,
-    #[serde(default)]
-    handed: BTreeSet<String>,
-}
-
-/// Where these are among a call's rates.
-const BASE_FEE: usize = 0;
-const ROUTE: usize = 1;
-
-/// One line of the price table.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
-pub struct Price {
-    /// What it pays for, for a person to read.
-    pub name: String,
-    /// What the provider asks now.
-    pub amount: Money,
-    /// What the owner had accepted, unless the line is new.
-    pub accepted: Option<Money>,
-}
-
-/// The lines of `table`, each beside the first accepted one of its name.
-pub(crate) fn compared(table: &PriceTable, accepted: Option<&Accepted>) -> Vec<Price> {
-    let earlier = accepted.map(Accepted::lines).unwrap_or_default();
-    let line = |(name, amount): (String, Money)| Price {
-        accepted: earlier.get(&name).copied(),
-        name: name.escape_debug().to_string(),
-        amount,
-    };
-    table.rates().into_iter().map(line).collect()
-}
-
-fn is_too_dear(was: Money, now: Money) -> bool {
-    now > most_for(was)
-}
-
-/// The most that is paid where `accepted` was agreed to.
-fn most_for(accepted: Money) -> Money {
-    Money::from_nanos(limits::PRICE_RISE * accepted.nanos()).unwrap_or(Money::MAX)
-}
-
-impl Accepted {
-    pub fn whole(table: &PriceTable) -> Self {
-        Self { tables: vec![table.clone()], called: BTreeMap::new(), handed: BTreeSet::new() }
-    }
-
-    fn covers(&self, place: usize, line: &Line) -> bool {
-        self.called.get(&place).is_none_or(|items| items.contains(&line.item))
-    }
-
-    fn lines(&self) -> HashMap<String, Money> {
-        let tables = self.tables.iter().enumerate().rev();
-        let lines = tables.flat_map(|(place, table)| {
-            table.lines().into_iter().filter(move |(_, line)| self.covers(place, line))
-        });
-        lines.map(|(name, line)| (name, line.amount)).collect()
-    }
-
-    /// Each rate that `table` can charge `request` at.
-    fn rates(&self, table: &PriceTable, request: &Request, quote: &Quote) -> Vec<Rate> {
-        self.rates_or_gaps(table, request, quote).into_iter().flatten().collect()
-    }
-
-    /// The same, in the places that they have in [`PriceTable::rates_for`].
-    fn rates_or_gaps(
-        &self,
-        table: &PriceTable,
-        request: &Request,
-        quote: &Quote,
-    ) -> Vec<Option<Rate>> {
-        let rates_in = |table: &PriceTable, target: &str| {
-            table.rates_for(quote, request.method.as_str(), target, &request.body)
-        };
-        let now = rates_in(table, &request.target);
-        let mut accepted = vec![None; now.len()];
-        for (place, earlier) in self.tables.iter().enumerate() {
-            if now.iter().zip(&accepted).all(|((_, now), was)| now.is_none() || was.is_some()) {
-                break;
-            }
-            let targets = former_targets(request, earlier, table);
-            let asked = Vec::from_iter(targets.iter().map(|target| rates_in(earlier, target)));
-            let lowest = |at: usize| {
-                let lines = asked.iter().filter_map(|rates| rates[at].1.as_ref());
-                lines.filter(|line| self.covers(place, line)).map(|line| line.amount).min()
-            };
-            // Only the table in which a route was accepted knows that it was free.
-            let is_its_first = accepted[ROUTE].is_none() && lowest(ROUTE).is_some();
-            if is_its_first && lowest(BASE_FEE) == Some(Money::ZERO) {
-                accepted[BASE_FEE] = Some(Money::ZERO);
-            }
-            for ((at, was), dearest) in
-                accepted.iter_mut().enumerate().zip(self.tables[0].dearest_for(quote))
-            {
-                *was = was.or(lowest(at).map(|it| if place == 0 { it } else { it.min(dearest) }));
-            }
-        }
-        let rate = |(((name, now), was), dearest): (((String, Option<Line>), _), _)| {
-            let (what, Line { item, amount }) =
-                (format!("the rate `{name}` of {}", request.path()), now?);
-            Some(Rate { what, item, now: amount, was, dearest })
-        };
-        now.into_iter().zip(accepted).zip(self.tables[0].dearest_for(quote)).map(rate).collect()
-    }
-
-    /// Accepts these items of `table` too, unless there is no room for it.
-    fn with(mut self, table: &PriceTable, items: BTreeSet<String>) -> Option<Self> {
-        let known = self.tables.iter().position(|known| known == table);
-        if known.is_none() {
-            self.called.insert(self.tables.len(), BTreeSet::new());
-            self.tables.push(table.clone());
-        }
-        let place = known.unwrap_or(self.tables.len() - 1);
-        self.called.entry(place).and_modify(|called| called.extend(items));
-        (place <= limits::LATER_TABLES).then_some(self)
-    }
-}
-
-struct Rate {
-    what: String,
-    /// Its [`Line::item`] in today's table.
-    item: String,
-    now: Money,
-    /// `None` if it is new.
-    was: Option<Money>,
-    /// The most that the owner has accepted for anything of its kind.
-    dearest: Money,
-}
-
-/// Where the same call of an app may have gone under `earlier`. The proxy adds or drops a `/v1` to
-/// suit the table, so the provider chooses among these.
-fn former_targets(request: &Request, earlier: &PriceTable, table: &PriceTable) -> Vec<String> {
-    let (method, own) = (request.method.as_str(), &request.target);
-    let (path, query) = own.split_at(request.path().len());
-    let others = match path {
-        "/" => vec!["/v1".into(), "/v1/".into()],
-        "/v1" => vec!["/".into()],
-        _ => [format!("/v1{path}")]
-            .into_iter()
-            .chain(path.strip_prefix("/v1").map(Into::into))
-            .collect(),
-    };
-    // Where both were sold and both still are, the app has chosen.
-    let may_have_moved = |other: &String| {
-        earlier.has_route(method, other)
-            && !(earlier.has_route(method, own) && table.has_route(method, other))
-    };
-    let others = others.into_iter().map(|path: String| path + query).filter(may_have_moved);
-    others.chain([own.clone()]).collect()
-}
 
 /// Keeps the file `prices`, and holds calls and fees against it.
 pub(crate) struct Consent {
@@ -212,7 +43,9 @@ impl Consent {
         let lines = compared(&table, before.as_deref().ok());
         let replace = move |stored: Result<Option<Accepted>>| {
             let handed = stored.ok().flatten().map(|it| it.handed).unwrap_or_default();
-            Ok(Some(Accepted { handed, ..Accepted::whole(&table) }))
+            let mut accepted = Accepted::whole(&table);
+            accepted.handed = handed;
+            Ok(Some(accepted))
         };
         match accept {
             true => self.update_accepted(replace).await,
@@ -243,13 +76,7 @@ impl Consent {
             let Some(changed) = change(stored)? else {
                 return Ok(unchanged.expect("a wallet without the file is given one"));
             };
-            let json = |table: &PriceTable| serde_json::from_slice(&table.to_json());
-            let tables =
-                changed.tables.iter().map(json).collect::<Result<_, _>>().expect("it is JSON");
-            let (called, handed) = (changed.called.clone(), changed.handed.clone());
-            let json = serde_json::to_vec(&Stored { tables, called, handed })
-                .expect("its keys are numbers");
-            files.write(Name::Prices, |_| json).map(|_| changed)
+            files.write(Name::Prices, |_| changed.to_json()).map(|_| changed)
         };
         let state = self.home.state.clone();
         let accepted = Arc::new(blocking(move || state.locked(update)).await?);
@@ -265,30 +92,15 @@ impl Consent {
         quote: &Quote,
     ) -> Result<()> {
         self.judge(table, |accepted| async move {
-            if accepted.tables[0] == **table {
-                return Ok(());
-            }
-            let (rates, price) = (accepted.rates(table, request, quote), quote.price);
-            let rises = rates.iter().filter_map(|Rate { what, was, now, .. }| {
-                Some((what, was.filter(|was| was < now)?, *now))
-            });
-            if let Some((what, was, now)) = rises.clone().find(|it| is_too_dear(it.1, it.2)) {
-                return Err(Error::PriceRise { what: what.clone(), was, now });
-            }
-            if rates[ROUTE].was.is_none() {
-                self.check_if_sent_on(request, price)?;
-            }
-            if let Some(new) = rates.iter().find(|it| it.was.is_none() && is_too_dear(it.dearest, it.now)) {
-                let what = format!("{} is new, and with it the dearest of its kind", new.what);
-                return Err(Error::PriceRise { what, was: new.dearest, now: new.now });
-            }
-            if self.accept_what_is_new(table, &rates, price).await? {
+            let Passed { new, rise } = accepted.check_call(table, request, quote, &self.sent_on)?;
+            let price = quote.price;
+            if self.accept_what_is_new(table, new, price).await? {
                 let path = request.path();
                 self.home.mention(format!(
                     "accepting the prices of a new kind of call to {path}. This one costs up to {price}"
                 ));
             }
-            if let Some((what, was, now)) = rises.clone().next() {
+            if let Some((what, was, now)) = rise {
                 self.home.mention(format!(
                     "paying more than you accepted: {what} has risen from {was} to {now}"
                 ));
@@ -305,38 +117,7 @@ impl Consent {
         request: &Request,
         asked: &quoted::Rates<'_>,
     ) -> Result<bool> {
-        let (accepted, quote) = (self.accepted(table).await?, request.quote(table)?);
-        let rates = accepted
-            .rates_or_gaps(table, request, &quote)
-            .into_iter()
-            .map(|rate| rate.map(|it| (it.was.unwrap_or_default(), it.now)).unwrap_or_default());
-        let rates = Vec::from_iter(rates);
-        let fits = |amount: &dyn Fn(usize, Money, Money) -> Money| {
-            let amounts = rates.iter().enumerate().map(|(at, (was, now))| amount(at, *was, *now));
-            quoted::are_within(asked, &quote.rates_at(&request.body, amounts))
-        };
-        // A gateway names only the sum of a batch's methods, so all of a rise may be any one method's.
-        let first_method = quote.rates().len();
-        let fits_one_method = |method| {
-            fits(&|at, was, now| {
-                if at < first_method || at == method { most_for(was) } else { now }
-            })
-        };
-        Ok(match rates.len() > first_method {
-            true => fits(&|_, was, _| was) || (first_method..rates.len()).all(fits_one_method),
-            false => fits(&|_, was, _| most_for(was)),
-        })
-    }
-
-    /// A new route counts as accepted because the owner chose to call it, and a redirect is no choice.
-    fn check_if_sent_on(&self, request: &Request, now: Money) -> Result<()> {
-        match self.sent_on.price_before(request) {
-            Some(was) if is_too_dear(was, now) => {
-                let what = "the price of a call that the provider may have sent to a new route";
-                Err(Error::PriceRise { what: what.into(), was, now })
-            }
-            _ => Ok(()),
-        }
+        self.accepted(table).await?.allows(table, request, asked)
     }
 
     /// A new route's first call sets its accepted price even if that is nothing.
@@ -346,19 +127,18 @@ impl Consent {
         request: &Request,
         quote: &Quote,
     ) -> Result<bool> {
-        let rates = self.accepted(table).await?.rates(table, request, quote);
-        self.accept_what_is_new(table, &rates, quote.price).await
+        let new = self.accepted(table).await?.new_items(table, request, quote);
+        self.accept_what_is_new(table, new, quote.price).await
     }
 
-    /// Returns whether any of a call's `rates` was new.
+    /// Returns whether a call had any new `items`.
     async fn accept_what_is_new(
         &self,
         table: &Arc<PriceTable>,
-        rates: &[Rate],
+        items: BTreeSet<String>,
         price: Money,
     ) -> Result<bool> {
-        let new = rates.iter().filter(|rate| rate.was.is_none());
-        let (items, table) = (BTreeSet::from_iter(new.map(|it| it.item.clone())), table.clone());
+        let table = table.clone();
         if items.is_empty() {
             return Ok(false);
         }
@@ -372,8 +152,7 @@ impl Consent {
         self.update_accepted(add).await.map(|_| true)
     }
 
-    /// Refuses a built-in call whose fee has more than doubled. Credit would expire without a renewal, and cannot be renewed
-    /// under an abandoned spend or in half a merge, or in a generation that has ended. So those go on for longer.
+    /// Refuses a built-in call whose fee has more than doubled.
     pub async fn check_fee(
         &self,
         table: &Arc<PriceTable>,
@@ -381,22 +160,10 @@ impl Consent {
         step: Step,
         draft: &Draft,
     ) -> Result<()> {
-        let keeps_credit_alive =
-            matches!(draft.purpose, Purpose::Renew | Purpose::Cancel | Purpose::Cross)
-                || matches!(step, Step::Merge(_))
-                || draft.named < draft.epoch;
-        if keeps_credit_alive && fee.nanos() <= limits::RENEWAL_FEE {
+        if needs_no_consent(fee, step, draft) {
             return Ok(());
         }
-        self.judge(table, |accepted| async move {
-            match accepted.tables[0].base_fee() {
-                was if is_too_dear(was, fee) => {
-                    Err(Error::PriceRise { what: "the base fee".into(), was, now: fee })
-                }
-                _ => Ok(()),
-            }
-        })
-        .await
+        self.judge(table, |accepted| async move { accepted.check_fee(fee) }).await
     }
 
     /// Before refusing, reads the file again: another process may have just accepted the prices.
@@ -420,8 +187,5 @@ fn stored(files: &Files) -> Result<Option<Accepted>> {
         None | Some(Err(Error::Foreign(_))) => return Ok(None),
         Some(contents) => contents?,
     };
-    let Stored { tables, called, handed } = files.parse(name, &contents)?;
-    let tables = tables.iter().map(|json| PriceTable::from_json(json.get().as_bytes()));
-    let tables: Vec<_> = tables.collect::<Result<_, _>>().map_err(|it| files.damaged(name, it))?;
-    Ok((!tables.is_empty()).then_some(Accepted { tables, called, handed }))
+    files.parse::<Stored>(name, &contents)?.open().map_err(|cause| files.damaged(name, cause))
 }

@@ -5,16 +5,16 @@ use std::path::Path;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use quietmeter_wallet_core::error::Result;
+use quietmeter_wallet_core::options::Options;
 
 use crate::disk::files::Files;
 use crate::disk::identity::Identity;
 use crate::disk::leases::Leases;
 use crate::disk::state_file::StateFile;
-use crate::error::Result;
 use crate::generations::notices::Known;
 use crate::limits;
 use crate::net::gateways::Gateways;
-use crate::wallet::Options;
 
 /// Clones share everything.
 #[derive(Clone)]

@@ -19,15 +19,11 @@
 //! Any future here may be dropped, and the process killed, at any moment without losing money.
 //! `docs/wallet.md` is the manual.
 
-mod canonical;
 pub mod cli;
 mod clock;
 mod consent;
-mod core;
 mod disk;
-mod error;
 mod generations;
-mod history;
 mod home;
 mod ledger;
 pub mod limits;
@@ -35,9 +31,6 @@ mod net;
 mod pay;
 mod prices;
 mod read_ahead;
-mod request;
-mod rpc;
-mod salts;
 mod serve;
 mod setup;
 mod turns;
@@ -53,21 +46,15 @@ pub use quietmeter_protocol::{
     Checkout, DeploymentId, DepositCode, Dollars, Epoch, Money, Payee, Provider, RefundTicket,
     Relay, Spend, Voucher,
 };
+pub use quietmeter_wallet_core::consent::Price;
+pub use quietmeter_wallet_core::error::{Error, Shortfall};
+pub use quietmeter_wallet_core::lanes::Purpose;
+pub use quietmeter_wallet_core::options::Options;
+pub use quietmeter_wallet_core::stored::history::{Entry, Event};
 
-pub use crate::core::lanes::Purpose;
-pub use consent::Price;
-pub use error::{Error, Shortfall};
-pub use history::{Entry, Event};
 pub use net::relays::{RelayInUse, Status};
 pub use net::route::Setup;
 pub use pay::answer::{Answer, Receipt};
 pub use pay::withdraw::WhichPayout;
-pub use request::Request;
 pub use serve::{Access, Proxy};
-pub use wallet::{Balance, Options, Quote, Reclaim, Wallet};
-
-#[cfg(test)]
-fn seeded() -> proptest::test_runner::Config {
-    let rng_seed = proptest::test_runner::RngSeed::Fixed(1);
-    proptest::test_runner::Config { rng_seed, failure_persistence: None, ..Default::default() }
-}
+pub use wallet::{Balance, Quote, Reclaim, Request, Wallet};

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-pub use crate::core::limits::*;
+pub use quietmeter_wallet_core::limits::*;
 
 /// The proofs, for slips and for vouchers, after which a withdrawal gives up.
 pub const PROOFS_PER_PAYOUT: usize = 16;
@@ -11,8 +11,6 @@ pub const PROOFS_PER_PAYOUT: usize = 16;
 pub const QUEUE_TIME: Duration = Duration::from_secs(540);
 /// How long a waiting call lets cheaper ones that came later go first.
 pub const OVERTAKING_TIME: Duration = Duration::from_secs(5);
-/// Calls that may wait for money at once.
-pub const QUEUE: usize = 1024;
 /// How often the owner is told that calls are waiting.
 pub const QUEUE_NEWS: Duration = Duration::from_secs(10);
 /// How often the owner is told how much has yet to move to a new refund key.
@@ -51,7 +49,6 @@ pub const CATCH_UP_PACE: Duration = Duration::from_millis(5);
 
 /// How long one process may hold the wallet's lock before the owner is told, and before others give up.
 pub const LOCK_NEWS: Duration = Duration::from_secs(2);
-pub const LOCK_TIME: Duration = Duration::from_secs(20);
 /// The least time between two tries for that lock.
 pub const LOCK_POLL: Duration = Duration::from_micros(250);
 /// The largest file in which `repair` looks for one bad byte.
@@ -110,9 +107,6 @@ pub const SPARE_THREADS: usize = 8;
 /// History entries kept in the state file before they move to the history file.
 pub const RECENT_HISTORY: usize = 32;
 
-pub const REQUEST_BYTES: usize = 32 << 20;
-/// Of a request's path and the headers that are sent. No gateway takes more.
-pub const HEAD_BYTES: usize = 16 << 10;
 /// The deployment, the price table, the heads, or a free route's reply.
 pub const DOCUMENT_BYTES: usize = 16 << 20;
 pub const REFUSAL_BYTES: usize = 64 << 10;
@@ -122,9 +116,6 @@ pub const RECEIPTS: usize = 1024;
 pub const RECEIPT_TIME: Duration = Duration::from_secs(2);
 /// How long it reads on after its last reply on a connection.
 pub const LINGER_TIME: Duration = Duration::from_secs(10);
-/// What the proxy holds of a whole reply, so that its head can give the cost, or an error if it is cut.
-/// It also reads this far ahead of an app.
-pub const HELD_REPLY_BYTES: usize = 16 << 20;
 /// How long it holds one that is still arriving. Some apps give up after 5 s of silence.
 pub const HELD_REPLY_TIME: Duration = Duration::from_secs(3);
 /// A whole reply of less than this is held until its refund ticket has come, however late that is.
@@ -135,8 +126,6 @@ pub const LOW_SHARE: u64 = 10;
 pub const LOW_RESERVES: u64 = 3;
 /// With fewer deposits than this in the whole tree, the owner is warned.
 pub const FEW_DEPOSITS: u64 = 100;
-/// The longest name of a model that the history keeps.
-pub const MODEL_BYTES: usize = 200;
 /// The shortest token that apps may be asked for.
 pub const TOKEN_BYTES: usize = 16;
 /// How long the proxy keeps a connection on which no request comes.
@@ -145,25 +134,8 @@ pub const KEEP_ALIVE: Duration = Duration::from_secs(300);
 pub const DRAIN_TIME: Duration = Duration::from_secs(60);
 /// Notes that are given once each, such as the names of removed fields.
 pub const MENTIONS: usize = 64;
-/// A JSON-RPC reply, which is held whole so that its ids can be put back.
-pub const RPC_REPLY_BYTES: usize = 256 << 20;
-/// The newest JSON-RPC calls, which an app can still cancel by their ids.
-pub const RPC_CALLS: usize = 2 * CONNECTIONS;
 
-/// A price may rise to this many times what the owner accepted before it is refused.
-pub const PRICE_RISE: u64 = 2;
-/// A renewal pays a base fee of up to this many nano-dollars whatever was accepted, or credit would expire.
-pub const RENEWAL_FEE: u64 = 10_000_000;
 /// Risen prices that one note names.
 pub const NAMED_RISES: usize = 4;
-/// Price tables kept besides the accepted one, each the first to price some call.
-pub const LATER_TABLES: usize = 64;
-/// Places that replies have sent an app to, before any place may be one.
-pub const NAMED_PLACES: usize = 256;
 /// Names of reply headers that are remembered. A further one is withheld from the app.
 pub const HANDED_HEADERS: usize = 1024;
-/// How long a conversation with a model keeps its cache salt without a turn.
-pub const TURN_MEMORY: Duration = Duration::from_secs(3600);
-/// The newest turns that are remembered for that, and the choices of each.
-pub const TURNS: usize = CONNECTIONS;
-pub const TURN_CHOICES: u64 = 4;

@@ -8,11 +8,12 @@ use parking_lot::Mutex;
 use quietmeter_meter::PriceTable;
 use quietmeter_protocol::api::{PRICES_PATH, SIGNED_PRICES_PATH};
 use quietmeter_seal::verify_prices;
+use quietmeter_wallet_core::consent::{Accepted, Price, compared};
+use quietmeter_wallet_core::error::Result;
+use quietmeter_wallet_core::{Millis, elapsed};
 
 use crate::clock::now;
-use crate::consent::{Accepted, Consent, Price, compared};
-use crate::core::{Millis, elapsed};
-use crate::error::Result;
+use crate::consent::Consent;
 use crate::home::Home;
 use crate::limits;
 use crate::net::round::Miss;

@@ -4,20 +4,20 @@ use std::path::Path;
 
 use quietmeter_credit::WalletSecret;
 use quietmeter_scheme::PublicKeys;
+use quietmeter_wallet_core::deposits::Mark;
+use quietmeter_wallet_core::error::{Error, Result};
+use quietmeter_wallet_core::heads::to_hex;
+use quietmeter_wallet_core::options::Options;
+use quietmeter_wallet_core::stored::State;
 
-use crate::core::deposits::Mark;
-use crate::core::heads::to_hex;
 use crate::disk::files::{Files, Name};
 use crate::disk::identity::Identity;
 use crate::disk::lock::Lock;
-use crate::disk::state::State;
 use crate::disk::state_file::{self, Saved};
-use crate::error::{Error, Result};
 use crate::home::blocking;
 use crate::ledger::heads;
 use crate::net::introduce::Introduction;
 use crate::net::route::Setup;
-use crate::wallet::Options;
 
 /// Writes the files of a new wallet in `dir`.
 pub(crate) async fn create(dir: &Path, setup: &Setup, options: &Options) -> Result<()> {

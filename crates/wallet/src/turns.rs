@@ -2,9 +2,8 @@
 
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use quietmeter_wallet_core::error::{Error, Result};
 use tokio::sync::Mutex;
-
-use crate::error::{Error, Result};
 
 /// A lock whose waiters share the failure of whoever was ahead. In an outage each of them would
 /// otherwise sit out the same timeouts, one after another.

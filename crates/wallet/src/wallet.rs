@@ -1,68 +1,64 @@
 //! The wallet as programs see it.
 
 use std::convert::Infallible;
-use std::fmt;
 use std::ops::{Deref, RangeInclusive};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use http::Method;
+use bytes::Bytes;
+use http::{HeaderMap, Method};
 use quietmeter_meter::{Api, Kind, PriceTable};
 use quietmeter_protocol::api::Code;
 use quietmeter_protocol::{
     DeploymentId, DepositCode, Dollars, Epoch, Money, Provider, Spend, Statement,
 };
+use quietmeter_wallet_core::consent::Price;
+use quietmeter_wallet_core::deposits::Rescan;
+use quietmeter_wallet_core::error::{Error, Result};
+use quietmeter_wallet_core::lanes::{Lanes, Plan, Purpose, Scene, Withdrawal};
+use quietmeter_wallet_core::options::Options;
+use quietmeter_wallet_core::request::conversations::{Conversations, Listener};
+use quietmeter_wallet_core::request::rpc;
+use quietmeter_wallet_core::request::{self, ReplyFilter};
+use quietmeter_wallet_core::stored::State;
+use quietmeter_wallet_core::stored::history::Entry;
 use serde::Serialize;
 use tokio::time::{sleep, timeout};
 use tokio_util::task::TaskTracker;
 
 use crate::clock::{now, wall};
-use crate::consent::Price;
-use crate::core::deposits::Rescan;
-use crate::core::lanes::{Lanes, Plan, Purpose, Scene, Withdrawal};
+use crate::disk::history;
 use crate::disk::identity::Identity;
-use crate::disk::state::State;
-use crate::error::{Error, Result};
 use crate::generations::crossing::Crossing;
-use crate::history::Entry;
 use crate::home::{Home, blocking};
 use crate::ledger::Ledger;
 use crate::limits;
 use crate::net::relays::Status;
 use crate::net::route::Setup;
 use crate::pay::answer::Answer;
-use crate::pay::once::Caller;
+use crate::pay::once::{Caller, Guest};
 use crate::pay::proofs::Proofs;
 use crate::pay::{background, call, caps, free, jobs};
 use crate::prices::Prices;
-use crate::request::conversations::{Conversations, Listener};
-use crate::request::{ReplyFilter, Request};
-use crate::rpc;
 use crate::warnings::Warnings;
 
-type Progress = Arc<dyn Fn(&str) + Send + Sync>;
+/// What to ask of a deployment.
+#[derive(Clone, Debug)]
+pub struct Request(pub(crate) request::Request);
 
-/// The owner's choices, which last as long as the [`Wallet`] value.
-#[derive(Clone, Default)]
-pub struct Options {
-    /// Calls may overlap, so pay a base fee now and then to keep money free for the next one.
-    /// Without this, the wallet starts doing so when it sees a call wait.
-    pub parallel: bool,
-    /// The most that one call may be charged.
-    pub max_call: Option<Money>,
-    /// No call is made that could take the charges of a day in UTC above this.
-    pub max_day: Option<Money>,
-    /// Fields of a model request to send besides those that the wallet knows to be harmless.
-    pub allow_fields: Vec<String>,
-    /// Headers to let through on routes that list them, though they can tag a caller.
-    pub allow_headers: Vec<String>,
-    /// Removes the fields that the wallet does not know, in place of refusing their request.
-    pub drop_unknown_fields: bool,
-    /// Gives all calls one prompt cache, in place of one for each conversation. The provider can link them.
-    pub share_cache: bool,
-    /// Hears about slow work and about anything odd, a sentence at a time.
-    pub progress: Option<Progress>,
+impl Request {
+    /// A `POST` of JSON. `target` is the path with its query.
+    pub fn post(target: &str, body: impl Into<Bytes>) -> Result<Self> {
+        request::Request::post(target, body).map(Self)
+    }
+
+    /// Of `headers`, only `Content-Type`, `anthropic-version`, `anthropic-beta` and those that the
+    /// route lists are sent.
+    /// A body that `Content-Encoding` calls `gzip` or `deflate` is decoded, and any other refused.
+    pub fn new(method: Method, target: &str, headers: &HeaderMap, body: Bytes) -> Result<Self> {
+        request::Request::new(method, target, headers, body).map(Self)
+    }
 }
 
 /// Amounts are nano-dollars. All but `out_of_reach` add up, with the charges, to the deposits.
@@ -154,18 +150,6 @@ impl Reclaim {
     }
 }
 
-impl Options {
-    pub(crate) fn allows_header(&self, name: &str) -> bool {
-        self.allow_headers.iter().any(|allowed| allowed.eq_ignore_ascii_case(name))
-    }
-
-    pub(crate) fn say(&self, news: impl fmt::Display) {
-        if let Some(progress) = &self.progress {
-            progress(&news.to_string());
-        }
-    }
-}
-
 impl Wallet {
     /// [`Self::init_with`] the default options.
     pub async fn init(dir: &Path, setup: Setup) -> Result<Self> {
@@ -232,7 +216,7 @@ impl Wallet {
     /// A request to a model first loses the fields that could identify its sender, and is refused
     /// if it has one that the wallet does not know. JSON-RPC calls travel under other ids (P2).
     pub async fn call(&self, request: &Request) -> Result<Answer> {
-        Ok(self.begin_call(request).await?.read_ahead())
+        Ok(self.begin_call(&request.0, None).await?.read_ahead())
     }
 
     /// Waits up to [`limits::STOP_TIME`] for gateways to hear of the calls and answers that were dropped.
@@ -243,7 +227,11 @@ impl Wallet {
     }
 
     /// [`Self::call`] for a caller that reads ahead by itself.
-    pub(crate) async fn begin_call(&self, request: &Request) -> Result<Answer> {
+    pub(crate) async fn begin_call(
+        &self,
+        request: &request::Request,
+        guest: Option<&Guest>,
+    ) -> Result<Answer> {
         let prices = call::get_ready(self).await?;
         let mut request = request.with_plain_headers();
         let is_head = request.method == Method::HEAD;
@@ -264,8 +252,8 @@ impl Wallet {
             Kind::Free => _ = self.prices.consent.accept_as_free(&prices, &request, &quote).await,
             _ => self.warnings.about_the_crowd(&self.home).await?,
         }
-        let caller = |request: &Request| Caller {
-            guest: request.guest.clone(),
+        let caller = |request: &request::Request| Caller {
+            guest: guest.cloned(),
             digest: request.digest(&self.home.identity.id),
         };
         let mut answer = match kind {
@@ -305,9 +293,9 @@ impl Wallet {
     /// A request with a salt for the backend's prompt cache, if it needs one.
     async fn salted(
         &self,
-        request: &Request,
+        request: &request::Request,
         prices: &PriceTable,
-    ) -> Result<(Request, Option<Listener>)> {
+    ) -> Result<(request::Request, Option<Listener>)> {
         let isolation = request.quote(prices)?.isolation;
         if isolation.is_shared() {
             let (model, path) = (request.model().unwrap_or_default(), request.path());
@@ -331,7 +319,7 @@ impl Wallet {
     /// What [`Self::call`] would reserve for `request`. It needs no funds, and fetches only the prices.
     pub async fn quote(&self, request: &Request) -> Result<Quote> {
         let (prices, request) =
-            (self.prices.get(limits::PRICE_AGE).await?, request.with_plain_headers());
+            (self.prices.get(limits::PRICE_AGE).await?, request.0.with_plain_headers());
         let kind = request.quote(&prices)?.kind;
         // Removing fields and white space shortens the prompt's bound.
         let price =
@@ -343,7 +331,7 @@ impl Wallet {
     /// A spend that pays for exactly `request`, for someone else to send within ten minutes. It
     /// covers each of its headers that the route lists.
     pub async fn sign(&self, request: &Request) -> Result<Spend> {
-        let prices = call::get_ready(self).await?;
+        let (prices, request) = (call::get_ready(self).await?, &request.0);
         if request.quote(&prices)?.kind == Kind::Free {
             return Err(Error::FreeRoute);
         }
@@ -586,7 +574,7 @@ impl Wallet {
     /// Every deposit, charge and fee, oldest first.
     pub async fn history(&self) -> Result<Vec<Entry>> {
         let files = self.home.files.clone();
-        self.home.state.look(move |state| state.history.entries(&files)).await
+        self.home.state.look(move |state| history::entries(&state.history, &files)).await
     }
 
     /// Counts the credit that is out of reach as expired. A newer state can still be put back later.

@@ -5,8 +5,8 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::Mutex;
 use quietmeter_protocol::{Dollars, Money};
+use quietmeter_wallet_core::error::Result;
 
-use crate::error::Result;
 use crate::home::Home;
 use crate::limits;
 

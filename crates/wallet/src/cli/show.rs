@@ -3,9 +3,9 @@
 use std::time::{Duration, UNIX_EPOCH};
 
 use quietmeter_protocol::{Deployment, Dollars, Payee, Provider};
+use quietmeter_wallet_core::error::explain_expiry;
 
 use super::{print, say};
-use crate::error::explain_expiry;
 use crate::{Balance, Entry, Event, Price, Reclaim, Status, Wallet};
 
 const SPOT_CHECK: &str = "a spot check found no other copy of this wallet at work. If you restored \

@@ -6,11 +6,12 @@ use std::sync::Arc;
 use http::HeaderMap;
 use quietmeter_meter::PriceTable;
 use quietmeter_meter::dialect::headers::is_judged_by_value;
+use quietmeter_wallet_core::consent::Accepted;
+use quietmeter_wallet_core::error::Result;
+use quietmeter_wallet_core::request::Request;
 
-use super::{Accepted, Consent};
-use crate::error::Result;
+use super::Consent;
 use crate::limits;
-use crate::request::Request;
 
 impl Consent {
     /// `request` without the headers of those names, unless the owner allows them.

@@ -6,11 +6,10 @@ use std::path::{Path, PathBuf};
 
 use quietmeter_files::{Draft, make_private_dir, resolve, restrict};
 use quietmeter_protocol::{Generation, Statement};
+use quietmeter_wallet_core::error::{Error, Result};
+use quietmeter_wallet_core::stored::envelope::{self, Contents, Flaw, Owner};
 use serde::de::DeserializeOwned;
 use zeroize::Zeroizing;
-
-use crate::disk::envelope::{self, Contents, Flaw, Owner};
-use crate::error::{Error, Result};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Name {

@@ -3,17 +3,17 @@
 use quietmeter_credit::{State, TicketId, WalletSecret};
 use quietmeter_protocol::{Commitment, Deployment, DeploymentId, Epoch, RefundTicket, Schedule};
 use quietmeter_scheme::{Checker, PublicKeys};
+use quietmeter_wallet_core::deposits::{Code, Mark};
+use quietmeter_wallet_core::error::{Error, Result};
+use quietmeter_wallet_core::options::Options;
+use quietmeter_wallet_core::salts;
+use quietmeter_wallet_core::stored::envelope::{Contents, Owner};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use zeroize::Zeroizing;
 
-use crate::core::deposits::{Code, Mark};
-use crate::disk::envelope::{Contents, Owner};
 use crate::disk::files::{Files, Name};
-use crate::error::{Error, Result};
 use crate::net::route::Route;
-use crate::salts;
-use crate::wallet::Options;
 
 /// All of the file `wallet` but the secret.
 #[derive(PartialEq, Serialize, Deserialize)]
@@ -202,7 +202,7 @@ impl Identity {
         key.check(ticket).map_err(|_| Error::BadTicket("its signature is wrong"))?;
         let state = self.secret.open(spent, refund.salt, refund.state);
         let state = state.ok_or(Error::BadTicket("its state is not this wallet's"))?;
-        match salts::belies(&self.secret, spent, (refund.salt, refund.epoch), &state) {
+        match salts::spend::belies(&self.secret, spent, (refund.salt, refund.epoch), &state) {
             true => Err(Error::BadTicket("its state or its epoch has been altered")),
             false => Ok(state),
         }

@@ -10,16 +10,16 @@ use std::time::{Duration, SystemTime};
 
 use parking_lot::Mutex;
 use quietmeter_protocol::Money;
+use quietmeter_wallet_core::error::{Error, Result};
+use quietmeter_wallet_core::forecast::{Expected, Forecast, Use};
+use quietmeter_wallet_core::lanes::{Busy, LaneId};
+use quietmeter_wallet_core::{Millis, elapsed};
 use tokio::sync::{Notify, watch};
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
 use crate::clock::now;
-use crate::core::forecast::{Expected, Forecast, Use};
-use crate::core::lanes::{Busy, LaneId};
-use crate::core::{Millis, elapsed};
 use crate::disk::files::{Files, failed, open_private};
-use crate::error::{Error, Result};
 use crate::limits;
 
 pub(crate) struct Leases {

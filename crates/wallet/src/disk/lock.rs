@@ -4,12 +4,13 @@ use std::fs::{File, TryLockError};
 use std::path::PathBuf;
 use std::time::Instant;
 
+use quietmeter_wallet_core::error::{Error, Result};
+use quietmeter_wallet_core::options::Options;
+
 use crate::clock::now;
 use crate::disk::files::{Files, failed, open_private};
-use crate::error::{Error, Result};
 use crate::limits;
 use crate::unix::FileExt;
-use crate::wallet::Options;
 
 /// A process id and a time, each in 20 digits, which whoever takes the lock writes in its file.
 type Stamp = [u8; 41];

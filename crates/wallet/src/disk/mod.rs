@@ -1,8 +1,7 @@
 //! The wallet's directory: its files, their formats, and the locks that processes share it by.
 
-pub mod copies;
-pub mod envelope;
 pub mod files;
+pub mod history;
 pub mod identity;
 pub mod leases;
 pub mod lock;
@@ -11,5 +10,4 @@ pub mod old_calls;
 pub mod old_formats;
 pub mod repair;
 pub mod rolls;
-pub mod state;
 pub mod state_file;

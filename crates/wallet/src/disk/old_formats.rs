@@ -5,9 +5,9 @@ use std::path::{Path, PathBuf};
 
 use quietmeter_credit::TicketId;
 use quietmeter_protocol::{DepositCode, Money};
+use quietmeter_wallet_core::lanes::{Purpose, Step, lane_of};
 use tempfile::TempDir;
 
-use crate::core::lanes::{Purpose, Step, lane_of};
 use crate::pay::jobs::scene;
 use crate::{Error, Event, Wallet};
 

@@ -4,19 +4,23 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use quietmeter_protocol::{Notices, Schedule, Statement};
+use quietmeter_wallet_core::deposits::Rescan;
+use quietmeter_wallet_core::error::{Error, Result};
+use quietmeter_wallet_core::options::Options;
+use quietmeter_wallet_core::stored::State;
+use quietmeter_wallet_core::stored::{copies, envelope};
+use rayon::prelude::*;
+use zeroize::Zeroizing;
 
-use crate::core::deposits::Rescan;
 use crate::disk::files::{Files, Name, failed};
+use crate::disk::history;
 use crate::disk::identity::Identity;
 use crate::disk::lock::Lock;
-use crate::disk::state::State;
 use crate::disk::state_file::{self, Saved};
-use crate::disk::{copies, envelope};
-use crate::error::{Error, Result};
 use crate::home::{Home, blocking};
 use crate::ledger::Ledger;
+use crate::limits;
 use crate::net::introduce::checked_proving_key;
-use crate::wallet::Options;
 
 /// Returns what it did, a phrase for each thing.
 pub(crate) async fn repair(dir: &Path, options: Options) -> Result<Vec<String>> {
@@ -38,9 +42,11 @@ pub(crate) async fn repair(dir: &Path, options: Options) -> Result<Vec<String>> 
         home.state.locked(|| files.write(Name::ProvingKey, |_| key))?;
         done.push("fetched the proving key again".into());
     }
-    if let Err(Error::Damaged { .. }) = home.state.read(|state| state.history.entries(files)) {
+    if let Err(Error::Damaged { .. }) =
+        home.state.read(|state| history::entries(&state.history, files))
+    {
         let files = files.clone();
-        let start = move |state: &mut State| state.history.start_again(&files);
+        let start = move |state: &mut State| history::start_again(&mut state.history, &files);
         done.push(format!("started a new history{}", and_kept(home.state.change(start).await?)));
     }
     let halted = home.state.snapshot().await?;
@@ -121,7 +127,7 @@ fn other_copies(home: &Home) -> Result<Vec<(PathBuf, State)>> {
         let mended = |bytes: &[u8]| {
             envelope::unwrap(kind, bytes).err()?;
             home.options.say("looking for a single bad byte in a damaged state");
-            envelope::mend(kind, bytes)
+            mend(kind, bytes)
         };
         // Release 0.2.0 moved a damaged state to the last of these, and began again from nothing.
         let damaged = [&current[..], &[files.beside(Name::State, "damaged")]].concat();
@@ -152,7 +158,7 @@ fn held_by_another(files: &Files, present: &Result<State>) -> Option<u64> {
 fn repair_secret(files: &Files, options: &Options) -> Result<Option<String>> {
     let Err(Error::Damaged { path, cause, .. }) = Identity::load(files) else { return Ok(None) };
     let remains = files.bytes(Name::Wallet, &files.open(Name::Wallet)?).unwrap_or_default();
-    let mended = || Identity::parse(files, &envelope::mend(Name::Wallet.kind(), &remains)?).ok();
+    let mended = || Identity::parse(files, &mend(Name::Wallet.kind(), &remains)?).ok();
     let Some(identity) = Identity::salvage(files, &remains).or_else(mended) else {
         let remedy = "The secret cannot be made out in it, so the money is out of reach until you \
             put back a copy of this file, from a backup of any age. Keep the other files";
@@ -167,4 +173,55 @@ fn repair_secret(files: &Files, options: &Options) -> Result<Option<String>> {
 
 fn and_kept(kept: Option<PathBuf>) -> String {
     kept.map(|path| format!(", and kept the old file as {}", path.display())).unwrap_or_default()
+}
+
+/// Puts right a file of text in which one byte has gone bad, by trying each change until the checksum
+/// fits. The work grows with the square of the file's length.
+fn mend(kind: &str, bytes: &[u8]) -> Option<envelope::Contents> {
+    if bytes.len() > limits::MENDED_BYTES {
+        return None;
+    }
+    let search = |guesses: &(dyn Fn(u8) -> Vec<u8> + Sync)| {
+        (0..bytes.len()).into_par_iter().find_map_any(|at| {
+            let mut changed = Zeroizing::new(bytes.to_vec());
+            guesses(bytes[at]).into_iter().find_map(|guess| {
+                changed[at] = guess;
+                envelope::unwrap_exactly(kind, &changed).ok()
+            })
+        })
+    };
+    search(&|byte| (0..8).map(|bit| byte ^ 1 << bit).collect())
+        .or_else(|| search(&|_| (b' '..=b'~').chain([b'\n']).collect()))
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+    use proptest::sample::Index;
+    use proptest::test_runner::RngSeed;
+
+    use super::envelope::{Contents, Owner, VERSION, unwrap, wrap};
+    use super::mend;
+
+    proptest! {
+        #![proptest_config(ProptestConfig {
+            rng_seed: RngSeed::Fixed(1),
+            failure_persistence: None,
+            ..Default::default()
+        })]
+
+        #[test]
+        fn one_bad_byte_is_never_believed_and_always_mended(
+            body in "[!-~]{1,60}",
+            at: Index,
+            byte: u8,
+        ) {
+            let (owner, body) = (Owner("0123".into()), body.into_bytes());
+            let mut file = wrap("state", &owner, &body).to_vec();
+            let contents = Contents { owner: Some(owner), version: VERSION, body: body.into() };
+            *at.get_mut(&mut file) = byte;
+            let read = unwrap("state", &file).ok().or_else(|| mend("state", &file));
+            prop_assert_eq!(read, Some(contents));
+        }
+    }
 }

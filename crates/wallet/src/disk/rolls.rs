@@ -12,13 +12,13 @@ use std::path::PathBuf;
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
+use quietmeter_wallet_core::error::Result;
+use quietmeter_wallet_core::once::{Input, Once, ProxyId, Roll};
 use rustix::fs::{FlockOperation, fcntl_lock};
 use rustix::io::Errno;
 
 use super::files::{Files, failed, open_private};
 use crate::clock::now;
-use crate::core::once::{Input, Once, ProxyId, Roll};
-use crate::error::Result;
 use crate::unix::FileExt;
 
 const PREFIX: &str = "proxy-";

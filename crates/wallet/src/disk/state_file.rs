@@ -7,23 +7,24 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use quietmeter_credit::WalletSecret;
 use quietmeter_protocol::Epoch;
+use quietmeter_wallet_core::deposits::{Mark, Rescan};
+use quietmeter_wallet_core::error::{Error, Result};
+use quietmeter_wallet_core::lanes::Lanes;
+use quietmeter_wallet_core::options::Options;
+use quietmeter_wallet_core::stored::State;
+use quietmeter_wallet_core::stored::copies;
+use quietmeter_wallet_core::stored::envelope::Contents;
+use quietmeter_wallet_core::stored::reading::Reading;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
-use crate::clock::Reading;
-use crate::clock::now;
-use crate::core::deposits::{Mark, Rescan};
-use crate::core::lanes::Lanes;
-use crate::disk::copies;
-use crate::disk::envelope::Contents;
+use crate::clock::reading;
 use crate::disk::files::{Files, Name, failed};
+use crate::disk::history;
 use crate::disk::identity::Identity;
 use crate::disk::lock::Lock;
 use crate::disk::old_calls;
-use crate::disk::state::State;
-use crate::error::{Error, Result};
 use crate::unix::{FileId, Version};
-use crate::wallet::Options;
 
 /// The contents of a state file.
 #[derive(Serialize, Deserialize)]
@@ -39,27 +40,16 @@ impl Saved {
     /// Its times are carried over to this run of the machine.
     pub fn parse(files: &Files, name: Name, contents: &Contents) -> Result<Self> {
         let mut saved: Self = files.parse(name, contents)?;
-        let (present, state) = (Reading::take(), &mut saved.state);
-        let then = saved.clock.clone().unwrap_or_else(|| {
-            state.history.upgrade_from_format_1();
-            present.of_dates()
-        });
-        if contents.version < 4 {
-            state.lanes.inherit();
-        }
-        if contents.version == 3 {
-            let old: old_calls::Saved = files.parse(name, contents)?;
-            state.once = old.upgrade(files, &state.lanes);
-        }
-        state.lanes.retime(|time| present.carry(&then, time), now());
-        state.history.retime(|time| present.carry(&then, time), now());
+        let calls =
+            (contents.version == 3).then(|| old_calls::read(files, name, contents)).transpose()?;
+        saved.state.upgrade(contents.version, calls, saved.clock.clone(), &reading());
         Ok(saved)
     }
 }
 
 /// Writes the spare and then the state, while the state is locked. So a failure changes nothing.
 pub(crate) fn save(files: &Files, state: &mut State) -> Result<File> {
-    state.history.file_away(files)?;
+    history::file_away(&mut state.history, files)?;
     write(files, Name::Spare, state)?;
     write(files, Name::State, state)
 }
@@ -68,7 +58,7 @@ fn write(files: &Files, name: Name, state: &State) -> Result<File> {
     files.write(name, |file| {
         // The spare may lag, so it counts as a backup even if it is renamed.
         let home = FileId::of(file).filter(|_| name == Name::State);
-        let saved = Saved { home, clock: Some(Reading::take()), state };
+        let saved = Saved { home, clock: Some(reading()), state };
         serde_json::to_vec(&saved).expect("its maps have integer keys")
     })
 }

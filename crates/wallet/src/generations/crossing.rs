@@ -5,13 +5,13 @@ use std::time::Instant;
 
 use parking_lot::Mutex;
 use quietmeter_protocol::{Dollars, Generation, Money, Statement};
+use quietmeter_wallet_core::deposits::Rescan;
+use quietmeter_wallet_core::error::Result;
+use quietmeter_wallet_core::lanes::Remainder;
+use quietmeter_wallet_core::stored::State;
 use tokio::time::sleep;
 
 use crate::clock::wall;
-use crate::core::deposits::Rescan;
-use crate::core::lanes::Remainder;
-use crate::disk::state::State;
-use crate::error::Result;
 use crate::limits;
 use crate::pay::background::until_next_fetch;
 use crate::pay::jobs;

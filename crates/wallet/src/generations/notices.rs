@@ -8,11 +8,11 @@ use parking_lot::Mutex;
 use quietmeter_protocol::api::NOTICES_PATH;
 use quietmeter_protocol::{Generation, Notices, Schedule, SignedHead};
 use quietmeter_scheme::{Checker, PublicKeys};
+use quietmeter_wallet_core::error::{Error, Result};
+use quietmeter_wallet_core::stored::State;
 use tokio::time::sleep;
 
 use crate::disk::files::{Name, failed};
-use crate::disk::state::State;
-use crate::error::{Error, Result};
 use crate::home::{Home, blocking};
 use crate::limits;
 

@@ -8,10 +8,10 @@ use parking_lot::Mutex;
 use quietmeter_files::Draft;
 use quietmeter_protocol::{Generation, Statement};
 use quietmeter_scheme::Prove;
+use quietmeter_wallet_core::error::Result;
 use tokio::sync::OnceCell;
 
 use crate::disk::files::Name;
-use crate::error::Result;
 use crate::home::{Home, blocking};
 use crate::net::introduce::checked_proving_key;
 

@@ -6,9 +6,9 @@
 use std::collections::BTreeMap;
 
 use quietmeter_protocol::{Commitment, Epoch};
+use quietmeter_wallet_core::deposits::{Code, Deposits, Pass};
 use rayon::prelude::*;
 
-use crate::core::deposits::{Code, Deposits, Pass};
 use crate::disk::files::Name;
 use crate::home::{Home, blocking};
 use crate::limits;

@@ -4,9 +4,9 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use quietmeter_credit::tree::{Frontier, TileId, Tiles, TreeError};
 use quietmeter_protocol::api::{HEADS_PATH, TILES_PATH};
 use quietmeter_protocol::{Deployment, Head, ROOT_WINDOW, SignedHead};
+use quietmeter_wallet_core::error::Result;
+use quietmeter_wallet_core::heads::{Fork, Window};
 
-use crate::core::heads::{Fork, Window};
-use crate::error::Result;
 use crate::limits;
 use crate::net::gateways::Gateways;
 use crate::net::round::Miss;

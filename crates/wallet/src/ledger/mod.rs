@@ -10,18 +10,18 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use quietmeter_credit::tree::{Frontier, Progress, Tracker, TreeError};
 use quietmeter_protocol::{Commitment, Head, Height, SignedHead};
+use quietmeter_wallet_core::deposits::{Deposits, Mark, Pass, Rescan};
+use quietmeter_wallet_core::error::{Error, Result};
+use quietmeter_wallet_core::heads::{Checkpoint, Fallback, Heads, Standing, Window, to_hex};
+use quietmeter_wallet_core::stored::State;
+use quietmeter_wallet_core::stored::history::Event;
+use quietmeter_wallet_core::{after, elapsed};
 use tokio::time::sleep;
 
 use self::codes::Codes;
 use self::heads::frontier;
-use crate::clock::now;
-use crate::core::deposits::{Deposits, Mark, Pass, Rescan};
-use crate::core::heads::{Checkpoint, Fallback, Heads, Standing, Window, to_hex};
-use crate::core::{after, elapsed};
+use crate::clock::{now, reading};
 use crate::disk::identity::Identity;
-use crate::disk::state::State;
-use crate::error::{Error, Result};
-use crate::history::Event;
 use crate::home::{Home, blocking};
 use crate::limits;
 use crate::turns::Turns;
@@ -448,12 +448,12 @@ fn take_in(
         let ticket = identity.secret.deposit_ticket(opened, number);
         state.deposits.paths.push((leaf.commitment, ticket));
         state.lanes.deposit(ticket, leaf.amount, now());
-        state.history.record(Event::Deposit, leaf.amount.nanos(), now());
+        state.history.record(Event::Deposit, leaf.amount.nanos(), &reading());
     }
     let found: Vec<_> = found.iter().map(|(code, _)| *code).collect();
     if state.deposits.passed(pass, reached, &found, &identity.deployment) {
         state.lanes.fall_behind();
     }
-    state.reconcile();
+    state.reconcile(&reading());
     found.len()
 }

@@ -17,13 +17,14 @@ use quietmeter_protocol::{
     PaidTo, PayoutClaim, RefundReply, RefundTicket, Sector,
 };
 use quietmeter_seal::{SealingKey, key_period};
+use quietmeter_wallet_core::error::Result;
+use quietmeter_wallet_core::keyring::Keyring;
+use quietmeter_wallet_core::options::Options;
 use tokio::time::{sleep, timeout};
 
 use crate::clock::now;
-use crate::core::keyring::Keyring;
 use crate::disk::files::{Files, Name};
 use crate::disk::identity::Identity;
-use crate::error::Result;
 use crate::home::blocking;
 use crate::limits;
 use crate::net::round::{Miss, Round, persist};
@@ -32,7 +33,6 @@ use crate::net::sealed;
 use crate::net::way::{Hop, Way};
 use crate::net::{Body, Connection, Pulse, describe};
 use crate::unix::Version;
-use crate::wallet::Options;
 
 /// Tells one version of the files that hold the route from the next.
 type Stamp = [Option<Version>; 2];

@@ -7,18 +7,20 @@ use futures_util::future::join_all;
 use quietmeter_protocol::api::{DEPLOYMENT_PATH, key_path};
 use quietmeter_protocol::{Deployment, DeploymentId, Generation, Notices, Statement};
 use quietmeter_scheme::{KeyError, PublicKeys};
+use quietmeter_wallet_core::address::Address;
+use quietmeter_wallet_core::error::{Error, Result};
+use quietmeter_wallet_core::options::Options;
 
 use crate::disk::files::Files;
 use crate::disk::identity::Identity;
 use crate::disk::lock::Lock;
-use crate::error::{Error, Result};
 use crate::home::blocking;
 use crate::net::gateways::Gateways;
+use crate::net::relays;
 use crate::net::round::Miss;
 use crate::net::route::{Route, Setup, Via, is_at};
 use crate::net::way::Hop;
-use crate::net::{Address, relays};
-use crate::wallet::{Options, Wallet};
+use crate::wallet::Wallet;
 use crate::{clock, limits};
 
 /// What a new wallet learns of its deployment, all of it checked.

@@ -11,9 +11,10 @@ use http::header::CONTENT_LENGTH;
 use http::{Request, Response};
 use hyper::body::Frame;
 use parking_lot::Mutex;
+use quietmeter_wallet_core::address::Address;
 use tokio::time::timeout;
 
-use super::{Address, Connection, Connector, Pulse, Reached, describe};
+use super::{Connection, Connector, Pulse, Reached, describe};
 use crate::limits;
 use crate::net::round::Miss;
 

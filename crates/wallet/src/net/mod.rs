@@ -1,7 +1,6 @@
 //! Connections. One to a gateway carries a single request and shares nothing with any other, and
 //! those to a relay are kept (P2, P4).
 
-mod address;
 mod body;
 pub mod gateways;
 pub mod introduce;
@@ -26,19 +25,19 @@ use http_body_util::Full;
 use hyper::client::conn::http1::{self, SendRequest};
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
+use quietmeter_wallet_core::address::Address;
+use quietmeter_wallet_core::elapsed;
+use quietmeter_wallet_core::error::Result;
+use quietmeter_wallet_core::options::Options;
 use tokio::io::{AsyncRead, AsyncWrite};
 
-pub(crate) use self::address::Address;
 pub(crate) use self::body::{Body, Piece};
 pub(crate) use self::kept::Pool;
 use self::proxy::Proxies;
 pub(crate) use self::pulse::Pulse;
 use self::tls::Tls;
-use crate::core::elapsed;
-use crate::error::Result;
 use crate::net::round::Miss;
 use crate::net::route::Route;
-use crate::wallet::Options;
 use crate::{clock, limits};
 
 trait Io: AsyncRead + AsyncWrite + Unpin + Send {}

@@ -9,12 +9,13 @@ use hyper::client::conn::http1;
 use hyper_util::client::proxy::matcher::{Intercept, Matcher};
 use hyper_util::rt::TokioIo;
 use quietmeter_protocol::port_in;
+use quietmeter_wallet_core::address::Address;
+use quietmeter_wallet_core::options::Options;
 use tokio::net::{TcpStream, ToSocketAddrs};
 use tokio_socks::tcp::Socks5Stream;
 
-use super::{Address, Io, describe};
+use super::{Io, describe};
 use crate::unix;
-use crate::wallet::Options;
 
 pub(super) struct Proxies {
     socks5: Option<String>,

@@ -4,14 +4,14 @@ use std::time::Instant;
 
 use quietmeter_protocol::api::RELAYS_PATH;
 use quietmeter_protocol::{Deployment, DeploymentId, Provider, Relay, RelayList};
+use quietmeter_wallet_core::address::Address;
+use quietmeter_wallet_core::error::{Error, Result};
 use serde::Serialize;
 use sha2::{Digest, Sha256};
 use tokio::time::timeout;
 
 use crate::disk::identity::Identity;
-use crate::error::{Error, Result};
 use crate::home::{Home, blocking};
-use crate::net::Address;
 use crate::net::gateways::Gateways;
 use crate::net::route::{Route, Via, is_at, is_usable};
 use crate::{clock, limits};

@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use quietmeter_credit::tree::TreeError;
 use quietmeter_protocol::api::ErrorDetail;
+use quietmeter_wallet_core::error::{Error, Result};
 use tokio::time::sleep;
 
-use crate::error::{Error, Result};
 use crate::net::way::Hop;
 
 /// Why one hop did not serve.

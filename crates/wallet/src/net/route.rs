@@ -3,11 +3,11 @@
 use std::path::{Path, PathBuf};
 
 use quietmeter_protocol::{DeploymentId, Provider, Relay, RelayList};
+use quietmeter_wallet_core::address::Address;
+use quietmeter_wallet_core::error::{Error, Result};
 use serde::{Deserialize, Serialize};
 
 use crate::disk::files::failed;
-use crate::error::{Error, Result};
-use crate::net::Address;
 
 /// How a wallet reaches its deployment. By default that is through the relays which it names.
 #[derive(Clone, Debug, Default)]

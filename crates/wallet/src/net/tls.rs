@@ -3,6 +3,8 @@
 use std::sync::{Arc, OnceLock};
 
 use quietmeter_trust::{Trust, lacks_an_issuer};
+use quietmeter_wallet_core::address::Address;
+use quietmeter_wallet_core::error::{Error, Result};
 use rustls::client::Resumption;
 use rustls::crypto::aws_lc_rs;
 use rustls::pki_types::pem::PemObject;
@@ -10,8 +12,7 @@ use rustls::pki_types::{CertificateDer, ServerName};
 use rustls::{CertificateError, ClientConfig, RootCertStore};
 use tokio_rustls::TlsConnector;
 
-use super::{Address, Io, describe};
-use crate::error::{Error, Result};
+use super::{Io, describe};
 use crate::net::round::Miss;
 
 const HTTP2: &[u8] = b"h2";

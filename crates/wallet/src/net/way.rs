@@ -5,13 +5,14 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use quietmeter_protocol::Sector;
+use quietmeter_wallet_core::address::Address;
+use quietmeter_wallet_core::error::{Error, Result};
+use quietmeter_wallet_core::options::Options;
 use rand::seq::SliceRandom;
 
-use crate::error::{Error, Result};
 use crate::limits;
 use crate::net::route::Route;
-use crate::net::{Address, Connector, Pool};
-use crate::wallet::Options;
+use crate::net::{Connector, Pool};
 
 /// What the wallet connects to: a gateway, or a relay that stands for all of them.
 #[derive(Clone)]

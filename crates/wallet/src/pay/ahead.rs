@@ -3,14 +3,14 @@
 
 use quietmeter_credit::TicketId;
 use quietmeter_protocol::{Element, Money};
+use quietmeter_wallet_core::error::Result;
+use quietmeter_wallet_core::forecast::Expected;
+use quietmeter_wallet_core::lanes::rehearsal::{Asked, payers};
+use quietmeter_wallet_core::lanes::{Demand, Plan, Purpose, Scene, Step};
+use quietmeter_wallet_core::stored::State;
 
 use super::caps::decide;
 use super::jobs::{self, Next};
-use crate::core::forecast::Expected;
-use crate::core::lanes::rehearsal::{Asked, payers};
-use crate::core::lanes::{Demand, Plan, Purpose, Scene, Step};
-use crate::disk::state::State;
-use crate::error::Result;
 use crate::wallet::Wallet;
 
 /// Makes one proof or does one job, and returns false if none is due.

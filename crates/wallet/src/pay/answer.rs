@@ -8,24 +8,24 @@ use http::{HeaderMap, Response, StatusCode};
 use quietmeter_meter::Tokens;
 use quietmeter_protocol::api::{ANSWER_HEADER, CHARGE_HEADER, ESTIMATED, TOKENS_HEADER, WHOLE};
 use quietmeter_protocol::{Money, RefundTicket};
+use quietmeter_wallet_core::after;
+use quietmeter_wallet_core::answer::CapWatch;
+use quietmeter_wallet_core::answer::TicketFilter;
+use quietmeter_wallet_core::error::{Error, Result};
+use quietmeter_wallet_core::lanes::Settled;
+use quietmeter_wallet_core::request::conversations::Listener;
+use quietmeter_wallet_core::request::rpc::{Ids, Restorer};
+use quietmeter_wallet_core::stored::history::Remarks;
 
 use crate::clock::now;
-use crate::core::after;
-use crate::core::lanes::Settled;
 use crate::disk::leases::Lease;
-use crate::error::{Error, Result};
-use crate::history::Remarks;
 use crate::limits;
 use crate::net::Body;
 use crate::net::gateways::{Found, ticket_in};
-use crate::pay::cut_off::CapWatch;
 use crate::pay::deliver::Sent;
-use crate::pay::events::TicketFilter;
 use crate::pay::pursuit::Pursuit;
 use crate::pay::settlement;
 use crate::pay::unread::WhileRead;
-use crate::request::conversations::Listener;
-use crate::rpc::{Ids, Restorer};
 use crate::wallet::Wallet;
 
 /// A reply of which `start` has been read already.

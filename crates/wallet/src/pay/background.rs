@@ -3,12 +3,12 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
+use quietmeter_wallet_core::Millis;
+use quietmeter_wallet_core::error::Result;
 use tokio::time::sleep;
 
 use super::{ahead, jobs};
 use crate::clock::wall;
-use crate::core::Millis;
-use crate::error::Result;
 use crate::generations::crossing;
 use crate::limits;
 use crate::wallet::Wallet;

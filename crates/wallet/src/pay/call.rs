@@ -5,24 +5,24 @@ use std::time::{Duration, Instant};
 
 use quietmeter_meter::{Kind, PriceTable, Quote};
 use quietmeter_protocol::{Element, Money, Spend};
+use quietmeter_wallet_core::delivery::{Call, Move, Verdict};
+use quietmeter_wallet_core::error::{Error, Result, Shortfall};
+use quietmeter_wallet_core::lanes::{Demand, LaneId, Purpose, Scene, Settled, Step, Totals};
+use quietmeter_wallet_core::request::Request;
+use quietmeter_wallet_core::stored::State;
 use tokio::time::sleep;
 
 use super::answer::Answer;
 use super::caps::{decide, tier_for};
 use super::deliver::{IfRunning, Outcome, Signed, spend};
 use super::jobs::{self, Next};
-use super::once::{Caller, close};
+use super::once::{Caller, Guest, close};
 use super::patience::{Patience, Tally};
 use super::settlement::says_unrun;
 use super::takeover;
 use crate::clock::now;
-use crate::core::delivery::{Call, Move, Verdict};
-use crate::core::lanes::{Demand, LaneId, Purpose, Scene, Settled, Step, Totals};
 use crate::disk::leases::{Lease, Place, Wish};
-use crate::disk::state::State;
-use crate::error::{Error, Result, Shortfall};
 use crate::limits;
-use crate::request::Request;
 use crate::wallet::Wallet;
 
 /// The prices. The proving key is loaded while they and the heads are on their way.
@@ -45,7 +45,7 @@ pub(crate) async fn pay(
     kind: Kind,
     caller: &Caller,
 ) -> Result<Answer> {
-    let mut payer = Payer::new(wallet, request, Purpose::Call);
+    let mut payer = Payer::new(wallet, request, caller.guest.as_ref(), Purpose::Call);
     let is_a_models = matches!(kind, Kind::Paid(api) if api.is_for_models());
     let (mut call, mut cause) = (Call::new(payer.digest, is_a_models), Error::NoProgress);
     Box::pin(caller.clear(wallet)).await?;
@@ -108,11 +108,11 @@ pub(crate) async fn pay(
 
 /// A spend that is saved, for someone else to send.
 pub(crate) async fn sign(wallet: &Wallet, request: &Request) -> Result<Spend> {
-    let mut payer = Payer::new(wallet, request, Purpose::Signed);
+    let mut payer = Payer::new(wallet, request, None, Purpose::Signed);
     loop {
         let held = payer.find_lane().await?;
         if let Some(signed) = Signed::new(wallet, payer.step(&held), held.fee, request).await?
-            && signed.save().await?
+            && signed.save(None).await?
         {
             return Ok(signed.spend);
         }
@@ -132,6 +132,7 @@ struct Held {
 struct Payer<'a> {
     wallet: &'a Wallet,
     request: Request,
+    guest: Option<&'a Guest>,
     digest: Element,
     purpose: Purpose,
     patience: Patience,
@@ -140,10 +141,23 @@ struct Payer<'a> {
 }
 
 impl<'a> Payer<'a> {
-    fn new(wallet: &'a Wallet, request: &Request, purpose: Purpose) -> Self {
+    fn new(
+        wallet: &'a Wallet,
+        request: &Request,
+        guest: Option<&'a Guest>,
+        purpose: Purpose,
+    ) -> Self {
         let digest = request.digest(&wallet.home.identity.id);
         let request = request.clone();
-        Self { wallet, request, digest, purpose, patience: Patience::default(), quoted: None }
+        Self {
+            wallet,
+            request,
+            guest,
+            digest,
+            purpose,
+            patience: Patience::default(),
+            quoted: None,
+        }
     }
 
     fn step(&self, Held { lane, reserve, .. }: &Held) -> Step {
@@ -151,7 +165,8 @@ impl<'a> Payer<'a> {
     }
 
     async fn offer(&self, held: &Held) -> Outcome {
-        spend(self.wallet, self.step(held), held.fee, &self.request, IfRunning::Wait).await
+        spend(self.wallet, self.step(held), held.fee, &self.request, self.guest, IfRunning::Wait)
+            .await
     }
 
     /// Whether the ticket says that the caller had left before any backend was called: the charge is

@@ -1,12 +1,12 @@
 //! The owner's caps, and the turn of calls that wait for money.
 
 use quietmeter_protocol::Money;
+use quietmeter_wallet_core::Millis;
+use quietmeter_wallet_core::error::{Error, Result};
+use quietmeter_wallet_core::lanes::reserves::round_reserves;
+use quietmeter_wallet_core::lanes::{Busy, Demand, Draft, Plan, Scene, lane_of};
+use quietmeter_wallet_core::stored::State;
 
-use crate::core::Millis;
-use crate::core::lanes::reserves::round_reserves;
-use crate::core::lanes::{Busy, Demand, Draft, Plan, Scene, lane_of};
-use crate::disk::state::State;
-use crate::error::{Error, Result};
 use crate::wallet::Wallet;
 
 /// The public tier for `price` (P2), or a round amount where no tier will do.

@@ -9,24 +9,25 @@ use parking_lot::Mutex;
 use quietmeter_credit::TicketId;
 use quietmeter_protocol::api::{ANSWER_HEADER, Code, DETOUR_HEADER, ErrorDetail};
 use quietmeter_protocol::{Claim, Generation, Money, RefundTicket, Spend, quoted};
+use quietmeter_wallet_core::delivery::{Delivery, Heard};
+use quietmeter_wallet_core::error::{Error, Result};
+use quietmeter_wallet_core::lanes::{Attempt, Draft, Lanes, Purpose, Settled, Step, lane_of};
+use quietmeter_wallet_core::request::Request;
+use quietmeter_wallet_core::stored::State;
+use quietmeter_wallet_core::stored::history::Remarks;
 use tokio::sync::Notify;
 
 use super::answer::{Reply, is_event_stream};
+use super::once::Guest;
 use super::pursuit::{Overdue, Pursuit};
 use super::{caps, jobs, settlement};
 use crate::clock::now;
-use crate::core::delivery::{Delivery, Heard};
-use crate::core::lanes::{Attempt, Draft, Lanes, Purpose, Settled, Step, lane_of};
-use crate::disk::state::State;
-use crate::error::{Error, Result};
-use crate::history::Remarks;
 use crate::limits;
 use crate::net::Body;
 use crate::net::gateways::{Channel, Found, Sought, refusal_in, retry_after, stranger, ticket_in};
 use crate::net::round::{Miss, persist};
 use crate::net::sealed::Authentic;
 use crate::net::way::Hop;
-use crate::request::Request;
 use crate::wallet::Wallet;
 
 /// A spend that has been saved and has left.
@@ -93,6 +94,7 @@ pub(crate) async fn spend(
     step: Step,
     fee: Money,
     request: &Request,
+    guest: Option<&Guest>,
     if_running: IfRunning,
 ) -> Outcome {
     let signed = match Signed::new(wallet, step, fee, request).await {
@@ -103,7 +105,8 @@ pub(crate) async fn spend(
     let delivery = Mutex::new(Delivery::new(signed.draft.ticket, signed.spend.claim.salt, now()));
     let (request, (offered_to, rises)) = (Mutex::new(request.clone()), Default::default());
     let pursuit = Pursuit::paid(wallet, signed.sent, fee, signed.draft.purpose.is_call());
-    let courier = Courier { signed, if_running, delivery, offered_to, request, rises, pursuit };
+    let courier =
+        Courier { signed, guest, if_running, delivery, offered_to, request, rises, pursuit };
     let outcome = Box::pin(courier.run()).await;
     if let Ok(Outcome::Answered(reply, sent)) = outcome {
         return Outcome::Answered(courier.pursuit.follow(reply), sent);
@@ -141,12 +144,12 @@ impl<'a> Signed<'a> {
     }
 
     /// Makes the spend durable (C11). If this returns false, the spend must not leave.
-    pub async fn save(&self) -> Result<bool> {
+    pub async fn save(&self, guest: Option<&Guest>) -> Result<bool> {
         let (home, draft, claim) = (&self.wallet.home, self.draft.clone(), self.spend.claim);
         let (path, digest) =
             (self.request.path().to_owned(), self.request.digest(&home.identity.id));
         let (model, cap) = (self.request.model(), home.options.max_day);
-        let (leases, guest) = (home.lane_leases.clone(), self.request.guest.clone());
+        let (leases, guest) = (home.lane_leases.clone(), guest.cloned());
         let begin = move |state: &mut State| {
             state.check_not_halted()?;
             let has_begun = !leases.is_taken_over(lane_of(draft.ticket))
@@ -163,6 +166,8 @@ impl<'a> Signed<'a> {
 
 struct Courier<'a> {
     signed: Signed<'a>,
+    /// The app that waits for the answer at a proxy.
+    guest: Option<&'a Guest>,
     if_running: IfRunning,
     delivery: Mutex<Delivery>,
     /// The URL of each offer so far.
@@ -358,7 +363,7 @@ impl Courier<'_> {
     }
 
     async fn save(&self) -> Result<bool> {
-        if !self.delivery().is_saved() && self.signed.save().await? {
+        if !self.delivery().is_saved() && self.signed.save(self.guest).await? {
             self.delivery.lock().saved();
         }
         Ok(self.delivery().is_saved())

@@ -9,21 +9,21 @@ use http::header::CONTENT_TYPE;
 use quietmeter_meter::QuoteError;
 use quietmeter_protocol::Sector;
 use quietmeter_protocol::api::{ANSWER_HEADER, Code};
+use quietmeter_wallet_core::error::{Error, Result};
+use quietmeter_wallet_core::request::{JSON, Request};
+use quietmeter_wallet_core::resume::SILENT;
 use serde::de::IgnoredAny;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
 use super::answer::{Answer, Reply, has_media_type};
 use super::pursuit::{Overdue, Pursuit};
-use crate::core::resume::SILENT;
-use crate::error::{Error, Result};
 use crate::ledger::heads;
 use crate::limits;
 use crate::net::gateways::{refusal_in, stranger};
 use crate::net::round::Miss;
 use crate::net::sealed::any_sector;
 use crate::net::way::Hop;
-use crate::request::{JSON, Request};
 use crate::wallet::Wallet;
 
 /// A slow request is waited for, and is sent again only once no gateway seems to have it.

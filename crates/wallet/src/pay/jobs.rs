@@ -6,6 +6,14 @@ use std::time::Instant;
 
 use futures_util::future::join_all;
 use quietmeter_protocol::{Epoch, Money};
+use quietmeter_wallet_core::error::{Error, Result};
+use quietmeter_wallet_core::lanes::{
+    Busy, Filed, Job, LaneId, Lanes, Plan, Purpose, Scene, Settled, Start, Step, Traced, lane_of,
+};
+use quietmeter_wallet_core::request::Request;
+use quietmeter_wallet_core::stored::State;
+use quietmeter_wallet_core::stored::history::Event;
+use quietmeter_wallet_core::stored::history::Remarks;
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 
@@ -14,20 +22,12 @@ use super::deliver::{IfRunning, Outcome, spend};
 use super::patience::{Patience, Tally};
 use super::settlement::{self, absorb};
 use super::takeover;
-use crate::clock::now;
-use crate::core::lanes::{
-    Busy, Filed, Job, LaneId, Lanes, Plan, Purpose, Scene, Settled, Start, Step, Traced, lane_of,
-};
+use crate::clock::{now, reading};
 use crate::disk::leases::Lease;
-use crate::disk::state::State;
-use crate::error::{Error, Result};
 use crate::generations::crossing;
-use crate::history::Event;
-use crate::history::Remarks;
 use crate::home::joined;
 use crate::limits;
 use crate::net::gateways::{Found, Sought};
-use crate::request::Request;
 use crate::wallet::Wallet;
 
 /// A [`Plan`] whose lanes have been leased.
@@ -230,7 +230,7 @@ pub(crate) async fn built_in(
         return Err(Error::CallCap { price: fee, cap, is_mostly_output: false });
     }
     let request = Request::built_in(wallet.home.state.snapshot().await?.lanes.spends_a_gate(step));
-    match spend(wallet, step, fee, &request, if_running).await {
+    match spend(wallet, step, fee, &request, None, if_running).await {
         Outcome::Answered(reply, sent) => {
             Answer::new(wallet, reply, Some(sent)).await.settled().await.map(Some)
         }
@@ -273,7 +273,7 @@ async fn trace(wallet: &Wallet, target: LaneId, fee: Money) -> Result<()> {
         Ok(found) => {
             let take_in = move |state: &mut State| {
                 state.lanes.traced(target, source, found, &Scene { now: now(), ..scene });
-                state.reconcile();
+                state.reconcile(&reading());
                 Ok(())
             };
             home.state.change(take_in).await
@@ -352,11 +352,11 @@ async fn look(wallet: &Wallet, lane: LaneId, fee: Money) -> Result<()> {
                         let parts =
                             [(Event::Expired, lost.expired), (Event::Unresolved, lost.unresolved)];
                         for (event, amount) in parts.into_iter().filter(|part| part.1 > 0) {
-                            state.history.record(event, amount, now());
+                            state.history.record(event, amount, &reading());
                         }
                         own.home.lane_leases.close(lane);
                     }
-                    state.reconcile();
+                    state.reconcile(&reading());
                     Ok(())
                 })
                 .await

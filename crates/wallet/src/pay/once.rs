@@ -9,18 +9,18 @@ use std::time::Instant;
 use quietmeter_credit::TicketId;
 use quietmeter_protocol::api::Code;
 use quietmeter_protocol::{Element, Salt};
+use quietmeter_wallet_core::error::{Error, Result};
+use quietmeter_wallet_core::lanes::{Job, LaneId, Plan, Purpose, Scene, Step, lane_of};
+use quietmeter_wallet_core::once::{Asker, Effect, Input, Loss, Once, Spends, Visit};
+use quietmeter_wallet_core::stored::State;
 use tokio::time::sleep;
 
 use super::deliver::{IfRunning, Outcome};
 use super::jobs::{self, Next};
 use super::patience::Patience;
 use crate::clock::now;
-use crate::core::lanes::{Job, LaneId, Plan, Purpose, Scene, Step, lane_of};
-use crate::core::once::{Asker, Effect, Input, Loss, Once, Spends, Visit};
 use crate::disk::old_calls;
 use crate::disk::rolls::{self, RollFile};
-use crate::disk::state::State;
-use crate::error::{Error, Result};
 use crate::home::Home;
 use crate::limits;
 use crate::wallet::Wallet;
@@ -37,7 +37,7 @@ pub(crate) struct Host {
     has_spent: AtomicBool,
 }
 
-/// An app that waits at a proxy. It goes with its request.
+/// An app that waits at a proxy.
 #[derive(Clone)]
 pub(crate) struct Guest {
     host: Arc<Host>,

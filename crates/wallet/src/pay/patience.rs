@@ -3,11 +3,11 @@
 use std::time::{Duration, Instant};
 
 use quietmeter_protocol::api::Code;
+use quietmeter_wallet_core::error::{Error, Result};
+use quietmeter_wallet_core::lanes::Job;
 use tokio::time::sleep;
 
-use crate::core::lanes::Job;
 use crate::disk::leases::Lease;
-use crate::error::{Error, Result};
 use crate::limits;
 use crate::wallet::Wallet;
 

@@ -7,19 +7,19 @@ use parking_lot::Mutex;
 use quietmeter_credit::TicketId;
 use quietmeter_protocol::{Claim, Element, Epoch, Height, Money, Salt, Spend, Statement};
 use quietmeter_scheme::{Prepared, Prove, ProveError, Witness};
+use quietmeter_wallet_core::deposits::Deposits;
+use quietmeter_wallet_core::error::{Error, Result};
+use quietmeter_wallet_core::heads::Fallback;
+use quietmeter_wallet_core::lanes::{Draft, LaneId, Purpose, lane_of};
+use quietmeter_wallet_core::salts;
+use quietmeter_wallet_core::stored::State;
 use tokio::time::sleep;
 
 use super::pool::{Pool, in_spare_time, start_in_spare_time};
-use super::withdraw;
-use crate::core::deposits::Deposits;
-use crate::core::heads::Fallback;
-use crate::core::lanes::{Draft, LaneId, Purpose, lane_of};
 use crate::disk::files::Name;
-use crate::disk::state::State;
-use crate::error::{Error, Result};
 use crate::generations::provers::Provers;
 use crate::home::Home;
-use crate::{limits, salts};
+use crate::limits;
 
 /// All that a prepared proof has fixed.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -176,7 +176,7 @@ impl Proofs {
         digest: Element,
     ) -> Result<Spend> {
         let salt = (draft.purpose == Purpose::Payout).then(|| {
-            withdraw::salts::draw(&self.home.identity.secret, draft.ticket, draft.named, digest)
+            salts::payout::draw(&self.home.identity.secret, draft.ticket, draft.named, digest)
         });
         let ready =
             salt.is_none().then(|| self.take(&keys(state, fallback.as_deref(), draft))).flatten();
@@ -218,7 +218,7 @@ fn keys(state: &State, fallback: Option<&Fallback>, draft: &Draft) -> Vec<Key> {
 }
 
 fn salt_for(witness: &Witness) -> Result<Salt, ProveError> {
-    Ok(salts::draw(&witness.secret, witness.ticket, witness.epoch, &witness.state()?))
+    Ok(salts::spend::draw(&witness.secret, witness.ticket, witness.epoch, &witness.state()?))
 }
 
 fn unprovable(cause: ProveError) -> Error {

@@ -17,6 +17,11 @@ use quietmeter_protocol::api::{
     ANSWER_HEADER, AWAIT_PATH, Code, GATEWAY_HEADER, RESUME_HEADER, RESUME_PATH, STOP_PATH,
 };
 use quietmeter_protocol::{GatewayName, Money, RESUME_TIME, RefundTicket, Resume, Sector};
+use quietmeter_wallet_core::Millis;
+use quietmeter_wallet_core::resume::{
+    Action, Ask, Fate, Kind, Resumption, SILENT, Try, Turn, Word,
+};
+use quietmeter_wallet_core::stored::history::Remarks;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use tokio::sync::{Notify, mpsc, watch};
@@ -28,9 +33,6 @@ use super::answer::Reply;
 use super::deliver::Sent;
 use super::settlement::{self, says_unrun};
 use crate::clock::now;
-use crate::core::Millis;
-use crate::core::resume::{Action, Ask, Fate, Kind, Resumption, SILENT, Try, Turn, Word};
-use crate::history::Remarks;
 use crate::limits;
 use crate::net::gateways::{Channel, Found, Line, refusal_in, ticket_in};
 use crate::net::sealed::any_sector;

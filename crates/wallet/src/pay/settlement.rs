@@ -6,21 +6,21 @@ use quietmeter_credit::TicketId;
 use quietmeter_protocol::{
     Dollars, Generation, Money, PayoutClaim, PayoutReply, RefundTicket, Salt,
 };
+use quietmeter_wallet_core::Millis;
+use quietmeter_wallet_core::deposits::Rescan;
+use quietmeter_wallet_core::error::{Error, Result};
+use quietmeter_wallet_core::lanes::{PayoutNews, Purpose, Settled, lane_of};
+use quietmeter_wallet_core::once::Input;
+use quietmeter_wallet_core::salts;
+use quietmeter_wallet_core::salts::payout::{emptied_by, empty_claim};
+use quietmeter_wallet_core::stored::State;
+use quietmeter_wallet_core::stored::history::{Event, Remarks};
 use tokio::time::sleep;
 
 use super::deliver::Sent;
-use super::withdraw::salts::{emptied_by, empty_claim};
-use crate::clock::now;
-use crate::core::Millis;
-use crate::core::deposits::Rescan;
-use crate::core::lanes::{PayoutNews, Purpose, Settled, lane_of};
-use crate::core::once::Input;
-use crate::disk::state::State;
-use crate::error::{Error, Result};
-use crate::history::{Event, Remarks};
+use crate::clock::{now, reading};
 use crate::limits;
 use crate::net::gateways::{Found, Gateways};
-use crate::salts;
 use crate::wallet::Wallet;
 use crate::warnings::Funds;
 
@@ -64,7 +64,7 @@ pub(crate) async fn absorb(
     let (opened, own) = (wallet.home.identity.open(spent, &ticket, &key)?, wallet.clone());
     let salt = ticket.refund.salt;
     let emptied = emptied_by(&wallet.home.identity.secret, spent, &ticket.refund);
-    let fee_if_unmarked = match salts::is_marked(&wallet.home.identity.secret, spent, salt) {
+    let fee_if_unmarked = match salts::spend::is_marked(&wallet.home.identity.secret, spent, salt) {
         true => None,
         false => Some(wallet.prices.get(Duration::MAX).await?.base_fee()),
     };
@@ -98,7 +98,7 @@ pub(crate) async fn absorb(
                 event,
                 charge.nanos(),
                 (attempt.model.clone(), remarks),
-                now(),
+                &reading(),
             );
         }
         let settled = follow_up(&own, state, spent, settled);
@@ -132,7 +132,7 @@ pub(crate) async fn paid_out(
         }
         if settled.is_none() {
             own.home.mention(UNPROVED.into());
-            state.reconcile();
+            state.reconcile(&reading());
         }
         Ok(settled.map(|settled| follow_up(&own, state, spent, settled)))
     };
@@ -154,7 +154,7 @@ pub(crate) fn record(wallet: &Wallet, state: &mut State, spent: TicketId, news: 
             (Event::Lapsed { payee }, amount)
         }
     };
-    state.history.record(event, amount, now());
+    state.history.record(event, amount, &reading());
 }
 
 /// What the rest of the state must take from news of the ticket `spent`.
@@ -168,6 +168,6 @@ fn follow_up(wallet: &Wallet, state: &mut State, spent: TicketId, settled: Settl
     if !state.lanes.contains(lane_of(spent)) {
         wallet.home.lane_leases.close(lane_of(spent));
     }
-    state.reconcile();
+    state.reconcile(&reading());
     settled
 }

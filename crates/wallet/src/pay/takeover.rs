@@ -9,13 +9,13 @@ use std::time::{Duration, SystemTime};
 
 use quietmeter_credit::TicketId;
 use quietmeter_protocol::Money;
+use quietmeter_wallet_core::error::Result;
+use quietmeter_wallet_core::lanes::lane_of;
+use quietmeter_wallet_core::stored::State;
 use tokio::time::sleep;
 
 use super::jobs;
-use crate::core::lanes::lane_of;
 use crate::disk::leases::Leases;
-use crate::disk::state::State;
-use crate::error::Result;
 use crate::limits;
 use crate::net::gateways::{Found, Sought};
 use crate::wallet::Wallet;

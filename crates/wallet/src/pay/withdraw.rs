@@ -1,8 +1,5 @@
 //! `wallet withdraw`: carries out what [`Withdrawing`] decides, with real proofs, pages and look-ups.
 
-pub(super) mod salts;
-mod slips;
-
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -15,25 +12,26 @@ use quietmeter_protocol::{
     Dollars, FilingOutcome, FilingReply, Generation, Money, Nullifier, PAYOUT_UNIT, Payee,
     PayoutOffer, PayoutReply, PayoutRequest, Voucher, reference_note,
 };
+use quietmeter_wallet_core::deposits::Rescan;
+use quietmeter_wallet_core::error::{Error, Result};
+use quietmeter_wallet_core::lanes::{
+    Action, Fate, Filed, IsFor, Lanes, Order, Payout, Plan, Proof, Reading, Refusal, Scene, Slip,
+    Step, Withdrawing, lane_of,
+};
+use quietmeter_wallet_core::request::Request;
+use quietmeter_wallet_core::salts;
+use quietmeter_wallet_core::slip_pages::Place;
+use quietmeter_wallet_core::stored::State;
 use serde::de::DeserializeOwned;
 
-use self::slips::Place;
 use super::answer::{Answer, Reply};
 use super::deliver::{IfRunning, Outcome, spend};
 use super::jobs::{self, Next};
 use super::{free, settlement};
 use crate::clock::now;
-use crate::core::deposits::Rescan;
-use crate::core::lanes::{
-    Action, Fate, Filed, IsFor, Lanes, Order, Payout, Plan, Proof, Reading, Refusal, Scene, Slip,
-    Step, Withdrawing, lane_of,
-};
 use crate::disk::leases::Lease;
-use crate::disk::state::State;
-use crate::error::{Error, Result};
 use crate::limits;
 use crate::net::gateways::{Found, Sought, refusal_in, stranger};
-use crate::request::Request;
 use crate::wallet::Wallet;
 
 const WHAT_IT_SHOWS: &str = "a payout tells the provider what you have spent in all, which is your \
@@ -180,7 +178,7 @@ impl Wallet {
         let wallet = self.clone();
         Arc::new(move |ticket, claim, payee| {
             let identity = &wallet.home.identity;
-            salts::is_for(
+            salts::payout::is_for(
                 &identity.secret,
                 ticket,
                 claim,
@@ -257,7 +255,7 @@ impl Wallet {
             Found::Settled(signed, _) => {
                 identity.open(ticket, &signed, &self.home.refund_key(generation).await?)?;
                 // Only its salt tells a redeemed payout from a call that used up its lane.
-                let emptied = salts::emptied_by(&identity.secret, ticket, &signed.refund);
+                let emptied = salts::payout::emptied_by(&identity.secret, ticket, &signed.refund);
                 let is_redeemed = emptied.is_some_and(|claim| claim.is_marked || slip.is_further);
                 Ok(if is_redeemed { Fate::Redeemed } else { Fate::Dead })
             }
@@ -334,7 +332,7 @@ impl Wallet {
 
     async fn prove(&self, ticket: TicketId, request: &Request, fee: Money) -> Outcome {
         let step = Step::PayOut { lane: lane_of(ticket) };
-        let outcome = spend(self, step, fee, request, IfRunning::Wait).await;
+        let outcome = spend(self, step, fee, request, None, IfRunning::Wait).await;
         if matches!(outcome, Outcome::Settled(..) | Outcome::Overtaken) {
             // A gateway also says that a ticket was paid out when the root is stale.
             self.forget();

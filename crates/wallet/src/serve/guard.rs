@@ -9,10 +9,10 @@ use http::header::{
 };
 use http::uri::Authority;
 use http::{HeaderMap, HeaderValue, StatusCode, Uri};
+use quietmeter_wallet_core::error::{Error, Result};
 use tokio::net::TcpStream;
 
 use super::refusal::Refusal;
-use crate::error::{Error, Result};
 use crate::limits;
 use crate::unix::SocketState;
 

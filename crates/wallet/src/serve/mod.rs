@@ -19,6 +19,8 @@ use http_body_util::combinators::UnsyncBoxBody;
 use http_body_util::{BodyExt, Full, LengthLimitError, Limited, StreamBody};
 use hyper::body::{Body as _, Frame, Incoming};
 use quietmeter_meter::{Kind, PriceTable, QuoteError};
+use quietmeter_wallet_core::error::{Error, Result};
+use quietmeter_wallet_core::request::Request;
 use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
@@ -32,13 +34,11 @@ use self::guard::{Guard, Peer};
 use self::outlet::{Backlog, Escort};
 use self::receipts::Receipts;
 use self::refusal::Refusal;
-use crate::error::{Error, Result};
 use crate::home::blocking;
 use crate::limits;
 use crate::pay::answer::Answer;
 use crate::pay::once::{Caller, Guest, Host};
 use crate::read_ahead::read_ahead;
-use crate::request::Request;
 use crate::wallet::Wallet;
 
 type Body = UnsyncBoxBody<Bytes, Error>;
@@ -207,21 +207,20 @@ impl Handler {
     ) -> Result<Response<Body>, Refusal> {
         let refuse = |cause| Refusal::of(cause, &self.wallet);
         let is_an_sdks_repeat = request.headers().get(TRY_HEADER).is_some_and(|it| it != "0");
-        let mut request = self.read(request).await.map_err(refuse)?;
+        let request = self.read(request).await.map_err(refuse)?;
         let prices = self.wallet.prices.get(Duration::MAX).await.map_err(refuse)?;
         let kind = request.quote(&prices).map_or(Kind::Free, |quote| quote.kind);
         let likeness = request.likeness(&prices, kind, &self.wallet.home.identity.id);
         let stay =
             self.host.receive(likeness, matches!(kind, Kind::Paid(it) if it.is_for_models()));
         let guest = &stay.0;
-        request.guest = Some(guest.clone());
         let mut is_guarded = true;
         let reply = async {
             // The repeat of a lost answer is refused even while no gateway can be reached.
             if kind != Kind::Free && self.host.roll.has_cuts() {
                 Caller { guest: Some(guest.clone()), digest: likeness }.ask(&self.wallet).await?;
             }
-            let answer = self.wallet.begin_call(&request).await?;
+            let answer = self.wallet.begin_call(&request, Some(guest)).await?;
             // The app has the start of a model's stream, and its user may well ask anew at once.
             is_guarded = !answer.is_free() && !answer.is_a_models_stream();
             answer.is_of_a_job_that_may_have_run().then(|| guest.cut());

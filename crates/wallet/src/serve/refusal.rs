@@ -5,9 +5,9 @@ use http::header::{CONTENT_TYPE, RETRY_AFTER};
 use http::{Response, StatusCode};
 use hyper::ext::ReasonPhrase;
 use quietmeter_protocol::api::Code;
+use quietmeter_wallet_core::error::Error;
 use serde_json::{Value, json};
 
-use crate::error::Error;
 use crate::wallet::Wallet;
 
 const REASON_BYTES: usize = 1024;

@@ -1,0 +1,258 @@
+//! Whether money is in doubt, and what may be done about it.
+//!
+//! A [`Delivery`] follows one spend. The same spend may be offered any number of times, and is
+//! charged at most once. A [`Call`] follows one request of the app through all of its spends, so that
+//! it runs at most once, and never after it has been reported as not run (C13).
+
+#[cfg(test)]
+mod tests;
+
+use std::time::Duration;
+
+use quietmeter_credit::TicketId;
+use quietmeter_protocol::{Element, Money, Salt};
+
+use super::lanes::{Lanes, Settled};
+use super::once::Spends;
+use super::{Millis, after, elapsed};
+use crate::limits;
+
+/// How far a spend has got. It only moves forward.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Reach {
+    Proved,
+    Saved,
+    /// Only gateways have had it, and each has refused it.
+    Refused,
+    /// Every answer was a refusal, but a relay has had it and can deliver it again.
+    Relayed,
+    /// Some gateway may have accepted it without saying so.
+    Unanswered,
+}
+
+/// What an offer brought, if not the call's answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Heard {
+    Silence,
+    /// A refund ticket, which has yet to be checked.
+    Spent,
+    /// Some spend of this ticket is running.
+    InProgress,
+}
+
+/// One spend on its way to a gateway.
+#[derive(Clone, Copy, Debug)]
+pub struct Delivery {
+    ticket: TicketId,
+    salt: Salt,
+    reach: Reach,
+    /// Some offer got no word from a gateway, so a backend may have had the request.
+    met_silence: bool,
+    /// When it was first offered, and later when it first went unanswered.
+    since: Millis,
+}
+
+impl Delivery {
+    pub fn new(ticket: TicketId, salt: Salt, now: Millis) -> Self {
+        Self { ticket, salt, reach: Reach::Proved, met_silence: false, since: now }
+    }
+
+    pub fn is_saved(&self) -> bool {
+        self.reach >= Reach::Saved
+    }
+
+    pub fn saved(&mut self) {
+        self.reach = self.reach.max(Reach::Saved);
+    }
+
+    /// Call before each offer. It `outlives_a_refusal` if it goes through a relay, or is a payout.
+    pub fn leaves(&mut self, outlives_a_refusal: bool) {
+        assert!(self.is_saved(), "a spend is saved before it leaves (C11)");
+        self.reach =
+            self.reach.max(if outlives_a_refusal { Reach::Relayed } else { Reach::Refused });
+    }
+
+    pub fn heard(&mut self, heard: Heard, now: Millis) {
+        if heard == Heard::Silence && !self.is_unanswered() {
+            self.since = now;
+        }
+        self.met_silence |= heard == Heard::Silence;
+        self.reach = Reach::Unanswered;
+    }
+
+    /// Whether an offer so far may have been accepted.
+    pub fn is_unanswered(&self) -> bool {
+        self.reach == Reach::Unanswered
+    }
+
+    /// Whether it may have been accepted, or may yet be.
+    pub(crate) fn is_in_doubt(&self) -> bool {
+        self.reach >= Reach::Relayed
+    }
+
+    /// Until when to wait for the store to decide.
+    pub fn deadline(&self) -> Millis {
+        after(self.since, limits::SETTLE_TIME)
+    }
+
+    /// The pause before all hops are tried again, or `None` to give up. A refusal may have `asked`
+    /// for one.
+    pub fn pause(&self, asked: Option<Duration>, now: Millis) -> Option<Duration> {
+        let pause = asked.unwrap_or(limits::LOOK_AGAIN);
+        let goes_on = match self.is_unanswered() {
+            true => now <= self.deadline(),
+            false => elapsed(self.since, now) + pause <= limits::SPEND_RETRY_TIME,
+        };
+        goes_on.then_some(pause)
+    }
+
+    /// Tells the lanes what is known of a spend that is offered no more. One that is in doubt
+    /// stays pending.
+    pub fn give_up(&self, lanes: &mut Lanes, now: Millis) {
+        match self.reach {
+            Reach::Saved => lanes.withdraw(self.ticket, self.salt),
+            Reach::Refused => lanes.refused(self.ticket, self.salt, now),
+            Reach::Proved | Reach::Relayed | Reach::Unanswered => {}
+        }
+    }
+}
+
+/// What a paid call does next.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Move {
+    /// Take any lane. No earlier spend of this call can be accepted any more.
+    AnyTicket,
+    /// Prove the same ticket again, so that the store accepts at most one of the spends.
+    SameTicket,
+    /// Spend the ticket on a built-in call, which shuts out every spend of it that is in doubt.
+    Close,
+    Report(Verdict),
+}
+
+/// What the app is told of a call that has no answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    /// It has not been charged, and never will be.
+    NotRun,
+    /// It ran and was charged this much.
+    Ran(Money),
+    /// It was refunded in full, as when its gateway has died, and may have run before that.
+    Refunded,
+    /// Gateways refused every offer, but a relay could still deliver its spends. It may be
+    /// repeated once [`super::once::Once`] has [those](Call::refused).
+    Refused,
+    /// It may have run, or may yet, but only once.
+    InDoubt,
+    /// It was cut off and paid again, time after time.
+    KeptFailing,
+}
+
+/// One request of the app, which may take several spends.
+#[derive(Clone, Debug)]
+pub struct Call {
+    digest: Element,
+    /// The ticket of its spends that are in doubt. It pays with no other until that one is decided.
+    bound: Option<TicketId>,
+    /// The salts of those spends.
+    salts: Vec<Salt>,
+    /// An offer of the ticket that is being decided went unanswered.
+    met_silence: bool,
+    /// A second run does no harm, as with a model, which only answers.
+    may_repeat: bool,
+    is_closing: bool,
+    has_given_up: bool,
+    cuts: usize,
+}
+
+impl Call {
+    pub fn new(digest: Element, may_repeat: bool) -> Self {
+        let (bound, salts, met_silence, is_closing, has_given_up, cuts) = Default::default();
+        Self { digest, bound, salts, met_silence, may_repeat, is_closing, has_given_up, cuts }
+    }
+
+    pub fn is_closing(&self) -> bool {
+        self.is_closing
+    }
+
+    /// Takes in a spend that ended with neither an answer nor a refund ticket.
+    pub fn left_open(&mut self, delivery: &Delivery) {
+        self.met_silence |= delivery.is_unanswered() && !self.is_closing;
+        if delivery.is_in_doubt() {
+            let bound = *self.bound.get_or_insert(delivery.ticket);
+            assert_eq!(bound, delivery.ticket, "a call is in doubt on one ticket at most");
+            self.salts.extend((!self.is_closing).then_some(delivery.salt));
+        }
+    }
+
+    /// The spends behind [`Verdict::Refused`]. A claim that a shard's outage left half made is refunded
+    /// in full, so that does not count as a run.
+    pub fn refused(&self) -> Spends {
+        let ticket = self.bound.expect("only a call that is in doubt ends so");
+        Spends { ticket, salts: self.salts.clone(), may_repeat: true }
+    }
+
+    /// Takes in a spend that ended with a refund ticket, before [`Self::decided`].
+    pub fn ended(&mut self, delivery: &Delivery) {
+        self.met_silence |= delivery.met_silence && !self.is_closing;
+    }
+
+    /// The last move failed, for a cause that `may_pass`.
+    pub fn failed(&mut self, may_pass: bool) -> Move {
+        if self.is_closing {
+            let refused = self.bound.filter(|_| !self.met_silence);
+            return Move::Report(refused.map_or(Verdict::InDoubt, |_| Verdict::Refused));
+        }
+        self.has_given_up = !may_pass;
+        match (self.bound, may_pass) {
+            (None, true) => Move::AnyTicket,
+            (None, false) => Move::Report(Verdict::NotRun),
+            (Some(_), true) => Move::SameTicket,
+            (Some(_), false) => self.close(),
+        }
+    }
+
+    /// The last move's lane could not pay after all, and nothing left.
+    pub fn overtaken(&mut self) -> Move {
+        match self.bound {
+            None => Move::AnyTicket,
+            Some(_) if self.is_closing => Move::Report(Verdict::InDoubt),
+            Some(_) => self.close(),
+        }
+    }
+
+    fn close(&mut self) -> Move {
+        self.is_closing = true;
+        Move::Close
+    }
+
+    /// The store has decided the last move's ticket.
+    pub fn decided(&mut self, settled: &Settled) -> Move {
+        match settled.charge_for(self.digest) {
+            // A dead gateway's calls are refunded in full, however far their backends had got.
+            Some(Money::ZERO) if self.met_silence && !self.may_repeat => {
+                Move::Report(Verdict::Refunded)
+            }
+            Some(Money::ZERO) => self.turned_back(),
+            Some(charge) => Move::Report(Verdict::Ran(charge)),
+            None => self.start_over(),
+        }
+    }
+
+    /// The store has settled the call's own spend, and the call may be paid for again.
+    pub fn turned_back(&mut self) -> Move {
+        self.cuts += 1;
+        self.start_over()
+    }
+
+    fn start_over(&mut self) -> Move {
+        (self.bound, self.met_silence, self.is_closing) = (None, false, false);
+        self.salts.clear();
+        if self.has_given_up {
+            Move::Report(Verdict::NotRun)
+        } else if self.cuts == limits::SPENDS_PER_CALL {
+            Move::Report(Verdict::KeptFailing)
+        } else {
+            Move::AnyTicket
+        }
+    }
+}

@@ -1,0 +1,114 @@
+use rand::RngExt;
+use rand::seq::IndexedRandom;
+use rayon::prelude::*;
+
+use super::*;
+use crate::lanes::{Demand, Purpose};
+use crate::model::{FEE, Goal, World, money};
+use crate::once::{Asker, Effect, Input, Loss};
+
+const CENT: u64 = 10_000_000;
+
+/// Calls go through a relay that keeps every spend, has gateways refuse many, and delivers any of
+/// them again at any time. At the end it delivers them all.
+fn behind_a_hostile_relay(seed: u64) -> World {
+    let mut world = World::new(seed, 1000);
+    world.has_hostile_relay = true;
+    world.deposit(100 * CENT);
+    world.deposit(100 * CENT);
+    for _ in 0..1500 {
+        world.now += world.rng.random_range(0..200);
+        match world.rng.random_range(0..1000) {
+            0..50 if world.tasks() < 6 => {
+                let shares = world.rng.random();
+                world.call(CENT, CENT, shares, Purpose::Call);
+            }
+            50..55 => world.start(Goal::Upkeep),
+            300..320 => repeat_a_refused_call(&mut world),
+            55..58 => world.kill(),
+            58..60 => world.epoch += 1,
+            60..100 => {
+                if let Some(message) = world.network.choose(&mut world.rng) {
+                    world.store.claim(message, world.epoch);
+                }
+            }
+            100..300 => {
+                if let Some(&(id, ..)) = world.store.running().choose(&mut world.rng) {
+                    let charge = if world.rng.random_ratio(1, 8) { 0 } else { FEE };
+                    world.store.settle(id, charge);
+                }
+            }
+            _ if world.tasks() > 0 => {
+                let at = world.rng.random_range(0..world.tasks());
+                world.step(at, false);
+            }
+            _ => {}
+        }
+    }
+    world.has_hostile_relay = false;
+    world.finish();
+    for message in std::mem::take(&mut world.network) {
+        world.store.claim(&message, world.epoch);
+    }
+    world.start(Goal::Cancel(world.now));
+    world.finish();
+    world
+}
+
+/// As an app does after a 503. The wallet lets it through only once no doubt about it is left.
+fn repeat_a_refused_call(world: &mut World) {
+    let is_refused = |(_, verdict): &(Element, Verdict)| *verdict == Verdict::Refused;
+    let Some(at) = world.verdicts.iter().position(is_refused) else { return };
+    let (digest, since) = (world.verdicts[at].0, world.now);
+    let asker = Asker { likeness: digest, digest, visit: None, inherits: false };
+    match world.once.handle(since, Input::Asks(asker)).unwrap() {
+        Effect::Refuse(Loss::Charged(charge)) => world.verdicts[at].1 = Verdict::Ran(charge),
+        Effect::Refuse(other) => panic!("a refused call has ended as {other:?}"),
+        Effect::Decide(_) => world.start(Goal::Cancel(since)),
+        Effect::Pay => {
+            world.verdicts.remove(at);
+            let (price, tier, prepared) = (money(CENT), money(CENT), vec![]);
+            let (shares, queue, crowd) = (false, 0, 1);
+            let demand = Demand { price, tier, digest, since, shares, queue, crowd, prepared };
+            world.start(Goal::Pay(demand, Purpose::Call));
+        }
+    }
+}
+
+#[test]
+fn whatever_a_relay_holds_back_a_call_runs_at_most_once_and_as_reported() {
+    let seeds = std::env::var("WALLET_SEEDS").map_or(1000, |seeds| seeds.parse().unwrap());
+    let run = |seed| {
+        let world = behind_a_hostile_relay(seed);
+        let (runs, totals) = (&world.store.runs, world.totals());
+        assert!(runs.iter().all(|run| world.store.runs_of(*run) == 1), "seed {seed}: run twice");
+        for (digest, verdict) in &world.verdicts {
+            let expected = match verdict {
+                Verdict::NotRun | Verdict::KeptFailing => 0,
+                Verdict::Ran(_) => 1,
+                Verdict::InDoubt | Verdict::Refunded | Verdict::Refused => continue,
+            };
+            assert_eq!(world.store.runs_of(*digest), expected, "seed {seed}: {verdict:?}");
+        }
+        assert_eq!(totals.balance + world.store.charged, world.store.deposited, "seed {seed}");
+        Vec::from_iter(world.verdicts.iter().map(|(_, verdict)| *verdict))
+    };
+    let verdicts: Vec<_> = (0..seeds).into_par_iter().flat_map(run).collect();
+    for kind in [Verdict::NotRun, Verdict::InDoubt, Verdict::Refunded, Verdict::Ran(money(FEE))] {
+        let count = verdicts.iter().filter(|verdict| **verdict == kind).count();
+        println!("{count} calls ended as {kind:?}");
+        assert!(count as u64 > seeds / 10, "the relay left too little to check");
+    }
+}
+
+#[test]
+fn a_refused_spend_is_offered_for_seconds_and_an_unanswered_one_for_longer() {
+    let mut delivery = Delivery::new(TicketId::first(1, 1), 0, 0);
+    delivery.saved();
+    delivery.leaves(false);
+    let goes_on = |delivery: &Delivery, now| delivery.pause(None, now).is_some();
+    assert!(goes_on(&delivery, 2_000) && !goes_on(&delivery, 3_000) && !delivery.is_in_doubt());
+    delivery.heard(Heard::Silence, 10_000);
+    delivery.heard(Heard::Silence, 20_000);
+    assert!(goes_on(&delivery, 40_000) && !goes_on(&delivery, 40_001) && delivery.is_in_doubt());
+}

@@ -1,0 +1,299 @@
+//! Moving credit out of an ended generation (K7).
+//!
+//! Each deposit has one gate into the next generation, which passes at most that deposit and is used
+//! up by whatever passes. So a generation's money is first merged into one lane, which takes the smallest
+//! gate that it fits, or else fills the largest. Each gate is then spent over the bridge, and becomes an ordinary lane.
+//! A deposit that may have come late [crosses by itself](super::own_gates).
+//!
+//! Nothing records how far a crossing has got. The next step follows from the lanes alone, so a
+//! process that is killed, or a backup that has caught up, goes on where the money is.
+
+use std::cmp::Ordering;
+
+use quietmeter_credit::TicketId;
+use quietmeter_protocol::{Epoch, Generation, Money, Schedule};
+
+use super::{Job, Lane, Lanes, Plan, Purpose, Scene, Status, Step, elapsed, lane_of};
+use crate::limits;
+
+/// Whether a call is waiting for the crossing. If not, failed lanes rest and look-ups thin out.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Urgency {
+    Urgent,
+    Leisurely,
+}
+
+/// What is left of a crossing, for a progress display.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Remainder {
+    /// Nano-dollars.
+    pub amount: u64,
+    pub lanes: usize,
+    /// Those of the lanes with a call or a payout that has yet to end.
+    pub open: usize,
+}
+
+impl Lane {
+    pub(super) fn generation(&self, scene: &Scene) -> Generation {
+        scene.schedule.of(self.born)
+    }
+
+    /// Whether it is a gate that has been sent money. Only a gate is opened later than its source's spend.
+    pub(super) fn is_gate(&self) -> bool {
+        self.incoming.is_some_and(|transfer| transfer.ticket.refund.epoch < self.ticket.opened())
+    }
+
+    /// Whether its money is in the current generation, where it can pay for calls.
+    pub(super) fn is_current(&self, scene: &Scene) -> bool {
+        self.generation(scene) == scene.generation() && !self.is_gate()
+    }
+}
+
+impl Lanes {
+    /// The next steps. `None` when all the money that can cross has done so, or is kept back.
+    pub(super) fn cross(&self, urgency: Urgency, scene: &Scene) -> Option<Plan> {
+        let old = || self.lanes.values().filter(|lane| !lane.is_current(scene));
+        let may_go = |lane: &Lane| urgency == Urgency::Urgent || !lane.is_resting(scene);
+        // One at a time, since a batch would show that its nullifiers have one owner (P2).
+        if let Some(lane) =
+            old().find(|lane| self.needs_a_look(lane, urgency, scene) && may_go(lane))
+        {
+            return Some(Job::Look { lane: lane.id() }.into());
+        }
+        let oldest = self.to_cross(scene).map(|lane| lane.generation(scene)).min()?;
+        // A copy that is out of date would send to a gate that has been used.
+        if !scene.may_cross {
+            return Some(Job::CatchUp.into());
+        }
+
+        let idle = self.to_cross(scene).filter(|lane| self.is_free(lane, scene) && may_go(lane));
+        let (gates, mut idle): (Vec<_>, Vec<_>) = idle.partition(|lane| lane.is_gate());
+        let pass = |gate: &Lane| Job::Turn { lane: gate.id(), purpose: Purpose::Cross };
+        let mut jobs: Vec<_> =
+            gates.into_iter().filter(|it| self.can_cross(it, scene)).map(pass).collect();
+
+        idle.retain(|lane| lane.generation(scene) == oldest);
+        let alone = idle.extract_if(.., |lane| self.goes_alone(lane, scene));
+        jobs.extend(alone.map(|lane| Job::Cross { lane: lane.id() }));
+        let releases = idle.extract_if(.., |lane| self.is_awaited(lane));
+        jobs.extend(releases.filter_map(|source| source.cancel(scene)));
+        let is_expired = |lane: &&Lane| self.status(lane, scene) == Status::Expired && may_go(lane);
+        let late = old().filter(is_expired).filter(|lane| self.has_a_last_word(lane, scene));
+        jobs.extend(late.filter_map(|source| source.cancel(scene)));
+        idle.retain(|lane| self.can_cross(lane, scene));
+        idle.sort_by_key(|lane| lane.value());
+        let is_moving = |lane: &&Lane| self.status(lane, scene) == Status::Returning;
+        let room =
+            limits::CROSSING_MERGES.saturating_sub(old().filter(is_moving).count().div_ceil(2));
+        jobs.extend(idle.chunks_exact(2).filter_map(|pair| pair[1].merge_from(pair[0])).take(room));
+        if let Some(source) = idle.last().filter(|it| jobs.is_empty() && self.is_alone(it, scene)) {
+            // Money that is kept back holds up no call, since only the owner can end that.
+            self.next_gate(source, scene)?;
+            jobs.push(
+                self.finish_meeting(source, scene).unwrap_or(Job::Cross { lane: source.id() }),
+            );
+        }
+        let is_kept = |lane: &Lane| self.awaits_a_newer_state(lane, scene);
+        if jobs.is_empty() && self.to_cross(scene).any(is_kept) && !old().any(|it| is_moving(&it)) {
+            return None;
+        }
+        Some(if jobs.is_empty() { Plan::Wait } else { Plan::Run(jobs) })
+    }
+
+    /// Whether `step` goes over the bridge.
+    pub fn spends_a_gate(&self, step: Step) -> bool {
+        matches!(step, Step::Turn { lane, .. } if self.lanes.get(&lane).is_some_and(Lane::is_gate))
+    }
+
+    /// `None` when nothing is left to cross.
+    pub fn remainder(&self, scene: &Scene) -> Option<Remainder> {
+        let is_open = |lane: &&Lane| {
+            matches!(self.status(lane, scene), Status::Paying | Status::Open | Status::PaidOut)
+        };
+        let remainder = Remainder {
+            amount: self.to_cross(scene).map(Lane::value).sum(),
+            lanes: self.to_cross(scene).count(),
+            open: self.to_cross(scene).filter(is_open).count(),
+        };
+        (remainder.lanes > 0).then_some(remainder)
+    }
+
+    /// Has every lane looked up before anything is sent to a gate. Unlike [`Self::fall_behind`], it does
+    /// not take an expired lane for a sign that a newer copy has its money.
+    pub fn catch_up_to_cross(&mut self, scene: &Scene) {
+        self.pass.is_routine |= !self.is_behind();
+        for lane in self.lanes.values_mut() {
+            lane.unchecked |= !lane.is_expired(scene.epoch, scene.lifetime);
+            lane.look = None;
+        }
+        if self.may_miss_a_lane(scene) {
+            self.search_gates(scene);
+        }
+    }
+
+    /// Whether another copy may have a deposit of its own, or have kept credit alive that has expired
+    /// here. Dust expires in every copy.
+    pub(crate) fn may_miss_a_lane(&self, scene: &Scene) -> bool {
+        let totals = self.totals(scene.epoch, scene.lifetime);
+        let left = self.lanes.values().filter(|lane| lane.is_left_behind());
+        let left = left.filter(|lane| !lane.is_expired(scene.epoch, scene.lifetime));
+        let left: u64 = left.map(Lane::value).sum();
+        scene.may_miss_a_deposit
+            || self.lost_track
+            || totals.expired + totals.unresolved > left + 2 * scene.fee.nanos()
+    }
+
+    /// The money that may have to wait for credit that is out of reach: that of ended generations, for
+    /// the gates that it needs, and what it may have been merged into.
+    pub fn kept_back(&self, epoch: Epoch, lifetime: Epoch, schedule: &Schedule) -> u64 {
+        let waits = |lane: &&Lane| {
+            (schedule.of(lane.born) < schedule.of(epoch) || lane.is_suspect())
+                && !(lane.is_left_behind() || lane.is_expired(epoch, lifetime))
+        };
+        self.lanes.values().filter(|_| self.out_of_reach > 0).filter(waits).map(Lane::value).sum()
+    }
+
+    /// The gate that `source` may send to now, and how much.
+    ///
+    /// What a gate does not pass is gone, so one is left part empty only if the others have room for
+    /// all that a newer copy may hold. Late in its lifetime, the money in hand goes first.
+    pub(super) fn next_gate(&self, source: &Lane, scene: &Scene) -> Option<(TicketId, Money)> {
+        if let Some(own) = self.own_gate(source, scene) {
+            return self.is_alone(source, scene).then_some(own);
+        }
+        let rest = Money::from_nanos(source.value())?.checked_sub(scene.fee)?;
+        let mut gates: Vec<_> = self.free_gates(source, scene).collect();
+        let all: u128 = gates.iter().map(|(room, _)| u128::from(room.nanos())).sum();
+        if !source.is_in_its_last_quarter(scene) {
+            let leaves_room =
+                |room: Money| all - u128::from(room.nanos()) >= self.out_of_reach.into();
+            gates.retain(|(room, _)| *room <= rest || leaves_room(*room));
+        }
+        gates.sort();
+        let (room, gate) = *gates.iter().find(|(room, _)| *room >= rest).or(gates.last())?;
+        self.is_alone(source, scene).then_some((gate, rest.min(room)))
+    }
+
+    /// Whether `source` has all the money that is next to cross.
+    fn is_alone(&self, source: &Lane, scene: &Scene) -> bool {
+        // Two lanes that are too large to merge cross one after the other.
+        let may_join =
+            |other: &Lane| !self.is_free(other, scene) || source.merge_from(other).is_some();
+        let is_in_the_way =
+            |other: &Lane| match other.generation(scene).cmp(&source.generation(scene)) {
+                Ordering::Less => true,
+                Ordering::Equal => other.id() != source.id() && may_join(other),
+                Ordering::Greater => false,
+            };
+        scene.may_cross
+            && !source.is_gate()
+            && !self.to_cross(scene).any(is_in_the_way)
+            && !self.lanes.values().any(|lane| self.may_have_crossed(lane, scene))
+    }
+
+    /// Whether a ticket other than `source` has sent to `gate`, or may yet turn out to have.
+    pub(super) fn is_taken(&self, gate: TicketId, source: TicketId) -> bool {
+        let others = self.lanes.values().filter(|lane| lane.ticket != source);
+        self.used_gates.contains(&gate)
+            || others.flat_map(|lane| &lane.attempts).any(|attempt| attempt.gate == Some(gate))
+    }
+
+    /// Has each gate looked up that is not known to be used. The lane that sent to it may be one that
+    /// can no longer be followed, and then the gate is the only way to that money.
+    /// So is the next meeting ticket.
+    pub(super) fn search_gates(&mut self, scene: &Scene) {
+        let switches = (1..=scene.generation()).filter_map(|it| scene.schedule.first_epoch(it));
+        for switch in switches.filter(|switch| switch + scene.lifetime + 1 >= scene.epoch) {
+            let gates = scene.leaves.iter().filter_map(|(ticket, _)| ticket.gate(switch));
+            for gate in gates.filter(|gate| !self.used_gates.contains(gate)) {
+                let unknown = Lane { unchecked: true, ..Lane::new(gate, switch, scene.now) };
+                self.lanes.entry(lane_of(gate)).or_insert(unknown);
+            }
+            self.search_meeting(switch - 1, scene.now);
+        }
+    }
+
+    /// Whether `source` expired as this epoch began, and holds a target or has a spend out that would
+    /// need a gate. Gateways still take such spends, so only a proof of the epoch before can decide the
+    /// ticket before the next.
+    pub(super) fn has_a_last_word(&self, source: &Lane, scene: &Scene) -> bool {
+        let may_arrive = source.attempts.iter().any(|it| it.claim.epoch + 1 >= scene.epoch);
+        scene.epoch == source.born.saturating_add(scene.lifetime + 1)
+            && (self.is_awaited(source) || may_arrive && !source.is_current(scene))
+            && !self.is_held(source, scene)
+    }
+
+    /// Whether more would arrive than the fees take.
+    pub(super) fn can_cross(&self, lane: &Lane, scene: &Scene) -> bool {
+        match lane.is_gate() {
+            true => lane.value() > scene.fee.nanos(),
+            // Only a wallet that is ready to cross knows all of its gates.
+            false => {
+                lane.is_worth_moving(scene)
+                    && (!scene.may_cross && !lane.is_left_behind()
+                        || self.free_gates(lane, scene).next().is_some())
+            }
+        }
+    }
+
+    /// The lanes outside the current generation whose money has been neither lost nor left behind.
+    pub(super) fn to_cross<'a>(&'a self, scene: &'a Scene) -> impl Iterator<Item = &'a Lane> {
+        self.lanes.values().filter(|lane| {
+            !lane.is_current(scene)
+                && match self.status(lane, scene) {
+                    Status::Expired => {
+                        self.has_a_last_word(lane, scene) && lane.cancel(scene).is_some()
+                    }
+                    Status::Idle | Status::Promised if lane.is_left_behind() => {
+                        self.can_cross(lane, scene)
+                            || self.is_awaited(lane) && lane.cancel(scene).is_some()
+                    }
+                    _ => true,
+                }
+        })
+    }
+
+    /// The gates out of the generation of `source` that it could use, each with its room.
+    fn free_gates<'a>(
+        &'a self,
+        source: &'a Lane,
+        scene: &'a Scene,
+    ) -> impl Iterator<Item = (Money, TicketId)> {
+        let switch = scene.schedule.first_epoch(source.generation(scene) + 1);
+        let leaves = scene.leaves.iter();
+        let gates = leaves.filter_map(move |(ticket, room)| Some((*room, ticket.gate(switch?)?)));
+        gates.filter(|(room, gate)| *room > scene.fee && !self.is_taken(*gate, source.ticket))
+    }
+
+    /// A signed spend does not hold its lane here, since an ended generation buys nothing.
+    fn is_free(&self, lane: &Lane, scene: &Scene) -> bool {
+        matches!(self.status(lane, scene), Status::Idle | Status::Promised)
+            && !self.is_held(lane, scene)
+    }
+
+    fn needs_a_look(&self, lane: &Lane, urgency: Urgency, scene: &Scene) -> bool {
+        let is_due = match urgency {
+            Urgency::Urgent => {
+                lane.look.is_none_or(|it| elapsed(it.at, scene.now) >= limits::LOOK_AGAIN)
+            }
+            Urgency::Leisurely => lane.is_due_a_look(scene),
+        };
+        match self.status(lane, scene) {
+            Status::Open | Status::PaidOut => is_due,
+            // Its refund may be waiting, and the next ticket still alive.
+            Status::Expired => {
+                // A spend decides it too, and with many such lanes some look-up would always be due.
+                let can_be_spent =
+                    self.has_a_last_word(lane, scene) && lane.cancel(scene).is_some();
+                lane.look.is_none()
+                    || self.may_have_crossed(lane, scene)
+                    || self.is_awaited(lane) && is_due && !can_be_spent
+            }
+            // The answer is what marks it as left behind.
+            Status::Idle | Status::Promised => {
+                !lane.is_left_behind() && !self.can_cross(lane, scene)
+            }
+            Status::Returning | Status::Paying | Status::Held => false,
+        }
+    }
+}

@@ -1,0 +1,383 @@
+//! Whether a request may be paid for again (C13, and U1 to U6).
+//!
+//! Apps repeat a request by themselves after a broken connection, a 502 or a 503, and nothing in the
+//! repeat says that it is one. So [`Once`] has an entry for each call whose repeat may come.
+//!
+//! It is part of the wallet's state. An entry is saved in the write that saves its spend, and its fate
+//! in the write that saves the refund ticket, so no kill or crash comes between them. That an app has
+//! had its reply is not worth a sync: a proxy says so in its [`Roll`]. A roll that has gone back in
+//! time only keeps entries for longer.
+
+use std::collections::BTreeSet;
+
+use quietmeter_credit::TicketId;
+use quietmeter_protocol::{Element, Money, Salt};
+use serde::{Deserialize, Serialize};
+
+use super::lanes::Settled;
+use super::{Millis, elapsed};
+use crate::limits;
+
+/// Names one run of a proxy. It is random.
+pub type ProxyId = u64;
+
+/// One request of an app to a proxy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Visit {
+    pub proxy: ProxyId,
+    pub number: u64,
+    /// The app may outlive that proxy, and repeat its request at another.
+    pub has_heirs: bool,
+}
+
+/// What a proxy knows of its apps.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Roll {
+    /// The number of the next visit.
+    next: u64,
+    /// The visits whose apps have neither had their replies nor left.
+    waiting: BTreeSet<u64>,
+    /// Those whose answers were lost, and when. The oldest comes first.
+    cut: Vec<(u64, Millis)>,
+}
+
+impl Roll {
+    /// Numbers a new visit.
+    pub fn arrive(&mut self) -> u64 {
+        self.waiting.insert(self.next);
+        self.next += 1;
+        self.next - 1
+    }
+
+    /// Call before the app hears that its answer is lost.
+    pub fn cut(&mut self, number: u64, now: Millis) {
+        if self.waiting.remove(&number) {
+            self.cut.push((number, now));
+            self.cut.drain(..self.cut.len().saturating_sub(limits::LOST_CALLS));
+        }
+    }
+
+    /// Call once the app has hung up, or the end of its reply has left.
+    pub fn leave(&mut self, number: u64, now: Millis) {
+        self.waiting.remove(&number);
+        self.cut.retain(|(_, at)| elapsed(*at, now) < limits::CUT_MEMORY);
+    }
+
+    pub fn has_cuts(&self) -> bool {
+        !self.cut.is_empty()
+    }
+}
+
+/// The calls whose repeats may come, oldest first.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Once(Vec<Entry>);
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct Entry {
+    likeness: Element,
+    app: App,
+    fate: Fate,
+}
+
+/// Where a call's app is. A `since` is on the steady clock, which begins again with the machine. So it
+/// never makes an entry older than it is, and no date has a say.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum App {
+    /// At a running proxy. The same request is meanwhile another app's, and a new call.
+    Waiting(Visit),
+    /// A running proxy has lost its answer.
+    Cut(Visit),
+    /// Its proxy has gone. It `is_lost` if the call had ended by then.
+    Orphan { since: Millis, is_lost: bool },
+    /// It was told to try again, while a relay could still deliver its spend.
+    Refused { since: Millis, digest: Element },
+}
+
+/// What became of a call's last spend.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Fate {
+    Open(Spends),
+    Charged(Money),
+    /// It was refunded in full, as when its gateway has died, and a second run could do harm.
+    MayHaveRun,
+    /// Paying again runs no job twice, and buys nothing twice.
+    Void,
+}
+
+/// The proofs of one ticket that have left for one call. Twins share a digest, and never a salt.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Spends {
+    pub ticket: TicketId,
+    pub salts: Vec<Salt>,
+    /// The call may be made again after a full refund.
+    pub may_repeat: bool,
+}
+
+/// A request, and who makes it.
+#[derive(Clone, Copy, Debug)]
+pub struct Asker {
+    /// The same for each of an app's tries.
+    pub likeness: Element,
+    /// Of the request as the wallet sends it, without what it draws anew each time.
+    pub digest: Element,
+    /// `None` if it came through no proxy.
+    pub visit: Option<Visit>,
+    /// The apps of other proxies may come to this one.
+    pub inherits: bool,
+}
+
+#[derive(Clone, Debug)]
+pub enum Input {
+    /// A request is about to be paid for. Only this has an [`Effect`].
+    Asks(Asker),
+    /// Spends are being saved for an app that waits at a proxy.
+    Spends { visit: Visit, likeness: Element, spends: Spends },
+    /// The asker is about to be told to try again, with these spends still in doubt.
+    Refused(Asker, Spends),
+    /// A ticket can be spent no more. If a spend of this wallet's may have reached a backend with it,
+    /// this has its salt and its charge.
+    Decided(TicketId, Option<(Salt, Money)>),
+    /// What a proxy has last said of its apps, and whether it is still running.
+    Roll { proxy: ProxyId, roll: Roll, is_running: bool },
+    /// Time has passed.
+    Tick,
+}
+
+impl Input {
+    /// The news in a refund ticket.
+    pub fn decided(ticket: TicketId, settled: &Settled) -> Self {
+        Self::Decided(ticket, settled.own.as_ref().map(|(it, charge)| (it.claim.salt, *charge)))
+    }
+}
+
+/// What to do with a request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Effect {
+    Pay,
+    /// Have the store decide this ticket, and then ask again.
+    Decide(TicketId),
+    /// Save the state, and then tell the app.
+    Refuse(Loss),
+}
+
+/// What became of the call that a request repeats.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Loss {
+    /// The app has seen it fail. No client repeats the refusal for this.
+    Known,
+    /// This is news to the app, and is told as any lost answer is: its visit is then cut.
+    Charged(Money),
+    /// Likewise.
+    MayHaveRun,
+}
+
+impl Once {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// The proxies whose rolls it needs before a request is judged.
+    pub fn proxies(&self) -> BTreeSet<ProxyId> {
+        self.0.iter().filter_map(|entry| Some(entry.visit()?.proxy)).collect()
+    }
+
+    pub fn handle(&mut self, now: Millis, input: Input) -> Option<Effect> {
+        self.0.retain_mut(|entry| entry.is_recent(now));
+        match input {
+            Input::Asks(asker) => return Some(self.judge(asker)),
+            Input::Spends { visit, likeness, mut spends } => {
+                if let Some(Entry { fate: Fate::Open(earlier), .. }) = self.remove(visit)
+                    && earlier.ticket == spends.ticket
+                {
+                    spends.salts.extend(earlier.salts);
+                }
+                self.0.push(Entry { likeness, app: App::Waiting(visit), fate: Fate::Open(spends) });
+            }
+            Input::Refused(Asker { likeness, digest, visit, .. }, spends) => {
+                visit.and_then(|visit| self.remove(visit));
+                let app = App::Refused { since: now, digest };
+                self.0.push(Entry { likeness, app, fate: Fate::Open(spends) });
+            }
+            Input::Decided(ticket, spend) => self.0.retain_mut(|it| it.decide(ticket, spend)),
+            Input::Roll { proxy, roll, is_running } => {
+                self.0.retain_mut(|entry| match entry.visit().filter(|it| it.proxy == proxy) {
+                    Some(visit) => entry.follow(visit, &roll, is_running, now),
+                    None => true,
+                })
+            }
+            Input::Tick => {}
+        }
+        self.keep_to_the_limit();
+        None
+    }
+
+    fn remove(&mut self, visit: Visit) -> Option<Entry> {
+        let at = self.0.iter().position(|entry| entry.visit() == Some(visit))?;
+        Some(self.0.remove(at))
+    }
+
+    /// An entry answers one repeat. It then passes to that repeat's visit, since the refusal can be
+    /// lost as any reply can.
+    fn judge(&mut self, asker: Asker) -> Effect {
+        let entries = self.0.iter().enumerate().filter(|(_, it)| it.is_repeated_by(&asker));
+        let effects = entries.map(|(at, entry)| (at, entry.effect()));
+        match effects.min_by_key(|(_, effect)| matches!(effect, Effect::Decide(_))) {
+            None => Effect::Pay,
+            Some((at, effect @ Effect::Refuse(_))) => {
+                let (likeness, fate) = (asker.likeness, self.0.remove(at).fate);
+                self.0.extend(asker.visit.map(|it| Entry {
+                    likeness,
+                    app: App::Waiting(it),
+                    fate,
+                }));
+                effect
+            }
+            Some((_, effect)) => effect,
+        }
+    }
+
+    /// Rolls and the number of connections bound the entries of running proxies.
+    fn keep_to_the_limit(&mut self) {
+        let unowned = self.0.iter().filter(|entry| entry.visit().is_none()).count();
+        let excess = unowned.saturating_sub(limits::LOST_CALLS);
+        self.0.extract_if(.., |entry| entry.visit().is_none()).take(excess).for_each(drop);
+    }
+}
+
+/// Each method that changes an entry returns whether to keep it.
+impl Entry {
+    fn visit(&self) -> Option<Visit> {
+        match self.app {
+            App::Waiting(visit) | App::Cut(visit) => Some(visit),
+            App::Orphan { .. } | App::Refused { .. } => None,
+        }
+    }
+
+    fn is_recent(&mut self, now: Millis) -> bool {
+        let (App::Orphan { since, .. } | App::Refused { since, .. }) = &mut self.app else {
+            return true;
+        };
+        *since = now.min(*since);
+        elapsed(*since, now) < limits::DOUBT_MEMORY
+    }
+
+    fn is_repeated_by(&self, asker: &Asker) -> bool {
+        let is_like = self.likeness == asker.likeness;
+        match self.app {
+            App::Waiting(_) => false,
+            App::Cut(cut) if asker.visit.is_some_and(|it| it.proxy == cut.proxy) => is_like,
+            App::Cut(cut) => is_like && cut.has_heirs && asker.inherits,
+            App::Orphan { .. } => is_like && asker.inherits,
+            App::Refused { digest, .. } => is_like || digest == asker.digest,
+        }
+    }
+
+    /// What its repeat would get.
+    fn effect(&self) -> Effect {
+        match (self.app, &self.fate) {
+            (App::Cut(_) | App::Orphan { is_lost: true, .. }, _) => Effect::Refuse(Loss::Known),
+            (_, Fate::Open(spends)) => Effect::Decide(spends.ticket),
+            (_, Fate::Charged(charge)) => Effect::Refuse(Loss::Charged(*charge)),
+            (_, Fate::MayHaveRun) => Effect::Refuse(Loss::MayHaveRun),
+            (_, Fate::Void) => Effect::Pay,
+        }
+    }
+
+    /// A waiting app may yet be told that its answer is lost, as when a twin's spend took its ticket.
+    fn matters(&self) -> bool {
+        matches!(self.app, App::Waiting(_)) || self.effect() != Effect::Pay
+    }
+
+    fn decide(&mut self, ticket: TicketId, spend: Option<(Salt, Money)>) -> bool {
+        if let Fate::Open(own) = &self.fate
+            && own.ticket == ticket
+        {
+            self.fate = match spend.filter(|(salt, _)| own.salts.contains(salt)) {
+                Some((_, Money::ZERO)) if own.may_repeat => Fate::Void,
+                Some((_, Money::ZERO)) => Fate::MayHaveRun,
+                Some((_, charge)) => Fate::Charged(charge),
+                None => Fate::Void,
+            };
+        }
+        self.matters()
+    }
+
+    fn follow(&mut self, visit: Visit, roll: &Roll, is_running: bool, now: Millis) -> bool {
+        match roll.cut.iter().find(|(number, _)| *number == visit.number) {
+            // The app of a proxy that has gone may have had nowhere to send its repeat.
+            Some((_, at)) if is_running && elapsed(*at, now) >= limits::CUT_MEMORY => return false,
+            Some(_) => self.app = App::Cut(visit),
+            None if visit.number < roll.next && !roll.waiting.contains(&visit.number) => {
+                return false;
+            }
+            None => {}
+        }
+        if !is_running {
+            let is_lost = matches!(self.effect(), Effect::Refuse(_));
+            self.app = App::Orphan { since: now, is_lost };
+        }
+        (is_running || visit.has_heirs) && self.matters()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const TEN_MINUTES: Millis = 600_000;
+
+    fn asker(request: u64, proxy: ProxyId, inherits: bool) -> Input {
+        let visit = Some(Visit { proxy, number: 1 << 20, has_heirs: true });
+        Input::Asks(Asker { likeness: request.into(), digest: request.into(), visit, inherits })
+    }
+
+    /// Requests from 0 on wait at proxy 1.
+    fn paying(requests: u64, has_heirs: bool) -> (Once, Roll) {
+        let (mut once, mut roll) = (Once::default(), Roll::default());
+        for request in 0..requests {
+            let visit = Visit { proxy: 1, number: roll.arrive(), has_heirs };
+            let ticket = TicketId::first(1, request);
+            let spends = Spends { ticket, salts: vec![7], may_repeat: false };
+            once.handle(0, Input::Spends { visit, likeness: request.into(), spends });
+        }
+        (once, roll)
+    }
+
+    fn pays(once: &Once, now: Millis, asks: Input) -> bool {
+        once.clone().handle(now, asks) == Some(Effect::Pay)
+    }
+
+    #[test]
+    fn an_orphan_lasts_ten_minutes_from_when_it_is_seen_or_the_machine_starts_again() {
+        let ((mut once, roll), seen) = (paying(1, true), 1000 * TEN_MINUTES);
+        once.handle(seen, Input::Roll { proxy: 1, roll, is_running: false });
+        assert!(pays(&once, seen, asker(0, 2, false)), "no app comes back to a random port");
+        for start in [seen, 5] {
+            once.handle(start, Input::Tick);
+            assert!(!pays(&once, start + TEN_MINUTES - 1, asker(0, 2, true)));
+            assert!(pays(&once, start + TEN_MINUTES, asker(0, 2, true)));
+        }
+    }
+
+    #[test]
+    fn a_cut_lasts_a_minute_and_stays_with_a_proxy_that_has_no_heirs() {
+        let (once, mut roll) = paying(1, false);
+        roll.cut(0, 0);
+        let is_paid = |now, is_running, at| {
+            let mut once = once.clone();
+            once.handle(now, Input::Roll { proxy: 1, roll: roll.clone(), is_running });
+            pays(&once, now, asker(0, at, true))
+        };
+        assert!(!is_paid(59_999, true, 1) && is_paid(60_000, true, 1));
+        assert!(is_paid(0, true, 2) && is_paid(0, false, 2));
+    }
+
+    #[test]
+    fn past_the_limit_only_the_oldest_orphan_goes() {
+        let (mut once, roll) = paying(limits::LOST_CALLS as u64 + 1, true);
+        once.handle(0, Input::Roll { proxy: 1, roll, is_running: false });
+        assert!(pays(&once, 0, asker(0, 2, true)) && !pays(&once, 0, asker(1, 2, true)));
+    }
+}

@@ -1,0 +1,236 @@
+//! Gives each conversation with a model a salt of its own, and with it its own prompt cache.
+//!
+//! A salt links the calls that have it. So it is used again only for a request that repeats an earlier
+//! prompt and its answer, which the provider can link anyway. A common prompt alone would not do.
+
+use std::collections::{HashMap, VecDeque};
+use std::sync::Arc;
+
+use blake3::{Hash, Hasher};
+use parking_lot::Mutex;
+use serde_json::Value;
+
+use crate::limits;
+use crate::{Millis, elapsed};
+
+/// The newest turns come first. They hold only hashes, and only in memory.
+#[derive(Default)]
+pub struct Conversations(Mutex<VecDeque<Arc<Turn>>>);
+
+struct Turn {
+    at: Millis,
+    salt: u128,
+    prompt: Hash,
+    /// One for each choice.
+    answers: Mutex<Vec<Said>>,
+}
+
+/// What stays the same of a message when an app sends it back: its words and its first call of a tool.
+#[derive(Default)]
+struct Said {
+    words: Hasher,
+    call: Option<Hash>,
+}
+
+impl Said {
+    fn of(message: &Value) -> Self {
+        let mut said = Self::default();
+        said.add(message);
+        said
+    }
+
+    /// Takes a message of any of the three APIs, a part of one, or what an event adds to one.
+    fn add(&mut self, value: &Value) {
+        match value {
+            Value::String(text) => {
+                _ = self.words.update(text.replace(char::is_whitespace, "").as_bytes())
+            }
+            Value::Array(parts) => parts.iter().for_each(|part| self.add(part)),
+            Value::Object(_) if value["type"] != "reasoning" => {
+                let is_a_call = value["type"] == "tool_use" || value["function"].is_object();
+                let id = value[if is_a_call { "id" } else { "call_id" }]
+                    .as_str()
+                    .filter(|id| !id.is_empty());
+                self.call = self.call.or(id.map(|id| blake3::hash(id.as_bytes())));
+                ["content", "text", "tool_calls"].iter().for_each(|key| self.add(&value[key]));
+            }
+            _ => {}
+        }
+    }
+
+    fn is_repeated_in(&self, other: &Self) -> bool {
+        match self.call {
+            Some(_) => self.call == other.call,
+            None => self.words.count() > 0 && self.words.finalize() == other.words.finalize(),
+        }
+    }
+}
+
+fn is_the_models(item: &Value) -> bool {
+    item["role"] == "assistant"
+        || item["type"].as_str().is_some_and(|it| it == "reasoning" || it.ends_with("_call"))
+}
+
+impl Conversations {
+    /// The salt for a model request, and what must be shown its answer.
+    pub fn turn(&self, body: &[u8], now: Millis) -> (u128, Listener) {
+        let request: Value = serde_json::from_slice(body).unwrap_or_default();
+        let items = request.get("messages").unwrap_or(&request["input"]);
+        let items = items.as_array().map_or(std::slice::from_ref(items), Vec::as_slice);
+        let (mut prompt, mut answered) = (Hasher::new(), HashMap::new());
+        for run in items.chunk_by(|one, next| is_the_models(one) == is_the_models(next)) {
+            if is_the_models(&run[0]) {
+                answered.insert(prompt.finalize(), run);
+            }
+            for Said { words, call } in run.iter().map(Said::of) {
+                prompt.update(words.finalize().as_bytes());
+                call.inspect(|call| _ = prompt.update(call.as_bytes()));
+            }
+        }
+        let continued = |turn: &Arc<Turn>| {
+            let (run, mut said) = (answered.get(&turn.prompt)?, Said::default());
+            run.iter().for_each(|item| said.add(item));
+            let is_its = turn.answers.lock().iter().any(|it| it.is_repeated_in(&said));
+            is_its.then_some((run.as_ptr(), turn.salt))
+        };
+        let mut turns = self.0.lock();
+        turns.retain(|turn| elapsed(turn.at, now) < limits::TURN_MEMORY);
+        let found = Vec::from_iter(turns.iter().filter_map(continued));
+        // Of two conversations that have gone alike so far, this could be either.
+        let is_sole = |(at, salt): &&(_, u128)| found.iter().all(|it| it.0 != *at || it.1 == *salt);
+        let salt = found.iter().max().filter(is_sole).map_or_else(rand::random, |(_, salt)| *salt);
+        let turn =
+            Arc::new(Turn { at: now, salt, prompt: prompt.finalize(), answers: Mutex::default() });
+        turns.truncate(limits::TURNS - 1);
+        turns.push_front(turn.clone());
+        (salt, Listener { turn, held: Vec::new() })
+    }
+}
+
+/// Notes a turn's answer as it passes, since an app may go on as soon as it has the last word.
+pub struct Listener {
+    turn: Arc<Turn>,
+    /// The start of a line of a stream, or of a reply that is no stream.
+    held: Vec<u8>,
+}
+
+impl Listener {
+    /// Takes the next piece, or `None` at the end.
+    pub fn hear(&mut self, piece: Option<&[u8]>, is_a_stream: bool) {
+        let Some(piece) = piece else {
+            let whole = std::mem::take(&mut self.held);
+            return self.note(&whole);
+        };
+        let ends_line = |byte: &u8| is_a_stream && matches!(byte, b'\n' | b'\r');
+        for part in piece.split_inclusive(ends_line) {
+            if self.held.len() < limits::HELD_REPLY_BYTES {
+                self.held.extend_from_slice(part);
+            }
+            if part.last().is_some_and(ends_line) {
+                self.held.strip_prefix(b"data:").inspect(|json| self.note(json));
+                self.held.clear();
+            }
+        }
+    }
+
+    fn note(&self, json: &[u8]) {
+        let Ok(reply) = &serde_json::from_slice::<Value>(json) else { return };
+        let mut answers = self.turn.answers.lock();
+        let mut add = |choice: u64, said: &Value| {
+            let choice = choice.min(limits::TURN_CHOICES) as usize;
+            let count = answers.len().max(choice + 1);
+            answers.resize_with(count, Said::default);
+            answers[choice].add(said);
+        };
+        for choice in reply["choices"].as_array().into_iter().flatten() {
+            add(
+                choice["index"].as_u64().unwrap_or(0),
+                choice.get("delta").unwrap_or(&choice["message"]),
+            );
+        }
+        match reply["type"].as_str() {
+            Some("message") => add(0, reply),
+            Some("content_block_start") => add(0, &reply["content_block"]),
+            Some("content_block_delta") => add(0, &reply["delta"]),
+            Some("response.output_item.done") => add(0, &reply["item"]),
+            Some(_) => {}
+            None => add(0, &reply["output"]),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    /// A `reply` that is a list stands for a stream's events.
+    fn salt(all: &Conversations, request: Value, reply: &Value, now: Millis) -> u128 {
+        let (salt, mut listener) = all.turn(request.to_string().as_bytes(), now);
+        let event = |data| format!("event: e\r\ndata: {data}\r\n\r\n");
+        let text =
+            reply.as_array().map_or(format!("{reply:#}\n"), |all| all.iter().map(event).collect());
+        text.as_bytes()
+            .chunks(7)
+            .map(Some)
+            .chain([None])
+            .for_each(|piece| listener.hear(piece, reply.is_array()));
+        salt
+    }
+
+    #[test]
+    fn a_salt_is_used_again_only_after_its_own_prompt_and_answer() {
+        let said = json!({"role": "assistant", "content": "It is so."});
+        let parts =
+            json!({"type": "message", "role": "assistant", "content": [{"text": "It is so.\n"}]});
+        let calls = json!({"role": "assistant", "tool_calls": [{"id": "c1", "function": {}}]});
+        let (call, uses) = (
+            json!({"type": "function_call", "call_id": "c1"}),
+            json!({"type": "tool_use", "id": "c1"}),
+        );
+        let thought = json!({"type": "reasoning", "content": [{"text": "Hm."}]});
+        let delta = |delta: &Value| json!({"choices": [{"delta": delta}]});
+        let text = |text| json!({"type": "content_block_delta", "delta": {"text": text}});
+        let done = |item: &Value| json!({"type": "response.output_item.done", "item": item});
+        for (list, reply, repeated) in [
+            ("messages", json!({"choices": [{"index": 1, "message": said}]}), &parts),
+            (
+                "messages",
+                json!([delta(&json!({"content": "It i"})), delta(&json!({"content": "s so."}))]),
+                &said,
+            ),
+            ("messages", json!([delta(&calls)]), &calls),
+            ("messages", parts.clone(), &said),
+            ("messages", json!([text("It is"), text(" so.")]), &parts),
+            (
+                "messages",
+                json!([{"type": "content_block_start", "content_block": uses}]),
+                &json!({"role": "assistant", "content": [uses]}),
+            ),
+            ("input", json!({"output": [thought, parts]}), &said),
+            ("input", json!([done(&thought), done(&call)]), &call),
+        ] {
+            let (all, none) = (Conversations::default(), &Value::Null);
+            let user = |text| json!({"role": "user", "content": text});
+            let next = |first, answer: &Value| json!({list: [user(first), answer, user("And?")]});
+            let first = salt(&all, json!({list: [user("Is it?")]}), &reply, 0);
+            assert_eq!(first, salt(&all, next("Is it?", repeated), none, 0), "{reply}");
+            assert_ne!(first, salt(&all, next("Was it?", repeated), none, 0));
+            assert_ne!(
+                first,
+                salt(
+                    &all,
+                    next("Is it?", &json!({"role": "assistant", "content": "No."})),
+                    none,
+                    0
+                )
+            );
+
+            let twin = salt(&all, json!({list: [user("Is it?")]}), &reply, 1);
+            let either = salt(&all, next("Is it?", repeated), none, 1);
+            assert!(twin != first && either != first && either != twin);
+            assert_eq!(twin, salt(&all, next("Is it?", repeated), none, 3_600_000));
+        }
+    }
+}

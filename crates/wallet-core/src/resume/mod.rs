@@ -1,0 +1,671 @@
+//! Keeping hold of one call's answer, whatever becomes of the connections that carry it.
+//!
+//! The gateway that runs a call, its *owner*, keeps the answer for [`RESUME_TIME`] after it last heard of
+//! the caller, and gives it to whichever request has the call's token and the highest *turn*. A *link* is
+//! such a request that is open. A [`Resumption`] decides when to make another, which one to read, when
+//! to give up, and how to stop the call. Nothing here can pay or run anything, so asking is always safe.
+//!
+//! Its driver tells it what happens, and [polls](Resumption::poll) it after that and after each
+//! [pause](Resumption::pause).
+
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use quietmeter_protocol::{GatewayName, RESUME_TIME, Resume, Token};
+use rand::RngExt;
+use rand::rngs::StdRng;
+
+use super::{Millis, after, elapsed};
+use crate::limits;
+
+/// Numbers the requests about one call, from 1.
+pub type Turn = u32;
+
+/// It is never the highest, so it takes nothing, and only has the owner keep the answer.
+const TOUCH: Turn = 0;
+
+const GONE: &str = "its gateway has no more of it";
+const REFUNDED: &str = "its gateway has failed, and the call was refunded";
+const NOT_TAKEN: &str = "it did not act on the spend";
+const KEEPS_BREAKING: &str = "each connection breaks before it brings any of the answer";
+pub const SILENT: &str = "its gateway has stopped answering";
+
+/// Who can be asked about a call.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    /// Its owner and the store.
+    Paid,
+    /// Only its owner.
+    Free,
+    /// Only the store. Offering the spend again brings the same reply.
+    BuiltIn,
+}
+
+/// A request about a call.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Ask {
+    /// Takes the answer if it has begun, and is answered at once either way.
+    Resume,
+    /// Takes the answer, and waits for it to begin.
+    Await,
+    Stop,
+}
+
+#[derive(Clone, Copy)]
+pub struct Try {
+    pub ask: Ask,
+    pub resume: Resume,
+    /// How many have come before it in vain. Each takes the next hop, and all but the first a new connection.
+    pub number: u32,
+    /// The link's own hop has failed, and comes last. Otherwise it comes first.
+    pub avoids_the_link: bool,
+}
+
+/// What the driver must do.
+pub enum Action {
+    /// Beside the tries that are still open.
+    Send(Try),
+    /// Ask the store about the spend.
+    LookUp,
+    /// For this cause. The links that were in doubt are closed.
+    GiveUp(&'static str),
+}
+
+/// What a try brought, if not the answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Word {
+    /// The owner has the call.
+    Running(Option<GatewayName>),
+    /// The owner says that it does not have the rest.
+    Gone,
+    /// Another gateway could not find the owner.
+    Missing,
+    /// Nobody was asked, as far as anyone says.
+    Nothing,
+}
+
+/// What the store knows of the spend.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fate {
+    Unknown,
+    NotSpent,
+    Running,
+    /// Settled as a call that was refunded in full, or never ran.
+    Unpaid,
+    Paid,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Health {
+    /// Its request may still be leaving, so its silence means nothing.
+    Uploading,
+    Open,
+    /// Its connection answers no ping.
+    Mute,
+}
+
+/// Leaves out the time for which the driver was suspended, which is nobody else's silence.
+struct Clock {
+    outer: Millis,
+    /// Since the call began.
+    own: Millis,
+}
+
+impl Clock {
+    fn read(&mut self, now: Millis) -> Millis {
+        self.own = after(self.own, elapsed(self.outer, now).min(2 * limits::RESUME_TICK));
+        self.outer = now;
+        self.own
+    }
+}
+
+/// A run of tries, which lasts until one of them succeeds.
+#[derive(Clone, Copy)]
+struct Search {
+    since: Millis,
+    tries: u32,
+    next_try: Millis,
+    next_look_up: Option<Millis>,
+    /// A gateway has looked for the owner in vain.
+    is_missed: bool,
+    /// A try has gone unanswered. A gateway that is being stopped, or is overloaded, turns them away at
+    /// once and still finishes its calls.
+    met_silence: bool,
+}
+
+/// One call, from its first offer to the end of its answer.
+pub struct Resumption {
+    kind: Kind,
+    token: Token,
+    chance: StdRng,
+    clock: Clock,
+    /// How long one hop is waited for before another is asked too.
+    hedge: Duration,
+    turn: Turn,
+    owner: Option<GatewayName>,
+    links: BTreeMap<Turn, Health>,
+    /// The owner has had to be searched for, so each of them may have died unnoticed.
+    wants_a_link: bool,
+    /// The offers up to this one should be joined by another.
+    overdue: Turn,
+    /// The link that brought the newest head, and where in the body its next byte belongs.
+    read: Option<(Turn, u64)>,
+    /// The bytes of the body so far.
+    offset: u64,
+    search: Option<Search>,
+    /// The newest try, and when it left, until it is answered.
+    awaited: Option<(Turn, Millis)>,
+    /// Until then an upload may be hidden in a tunnel, with every try stuck behind it.
+    hidden_until: Millis,
+    /// When the owner last showed that it has the call.
+    lived_at: Millis,
+    /// When the newest link was made, or last brought anything.
+    moved_at: Millis,
+    /// From when silence is counted.
+    heard_at: Millis,
+    /// When a backlog last crossed the link's connection. The answer may be waiting its turn there.
+    crowded_at: Option<Millis>,
+    /// A link that seemed mute has come back, so on this line a late pong shows little.
+    is_line_slow: bool,
+    touch_at: Millis,
+    /// Links that were read, and links that broke, since the last new byte.
+    vain_links: u32,
+    breaks: u32,
+    fate: Fate,
+    is_looking_up: bool,
+    is_gone: bool,
+    stage: Stage,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Stage {
+    Wanted,
+    /// Until another offer is made.
+    GivenUp,
+    Stopping,
+    Over,
+}
+
+impl Resumption {
+    /// `chance` must be unpredictable, and this call's alone.
+    pub fn new(kind: Kind, mut chance: StdRng, now: Millis) -> Self {
+        Self {
+            kind,
+            token: Token(chance.random()),
+            chance,
+            clock: Clock { outer: now, own: 0 },
+            hedge: limits::HEDGE,
+            turn: TOUCH,
+            owner: None,
+            links: BTreeMap::new(),
+            wants_a_link: false,
+            overdue: TOUCH,
+            read: None,
+            offset: 0,
+            search: None,
+            awaited: None,
+            hidden_until: 0,
+            lived_at: 0,
+            moved_at: 0,
+            heard_at: 0,
+            crowded_at: None,
+            is_line_slow: false,
+            touch_at: after(0, limits::TOUCH_PERIOD),
+            vain_links: 0,
+            breaks: 0,
+            fate: Fate::Unknown,
+            is_looking_up: false,
+            is_gone: kind == Kind::BuiltIn,
+            stage: Stage::Wanted,
+        }
+    }
+
+    /// The call's own request is about to leave, by a hop with this `hedge`. Its upload may be `hidden` for so long.
+    pub fn offer(&mut self, hedge: Duration, hidden: Duration, now: Millis) -> Resume {
+        self.hidden_until = after(self.clock.read(now), hidden);
+        (self.hedge, self.stage) = (hedge, Stage::Wanted);
+        let resume = self.next_turn();
+        self.links.insert(resume.turn, Health::Uploading);
+        resume
+    }
+
+    /// An offer should have been answered by now.
+    pub fn doubt(&mut self, turn: Turn, now: Millis) {
+        let now = self.clock.read(now);
+        if let Some(health @ Health::Uploading) = self.links.get_mut(&turn) {
+            (*health, self.lived_at) = (Health::Open, now);
+            self.search_in(Duration::ZERO);
+        }
+    }
+
+    /// A link's connection has stopped answering pings, or has come back.
+    pub fn set_mute(&mut self, turn: Turn, is_mute: bool, now: Millis) {
+        self.doubt(turn, now);
+        let Some(health) = self.links.get_mut(&turn) else { return };
+        self.is_line_slow |= *health == Health::Mute && !is_mute;
+        *health = if is_mute { Health::Mute } else { Health::Open };
+        if is_mute {
+            let delay = self.spread();
+            self.search_in(delay);
+        }
+    }
+
+    /// The reply to a try may be waiting its turn on the line. Another would only fetch it again.
+    pub fn queued(&mut self, turn: Turn, now: Millis) {
+        let next_try = after(self.clock.read(now), 2 * self.pace());
+        let is_awaited = self.awaited.is_some_and(|(newest, _)| newest == turn && turn != TOUCH);
+        if let Some(search) =
+            self.search.as_mut().filter(|_| is_awaited && self.stage == Stage::Wanted)
+        {
+            search.next_try = next_try;
+        }
+    }
+
+    /// A backlog is crossing a link's connection.
+    pub fn crowded(&mut self, now: Millis) {
+        self.crowded_at = Some(self.clock.read(now));
+    }
+
+    /// A link has ended without the answer's end.
+    pub fn closed(&mut self, turn: Turn, now: Millis) {
+        self.clock.read(now);
+        let is_running = self.owner.is_some() || self.read.is_some();
+        if self.links.remove(&turn).is_some() && is_running && !self.has(Health::Open) {
+            let delay = self.spread() + self.backoff(self.breaks);
+            self.breaks += 1;
+            self.search_in(delay);
+        }
+    }
+
+    /// An offer has ended without a gateway's word. Returns how long to wait before the next, which takes
+    /// the answer too. A search begins only in case that is slow.
+    pub fn unanswered(&mut self, now: Millis) -> Duration {
+        self.clock.read(now);
+        if self.stage == Stage::Wanted && !self.is_gone && !self.is_found() && self.search.is_none()
+        {
+            self.search_in(self.pace()).next_look_up = None;
+            return self.spread();
+        }
+        Duration::ZERO
+    }
+
+    /// An offer was told that an earlier one has been accepted, and did not get its answer.
+    pub fn claimed(&mut self, fate: Fate, now: Millis) {
+        self.clock.read(now);
+        self.fate = fate;
+        if self.stage == Stage::Wanted {
+            self.search_in(Duration::ZERO).is_missed = true;
+        }
+    }
+
+    /// The head of the answer has come for a request. If this returns true, read that link in place
+    /// of the last. Keep every try open all the same: a later one may have taken the answer already.
+    pub fn begun(&mut self, asked: Resume, owner: Option<GatewayName>, now: Millis) -> bool {
+        self.clock.read(now);
+        self.awaited.take_if(|(turn, _)| *turn == asked.turn);
+        if self.is_stopping() || self.read.is_some_and(|(turn, _)| turn >= asked.turn) {
+            return false;
+        }
+        assert!(asked.offset <= self.offset, "no request skips a byte");
+        (self.read, self.stage) = (Some((asked.turn, asked.offset)), Stage::Wanted);
+        self.links = [(asked.turn, Health::Open)].into();
+        (self.vain_links, self.moved_at) = (self.vain_links + 1, self.clock.own);
+        self.confirmed(owner);
+        self.rest();
+        true
+    }
+
+    /// The link has brought so many `bytes`, which are 0 for part of a sealed piece. Returns how many of
+    /// the first an earlier link had brought.
+    pub fn received(&mut self, bytes: usize, now: Millis) -> usize {
+        self.unread(now);
+        let (_, position) = self.read.as_mut().expect("a body follows its head");
+        let known = (self.offset - *position).min(bytes as u64);
+        *position += bytes as u64;
+        if *position > self.offset {
+            (self.offset, self.vain_links, self.breaks) = (*position, 0, 0);
+            // What was gone may have been only these bytes.
+            self.is_gone = self.kind == Kind::BuiltIn;
+        }
+        self.is_line_slow |= self.has(Health::Mute);
+        self.links.values_mut().for_each(|health| *health = Health::Open);
+        known as usize
+    }
+
+    /// The link is not being read, since the app is behind.
+    pub fn unread(&mut self, now: Millis) {
+        self.moved_at = self.clock.read(now);
+        self.lived_at = self.moved_at;
+        self.rest();
+    }
+
+    /// A try has ended without the answer.
+    pub fn heard(&mut self, Try { ask, resume, .. }: Try, word: Word, now: Millis) {
+        let own = self.clock.read(now);
+        let is_newest = self.awaited.take_if(|(turn, _)| *turn == resume.turn).is_some();
+        match word {
+            Word::Running(owner) => self.confirmed(owner),
+            Word::Gone => self.is_gone |= resume.offset == self.offset,
+            Word::Missing if self.owner.is_none() => {
+                self.touch_at = after(own, limits::TOUCH_PERIOD)
+            }
+            Word::Missing | Word::Nothing => {}
+        }
+        if ask == Ask::Await {
+            self.closed(resume.turn, now);
+        }
+        let Some(mut search) = self.search else { return };
+        if is_newest {
+            // Whoever turns tries away has enough to do, and the link may well be sound.
+            let is_turned_away = word == Word::Nothing && self.has(Health::Open);
+            let pause = self.backoff(search.tries) * if is_turned_away { 4 } else { 1 };
+            search.next_try = after(own, pause);
+        }
+        search.is_missed |= word == Word::Missing;
+        if matches!(word, Word::Gone | Word::Missing) {
+            search.next_look_up = Some(own);
+        }
+        self.search = Some(search);
+        match (self.stage, word) {
+            (Stage::Stopping, Word::Nothing) => {}
+            (Stage::Stopping, Word::Missing) if self.owner.is_some() => {}
+            (Stage::Stopping, _) if !self.lacks_a_ticket() => self.end(),
+            (Stage::Wanted, Word::Running(_)) if self.awaits_its_turn() => self.rest(),
+            (Stage::Wanted, Word::Running(_)) if self.read.is_none() => {
+                self.wants_a_link = true;
+                self.rest();
+            }
+            _ => {}
+        }
+    }
+
+    /// The outcome of an [`Action::LookUp`].
+    pub fn looked_up(&mut self, fate: Fate, now: Millis) {
+        let now = self.clock.read(now);
+        self.is_looking_up = false;
+        if self.lacks_a_ticket() {
+            self.fate = fate;
+        }
+        if self.stage == Stage::Stopping && !matches!(fate, Fate::Unknown | Fate::Running) {
+            return self.end();
+        }
+        if let Some(search) = self.search.as_mut().filter(|_| self.is_gone) {
+            search.next_look_up = Some(after(now, limits::LOOK_AGAIN));
+        }
+    }
+
+    /// The refund ticket has come with the answer, so the store has no more to tell.
+    pub fn paid(&mut self) {
+        self.fate = Fate::Paid;
+    }
+
+    /// Nothing is left to resume or to stop.
+    pub fn end(&mut self) {
+        (self.stage, self.search) = (Stage::Over, None);
+        self.links.clear();
+    }
+
+    /// The app has left. Returns whether there is anything to stop: a hang-up alone looks like a broken
+    /// connection, and the call would run on. The tries end with the refund ticket, or once [`Self::is_over`].
+    pub fn stop(&mut self, now: Millis) -> bool {
+        self.clock.read(now);
+        if self.kind == Kind::BuiltIn || self.turn == TOUCH {
+            self.end();
+        }
+        if !self.is_over() {
+            self.end();
+            (self.stage, self.awaited) = (Stage::Stopping, None);
+            (self.is_gone, self.is_looking_up) = (false, false);
+            self.search_in(Duration::ZERO).next_look_up = None;
+        }
+        !self.is_over()
+    }
+
+    pub fn is_stopping(&self) -> bool {
+        self.stage == Stage::Stopping
+    }
+
+    pub fn is_over(&self) -> bool {
+        self.stage == Stage::Over
+    }
+
+    /// Whether a gateway has said that it has the call, so that no further offer is needed.
+    pub fn is_found(&self) -> bool {
+        self.owner.is_some()
+    }
+
+    /// Whether the answer may yet come without another offer.
+    pub fn is_hopeful(&self) -> bool {
+        self.search.is_some() || !self.links.is_empty() || self.lacks_a_link()
+    }
+
+    pub fn is_open(&self, turn: Turn) -> bool {
+        self.links.contains_key(&turn)
+    }
+
+    pub fn is_mute(&self, turn: Turn) -> bool {
+        self.links.get(&turn) == Some(&Health::Mute)
+    }
+
+    /// Whether an offer seems not to have arrived. It stays open, since it may merely have been overtaken.
+    pub fn is_overdue(&self, turn: Turn) -> bool {
+        turn <= self.overdue
+    }
+
+    /// The next thing to do, if any is due.
+    pub fn poll(&mut self, now: Millis) -> Option<Action> {
+        let now = self.clock.read(now);
+        if self.search.is_none() && self.is_silent() {
+            let delay = self.spread();
+            self.search_in(delay);
+        }
+        if let Some(cause) = self.judge() {
+            return Some(self.give_up(cause));
+        }
+        let Some(mut search) = self.search else { return self.keep().map(Action::Send) };
+        let action = if self.may_look_up() && search.next_look_up.is_some_and(|at| at <= now) {
+            (search.next_look_up, self.is_looking_up) = (None, true);
+            Action::LookUp
+        } else if !self.is_gone && search.next_try <= now {
+            if self.awaited.is_some() && search.tries > 0 {
+                (search.met_silence, search.next_look_up) = (true, Some(now));
+            }
+            let ask = if self.stage == Stage::Stopping { Ask::Stop } else { Ask::Resume };
+            let avoids_the_link = ask == Ask::Resume && !self.has(Health::Open);
+            let resume = if self.awaits_its_turn() { self.header(TOUCH) } else { self.next_turn() };
+            let number = search.tries;
+            (search.tries, search.next_try) = (number + 1, after(now, self.pace()));
+            self.awaited = Some((resume.turn, now));
+            Action::Send(Try { ask, resume, number, avoids_the_link })
+        } else {
+            return None;
+        };
+        self.search = Some(search);
+        Some(action)
+    }
+
+    /// How long the driver may wait before it polls again.
+    pub fn pause(&self) -> Duration {
+        let next_try = self.search.filter(|_| !self.is_gone).map(|it| it.next_try);
+        let next_look_up =
+            self.search.filter(|_| self.may_look_up()).and_then(|it| it.next_look_up);
+        let pauses = next_try.into_iter().chain(next_look_up).map(|at| elapsed(self.clock.own, at));
+        pauses.fold(limits::RESUME_TICK, Duration::min)
+    }
+
+    /// What is sent while all seems well.
+    fn keep(&mut self) -> Option<Try> {
+        let (ask, resume) = if self.lacks_a_link() {
+            let resume = self.next_turn();
+            self.links.insert(resume.turn, Health::Open);
+            (self.wants_a_link, self.moved_at) = (false, self.clock.own);
+            (Ask::Await, resume)
+        } else if self.touch_at <= self.clock.own && !self.is_gone && !self.links.is_empty() {
+            // Bytes can trickle in for minutes after they have left the owner, which would forget them.
+            self.touch_at = after(self.clock.own, 2 * self.pace());
+            (Ask::Resume, self.header(TOUCH))
+        } else {
+            return None;
+        };
+        Some(Try { ask, resume, number: 0, avoids_the_link: false })
+    }
+
+    /// Why the search has failed, if it has. One that shows nothing against a link just ends.
+    fn judge(&mut self) -> Option<&'static str> {
+        let (search, now) = (self.search?, self.clock.own);
+        let (age, quiet) = (elapsed(search.since, now), elapsed(self.lived_at, now));
+        if self.stage == Stage::Stopping {
+            return (age >= limits::SETTLE_TIME).then_some(SILENT);
+        } else if self.fate == Fate::Unpaid && (search.is_missed || self.is_gone) {
+            return Some(REFUNDED);
+        } else if self.is_gone && self.links.is_empty()
+            || self.kind == Kind::BuiltIn && self.read.is_none() && self.fate == Fate::Paid
+        {
+            return Some(GONE);
+        } else if self.read.is_some() && self.breaks > limits::VAIN_BREAKS {
+            return Some(KEEPS_BREAKING);
+        }
+        let is_unseen = self.owner.is_none() && self.read.is_none();
+        let is_open = self.has(Health::Open);
+        if is_unseen && self.fate == Fate::NotSpent {
+            self.fate = Fate::Unknown;
+            self.set_overdue();
+            self.rest();
+            let patience = if is_open { limits::ARRIVAL_TIME } else { RESUME_TIME };
+            return ((is_open || self.has(Health::Mute)) && quiet >= patience).then_some(NOT_TAKEN);
+        }
+        let may_yet_arrive = is_unseen && self.kind == Kind::Free;
+        if may_yet_arrive && (search.is_missed || search.met_silence) && age >= limits::SILENCE / 2
+        {
+            self.set_overdue();
+        }
+        if age.min(quiet) < RESUME_TIME {
+            return None;
+        }
+        let is_held_up = self.is_crowded() || self.read.is_none() && now < self.hidden_until;
+        let is_excused = match search.is_missed {
+            true => may_yet_arrive && quiet < limits::ARRIVAL_TIME,
+            false if search.met_silence || self.is_gone => is_held_up,
+            false => true,
+        };
+        if is_open && (self.fate == Fate::Running || is_excused && quiet < limits::LONGEST_SILENCE)
+        {
+            self.rest();
+            return None;
+        }
+        Some(if self.is_gone { GONE } else { SILENT })
+    }
+
+    fn give_up(&mut self, cause: &'static str) -> Action {
+        self.links.retain(|_, health| *health == Health::Uploading);
+        (self.search, self.owner) = (None, self.owner.filter(|_| self.read.is_some()));
+        if self.stage == Stage::Stopping || self.read.is_some() && cause == REFUNDED {
+            self.end();
+        } else if self.links.is_empty() {
+            self.stage = Stage::GivenUp;
+        }
+        Action::GiveUp(cause)
+    }
+
+    /// Has a try leave after `delay`, unless a search is making them already.
+    fn search_in(&mut self, delay: Duration) -> &mut Search {
+        let now = self.clock.own;
+        // A try that takes the answer breaks the old link, and must not be overtaken for that.
+        let earliest = self.awaited.map_or(0, |(_, at)| after(at, self.pace()));
+        let next_try = after(now, delay).max(earliest);
+        // An offer that has not arrived should be repeated soon, and only the store can say so.
+        let next_look_up =
+            (self.owner.is_none() || self.is_gone).then(|| after(next_try, self.hedge));
+        if self.search.is_none() && self.lacks_a_ticket() {
+            self.fate = Fate::Unknown;
+        }
+        let (tries, is_missed, met_silence) = Default::default();
+        let new = Search { since: now, tries, next_try, next_look_up, is_missed, met_silence };
+        let search = self.search.get_or_insert(new);
+        search.next_try = search.next_try.min(next_try);
+        search.next_look_up = search.next_look_up.or(next_look_up);
+        search
+    }
+
+    /// Ends the search, and counts silence anew.
+    fn rest(&mut self) {
+        if !self.is_stopping() {
+            (self.search, self.heard_at) = (None, self.clock.own);
+        }
+    }
+
+    fn confirmed(&mut self, owner: Option<GatewayName>) {
+        self.owner = owner.or(self.owner);
+        self.lived_at = self.clock.own;
+        self.touch_at = after(self.clock.own, limits::TOUCH_PERIOD);
+    }
+
+    fn set_overdue(&mut self) {
+        let doubted = self.links.iter().filter(|(_, health)| **health != Health::Uploading);
+        self.overdue = doubted.map(|(turn, _)| *turn).fold(self.overdue, Turn::max);
+    }
+
+    fn is_silent(&self) -> bool {
+        (self.has(Health::Open) || self.has(Health::Mute))
+            && elapsed(self.heard_at, self.clock.own) >= limits::SILENCE
+    }
+
+    /// Whether the answer may be behind others on its connection, so that a search must leave it there.
+    /// A resume begins its piece anew, so each one in vain doubles the wait for the next.
+    fn awaits_its_turn(&self) -> bool {
+        let patience = limits::CROWDED_SILENCE * (1 << self.vain_links.min(3));
+        (self.has(Health::Open) || self.has(Health::Mute) && self.is_line_slow)
+            && self.is_crowded()
+            && elapsed(self.moved_at, self.clock.own) < patience
+    }
+
+    fn is_crowded(&self) -> bool {
+        let lately = if self.is_line_slow { limits::SILENCE } else { limits::SILENCE / 2 };
+        self.crowded_at.is_some_and(|at| elapsed(at, self.clock.own) < lately)
+    }
+
+    fn has(&self, wanted: Health) -> bool {
+        self.links.values().any(|health| *health == wanted)
+    }
+
+    /// The owner has a call whose answer has not begun, and perhaps no way to send it.
+    fn lacks_a_link(&self) -> bool {
+        (self.stage, self.read, self.is_gone) == (Stage::Wanted, None, false) && self.wants_a_link
+    }
+
+    fn lacks_a_ticket(&self) -> bool {
+        self.kind != Kind::Free && !matches!(self.fate, Fate::Paid | Fate::Unpaid)
+    }
+
+    fn may_look_up(&self) -> bool {
+        self.lacks_a_ticket() && !self.is_looking_up
+    }
+
+    /// How long a try is waited for before another joins it.
+    fn pace(&self) -> Duration {
+        limits::RESUME_PACE.max(self.hedge)
+    }
+
+    /// The pause after so many `failures`.
+    fn backoff(&self, failures: u32) -> Duration {
+        (limits::POLL * ((1 << failures.min(8)) - 1)).min(self.pace())
+    }
+
+    /// A wallet's calls lose their connection together, and must not come back together (P2). Young ones
+    /// began together anyway.
+    fn spread(&mut self) -> Duration {
+        elapsed(0, self.clock.own).min(limits::RESUME_SPREAD).mul_f64(self.chance.random())
+    }
+
+    fn next_turn(&mut self) -> Resume {
+        self.turn += 1;
+        self.header(self.turn)
+    }
+
+    fn header(&self, turn: Turn) -> Resume {
+        Resume { token: self.token, turn, offset: self.offset, gateway: self.owner }
+    }
+}

@@ -1,0 +1,183 @@
+//! The wallet's own record of where its money went. It never leaves the machine.
+//!
+//! An entry is saved in the same write as the change that it describes, so a crash neither loses
+//! nor repeats one. From there, entries move to an append-only file that the state vouches for.
+
+use quietmeter_meter::Tokens;
+use quietmeter_protocol::Payee;
+use serde::{Deserialize, Serialize};
+
+use super::reading::Reading;
+use crate::lanes::{Lanes, Millis, Purpose};
+
+const DAY_MS: u64 = 86_400_000;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    /// Milliseconds of Unix time.
+    pub at: u64,
+    #[serde(flatten)]
+    pub event: Event,
+    /// Nano-dollars.
+    pub amount: u64,
+    /// The gateway said that its backend had not counted all that this call was charged for.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub estimated: bool,
+    /// The model that a call's request named.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub model: Option<String>,
+    /// The prompt's tokens, if the backend counted them and the answer was read to its end.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub input_tokens: Option<u64>,
+    /// The answer's, likewise.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub output_tokens: Option<u64>,
+}
+
+/// What a gateway says of a charge beside its refund ticket. None of it is signed.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Remarks {
+    pub estimated: bool,
+    pub tokens: Option<Tokens>,
+}
+
+impl Entry {
+    fn new(at: u64, event: Event, amount: u64) -> Self {
+        let (estimated, model, input_tokens, output_tokens) = Default::default();
+        Self { at, event, amount, estimated, model, input_tokens, output_tokens }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(tag = "kind", rename_all = "snake_case")]
+pub enum Event {
+    Deposit,
+    Call {
+        path: String,
+    },
+    /// The base fee of a built-in call.
+    Fee {
+        purpose: Purpose,
+    },
+    Expired,
+    /// The reserve of a spend whose lane expired before its refund was collected.
+    Unresolved,
+    /// Credit that was written off as expired, and then found where another copy had moved it.
+    Recovered,
+    /// All that another copy of the wallet was charged, as found by catching up.
+    OtherCopy,
+    /// Money that left as a voucher. The payee is unknown if another copy of the wallet chose it.
+    Payout {
+        payee: Option<Payee>,
+    },
+    /// Such money that came back, since its voucher can no longer be redeemed.
+    Lapsed {
+        payee: Option<Payee>,
+    },
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct History {
+    pub recent: Vec<Entry>,
+    /// The length and CRC-32 of the history file. Bytes past that length are a crash's leftovers.
+    pub filed: (u64, u32),
+    /// Where the entries that were filed last begin, and the CRC-32 of all before them.
+    #[serde(default)]
+    pub before_last: (u64, u32),
+    /// Deposits less everything else, over all entries ever.
+    net: i64,
+    /// What that came to with the last deposit. It is zero until a deposit is made under this release.
+    #[serde(default)]
+    pub after_last_deposit: u64,
+    /// When the day of the last charge ends on the steady clock, and what was charged on it. So
+    /// setting the date neither starts a new day nor brings back an old one.
+    today: (Millis, u64),
+}
+
+impl History {
+    pub fn record(&mut self, event: Event, amount: u64, now: &Reading) {
+        self.enter(Entry::new(now.wall, event, amount), now.steady);
+    }
+
+    pub fn record_charge(
+        &mut self,
+        event: Event,
+        amount: u64,
+        (model, remarks): (Option<String>, Remarks),
+        now: &Reading,
+    ) {
+        let Remarks { estimated, tokens } = remarks;
+        let (input_tokens, output_tokens) = tokens.map(|it| (it.input, it.output)).unzip();
+        let plain = Entry::new(now.wall, event, amount);
+        self.enter(Entry { estimated, model, input_tokens, output_tokens, ..plain }, now.steady);
+    }
+
+    fn enter(&mut self, entry: Entry, now: Millis) {
+        let Entry { at, ref event, amount, .. } = entry;
+        let is_credit = matches!(event, Event::Deposit | Event::Lapsed { .. } | Event::Recovered);
+        self.net += if is_credit { amount as i64 } else { -(amount as i64) };
+        if *event == Event::Deposit {
+            self.after_last_deposit = self.net.try_into().unwrap_or(0);
+        }
+        if matches!(event, Event::Call { .. } | Event::Fee { .. }) {
+            if now >= self.today.0 {
+                self.today = (now + DAY_MS - at % DAY_MS, 0);
+            }
+            self.today.1 += amount;
+        }
+        self.recent.push(entry);
+    }
+
+    /// Format 1 has the day's number, in place of the date at which it ends.
+    pub(crate) fn upgrade_from_format_1(&mut self) {
+        self.today.0 = (self.today.0 + 1).saturating_mul(DAY_MS);
+    }
+
+    /// Moves its time to another steady clock, which reads `now`.
+    pub(crate) fn retime(&mut self, carry: impl Fn(Millis) -> Millis, now: Millis) {
+        self.today.0 = carry(self.today.0).min(now + DAY_MS);
+    }
+
+    /// Accounts for any difference between the entries and the money that `lanes` hold.
+    pub fn reconcile(&mut self, lanes: &mut Lanes, now: &Reading) {
+        if let expired @ 1.. = lanes.take_unbooked() {
+            self.record(Event::Expired, expired, now);
+        }
+        let missing = self.net - lanes.held() as i64;
+        let (event, amount) = match missing {
+            0.. => (Event::OtherCopy, missing.unsigned_abs()),
+            _ => (Event::Recovered, lanes.recover(missing.unsigned_abs())),
+        };
+        if amount > 0 {
+            self.record(event, amount, now);
+        }
+    }
+
+    /// It grows with each entry.
+    pub(crate) fn extent(&self) -> (u64, usize) {
+        (self.filed.0, self.recent.len())
+    }
+
+    pub fn charged_today(&self, now: Millis) -> u64 {
+        if now < self.today.0 { self.today.1 } else { 0 }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_day_ends_at_its_midnight_whatever_the_date_is_set_to_meanwhile() {
+        let (mut history, evening) = (History::default(), 20_000 * DAY_MS - 1_000);
+        let mut charge = |at, now| {
+            history.enter(Entry::new(at, Event::Call { path: "/".into() }, 1), now);
+            history.charged_today(now)
+        };
+        assert_eq!(charge(evening, 5_000), 1);
+        assert_eq!(charge(evening + 9 * DAY_MS, 5_100), 2);
+        assert_eq!(charge(0, 5_999), 3);
+        assert_eq!(charge(evening + 1_000, 6_000), 1);
+        assert_eq!([DAY_MS - 1, DAY_MS].map(|on| history.charged_today(6_000 + on)), [1, 0]);
+    }
+}

@@ -1,0 +1,124 @@
+//! What a wallet keeps, and how the formats of earlier releases are read.
+
+pub mod copies;
+pub mod envelope;
+pub mod history;
+pub mod old_calls;
+pub mod reading;
+
+use quietmeter_protocol::{Generation, Schedule};
+use serde::{Deserialize, Serialize};
+
+use self::history::History;
+use self::old_calls::OldCalls;
+use self::reading::Reading;
+use crate::deposits::{Deposits, Mark, Rescan};
+use crate::error::{Error, Result};
+use crate::lanes::Lanes;
+use crate::once::Once;
+
+/// All that changes in a wallet. It is saved as one, so that a copy taken at any moment is consistent.
+///
+/// A new field needs `#[serde(default)]`, and a new format version if an older release would do harm
+/// by dropping it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct State {
+    pub lanes: Lanes,
+    pub deposits: Deposits,
+    pub history: History,
+    /// How often it has been saved, which orders two copies of one epoch.
+    #[serde(default)]
+    pub saves: u64,
+    /// The newest signed head, in hex.
+    pub head: Option<String>,
+    /// Two signed heads that one honest ledger cannot have made (P3).
+    pub fork: Option<(String, String)>,
+    /// The switches of the refund key, at least up to `head`.
+    #[serde(default)]
+    pub schedule: Schedule,
+    /// How the provider's notices have contradicted each other (K1).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rival_notices: Option<String>,
+    #[serde(default, skip_serializing_if = "Once::is_empty")]
+    pub once: Once,
+}
+
+impl State {
+    pub fn new(created: &Mark) -> Self {
+        Self {
+            lanes: Lanes::default(),
+            deposits: Deposits::new(created),
+            history: History::default(),
+            saves: 0,
+            head: None,
+            fork: None,
+            schedule: Schedule::default(),
+            rival_notices: None,
+            once: Once::default(),
+        }
+    }
+
+    /// Brings a state that was saved in format `version` up to date, and carries its times over to this run
+    /// of the machine. Format 1 has no reading of the clocks, and only format 3 has `calls`.
+    pub fn upgrade(
+        &mut self,
+        version: u32,
+        calls: Option<OldCalls>,
+        then: Option<Reading>,
+        now: &Reading,
+    ) {
+        let then = then.unwrap_or_else(|| {
+            self.history.upgrade_from_format_1();
+            now.of_dates()
+        });
+        if version < 4 {
+            self.lanes.inherit();
+        }
+        if let Some(calls) = calls {
+            self.once = calls.upgrade(&self.lanes, now.steady);
+        }
+        self.lanes.retime(|time| now.carry(&then, time), now.steady);
+        self.history.retime(|time| now.carry(&then, time), now.steady);
+    }
+
+    /// That of the newest head.
+    pub fn generation(&self) -> Generation {
+        self.schedule.of(self.deposits.epoch())
+    }
+
+    pub fn check_not_halted(&self) -> Result<()> {
+        self.rival_notices.clone().map_or(Ok(()), |cause| Err(Error::RivalNotices(cause)))?;
+        self.fork.clone().map_or(Ok(()), |(one, other)| Err(Error::Fork(one, other)))
+    }
+
+    pub fn is_behind(&self) -> bool {
+        self.lanes.is_behind() || self.deposits.needs_rescan()
+    }
+
+    /// Fits the lanes to the tree, and enters in the history what another copy has spent, once all of
+    /// that is known.
+    pub fn reconcile(&mut self, now: &Reading) {
+        if self.deposits.head.is_some() {
+            self.lanes.fit_to(&self.deposits.leaves(), &self.deposits.lost());
+        }
+        if !self.is_behind() {
+            self.history.reconcile(&mut self.lanes, now);
+        }
+    }
+
+    /// Has everything looked up before the next spend, since another copy may have moved on.
+    pub fn fall_behind(&mut self, rescan: Rescan) {
+        self.lanes.fall_behind();
+        self.deposits.ask_for(rescan);
+    }
+
+    /// Whether it has never handed out a code or held money.
+    pub fn is_blank(&self) -> bool {
+        self.lanes.is_blank() && self.deposits.is_blank()
+    }
+
+    /// Whether it accounted for all of the wallet's money when it was saved.
+    pub fn is_complete(&self) -> bool {
+        !self.is_behind() && !self.lanes.has_lost_track()
+    }
+}
