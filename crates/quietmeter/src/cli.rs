@@ -23,7 +23,7 @@ enum Command {
     /// Run a whole cluster on this machine
     Dev(dev::Args),
     /// Hold credit and pay for calls
-    Wallet(quietmeter_wallet::cli::Args),
+    Wallet(quietmeter_wallet_proxy::cli::Args),
     /// Run one node from its bundle
     Run(node::Args),
     /// Carry sealed calls to a provider's gateways, so that they never see who is calling
@@ -49,7 +49,7 @@ impl Cli {
             match self.command {
                 Command::Demo => demo::run(program).await,
                 Command::Dev(args) => dev::run(args, program).await,
-                Command::Wallet(args) => quietmeter_wallet::cli::run(args).await,
+                Command::Wallet(args) => quietmeter_wallet_proxy::cli::run(args).await,
                 Command::Run(args) => node::run(args).await,
                 Command::Relay(args) => node::relay::run(args).await,
                 Command::Restore(args) => node::restore::run(args).await,

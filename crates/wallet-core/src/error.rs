@@ -309,16 +309,19 @@ impl Error {
     }
 
     /// The spend was behind the provider. The next call proves under newer heads, and crosses first.
+    #[doc(hidden)]
     pub fn is_outdated(&self) -> bool {
         matches!(self.code(), Some(Code::StaleRoot | Code::GenerationEnded))
     }
 
     /// A refusal as out of date is cured by fetching heads and prices again.
+    #[doc(hidden)]
     pub fn is_worth_retrying(&self) -> bool {
         let takes_long = matches!(self, Self::HeadAhead { .. } | Self::KeyBreaks);
         self.is_transient() && !takes_long || self.code() == Some(Code::PaymentRequired)
     }
 
+    #[doc(hidden)]
     pub fn code(&self) -> Option<Code> {
         match self {
             Self::Refused(detail) => Some(detail.code),

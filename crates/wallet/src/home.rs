@@ -58,7 +58,7 @@ impl Home {
 }
 
 /// Runs slow or blocking work off the async threads. It finishes even if the caller is dropped.
-pub(crate) async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+pub async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
     joined(tokio::task::spawn_blocking(work)).await
 }
 

@@ -19,19 +19,19 @@
 //! Any future here may be dropped, and the process killed, at any moment without losing money.
 //! `docs/wallet.md` is the manual.
 
-pub mod cli;
 mod clock;
 mod consent;
 mod disk;
 mod generations;
 mod home;
+#[doc(hidden)]
+pub mod hosting;
 mod ledger;
 pub mod limits;
 mod net;
 mod pay;
 mod prices;
 mod read_ahead;
-mod serve;
 mod setup;
 mod turns;
 mod unix;
@@ -56,5 +56,4 @@ pub use net::relays::{RelayInUse, Status};
 pub use net::route::Setup;
 pub use pay::answer::{Answer, Receipt};
 pub use pay::withdraw::WhichPayout;
-pub use serve::{Access, Proxy};
 pub use wallet::{Balance, Quote, Reclaim, Request, Wallet};

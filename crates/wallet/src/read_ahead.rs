@@ -14,7 +14,7 @@ const PIECE_BYTES: usize = 32 << 10;
 
 /// The same bytes, and the work of reading them up to [`HELD_REPLY_BYTES`] ahead. The caller runs that
 /// work for as long as it reads: if it is dropped early, the pieces end as if they were whole.
-pub(crate) fn read_ahead<E: Send + 'static>(
+pub fn read_ahead<E: Send + 'static>(
     source: impl Stream<Item = Result<Bytes, E>>,
 ) -> (impl Stream<Item = Result<Bytes, E>> + Send + Unpin + 'static, impl Future<Output = ()>) {
     let ((mut writer, reader), (fail, failure)) =

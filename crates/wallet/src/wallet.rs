@@ -227,7 +227,8 @@ impl Wallet {
     }
 
     /// [`Self::call`] for a caller that reads ahead by itself.
-    pub(crate) async fn begin_call(
+    #[doc(hidden)]
+    pub async fn begin_call(
         &self,
         request: &request::Request,
         guest: Option<&Guest>,
@@ -535,7 +536,8 @@ impl Wallet {
     }
 
     /// The part of [`Self::balance`] that no early renewal changes. It sends nothing.
-    pub(crate) async fn reclaim(&self) -> Result<Option<Reclaim>> {
+    #[doc(hidden)]
+    pub async fn reclaim(&self) -> Result<Option<Reclaim>> {
         let state = self.home.state.snapshot().await?;
         let (epoch, lifetime) = (state.deposits.epoch(), self.home.identity.deployment.lifetime());
         Ok(state
@@ -557,7 +559,8 @@ impl Wallet {
 
     /// Whether [`Self::upkeep`] had work at the last heads. Once this process has heads and prices it asks
     /// no gateway. Those that the state has may be months old.
-    pub(crate) async fn needs_upkeep(&self) -> Result<bool> {
+    #[doc(hidden)]
+    pub async fn needs_upkeep(&self) -> Result<bool> {
         self.ledger.refresh(Duration::MAX).await?;
         let (fee, state) =
             (self.prices.get(Duration::MAX).await?.base_fee(), self.home.state.snapshot().await?);

@@ -156,7 +156,7 @@ async fn keys_and_prices_that_the_provider_made_for_one_wallet_are_noticed() -> 
     wallet.deposit_code().await?;
     let stopped = pay(&wallet, "marked").await.unwrap_err();
     assert!(matches!(stopped.downcast_ref(), Some(Error::KeyBreaks)), "{stopped}");
-    let proxy = quietmeter_wallet::Proxy::bind(wallet.clone(), "127.0.0.1:0", &[]).await?;
+    let proxy = quietmeter_wallet_proxy::Proxy::bind(wallet.clone(), "127.0.0.1:0", &[]).await?;
     let url = format!("http://{}", proxy.address());
     let body = chat("marked");
     let refusal = tokio::select! {

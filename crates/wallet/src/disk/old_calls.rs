@@ -40,11 +40,11 @@ mod tests {
         for name in ["call-open", "call-answered"] {
             fs::rename(dir.path().join(name), files.lock_path(name)).unwrap();
         }
-        Host::new(&Wallet::open(dir.path())?.home, true, true).take_over().await?;
+        Host::new(&Wallet::open(dir.path())?, true, true).take_over().await?;
         assert_eq!(files.beside_the_locks(PREFIX).count(), 0);
 
         let wallet = Wallet::open(dir.path())?;
-        let (host, id) = (Host::new(&wallet.home, true, true), wallet.deployment_id());
+        let (host, id) = (Host::new(&wallet, true, true), wallet.deployment_id());
         let table = PriceTable::from_toml(SAMPLE_PRICES).unwrap();
         let ask = async |job: &str| {
             let request = Request::post("/job", format!(r#"{{"job": "{job}"}}"#))?;

@@ -247,13 +247,15 @@ impl Answer {
         matches!(self.payment, Payment::Free)
     }
 
-    pub(crate) fn is_a_models_stream(&self) -> bool {
+    #[doc(hidden)]
+    pub fn is_a_models_stream(&self) -> bool {
         self.is_a_models && is_event_stream(&self.headers)
     }
 
     /// Whether this is a failure after which a repeat is advised against, as when the gateway lost its
     /// backend's reply. A model that fails costs only the base fee, and running it again does no harm.
-    pub(crate) fn is_of_a_job_that_may_have_run(&self) -> bool {
+    #[doc(hidden)]
+    pub fn is_of_a_job_that_may_have_run(&self) -> bool {
         let is_final = self.headers.get("x-should-retry").is_some_and(|it| it == "false");
         // So it is when the backend has refused the gateway's key.
         let cost_nothing =
@@ -264,7 +266,8 @@ impl Answer {
     /// How long a proxy should read on before it sends the head, once it has `bytes` of the body.
     /// That head can then give the cost, and a reply that breaks off can be an error. But the app
     /// hears nothing meanwhile, and one that gives up has paid for nothing.
-    pub(crate) fn holding_time(&self, bytes: usize) -> Option<Duration> {
+    #[doc(hidden)]
+    pub fn holding_time(&self, bytes: usize) -> Option<Duration> {
         let is_a_document = self.is_whole || is_json(&self.headers);
         if self.is_free() || !is_a_document || bytes >= limits::HELD_REPLY_BYTES {
             return None;
@@ -276,7 +279,8 @@ impl Answer {
         Some(if is_held_to_its_end { limits::LONGEST_SILENCE } else { limits::HELD_REPLY_TIME })
     }
 
-    pub(crate) fn receipt_so_far(&self) -> Option<Receipt> {
+    #[doc(hidden)]
+    pub fn receipt_so_far(&self) -> Option<Receipt> {
         match &self.payment {
             Payment::Done(done) => Some(done.0),
             _ => None,
@@ -295,7 +299,8 @@ impl Answer {
     }
 
     /// Stops the call unless it has ended, and fetches the refund ticket unless it has come.
-    pub(crate) async fn collect_refund(&mut self) -> Result<()> {
+    #[doc(hidden)]
+    pub async fn collect_refund(&mut self) -> Result<()> {
         self.rest = None;
         if let Payment::Open(sent) = self.payment {
             self.lease.iter().for_each(|lease| lease.set_awaited(true));

@@ -26,9 +26,9 @@ use crate::limits;
 use crate::wallet::Wallet;
 
 /// A proxy, as far as paying once goes.
-pub(crate) struct Host {
+pub struct Host {
     home: Home,
-    pub roll: Arc<RollFile>,
+    roll: Arc<RollFile>,
     /// The apps of other proxies may come to this one.
     inherits: bool,
     /// Its apps may outlive it, and repeat their requests at the next proxy.
@@ -39,7 +39,7 @@ pub(crate) struct Host {
 
 /// An app that waits at a proxy.
 #[derive(Clone)]
-pub(crate) struct Guest {
+pub struct Guest {
     host: Arc<Host>,
     visit: Visit,
     likeness: Element,
@@ -48,11 +48,11 @@ pub(crate) struct Guest {
 }
 
 /// Dropping it says that the app has hung up, or that the end of its reply has left.
-pub(crate) struct Stay(pub Guest);
+pub struct Stay(pub Guest);
 
 impl Host {
-    pub fn new(home: &Home, inherits: bool, has_heirs: bool) -> Arc<Self> {
-        let (home, roll) = (home.clone(), RollFile::new(&home.files));
+    pub fn new(wallet: &Wallet, inherits: bool, has_heirs: bool) -> Arc<Self> {
+        let (home, roll) = (wallet.home.clone(), RollFile::new(&wallet.home.files));
         Arc::new(Self { home, roll, inherits, has_heirs, has_spent: false.into() })
     }
 
@@ -60,6 +60,11 @@ impl Host {
         let (proxy, number) = (self.roll.proxy, self.roll.arrive());
         let visit = Visit { proxy, number, has_heirs: self.has_heirs };
         Stay(Guest { host: self.clone(), visit, likeness, may_repeat })
+    }
+
+    /// Calls that are dropped after this do not look as if their apps had left.
+    pub fn close(&self) {
+        self.roll.close();
     }
 
     /// Takes in what earlier proxies have left, and deletes their files.
@@ -95,12 +100,20 @@ impl Host {
 
 impl Guest {
     /// Call in the change that saves the spend.
-    pub fn spends(&self, once: &mut Once, ticket: TicketId, salt: Salt) -> Result<()> {
+    pub(crate) fn spends(&self, once: &mut Once, ticket: TicketId, salt: Salt) -> Result<()> {
         let Self { ref host, visit, likeness, may_repeat } = *self;
         self.call_the_rolls(once)?;
         host.has_spent.store(true, Relaxed);
         let spends = Spends { ticket, salts: vec![salt], may_repeat };
         once.handle(now(), Input::Spends { visit, likeness, spends });
+        Ok(())
+    }
+
+    /// Fails if it repeats a call that this proxy has cut. It asks no gateway.
+    pub async fn check_for_a_cut(&self, wallet: &Wallet) -> Result<()> {
+        if self.host.roll.has_cuts() {
+            Caller { guest: Some(self.clone()), digest: self.likeness }.ask(wallet).await?;
+        }
         Ok(())
     }
 

@@ -3,10 +3,10 @@
 use std::time::{Duration, UNIX_EPOCH};
 
 use quietmeter_protocol::{Deployment, Dollars, Payee, Provider};
+use quietmeter_wallet::{Balance, Entry, Event, Price, Reclaim, Status, Wallet};
 use quietmeter_wallet_core::error::explain_expiry;
 
 use super::{print, say};
-use crate::{Balance, Entry, Event, Price, Reclaim, Status, Wallet};
 
 const SPOT_CHECK: &str = "a spot check found no other copy of this wallet at work. If you restored \
     a disk snapshot or used a copy, only `balance --catch-up` is sure to be right";
@@ -24,12 +24,12 @@ fn time(seconds: u64) -> String {
 /// Fails, once the figures are printed, if they may leave money out.
 pub(super) fn show_balance(wallet: &Wallet, balance: Balance, json: bool) -> anyhow::Result<()> {
     if let expired @ 1.. = balance.expired.saturating_sub(balance.out_of_reach) {
-        say(&explain_expiry(expired, wallet.home.identity.deployment.lifetime()));
+        say(&explain_expiry(expired, wallet.deployment().lifetime()));
     }
-    print_balance(balance, &wallet.home.identity.deployment, json)?;
+    print_balance(balance, wallet.deployment(), json)?;
     match balance.out_of_reach {
         0 => Ok(()),
-        amount => Err(crate::Error::OutOfReach(amount).into()),
+        amount => Err(quietmeter_wallet::Error::OutOfReach(amount).into()),
     }
 }
 

@@ -6,13 +6,14 @@ use anyhow::{Context, bail, ensure};
 use http::header::CONTENT_TYPE;
 use http::{HeaderMap, HeaderName, HeaderValue, Method};
 use quietmeter_meter::form::Part;
+use quietmeter_wallet::limits;
+use quietmeter_wallet::{Request, Wallet};
 use quietmeter_wallet_core::request::{JSON, form};
 use tokio::io::AsyncWriteExt;
 
 use super::show::basis;
 use super::{explained, print, say, upkeep};
 use crate::unix::Interrupts;
-use crate::{Request, Wallet, limits};
 
 #[derive(Debug, clap::Args)]
 pub(super) struct RequestArgs {

@@ -5,13 +5,14 @@ use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
+use quietmeter_wallet::Wallet;
 use tokio::process::Command;
 
 use super::news::Queued;
 use super::{print, say, upkeep};
 use crate::serve::knows_users;
 use crate::unix::{Signals, Witness, allow_huge_pages, nth_signal};
-use crate::{Access, Proxy, Wallet};
+use crate::{Access, Proxy};
 
 #[derive(Debug, clap::Args)]
 pub(super) struct ServeArgs {
@@ -35,7 +36,7 @@ pub(super) struct ServeArgs {
 impl ServeArgs {
     pub async fn serve(self, wallet: Wallet) -> anyhow::Result<()> {
         let _news = Queued::start();
-        let own = || (!knows_users()).then(|| wallet.home.files.dir().join("token"));
+        let own = || (!knows_users()).then(|| wallet.dir().join("token"));
         let token_file = self.token_file.or_else(own);
         let token = token_file.as_deref().map(token_in).transpose()?;
         let access = Access { origins: self.allow_origin, token, remote: self.allow_remote };
@@ -75,8 +76,7 @@ fn token_in(file: &Path) -> anyhow::Result<String> {
 async fn listen(wallet: Wallet, address: &str, access: &Access) -> anyhow::Result<(Proxy, String)> {
     allow_huge_pages(false);
     // A key that must first be fetched is fetched when the network is back. A bad one stops the start.
-    if let Some(cause) = wallet.proofs.provers.current().await.err().filter(|it| !it.is_transient())
-    {
+    if let Some(cause) = wallet.load_prover().await.err().filter(|it| !it.is_transient()) {
         return Err(cause.into());
     }
     let proxy = Proxy::bind_with(wallet, address, access).await?;

@@ -12,12 +12,12 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use quietmeter_protocol::{AmountError, DeploymentId, Money, Payee, Provider};
+use quietmeter_wallet::{Error, Options, Setup, Wallet, WhichPayout};
 
 use self::call::{CallArgs, RequestArgs};
 use self::news::say;
 use self::proxy::ServeArgs;
 use self::show::{show_balance, show_entry, show_prices, show_status};
-use crate::{Error, Options, Setup, Wallet, WhichPayout};
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -252,7 +252,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         }
         Command::Gateways { route, afresh } => {
             Wallet::reroute(dir, route.setup(None), afresh, options.clone()).await?;
-            say(&crate::home::Home::open(dir, options)?.status()?.summary());
+            say(&quietmeter_wallet::hosting::status_of(dir, options)?.summary());
             Ok(())
         }
         Command::Status { json } => show_status(&open(options)?.status()?, json),

@@ -9,11 +9,11 @@ use bytes::Bytes;
 use http::header::CONTENT_TYPE;
 use http::{HeaderMap, Response, StatusCode};
 use parking_lot::Mutex;
+use quietmeter_wallet::Receipt;
+use quietmeter_wallet::limits;
 use serde_json::json;
 
 use super::refusal::Refusal;
-use crate::limits;
-use crate::pay::answer::Receipt;
 
 const PATH: &str = "/quietmeter/receipts/";
 

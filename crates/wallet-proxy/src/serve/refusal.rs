@@ -5,10 +5,9 @@ use http::header::{CONTENT_TYPE, RETRY_AFTER};
 use http::{Response, StatusCode};
 use hyper::ext::ReasonPhrase;
 use quietmeter_protocol::api::Code;
+use quietmeter_wallet::Wallet;
 use quietmeter_wallet_core::error::Error;
 use serde_json::{Value, json};
-
-use crate::wallet::Wallet;
 
 const REASON_BYTES: usize = 1024;
 const ANSWER_LOST: &str = "answer_lost";

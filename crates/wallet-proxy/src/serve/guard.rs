@@ -9,11 +9,11 @@ use http::header::{
 };
 use http::uri::Authority;
 use http::{HeaderMap, HeaderValue, StatusCode, Uri};
+use quietmeter_wallet::limits;
 use quietmeter_wallet_core::error::{Error, Result};
 use tokio::net::TcpStream;
 
 use super::refusal::Refusal;
-use crate::limits;
 use crate::unix::SocketState;
 
 /// Who may use a [`super::Proxy`]. By default: the programs of this process's user, and no web page.

@@ -11,6 +11,7 @@ use hyper::body::Incoming;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
+use quietmeter_wallet::limits;
 use serde_json::json;
 use socket2::SockRef;
 use tokio::io::AsyncWriteExt;
@@ -20,7 +21,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::outlet::{Backlog, Outlet};
 use super::{Body, Peer};
-use crate::{limits, unix};
+use crate::unix;
 
 /// Serves until the app leaves, or until its request under way has ended once `stop` is given.
 pub(super) async fn serve<F: Future<Output = Response<Body>>>(

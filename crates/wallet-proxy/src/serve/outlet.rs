@@ -12,13 +12,13 @@ use std::time::Duration;
 
 use http::Version;
 use parking_lot::Mutex;
+use quietmeter_wallet::hosting::Stay;
 use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
 
-use crate::pay::once::Stay;
 use crate::unix;
 
 /// What hyper and the kernel hold for one connection's app.

@@ -1,7 +1,12 @@
-//! What Linux says of one TCP socket. `/proc/net/tcp` has the same, but only as a list of them all.
+//! What Linux says of a TCP socket, and does for it.
 
+use std::io;
 use std::net::SocketAddr;
+use std::task::{Context, Poll};
 
+use tokio::net::TcpStream;
+
+/// `/proc/net/tcp` has the same, but only as a list of every socket.
 pub(crate) struct SocketState {
     /// A process of this one's user holds it.
     pub is_own_users: bool,
@@ -66,6 +71,42 @@ impl SocketState {
     pub fn of(_near: SocketAddr, _far: SocketAddr) -> Option<Self> {
         None
     }
+}
+
+/// A corked socket holds a short write back until it is uncorked or closed, or 200 ms have passed.
+pub(crate) fn cork(socket: &TcpStream, is_corked: bool) -> io::Result<()> {
+    #[cfg(target_os = "linux")]
+    socket2::SockRef::from(socket).set_tcp_cork(is_corked)?;
+    #[cfg(not(target_os = "linux"))]
+    let _ = (socket, is_corked);
+    Ok(())
+}
+
+/// Ready once the kernel has sent all that was written, or the connection has failed. It does not wait
+/// for the acknowledgement, which may be put off for 40 ms. Only Linux says.
+#[cfg(target_os = "linux")]
+pub(crate) fn poll_all_sent(socket: &TcpStream, cx: &mut Context) -> Poll<io::Result<()>> {
+    use rustix::event::{PollFd, PollFlags, Timespec, poll};
+
+    // The socket is then writable only while it holds nothing unsent.
+    socket2::SockRef::from(socket).set_tcp_notsent_lowat(1)?;
+    let check =
+        || match poll(&mut [PollFd::new(socket, PollFlags::OUT)], Some(&Timespec::default())) {
+            Ok(0) => Err(io::ErrorKind::WouldBlock.into()),
+            found => Ok(found),
+        };
+    loop {
+        std::task::ready!(socket.poll_write_ready(cx))?;
+        match socket.try_io(tokio::io::Interest::WRITABLE, check) {
+            Ok(Err(rustix::io::Errno::INTR)) | Err(_) => {}
+            Ok(_) => return Poll::Ready(super::hold_little_unsent(socket)),
+        }
+    }
+}
+
+#[cfg(not(target_os = "linux"))]
+pub(crate) fn poll_all_sent(_: &TcpStream, _: &mut Context) -> Poll<io::Result<()>> {
+    Poll::Ready(Ok(()))
 }
 
 #[cfg(all(test, target_os = "linux"))]

@@ -9,7 +9,6 @@ mod refusal;
 use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -19,6 +18,9 @@ use http_body_util::combinators::UnsyncBoxBody;
 use http_body_util::{BodyExt, Full, LengthLimitError, Limited, StreamBody};
 use hyper::body::{Body as _, Frame, Incoming};
 use quietmeter_meter::{Kind, PriceTable, QuoteError};
+use quietmeter_wallet::hosting::{Guest, Host, blocking, read_ahead};
+use quietmeter_wallet::limits;
+use quietmeter_wallet::{Answer, Wallet};
 use quietmeter_wallet_core::error::{Error, Result};
 use quietmeter_wallet_core::request::Request;
 use tokio::net::TcpListener;
@@ -34,12 +36,6 @@ use self::guard::{Guard, Peer};
 use self::outlet::{Backlog, Escort};
 use self::receipts::Receipts;
 use self::refusal::Refusal;
-use crate::home::blocking;
-use crate::limits;
-use crate::pay::answer::Answer;
-use crate::pay::once::{Caller, Guest, Host};
-use crate::read_ahead::read_ahead;
-use crate::wallet::Wallet;
 
 type Body = UnsyncBoxBody<Bytes, Error>;
 
@@ -65,7 +61,7 @@ struct Closing<'a>(&'a Host);
 
 impl Drop for Closing<'_> {
     fn drop(&mut self) {
-        self.0.roll.close();
+        self.0.close();
     }
 }
 
@@ -85,7 +81,7 @@ impl Proxy {
         let found = tokio::net::lookup_host(address).await.map_err(|cause| bad(&cause))?;
         let mut found: Vec<SocketAddr> = found.collect();
         let is_guarded =
-            access.remote && access.token.is_some() && wallet.home.options.max_day.is_some();
+            access.remote && access.token.is_some() && wallet.options().max_day.is_some();
         if !is_guarded && !found.iter().all(|address| address.ip().is_loopback()) {
             return Err(bad(
                 &"anyone who could reach it could spend the balance. Use 127.0.0.1, or \
@@ -96,8 +92,8 @@ impl Proxy {
         let listener = TcpListener::bind(&found[..]).await.map_err(|cause| bad(&cause))?;
         // No app can come back to a port that the system picks. Free calls need no sound state.
         let may_return = found.iter().all(|address| address.port() != 0);
-        let host = Host::new(&wallet.home, may_return, true);
-        let _ = host.take_over().await.inspect_err(|cause| wallet.home.options.say(cause));
+        let host = Host::new(&wallet, may_return, true);
+        let _ = host.take_over().await.inspect_err(|cause| wallet.options().say(cause));
         let handler = Handler { wallet, guard, receipts: Arc::default(), host };
         Ok(Self { listener, handler: Arc::new(handler) })
     }
@@ -107,7 +103,7 @@ impl Proxy {
     pub(crate) fn serve_one_app(&mut self) {
         let handler = Arc::get_mut(&mut self.handler).expect("it is not yet running");
         handler.guard.admits_own_user = true;
-        handler.host = Host::new(&handler.wallet.home, false, false);
+        handler.host = Host::new(&handler.wallet, false, false);
     }
 
     pub fn address(&self) -> SocketAddr {
@@ -208,17 +204,17 @@ impl Handler {
         let refuse = |cause| Refusal::of(cause, &self.wallet);
         let is_an_sdks_repeat = request.headers().get(TRY_HEADER).is_some_and(|it| it != "0");
         let request = self.read(request).await.map_err(refuse)?;
-        let prices = self.wallet.prices.get(Duration::MAX).await.map_err(refuse)?;
+        let prices = self.wallet.known_prices().await.map_err(refuse)?;
         let kind = request.quote(&prices).map_or(Kind::Free, |quote| quote.kind);
-        let likeness = request.likeness(&prices, kind, &self.wallet.home.identity.id);
+        let likeness = request.likeness(&prices, kind, &self.wallet.deployment_id());
         let stay =
             self.host.receive(likeness, matches!(kind, Kind::Paid(it) if it.is_for_models()));
         let guest = &stay.0;
         let mut is_guarded = true;
         let reply = async {
             // The repeat of a lost answer is refused even while no gateway can be reached.
-            if kind != Kind::Free && self.host.roll.has_cuts() {
-                Caller { guest: Some(guest.clone()), digest: likeness }.ask(&self.wallet).await?;
+            if kind != Kind::Free {
+                guest.check_for_a_cut(&self.wallet).await?;
             }
             let answer = self.wallet.begin_call(&request, Some(guest)).await?;
             // The app has the start of a model's stream, and its user may well ask anew at once.
@@ -317,7 +313,7 @@ impl Handler {
             }
         })?;
         let target = head.uri.path_and_query().map_or("/", |target| target.as_str());
-        let target = as_sold(&*self.wallet.prices.get(Duration::MAX).await?, &head.method, target);
+        let target = as_sold(&*self.wallet.known_prices().await?, &head.method, target);
         let is_encoded = head.headers.contains_key(http::header::CONTENT_ENCODING);
         let read = move || Request::new(head.method, &target, &head.headers, body.to_bytes());
         // A thread for each request of a burst would cost more memory than its proofs.

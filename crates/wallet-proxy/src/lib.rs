@@ -1,0 +1,9 @@
+//! `quietmeter wallet`: the commands, and the local proxy that pays for unmodified apps.
+//!
+//! Both stand on the library `quietmeter-wallet`. `docs/wallet.md` and `docs/apps.md` are the manual.
+
+pub mod cli;
+mod serve;
+mod unix;
+
+pub use serve::{Access, Proxy};

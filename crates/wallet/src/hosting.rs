@@ -1,0 +1,47 @@
+//! What `quietmeter-wallet-proxy` needs besides the library's interface. This, and every method that
+//! is hidden from the documentation, may change in any release.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use quietmeter_meter::PriceTable;
+use quietmeter_protocol::Deployment;
+use quietmeter_wallet_core::error::Result;
+
+use crate::home::Home;
+pub use crate::home::blocking;
+pub use crate::pay::once::{Guest, Host, Stay};
+pub use crate::read_ahead::read_ahead;
+pub use crate::unix::hold_little_unsent;
+use crate::{Options, Status, Wallet};
+
+/// [`Wallet::status`] of a wallet whose state may be damaged.
+pub fn status_of(dir: &Path, options: Options) -> Result<Status> {
+    Home::open(dir, options)?.status()
+}
+
+#[doc(hidden)]
+impl Wallet {
+    pub fn dir(&self) -> &Path {
+        self.home.files.dir()
+    }
+
+    pub fn options(&self) -> &Options {
+        &self.home.options
+    }
+
+    pub fn deployment(&self) -> &Deployment {
+        &self.home.identity.deployment
+    }
+
+    /// The last prices, however old. Only a process that has none fetches them.
+    pub async fn known_prices(&self) -> Result<Arc<PriceTable>> {
+        self.prices.get(Duration::MAX).await
+    }
+
+    /// Loads and checks the current proving key.
+    pub async fn load_prover(&self) -> Result<()> {
+        self.proofs.provers.current().await.map(drop)
+    }
+}
