@@ -58,6 +58,12 @@ No spend was lost or ran twice. The ledger's books broke in three ways.
 | 1 in 3,000 | The old processes of cloned keepers acknowledged facts on disks that were then gone. One could also end a wait, as a keeper that is in step | **Not fixed.** It is an assumption in `docs/faults.md`, and the simulator ends a keeper when it clones its node. A real one exits as soon as it is given a map. Hearing every keeper would close the second way, but then a ledger could never restart beside a dead keeper |
 | Once, under a planted mistake that only changed the schedule | A snapshot of an unfinished restore went on after a later restore had confirmed a deposit | The simulator lacked the check of dates that a real node makes. That check also looked only at roots, and now counts deposits too |
 
+A later run of 8,000 seeds, with 33,250 rollbacks, met the third again, and that seed now passes. It lost no spend. Six seeds still fail, counted from 1,000,000,000:
+
+- In 1585, 2390, 4449, 6722 and 6777 the cluster never becomes healthy. In the four whose traces show it, the ledger was put back to one restored history while a second restore was under way. We read it so: a process that took the
+  unfinished restore's map halts nothing, and takes no lower version until it is restarted. Halting for such a map would let an abandoned restore with a wrong date halt a sound ledger, so this is **open**.
+- In 3009 a lone process is told that it is superseded, after lost lists and two rollbacks into one unfinished restore. The cause is not known.
+
 Whole clusters were a poor way to test the keepers. Of 14 mistakes first planted for them, 384 seeds caught eight, and one of those by the accident above. A lagging keeper, a lost disk and a rollback seldom meet. A random walk over the
 keepers alone, which tries every rollback after every step, catches each of five mistakes in D3 to D5 within seven seeds. All 30 mistakes are now caught, five by seeds and the rest by scenes.
 

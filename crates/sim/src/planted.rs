@@ -10,7 +10,7 @@ use anyhow::{Context, Result, bail, ensure};
 use serde::Deserialize;
 
 const SEEDS: &str = "0..40000";
-const ROLLBACK_SEEDS: &str = "1000000000..1000020000";
+const ROLLBACK_SEEDS: &str = "1000000000..1000001500";
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]

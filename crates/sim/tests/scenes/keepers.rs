@@ -9,7 +9,7 @@ use quietmeter_ledger_core::memory::deployment;
 use quietmeter_ledger_core::milestone::Milestone;
 use quietmeter_ledger_core::payouts::{self, PayoutSetting};
 use quietmeter_ledger_core::state::{Change, State};
-use quietmeter_shardmap::{Command, NodeId, NodeSpec, ShardMap, Topology};
+use quietmeter_shardmap::{Command, NodeId, NodeSpec, Restoration, ShardMap, Topology};
 use quietmeter_sim::Dice;
 
 struct Walk {
@@ -158,4 +158,16 @@ fn a_fork_with_more_changes_does_not_descend_from_a_map_that_it_has_lost() {
     steps.dedup();
     let lacks = |of| fork.state().lacks_map(&MapMilestone::of(of).unwrap(), &steps).unwrap();
     assert!(lacks(lost.state()).is_some() && lacks(&lost.log[1]).is_none());
+}
+
+/// The watcher takes no map with a lower version, so it follows no ledger until it is restarted.
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_ledger_that_is_put_back_during_a_restore_notices_a_watcher_of_that_restore() {
+    let (put_back, mut backup) = (Walk::new(3, 0).state().clone(), Walk::new(3, 0).log[0].clone());
+    backup.history = 1;
+    let (restoration, head) =
+        (Restoration { version: 1 << 20, ..Default::default() }, backup.head());
+    let shown = MapMilestone::of(&backup.restored(2, &restoration, &[head]).unwrap()).unwrap();
+    assert!(put_back.lacks_map(&shown, &Vec::new()).unwrap().is_some(), "known issue");
 }
