@@ -30,6 +30,8 @@ Each was written at the time, so its figures are of that day's build. The [manua
 - [Checking that nothing links calls](privacy-checks.md). Searching the servers, and comparing two wallets byte by byte.
 - [Taking the order of arrival off the disk](arrival-order.md). Records are filed in large batches, in key order.
 - [Consent to relays, and the first contact](relay-consent.md). With an `init` that contacts no gateway.
+- [A prompt cache for each conversation](cache-salts.md). So that a cache confirms no guess at another's prompt.
+- [Harms that the defaults did, and how each ended](default-harms.md). Which are gone, which are limits, and which wait for a design.
 
 ## Bills
 
@@ -106,6 +108,7 @@ Each was written at the time, so its figures are of that day's build. The [manua
 - [The ledger answers only what shard 0 has synced](keepers.md). A majority of shard 0 holds each fact first, and what that costs.
 - [Old programs are refused, and old data is kept](old-programs.md). Old programs are refused, and old data is kept.
 - [A second deposit that names no payment is in doubt](unnamed-payments.md). Billing is told, and nothing is dropped in silence.
+- [The shard map after a rollback](map-after-a-rollback.md). What of the map waits for the keepers, and what the simulator found.
 
 ## Testing and measuring
 

@@ -13,9 +13,9 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A restored wallet withdrew again, or printed another payout's voucher](backup-withdraws-again.md)
 - [Bad files on two nodes shut shards that had none](bad-files-shut-other-shards.md)
 - [A mistyped port meant port 80](bad-port-means-80.md)
-- [`balance` ties a wallet's first call to its deposit](balance-shows-first-ticket.md). Not wholly fixed
+- [`balance` ties a wallet's first call to its deposit](balance-shows-first-ticket.md)
 - [The shipped balancer dropped paid replies and listed headers](balancer-drops-listed-header.md)
-- [A ledger that had gone back moved money before it met a witness that knew](blank-witness-ends-the-hearing.md). Not wholly fixed
+- [A ledger that had gone back moved money before it met a witness that knew](blank-witness-ends-the-hearing.md)
 - [A stalled log reader hung calls](blocked-stderr-hangs-calls.md)
 - [A busy backend or a slow caller was cut off long before the stated limit](busy-http2-backend.md)
 - [A backend that said it was busy was paid for the prompt](busy-notice-charged-for-prompt.md)
@@ -95,6 +95,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A voucher or code that was pasted from mail was refused](mail-wraps-voucher.md)
 - [With 4,096 shards on three nodes, the store spun and refused everything](many-shards-stall-store.md)
 - [The day's cap let too much through, or nothing](max-day-processes.md)
+- [One MCP call got another's result](mcp-swaps-answers.md)
 - [A copy of the wallet spent a merge's target](merge-lost.md)
 - [A strict backend lost its place in the list of models](model-list-lost-to-added-query.md)
 - [A server's own certificate was taken for an authority](named-certificate-signs-others.md)
@@ -108,7 +109,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A crossing used up a gate that other money needed](old-backup-burns-gate.md)
 - [An old backup counted one payout twice](old-backup-counts-payout-twice.md)
 - [An old backup showed a voided payout as withdrawn](old-backup-shows-voided-payout.md)
-- [A copy that still runs 0.3.0 destroys a new copy's merge](old-copy-destroys-new-merge.md). Not wholly fixed
+- [A copy that still runs 0.3.0 destroys a new copy's merge](old-copy-destroys-new-merge.md)
 - [An old `wallet` file brought back a relay that was dropped under 0.3.0](old-file-brings-dropped-relay.md)
 - [An old `wallet` file changed or erased the owner's relay or proxy](old-file-drops-chosen-relay.md)
 - [A call waited for a payout as if it were a running call](old-gateway-payout-hangs-call.md)
@@ -125,7 +126,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [The fixes for slow readers and cut replies lost paused answers, and held streams back](paused-app-loses-answer.md)
 - [A backup counted only part of a payout](payout-counted-before-its-merge.md)
 - [An upload hung if its backend answered before it had read all of it](piped-upload-hangs.md)
-- [Large piped uploads push each other out of a small gateway](piped-uploads-starve-each-other.md). Not wholly fixed
+- [Large piped uploads push each other out of a small gateway](piped-uploads-starve-each-other.md)
 - [The guard on redirects missed a kept POST, and stopped honest calls](price-guard-by-kept-post.md)
 - [Prices counted as accepted that nobody had accepted](price-guard-by-later-table.md)
 - [A provider got round the limit on price rises](price-guard-by-other-path.md)
@@ -142,7 +143,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [After a stall of the store, repeating `withdraw` took the money twice](refused-payout-made-twice.md)
 - [A stall between relay and gateway lost paid answers](relay-stall-loses-paid-answers.md)
 - [Relayed calls used up a gateway's descriptors](relayed-calls-use-up-descriptors.md)
-- [A ping did not say which call it was about](relayed-free-call-hangs-behind-balancer.md). Not wholly fixed
+- [A ping did not say which call it was about](relayed-free-call-hangs-behind-balancer.md)
 - [`renew` failed beside a healthy call](renew-fails-beside-running-call.md)
 - [`renew` succeeded and left a due payout to expire](renew-skips-due-voucher.md)
 - [`renew` succeeded without renewing](renew-succeeds-unrenewed.md)
@@ -157,8 +158,8 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A reset after half a close ran a call twice](reset-after-half-close-runs-twice.md)
 - [After a cut that reset connections, a gateway dialled up to 1 s late](reset-links-redial-late.md)
 - [An answer that one proxy lost was paid for again at the next](restart-pays-twice-for-cut-in-drain.md)
-- [A call that waited for money at a draining proxy was paid twice](restart-pays-twice-for-queued-call.md). Not wholly fixed
-- [A download that a kill cut in its tail was paid twice](restart-pays-twice-for-short-download.md). Not wholly fixed
+- [A call that waited for money at a draining proxy was paid twice](restart-pays-twice-for-queued-call.md)
+- [A download that a kill cut in its tail was paid twice](restart-pays-twice-for-short-download.md)
 - [After a restart, a call that no backend saw was reported as run](restart-says-unrun-call-ran.md)
 - [`restore` as root left files that the node could not open](restore-as-root-locks-node-out.md)
 - [A restore beside one benched seat and one empty disk left shards shut](restore-beside-bench-stays-shut.md)
@@ -176,6 +177,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A payout that had come back locked a backup's money](returned-payout-locks-backup.md)
 - [One `revoke` with a wrong date spoiled the name's next certificates](revoke-with-fast-clock.md)
 - [`revoke` succeeded while the revoked gateway went on selling](revoked-gateway-goes-on.md)
+- [A ledger that had gone back made store nodes delete spends](rolled-back-ledger-erases-shards.md)
 - [A ledger that went back was noticed only if it had lost a head](rolled-back-ledger-redeems-again.md)
 - [A private root with no basicConstraints was refused](root-without-constraints-refused.md)
 - [The rotation after a theft could switch to the stolen seed](rotate-now-reuses-seed.md)
@@ -190,11 +192,12 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A spend that ran was called `not_spent`](run-spend-called-unspent.md)
 - [A cut reply had SDKs pay twice](sdk-pays-twice-for-cut-reply.md)
 - [Under overload, calls queued without limit and were charged after their callers had left](sealed-overload-collapses.md)
-- [Only one of several choices was billed](second-choice-is-free.md). Not wholly fixed
+- [Only one of several choices was billed](second-choice-is-free.md)
 - [The gateway's check of the rates was both too lax and too strict](second-price-rise-paid-unseen.md)
 - [A restored wallet withdrew again for a reference from `--instead-of`](second-reference-withdraws-again.md)
 - [A repeated `renew` passed over a lane whose call had long ended](second-renew-skips-lane.md)
 - [The secret alone lost a young deposit that was merged into an old lane](secret-misses-young-deposit.md)
+- [Any user could spend through `serve`, and a new model could cost anything](serve-and-new-prices-were-open.md)
 - [`serve` exited if it started offline after a change of key](serve-exits-after-rotation.md)
 - [A cut of 3.5 s cost a gateway its running calls' charges](short-cut-makes-calls-free.md)
 - [`wallet run` with a short command never renewed](short-run-never-renews.md)
@@ -211,7 +214,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [Behind a proxy that buffers, a slow upload never arrived](socks-upload-never-arrives.md)
 - [A request that had run was sent again, or the app was told to send it again](spend-sent-twice.md)
 - [A stale spend was told that its ticket was unspent, after a later proof had spent it](spent-ticket-called-unspent.md)
-- [Store nodes that had been down ended the wait for a witness](stale-witness-ends-the-hearing.md). Not fixed
+- [Store nodes that had been down ended the wait for a witness](stale-witness-ends-the-hearing.md)
 - [`status` and `node` went by the topology where the ledger knows better](status-dead-member.md)
 - [`status` was healthy while calls were refused, or an audit had failed](status-healthy-on-full-disks.md)
 - [A restore's pause of payouts did not show](status-hidden-pause.md)
@@ -224,7 +227,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [Stored amounts pair one wallet's calls](stored-amounts-pair-calls.md). Not wholly fixed
 - [A flood of HTTP/2 streams took a gateway past its memory](streams-outgrow-their-count.md)
 - [A replaced store process came back and ousted its replacement](superseded-store-fights-back.md)
-- [A suspended call kept its lane](suspended-call-blocks-wallet.md). Not wholly fixed
+- [A suspended call kept its lane](suspended-call-blocks-wallet.md)
 - [A call that was suspended in its proof kept its lane](suspended-proof-blocks-wallet.md)
 - [A gateway that thawed ran calls that had been refunded](thawed-gateway-runs-cancelled-call.md)
 - [A thief behind a relay could keep its other users from crossing](thief-uses-up-crossings.md)
