@@ -1,6 +1,6 @@
 # Lost packets, a dead relay or a long pause cost a paid answer
 
-Scripts: `packet-loss-loses-paid-answers`, `suspended-call-loses-long-answer` and `relayed-answer-hangs-behind-balancer`. Found by models that tested the running system.
+Scripts: `suspended-call-loses-long-answer` and `relayed-answer-hangs-behind-balancer`. Found by models that tested the running system.
 
 **How it showed.** A call was charged in full, and its answer broke off or never ended.
 

@@ -22,3 +22,5 @@ Catching Ctrl-Z in order to read on would leave the shell waiting, and no proces
 **A second process was tried.** In a prototype outside the program, a front process started `wallet call` in a session of its own, with its output in a nameless file, and printed from that file. With the front stopped for 75 s, all 32 MB came.
 So a fix for Ctrl-Z exists. It was not built into the wallet, for lack of time to test what it changes: Ctrl-Z would no longer stop a call from paying, every signal would have to be passed on, and answers would be written to disk.
 It does nothing for a machine that sleeps or a container that is paused.
+
+**How it ended.** [Answers resume](../wallet-resume.md), and a gateway waits ten minutes for a caller that reads nothing. [A longer pause](../default-harms.md#a-reader-that-stops) can still lose one.
