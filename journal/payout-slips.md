@@ -34,7 +34,9 @@ A proof that is not claimed can be made again at no charge, so the gateway first
 - **Two copies could cancel each other's tickets in turn.** Both now prefer the ticket in the first place.
 - **A copy that has not seen a slip can pay out its ticket for another reference.** The plan took any payout for the answer, and the two vouchers would compete. Calling the ticket dead is unsafe, since the first copy may have had a voucher for it too. So that reference is refused.
 - **A slip could expire long before its payout,** if a run was resumed months later. One that is over two epochs old is filed again.
-- **Old payouts cannot be given slips.** A salt confirms a guess at a reference, and does not tell it. So each old state catches up once and reads the old signs (W11): `paid_to` and the look-up of 0.3.1's notes stay, as readers of stored data.
+- **Old payouts cannot be given slips.** A salt confirms a guess at a reference, and does not tell it. So each old state catches up and reads the old signs (W11): `paid_to` and the look-up of 0.3.1's notes stay, as readers of stored data.
+- **Catching up once is too little.** We reasoned that a gateway which reads slips refuses old wallets. A model that tested this on real processes had an old copy withdraw at another gateway, in the middle of the upgrade,
+  and $11 left for a reference of $8. So each new payout catches up, until one has done so 30 epochs after the first. An old copy that withdraws later than that, or at the very same time, is still missed.
 - **That catching up shows every lane beside a named payout.** Each of those tickets is renewed before it pays for a call.
 
 A slip does not name the split. A copy that meets an unknown slip is out of date anyway, so it catches up, and so reaches the ticket. One that is too old for that looks the ticket up, and refuses unless it is dead.

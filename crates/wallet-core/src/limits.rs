@@ -30,6 +30,8 @@ pub const TIER_PATIENCE: Duration = Duration::from_secs(10);
 pub const SLIP_PLACES: usize = 8;
 /// A payout is made at most this many epochs after its slip.
 pub const SLIP_EPOCHS: u32 = 2;
+/// How long a provider is taken to need at most, from its first gateway that files slips to its last.
+pub const UPGRADE_EPOCHS: u32 = 30;
 
 /// A call that has run for this long may well run for an hour, so nobody is held back for its end.
 pub const LONG_CALL: Duration = Duration::from_secs(120);

@@ -16,7 +16,7 @@ mod withdrawing;
 use std::cmp::Reverse;
 
 use quietmeter_credit::TicketId;
-use quietmeter_protocol::{Element, Money, PAYOUT_UNIT, Payee, Voucher};
+use quietmeter_protocol::{Element, Epoch, Money, PAYOUT_UNIT, Payee, Voucher};
 use serde::{Deserialize, Serialize};
 
 pub use self::fate::{EmptyClaim, PayoutNews};
@@ -37,8 +37,10 @@ pub(super) struct Payouts {
     /// The part of those whose fate the wallet never learnt.
     pub in_doubt: u64,
     pub redeemed: Vec<Redeemed>,
-    /// A release that filed no slips has had these lanes, and they have not caught up for that.
+    /// A release that filed no slips has had these lanes, and a copy that still ran it may have made a payout.
     pub is_inherited: bool,
+    /// The epoch in which they first caught up for that.
+    pub first_caught_up: Option<Epoch>,
     /// Another copy may have had this one's payouts, and given them further references.
     pub may_have_more_references: bool,
 }

@@ -32,6 +32,8 @@ pub(super) struct Lanes {
     payouts_in_doubt: u64,
     #[serde(default, skip_serializing_if = "Not::not")]
     is_inherited: bool,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    first_caught_up: Option<Epoch>,
     #[serde(default, skip_serializing_if = "Not::not")]
     may_have_more_references: bool,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -141,6 +143,7 @@ impl From<Lanes> for super::Lanes {
                 in_doubt: it.payouts_in_doubt,
                 redeemed: it.redeemed_elsewhere,
                 is_inherited: it.is_inherited,
+                first_caught_up: it.first_caught_up,
                 may_have_more_references: it.may_have_more_references || was_doubted,
             },
             pass: Pass {
@@ -176,6 +179,7 @@ impl From<super::Lanes> for Lanes {
             closed_payouts: it.payouts.closed,
             payouts_in_doubt: it.payouts.in_doubt,
             is_inherited: it.payouts.is_inherited,
+            first_caught_up: it.payouts.first_caught_up,
             may_have_more_references: it.payouts.may_have_more_references,
             redeemed_elsewhere: it.payouts.redeemed,
             ahead: it.pass.ahead,

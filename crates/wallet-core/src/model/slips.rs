@@ -99,7 +99,10 @@ impl World {
                 return Ok(Some(Phase::Reading(payee)));
             }
             Action::CatchUpWith(slip) => self.lanes.catch_up_with(slip),
-            Action::CatchUpWithOldPayouts => self.lanes.catch_up_with_old_payouts(),
+            Action::CatchUpWithOldPayouts => {
+                self.lanes.catch_up_with_old_payouts(scene.epoch);
+                run.machine.sought_old_payouts();
+            }
             Action::Ask(slip, generation, search) => {
                 let errs = self.mistake == Some(SlipMistake::TakesRedeemedForDead);
                 let fate = match self.store.find(slip.ticket, generation, search, scene.epoch) {

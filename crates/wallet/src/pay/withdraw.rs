@@ -98,7 +98,10 @@ impl Wallet {
                 Action::Work(_) => self.work_for(run, fee).await?,
                 Action::Read(payee) => run.read(&payee, self.read_slips(&payee).await?),
                 Action::CatchUpWith(slip) => self.catch_up_with(slip).await?,
-                Action::CatchUpWithOldPayouts => self.catch_up_with_old_payouts().await?,
+                Action::CatchUpWithOldPayouts => {
+                    self.catch_up_with_old_payouts(&scene).await?;
+                    run.sought_old_payouts();
+                }
                 Action::Ask(slip, generation, search) => {
                     let fate = self.fate_of(&slip, generation, search, &scene).await?;
                     run.heard(&slip, fate, &scene);
@@ -210,7 +213,7 @@ impl Wallet {
     }
 
     /// Most wallets that do this have no other copy, so its search of the tree holds up no call.
-    async fn catch_up_with_old_payouts(&self) -> Result<()> {
+    async fn catch_up_with_old_payouts(&self, &Scene { epoch, .. }: &Scene) -> Result<()> {
         if !self.home.state.snapshot().await?.deposits.has_searched_all() {
             let reopen = |state: &mut State| {
                 state.deposits.reopen_search();
@@ -219,7 +222,7 @@ impl Wallet {
             self.home.state.change(reopen).await?;
             self.ledger.find_deposits().await?;
         }
-        self.home.state.note(Lanes::catch_up_with_old_payouts).await
+        self.home.state.note(move |lanes| lanes.catch_up_with_old_payouts(epoch)).await
     }
 
     /// Looks up a nullifier that is no lane's, and waits while its spend is running.

@@ -1,6 +1,6 @@
 //! The payouts of releases up to 0.3.1, which filed no slips (W11).
 //!
-//! A copy can find one only by following its lanes, so a state of such a release catches up once. The payout's
+//! A copy can find one only by following its lanes, so a state of such a release catches up first. The payout's
 //! salt then tells its first reference, unless 0.3.0 made it. A further one shows in the ledger's word of whom
 //! it paid, or in a note that a gateway of 0.3.1 filed. None of this is needed a lifetime after the upgrade.
 
@@ -9,6 +9,7 @@ use quietmeter_protocol::{Epoch, Money, PaidTo};
 
 use super::{EmptyClaim, Payouts};
 use crate::lanes::{Lanes, Scene};
+use crate::limits;
 
 /// A payout that is open or was redeemed, with what its record says.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,8 +41,10 @@ impl Lanes {
     }
 
     /// Has every lane of such a state looked up. Call it once every deposit has been searched for.
-    pub fn catch_up_with_old_payouts(&mut self) {
-        self.payouts.is_inherited = false;
+    pub fn catch_up_with_old_payouts(&mut self, epoch: Epoch) {
+        // An old copy can make payouts until the last gateway is upgraded, and nothing shows when that is.
+        let first = *self.payouts.first_caught_up.get_or_insert(epoch);
+        self.payouts.is_inherited = epoch < first.saturating_add(limits::UPGRADE_EPOCHS);
         self.pass.is_routine |= !self.is_behind();
         for lane in self.lanes.values_mut() {
             (lane.unchecked, lane.look) = (true, None);

@@ -236,18 +236,38 @@ fn a_snapshot_from_before_slips_finds_a_payout_and_its_second_reference() {
 }
 
 #[test]
-fn a_state_from_before_slips_catches_up_once_and_no_ticket_that_it_showed_pays_for_a_call() {
+fn a_state_from_before_slips_stops_catching_up_and_no_ticket_that_it_showed_pays_for_a_call() {
     let mut world = held(DOLLAR);
     world.call(CENT, CENT, true, Purpose::Call);
     world.finish();
     world.upgrade();
-    for reference in [1, 2] {
-        withdraw(&mut world, reference, CENT).unwrap();
-        assert_eq!(world.looks, 2);
-    }
+    withdraw(&mut world, 1, CENT).unwrap();
+    assert_eq!(world.looks, 2);
     world.call(CENT, CENT, true, Purpose::Call);
     world.finish();
     assert_eq!(world.store.fees["Renew"], 1);
+    world.epoch += limits::UPGRADE_EPOCHS;
+    for reference in [2, 3] {
+        withdraw(&mut world, reference, CENT).unwrap();
+        assert_eq!(world.looks, 2 + 3);
+    }
+}
+
+#[test]
+fn an_upgraded_copy_finds_a_payout_that_an_old_one_made_while_the_gateways_rolled() {
+    let mut world = held(DOLLAR);
+    [2, 3].into_iter().for_each(|dollars| world.deposit(dollars * DOLLAR));
+    let old = world.backup();
+    world.upgrade();
+    withdraw(&mut world, 1, DOLLAR).unwrap();
+    let upgraded = world.backup();
+    world.restore(&old);
+    world.mistake = Some(SlipMistake::FilesNoSlip);
+    withdraw(&mut world, 2, 2 * DOLLAR).unwrap();
+    world.restore(&upgraded);
+    (world.mistake, world.epoch) = (None, 100);
+    let refusal = Refusal::OtherAmount(payee(2), money(2 * DOLLAR));
+    assert_eq!(withdraw(&mut world, 2, 3 * DOLLAR), Err(refusal));
 }
 
 #[test]

@@ -34,7 +34,7 @@ pub enum Action {
     Read(Payee),
     /// Search for all deposits, and call [`Lanes::catch_up_with`].
     CatchUpWith(Slip),
-    /// Search for all deposits, and call [`Lanes::catch_up_with_old_payouts`].
+    /// Search for all deposits, and call [`Lanes::catch_up_with_old_payouts`] and [`Withdrawing::sought_old_payouts`].
     CatchUpWithOldPayouts,
     /// Look up the slip's ticket, for [`Withdrawing::heard`].
     Ask(Slip, Generation, Filed),
@@ -111,6 +111,7 @@ pub struct Withdrawing {
     largest: Option<Money>,
     /// The ticket for which this run has last sent a slip.
     chosen: Option<TicketId>,
+    has_sought_old_payouts: bool,
 }
 
 impl Withdrawing {
@@ -124,6 +125,7 @@ impl Withdrawing {
             notes: BTreeMap::new(),
             largest: None,
             chosen: None,
+            has_sought_old_payouts: false,
         }
     }
 
@@ -162,6 +164,10 @@ impl Withdrawing {
 
     pub fn noted(&mut self, ticket: TicketId, is_there: bool) {
         self.notes.insert(ticket, is_there);
+    }
+
+    pub fn sought_old_payouts(&mut self) {
+        self.has_sought_old_payouts = true;
     }
 
     pub fn offered(&mut self, largest: Money) {
@@ -288,8 +294,7 @@ impl<'a> Decision<'a> {
     fn survey(&self, places: &Places) -> Flow<Survey> {
         let Self { run, lanes, scene } = *self;
         let slips = places.slips().ok_or_else(|| Action::Read(places.payee.clone()))?;
-        // A gateway that reads slips refuses older wallets, so these can make no payout after this.
-        if lanes.payouts.is_inherited {
+        if lanes.payouts.is_inherited && !run.has_sought_old_payouts {
             Err(Action::CatchUpWithOldPayouts)?;
         }
         if let Some(news) = slips.iter().find(|slip| !lanes.knows_of(slip)) {
