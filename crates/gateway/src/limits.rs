@@ -3,10 +3,8 @@
 use std::ops::Range;
 use std::time::Duration;
 
-/// The request line and headers of a request, or the head of the backend's reply.
-pub const HEAD_BYTES: usize = 16 << 10;
-pub const HEADERS: usize = 96;
-pub const BODY_BYTES: usize = 32 << 20;
+pub use quietmeter_protocol::limits::{BACKEND_TIME, BODY_BYTES, HEAD_BYTES, HEADERS};
+
 /// A larger body is hashed and priced off the I/O threads.
 pub const SMALL_BODY_BYTES: usize = 64 << 10;
 /// A larger sealed request is opened off the I/O threads.
@@ -45,7 +43,7 @@ pub const SHORT_REPLY_BYTES: usize = 1 << 20;
 
 /// For a TLS handshake, and for a request's head from its first byte.
 pub const HEAD_TIME: Duration = Duration::from_secs(10);
-pub const BODY_TIME: Duration = Duration::from_secs(120);
+pub const BODY_TIME: Duration = quietmeter_protocol::limits::ARRIVAL_TIME;
 /// Between requests. Longer than the 60 s after which balancers usually close their end.
 pub const IDLE_TIME: Duration = Duration::from_secs(75);
 /// A peer that takes no bytes for this long is gone.
@@ -59,8 +57,6 @@ pub const UNSENT_BYTES: u32 = 64 << 10;
 /// limit of connections has as long to begin its request.
 pub const LINGER_TIME: Duration = Duration::from_secs(2);
 pub const CONNECT_TIME: Duration = Duration::from_secs(10);
-/// The backend's longest silence, which is also how long the official SDKs wait.
-pub const BACKEND_TIME: Duration = Duration::from_secs(600);
 /// How long an HTTP/2 backend that has begun an error may leave the rest of its request untaken.
 pub const REFUSED_UPLOAD_TIME: Duration = Duration::from_secs(10);
 /// For one server of a pool to take a connection, when another could.

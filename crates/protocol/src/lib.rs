@@ -12,6 +12,7 @@ mod document;
 mod element;
 mod generation;
 mod head;
+pub mod limits;
 mod money;
 mod notice;
 mod page;

@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use quietmeter_mux::Settings;
+use quietmeter_protocol::limits::{ARRIVAL_TIME, BODY_BYTES, HEAD_BYTES};
 
 /// A sealed request whose head and body are the largest that a gateway takes.
-pub const REQUEST_BYTES: usize = quietmeter_seal::sealed_limit((32 << 20) + (16 << 10));
+pub const REQUEST_BYTES: usize = quietmeter_seal::sealed_limit(BODY_BYTES + HEAD_BYTES);
 /// A request up to this size is read whole before a gateway hears of it. Its pace and its pieces,
 /// which would tell callers apart, then end here.
 pub const GATHERED_BYTES: usize = 256 << 10;
@@ -77,7 +78,7 @@ pub const CATCHING_UP_TIME: Duration = Duration::from_secs(10);
 pub const TURN_TIME: Duration = Duration::from_secs(2);
 /// For TLS, and for the first bytes after it.
 pub const HANDSHAKE_TIME: Duration = Duration::from_secs(10);
-pub const UPLOAD_TIME: Duration = Duration::from_secs(120);
+pub const UPLOAD_TIME: Duration = ARRIVAL_TIME;
 /// How long a connection that is closing waits for its last bytes to be taken. Until then a caller that
 /// takes none has [`quietmeter_protocol::STALL_TIME`]: the relay may hold the only copy of an answer's end.
 pub const WRITE_TIME: Duration = Duration::from_secs(60);

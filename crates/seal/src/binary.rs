@@ -6,8 +6,8 @@ use crate::Error;
 pub type Field = (String, Vec<u8>);
 
 /// The most fields in one section, and the most bytes in one string.
-const FIELDS: usize = 96;
-const STRING_BYTES: u64 = 16 << 10;
+const FIELDS: usize = quietmeter_protocol::limits::HEADERS;
+const STRING_BYTES: u64 = quietmeter_protocol::limits::HEAD_BYTES as u64;
 
 /// The fewest bytes that hold `number`.
 fn width(number: usize) -> usize {

@@ -2,6 +2,9 @@
 
 use std::time::Duration;
 
+pub use quietmeter_protocol::limits::{ARRIVAL_TIME, HEAD_BYTES};
+use quietmeter_protocol::limits::{BACKEND_TIME, BODY_BYTES};
+
 /// Lanes that hold money. At this many, idle ones are merged before another is opened.
 pub const LANES: usize = 512;
 /// The lanes for paid calls share this fraction of the balance, unless they need more to be of use.
@@ -53,8 +56,8 @@ pub const LOST_CALLS: usize = CONNECTIONS;
 pub const SPENDS_PER_CALL: usize = 4;
 /// A call is silent for this long before its answer is asked for on another connection.
 pub const SILENCE: Duration = Duration::from_secs(10);
-/// An answer that stalls for this long is over, unless the store shows it running. A gateway gives its backend ten minutes.
-pub const LONGEST_SILENCE: Duration = Duration::from_secs(660);
+/// An answer that stalls for this long is over, unless the store shows it running.
+pub const LONGEST_SILENCE: Duration = BACKEND_TIME.saturating_add(Duration::from_secs(60));
 /// How long a try at resuming or stopping an answer is waited for, before another joins it.
 pub const RESUME_PACE: Duration = Duration::from_secs(2);
 /// The first such try is put off by up to this long, at random.
@@ -67,8 +70,6 @@ pub const TOUCH_PERIOD: Duration = Duration::from_secs(15);
 pub const CROWDED_SILENCE: Duration = Duration::from_secs(60);
 /// An answer is given up once so many connections in a row have broken without bringing any of it.
 pub const VAIN_BREAKS: u32 = 32;
-/// How long relays and gateways give a request to arrive.
-pub const ARRIVAL_TIME: Duration = Duration::from_secs(120);
 
 /// How long to wait for one gateway before asking the next as well.
 pub const HEDGE: Duration = Duration::from_millis(400);
@@ -119,9 +120,8 @@ pub const CUT_MEMORY: Duration = Duration::from_secs(60);
 /// Calls that may wait for money at once.
 pub const QUEUE: usize = 1024;
 pub const LOCK_TIME: Duration = Duration::from_secs(20);
-pub const REQUEST_BYTES: usize = 32 << 20;
-/// Of a request's path and the headers that are sent. No gateway takes more.
-pub const HEAD_BYTES: usize = 16 << 10;
+/// A request's body.
+pub const REQUEST_BYTES: usize = BODY_BYTES;
 /// What the proxy holds of a whole reply, so that its head can give the cost, or an error if it is cut.
 /// It also reads this far ahead of an app.
 pub const HELD_REPLY_BYTES: usize = 16 << 20;
