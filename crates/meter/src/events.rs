@@ -5,8 +5,9 @@ use std::ops::{ControlFlow, Range};
 
 use memchr::memchr2;
 
+/// Finds where each event ends.
 #[derive(Default)]
-pub(crate) struct Splitter {
+pub struct Splitter {
     /// The start of an event whose end has not arrived. Without one, a stream holds no buffer.
     partial: Vec<u8>,
     /// How much of `partial` is known to hold no blank line, so that it is searched only once.
@@ -41,6 +42,12 @@ impl Splitter {
         ControlFlow::Continue(())
     }
 
+    /// An event that [`Self::feed`] holds only because an LF may follow its last CR, for a reader that cannot wait.
+    pub fn take_whole(&mut self) -> Option<Vec<u8>> {
+        self.partial.ends_with(b"\r\n\r").then(|| self.finish())
+    }
+
+    /// The bytes that are held.
     pub fn pending(&self) -> usize {
         self.partial.len()
     }
@@ -71,7 +78,7 @@ fn event_end(bytes: &[u8], mut from: usize) -> Option<usize> {
 }
 
 /// One event, read by the rules of the HTML standard.
-pub(crate) struct Event<'a> {
+pub struct Event<'a> {
     pub bytes: &'a [u8],
     /// The last `event` field. Empty without one.
     pub name: &'a [u8],

@@ -9,7 +9,7 @@ mod choices;
 mod content;
 pub mod dialect;
 mod echo;
-mod events;
+pub mod events;
 mod features;
 pub mod form;
 mod guess;

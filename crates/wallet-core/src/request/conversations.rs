@@ -4,10 +4,12 @@
 //! prompt and its answer, which the provider can link anyway. A common prompt alone would not do.
 
 use std::collections::{HashMap, VecDeque};
+use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use blake3::{Hash, Hasher};
 use parking_lot::Mutex;
+use quietmeter_meter::events::{Event, Splitter};
 use serde_json::Value;
 
 use crate::limits;
@@ -103,39 +105,44 @@ impl Conversations {
             Arc::new(Turn { at: now, salt, prompt: prompt.finalize(), answers: Mutex::default() });
         turns.truncate(limits::TURNS - 1);
         turns.push_front(turn.clone());
-        (salt, Listener { turn, held: Vec::new() })
+        (salt, Listener { turn, held: Vec::new(), events: Splitter::default() })
     }
 }
 
 /// Notes a turn's answer as it passes, since an app may go on as soon as it has the last word.
 pub struct Listener {
     turn: Arc<Turn>,
-    /// The start of a line of a stream, or of a reply that is no stream.
+    /// The start of a reply that is no stream.
     held: Vec<u8>,
+    events: Splitter,
 }
 
 impl Listener {
     /// Takes the next piece, or `None` at the end.
     pub fn hear(&mut self, piece: Option<&[u8]>, is_a_stream: bool) {
-        let Some(piece) = piece else {
-            let whole = std::mem::take(&mut self.held);
-            return self.note(&whole);
-        };
-        let ends_line = |byte: &u8| is_a_stream && matches!(byte, b'\n' | b'\r');
-        for part in piece.split_inclusive(ends_line) {
-            if self.held.len() < limits::HELD_REPLY_BYTES {
-                self.held.extend_from_slice(part);
+        let Self { turn, held, events } = self;
+        match piece {
+            Some(piece) if is_a_stream => {
+                let _ = events.feed(piece, |event| {
+                    turn.note(&Event::read(event).data);
+                    ControlFlow::<()>::Continue(())
+                });
+                if events.pending() > limits::HELD_REPLY_BYTES {
+                    events.finish();
+                }
             }
-            if part.last().is_some_and(ends_line) {
-                self.held.strip_prefix(b"data:").inspect(|json| self.note(json));
-                self.held.clear();
-            }
+            Some(piece) if held.len() < limits::HELD_REPLY_BYTES => held.extend_from_slice(piece),
+            Some(_) => {}
+            None if is_a_stream => turn.note(&Event::read(&events.finish()).data),
+            None => turn.note(&std::mem::take(held)),
         }
     }
+}
 
+impl Turn {
     fn note(&self, json: &[u8]) {
         let Ok(reply) = &serde_json::from_slice::<Value>(json) else { return };
-        let mut answers = self.turn.answers.lock();
+        let mut answers = self.answers.lock();
         let mut add = |choice: u64, said: &Value| {
             let choice = choice.min(limits::TURN_CHOICES) as usize;
             let count = answers.len().max(choice + 1);

@@ -4,10 +4,12 @@
 //! will not do either, since a server with sessions, as MCP has, tells calls apart by their ids.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::ops::ControlFlow::{Break, Continue};
 use std::ops::Range;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use quietmeter_meter::events::Splitter;
 use quietmeter_meter::scan;
 
 use super::canonical::{self, Object};
@@ -232,11 +234,6 @@ fn ends_line(byte: &u8) -> bool {
     matches!(byte, b'\n' | b'\r')
 }
 
-/// Whether these two bytes end an event, whichever line ends its stream has.
-fn ends_event(pair: &[u8]) -> bool {
-    pair.iter().all(ends_line) && pair != b"\r\n"
-}
-
 /// Whether a body begins as an event stream does, with a field or a comment. `None` if it is too short to tell.
 fn begins_with_a_field(body: &[u8]) -> Option<bool> {
     let is_blank = |byte: &&u8| byte.is_ascii_whitespace() || BYTE_ORDER_MARK.contains(byte);
@@ -260,46 +257,45 @@ pub struct Restorer {
     ids: Ids,
     /// Once the body's start has shown it. Clients do not go by its `Content-Type` either.
     is_event_stream: Option<bool>,
+    /// All that has come, unless it is an event stream.
     held: Vec<u8>,
+    events: Splitter,
 }
 
 impl Restorer {
     pub fn new(ids: Ids) -> Self {
-        Self { ids, is_event_stream: None, held: Vec::new() }
+        Self { ids, is_event_stream: None, held: Vec::new(), events: Splitter::default() }
     }
 
     /// Takes the next piece, or `None` at the end, and returns what can be passed on.
     pub fn feed(&mut self, piece: Option<&[u8]>) -> Result<Bytes> {
-        let searched = self.is_event_stream.map_or(0, |_| self.held.len().saturating_sub(1));
         self.held.extend_from_slice(piece.unwrap_or_default());
-        if self.held.len() > limits::RPC_REPLY_BYTES {
+        if self.held.len() + self.events.pending() > limits::RPC_REPLY_BYTES {
             let most = limits::RPC_REPLY_BYTES >> 20;
             return Err(Error::Interrupted(format!("a JSON-RPC reply is at most {most} MiB")));
         }
         self.is_event_stream = self.is_event_stream.or_else(|| begins_with_a_field(&self.held));
-        let (is_event_stream, mut out, mut done) =
-            (self.is_event_stream == Some(true), Vec::new(), 0);
+        let (is_event_stream, mut out) = (self.is_event_stream == Some(true), Vec::new());
         if is_event_stream {
-            for end in searched + 1..=self.held.len() {
-                // A line end that stands alone is what is left of the event before.
-                let event = &self.held[done..end];
-                if event.last_chunk::<2>().map_or(ends_line(&event[0]), |pair| ends_event(pair)) {
-                    self.ids.restore(event, &data_of(event), &mut out)?;
-                    done = end;
-                }
+            let mut restore = |event: &[u8]| self.ids.restore(event, &data_of(event), &mut out);
+            let fed = self.events.feed(&self.held, |it| restore(it).map_or_else(Break, Continue));
+            self.held.clear();
+            fed.break_value().map_or(Ok(()), Err)?;
+            match piece {
+                Some(_) => self.events.take_whole().map_or(Ok(()), |event| restore(&event))?,
+                None => self.held = self.events.finish(),
             }
         }
         if piece.is_none() {
-            let rest = &self.held[done..];
+            let rest = &self.held[..];
             // Python's parser reads UTF-16 and UTF-32, and would find the wallet's ids.
             if matches!(rest, [0, ..] | [_, 0, ..] | [0xff, 0xfe, ..] | [0xfe, 0xff, ..]) {
                 return Err(Error::Interrupted("the JSON-RPC reply is not in UTF-8".into()));
             }
             let data = is_event_stream.then(|| data_of(rest));
             self.ids.restore(rest, data.as_deref().unwrap_or(rest), &mut out)?;
-            done = self.held.len();
+            self.held.clear();
         }
-        self.held.drain(..done);
         Ok(out.into())
     }
 }
