@@ -13,9 +13,8 @@ use quietmeter_protocol::{Element, Money};
 
 use super::crossing::Urgency;
 use super::holds::Hold;
-use super::lane_of;
 use super::reserves::round_reserves;
-use super::{Busy, Lane, LaneId, Lanes, Millis, Purpose, Scene, Status, Step, elapsed};
+use super::{Busy, Lane, LaneId, Lanes, Millis, Purpose, Scene, Status, Step, elapsed, lane_of};
 use crate::limits;
 
 /// A call that needs a lane.

@@ -6,8 +6,7 @@ use anyhow::{Context, bail, ensure};
 use http::header::CONTENT_TYPE;
 use http::{HeaderMap, HeaderName, HeaderValue, Method};
 use quietmeter_meter::form::Part;
-use quietmeter_wallet::limits;
-use quietmeter_wallet::{Request, Wallet};
+use quietmeter_wallet::{Request, Wallet, limits};
 use quietmeter_wallet_core::request::{JSON, form};
 use tokio::io::AsyncWriteExt;
 

@@ -9,8 +9,7 @@ use bytes::Bytes;
 use http::header::CONTENT_TYPE;
 use http::{HeaderMap, Response, StatusCode};
 use parking_lot::Mutex;
-use quietmeter_wallet::Receipt;
-use quietmeter_wallet::limits;
+use quietmeter_wallet::{Receipt, limits};
 use serde_json::json;
 
 use super::refusal::Refusal;

@@ -7,8 +7,7 @@ use quietmeter_protocol::{Notices, Schedule, Statement};
 use quietmeter_wallet_core::deposits::Rescan;
 use quietmeter_wallet_core::error::{Error, Result};
 use quietmeter_wallet_core::options::Options;
-use quietmeter_wallet_core::stored::State;
-use quietmeter_wallet_core::stored::{copies, envelope};
+use quietmeter_wallet_core::stored::{State, copies, envelope};
 use rayon::prelude::*;
 use zeroize::Zeroizing;
 

@@ -11,19 +11,17 @@ use quietmeter_wallet_core::deposits::{Mark, Rescan};
 use quietmeter_wallet_core::error::{Error, Result};
 use quietmeter_wallet_core::lanes::Lanes;
 use quietmeter_wallet_core::options::Options;
-use quietmeter_wallet_core::stored::State;
-use quietmeter_wallet_core::stored::copies;
 use quietmeter_wallet_core::stored::envelope::Contents;
 use quietmeter_wallet_core::stored::reading::Reading;
+use quietmeter_wallet_core::stored::{State, copies};
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
 use crate::clock::reading;
 use crate::disk::files::{Files, Name, failed};
-use crate::disk::history;
 use crate::disk::identity::Identity;
 use crate::disk::lock::Lock;
-use crate::disk::old_calls;
+use crate::disk::{history, old_calls};
 use crate::unix::{FileId, Version};
 
 /// The contents of a state file.

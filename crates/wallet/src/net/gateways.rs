@@ -29,9 +29,8 @@ use crate::home::blocking;
 use crate::limits;
 use crate::net::round::{Miss, Round, persist};
 use crate::net::route::Route;
-use crate::net::sealed;
 use crate::net::way::{Hop, Way};
-use crate::net::{Body, Connection, Pulse, describe};
+use crate::net::{Body, Connection, Pulse, describe, sealed};
 use crate::unix::Version;
 
 /// Tells one version of the files that hold the route from the next.

@@ -1,21 +1,24 @@
 //! An answer as it arrives, and the refund ticket that comes with it.
 
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
 use http::header::{CONTENT_LENGTH, CONTENT_TYPE};
 use http::{HeaderMap, Response, StatusCode};
+use parking_lot::Mutex;
 use quietmeter_meter::Tokens;
 use quietmeter_protocol::api::{ANSWER_HEADER, CHARGE_HEADER, ESTIMATED, TOKENS_HEADER, WHOLE};
 use quietmeter_protocol::{Money, RefundTicket};
 use quietmeter_wallet_core::after;
-use quietmeter_wallet_core::answer::CapWatch;
-use quietmeter_wallet_core::answer::TicketFilter;
+use quietmeter_wallet_core::answer::{CapWatch, TicketFilter};
 use quietmeter_wallet_core::error::{Error, Result};
 use quietmeter_wallet_core::lanes::Settled;
 use quietmeter_wallet_core::request::conversations::Listener;
 use quietmeter_wallet_core::request::rpc::{Ids, Restorer};
 use quietmeter_wallet_core::stored::history::Remarks;
+use tokio::time::{Instant, sleep};
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::clock::now;
 use crate::disk::leases::Lease;
@@ -25,7 +28,6 @@ use crate::net::gateways::{Found, ticket_in};
 use crate::pay::deliver::Sent;
 use crate::pay::pursuit::Pursuit;
 use crate::pay::settlement;
-use crate::pay::unread::WhileRead;
 use crate::wallet::Wallet;
 
 /// A reply of which `start` has been read already.
@@ -369,5 +371,45 @@ impl Answer {
         self.lease = None;
         self.pursuit.iter().for_each(Pursuit::settled);
         Ok(())
+    }
+}
+
+/// The lease of a call whose answer has begun.
+///
+/// The refund ticket comes at the end of the answer, so an app that stops reading would keep the lane
+/// locked long after the call was settled. The lease is then given up, and whoever needs the lane
+/// looks its ticket up.
+struct WhileRead {
+    shared: Arc<Mutex<Shared>>,
+    _timer: AbortOnDropHandle<()>,
+}
+
+struct Shared {
+    lease: Option<Lease>,
+    /// `None` while the app is waiting for more.
+    unread_since: Option<Instant>,
+}
+
+impl WhileRead {
+    pub fn new(lease: Lease) -> Self {
+        let shared = Shared { lease: Some(lease), unread_since: Some(Instant::now()) };
+        let shared = Arc::new(Mutex::new(shared));
+        let timer = tokio::spawn(release_once_unread(Arc::downgrade(&shared)));
+        Self { shared, _timer: AbortOnDropHandle::new(timer) }
+    }
+
+    pub fn set_awaited(&self, is_awaited: bool) {
+        self.shared.lock().unread_since = (!is_awaited).then(Instant::now);
+    }
+}
+
+async fn release_once_unread(shared: Weak<Mutex<Shared>>) {
+    loop {
+        sleep(limits::UNREAD_TIME).await;
+        let Some(shared) = shared.upgrade() else { return };
+        let mut shared = shared.lock();
+        if shared.unread_since.is_some_and(|since| since.elapsed() >= limits::UNREAD_TIME) {
+            return drop(shared.lease.take());
+        }
     }
 }

@@ -12,8 +12,7 @@ use quietmeter_wallet_core::lanes::{
 };
 use quietmeter_wallet_core::request::Request;
 use quietmeter_wallet_core::stored::State;
-use quietmeter_wallet_core::stored::history::Event;
-use quietmeter_wallet_core::stored::history::Remarks;
+use quietmeter_wallet_core::stored::history::{Event, Remarks};
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 

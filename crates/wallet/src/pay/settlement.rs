@@ -6,15 +6,14 @@ use quietmeter_credit::TicketId;
 use quietmeter_protocol::{
     Dollars, Generation, Money, PayoutClaim, PayoutReply, RefundTicket, Salt,
 };
-use quietmeter_wallet_core::Millis;
 use quietmeter_wallet_core::deposits::Rescan;
 use quietmeter_wallet_core::error::{Error, Result};
 use quietmeter_wallet_core::lanes::{PayoutNews, Purpose, Settled, lane_of};
 use quietmeter_wallet_core::once::Input;
-use quietmeter_wallet_core::salts;
 use quietmeter_wallet_core::salts::payout::{emptied_by, empty_claim};
 use quietmeter_wallet_core::stored::State;
 use quietmeter_wallet_core::stored::history::{Event, Remarks};
+use quietmeter_wallet_core::{Millis, salts};
 use tokio::time::sleep;
 
 use super::deliver::Sent;
