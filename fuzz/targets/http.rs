@@ -22,7 +22,7 @@ mod body;
 #[allow(dead_code)]
 #[path = "../../crates/gateway/src/http/head.rs"]
 mod head;
-#[allow(dead_code)]
+#[allow(unused)]
 #[path = "../../crates/gateway/src/limits.rs"]
 mod limits;
 
