@@ -102,7 +102,9 @@ fn read(
     let asked = if head.target == SLIPS_PATH {
         let filing = Filing::from_bytes(&body).ok();
         let slip = filing.filter(|it| it.page.as_bytes().len() == Page::MIN_BYTES);
-        Asked::Slip(slip.ok_or_else(|| invalid("a slip's body is the filing of a smallest page"))?)
+        let slip = slip.ok_or_else(|| invalid("a slip's body is the filing of a smallest page"))?;
+        // A tally lasts a lifetime. With a later floor, its name would take a new page in each epoch.
+        Asked::Slip(Filing { floor: 0, ..slip })
     } else if body.len() > limits::PAYOUT_BODY_BYTES {
         return Err(invalid("a payout's body names its payee, and nothing else"));
     } else {

@@ -384,3 +384,39 @@ async fn one_claim_that_is_proved_for_a_call_and_a_payout_gets_only_one_of_them(
     assert_eq!(testbed.operator.audit().await?.paid_out, paid_out);
     Ok(())
 }
+
+#[tokio::test]
+async fn a_tally_buys_one_page_however_many_epochs_pass() -> Result<()> {
+    let credit = Credit { epoch: Duration::from_secs(4), ..Credit::default() };
+    let testbed = common::start(Shape { credit, ..Shape::default() }).await;
+    testbed.operator.open_payouts().await?;
+    let claim = testbed.spend(&mut testbed.lanes(1).await?[0], "").await?.claim;
+    let (url, mut filed, mut next) = (format!("{}{SLIPS_PATH}", testbed.gateways()[0]), 0, 0);
+    for round in 0..4 {
+        eventually("two epochs", async || Ok((testbed.head().await?.epoch >= next).then_some(())))
+            .await?;
+        for name in 0..2 {
+            let page = Page::new(vec![round; 512])?;
+            let body = Filing { name: PageName([name; 32]), floor: u32::MAX, page }.to_bytes();
+            let reply = eventually("a final answer", async || {
+                let head = testbed.head().await?;
+                next = head.epoch + 2;
+                let claim = Claim { epoch: head.epoch, floor: 0, ..claim };
+                let spend = testbed.mint.spend(claim, &head, SLIPS_PATH, &body);
+                let request = http::Request::post(&url).header("content-type", "application/json");
+                let request = request
+                    .header("authorization", spend.to_authorization())
+                    .body(body.clone().into())?;
+                let reply: serde_json::Value =
+                    serde_json::from_slice(fetch::send(request).await?.body())?;
+                Ok((reply["error"]["retryable"] != true && reply["error"]["code"] != "stale_root")
+                    .then_some(reply))
+            })
+            .await?;
+            println!("epoch {} name {name}: {reply}", next - 2);
+            filed += usize::from(reply["outcome"] == "filed");
+        }
+    }
+    assert_eq!(filed, 2, "different pages that one unspent ticket has filed for nothing");
+    Ok(())
+}
