@@ -38,6 +38,11 @@ A proof that is not claimed can be made again at no charge, so the gateway first
 - **Catching up once is too little.** We reasoned that a gateway which reads slips refuses old wallets. A model that tested this on real processes had an old copy withdraw at another gateway, in the middle of the upgrade,
   and $11 left for a reference of $8. So each new payout catches up, until one has done so 30 epochs after the first. An old copy that withdraws later than that, or at the very same time, is still missed.
 - **That catching up shows every lane beside a named payout.** Each of those tickets is renewed before it pays for a call.
+- **A tally bounded names, and not pages.** The gateway passed on the caller's floor, so one unspent ticket filed eight pages under two names in eight epochs. It now lowers the floor to 0, which wallets send anyway.
+  Refusing other floors would do too, but any filing's floor may be lowered, so this needs no new error.
+- **A slip's proof was saved as a spend that might be claimed,** and closed when its request ended. A kill in between left the amount pending, and a whole deposit could not leave for another reference.
+  It is now saved as closed. The model missed this since it cancels everything before it counts what is pending.
+- **A gateway of 0.3.1 answers 404 for pages and slips,** before it reads a spend's version. The wallet gave up with that gateway's words. It now treats both as it does [a refused version](old-programs.md).
 
 A slip does not name the split. A copy that meets an unknown slip is out of date anyway, so it catches up, and so reaches the ticket. One that is too old for that looks the ticket up, and refuses unless it is dead.
 

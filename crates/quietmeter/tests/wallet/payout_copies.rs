@@ -214,3 +214,55 @@ async fn nothing_leaves_while_slips_fail_and_all_of_a_deposit_can_leave_afterwar
     assert_eq!(figures(&cli, &[]).await?, [0, DOLLAR]);
     Ok(())
 }
+
+#[tokio::test]
+async fn a_withdrawal_that_is_killed_while_its_slip_is_out_holds_up_nothing() -> Result<()> {
+    let testbed = paying().await?;
+    let stand_in = StandIn::to(&testbed.gateways()[0]).await?;
+    let (_, cli) = (wallet_via(&testbed, "w", &[&stand_in.url]).await?, Cli(testbed.scratch("w")));
+    until_gateways_are_current(&testbed).await?;
+    let (sent, mut is_sent) = tokio::sync::watch::channel(false);
+    stand_in.rule(move |request| match request.uri() == SLIPS_PATH && !sent.send_replace(true) {
+        true => Act::Freeze,
+        false => Act::Pass,
+    });
+    let mut killed = cli.command(&["withdraw", "1", "--payee", "r-1"]).spawn()?;
+    is_sent.wait_for(|it| *it).await?;
+    killed.kill().await?;
+    assert_eq!(cli.balance().await?, (DOLLAR, 0));
+    withdraw(&cli, "1", "r-2").await?;
+    assert!(withdraw(&cli, "1", "r-1").await.is_err());
+    assert_eq!(figures(&cli, &["--catch-up"]).await?, [0, DOLLAR]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_withdrawal_passes_over_gateways_without_pages_or_says_that_they_await_an_upgrade()
+-> Result<()> {
+    const OF_0_3_1: &str = r#"{"error":{"code":"unknown_route","retryable":false,
+        "message":"a gateway has no such route of its own"}}"#;
+    let testbed = paying().await?;
+    let without = async |name: &str, path: &'static str| {
+        let stand_in = StandIn::to(&testbed.gateways()[0]).await?;
+        let (_, cli) =
+            (wallet_via(&testbed, name, &[&stand_in.url]).await?, Cli(testbed.scratch(name)));
+        until_gateways_are_current(&testbed).await?;
+        let refuse = |times: usize| {
+            let mut left = 0..times;
+            stand_in.rule(move |it| {
+                match it.uri().path().starts_with(path) && left.next().is_some() {
+                    true => Act::Reply(404, OF_0_3_1.into()),
+                    false => Act::Pass,
+                }
+            });
+        };
+        refuse(usize::MAX);
+        fails(withdraw(&cli, "1", name).await, "has yet to upgrade");
+        assert_eq!(figures(&cli, &[]).await?, [DOLLAR, 0]);
+        refuse(2);
+        withdraw(&cli, "1", name).await
+    };
+    tokio::try_join!(without("pages", PAGES_PATH), without("slips", SLIPS_PATH))?;
+    assert_eq!(testbed.operator.audit().await?.paid_out, (2 * DOLLAR).into());
+    Ok(())
+}

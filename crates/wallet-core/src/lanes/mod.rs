@@ -183,7 +183,7 @@ pub struct Attempt {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     then_hold: Option<TicketId>,
     at: Millis,
-    /// Every gateway that it reached refused it, so it will not be charged.
+    /// Every gateway that it reached refused it, or it only files a slip, so it will not be charged.
     refused: bool,
     /// It was not found when it could no longer arrive, and had not yet been pruned.
     #[serde(default)]

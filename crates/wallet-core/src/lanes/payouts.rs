@@ -16,7 +16,7 @@ mod withdrawing;
 use std::cmp::Reverse;
 
 use quietmeter_credit::TicketId;
-use quietmeter_protocol::{Element, Epoch, Money, PAYOUT_UNIT, Payee, Voucher};
+use quietmeter_protocol::{Epoch, Money, PAYOUT_UNIT, Payee, Voucher};
 use serde::{Deserialize, Serialize};
 
 pub use self::fate::{EmptyClaim, PayoutNews};
@@ -183,13 +183,6 @@ impl Lanes {
             self.payouts.slips.push(slip);
         }
         true
-    }
-
-    /// Notes that the request with this `digest` has ended, which filed a slip. No gateway claims its spend.
-    pub fn slip_was_sent(&mut self, ticket: TicketId, digest: Element, now: Millis) {
-        let attempts = self.holding(ticket).into_iter().flat_map(|lane| &lane.attempts);
-        let salts = attempts.filter(|it| it.digest == digest).map(|it| it.claim.salt);
-        Vec::from_iter(salts).into_iter().for_each(|salt| self.refused(ticket, salt, now));
     }
 
     /// Drops a withdrawal that no gateway can have accepted, so that the next run chooses afresh.

@@ -1,6 +1,7 @@
 //! The life of one spend: drafted, begun, and then settled or found not to have arrived.
 
 use quietmeter_credit::{State, TicketId};
+use quietmeter_protocol::api::SLIPS_PATH;
 use quietmeter_protocol::{Claim, Element, Epoch, Generation, Money, Refund, RefundTicket, Salt};
 
 use super::holds::{Held, Hold, last_arrival, sealed_in};
@@ -222,13 +223,17 @@ impl Lanes {
         if lane.attempts.len() == limits::ATTEMPTS {
             lane.fold_an_attempt();
         }
-        let purpose = draft.purpose;
+        let (purpose, path) = (draft.purpose, request.0);
         lane.attempts.push(Attempt::of(draft, claim, request, now));
         lane.look = None;
         lane.set_left_behind(false);
         if purpose.is_call() || purpose == Purpose::Renew {
             let gives_way = purpose == Purpose::Call && draft.works_ahead;
             self.gives_way = gives_way.then_some((draft.ticket, draft.reserve));
+        }
+        // No gateway claims a slip's spend, so it holds up no money, whether or not its sender lives (W10).
+        if (purpose, path) == (Purpose::Payout, SLIPS_PATH) {
+            self.refused(draft.ticket, claim.salt, now);
         }
         true
     }

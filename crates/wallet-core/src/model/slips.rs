@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use quietmeter_credit::TicketId;
+use quietmeter_protocol::api::SLIPS_PATH;
 use quietmeter_protocol::{Element, Epoch, Money, Payee, SLIPS_PER_TICKET, Salt};
 use rand::RngExt;
 use rand::seq::{IteratorRandom, SliceRandom};
@@ -195,7 +196,7 @@ impl World {
         if !self.lanes.begin(
             &draft,
             self.claim_for(&draft, salt),
-            ("", None, salt.into()),
+            (SLIPS_PATH, None, salt.into()),
             self.now,
         ) {
             return Some(Phase::Planning);
@@ -207,7 +208,6 @@ impl World {
                 && !asked_for.contains(&name)
                 && !slip.is_further
             {
-                self.lanes.slip_was_sent(slip.ticket, salt.into(), self.now);
                 self.lanes.abandon_withdrawal(&payee);
                 return None;
             }
@@ -218,7 +218,6 @@ impl World {
             }
             slips.filed.entry(name.clone()).or_insert(slip);
         }
-        self.lanes.slip_was_sent(slip.ticket, salt.into(), self.now);
         let is_filed = slips.filed.get(&name).is_none_or(|there| *there == slip);
         run.machine.filed(slip, is_filed);
         if is_filed

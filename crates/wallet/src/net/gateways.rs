@@ -440,7 +440,12 @@ impl Gateways {
             }
             let refusal = refusal_in(reply.body()).ok_or_else(|| stranger(reply.status()))?;
             let pause = refusal.retryable.then(|| retry_after(reply.headers()));
-            if refusal.code == Code::NoPage { Ok(None) } else { Err(Miss::Refused(refusal, pause)) }
+            match refusal.code {
+                Code::NoPage => Ok(None),
+                // A read has no sector, so its repeat may reach any gateway behind a relay or balancer.
+                Code::UnknownRoute => Err(Miss::not_upgraded(refusal, Some(limits::RETRY_PAUSE))),
+                _ => Err(Miss::Refused(refusal, pause)),
+            }
         };
         persist(|| self.shuffled(), ask, while_in_time()).await
     }

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use quietmeter_credit::tree::TreeError;
-use quietmeter_protocol::api::ErrorDetail;
+use quietmeter_protocol::api::{Code, ErrorDetail};
 use quietmeter_wallet_core::error::{Error, Result};
 use tokio::time::sleep;
 
@@ -21,6 +21,16 @@ pub(crate) enum Miss {
     Refused(ErrorDetail, Option<Duration>),
     /// Its tiles are not those of the signed tree.
     Tree(TreeError),
+}
+
+impl Miss {
+    /// The `refusal` of a gateway that awaits its upgrade, as the outage that it is.
+    pub fn not_upgraded(refusal: ErrorDetail, pause: Option<Duration>) -> Self {
+        let message = "the provider has yet to upgrade its gateways for this wallet: try again \
+                       once it has. No credit is lost";
+        let (code, message) = (Code::Overloaded, message.into());
+        Self::Refused(ErrorDetail { code, message, retryable: true, ..refusal }, pause)
+    }
 }
 
 impl From<String> for Miss {

@@ -7,7 +7,9 @@ use std::time::Duration;
 use http::{HeaderValue, Response, StatusCode};
 use parking_lot::Mutex;
 use quietmeter_credit::TicketId;
-use quietmeter_protocol::api::{ANSWER_HEADER, Code, DETOUR_HEADER, ErrorDetail};
+use quietmeter_protocol::api::{
+    ANSWER_HEADER, Code, DETOUR_HEADER, ErrorDetail, PAGES_PATH, SLIPS_PATH,
+};
 use quietmeter_protocol::{Claim, Generation, Money, RefundTicket, Spend, quoted};
 use quietmeter_wallet_core::delivery::{Delivery, Heard};
 use quietmeter_wallet_core::error::{Error, Result};
@@ -71,10 +73,16 @@ enum Said {
     Refusal(ErrorDetail, Duration),
 }
 
-/// Whether a gateway has refused a spend for a version that it does not read yet.
-fn awaits_an_upgrade(refusal: &ErrorDetail) -> bool {
-    refusal.code == Code::InvalidSpend
-        && refusal.message.contains(&format!("format version {},", Spend::VERSION))
+/// Whether a gateway has refused a spend for a version that it does not read yet, or for a route that
+/// 0.3.1 lacks.
+fn awaits_an_upgrade(refusal: &ErrorDetail, request: &Request) -> bool {
+    match refusal.code {
+        Code::InvalidSpend => {
+            refusal.message.contains(&format!("format version {},", Spend::VERSION))
+        }
+        Code::UnknownRoute => [PAGES_PATH, SLIPS_PATH].contains(&request.path()),
+        _ => false,
+    }
 }
 
 /// A step that has been proved for a request.
@@ -271,7 +279,7 @@ impl Courier<'_> {
             {
                 return Ok(Err(Miss::Refused(detail, None)));
             }
-            Ok(Said::Refusal(detail, _)) if awaits_an_upgrade(&detail) => {
+            Ok(Said::Refusal(detail, _)) if awaits_an_upgrade(&detail, request) => {
                 return Ok(Err(self.pass_over(hop, detail)));
             }
             Ok(Said::Refusal(detail, _)) if !detail.retryable => {
@@ -303,15 +311,7 @@ impl Courier<'_> {
     /// offer can reach it.
     fn pass_over(&self, hop: &Hop, detail: ErrorDetail) -> Miss {
         let offers = self.offered_to.lock().iter().filter(|to| **to == hop.address.url).count();
-        let message = "the provider has yet to upgrade its gateways for this wallet: try again \
-                       once it has. No credit is lost";
-        let detail = ErrorDetail {
-            code: Code::Overloaded,
-            message: message.into(),
-            retryable: true,
-            ..detail
-        };
-        Miss::Refused(detail, (offers < 2).then_some(Duration::ZERO))
+        Miss::not_upgraded(detail, (offers < 2).then_some(Duration::ZERO))
     }
 
     /// If the ticket is `said` to have been accepted already, waits for as long as that may have been

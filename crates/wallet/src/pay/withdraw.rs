@@ -290,10 +290,7 @@ impl Wallet {
         let identity = &self.home.identity;
         let body = Place::new(&identity.secret, payee, place).filing(&slip).to_bytes();
         let request = Request::new(Method::POST, SLIPS_PATH, &HeaderMap::new(), body.into())?;
-        let outcome = self.prove(slip.ticket, &request, fee).await;
-        let digest = request.digest(&identity.id);
-        self.home.state.note(move |lanes| lanes.slip_was_sent(slip.ticket, digest, now())).await?;
-        match outcome {
+        match self.prove(slip.ticket, &request, fee).await {
             Outcome::Answered(reply, _) => {
                 let FilingReply { outcome } = self.read_json(reply).await?;
                 Ok(outcome == FilingOutcome::Filed)
