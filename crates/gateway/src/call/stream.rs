@@ -51,8 +51,11 @@ impl Backlog {
         }
     }
 
-    /// Its next piece. [`Stop::HungUp`] is its end.
-    async fn next(&mut self, answer: &mut BackendReply) -> Result<Vec<u8>, Stop> {
+    /// Its next piece, which `read` brings. [`Stop::HungUp`] is its end.
+    async fn next<E>(
+        &mut self,
+        read: impl Future<Output = Result<Vec<u8>, E>>,
+    ) -> Result<Vec<u8>, Stop> {
         if self.seen.take().is_some_and(|at| at.elapsed() < limits::BACKLOG_WAIT) {
             self.patience.get_or_insert(limits::BACKLOG_WAIT);
         }
@@ -60,13 +63,13 @@ impl Backlog {
             _ if self.bytes > limits::BACKLOG_BYTES => None,
             Some(patience) if !patience.is_zero() => {
                 let began = Instant::now();
-                let piece = timeout(*patience, answer.next()).await;
+                let piece = timeout(*patience, read).await;
                 *patience = patience.saturating_sub(began.elapsed());
                 piece.ok()
             }
             _ => {
                 tokio::task::consume_budget().await;
-                unconstrained(answer.next()).now_or_never()
+                unconstrained(read).now_or_never()
             }
         };
         // The caller stopped the call first, so a failure now is not the backend's to bear.
@@ -202,7 +205,7 @@ impl<C: Caller> Forward<'_, C> {
             }
             let next = match self.attend(gather::waking(later, answer.next()), on_hang_up).await {
                 Err(Stop::HungUp) if !had_left => Ok(Vec::new()),
-                Err(Stop::HungUp) => Box::pin(backlog.next(answer)).await,
+                Err(Stop::HungUp) => Box::pin(backlog.next(answer.next())).await,
                 next => next,
             };
             piece = match next {
@@ -236,4 +239,32 @@ async fn late_counts(answer: &mut BackendReply, meter: &mut StreamMeter, last: &
         last.extend(data);
     }
     meter.take_late_counts(last);
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::sleep;
+
+    use super::*;
+    use crate::limits::{BACKLOG_SIGN_BYTES, BACKLOG_WAIT};
+
+    #[tokio::test(start_paused = true)]
+    async fn a_stop_that_finds_the_sockets_just_emptied_waits_for_the_rest_of_the_backlog() {
+        for (last_read, until_stop, is_metered) in [
+            (BACKLOG_SIGN_BYTES, BACKLOG_WAIT / 2, true),
+            (BACKLOG_SIGN_BYTES, BACKLOG_WAIT * 2, false),
+            (BACKLOG_SIGN_BYTES - 1, Duration::ZERO, false),
+        ] {
+            let mut backlog = Backlog::default();
+            backlog.note(last_read);
+            sleep(until_stop).await;
+            let rest = || sleep(BACKLOG_WAIT * 3 / 4).map(|()| Ok::<_, ()>(vec![0; 99]));
+            assert_eq!(
+                backlog.next(rest()).await.is_ok(),
+                is_metered,
+                "{last_read} {until_stop:?}"
+            );
+            assert!(backlog.next(rest()).await.is_err(), "all waits share one limit");
+        }
+    }
 }
