@@ -53,6 +53,7 @@ The plan gave tails 2 GiB of their own. But `memory` is a promise about the whol
 - **That a request which takes nothing need not use up its turn.** A relay could send it again once the head had come, and take the answer then.
 - **That a stop is just a later hang-up.** A call that stops meters what its backend has already sent, and waits for more only after a long read. A row makes that read between the hang-up and the stop, so 4,378 of 6,000 tokens were charged in three runs of four. A long read just before the stop now counts too.
 - **That free calls could share the rows' memory if their tails went first.** Only sent bytes could go. A tester, a model, left 170 free replies a second unread: rows took 208 MiB of 88, every paid tail was cut to nothing, and 2 of 8 paid chats were lost. Free rows now have a room of their own, and sent bytes a floor.
+- **That a free row with much unsent has a slow caller.** On a first link the newest piece always counts as unsent. Finished downloads filled the free rows' room, and 24 of 192 honest ones were then cut with no fault. Room is now made in steps, finished answers first, and no step ends a call on its first link. Such a call may so keep one piece, in two blocks at most, beyond the room.
 
 The model in `rows/row.rs` runs a call, a line that breaks, resumes and replays, and catches four planted mistakes.
 

@@ -74,6 +74,8 @@ pub struct Row {
     /// The highest turn so far.
     pub turn: u32,
     link: Link,
+    /// A later request than the call's own has taken it.
+    is_resumed: bool,
     asked: Option<Instant>,
     head: Option<Arc<Head>>,
     head_bytes: usize,
@@ -99,6 +101,7 @@ impl Row {
             is_paid,
             turn,
             link,
+            is_resumed: false,
             asked,
             head,
             head_bytes,
@@ -178,6 +181,17 @@ impl Row {
         self.tail.trim(allowance, self.sent);
     }
 
+    /// Whether it has ended, and a link that has since gone was given all of its body.
+    pub fn is_delivered(&self) -> bool {
+        self.end.is_some() && self.goes_at().is_some() && self.sent == self.tail.kept().end
+    }
+
+    /// Whether much waits in it for a caller who has resumed. Nothing waits for a first link: the
+    /// piece that counts as unsent is the one that its call is writing, or wrote last.
+    pub fn is_far_ahead(&self) -> bool {
+        self.is_resumed && self.tail.kept().end - self.sent >= RESUMED_PIECE_BYTES as u64
+    }
+
     /// Whether it has ended, has no link, and has lost all of its body.
     pub fn is_useless(&self) -> bool {
         self.end.is_some() && self.goes_at().is_some() && self.tail.kept().is_empty()
@@ -224,7 +238,7 @@ impl Row {
         } else if is_newest && offset > kept.end {
             return Part::Beyond;
         } else if is_newest && (waits || self.head.is_some()) {
-            (self.link, self.sent) = (Link::Held(turn), offset);
+            (self.link, self.sent, self.is_resumed) = (Link::Held(turn), offset, true);
             return Part::Taken { is_due, is_paid: self.is_paid };
         } else if is_newest || turn == 0 {
             self.renew(now);

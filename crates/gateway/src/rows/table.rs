@@ -14,8 +14,7 @@ use quietmeter_protocol::Token;
 
 use super::row::{Part, Row};
 use crate::limits::{
-    FREE_ROWS_SHARE, FREE_TAIL_BYTES, RESUMED_PIECE_BYTES, ROW_SHARDS, SENT_BYTES_SHARE,
-    TAIL_BLOCK_BYTES, TAIL_BYTES,
+    FREE_ROWS_SHARE, FREE_TAIL_BYTES, ROW_SHARDS, SENT_BYTES_SHARE, TAIL_BLOCK_BYTES, TAIL_BYTES,
 };
 
 pub struct Table {
@@ -150,18 +149,23 @@ impl Table {
         let ([free, paid], share) = (&self.rooms, limit / FREE_ROWS_SHARE);
         free.limit.store(share, Relaxed);
         paid.limit.store(limit - share, Relaxed);
-        if free.used.load(Relaxed) > share {
-            self.shed_free_rows();
-        }
+        self.shed_free_rows();
         self.trim_paid_rows();
     }
 
-    /// Keeps only those that have a link and little to send. A free call can be made again.
+    /// Gives up what is least likely to be missed, until the rest fits. A free call can be made again.
     fn shed_free_rows(&self) {
-        self.retain(false, |row| {
-            row.trim(0);
-            row.goes_at().is_none() && row.memory() < RESUMED_PIECE_BYTES
-        });
+        let Room { used, limit, .. } = &*self.rooms[0];
+        let steps: [fn(&mut Row) -> bool; 3] = [
+            |row| !row.is_delivered(),
+            |row| (row.trim(0), row.goes_at().is_none()).1,
+            |row| !row.is_far_ahead(),
+        ];
+        for stays in steps {
+            if used.load(Relaxed) > limit.load(Relaxed) {
+                self.retain(false, stays);
+            }
+        }
     }
 
     /// The longest tails lose their oldest bytes, and only sent ones.
@@ -383,6 +387,30 @@ mod tests {
                 _ => assert!(table.memory() < 1 << 20),
             }
         }
+    }
+
+    #[test]
+    fn free_answers_that_were_delivered_make_room_before_any_that_is_under_way() {
+        let table = Table::new();
+        let [linked, lost] = [200, 201].map(|number| row(&table, number, 100_000, 50_000));
+        table.leave(&lost, 1, RESUME_TIME);
+        for delivered in (202..250).map(|number| row(&table, number, 240_000, 0)) {
+            delivered.write(|row| row.end(Some(Trailers::default()), now()));
+            table.leave(&delivered, 1, RESUME_TIME);
+        }
+        table.fit(FREE_ROWS_SHARE << 20);
+        assert!(table.memory() <= 1 << 20);
+        assert!(linked.write(|row| row.is_held_by(1)));
+        assert!(can_resume(&linked, 2, 0) && can_resume(&lost, 2, 0));
+    }
+
+    #[test]
+    fn a_free_answer_is_never_ended_for_room_on_its_first_link_or_while_its_caller_keeps_up() {
+        let table = Table::new();
+        let rows = [200, 201, 202].map(|number| row(&table, number, 100_000, 50_000));
+        assert!(can_resume(&rows[1], 2, 149_000) && can_resume(&rows[2], 2, 0));
+        table.fit(0);
+        assert_eq!(rows.map(|it| it.write(|row| row.is_closed())), [false, false, true]);
     }
 
     #[test]
