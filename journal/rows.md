@@ -40,7 +40,7 @@ A model on paper had said 4 to 10 kB. Blocks never grow, since the allocator wou
 
 The dialler knocks in plain text and waits for one byte, so the listener has read nothing of the TLS that follows. A port with TLS costs one more system call for each connection, to look at the first byte.
 
-A drain now lasts 30 s beyond the last answer. That would have slowed the stop of every whole cluster, and kept a lone gateway charging for calls that nobody could stop. So gateways tell each other that they drain, and one that no caller could reach does not wait.
+A drain now lasts 20 s beyond the last answer. A row's full 30 s overran the 30 s that many supervisors allow. 15 s would cover a wallet's 11 s to notice a break, but would end just before a slow line's sign of life, which comes every 15 s. The wait would have slowed the stop of every whole cluster, and kept a lone gateway charging for calls that nobody could stop. So gateways tell each other that they drain, and one that no caller could reach does not wait.
 
 ## Memory
 

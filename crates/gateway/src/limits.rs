@@ -90,6 +90,8 @@ pub const MODEL_LIST_BYTES: usize = 4 << 20;
 pub const LAST_REQUEST_TIME: Duration = Duration::from_millis(250);
 /// After a shutdown begins, for running calls. The store refunds any that are left in full.
 pub const DRAIN_TIME: Duration = Duration::from_secs(600);
+/// After an answer's last byte has left. A wallet that still lacks some is heard from within 15 s.
+pub const LAST_RESUMES_TIME: Duration = Duration::from_secs(20);
 /// After the last call, for settlements that no majority has acknowledged.
 pub const LAST_SETTLEMENTS_TIME: Duration = Duration::from_secs(5);
 

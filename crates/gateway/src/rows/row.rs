@@ -10,7 +10,9 @@ use serde::{Deserialize, Serialize};
 use super::tail::Tail;
 use crate::exchange::{Ending, ReplyHead, Trailers};
 use crate::http::Header;
-use crate::limits::{ASKING_PERIOD, RESUMED_PIECE_BYTES, RESUMED_WINDOW_BYTES, ROW_BYTES};
+use crate::limits::{
+    ASKING_PERIOD, LAST_RESUMES_TIME, RESUMED_PIECE_BYTES, RESUMED_WINDOW_BYTES, ROW_BYTES,
+};
 
 /// The head of an answer, and what follows its body.
 #[derive(Clone, Serialize, Deserialize)]
@@ -184,6 +186,12 @@ impl Row {
     /// Whether it has ended, and a link that has since gone was given all of its body.
     pub fn is_delivered(&self) -> bool {
         self.end.is_some() && self.goes_at().is_some() && self.sent == self.tail.kept().end
+    }
+
+    /// Whether a gateway that drains must stay for it. Each sign of life begins the wait anew.
+    pub fn holds_up_a_drain(&self, now: Instant) -> bool {
+        let is_quiet = self.goes_at().is_some_and(|at| at + LAST_RESUMES_TIME <= now + RESUME_TIME);
+        self.is_paid && !self.is_closed && !(self.is_delivered() && is_quiet)
     }
 
     /// Whether much waits in it for a caller who has resumed. Nothing waits for a first link: the
@@ -382,6 +390,24 @@ mod tests {
         assert_eq!(row.goes_at(), Some(start + 10 * SECOND + RESUME_TIME));
         (1..99).for_each(|step| _ = row.ask(0, 0, false, start + 15 * step * SECOND));
         assert_eq!(row.goes_at(), Some(start + STALL_TIME));
+    }
+
+    #[test]
+    fn a_drain_waits_less_for_an_answer_that_has_left_unless_its_caller_is_heard_from() {
+        let start = Instant::now();
+        let mut rows = [(); 4].map(|()| begun());
+        for row in &mut rows {
+            row.push(b"answer", 999);
+            row.end(Some(Trailers::default()), start);
+        }
+        let [left, heard, unsent, linked] = &mut rows;
+        assert!(left.has_sent_all(1) && heard.has_sent_all(1) && linked.has_sent_all(1));
+        [left, heard, unsent].into_iter().for_each(|row| row.leave(1, start, RESUME_TIME));
+        rows[1].ask(0, 0, false, start + 5 * SECOND);
+        let at = |time| rows.each_ref().map(|row| row.holds_up_a_drain(start + SECOND * time));
+        assert_eq!(at(19), [true; 4]);
+        assert_eq!(at(20), [false, true, true, true]);
+        assert_eq!(at(25), [false, false, true, true]);
     }
 
     #[test]

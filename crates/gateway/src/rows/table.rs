@@ -203,12 +203,10 @@ impl Table {
         self.each(|entry| _ = entry.close_if_lost());
     }
 
-    /// Whether any paid answer could still be resumed.
+    /// Whether any paid answer is still likely to be resumed.
     pub fn has_answers(&self) -> bool {
-        let is_open = |entry: &Arc<Entry>| {
-            let row = &entry.shared.lock().row;
-            row.is_paid && !row.is_closed()
-        };
+        let now = now();
+        let is_open = |entry: &Arc<Entry>| entry.shared.lock().row.holds_up_a_drain(now);
         self.shards.iter().any(|shard| shard.lock().entries.values().any(is_open))
     }
 
