@@ -101,7 +101,9 @@ pub struct Item {
 impl Item {
     /// `code` is its own, parsed.
     pub fn order(&self, code: DepositCode) -> Order {
-        let payment = self.payment.as_ref().map(|id| Payment::new(&code.commitment, id));
+        // Go and protobuf send an empty string for one that is not set.
+        let id = self.payment.as_ref().filter(|id| !id.trim().is_empty());
+        let payment = id.map(|id| Payment::new(&code.commitment, id));
         Order { deposit: Deposit { code, amount: self.nano_dollars }, payment }
     }
 }

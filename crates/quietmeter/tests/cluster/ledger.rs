@@ -188,6 +188,7 @@ async fn billing_s_slips_use_up_no_code_and_a_second_payment_is_refused() -> Res
     assert_eq!(pay(0, TWENTY, Some("a")).await, "funded");
     assert_eq!(pay(0, TWENTY, Some("a")).await, "already_funded");
     assert_eq!(pay(0, TWENTY, None).await, "in_doubt");
+    assert_eq!(pay(0, TWENTY, Some("")).await, "in_doubt");
     assert_eq!(pay(0, TWENTY, Some("b")).await, "other_payment");
     assert_eq!(pay(0, TWENTY + 1, Some("b")).await, "other_payment");
     assert_eq!(pay(0, 20, Some("a")).await, "other_amount");
