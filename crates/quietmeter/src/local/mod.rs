@@ -14,7 +14,7 @@ use quietmeter_deploy::{Cluster, NodeRole, files};
 pub use rustix::process::Signal;
 use serde_json::json;
 
-use crate::operator::Operator;
+use crate::operator::{Operator, Status};
 pub use child::{NodeProcess, Program};
 pub use ports::reserve as reserve_ports;
 pub use prices::{Server, reprice};
@@ -50,7 +50,11 @@ impl LocalCluster {
         let serving = async {
             let ledger = operator.ledger.clone().with_patience(HEALTHY_WITHIN);
             Operator { ledger, ..operator.clone() }.found().await?;
-            until_healthy(&operator).await
+            // Somebody else's backend may be started later.
+            let has_own_backend =
+                operator.cluster.topology.with_role(NodeRole::Backend).count() > 0;
+            until(&operator, |it| if has_own_backend { it.healthy } else { it.is_healthy_itself })
+                .await
         };
         let failure = async {
             loop {
@@ -67,7 +71,7 @@ impl LocalCluster {
     }
 
     pub async fn until_healthy(&self) -> Result<()> {
-        until_healthy(&self.operator).await.with_context(|| {
+        until(&self.operator, |status| status.healthy).await.with_context(|| {
             let last = |it: &NodeProcess| format!("{}: {}", it.node.name, it.last_log_line());
             let lines: Vec<_> = self.processes.iter().map(last).collect();
             format!("the nodes last logged:\n{}", lines.join("\n"))
@@ -133,11 +137,11 @@ impl LocalCluster {
     }
 }
 
-async fn until_healthy(operator: &Operator) -> Result<()> {
+async fn until(operator: &Operator, is_healthy: impl Fn(&Status) -> bool) -> Result<()> {
     let deadline = Instant::now() + HEALTHY_WITHIN;
     loop {
         let status = operator.status().await;
-        if status.healthy {
+        if is_healthy(&status) {
             return Ok(());
         }
         if Instant::now() > deadline {

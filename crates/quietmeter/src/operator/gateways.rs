@@ -24,6 +24,12 @@ const BACKEND_GAUGES: [(&str, &str, &str, &str); 2] = [
     ),
 ];
 
+const BACKEND: &str = "the backend ";
+
+pub fn is_of_a_backend(concern: &Concern) -> bool {
+    concern.problem.starts_with(BACKEND)
+}
+
 pub fn concerns(pages: &[Page]) -> Vec<Concern> {
     let (mut backends, mut prices) =
         (BTreeMap::<_, BTreeSet<_>>::new(), BTreeMap::<_, Vec<_>>::new());
@@ -44,7 +50,7 @@ pub fn concerns(pages: &[Page]) -> Vec<Concern> {
     }
     let describe = |(((backend, pool), what, advice), names): (_, BTreeSet<_>)| {
         let names = some_of(&Vec::from_iter(names));
-        degraded(format!("the backend {backend} of pool {pool} {what} {names}"), advice)
+        degraded(format!("{BACKEND}{backend} of pool {pool} {what} {names}"), advice)
     };
     let mut concerns: Vec<_> = backends.into_iter().map(describe).collect();
     if prices.len() > 1 {

@@ -26,6 +26,9 @@ const LEAVING: &str = "quietmeter_store_shards_leaving";
 pub struct Status {
     /// Every node is up and caught up.
     pub healthy: bool,
+    /// It is healthy, or only a backend is not.
+    #[serde(skip)]
+    pub is_healthy_itself: bool,
     pub deployment: DeploymentId,
     pub epoch: Option<Epoch>,
     /// Of the refund key.
@@ -150,9 +153,11 @@ impl Operator {
         }
         attention.sort_by_key(|concern| concern.severity);
 
+        let is_whole = reported.as_ref().is_some_and(|reported| reported.store_is_healthy());
+        let mut troubles = attention.iter().filter(|it| it.severity != Severity::Note).peekable();
         Status {
-            healthy: reported.as_ref().is_some_and(|reported| reported.store_is_healthy())
-                && attention.iter().all(|concern| concern.severity == Severity::Note),
+            healthy: is_whole && troubles.peek().is_none(),
+            is_healthy_itself: is_whole && troubles.all(gateways::is_of_a_backend),
             deployment: self.cluster.deployment.id(),
             epoch: head.map(|head| head.epoch),
             generation: known.map(|(schedule, epoch)| schedule.of(epoch)),
