@@ -58,6 +58,7 @@ Each was written at the time, so its figures are of that day's build. The [manua
 - [Paying once: one machine, saved with the spend](paying-once.md). One state machine, saved with the spend.
 - [One payout for a reference](payout-slips.md). Slips in place of witnesses, and why they are free.
 - [How the wallet resumes an answer](wallet-resume.md). Four holes in the first rules, and why a suspended caller needs no worker.
+- [The wallet in three crates](layout.md). A core, a driver and the proxy.
 
 ## The gateway
 

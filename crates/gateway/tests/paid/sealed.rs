@@ -275,7 +275,8 @@ async fn a_body_in_http2_must_be_as_long_as_it_says() {
             request.header("authorization", call.value("authorization")).body(()).unwrap();
         let (reply, mut upload) =
             link.0.clone().ready().await.unwrap().send_request(request, false).unwrap();
-        upload.send_data(call.body.into(), true).unwrap();
+        // The head alone may have been refused by now.
+        _ = upload.send_data(call.body.into(), true);
         assert_eq!(soon(reply).await.unwrap().status(), status, "{length}");
     }
 }

@@ -68,8 +68,10 @@ async fn with_one_keeper_nothing_is_revealed_even_after_a_restart_and_payouts_st
 /// Rolls back a redemption that `store-2` has missed, and leaves the keepers down.
 async fn without_a_redemption() -> Cluster {
     let mut cluster = paying().await;
-    let snapshots = snapshot(&mut cluster).await;
+    // It must miss all that follows the snapshot, or it would halt the ledger by itself.
     cluster.keepers[2].running = None;
+    cluster.fund(0..1).await;
+    let snapshots = snapshot(&mut cluster).await;
     redeem(&cluster, 0).await;
     cluster.stop_keepers();
     put_the_ledger_back(&mut cluster, &snapshots).await;

@@ -284,9 +284,13 @@ async fn a_revocation_is_not_done_while_a_majority_of_a_shard_may_not_know_it() 
     let mut testbed = common::start(Shape::default()).await;
     let away = ["store-0", "store-1"];
     away.iter().for_each(|name| testbed.process(name).kill());
-    for command in [&["revoke", "gateway-0"][..], &["rotate", "--now"]] {
-        let said = quietmeter(&testbed, command).expect_err("it succeeded").to_string();
-        assert!(said.contains("store-0, store-1 may still accept"), "{said}");
+    // These two are also most of the ledger's keepers, without which no switch is revealed.
+    for (command, cause) in [
+        (["revoke", "gateway-0"], "store-0, store-1 may still accept"),
+        (["rotate", "--now"], "waits for store-0, store-1"),
+    ] {
+        let said = quietmeter(&testbed, &command).expect_err("it succeeded").to_string();
+        assert!(said.contains(cause), "{said}");
         assert!(!said.contains("confirmed it or is revoked"), "{said}");
     }
     assert!(quietmeter(&testbed, &["status"])?.contains("store-0, store-1 may still accept"));

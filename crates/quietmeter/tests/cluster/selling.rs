@@ -133,9 +133,19 @@ impl Rig {
         body: &str,
         reply: Reply,
     ) -> Result<(Request<Bytes>, Response<Incoming>)> {
+        self.exchange_with(request, body, |_| reply).await
+    }
+
+    /// The same, with a reply that depends on what the backend was sent.
+    async fn exchange_with(
+        &self,
+        request: http::request::Builder,
+        body: &str,
+        reply: impl FnOnce(&Request<Bytes>) -> Reply,
+    ) -> Result<(Request<Bytes>, Response<Incoming>)> {
         let backend = async {
             let (seen, answer) = self.asked.lock().await.recv().await.context("no backend")?;
-            answer.send(reply).ok().context("the gateway has left").map(|()| seen)
+            answer.send(reply(&seen)).ok().context("the gateway has left").map(|()| seen)
         };
         let client = Client::builder(TokioExecutor::new()).build_http();
         let request = request.body(Full::new(Bytes::from(body.to_owned())))?;
@@ -176,7 +186,7 @@ impl App {
     }
 }
 
-fn whole(status: u16, headers: &[(&str, &str)], body: &'static str) -> Reply {
+fn whole(status: u16, headers: &[(&str, &str)], body: impl Into<Bytes>) -> Reply {
     let head = Response::builder().status(status);
     let head = headers.iter().fold(head, |head, (name, value)| head.header(*name, *value));
     head.body(Full::new(body.into()).boxed_unsync()).unwrap()
@@ -483,8 +493,11 @@ async fn a_json_rpc_reply_gets_its_ids_back_whatever_it_is_labelled_as() -> Resu
             ("text/event-stream", "{\"id\":1,\n\n\"result\":0}"),
             ("application/json", "data: {\"id\":1,\"result\":0}\n\n"),
         ] {
-            let reply = whole(200, &[("content-type", label)], body);
-            let reply = rig.exchange(app.to("/rpc"), call, reply).await?.1;
+            let reply = |seen: &Request<Bytes>| {
+                let seen: serde_json::Value = serde_json::from_slice(seen.body()).unwrap();
+                whole(200, &[("content-type", label)], body.replace('1', &seen["id"].to_string()))
+            };
+            let reply = rig.exchange_with(app.to("/rpc"), call, reply).await?.1;
             let reply = reply.collect().await?.to_bytes();
             assert_eq!(str::from_utf8(&reply)?.trim_end(), body.replace('1', "4711").trim_end());
         }

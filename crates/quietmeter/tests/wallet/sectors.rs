@@ -51,6 +51,18 @@ async fn assert_each_gateway_takes_its_own(testbed: &Testbed, wallet: &Wallet) -
     Ok(())
 }
 
+/// Reads the start of a request, and hangs up. Other gateways dial a gateway's address too.
+async fn next_request(listener: &TcpListener) -> Result<String> {
+    loop {
+        let mut start = vec![0; 4096];
+        let length = listener.accept().await?.0.read(&mut start).await.unwrap_or(0);
+        let start = String::from_utf8_lossy(&start[..length]);
+        if start.contains("authorization") {
+            return Ok(start.into_owned());
+        }
+    }
+}
+
 #[tokio::test]
 async fn a_url_with_a_sector_leads_each_spend_to_its_gateway_or_past_it() -> Result<()> {
     let mut testbed = one_region().await;
@@ -142,11 +154,7 @@ async fn nginx_routes_by_sector_and_changes_nothing_but_who_is_calling() -> Resu
     let token = token(Sector::all().next().unwrap());
     let headers =
         [("authorization", &*token), ("x-forwarded-for", "127.0.0.9"), ("te", "trailers")];
-    let heard = async {
-        let (mut head, mut stream) = (vec![0; 4096], stand_in.accept().await?.0);
-        let length = stream.read(&mut head).await?;
-        anyhow::Ok(String::from_utf8_lossy(&head[..length]).into_owned())
-    };
+    let heard = next_request(&stand_in);
     let (reply, heard) = tokio::try_join!(post(&nginx.url, "{}", &headers), heard)?;
     assert!(heard.contains(&token) && !heard.contains("127.0.0") && !heard.contains("trailers"));
     assert_eq!(reply.status(), 502, "only the caller may repeat a spend that has been sent");
@@ -160,14 +168,14 @@ async fn nginx_sends_no_spend_twice_whatever_its_method() -> Result<()> {
     let mut testbed = one_region().await;
     testbed.process("gateway-0").kill();
     let dying = TcpListener::bind(testbed.process("gateway-0").node.address.to_string()).await?;
-    let dying = async || anyhow::Ok(dying.accept().await?.0.read(&mut [0; 4096]).await?);
     for method in ["GET", "HEAD", "PUT", "DELETE", "OPTIONS", "PATCH", "POST"] {
         // A new one, which has yet to mark the gateway as failed.
         _ = fs::remove_dir_all(testbed.scratch("nginx"));
         let nginx = balancer(&testbed).await?;
         let request = http::Request::builder().method(method).uri(format!("{}/echo", nginx.url));
         let request = request.header("authorization", token(Sector::all().next().unwrap()));
-        let (reply, _) = tokio::try_join!(fetch::send(request.body(Bytes::new())?), dying())?;
+        let (reply, _) =
+            tokio::try_join!(fetch::send(request.body(Bytes::new())?), next_request(&dying))?;
         assert_eq!(reply.status(), 502, "{method} reached a second gateway");
     }
     Ok(())

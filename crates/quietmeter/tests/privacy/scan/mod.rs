@@ -87,7 +87,8 @@ async fn no_server_keeps_a_trace_of_a_caller() -> Result<()> {
 }
 
 fn is_a_stores_milestone(place: &str) -> bool {
-    place.starts_with("data/store") && place.ends_with("/milestone")
+    place.starts_with("data/store")
+        && (place.ends_with("/milestone") || place.contains("/keeper-record-"))
 }
 
 impl Run {
@@ -161,7 +162,7 @@ impl Run {
                 let belongs = match kind {
                     // The ledger's newest root, which no spend has a say in.
                     Kind::Root if is_a_stores_milestone(place) => self
-                        .after_milestone(bytes)
+                        .after_milestone(place, bytes)
                         .is_some_and(|rest| !search.kinds_in(rest).contains(&kind)),
                     Kind::Commitment | Kind::Root => place.starts_with("data/ledger"),
                     // A node may name itself and its peers, but not beside a record.
@@ -175,10 +176,15 @@ impl Run {
     }
 
     /// The rest of a file that begins with a milestone which the ledger has signed.
-    fn after_milestone<'a>(&self, file: &'a [u8]) -> Option<&'a [u8]> {
+    fn after_milestone<'a>(&self, place: &str, file: &'a [u8]) -> Option<&'a [u8]> {
         let deployment = &self.testbed.operator.cluster.deployment;
+        let (document, file) = match place.ends_with("/milestone") {
+            true => (Document::Milestone, file),
+            // A keeper's slot begins with two numbers.
+            false => (Document::Record, postcard::take_from_bytes::<(u64, u64)>(file).ok()?.1),
+        };
         let (signed, rest) = postcard::take_from_bytes(file).ok()?;
-        Document::Milestone.verify(signed, &deployment.id(), &deployment.head_key).ok()?;
+        document.verify(signed, &deployment.id(), &deployment.head_key).ok()?;
         Some(rest)
     }
 
