@@ -32,6 +32,10 @@ must be in the reserve. A prefix that the operator lists as public was left out.
 An answer is known by the id of its first tool call, or else by a hash of its words without white space, since apps reshape a message when they send it back. If two conversations match, neither's salt is used.
 A miss costs one uncached turn and never a link.
 
+The first version took the deepest turn that it remembered. A model that tested it began a chat with "hi" and a stock greeting, restarted the proxy, and began another alike. The first went on with the second's salt.
+So only a request's last answer counts now. That alone would still link them if the first had got no further than the greeting, since both would then continue one turn. So a salt also follows only the first branch,
+and its retries. The wallet cannot tell such a pair from an edited message or an agent's side request, so each later branch costs an uncached turn.
+
 ## What it costs
 
 A system prompt is no longer cached between conversations. Each `wallet call` and each restart of the proxy begins with an empty cache. No real vendor or model server was reachable for this,

@@ -3,7 +3,7 @@
 //! A salt links the calls that have it. So it is used again only for a request that repeats an earlier
 //! prompt and its answer, which the provider can link anyway. A common prompt alone would not do.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::VecDeque;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
@@ -79,30 +79,36 @@ impl Conversations {
         let request: Value = serde_json::from_slice(body).unwrap_or_default();
         let items = request.get("messages").unwrap_or(&request["input"]);
         let items = items.as_array().map_or(std::slice::from_ref(items), Vec::as_slice);
-        let (mut prompt, mut answered) = (Hasher::new(), HashMap::new());
+        // Only the last answer counts. An earlier one may be a greeting that others have had too.
+        let (mut prompt, mut asked, mut answer) = (Hasher::new(), None, &items[..0]);
         for run in items.chunk_by(|one, next| is_the_models(one) == is_the_models(next)) {
             if is_the_models(&run[0]) {
-                answered.insert(prompt.finalize(), run);
+                (asked, answer) = (Some(prompt.finalize()), run);
             }
             for Said { words, call } in run.iter().map(Said::of) {
                 prompt.update(words.finalize().as_bytes());
                 call.inspect(|call| _ = prompt.update(call.as_bytes()));
             }
         }
-        let continued = |turn: &Arc<Turn>| {
-            let (run, mut said) = (answered.get(&turn.prompt)?, Said::default());
-            run.iter().for_each(|item| said.add(item));
-            let is_its = turn.answers.lock().iter().any(|it| it.is_repeated_in(&said));
-            is_its.then_some((run.as_ptr(), turn.salt))
+        let (prompt, mut said) = (prompt.finalize(), Said::default());
+        answer.iter().for_each(|item| said.add(item));
+        let is_continued = |turn: &&Arc<Turn>| {
+            Some(turn.prompt) == asked
+                && turn.answers.lock().iter().any(|it| it.is_repeated_in(&said))
         };
         let mut turns = self.0.lock();
         turns.retain(|turn| elapsed(turn.at, now) < limits::TURN_MEMORY);
-        let found = Vec::from_iter(turns.iter().filter_map(continued));
+        let found = Vec::from_iter(turns.iter().filter(is_continued).map(|turn| turn.salt));
         // Of two conversations that have gone alike so far, this could be either.
-        let is_sole = |(at, salt): &&(_, u128)| found.iter().all(|it| it.0 != *at || it.1 == *salt);
-        let salt = found.iter().max().filter(is_sole).map_or_else(rand::random, |(_, salt)| *salt);
-        let turn =
-            Arc::new(Turn { at: now, salt, prompt: prompt.finalize(), answers: Mutex::default() });
+        let is_sole = |salt: &u128| found.iter().all(|it| it == salt);
+        // A request that has gone on in another way may have been another conversation's.
+        let has_not_parted = |salt: &u128| {
+            let newest = turns.iter().find(|turn| turn.salt == *salt);
+            newest.is_some_and(|turn| Some(turn.prompt) == asked || turn.prompt == prompt)
+        };
+        let salt = found.first().copied().filter(is_sole).filter(has_not_parted);
+        let salt = salt.unwrap_or_else(rand::random);
+        let turn = Arc::new(Turn { at: now, salt, prompt, answers: Mutex::default() });
         turns.truncate(limits::TURNS - 1);
         turns.push_front(turn.clone());
         (salt, Listener { turn, held: Vec::new(), events: Splitter::default() })
@@ -239,5 +245,32 @@ mod tests {
             assert!(twin != first && either != first && either != twin);
             assert_eq!(twin, salt(&all, next("Is it?", repeated), none, 3_600_000));
         }
+    }
+
+    /// The salt of a chat in which the user has said `texts`, and every answer is the same.
+    fn chat(all: &Conversations, texts: &[&str]) -> u128 {
+        let stock = json!({"role": "assistant", "content": "Hello!"});
+        let turn = |text| [stock.clone(), json!({"role": "user", "content": text})];
+        let messages = Vec::from_iter(texts.iter().flat_map(turn).skip(1));
+        salt(all, json!({"messages": messages}), &json!({"choices": [{"message": stock}]}), 0)
+    }
+
+    #[test]
+    fn a_forgotten_conversation_does_not_take_the_salt_of_one_that_began_alike() {
+        let all = Conversations::default();
+        let anns = chat(&all, &["hi"]);
+        assert_ne!(anns, chat(&all, &["hi", "A secret", "More of it"]));
+        assert_eq!(anns, chat(&all, &["hi", "I am Ann"]));
+    }
+
+    #[test]
+    fn where_conversations_part_only_one_keeps_the_salt() {
+        let all = Conversations::default();
+        let anns = chat(&all, &["hi"]);
+        assert_eq!(anns, chat(&all, &["hi", "Help me"]));
+        assert_ne!(anns, chat(&all, &["hi", "A secret"]));
+        assert_eq!(anns, chat(&all, &["hi", "Help me"]), "a retry keeps its cache");
+        assert_eq!(anns, chat(&all, &["hi", "Help me", "I am Ann"]));
+        assert_ne!(anns, chat(&all, &["hi", "Help me", "A secret"]));
     }
 }
