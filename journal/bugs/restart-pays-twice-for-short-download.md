@@ -20,3 +20,17 @@ Outside Linux the kernel's unsent bytes are not covered.
 
 **It caused `drain-cuts-tail-of-paused-app`**, found by the next tester, a model. A draining proxy waited 60 s for an app that had paused near a reply's end, and then reset the connection. Before, it had closed in good order and left the rest to the kernel.
 A stopping proxy now skips the wait for the kernel. Only the script shows it.
+
+## A draining proxy forgets a reply that it has not all sent
+
+Script: `drain-forgets-unsent-reply`, found by a model that tested repeats. It is open.
+
+**How it shows.** An app pauses with the end of a 12 kB reply in the proxy's socket, and the proxy gets SIGTERM. A repeat at the next proxy is paid for and runs again. After a kill it is refused.
+
+**Cause.** A stopping proxy does not wait for the kernel. It closes in good order and takes the app off the roll. An app that soon reads on gets its whole reply, but Linux gives up a socket that nobody holds after some minutes.
+
+| Option | Against |
+|---|---|
+| Wait for the kernel, as a running proxy does | The drain's limit then resets a reply that would have arrived, as in `drain-cuts-tail-of-paused-app` |
+| Keep the app on the roll if any byte is unsent | An app that is reading a download can be behind at that instant too. It would get its reply, and have its next identical call refused |
+| Wait until the drain's limit, then give the kernel the end mark and keep the app on the roll | Not tried. It seems right, but needs a second stage in the drain |
