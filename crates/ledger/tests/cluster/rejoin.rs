@@ -237,4 +237,10 @@ async fn a_leader_sends_its_log_again_to_an_old_disk_that_was_vouched_for() {
     until("it votes", async || matches!(client.phases().await[0].1, Ok(Phase::CutOff))).await;
     cluster.moved[node].send_replace(Vec::new());
     cluster.check(node, 3).await;
+    // A leader that does not expect the shorter log fails, and the next one would hide that.
+    for member in 0..3 {
+        cluster.ready(member).await;
+        cluster.check(member, 3).await;
+    }
+    cluster.stop_all().await;
 }
