@@ -31,6 +31,12 @@ fn a_ledger_that_goes_back_or_is_restored_loses_nothing_that_was_confirmed() {
     assert!(reached.iter().all(|count| *count >= 30) && counts.vouchings > 0, "{counts:?}");
 }
 
+/// In this seed a node starts just after a rollback into a restore, whose first map lacked that node.
+#[test]
+fn a_node_that_starts_during_a_restore_waits_for_a_map_with_its_name() {
+    assert_eq!(run(ROLLBACK_SEEDS + 3009..ROLLBACK_SEEDS + 3010).violations, []);
+}
+
 #[test]
 fn a_seed_replays_exactly() {
     assert_eq!(run(0..20), run(0..20));

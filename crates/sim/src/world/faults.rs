@@ -253,8 +253,7 @@ impl World {
 
     pub(super) fn mark_damaged(&mut self, node: NodeId) {
         self.machine(node).damaged = self.restores.shards_of(node).into_iter().collect();
-        self.machine(node).damaged_at =
-            self.ledger.as_ref().map_or(&self.map, |it| &it.served).version();
+        self.machine(node).damaged_at = self.served_map().version();
         self.damage_keeper(node);
     }
 

@@ -117,6 +117,11 @@ impl World {
             && self.ledger.as_ref().is_none_or(|ledger| !ledger.is_halted)
     }
 
+    /// The last map that was given out. Just after a rollback it is not the ledger's own.
+    pub(super) fn served_map(&self) -> &Arc<ShardMap> {
+        self.ledger.as_ref().map_or(&self.map, |ledger| &ledger.served)
+    }
+
     pub(super) fn map_is_open(&mut self) -> bool {
         self.ledger_is_up()
             && self.ledger.as_mut().is_none_or(|it| it.gate.is_open(&it.hearing, &it.disk.state))

@@ -115,7 +115,7 @@ impl World {
     fn spawn(&mut self, core: impl FnOnce(Tick, [u8; 32], Arc<ShardMap>) -> Core) -> Pid {
         let rate = if self.profile.skew { self.dice.between(50..=300) } else { 100 };
         let offset = self.dice.span(1 << 30);
-        let map = self.ledger.as_ref().map_or(&self.map, |ledger| &ledger.served).clone();
+        let map = self.served_map().clone();
         let core = core(offset + self.now * rate / 100, self.dice.seed(), map.clone());
         let process = Process {
             core,
@@ -145,7 +145,8 @@ impl World {
             let (shown, is_slow) = (noted_milestone(self.disk(node)), self.dice.percent(50));
             !(is_cut && is_slow) && self.checks_descent(shown.as_deref())
         };
-        if !is_served || self.map.node(node).is_none() {
+        // A real node waits until the map that it was given has its name.
+        if !is_served || self.map.node(node).and(self.served_map().node(node)).is_none() {
             self.schedule(300, Event::StartStore(node));
             return Ok(());
         }
