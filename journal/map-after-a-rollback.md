@@ -58,11 +58,16 @@ No spend was lost or ran twice. The ledger's books broke in three ways.
 | 1 in 3,000 | The old processes of cloned keepers acknowledged facts on disks that were then gone. One could also end a wait, as a keeper that is in step | **Not fixed.** It is an assumption in `docs/faults.md`, and the simulator ends a keeper when it clones its node. A real one exits as soon as it is given a map. Hearing every keeper would close the second way, but then a ledger could never restart beside a dead keeper |
 | Once, under a planted mistake that only changed the schedule | A snapshot of an unfinished restore went on after a later restore had confirmed a deposit | The simulator lacked the check of dates that a real node makes. That check also looked only at roots, and now counts deposits too |
 
-A later run of 8,000 seeds, with 33,250 rollbacks, met the third again, and that seed now passes. It lost no spend. Six seeds still fail, counted from 1,000,000,000:
+A later run of 8,000 seeds, with 33,250 rollbacks, met the third again, and that seed now passes. It lost no spend. Six seeds failed, counted from 1,000,000,000:
 
-- In 1585, 2390, 4449, 6722 and 6777 the cluster never becomes healthy. In the four whose traces show it, the ledger was put back to one restored history while a second restore was under way. We read it so: a process that took the
+- In 1585, 2390, 4449, 6722 and 6777 the cluster never becomes healthy. In each, the ledger was put back to one restored history while a second restore was under way. We read it so: a process that took the
   unfinished restore's map halts nothing, and takes no lower version until it is restarted. Halting for such a map would let an abandoned restore with a wrong date halt a sound ledger, so this is **open**.
-- In 3009 a lone process is told that it is superseded, after lost lists and two rollbacks into one unfinished restore. The cause is not known.
+- In 3009 a lone process is told that it is superseded, after lost lists and two rollbacks into one unfinished restore. The simulator was wrong. It looked for the node's name in the ledger's own map, and then gave
+  the process the last map that had been served, which lacked it. A real node waits until the map that it holds has its name, and now the simulated one does.
+
+Two scenes show the cloned keeper, and are expected to fail. In one the old process acknowledges a fact, and the clone ends the wait. Counting only the process with the latest start would mend that.
+In the other they change places. That rule is then of no use, since the ledger has lost the clone's start too, and takes the old process for the latest. Every other keeper would have to hold a start before
+its process counted, so none could restart beside a dead one. And a resuming ledger gives no start until its keepers have acknowledged its leap. So neither half was built.
 
 Whole clusters were a poor way to test the keepers. Of 14 mistakes first planted for them, 384 seeds caught eight, and one of those by the accident above. A lagging keeper, a lost disk and a rollback seldom meet. A random walk over the
 keepers alone, which tries every rollback after every step, catches each of five mistakes in D3 to D5 within seven seeds. All 30 mistakes are now caught, five by seeds and the rest by scenes.
@@ -77,3 +82,4 @@ One planted mistake was missed because a second condition hid it: the skipped ve
 - A move, a return and a clean restart each wait for a keeper's sync and one more entry of the log. Nothing was timed. A call touches none of this.
 - Old files stay while any holder is down. The trail takes a row of 28 bytes for each change, for ever.
 - A vouching with `--accept-loss`, while every node that knows of a move is down, can still start a fork. The true holders then keep their files, but a restore may seat the old ones.
+  In a scene that is expected to fail, the old holders grant a spend again. Refusing until every store node is heard would not be sound, since the ledger may have lost the adding of the new holders. The command's help and the ledger's advice name the risk.

@@ -344,7 +344,8 @@ impl Hearing {
             }
             false => {
                 "Failing that, run `quietmeter keepers vouch --accept-loss`, which pauses payouts until \
-                      billing has replayed its vouchers."
+                 billing has replayed its vouchers. Start every store node first: if the ledger has gone \
+                 back and all that could tell are down, spent credit can be spent again."
             }
         };
         Wait { problem, advice }

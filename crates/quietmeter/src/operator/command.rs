@@ -134,7 +134,9 @@ pub enum KeepersCommand {
         // Ends a wait that too few whole disks would leave unended; nothing to measure. Off because the
         // ledger may have forgotten payouts. Turn it on once those disks cannot come back. See
         // journal/keepers.md.
-        /// If too few of their disks are whole, go on all the same, and pause payouts for billing's replay
+        /// If too few of their disks are whole, go on all the same, and pause payouts for billing's replay.
+        /// Start every store node first: if the ledger has gone back and all that could tell are down, spent credit
+        /// can be spent again
         #[arg(long)]
         accept_loss: bool,
     },

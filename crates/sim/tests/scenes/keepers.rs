@@ -130,6 +130,39 @@ fn no_rollback_forgets_a_fact_while_keepers_move_and_any_are_wiped_or_a_minority
     assert!(moves > 200, "{moves}");
 }
 
+/// Keeper 0 is cloned, and one of its processes makes a majority with keeper 1. Then the ledger goes back,
+/// and hears keeper 2 and the other process.
+fn forgets_beside_a_clone(clone_acknowledges: bool) -> bool {
+    let mut walk = Walk::new(3, 0);
+    let keepers =
+        Vec::from_iter(walk.state().seats().iter().map(|it| it.0.parse::<usize>().unwrap()));
+    let mut other = walk.nodes[keepers[0]].0.clone();
+    walk.nodes[keepers[0]].0 = Keeper::start(other.record.clone(), false);
+    walk.sync(keepers[0]);
+    if !clone_acknowledges {
+        std::mem::swap(&mut walk.nodes[keepers[0]].0, &mut other);
+    }
+    walk.make_a_fact();
+    keepers[..2].iter().for_each(|node| walk.sync(*node));
+    walk.revealed = walk.hearing.kept(walk.state());
+    assert!(!walk.can_forget(), "it forgets beside a single process");
+    walk.nodes[keepers[0]].0 = other;
+    walk.can_forget()
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn no_rollback_forgets_what_a_keepers_old_process_acknowledged() {
+    assert!(!forgets_beside_a_clone(false), "known issue");
+}
+
+/// Counting only the latest start would not mend this, since the ledger has lost the clone's start too.
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_keepers_old_process_does_not_end_the_wait_of_a_ledger_that_has_gone_back() {
+    assert!(!forgets_beside_a_clone(true), "known issue");
+}
+
 /// The two go on from one state: `lost` by facts that are never kept, and `fork` after a rollback.
 fn lost_and_fork() -> (Walk, Walk) {
     let (mut lost, mut fork) = (Walk::new(3, 0), Walk::new(3, 0));
