@@ -25,8 +25,19 @@ fn is_held_back<T>(answer: Result<T, Error>) -> bool {
 }
 
 async fn waits_because(cluster: &Cluster, text: &str) {
-    let wait = async || cluster.operator_at(0).wait_for_keepers().await.ok().flatten();
-    until(text, async || wait().await.is_some_and(|it| it.to_string().contains(text))).await;
+    let mut last = String::new();
+    until(text, async || {
+        let said = match cluster.operator_at(0).wait_for_keepers().await {
+            Ok(Some(wait)) => wait.to_string(),
+            other => format!("{other:?}"),
+        };
+        if said != last {
+            println!("{said}");
+        }
+        last = said;
+        last.contains(text)
+    })
+    .await;
 }
 
 #[tokio::test]
@@ -69,7 +80,7 @@ async fn with_one_keeper_nothing_is_revealed_even_after_a_restart_and_payouts_st
 async fn without_a_redemption() -> Cluster {
     let mut cluster = paying().await;
     // It must miss all that follows the snapshot, or it would halt the ledger by itself.
-    cluster.keepers[2].running = None;
+    (cluster.keepers[2].running, cluster.has_a_store) = (None, false);
     cluster.fund(0..1).await;
     let snapshots = snapshot(&mut cluster).await;
     redeem(&cluster, 0).await;

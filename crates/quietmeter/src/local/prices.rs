@@ -160,7 +160,8 @@ mod tests {
                 "",
                 r#"{"data":[{"owned_by":"llamacpp","meta":{"n_ctx":4096}}]}"#,
                 "timings_per_token",
-                3045,
+                // Its prompts begin with a line of salt.
+                3045 - 31,
             ),
             (
                 "uvicorn",
