@@ -73,3 +73,8 @@ What is left is a stop of over ten minutes, a connection that dies during the st
 - An answer whose only relay stays dead ends in an error after 30 s, where it used to at once.
 - The library reads every answer up to 16 MiB ahead.
 - Resumes are spread over a second, but a gateway still sees a wallet's connection cut all its calls at one instant.
+
+## An outage took twice as long to report
+
+With every gateway dead behind the relay, a call failed after 61 s, where 0.3.1 took 30. The offers went on for 30 s, and the last of them began a search of its own for 30 s more.
+Now a search gets only 5 s once offers have gone unanswered for 30 s, if no link is open and nothing has shown that a gateway has the call.

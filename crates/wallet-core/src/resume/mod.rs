@@ -162,6 +162,8 @@ pub struct Resumption {
     hidden_until: Millis,
     /// When the owner last showed that it has the call.
     lived_at: Millis,
+    /// Since when offers have gone unanswered, with no sign that a gateway has had one.
+    unanswered_at: Option<Millis>,
     /// When the newest link was made, or last brought anything.
     moved_at: Millis,
     /// From when silence is counted.
@@ -209,6 +211,7 @@ impl Resumption {
             awaited: None,
             hidden_until: 0,
             lived_at: 0,
+            unanswered_at: None,
             moved_at: 0,
             heard_at: 0,
             crowded_at: None,
@@ -283,7 +286,7 @@ impl Resumption {
     /// An offer has ended without a gateway's word. Returns how long to wait before the next, which takes
     /// the answer too. A search begins only in case that is slow.
     pub fn unanswered(&mut self, now: Millis) -> Duration {
-        self.clock.read(now);
+        self.unanswered_at.get_or_insert(self.clock.read(now));
         if self.stage == Stage::Wanted && !self.is_gone && !self.is_found() && self.search.is_none()
         {
             self.search_in(self.pace()).next_look_up = None;
@@ -295,7 +298,7 @@ impl Resumption {
     /// An offer was told that an earlier one has been accepted, and did not get its answer.
     pub fn claimed(&mut self, fate: Fate, now: Millis) {
         self.clock.read(now);
-        self.fate = fate;
+        (self.fate, self.unanswered_at) = (fate, None);
         if self.stage == Stage::Wanted {
             self.search_in(Duration::ZERO).is_missed = true;
         }
@@ -542,7 +545,10 @@ impl Resumption {
         {
             self.set_overdue();
         }
-        if age.min(quiet) < RESUME_TIME {
+        // Or the last offer in an outage would begin the whole wait again.
+        let is_an_outage = (self.links.is_empty() && self.fate == Fate::Unknown)
+            && self.unanswered_at.is_some_and(|at| is_unseen && elapsed(at, now) >= RESUME_TIME);
+        if age.min(quiet) < if is_an_outage { limits::SILENCE / 2 } else { RESUME_TIME } {
             return None;
         }
         let is_held_up = self.is_crowded() || self.read.is_none() && now < self.hidden_until;
@@ -599,7 +605,7 @@ impl Resumption {
 
     fn confirmed(&mut self, owner: Option<GatewayName>) {
         self.owner = owner.or(self.owner);
-        self.lived_at = self.clock.own;
+        (self.lived_at, self.unanswered_at) = (self.clock.own, None);
         self.touch_at = after(self.clock.own, limits::TOUCH_PERIOD);
     }
 

@@ -360,6 +360,29 @@ fn a_silent_link_is_given_up_only_on_evidence() {
 }
 
 #[test]
+fn the_last_offer_in_an_outage_does_not_begin_the_wait_again() {
+    let (mut machine, mut offer) = machine(Kind::Paid, 1);
+    let ended = (0..100_000).step_by(STEP as usize).find(|&now| {
+        if now <= 31_000 && now % 1000 == 0 {
+            machine.closed(offer.turn, now);
+            machine.unanswered(now);
+            if now < 31_000 {
+                offer = machine.offer(limits::HEDGE, Duration::ZERO, now);
+            }
+        }
+        while let Some(action) = machine.poll(now) {
+            match action {
+                Action::Send(it) => machine.heard(it, Word::Nothing, now),
+                Action::LookUp => machine.looked_up(Fate::Unknown, now),
+                Action::GiveUp(_) => {}
+            }
+        }
+        now > 31_000 && !machine.is_hopeful()
+    });
+    assert!(matches!(ended, Some(35_000..38_000)), "{ended:?}");
+}
+
+#[test]
 fn an_answer_on_a_crowded_connection_is_left_there_for_two_minutes() {
     let mut machine = begun(Kind::Paid, 1);
     let taken = (0..200_000).step_by(STEP as usize).find(|&now| {
