@@ -56,7 +56,8 @@ fn a_job_gives_way_when_something_else_takes_the_room() {
     let mut rig = Rig::open(&memory, Config { background_bytes_per_second: 2 << 20, ..large() });
     rig.fill(1, 0..IN_A_TABLE);
     rig.disk.seal_below(2);
-    rig.until(|disk, _| disk.next_poll().is_none() && memory.image().len() == 2).unwrap();
+    rig.until(|disk, _| disk.next_poll().is_none()).unwrap();
+    assert!(rig.disk.room() == Room::Ample && !rig.disk.is_idle(), "the seal has not begun");
     // The seal would fit, and leave less than the log's share.
     memory.inside().capacity = Some(memory.used() + (2 << 20));
     rig.rest().unwrap();
