@@ -319,7 +319,8 @@ class Backend(http.server.BaseHTTPRequestHandler):
 
     def do_POST(self):
         request = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
-        tag, tokens, pace, fail = request["messages"][0]["content"].split()
+        # The gateway begins each prompt with a line of salt.
+        tag, tokens, pace, fail = request["messages"][0]["content"].splitlines()[-1].split()
         run = dict(
             at=now(),
             tag=tag,

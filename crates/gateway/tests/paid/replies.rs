@@ -140,7 +140,7 @@ async fn a_cap_is_never_raised_and_one_that_is_added_is_shown() {
         let (reply, sent) = stage.exchange(Call::post(target, body), &answer).await;
         (reply.headers.get(api::CAP_HEADER).cloned(), serde_json::from_str::<Value>(&sent).unwrap())
     };
-    let none = json!({"model": "sim", "max_tokens": 0});
+    let none = json!({"model": "sim", "max_tokens": 0, "cache_salt": "mine"});
     assert_eq!(exchange("/v1/messages", none.clone()).await, (None, none));
     let (_, sent) = exchange(CHAT, json!({"model": "sim", "max_new_tokens": 20})).await;
     assert!(sent.as_object().unwrap().values().filter_map(Value::as_u64).all(|cap| cap == 20));

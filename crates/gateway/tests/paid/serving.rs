@@ -20,7 +20,10 @@ async fn the_backend_learns_nothing_of_the_caller_nor_the_caller_of_the_key() {
     for (target, status, content_type) in
         [(CHAT, 500, "text/plain"), (CHAT, 200, "text/event-stream"), ("/echo", 200, "text/plain")]
     {
-        let call = Call { target: target.into(), ..Call::chat("") }.with("anthropic-version", "1");
+        let mut call =
+            Call { target: target.into(), ..Call::chat("") }.with("anthropic-version", "1");
+        // Or the gateway would add one.
+        call.body = call.body.replacen('{', r#"{"cache_salt":"mine","#, 1);
         let call = rig
             .pay(call.with("user-agent", "me").with("x-api-key", "me").with("content-type", "a/b"));
         let backend = async {
@@ -212,7 +215,7 @@ async fn draining_takes_no_new_callers_and_lets_a_stream_finish() {
     read_until(&mut idle, "200 OK").await;
     let (response, mut backend) = tokio::join!(call.begin(&gateway), async {
         let (mut socket, _) = listener.accept().await.unwrap();
-        read_until(&mut socket, "100}").await;
+        crate::script::read_request(&mut socket).await;
         socket
             .write_all(b"HTTP/1.1 200 OK\r\ncontent-type: text/event-stream\r\n\r\n")
             .await

@@ -92,6 +92,10 @@ impl Fields {
         self.plain(format!("{kind}: headers"), format!("{:?} {names:?}", head.version));
         let query = if path == REFUNDS_PATH { &without_public_floor(query) } else { query };
         self.plain(format!("{kind}: query"), query);
+        let (mut body, field) = (body.to_vec(), br#""cache_salt":""#);
+        let start = body.windows(field.len()).position(|it| it == field).map(|at| at + field.len());
+        let cache_salt = start.map(|at| Vec::from_iter(body.drain(at..at + 32)));
+        let cache_salt = cache_salt.map(|digits| hex::decode(digits).expect("it is hex"));
         self.plain(format!("{kind}: body"), body);
         for httparse::Header { name, value } in head.headers.iter() {
             match *name {
@@ -106,6 +110,7 @@ impl Fields {
                     let resume = Resume::parse(value).expect("it has nothing but its fields");
                     if resume.turn == 1 {
                         self.random("token", &resume.token.0);
+                        cache_salt.iter().for_each(|it| self.random(format!("{kind}: cache"), it));
                         self.plain(format!("{kind}: {name}"), &value[32..]);
                     }
                 }

@@ -76,7 +76,7 @@ async fn no_field_tells_two_wallets_apart() -> Result<()> {
 pub type Plant = fn(&mut Connection);
 
 /// Ways for a wallet to give itself away, each with the field that should then be named.
-pub const PLANTS: [(&str, Plant); 17] = [
+pub const PLANTS: [(&str, Plant); 18] = [
     ("user-agent", |it| replace(it, "\r\nhost:", "\r\nuser-agent: ann\r\nhost:")),
     ("headers", |it| {
         replace(it, "te: trailers\r\nconnection: te", "connection: te\r\nte: trailers")
@@ -97,6 +97,10 @@ pub const PLANTS: [(&str, Plant); 17] = [
     ("token", |it| {
         let at = it.request.windows(8).position(|it| it == b"resume: ");
         at.into_iter().for_each(|at| it.request[at + 8] = b'7')
+    }),
+    ("cache", |it| {
+        let at = it.request.windows(8).position(|it| it == br#"_salt":""#);
+        at.into_iter().for_each(|at| it.request[at + 8..at + 24].fill(b'7'))
     }),
     ("socks credentials", |it| it.socks_credentials[..16].fill(b'a')),
     // After the 43 bytes up to the random come the session id and the cipher suites.

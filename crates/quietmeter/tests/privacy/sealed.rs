@@ -194,8 +194,18 @@ fn the_gateway_finds_them_alike(arrivals: &[Arrival], others: &[Arrival]) {
 }
 
 /// The leaks of a direct call that a sealed one could have too.
-const INSIDE: [&str; 9] =
-    ["body", "refunds/: query", "root", "floor", "reserve", "salt", "state", "proof", "token"];
+const INSIDE: [&str; 10] = [
+    "body",
+    "refunds/: query",
+    "root",
+    "floor",
+    "reserve",
+    "salt",
+    "state",
+    "proof",
+    "token",
+    "cache",
+];
 
 type Plant = fn(&mut Exchange);
 
