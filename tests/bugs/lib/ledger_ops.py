@@ -15,7 +15,7 @@ import tomllib
 import urllib.parse
 
 from lib.mishaps import attempt
-from lib.rig import binary, need, until
+from lib.rig import binary, free_port, need, until
 
 
 def qm(c, *args, **more):
@@ -97,11 +97,6 @@ def start_restored(c, wait=True):
 
 def audit(c):
     return json.loads(qm(c, "audit", "--json").out)
-
-
-def free_port():
-    with socket.create_server(("127.0.0.1", 0)) as probe:
-        return probe.getsockname()[1]
 
 
 def list_node(c, name, role, region):

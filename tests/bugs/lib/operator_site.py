@@ -5,7 +5,6 @@ import http.client
 import json
 import os
 import pathlib
-import random
 import shutil
 import signal
 import socket
@@ -16,7 +15,7 @@ import time
 import traceback
 
 from lib.mishaps import attempt
-from lib.rig import Cluster, need
+from lib.rig import Cluster, free_port, need
 
 
 def broke(why):
@@ -44,7 +43,7 @@ class Site(Cluster):
             top,
             [("ledger", ledgers), ("store", stores), ("gateway", gateways), ("relay", "a" * relay)],
         )
-        self.nodes, self.count, self.ports = [], {}, set()
+        self.nodes, self.count = [], {}
 
     def start(self):
         try:
@@ -70,16 +69,7 @@ class Site(Cluster):
         return [n["url"] for n in self.role("gateway")]
 
     def port(self):
-        low, high = map(int, os.environ.get("PORTS", "2000-9999").split("-"))
-        for _ in range(2000):
-            with (
-                contextlib.suppress(OSError),
-                socket.create_server(("127.0.0.1", random.randint(low, high))) as probe,
-            ):
-                if (port := probe.getsockname()[1]) not in self.ports:
-                    self.ports.add(port)
-                    return port
-        broke("no free port")
+        return free_port()
 
     def list(self, role, region, name=None):
         number = self.count[role] = self.count.get(role, -1) + 1

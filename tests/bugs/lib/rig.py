@@ -10,6 +10,7 @@ import json
 import os
 import pathlib
 import queue
+import random
 import signal
 import socket
 import subprocess
@@ -29,6 +30,17 @@ give_up = sys.exit  # Helpers that tell a broken set-up from the bug replace thi
 def need(ok, why):
     if not ok:
         give_up(why)
+
+
+def free_port():
+    """One that stays this script's own: below those of the system and of `dev`, and claimed by name."""
+    for port in random.sample(range(2000, 10_000), 2000):
+        with contextlib.suppress(OSError), socket.socket(socket.AF_UNIX) as claim:
+            claim.bind(f"\0quietmeter-port-{port}")
+            socket.create_server(("127.0.0.1", port)).close()
+            claim.detach()
+            return port
+    give_up("no free port")
 
 
 def binary(name="quietmeter"):
@@ -191,8 +203,7 @@ class Wallet:
         ]
 
     def serve(self, *prefix):
-        with socket.create_server(("127.0.0.1", 0)) as probe:
-            port = probe.getsockname()[1]
+        port = free_port()
         self.cluster.spawn(
             [
                 *prefix,

@@ -13,7 +13,7 @@ import threading
 import time
 import urllib.request
 
-from lib.rig import chat, need, pay, until
+from lib.rig import chat, free_port, need, pay, until
 
 for name in [name for name in os.environ if name.lower().endswith("_proxy")]:
     del os.environ[name]
@@ -55,8 +55,7 @@ class Network:
             settings = pathlib.Path(node["argv"][node["argv"].index("--bundle") + 1], "node.toml")
             text = settings.read_text()
             listed = int(re.search(r'(?m)^address = "127.0.0.1:(\d+)"', text).group(1))
-            with socket.create_server(("127.0.0.1", 0)) as probe:
-                port = probe.getsockname()[1]
+            port = free_port()
             end(node, signal.SIGTERM)
             settings.write_text(
                 text.replace(f'address = "127.0.0.1:{listed}"', f'address = "127.0.0.1:{port}"', 1)

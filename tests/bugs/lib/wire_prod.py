@@ -6,7 +6,7 @@ import socket
 import subprocess
 
 from lib.ledger_ops import figure, heal, must
-from lib.rig import Cluster, binary, need, until
+from lib.rig import Cluster, binary, free_port, need, until
 
 DIED = "set-up: "
 
@@ -97,8 +97,6 @@ class Deployed(Cluster):
             f'version = 1\nprices = "prices.toml"\n[backend]\n{backend}\nkey_file = "backend.key"\n{self.top}\n',
             [],
         )
-        held = [socket.create_server(("127.0.0.1", 0)) for _ in range(27)]
-        ports = iter([s.getsockname()[1] for s in held])
         for role, regions in [
             ("ledger", "abc"),
             ("store", "abc"),
@@ -106,8 +104,8 @@ class Deployed(Cluster):
             ("relay", "a" * self.has_relay),
         ]:
             for i, region in enumerate(regions):
-                name, port, admin, extra = f"{role}-{i}", next(ports), next(ports), self.extra.get(role, "")
-                extra += f'\nbilling = "127.0.0.1:{next(ports)}"' * (role == "ledger") + "\nthreads = 1" * (
+                name, port, admin, extra = f"{role}-{i}", free_port(), free_port(), self.extra.get(role, "")
+                extra += f'\nbilling = "127.0.0.1:{free_port()}"' * (role == "ledger") + "\nthreads = 1" * (
                     role in ("gateway", "relay")
                 )
                 text += f'[[nodes]]\nname = "{name}"\nrole = "{role}"\nregion = "{region}"\naddress = "127.0.0.1:{port}"\nadmin = "127.0.0.1:{admin}"\n{extra}\n'
@@ -125,8 +123,6 @@ class Deployed(Cluster):
                 )
         (self.dir / "topology.toml").write_text(text)
         must(self, "provision", timeout=120)
-        for s in held:
-            s.close()
         for n in self.nodes:
             self.revive(n)
         must(self, "found", timeout=90)
