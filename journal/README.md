@@ -131,6 +131,7 @@ Each was written at the time, so its figures are of that day's build. The [manua
 - [0.2.0 at full size](full-size-of-0.2.0.md). Its figures on 255 machines, with direct calls.
 - [Going to full size](full-size.md). 250,000 calls a second, and what broke on the way.
 - [What ending the losses costs a call](cost-of-ending-losses.md). Short calls, chat and a real wallet, timed against 0.3.1.
+- [Shorter runs of every check](faster-checks.md).
 
 ## Bugs
 
