@@ -77,4 +77,5 @@ What is left is a stop of over ten minutes, a connection that dies during the st
 ## An outage took twice as long to report
 
 With every gateway dead behind the relay, a call failed after 61 s, where 0.3.1 took 30. The offers went on for 30 s, and the last of them began a search of its own for 30 s more.
-Now a search gets only 5 s once offers have gone unanswered for 30 s, if no link is open and nothing has shown that a gateway has the call.
+Now a search gets only 5 s once offers have gone unanswered for 30 s, if no link is open, no gateway has been heard, and every try is turned away at once.
+The first version lacked the last two conditions, and a reader, a model, showed that it lost the answer of a late offer whose line then fell silent. One case is left: a gateway returns for a moment, takes the offer, and is refusing again 5 s later.

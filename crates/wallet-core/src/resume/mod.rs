@@ -162,7 +162,7 @@ pub struct Resumption {
     hidden_until: Millis,
     /// When the owner last showed that it has the call.
     lived_at: Millis,
-    /// Since when offers have gone unanswered, with no sign that a gateway has had one.
+    /// Since when offers have gone unanswered, with no sign that a gateway can be reached.
     unanswered_at: Option<Millis>,
     /// When the newest link was made, or last brought anything.
     moved_at: Millis,
@@ -389,6 +389,7 @@ impl Resumption {
     pub fn looked_up(&mut self, fate: Fate, now: Millis) {
         let now = self.clock.read(now);
         self.is_looking_up = false;
+        self.unanswered_at.take_if(|_| fate != Fate::Unknown);
         if self.lacks_a_ticket() {
             self.fate = fate;
         }
@@ -546,7 +547,9 @@ impl Resumption {
             self.set_overdue();
         }
         // Or the last offer in an outage would begin the whole wait again.
+        // Silence may be the wallet's own line, with the answer waiting beyond it.
         let is_an_outage = (self.links.is_empty() && self.fate == Fate::Unknown)
+            && !(search.met_silence || search.is_missed)
             && self.unanswered_at.is_some_and(|at| is_unseen && elapsed(at, now) >= RESUME_TIME);
         if age.min(quiet) < if is_an_outage { limits::SILENCE / 2 } else { RESUME_TIME } {
             return None;

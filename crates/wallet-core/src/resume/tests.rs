@@ -360,9 +360,15 @@ fn a_silent_link_is_given_up_only_on_evidence() {
 }
 
 #[test]
-fn the_last_offer_in_an_outage_does_not_begin_the_wait_again() {
+fn the_last_offer_in_an_outage_begins_the_wait_again_only_on_a_silent_line() {
+    assert!(matches!(end_of_an_outage(Some(Word::Nothing)), Some(35_000..38_000)));
+    assert!(matches!(end_of_an_outage(None), Some(60_000..63_000)));
+}
+
+/// When a call is given up whose offers fail for 31 s, and whose tries get this `word`.
+fn end_of_an_outage(word: Option<Word>) -> Option<Millis> {
     let (mut machine, mut offer) = machine(Kind::Paid, 1);
-    let ended = (0..100_000).step_by(STEP as usize).find(|&now| {
+    (0..100_000).step_by(STEP as usize).find(|&now| {
         if now <= 31_000 && now % 1000 == 0 {
             machine.closed(offer.turn, now);
             machine.unanswered(now);
@@ -372,14 +378,13 @@ fn the_last_offer_in_an_outage_does_not_begin_the_wait_again() {
         }
         while let Some(action) = machine.poll(now) {
             match action {
-                Action::Send(it) => machine.heard(it, Word::Nothing, now),
+                Action::Send(it) => word.into_iter().for_each(|word| machine.heard(it, word, now)),
                 Action::LookUp => machine.looked_up(Fate::Unknown, now),
                 Action::GiveUp(_) => {}
             }
         }
         now > 31_000 && !machine.is_hopeful()
-    });
-    assert!(matches!(ended, Some(35_000..38_000)), "{ended:?}");
+    })
 }
 
 #[test]
