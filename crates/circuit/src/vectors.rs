@@ -95,8 +95,14 @@ fn tree(deployment: &Deployment) -> Value {
     }
     let tiles = tree.tiles(Frontier::tiles(259));
     let tiles = tiles.iter().map(|(id, bytes)| (id.to_string(), hex::encode(bytes).into()));
-    let head =
-        Head { height: 3, root: tree.frontier().root(), size: 259, epoch: 21, checkpoint: 2 };
+    let head = Head {
+        height: 3,
+        root: tree.frontier().root(),
+        size: 259,
+        epoch: 21,
+        checkpoint: 2,
+        ahead: 0,
+    };
     json!({
         "leaves": "leaf i has commitment i + 1 and amount 1000 i",
         "hash_of_leaf_1": to_element(leaf(1).hash()),
@@ -123,8 +129,14 @@ fn notices(deployment: &Deployment) -> Value {
     let notices = Notices::begin(deployment, &head_key, notice_key.public(), [5; 32])
         .and_then(|it| it.announce(deployment, &notice_key, keys))
         .and_then(|it| it.switch(deployment, &head_key, 20));
-    let head =
-        Head { height: 4, root: first_spend().path.root(), size: 21, epoch: 21, checkpoint: 2 };
+    let head = Head {
+        height: 4,
+        root: first_spend().path.root(),
+        size: 21,
+        epoch: 21,
+        checkpoint: 2,
+        ahead: 0,
+    };
     json!({
         "notice_key_seed": hex::encode([10; 32]),
         "chain": notices.unwrap().chain(),

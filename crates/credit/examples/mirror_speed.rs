@@ -14,8 +14,14 @@ fn main() {
             let commitment = Commitment(Element::from(number + 1));
             tree.append(&Leaf { commitment, amount: Money::MAX }).expect("the tree has room");
         }
-        let head =
-            Head { height: size, root: tree.frontier().root(), size, epoch: 1, checkpoint: 0 };
+        let head = Head {
+            height: size,
+            root: tree.frontier().root(),
+            size,
+            epoch: 1,
+            checkpoint: 0,
+            ahead: 0,
+        };
         let (start, mut bytes) = (Instant::now(), 0);
         while let Some(errand) = mirror.edge(&head).or_else(|| mirror.gaps(0, 32)) {
             let tiles = tree.tiles(errand.tiles().iter().copied());

@@ -16,7 +16,7 @@ fn leaf(number: u64) -> Leaf {
 
 fn head(tree: &MemoryTree) -> Head {
     let (size, root) = (tree.frontier().size(), tree.frontier().root());
-    Head { height: size, root, size, epoch: 1, checkpoint: 0 }
+    Head { height: size, root, size, epoch: 1, checkpoint: 0, ahead: 0 }
 }
 
 fn tree_of(numbers: impl IntoIterator<Item = u64>) -> MemoryTree {

@@ -48,6 +48,8 @@ impl Deposits {
             min <= max,
             "`deposits.max` is {max}, which is less than the smallest deposit, {min}"
         );
+        let most = Money::LARGEST_DEPOSIT;
+        ensure!(max <= most, "`deposits.max` is {max}, and no deposit can be more than {most}");
         Ok(self)
     }
 
@@ -89,6 +91,7 @@ mod tests {
         assert_eq!(range("", "0").unwrap(), "$0.000001 to $100000.00");
         assert_eq!(range("max = '$500'", "0.01").unwrap(), "$0.01 to $500.00");
         assert_eq!(range("min = '5'", "0.01").unwrap(), "$5.00 to $100000.00");
+        assert!(range("max = '18014399'", "0").unwrap_err().to_string().contains("no deposit"));
         assert!(range("max = 500", "0").unwrap_err().to_string().contains("in quotes"));
         assert!(range("max = '0.001'", "0.01").unwrap_err().to_string().contains("less than"));
     }

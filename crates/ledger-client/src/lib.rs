@@ -24,7 +24,8 @@ pub use quietmeter_ledger_core::Calendar;
 pub use quietmeter_ledger_core::deposit::{CodeState, Deposit, DepositRefusal, Receipt, Totals};
 pub use quietmeter_ledger_core::keeping::{Vouch, Wait};
 pub use quietmeter_ledger_core::payouts::{
-    Fate, Pause, PayoutSetting, Redemption, Unpaid, Verdict, Voids, VoucherRefusal,
+    Fate, IfOpen, Pause, PayoutSetting, Redemption, Tellings, Unpaid, Verdict, Voids,
+    VoucherRefusal,
 };
 pub use quietmeter_ledger_core::state::Routine;
 pub use status::{Phase, Status};

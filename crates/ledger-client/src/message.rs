@@ -84,6 +84,7 @@ impl Request {
         match self {
             Self::Change(command) => command.format(),
             Self::Keeper(_) | Self::FollowMap(..) | Self::BackupSteps(_) => 4,
+            Self::Payouts(PayoutQuestion::Return(..) | PayoutQuestion::ToldBefore(_)) => 4,
             _ => OLDEST_SPOKEN,
         }
     }

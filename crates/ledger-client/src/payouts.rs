@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use quietmeter_ledger_core::payouts::{
-    Fate, Pause, PayoutSetting, Unpaid, Verdict, Voids, VoucherRefusal,
+    Fate, IfOpen, Pause, PayoutSetting, Tellings, Unpaid, Verdict, Voids, VoucherRefusal,
 };
 use quietmeter_protocol::{Epoch, Generation, Money, PaidTo, Voucher, VoucherId};
 use serde::{Deserialize, Serialize};
@@ -38,6 +38,10 @@ pub enum PayoutQuestion {
     Recall(Bytes),
     /// As `Close`, for a payout that is too old for a refund of its own epoch (W8).
     Renew(Unpaid),
+    /// A gateway's one question about a payout of a generation of notes (W12).
+    Return(Unpaid, IfOpen),
+    /// The page of tellings that ends before this position.
+    ToldBefore(u64),
 }
 
 /// Variants are only ever added, at the end.
@@ -53,6 +57,8 @@ pub enum PayoutAnswer {
     Redeemed(Vec<VoucherId>, Bytes, u64),
     /// Always true, so that 0.3.1 sends no more.
     Recalled(bool),
+    /// With the position before which there may be more.
+    Told(Tellings, u64),
 }
 
 /// What a void does if the payout may be too old for its money to return. A voucher does not show its age.
@@ -99,7 +105,7 @@ pub struct Closure {
     pub fate: Fate,
     /// If it was redeemed.
     pub paid_to: Option<PaidTo>,
-    /// The epoch that its refund ticket must name, if that is not the payout's own (W8).
+    /// The epoch that its refund ticket must name, if that is later than the payout's own (W8, W12).
     pub renewed_in: Option<Epoch>,
     /// Empty, and only 0.3.1 reads it.
     pub reminder: Bytes,
@@ -154,6 +160,11 @@ impl LedgerClient {
         self.closure(PayoutQuestion::Renew(payout)).await
     }
 
+    /// Either, for a generation of notes.
+    pub async fn give_back(&self, payout: Unpaid, how: IfOpen) -> Result<Option<Closure>, Error> {
+        self.closure(PayoutQuestion::Return(payout, how)).await
+    }
+
     async fn closure(&self, question: PayoutQuestion) -> Result<Option<Closure>, Error> {
         match self.ask_payouts(question).await? {
             PayoutAnswer::Closed(closed) => Ok(closed),
@@ -170,6 +181,25 @@ impl LedgerClient {
                 Err(_) => tokio::time::sleep(BETWEEN_COPIES).await,
             }
         }
+    }
+
+    /// Likewise for the epochs that returned payouts were given. `None` if there are too many.
+    pub async fn copy_tellings(&self) -> Option<Tellings> {
+        let (mut all, mut before) = (Tellings::default(), u64::MAX);
+        while before > 0 && all.count() < COPIED_REDEMPTIONS {
+            match self.ask_payouts(PayoutQuestion::ToldBefore(before)).await {
+                Ok(PayoutAnswer::Told(more, rest)) if rest < before => {
+                    all.join(more);
+                    before = rest;
+                }
+                // The list may be another after a restore.
+                _ => {
+                    (all, before) = (Tellings::default(), u64::MAX);
+                    tokio::time::sleep(BETWEEN_COPIES).await;
+                }
+            }
+        }
+        (before == 0).then_some(all)
     }
 
     async fn last_redeemed(&self) -> Result<Redemptions, Error> {

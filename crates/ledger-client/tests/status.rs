@@ -14,7 +14,7 @@ fn the_store_is_not_healthy_while_a_seat_is_about_to_move() {
     let topology = Topology { nodes, replicas: 3, shards: None, round_trips: Vec::new() };
     let root = Root(Element::truncating([0; 32]));
     let mut status = Status {
-        head: Head { height: 0, root, size: 0, epoch: 0, checkpoint: 0 },
+        head: Head { height: 0, root, size: 0, epoch: 0, checkpoint: 0, ahead: 0 },
         totals: Totals::default(),
         members: Vec::new(),
         map: ShardMap::found(&topology).unwrap(),

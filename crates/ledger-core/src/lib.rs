@@ -6,6 +6,7 @@
 //! and [`keeping`] sees to it that somebody holds one.
 
 mod calendar;
+mod checkpoints;
 pub mod deposit;
 pub mod keeping;
 pub mod limits;
@@ -29,3 +30,5 @@ pub const FIRST_FORMAT: Format = 1;
 pub const OLDEST_SPOKEN: Format = 3;
 /// The newest that it reads. It rises once in each release that adds anything.
 pub const FORMAT: Format = 4;
+/// The first in which a generation can be one of notes.
+pub const NOTES_SINCE: Format = 4;

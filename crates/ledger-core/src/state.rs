@@ -6,8 +6,8 @@ use std::{fmt, io};
 
 use quietmeter_credit::tree::{CAPACITY, Frontier, Leaf};
 use quietmeter_protocol::{
-    CHECKPOINT_ROOTS, Chain, Commitment, Deployment, DeploymentId, Epoch, Fork, Generation, Head,
-    Height, Money, Notices, ROOT_WINDOW, Root, Schedule, void_ages,
+    Chain, Commitment, Deployment, DeploymentId, Epoch, Fork, Generation, Head, Height, Money,
+    Notices, ROOT_WINDOW, Root, Schedule, Scheme, void_ages,
 };
 use quietmeter_shardmap::{Command, MarkReport, Marks, Refusal, Restoration, ShardMap, Version};
 use serde::{Deserialize, Serialize};
@@ -18,7 +18,7 @@ use crate::limits::{DATE_ERROR_MS, DATES, TICK_MS};
 use crate::map::MapFacts;
 use crate::payouts::{self, AppendStubs, Now, Pause, Payouts, Verdict};
 use crate::trail::{ShortTrail, Trail};
-use crate::{Calendar, FIRST_FORMAT, FORMAT, Format};
+use crate::{Calendar, FIRST_FORMAT, FORMAT, Format, NOTES_SINCE, checkpoints};
 
 /// The deposits themselves, which are the only part of the state that grows.
 pub trait Leaves {
@@ -91,6 +91,8 @@ pub enum Change {
     /// The digest of the sealing keys that are about to be handed out.
     SealingKeys([u8; 32]),
     Keeping(keeping::Entry),
+    /// Announces the newest root as the next checkpoint, unless one is announced (N16).
+    Announce,
 }
 
 impl Change {
@@ -119,6 +121,7 @@ impl Change {
             }
             Self::Upgrade(format) => *format,
             Self::Keeping(_) => KEPT_SINCE,
+            Self::Announce => NOTES_SINCE,
             Self::DiskMarks(_) | Self::SealingKeys(_) => 3,
             Self::PaidDeposit(_) | Self::Record(_) => 2,
             Self::Notices(..) | Self::Hurry(_) | Self::Date(..) => 2,
@@ -145,6 +148,7 @@ impl fmt::Display for Change {
             Self::Date(..) => "date",
             Self::DiskMarks(_) => "disk marks",
             Self::Keeping(_) => "keeping",
+            Self::Announce => "announce",
         })
     }
 }
@@ -206,6 +210,9 @@ pub struct Added {
     pub whole_trail: Trail,
     #[serde(skip_serializing_if = "MapFacts::is_unused")]
     pub map_facts: MapFacts,
+    /// That of generation 0, which has no notice.
+    #[serde(skip_serializing_if = "Scheme::is_default")]
+    pub first_scheme: Scheme,
 }
 
 fn is_zero(count: &u64) -> bool {
@@ -263,8 +270,9 @@ fn first_format() -> Format {
 impl State {
     pub fn found(deployment: &Deployment, map: ShardMap, history: u64) -> Self {
         let frontier = Frontier::default();
-        let head = Head { height: 0, root: frontier.root(), size: 0, epoch: 1, checkpoint: 0 };
-        let mut added = Added::default();
+        let head =
+            Head { height: 0, root: frontier.root(), size: 0, epoch: 1, checkpoint: 0, ahead: 0 };
+        let mut added = Added { first_scheme: deployment.scheme(), ..Added::default() };
         added.payouts.record_tellings_from(0);
         let mut founded = Self {
             deployment: deployment.id(),
@@ -305,7 +313,7 @@ impl State {
         self.heads.clear();
         heads.iter().for_each(|head| self.admit(*head));
         // Wallets may have seen this root with a later checkpoint than any of these heads has.
-        self.admit(Head { checkpoint: self.head().height, ..self.head() });
+        self.admit(checkpoints::at_newest(self.head()));
         self.skip_to(self.head().epoch);
         let map = Arc::new(Arc::unwrap_or_clone(self.map).restored(restoration)?);
         Ok(Self { history, first_version: restoration.version, map, ..self })
@@ -320,12 +328,23 @@ impl State {
         self.added.schedule.of(self.head().epoch)
     }
 
+    /// Whether that generation's spends are from notes. Its checkpoints are then announced (N16), and its
+    /// payouts return by W12. Members of an earlier format know neither rule.
+    pub fn has_notes(&self, generation: Generation) -> bool {
+        let Added { chain, first_scheme, .. } = &self.added;
+        let scheme =
+            || if generation == 0 { Some(*first_scheme) } else { chain.scheme(generation) };
+        self.format >= NOTES_SINCE && scheme() == Some(Scheme::Notes)
+    }
+
     /// What the rules of payouts depend on.
     pub fn now(&self) -> Now {
         let time = self.time.saturating_sub(self.added.hurried);
         let (generation, ages) = (self.generation(), void_ages(self.lifetime));
         let has_old_payouts = !ages.is_empty() && self.generations_age() >= ages.start;
-        Now { generation, time, is_unsure: self.map.awaits_nodes(), has_old_payouts }
+        let (epoch, is_unsure) = (self.head().epoch, self.map.awaits_nodes());
+        let has_notes = self.has_notes(generation);
+        Now { generation, epoch, time, is_unsure, has_old_payouts, has_notes }
     }
 
     /// Whether the first payouts of this generation are too old for a void to bring their money back.
@@ -517,9 +536,11 @@ impl State {
                 }
             }
             Change::Publish { after, size, root } => self.publish(*after, *size, *root, leaves)?,
-            Change::Checkpoint => {
-                self.admit(Head { checkpoint: self.head().height, ..self.head() })
+            Change::Checkpoint if self.has_notes(self.generation()) => {
+                self.admit(checkpoints::promoted(self.head()))
             }
+            Change::Checkpoint => self.admit(checkpoints::at_newest(self.head())),
+            Change::Announce => self.admit(checkpoints::announcing(self.head())),
             Change::Record(Routine::Backup) => self.added.backed_up = self.time,
             Change::Record(Routine::Audit { passed }) => {
                 (self.added.audited, self.added.audit_failed) = (self.time, !passed);
@@ -580,10 +601,8 @@ impl State {
             return Ok(());
         }
         if root == if size == ours { self.frontier.root() } else { leaves.root_at(size)? } {
-            let height = after + 1;
-            let due = height - last.checkpoint >= CHECKPOINT_ROOTS;
-            let checkpoint = if due { height } else { last.checkpoint };
-            self.admit(Head { height, root, size, checkpoint, ..last });
+            let head = Head { height: after + 1, root, size, ..last };
+            self.admit(checkpoints::kept_near(head, self.has_notes(self.generation())));
         }
         Ok(())
     }
@@ -651,9 +670,4 @@ impl State {
             self.heads.pop_front();
         }
     }
-}
-
-/// Sorts one ledger's heads in the order in which it made them.
-pub fn order(head: &Head) -> (Height, Epoch, Height) {
-    (head.height, head.epoch, head.checkpoint)
 }

@@ -108,6 +108,8 @@ pub const DATE_SLACK_MS: u64 = 30_000;
 /// little to use up the numbers.
 pub const VERSIONS_AHEAD: Duration = Duration::from_hours(100 * 365 * 24);
 pub const CHECKPOINT_AGE: Duration = Duration::from_secs(30);
+/// Wallets fetch heads every 10 s, so each has at least 10 s to prove the next checkpoint.
+pub const ANNOUNCED_FOR: Duration = Duration::from_secs(20);
 pub const CONTROL_EVERY: Duration = Duration::from_millis(500);
 
 pub const BILLING_DEPOSITS: usize = 50_000;

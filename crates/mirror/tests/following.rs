@@ -30,7 +30,7 @@ impl Ledger {
             tree.append(&Leaf { commitment, amount: Money::MAX }).unwrap();
         }
         *current = mood;
-        Head { height: size, root: tree.frontier().root(), size, epoch: 1, checkpoint: 0 }
+        Head { height: size, root: tree.frontier().root(), size, epoch: 1, checkpoint: 0, ahead: 0 }
     }
 }
 

@@ -15,13 +15,16 @@ pub enum Scheme {
     /// That of a notice which names none.
     #[default]
     Groth16,
+    /// A spend shows a keyed signature, and a proof against the tree that serves many spends.
+    Notes,
     /// A later release's. It is announced a generation ahead, so its notice must spoil no chain.
     #[serde(other)]
     Unknown,
 }
 
 impl Scheme {
-    pub(crate) fn is_default(&self) -> bool {
+    /// Whether it is the one that stored forms leave out.
+    pub fn is_default(&self) -> bool {
         *self == Self::default()
     }
 }

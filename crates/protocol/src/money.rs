@@ -35,6 +35,10 @@ impl Money {
     pub const BITS: u32 = 56;
     pub const ZERO: Self = Self(0);
     pub const MAX: Self = Self((1 << Self::BITS) - 1);
+    /// A larger one could never be spent from notes. It is about $18,000,000.
+    pub const LARGEST_DEPOSIT: Self = Self((1 << 54) - 1);
+    /// With notes, no more passes a deposit's gate at a switch (N5). It is about $281,000.
+    pub const LARGEST_DEPOSIT_OF_NOTES: Self = Self((1 << 48) - 1);
 
     pub const fn from_nanos(nanos: u64) -> Option<Self> {
         if nanos <= Self::MAX.0 { Some(Self(nanos)) } else { None }

@@ -116,6 +116,18 @@ impl Chain {
         !self.switches.is_empty()
     }
 
+    /// What the notice of a generation after 0 names. It is for a chain that was checked before it was stored.
+    pub fn scheme(&self, generation: Generation) -> Option<Scheme> {
+        #[derive(Deserialize)]
+        struct Named {
+            #[serde(default)]
+            scheme: Scheme,
+        }
+        let signed = from_base64(self.notices.get(generation as usize)?.as_bytes()).ok()?;
+        let named: Named = serde_json::from_slice(Document::parts(&signed).ok()?.0).ok()?;
+        (generation > 0).then_some(named.scheme)
+    }
+
     /// All that either has.
     pub fn merged(&self, other: &Self) -> Result<Self, Fork> {
         let longer = |one: &[String], other: &[String]| match one

@@ -168,7 +168,7 @@ impl PaidTo {
 }
 
 /// Names one payout, and hides its nullifier from whoever lacks the voucher key.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct VoucherId(pub [u8; 32]);
 
 /// One generation's secret for naming and signing vouchers.

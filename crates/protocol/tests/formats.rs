@@ -161,7 +161,14 @@ fn every_part_of_a_request_moves_its_digest() {
 #[test]
 fn a_head_verifies_only_unchanged_and_at_home() {
     let (key, id) = (HeadKey::from_seed(&[5; 32]), DeploymentId([1; 32]));
-    let head = Head { height: 4, root: Root(Element::from(6)), size: 9, epoch: 2, checkpoint: 3 };
+    let head = Head {
+        height: 4,
+        root: Root(Element::from(6)),
+        size: 9,
+        epoch: 2,
+        checkpoint: 3,
+        ahead: 0,
+    };
     let bytes = key.sign(&id, head).to_bytes();
     assert_eq!(SignedHead::verify(&bytes, &id, &key.public()).unwrap().head(), &head);
     assert!(SignedHead::verify(&bytes, &DeploymentId([2; 32]), &key.public()).is_err());
@@ -175,6 +182,28 @@ fn a_head_verifies_only_unchanged_and_at_home() {
     assert!(!Head { height: 5, ..head }.may_follow(&head));
     assert!(Head { height: 6, size: 11, ..head }.may_follow(&head));
     assert!(!Head { height: 7, size: 11, ..head }.may_follow(&head));
+}
+
+#[test]
+fn an_announcement_is_signed_and_stored_and_never_withdrawn() {
+    let (key, id, root) = (HeadKey::from_seed(&[5; 32]), DeploymentId([1; 32]), Root(6.into()));
+    let quiet = Head { height: 9, root, size: 9, epoch: 2, checkpoint: 3, ahead: 0 };
+    let head = Head { ahead: 5, ..quiet };
+    for generation in [0, 7] {
+        let signed = key.sign_in(&id, head, generation);
+        let bytes = signed.to_bytes();
+        assert_eq!((bytes[0], &bytes[53..61]), (3, &[3, 0, 0, 0, 0, 0, 0, 5][..]));
+        assert_eq!(SignedHead::verify(&bytes, &id, &key.public()), Ok(signed));
+        for (at, byte) in [(0, 1), (0, 2), (60, 0), (60, 4)] {
+            let mut changed = bytes;
+            changed[at] = byte;
+            assert!(SignedHead::verify(&changed, &id, &key.public()).is_err());
+        }
+    }
+    assert_eq!(serde_json::from_value::<Head>(serde_json::json!(head)).unwrap(), head);
+    assert_eq!(serde_json::json!(quiet)["checkpoint"], 3);
+    assert!(head.may_follow(&quiet) && !quiet.may_follow(&head));
+    assert!(Head { checkpoint: 8, ..quiet }.may_follow(&head));
 }
 
 #[test]

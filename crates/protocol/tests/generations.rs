@@ -131,7 +131,14 @@ fn a_ticket_can_be_proved_in_the_generation_of_its_birth_for_a_lifetime_and_in_n
 #[test]
 fn a_head_of_a_later_generation_says_so_under_its_signature_and_has_another_version() {
     let (key, id) = (head_key(), deployment().id());
-    let head = Head { height: 4, root: Root(Element::from(6)), size: 9, epoch: 2, checkpoint: 3 };
+    let head = Head {
+        height: 4,
+        root: Root(Element::from(6)),
+        size: 9,
+        epoch: 2,
+        checkpoint: 3,
+        ahead: 0,
+    };
     assert_eq!(key.sign_in(&id, head, 0), key.sign(&id, head));
     let bytes = key.sign_in(&id, head, 3).to_bytes();
     let read = SignedHead::verify(&bytes, &id, &key.public()).unwrap();
@@ -158,7 +165,7 @@ fn a_key_has_one_path() {
 fn a_notice_names_its_scheme_unless_that_is_the_first_and_a_later_one_spoils_no_chain() {
     let mut written = serde_json::to_value(keys(2)).unwrap();
     assert_eq!(written.get("scheme"), None);
-    written["scheme"] = "notes".into();
+    written["scheme"] = "later".into();
     let (deployment, later) = (deployment(), serde_json::from_value(written).unwrap());
     let announced = chain(&[1], &[5]).announce(&deployment, &notice_key(), later).unwrap();
     let read = Notices::verify(&announced.to_bytes(), &deployment).unwrap();

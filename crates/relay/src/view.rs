@@ -142,7 +142,7 @@ mod tests {
     const HOUR: Duration = Duration::from_secs(3600);
 
     fn head(height: u64, root: u64) -> Head {
-        Head { height, root: Root(root.into()), size: height, epoch: 1, checkpoint: 0 }
+        Head { height, root: Root(root.into()), size: height, epoch: 1, checkpoint: 0, ahead: 0 }
     }
 
     fn key(number: u64) -> SealingKey {

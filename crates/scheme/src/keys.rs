@@ -62,7 +62,7 @@ pub(crate) trait System: Sync {
 fn system(scheme: Scheme) -> Result<&'static dyn System, KeyError> {
     match scheme {
         Scheme::Groth16 => Ok(&Groth16),
-        Scheme::Unknown => Err(KeyError::UnknownScheme),
+        Scheme::Notes | Scheme::Unknown => Err(KeyError::UnknownScheme),
     }
 }
 

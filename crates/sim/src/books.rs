@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use quietmeter_credit::tree::Leaf;
 use quietmeter_ledger_core::deposit::Payment;
 use quietmeter_ledger_core::payouts::Stub;
-use quietmeter_ledger_core::state::{State, order};
+use quietmeter_ledger_core::state::State;
 use quietmeter_protocol::{Head, Height, Money};
 
 use crate::world::LedgerDisk;
@@ -51,7 +51,7 @@ impl Books {
         for head in state.shown_heads() {
             let known = self.heads.entry(head.height).or_insert(*head);
             assert!(known.root == head.root || self.may_have_lost_lists, "two roots at one height");
-            *known = std::cmp::max_by_key(*known, *head, order);
+            *known = std::cmp::max_by_key(*known, *head, Head::order);
         }
     }
 
@@ -66,7 +66,7 @@ impl Books {
     /// The heads of a file, joined with the gateways'.
     pub fn heads_after(&self, file: &State) -> Vec<Head> {
         let is_later =
-            |it: &Head| order(it) > order(&file.head()) && it.size <= file.frontier.size();
+            |it: &Head| it.order() > file.head().order() && it.size <= file.frontier.size();
         file.heads().chain(self.heads.values().copied().filter(is_later)).collect()
     }
 

@@ -353,7 +353,7 @@ mod tests {
     #[test]
     fn a_checkpoint_that_only_the_head_names_is_not_spent_under() {
         let root = Frontier::default().root();
-        let head = Some(Head { height: 18, root, size: 0, epoch: 7, checkpoint: 1 });
+        let head = Some(Head { height: 18, root, size: 0, epoch: 7, checkpoint: 1, ahead: 0 });
         assert_eq!(Deposits { head, ..blank() }.heights().collect::<Vec<_>>(), [18]);
     }
 

@@ -22,10 +22,7 @@ pub struct Fork(pub String, pub String);
 
 impl Window {
     pub fn new(mut heads: Vec<SignedHead>) -> Result<Self, Fork> {
-        heads.sort_by_key(|signed| {
-            let Head { height, epoch, checkpoint, .. } = *signed.head();
-            (height, epoch, checkpoint)
-        });
+        heads.sort_by_key(|signed| signed.head().order());
         match heads.windows(2).find(|pair| !pair[1].head().may_follow(pair[0].head())) {
             Some(pair) => Err(Fork(to_hex(&pair[0]), to_hex(&pair[1]))),
             None => Ok(Self(heads)),
@@ -189,7 +186,7 @@ mod tests {
     use super::*;
 
     fn head(height: Height, root: u64, size: u64, epoch: u32) -> SignedHead {
-        let head = Head { height, root: Root(root.into()), size, epoch, checkpoint: 0 };
+        let head = Head { height, root: Root(root.into()), size, epoch, checkpoint: 0, ahead: 0 };
         HeadKey::from_seed(&[1; 32]).sign(&DeploymentId([2; 32]), head)
     }
 

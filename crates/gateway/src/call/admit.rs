@@ -176,7 +176,8 @@ mod tests {
             lookbacks: vec![1, 7, 30],
             epoch_ms: 1000,
         };
-        let newest = Head { height: 500, root: ROOT(500), size: 500, epoch: 100, checkpoint: 0 };
+        let newest =
+            Head { height: 500, root: ROOT(500), size: 500, epoch: 100, checkpoint: 0, ahead: 0 };
         let (nullifier, state) = (Nullifier(Element::from(1)), Element::from(2));
         let claim = Claim { nullifier, salt: 0, state, reserve: Money::MAX, epoch, floor };
         let spend = Spend { height, claim, proof: Proof::Groth16([0; _]) };

@@ -239,7 +239,7 @@ impl Rig {
     pub async fn next_root(&mut self) {
         let code =
             DepositCode::new(&self.deployment.id(), Commitment(random_element()), self.head.epoch);
-        self.ledger.deposit(Deposit { code, amount: Money::MAX }).await.unwrap();
+        self.ledger.deposit(Deposit { code, amount: Money::LARGEST_DEPOSIT }).await.unwrap();
         self.head = self.ledger.head().await.unwrap();
     }
 

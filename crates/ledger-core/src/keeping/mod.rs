@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 pub use self::hearing::{Hearing, Keeper, Record, Ruling, Standing, Vouch, Wait};
 use crate::Format;
 use crate::payouts::{AppendStubs, Pause, Payouts, Stub, Tally};
-use crate::state::{State, order};
+use crate::state::State;
 
 /// The shard whose nodes are the keepers.
 pub const KEEPERS: ShardId = ShardId(0);
@@ -189,7 +189,7 @@ impl State {
 
     /// Those that a watcher with `known` lacks. None, if it is ahead of this node.
     pub fn shown_since(&self, known: Option<&Head>) -> impl Iterator<Item = Head> {
-        let behind = known.map(order) < self.shown_heads().back().map(order);
+        let behind = known.map(Head::order) < self.shown_heads().back().map(Head::order);
         let from = known.map_or(0, |known| known.height);
         self.shown_heads().iter().copied().filter(move |head| behind && head.height >= from)
     }

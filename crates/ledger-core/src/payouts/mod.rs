@@ -3,21 +3,23 @@
 //! The redemptions and voids only grow, so they lie beside the state as the deposits do. `serve` checks a voucher's signature before
 //! anything of it enters the log.
 
+mod returns;
 mod tellings;
 mod terms;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use quietmeter_protocol::{Epoch, Generation, Money, PaidTo, Voucher, VoucherId};
 use serde::{Deserialize, Serialize};
 
+pub use self::returns::{Return, Tellings};
 pub use self::terms::{
-    Fate, Pause, PayoutSetting, Redemption, Unpaid, Verdict, Voids, VoucherRefusal,
+    Fate, IfOpen, Pause, PayoutSetting, Redemption, Unpaid, Verdict, Voids, VoucherRefusal,
 };
-use crate::Format;
+use crate::{Format, NOTES_SINCE};
 
 const HOUR_MS: u64 = 3_600_000;
 /// The daily limit counts this hour and so many before it, which covers any 24 hours.
@@ -146,6 +148,8 @@ pub enum Entry {
     Renew(Unpaid, Epoch),
     /// A gateway is first told that this was closed unpaid. Its refund is of this epoch, or else its own.
     Tell(Unpaid, Option<Epoch>),
+    /// A gateway asks about a payout of a generation of notes (W12).
+    Return(Unpaid, IfOpen),
 }
 
 impl Entry {
@@ -159,20 +163,24 @@ impl Entry {
             | Self::Recall(_)
             | Self::Renew(..)
             | Self::Tell(..) => 3,
+            Self::Return(..) => NOTES_SINCE,
         }
     }
 }
 
 /// What the rules need of the rest of the ledger's state.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub struct Now {
     pub generation: Generation,
+    pub epoch: Epoch,
     /// Milliseconds that have really passed. An emergency switch must not bring a new day's limit.
     pub time: u64,
     /// A restored ledger may yet hear of a switch, which would lapse vouchers that look current.
     pub is_unsure: bool,
     /// The generation has lasted so long that gateways may void its first payouts.
     pub has_old_payouts: bool,
+    /// It is one of notes. So are all that follow.
+    pub has_notes: bool,
 }
 
 /// Stored as JSON, so a field can be added, and must never be renamed.
@@ -201,6 +209,9 @@ pub struct Payouts {
     off_during: Option<Generation>,
     #[serde(skip_serializing_if = "Option::is_none")]
     recorded: Option<tellings::Recorded>,
+    /// The generations of notes whose tellings may have been lost with the lists (W12).
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    doubted: BTreeSet<Generation>,
 }
 
 impl Payouts {
@@ -379,6 +390,9 @@ impl Payouts {
             Entry::Tell(unpaid, renewed_in) => {
                 self.tell(*unpaid, *renewed_in, now, stubs).map(|()| Vec::new())?
             }
+            Entry::Return(unpaid, if_open) => {
+                self.give_back(unpaid, *if_open, now, stubs).map(|()| Vec::new())?
+            }
             Entry::Remind(all) => {
                 let mut verdicts = Vec::new();
                 for stub in all {
@@ -521,6 +535,7 @@ impl Payouts {
                     (self.daily_limit, self.off_during) = (None, Some(now.generation));
                 }
                 self.doubt_tellings(now);
+                self.doubt_returns(now);
                 self.pause = None;
             }
         }

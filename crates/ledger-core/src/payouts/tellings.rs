@@ -95,6 +95,6 @@ impl Payouts {
 }
 
 /// Where the telling of billing's void is recorded, since an id has only one stub.
-fn beside(id: &VoucherId) -> VoucherId {
+pub(super) fn beside(id: &VoucherId) -> VoucherId {
     VoucherId(blake3::derive_key("quietmeter told void 1", &id.0))
 }

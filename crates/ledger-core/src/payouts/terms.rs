@@ -35,6 +35,15 @@ pub struct Unpaid {
     pub amount: Money,
 }
 
+/// What a gateway would have the ledger do with a payout that is still open, if it allows that.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum IfOpen {
+    Leave,
+    Void,
+    /// Void it only if its refund then gets a new epoch, since credit of its own has expired.
+    Renew,
+}
+
 /// The payouts that the ledger has recorded as closed unpaid.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Voids {

@@ -16,7 +16,7 @@ struct Rig(Payouts, Vec<Stub>, Now);
 impl Rig {
     /// With a daily limit of $10.
     fn open() -> Self {
-        let now = Now { generation: 0, time: 0, is_unsure: false, has_old_payouts: false };
+        let now = Now { epoch: 1, ..Now::default() };
         let mut rig = Self(Payouts::default(), Vec::new(), now);
         assert_eq!(rig.redeem(stub(0, 0, "1", "a")), Err(VoucherRefusal::Off));
         rig.set(PayoutSetting::On { daily_limit: "10".parse().unwrap() }).unwrap();

@@ -13,7 +13,7 @@ use tokio::time::sleep;
 
 use crate::duties::agree::DISPUTED;
 use crate::duties::clock::agreed;
-use crate::limits::{CHECKPOINT_AGE, PEER_POLL, READY_LASTS, RETRY, TOUCH_EVERY};
+use crate::limits::{ANNOUNCED_FOR, CHECKPOINT_AGE, PEER_POLL, READY_LASTS, RETRY, TOUCH_EVERY};
 use crate::node::Node;
 use crate::raft::peers::{PeerAnswer, PeerRequest};
 use crate::raft::replica::Replica;
@@ -48,20 +48,25 @@ pub async fn publish_roots(node: &Node, replica: &Replica) {
     }
 }
 
-/// Moves the checkpoint up to the newest root once it is 30 s old (P2).
+/// Marks the newest root every 30 s: as the checkpoint (P2), or with notes as the next one, which it
+/// stays for 20 s (N16).
 pub async fn mark_checkpoints(replica: &Replica) {
-    let mut marked = (replica.applied().state.head().checkpoint, Instant::now());
+    let mut marked = (replica.applied().state.head().next_checkpoint(), Instant::now());
     loop {
         sleep(PEER_POLL).await;
-        let head = replica.applied().state.head();
-        if head.checkpoint != marked.0 {
-            marked = (head.checkpoint, Instant::now());
-        } else if head.checkpoint < head.height
-            && marked.1.elapsed() >= CHECKPOINT_AGE
-            && !replica.stands_still()
-            && replica.raft.is_leader()
-        {
-            let _ = replica.commit(Change::Checkpoint).await;
+        let applied = replica.applied();
+        let (state, head) = (&applied.state, applied.state.head());
+        if head.next_checkpoint() != marked.0 {
+            marked = (head.next_checkpoint(), Instant::now());
+        }
+        let change = match marked.1.elapsed() {
+            age if head.ahead > 0 && age >= ANNOUNCED_FOR => Change::Checkpoint,
+            age if marked.0 == head.height || age < CHECKPOINT_AGE => continue,
+            _ if state.has_notes(state.generation()) => Change::Announce,
+            _ => Change::Checkpoint,
+        };
+        if !replica.stands_still() && replica.raft.is_leader() {
+            let _ = replica.commit(change).await;
         }
     }
 }

@@ -226,7 +226,7 @@ fn joined_heads(
         );
         heads.push(*signed.head());
     }
-    heads.sort_by_key(quietmeter_ledger_core::state::order);
+    heads.sort_by_key(Head::order);
     ensure!(
         heads.is_sorted_by(|earlier, later| later.may_follow(earlier)),
         "the heads contradict each other or the backup"

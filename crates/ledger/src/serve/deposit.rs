@@ -63,6 +63,9 @@ async fn screen(node: &Node, orders: &[Order]) -> Result<Vec<Option<DepositRefus
     let replica = node.replica()?;
     let deployment = replica.applied().state.deployment;
     let (min, max) = node.config.deposits.clone().into_inner();
+    let has_notes = replica.applied().state.now().has_notes;
+    let max =
+        max.min(if has_notes { Money::LARGEST_DEPOSIT_OF_NOTES } else { Money::LARGEST_DEPOSIT });
     let refusal = |&Order { deposit: Deposit { code, amount }, .. }| match amount {
         _ if !code.is_for(&deployment) => Some(DepositRefusal::OtherDeployment),
         Money::ZERO => None,

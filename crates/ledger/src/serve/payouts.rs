@@ -4,12 +4,12 @@ use bytes::Bytes;
 use quietmeter_ledger_client::limits::BATCH;
 use quietmeter_ledger_client::message::{Failure, Response, Success};
 use quietmeter_ledger_client::{
-    Closure, Fate, IfExpired, Pause, PayoutAnswer, PayoutQuestion, PayoutSetting, PayoutStatus,
-    Unpaid, Verdict, VoucherRefusal,
+    Closure, Fate, IfExpired, IfOpen, Pause, PayoutAnswer, PayoutQuestion, PayoutSetting,
+    PayoutStatus, Unpaid, Verdict, VoucherRefusal,
 };
-use quietmeter_ledger_core::payouts::{Entry, Stub, UNFINISHED_RESTORE, Voider};
-use quietmeter_ledger_core::state::{Change, Outcome};
-use quietmeter_protocol::{Generation, Money, PaidTo, Voucher, VoucherId};
+use quietmeter_ledger_core::payouts::{Entry, Payouts, Return, Stub, UNFINISHED_RESTORE, Voider};
+use quietmeter_ledger_core::state::{Change, Outcome, State};
+use quietmeter_protocol::{Epoch, Generation, Money, PaidTo, Voucher, VoucherId};
 use quietmeter_transport::Role;
 
 use crate::disk::Reading;
@@ -18,12 +18,15 @@ use crate::node::Node;
 use crate::raft::copy::{Part, serve_part};
 use crate::raft::peers::{mismatch, refused, unavailable};
 
+const MAY_LACK_REDEMPTIONS: &str = "the restored ledger may lack redemptions";
+
 /// A gateway can sign vouchers, so it must never be able to redeem one (W3).
 pub fn is_allowed(role: Role, question: &PayoutQuestion) -> bool {
     use PayoutQuestion::*;
     match question {
         Status => matches!(role, Role::Gateway | Role::Billing | Role::Operator),
         Fate(..) | Close(_) | Renew(_) | Remind(_) | RedeemedBefore(_) => role == Role::Gateway,
+        Return(..) | ToldBefore(_) => role == Role::Gateway,
         Recall(_) => matches!(role, Role::Gateway | Role::Store),
         Check(_) | Redeem(_) | Replay(_) | Void(..) | ReplayVoids(_) | Voids => {
             matches!(role, Role::Billing | Role::Operator)
@@ -44,8 +47,19 @@ pub async fn answer(node: &Node, question: PayoutQuestion) -> Response {
         PayoutQuestion::Renew(payout) => {
             PayoutAnswer::Closed(close_for_gateway(node, payout, true).await?)
         }
+        PayoutQuestion::Return(payout, how) => {
+            PayoutAnswer::Closed(give_back(node, payout, how).await?)
+        }
+        PayoutQuestion::ToldBefore(position) => {
+            let (payouts, stubs, start) = stubs_before(node, position).await?;
+            PayoutAnswer::Told(payouts.tellings(&stubs), start)
+        }
         PayoutQuestion::Remind(_) => PayoutAnswer::Vouchers(Vec::new()),
-        PayoutQuestion::RedeemedBefore(position) => redeemed_before(node, position).await?,
+        PayoutQuestion::RedeemedBefore(position) => {
+            let (_, stubs, start) = stubs_before(node, position).await?;
+            let redeemed = stubs.iter().filter(|stub| stub.voider().is_none());
+            PayoutAnswer::Redeemed(redeemed.map(|stub| stub.id).collect(), Bytes::new(), start)
+        }
         PayoutQuestion::Recall(_) => PayoutAnswer::Recalled(true),
         PayoutQuestion::Void(voucher, if_expired) => {
             PayoutAnswer::Vouchers(vec![void(node, &voucher, if_expired).await?])
@@ -81,6 +95,7 @@ pub async fn answer(node: &Node, question: PayoutQuestion) -> Response {
 /// signs a lapse with the payout's own epoch, so that is recorded first.
 async fn fate(node: &Node, generation: Generation, id: VoucherId) -> Result<Fate, Failure> {
     let agreed = node.replica()?.agreed().await?;
+    check_rule(&agreed.state, generation, false)?;
     let read = move |disk: &Reading| {
         let (payouts, now) = (&agreed.state.added.payouts, agreed.state.now());
         Ok((
@@ -127,30 +142,62 @@ async fn close_for_gateway(
 
 async fn closure(node: &Node, payout: Unpaid) -> Result<Option<Closure>, Failure> {
     let agreed = node.replica()?.agreed().await?;
+    check_rule(&agreed.state, payout.generation, false)?;
     let read =
         move |disk: &Reading| agreed.state.added.payouts.closed(payout, agreed.state.now(), disk);
-    Ok(node.disk.read(read).await.map_err(unavailable)?.map(|(fate, stub)| Closure {
-        fate,
-        paid_to: stub
-            .voider()
-            .is_none()
-            .then_some(PaidTo { id: stub.id.0, payee_hash: stub.payee }),
-        renewed_in: stub.renewed_in(),
-        reminder: Bytes::new(),
+    Ok(node.disk.read(read).await.map_err(unavailable)?.map(|(fate, stub)| match fate {
+        Fate::Redeemed => redeemed(&stub),
+        _ => lapsed(stub.renewed_in()),
     }))
 }
 
-async fn redeemed_before(node: &Node, position: u64) -> Result<PayoutAnswer, Failure> {
-    let state = &node.replica()?.agreed().await?.state;
-    let payouts = &state.added.payouts;
+/// W12. Here too, what would change nothing stays out of the log.
+async fn give_back(node: &Node, payout: Unpaid, how: IfOpen) -> Result<Option<Closure>, Failure> {
+    let agreed = node.replica()?.agreed().await?;
+    check_rule(&agreed.state, payout.generation, true)?;
+    let read = move |disk: &Reading| {
+        let (added, now) = (&agreed.state.added, agreed.state.now());
+        let last = added.schedule.last_epoch(payout.generation);
+        let found = added.payouts.returned(&payout, last, now, disk)?;
+        Ok((found, added.payouts.would_give_back(found, &payout, how, now)))
+    };
+    match node.disk.read(read).await.map_err(unavailable)? {
+        (_, true) => {
+            propose(node, Entry::Return(payout, how)).await?;
+            Box::pin(give_back(node, payout, IfOpen::Leave)).await
+        }
+        (Return::Open, _) => Ok(None),
+        (Return::Redeemed(stub), _) => Ok(Some(redeemed(&stub))),
+        (Return::In(epoch), _) => Ok(Some(lapsed(epoch))),
+        (Return::Unknown | Return::Untold, _) => Err(refused(MAY_LACK_REDEMPTIONS)),
+    }
+}
+
+/// Told of under both rules, one payout could get two tickets.
+fn check_rule(state: &State, generation: Generation, has_notes: bool) -> Result<(), Failure> {
+    let fits = state.has_notes(generation) == has_notes;
+    fits.then_some(()).ok_or_else(|| refused("that question is for a generation of another scheme"))
+}
+
+fn redeemed(stub: &Stub) -> Closure {
+    let paid_to = Some(PaidTo { id: stub.id.0, payee_hash: stub.payee });
+    Closure { fate: Fate::Redeemed, paid_to, renewed_in: None, reminder: Bytes::new() }
+}
+
+fn lapsed(renewed_in: Option<Epoch>) -> Closure {
+    Closure { fate: Fate::Lapsed, paid_to: None, renewed_in, reminder: Bytes::new() }
+}
+
+/// A page of the list, with the state that it belongs to and its first position.
+async fn stubs_before(node: &Node, position: u64) -> Result<(Payouts, Vec<Stub>, u64), Failure> {
+    let payouts = node.replica()?.agreed().await?.state.added.payouts.clone();
     if payouts.pause == Some(Pause::Restored) {
-        return Err(refused("the restored ledger may lack redemptions"));
+        return Err(refused(MAY_LACK_REDEMPTIONS));
     }
     let end = position.min(payouts.tally.count);
     let start = end.saturating_sub(LEAVES_PER_MESSAGE);
     let stubs = node.disk.read(move |disk| disk.stubs(start..end)).await.map_err(unavailable)?;
-    let ids = stubs.iter().filter(|stub| stub.voider().is_none()).map(|stub| stub.id).collect();
-    Ok(PayoutAnswer::Redeemed(ids, Bytes::new(), start))
+    Ok((payouts, stubs, start))
 }
 
 async fn is_open(node: &Node, stub: Stub) -> Result<bool, Failure> {

@@ -16,13 +16,15 @@ async fn a_code_is_funded_once() {
     let first = cluster.deposit(0);
     assert_eq!(billing.check_code(first.code).await.unwrap(), CodeState::Usable { last_epoch: 3 });
 
-    let more = Deposit { amount: Money::MAX, ..first };
+    let more = Deposit { amount: Money::LARGEST_DEPOSIT, ..first };
     let free = Deposit { amount: Money::ZERO, ..cluster.deposit(1) };
     let foreign = DepositCode::new(&DeploymentId([9; 32]), free.code.commitment, 1);
     let foreign = Deposit { code: foreign, ..first };
     let early = Deposit { code: cluster.code(1, 2), ..first };
+    let (amount, max) = (Money::from_nanos(1 << 54).unwrap(), Money::LARGEST_DEPOSIT);
+    let huge = Deposit { amount, ..free };
     assert_eq!(
-        billing.deposit_all(&[first, foreign, first, more, free, early]).await.unwrap(),
+        billing.deposit_all(&[first, foreign, first, more, free, early, huge]).await.unwrap(),
         [
             Ok(Receipt { index: 0, repeated: false }),
             Err(DepositRefusal::OtherDeployment),
@@ -30,6 +32,7 @@ async fn a_code_is_funded_once() {
             Err(DepositRefusal::OtherAmount(first.amount)),
             Err(DepositRefusal::Zero),
             Err(DepositRefusal::FromTheFuture { opened: 2 }),
+            Err(DepositRefusal::TooLarge { amount, max }),
         ]
     );
     let funded = CodeState::Funded { index: 0, amount: first.amount };

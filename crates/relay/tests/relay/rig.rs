@@ -96,7 +96,7 @@ impl Provider {
         }
         self.height += 1;
         let (root, size) = (self.tree.frontier().root(), self.tree.frontier().size());
-        let head = Head { height: self.height, root, size, epoch: 1, checkpoint: 0 };
+        let head = Head { height: self.height, root, size, epoch: 1, checkpoint: 0, ahead: 0 };
         self.heads.extend(self.head_key.sign(&self.deployment.id(), head).to_bytes());
     }
 

@@ -29,7 +29,7 @@ fn element(byte: u8) -> Element {
 }
 
 fn head(height: u64, epoch: Epoch) -> Head {
-    Head { height, root: Root(element(height as u8)), size: height, epoch, checkpoint: 0 }
+    Head { height, root: Root(element(height as u8)), size: height, epoch, checkpoint: 0, ahead: 0 }
 }
 
 /// Marks 0 and 1 are two proofs of one ticket. Mark 2 is another ticket's.
