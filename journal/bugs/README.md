@@ -6,10 +6,10 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [Snapshots of a restore that was given up went on as the ledger](abandoned-restore-goes-on.md)
 - [Private ports listened on every interface](admin-on-public-address.md)
 - [A provider could alter the state in another copy's refund ticket](altered-state-of-a-copys-spend.md)
-- [An HTTP/2 backend that answers an upload and reads no more holds it for ten minutes](answered-upload-hangs.md). Not wholly fixed
+- [An HTTP/2 backend that answers an upload and reads no more holds it for ten minutes](answered-upload-hangs.md)
 - [After 4,096 pruned epochs, an audit counted an ended generation's payouts again](audit-counts-lapsed-payouts.md)
 - [A second upgrade took true disks for outdated ones](back-then-upgrade-shuts-store.md)
-- [A backend's reload failed calls that it never read](backend-reload-fails-calls.md). Not wholly fixed
+- [A backend's reload failed calls that it never read](backend-reload-fails-calls.md)
 - [A restored wallet withdrew again, or printed another payout's voucher](backup-withdraws-again.md)
 - [Bad files on two nodes shut shards that had none](bad-files-shut-other-shards.md)
 - [A mistyped port meant port 80](bad-port-means-80.md)

@@ -6,7 +6,7 @@ Script: `backend-reload-fails-calls`. Found by a tester of the gateway's fixes, 
 
 **Cause.** 0.3.0's proof that a request was never read, a reset after a close, was false, and was removed with nothing in its place.
 
-The last section has the fix. The first attempt was [undone](reset-after-half-close-runs-twice.md), since it could run a call twice. The script now sends no body, since a `per-call` body no longer uses a kept connection.
+The last two sections have the fix. The first attempt was [undone](reset-after-half-close-runs-twice.md), since it could run a call twice. The script now sends no body, since a `per-call` body no longer uses a kept connection.
 
 **What was tried.** There seemed to be a true proof. Every TCP segment acknowledges all that its sender has received, and so does the one that closes. If some of the request is unacknowledged after an orderly close, the backend closed before it had the request.
 The gateway asked the kernel for that count (`SIOCOUTQ`), waited for the reset that the late bytes draw, and asked again. Only then did it send the request again. A 408 before the close counted as a close.
@@ -65,4 +65,26 @@ Head first spares the handshakes of TLS, and the accept queue that sank the seco
 **Not built.** The head could leave while the spend is being claimed, which would hide the wait. The backend would then see the heads of calls that are refused.
 
 **What is left.** A tester, a model, put a TCP hop beside the gateway, with nginx 40 ms behind it. 12 of 168 calls failed in 30 reloads, and none of 169 without the hop. The kernel's round trip is the hop's.
-Learning the wait from such failures would let one crash slow every later call, and a model's time to its first byte is no round trip. It is a known issue.
+Learning the wait from such failures would let one crash slow every later call, and a model's time to its first byte is no round trip.
+
+## The second fix: ask, and do not time
+
+Script: `reload-behind-tunnel-fails-calls`, whose tunnel takes a random 10 to 50 ms each way.
+
+| Option | Verdict |
+|---|---|
+| Wait the least time in which the server ever answered anything | Not built. A least time is below most round trips of an uneven line, so it only narrows the window. With no `health` path the only samples are a model's answers, and each call would wait for one of those |
+| The same, with an `OPTIONS *` as a probe | Not built. It has the same window, and backends would see requests that nobody made |
+| Time a half-close | Not built. Some tunnels answer it themselves |
+| **`Expect: 100-continue`** | Taken. The `100` is the server's own word that it has the head, so no estimate is needed |
+
+It had been rejected above because a server that ignores it makes each call wait for a timer. That is so only if the gateway keeps asking. It now asks once, for twice as long as that server's last answer took, and if
+a reply comes with no `100` before it, gives that server new connections for ten minutes. A late `100` counts as one, so a busy server is not taken for a deaf one.
+
+| Calls that failed, in 15 s | Server answers `Expect` | Server ignores it |
+|---|---|---|
+| The kernel's round trip | 9 of 68 | 9 of 82 |
+| Invitation | 0 of 63 | 0 of 56 |
+
+It also removed the timer's millisecond from each call to a nearby backend, and one of the gateway's two `unsafe` blocks. A 417 counts as ignoring, and the call goes again on a new connection, since its body never left.
+A connection on which a reply came before any `100` is not used again, since its server may take the body for the next request.

@@ -210,6 +210,7 @@ pub async fn run(
     let drained = async {
         listener.drain().await;
         _ = tokio::time::timeout(limits::LAST_SETTLEMENTS_TIME, store.drain()).await;
+        gateway.pools.drain().await;
     };
     if tokio::time::timeout(limits::DRAIN_TIME, gateway.rows.drain(drained)).await.is_err() {
         tracing::warn!("stopping with calls still running; they will be refunded in full");

@@ -65,6 +65,12 @@ pub const FAIL_OVER_TIME: Duration = Duration::from_secs(2);
 pub const POOLED_TIME: Duration = Duration::from_millis(1500);
 /// How long a request is kept in case its backend turns it away unread.
 pub const CROSSING_TIME: Duration = Duration::from_secs(1);
+/// How long a body waits for the `100 Continue` of a server that has sent one before.
+pub const INVITATION_TIME: Duration = Duration::from_secs(3);
+/// Health checks until a server that has ignored `Expect` is asked again.
+pub const CHECKS_WITHOUT_INVITATION: u32 = 300;
+/// How long a whole reply waits for its backend to take more of the request.
+pub const ANSWERED_UPLOAD_TIME: Duration = Duration::from_secs(1);
 /// One whose body is no longer than this is kept until its reply begins.
 pub const KEPT_BODY_BYTES: usize = 16 << 10;
 /// A request with more than this in its target and headers shares no connection to a backend.

@@ -4,7 +4,6 @@ use std::io;
 use std::os::fd::AsFd;
 use std::pin::Pin;
 use std::task::{Context, Poll};
-use std::time::Duration;
 
 use quietmeter_budget::Tls;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
@@ -40,26 +39,6 @@ pub(super) fn is_all_acknowledged(socket: &TcpStream) -> Option<bool> {
 
 #[cfg(not(target_os = "linux"))]
 pub(super) fn is_all_acknowledged(_: &TcpStream) -> Option<bool> {
-    None
-}
-
-/// The round trip as the kernel measures it, which leaves out a name's look-up and a busy thread.
-#[cfg(target_os = "linux")]
-#[expect(unsafe_code, reason = "no safe library asks this")]
-pub fn round_trip(socket: &TcpStream) -> Option<Duration> {
-    use std::os::fd::AsRawFd;
-    let (socket, mut bytes) = (socket.as_raw_fd(), size_of::<libc::tcp_info>() as libc::socklen_t);
-    // SAFETY: `tcp_info` holds only integers, and the kernel writes at most `bytes` of it (tcp(7)).
-    unsafe {
-        let mut info: libc::tcp_info = std::mem::zeroed();
-        let into = (&raw mut info).cast();
-        (libc::getsockopt(socket, libc::IPPROTO_TCP, libc::TCP_INFO, into, &raw mut bytes) == 0)
-            .then(|| Duration::from_micros(info.tcpi_rtt.into()))
-    }
-}
-
-#[cfg(not(target_os = "linux"))]
-pub fn round_trip(_: &TcpStream) -> Option<Duration> {
     None
 }
 

@@ -2,7 +2,6 @@
 
 use std::io::Write;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use quietmeter_budget::{Records, Tls};
@@ -167,11 +166,15 @@ impl Backend {
         is_json: bool,
         length: usize,
         is_last: bool,
+        awaits_invitation: bool,
     ) -> Vec<u8> {
         let mut out = Vec::with_capacity(512 + length.min(limits::SMALL_BODY_BYTES));
         _ = write!(out, "{} {}{} HTTP/1.1\r\n", head.method, self.prefix, head.target);
         push_header(&mut out, "host", &self.authority);
         self.headers(head, is_json, length, |name, value| push_header(&mut out, name, value));
+        if awaits_invitation {
+            push_header(&mut out, "expect", "100-continue");
+        }
         // On a line of its own and first, which is all that some servers look at.
         if is_last {
             push_header(&mut out, "connection", "close");
@@ -202,9 +205,7 @@ impl Backend {
 
     /// A new connection. One that speaks HTTP/2 runs on the current thread, and is known to be answered.
     pub(super) async fn connect(&self) -> std::io::Result<Connection> {
-        let began = Instant::now();
         let socket = quietmeter_dial::connect(&self.address).await?;
-        let round_trip = crate::http::round_trip(&socket).unwrap_or_else(|| began.elapsed());
         socket.set_nodelay(true)?;
         let (socket, is_shared) = match &self.tls {
             None => (Socket::Left(socket), self.is_h2c),
@@ -215,7 +216,7 @@ impl Backend {
             }
         };
         if !is_shared {
-            return Ok(Connection::Own(Wire::new(socket), round_trip));
+            return Ok(Connection::Own(Wire::new(socket)));
         }
         let (client, driver) = quietmeter_mux::connect(socket, limits::MULTIPLEXING);
         // A server that is busy with a call may answer no ping until that is done.
@@ -230,8 +231,8 @@ impl Backend {
 }
 
 pub(super) enum Connection {
-    /// HTTP/1.1, for one call at a time, with its round trip.
-    Own(Wire, Duration),
+    /// HTTP/1.1, for one call at a time.
+    Own(Wire),
     /// HTTP/2.
     Shared(Client),
 }

@@ -30,6 +30,11 @@ impl EarlyRoom {
         self.bytes
     }
 
+    /// A further share of the call's memory, empty so far.
+    pub fn beside(&self) -> Option<Memory> {
+        self.memory.as_ref().map(|it| it.holder().memory())
+    }
+
     /// Waits until there is room for more than has `arrived`.
     pub async fn grow_past(&mut self, arrived: usize) -> Result<(), Fault> {
         if arrived >= limits::REPLY_BYTES {

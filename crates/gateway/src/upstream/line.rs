@@ -7,8 +7,10 @@ use std::task::{Context, Poll, Waker, ready};
 use quietmeter_mux::{Client, Error, Fields, Stream};
 use quietmeter_protocol::api::UNITS_HEADER;
 use tokio::time::{Instant, timeout};
+use tokio_util::task::TaskTracker;
 
 use super::early::{EarlyRoom, refuses_the_rest};
+use super::unsent;
 use crate::http::{Alarm, BackendHead, Body, Fault, Wire, as_headers};
 use crate::limits;
 use crate::load::io_thread;
@@ -17,6 +19,14 @@ use crate::load::io_thread;
 pub(super) enum Line {
     Own(Wire),
     Shared(Shared),
+    /// A reply that had ended before its request had all been sent.
+    Ended(Box<Ended>),
+}
+
+pub(super) struct Ended {
+    head: Box<Fields>,
+    body: Vec<u8>,
+    units: Option<Vec<u8>>,
 }
 
 pub(super) struct Shared {
@@ -36,7 +46,8 @@ impl Shared {
         mut body: &[u8],
         early: &mut EarlyRoom,
         is_sent: &mut bool,
-    ) -> Result<Option<Self>, Fault> {
+        uploads: &TaskTracker,
+    ) -> Result<Option<Line>, Fault> {
         let Ok(stream) = client.request(head.iter(), body.is_empty()) else { return Ok(None) };
         let is_short = body.len() <= limits::KEPT_BODY_BYTES;
         let mut shared = Self { stream, head: None, early: Vec::new(), alarm: Alarm::new() };
@@ -47,7 +58,13 @@ impl Shared {
             }
             let since = Instant::now();
             if !poll_fn(|cx| shared.poll_stalled(cx, body.len(), since)).await? {
-                break;
+                let head = shared.head.take_if(|it| !it.status().is_some_and(refuses_the_rest));
+                let Some((head, memory)) = head.zip(early.beside()) else { break };
+                let Self { mut stream, early: reply, .. } = shared;
+                let ended = Ended { head, body: reply, units: units_in(stream.trailers()) };
+                unsent::offer(stream, body, memory, uploads);
+                *is_sent = true;
+                return Ok(Some(Line::Ended(ended.into())));
             }
         }
         *is_sent = true;
@@ -61,11 +78,11 @@ impl Shared {
                 Err(_) => {}
             }
         }
-        Ok(Some(shared))
+        Ok(Some(Line::Shared(shared)))
     }
 
     /// Waits for room to send `unsent` bytes, or for more of an early reply. False if the backend has
-    /// refused the request.
+    /// refused the request, or has answered it and takes no more for now.
     fn poll_stalled(
         &mut self,
         cx: &mut Context,
@@ -85,6 +102,10 @@ impl Shared {
             return Poll::Ready(Ok(true));
         }
         if !self.head.as_ref().and_then(|head| head.status()).is_some_and(refuses_the_rest) {
+            if self.head.is_some() && self.stream.is_read() {
+                let waited = self.alarm.poll::<()>(cx, since + limits::ANSWERED_UPLOAD_TIME);
+                return waited.map(|_| Ok(false));
+            }
             return self.alarm.poll(cx, since + limits::BACKEND_TIME);
         }
         if self.stream.is_read() {
@@ -105,22 +126,37 @@ impl Shared {
             false => (data.extend(std::mem::take(&mut self.early)), self.stream.is_read()).1,
         };
         io_thread::count_read();
-        if let Body::Length(left) = body {
-            let too_long = Fault::Malformed("its body is longer than it said");
-            *left = left.checked_sub((data.len() - before) as u64).ok_or(too_long)?;
-        }
-        Poll::Ready(if is_last && !body.is_done() { body.closed() } else { Ok(()) })
+        Poll::Ready(count(body, data.len() - before, is_last))
     }
+}
+
+/// Takes so many bytes of an HTTP/2 stream off what is left of `body`.
+fn count(body: &mut Body, bytes: usize, is_last: bool) -> Result<(), Fault> {
+    if let Body::Length(left) = body {
+        let too_long = Fault::Malformed("its body is longer than it said");
+        *left = left.checked_sub(bytes as u64).ok_or(too_long)?;
+    }
+    if is_last && !body.is_done() { body.closed() } else { Ok(()) }
+}
+
+fn units_in(trailers: Option<Fields>) -> Option<Vec<u8>> {
+    trailers?.text(UNITS_HEADER).map(|value| value.as_bytes().to_vec())
 }
 
 impl Line {
     /// Waits for the head of the reply to what has been sent, and keeps its `wanted` headers too.
-    pub async fn head(&mut self, wanted: &[String]) -> Result<BackendHead, Fault> {
+    /// `invited` hears of a `100 Continue`.
+    pub async fn head(
+        &mut self,
+        wanted: &[String],
+        mut invited: impl FnMut(),
+    ) -> Result<BackendHead, Fault> {
         let deadline = Instant::now() + limits::BACKEND_TIME;
         match self {
             Self::Own(wire) => loop {
                 match wire.take_head(|bytes| BackendHead::parse(bytes, wanted))? {
                     Some((head, _)) if head.status >= 200 => return Ok(head),
+                    Some((head, _)) if head.status == 100 => invited(),
                     Some(_) => {}
                     None => wire.fill(deadline).await?,
                 }
@@ -135,6 +171,9 @@ impl Line {
                 };
                 BackendHead::new(head.status(), &as_headers(&head), true, wanted)
             }
+            Self::Ended(it) => {
+                BackendHead::new(it.head.status(), &as_headers(&it.head), true, wanted)
+            }
         }
     }
 
@@ -142,7 +181,12 @@ impl Line {
     pub fn take_body(&mut self, body: &mut Body, data: &mut Vec<u8>) -> Result<(), Fault> {
         match self {
             Self::Own(wire) => wire.take_body(body, data),
-            Self::Shared(_) if body.is_done() => Ok(()),
+            _ if body.is_done() => Ok(()),
+            Self::Ended(ended) => {
+                let bytes = ended.body.len();
+                data.extend(std::mem::take(&mut ended.body));
+                count(body, bytes, true)
+            }
             Self::Shared(shared) => {
                 match shared.poll_body(&mut Context::from_waker(Waker::noop()), body, data) {
                     Poll::Ready(taken) => taken,
@@ -168,6 +212,7 @@ impl Line {
     ) -> Result<(), Fault> {
         match self {
             Self::Own(wire) => wire.read_body(body, data, deadline).await,
+            Self::Ended(_) => self.take_body(body, data),
             Self::Shared(_) if body.is_done() => Ok(()),
             Self::Shared(shared) => {
                 poll_fn(|cx| match shared.poll_body(cx, body, data) {
@@ -182,25 +227,26 @@ impl Line {
     /// Whether this is a stream that the backend has not ended.
     pub fn is_open(&self) -> bool {
         matches!(self, Self::Shared(shared) if !shared.stream.is_read() || !shared.early.is_empty())
+            || matches!(self, Self::Ended(ended) if !ended.body.is_empty())
     }
 
     /// After the body: its trailer [`UNITS_HEADER`], which in HTTP/2 may follow a declared length.
     pub async fn units_trailer(&mut self) -> Result<Option<Vec<u8>>, Fault> {
         let stream = match self {
             Self::Own(wire) => return Ok(wire.take_units()),
+            Self::Ended(ended) => return Ok(ended.units.take()),
             Self::Shared(shared) => &mut shared.stream,
         };
         let mut extra = Vec::new();
         let end = timeout(limits::BACKEND_TIME, stream.read(&mut extra));
         end.await.map_err(|_| Fault::TimedOut)??;
-        let trailers = stream.trailers();
-        Ok(trailers.and_then(|it| it.text(UNITS_HEADER).map(|value| value.as_bytes().to_vec())))
+        Ok(units_in(stream.trailers()))
     }
 
     /// The memory of what has come and is unread. In HTTP/1.1 that stays in the kernel.
     pub fn watch_unread(&mut self, cx: &Context) -> usize {
         match self {
-            Self::Own(_) => 0,
+            Self::Own(_) | Self::Ended(_) => 0,
             Self::Shared(shared) => shared.stream.watch_unread(cx),
         }
     }

@@ -1,12 +1,11 @@
 //! Connections to backends, and getting a request onto one.
 //!
 //! A request is sent again only when the backend cannot have had all of it. In HTTP/1.1 nothing shows
-//! that of a request which crossed a kept connection's close. So a paid one checks the connection with
-//! its head before it sends its body, or takes a new connection if its head alone could run it.
+//! that of a request which crossed a kept connection's close. So a paid one waits for an
+//! [invitation](super::invitation) to send its body, or takes a new connection if its head alone could run it.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Duration;
 
 use parking_lot::Mutex;
 use quietmeter_mux::Client;
@@ -16,8 +15,9 @@ use tokio::time::{Instant, timeout};
 use super::Backend;
 use super::backend::Connection;
 use super::early::{EarlyRoom, refuses_the_rest};
+use super::invitation::{Habit, Heard};
 use super::line::{Line, Shared};
-use super::server::Running;
+use super::server::{Running, Server};
 use super::{BackendReply, Pool, Pools};
 use crate::exchange::Refusal;
 use crate::http::{BackendHead, Body, Fault, RequestHead, Wire};
@@ -65,8 +65,8 @@ pub(crate) struct Outgoing {
 
 impl Outgoing {
     /// Whether it can take a kept connection in HTTP/1.1.
-    fn may_follow(&self) -> bool {
-        self.is_json || !self.is_paid
+    fn may_follow(&self, server: &Server) -> bool {
+        (self.is_json && server.habit.may_invite()) || !self.is_paid
     }
 }
 
@@ -94,6 +94,9 @@ pub(crate) struct Sent {
     pub(super) server: Running,
     pub(super) line: Line,
     reuse: Reuse,
+    at: Instant,
+    /// Its body left with no answer to its `Expect`.
+    is_uninvited: bool,
     _early: EarlyRoom,
 }
 
@@ -150,9 +153,8 @@ impl Kept {
         loop {
             let (server, has_others) = pool.pick(&tried.servers, request.is_stateful)?;
             let running = server.run();
-            if let Some(way) = (!tried.kept_connection)
-                .then(|| self.take(server.number, company, request))
-                .flatten()
+            if let Some(way) =
+                (!tried.kept_connection).then(|| self.take(server, company, request)).flatten()
             {
                 return Some(Link { server: running, way, was_kept: true });
             }
@@ -179,14 +181,14 @@ impl Kept {
         self.servers.iter().for_each(|connections| connections.lock().close_expired());
     }
 
-    fn take(&self, server: usize, company: Option<Company>, request: &Outgoing) -> Option<Way> {
-        let mut kept = self.servers[server].lock();
+    fn take(&self, server: &Server, company: Option<Company>, request: &Outgoing) -> Option<Way> {
+        let mut kept = self.servers[server.number].lock();
         let mut shared = kept.shared.iter().filter(|(theirs, _)| Some(*theirs) == company);
         if let Some((_, client)) = shared.find(|(_, it)| it.has_room() && it.is_responsive()) {
             return Some(Way::Shared(client.clone()));
         }
         kept.close_expired();
-        std::iter::from_fn(|| kept.idle.pop_back_if(|_| request.may_follow()))
+        std::iter::from_fn(|| kept.idle.pop_back_if(|_| request.may_follow(server)))
             .find_map(|(mut wire, ..)| wire.is_quiet().then_some(Way::Own(wire)))
     }
 
@@ -222,7 +224,7 @@ impl Connections {
 impl Link {
     pub(super) fn new(server: Running, connection: Connection) -> Self {
         let way = match connection {
-            Connection::Own(wire, _) => Way::Own(wire),
+            Connection::Own(wire) => Way::Own(wire),
             Connection::Shared(client) => Way::Shared(client.into()),
         };
         Self { server, way, was_kept: false }
@@ -241,7 +243,7 @@ impl Link {
         let early = EarlyRoom::new(Some(memory.holder().memory()));
         let mut sent = self.send_parts(None, head, *is_json, body, early, tried).await?;
         // Or such calls would fill the pool with connections that none of them takes.
-        if let Some(sent) = sent.as_mut().filter(|_| !request.may_follow()) {
+        if let Some(sent) = sent.as_mut().filter(|sent| !request.may_follow(&sent.server.0)) {
             sent.reuse = Reuse::Never;
         }
         Ok(sent)
@@ -260,17 +262,20 @@ impl Link {
         let Self { server, way, was_kept } = self;
         tried.is_sent = false;
         let backend = backend.unwrap_or(&server.0.backend);
+        let mut heard = Heard::Invitation;
         let line = match way {
-            Way::Own(wire) => {
+            Way::Own(mut wire) => {
                 let is_last = may_pass_for_a_request(&head.method, body);
-                let head = backend.head(head, is_json, body.len(), is_last);
-                let written = match was_kept && is_json {
-                    true => {
-                        write_head_first(wire, head, body, &mut early, server.0.round_trip()).await
-                    }
-                    false => write(wire, head, body, &mut early).await,
+                let asks = was_kept && is_json;
+                let mut head = backend.head(head, is_json, body.len(), is_last, asks);
+                if asks {
+                    heard = ask(&mut wire, &mut head, &mut early, &server.0.habit).await;
+                }
+                let written = match heard {
+                    Heard::No => Ok(None),
+                    _ => write(wire, head, body, &mut early).await,
                 };
-                let reuse = |is_whole: bool| match is_whole && !is_last {
+                let reuse = |is_whole: bool| match is_whole && !is_last && heard != Heard::Reply {
                     true => Reuse::after(body, is_json),
                     false => Reuse::Never,
                 };
@@ -278,13 +283,16 @@ impl Link {
             }
             Way::Shared(client) => {
                 let head = backend.fields(head, is_json, body.len());
-                Shared::ask(&client, &head, body, &mut early, &mut tried.is_sent)
+                Shared::ask(&client, &head, body, &mut early, &mut tried.is_sent, &server.0.uploads)
                     .await
-                    .map(|it| it.map(|it| (Line::Shared(it), Reuse::Always)))
+                    .map(|it| it.map(|it| (it, Reuse::Always)))
             }
         };
         match line.inspect_err(|_| server.0.replied(None))? {
-            Some((line, reuse)) => return Ok(Some(Sent { server, line, reuse, _early: early })),
+            Some((line, reuse)) => {
+                let (at, is_uninvited) = (Instant::now(), heard == Heard::Nothing);
+                return Ok(Some(Sent { server, line, reuse, at, is_uninvited, _early: early }));
+            }
             None if was_kept => tried.kept_connection = true,
             None => {
                 server.0.replied(None);
@@ -304,29 +312,12 @@ fn may_pass_for_a_request(method: &str, body: &[u8]) -> bool {
     begins_with_a_method || (!body.is_empty() && matches!(method, "GET" | "DELETE"))
 }
 
-/// As [`write()`], on a connection that the backend may be closing as idle. A close from before the head
-/// arrived is back within a round trip, and a server that has read a head no longer takes it for idle.
-async fn write_head_first(
-    mut wire: Wire,
-    head: Vec<u8>,
-    body: &[u8],
-    early: &mut EarlyRoom,
-    round_trip: Duration,
-) -> Result<Option<(Wire, bool)>, Fault> {
-    if write_part(&mut wire, &{ head }, early).await != Ok(true) {
-        return Ok(None);
+/// Sends all of `head` alone, on a connection that the backend may be closing as idle.
+async fn ask(wire: &mut Wire, head: &mut Vec<u8>, early: &mut EarlyRoom, habit: &Habit) -> Heard {
+    match write_part(wire, &std::mem::take(head), early).await {
+        Ok(true) => habit.listen(wire).await,
+        _ => Heard::No,
     }
-    let wait = (round_trip + round_trip / 8).min(limits::CROSSING_TIME);
-    if wire.fill(Instant::now() + wait).await != Err(Fault::TimedOut) || !wire.is_quiet() {
-        if wire.unread() == 0 {
-            _ = wire.fill(Instant::now() + limits::CROSSING_TIME).await;
-        }
-        // Some servers end an idle connection with a 408. Any other reply is to this head.
-        if wire.unread() == 0 || wire.unread_bytes().get(8..12) == Some(b" 408") {
-            return Ok(None);
-        }
-    }
-    write(wire, Vec::new(), body, early).await
 }
 
 /// Writes a request, and says whether all of it left. `None` means that the backend closed before that,
@@ -386,7 +377,13 @@ impl Sent {
         has_body: bool,
         wanted: &[String],
     ) -> Result<BackendReply, Fault> {
-        let head = self.line.head(wanted).await;
+        let habit = &self.server.0.habit;
+        let invited = || (habit.invited(), self.is_uninvited = false).0;
+        let head = self.line.head(wanted, invited).await;
+        if head.is_ok() && matches!(self.line, Line::Own(_)) {
+            self.is_uninvited.then(|| habit.ignored());
+            habit.answered_in(self.at.elapsed());
+        }
         self.server.0.replied(head.as_ref().ok().map(|head| head.status));
         let mut head = head?;
         if !has_body {
@@ -449,15 +446,16 @@ mod tests {
     #[tokio::test]
     async fn a_body_never_crosses_the_close_of_a_kept_connection() {
         let head = RequestHead::new("POST", "/", &[]).unwrap();
-        for (last_words, is_missed) in
-            [("", true), ("HTTP/1.1 408 \r\n\r\n", true), ("HTTP/1.1 200 \r\n\r\n", false)]
+        for (status, is_missed) in
+            [("", true), ("408", true), ("417", true), ("103", true), ("200", false)]
         {
-            let (Link { server, way: Way::Own(wire), .. }, mut socket) = connected().await else {
-                panic!("it speaks HTTP/1.1")
+            let last_words = if status.is_empty() {
+                String::new()
+            } else {
+                format!("HTTP/1.1 {status} \r\n\r\n")
             };
-            let distant = Connection::Own(wire, limits::CROSSING_TIME);
-            server.0.connected(&distant);
-            let link = Link { was_kept: true, ..Link::new(server, distant) };
+            let (link, mut socket) = connected().await;
+            let link = Link { was_kept: true, ..link };
             let (early, mut tried) = (EarlyRoom::new(None), Tried::default());
             let sending = link.send_parts(None, &head, true, b"{}", early, &mut tried);
             let (sent, ()) = tokio::join!(sending, async move {
@@ -466,13 +464,12 @@ mod tests {
                 assert!(arrived[..length].ends_with(b"\r\n\r\n"), "the body came with the head");
                 socket.write_all(last_words.as_bytes()).await.unwrap();
             });
-            assert_eq!(sent.unwrap().is_none(), is_missed, "{last_words}");
+            assert_eq!(sent.unwrap().is_none(), is_missed, "{status}");
         }
     }
 
     /// The handshake was the tunnel's, and the close comes from far behind it.
     #[tokio::test]
-    #[should_panic(expected = "it crossed the close")]
     async fn a_body_never_crosses_a_close_from_behind_a_tunnel() {
         let (head, (link, socket)) =
             (RequestHead::new("POST", "/", &[]).unwrap(), connected().await);
@@ -484,6 +481,40 @@ mod tests {
             drop(socket)
         });
         assert!(matches!(sent, Ok(None)), "it crossed the close");
+    }
+
+    /// Sends JSON on a kept connection. The backend says `first` to the head, and `then` to the body.
+    async fn exchange(
+        server: &Arc<Server>,
+        first: &str,
+        then: &str,
+    ) -> Result<BackendReply, Fault> {
+        let (head, (link, mut socket)) =
+            (RequestHead::new("POST", "/", &[]).unwrap(), connected().await);
+        let (link, mut tried) =
+            (Link { was_kept: true, server: server.run(), ..link }, Tried::default());
+        let sending = link.send_parts(None, &head, true, b"{}", EarlyRoom::new(None), &mut tried);
+        let backend = async {
+            let mut arrived = [0; 999];
+            let length = socket.read(&mut arrived).await.unwrap();
+            assert!(str::from_utf8(&arrived[..length]).unwrap().contains("expect: 100-continue"));
+            socket.write_all(first.as_bytes()).await.unwrap();
+            socket.read_exact(&mut [0; 2]).await.unwrap();
+            socket.write_all(format!("{then}HTTP/1.1 204 \r\n\r\n").as_bytes()).await.unwrap();
+        };
+        tokio::join!(sending, backend).0?.expect("it was taken").answer(true, &[]).await
+    }
+
+    #[tokio::test]
+    async fn only_a_server_that_never_invites_the_body_loses_its_kept_connections() {
+        const GO_ON: &str = "HTTP/1.1 100 Continue\r\n\r\n";
+        for (first, then, stays_in_use) in [(GO_ON, "", true), ("", GO_ON, true), ("", "", false)] {
+            let server = connected().await.0.server.0.clone();
+            assert_eq!(exchange(&server, first, then).await.unwrap().head.status, 204);
+            assert_eq!(server.habit.may_invite(), stays_in_use);
+            (0..limits::CHECKS_WITHOUT_INVITATION).for_each(|_| server.habit.checked());
+            assert!(server.habit.may_invite());
+        }
     }
 
     /// Node.js runs a request that comes after `socket.end()`.

@@ -2,6 +2,7 @@
 
 mod backend;
 mod early;
+mod invitation;
 mod line;
 mod link;
 mod mask;
@@ -10,6 +11,7 @@ mod reply;
 mod server;
 mod spelling;
 mod unpack;
+mod unsent;
 
 pub use backend::Backend;
 pub(crate) use link::{Descriptor, Kept, Outgoing, Tried};

@@ -105,6 +105,14 @@ impl Pools {
     pub async fn check(&self) {
         join_all(self.servers().map(|server| server.keep_checking())).await;
     }
+
+    /// Waits for the uploads whose calls have been answered.
+    pub async fn drain(&self) {
+        for server in self.servers() {
+            server.uploads.close();
+            server.uploads.wait().await;
+        }
+    }
 }
 
 impl Pool {

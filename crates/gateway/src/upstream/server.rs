@@ -3,15 +3,17 @@
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::Duration;
 
 use metrics::{Counter, Gauge, counter, gauge};
 use rustix::io::Errno;
 use tokio::time::{sleep, timeout};
+use tokio_util::task::TaskTracker;
 
 use super::backend::Connection;
 use super::early::EarlyRoom;
+use super::invitation::Habit;
 use super::link::{Link, Tried};
 use super::{Backend, BackendPool};
 use crate::call::models;
@@ -22,8 +24,9 @@ pub struct Server {
     pub backend: Backend,
     /// Its place among the servers of all pools.
     pub number: usize,
-    /// In microseconds, as the last handshake for HTTP/1.1 took it.
-    round_trip: AtomicU64,
+    pub(super) habit: Habit,
+    /// Those that have outlived their calls.
+    pub(super) uploads: TaskTracker,
     health: Option<String>,
     check_period: Duration,
     running: AtomicUsize,
@@ -55,7 +58,8 @@ impl Server {
             is_multiplexed: backend.is_h2c.into(),
             backend,
             number,
-            round_trip: 0.into(),
+            habit: Habit::default(),
+            uploads: TaskTracker::new(),
             health: pool.health.clone(),
             check_period: pool.check_period,
             running: 0.into(),
@@ -83,13 +87,6 @@ impl Server {
 
     pub(super) fn connected(&self, connection: &Connection) {
         self.is_multiplexed.store(matches!(connection, Connection::Shared(_)), Relaxed);
-        if let Connection::Own(_, round_trip) = connection {
-            self.round_trip.store(round_trip.as_micros() as u64, Relaxed);
-        }
-    }
-
-    pub(super) fn round_trip(&self) -> Duration {
-        Duration::from_micros(self.round_trip.load(Relaxed))
     }
 
     pub fn is_multiplexed(&self) -> bool {
@@ -136,6 +133,7 @@ impl Server {
     pub async fn keep_checking(self: &Arc<Self>) {
         loop {
             sleep(self.check_period).await;
+            self.habit.checked();
             let is_proven = self.has_answered.swap(false, Relaxed) && !self.is_down.load(Relaxed);
             if is_proven && self.health.is_none() && !self.is_key_doubted.load(Relaxed) {
                 continue;
@@ -187,7 +185,7 @@ impl Server {
             .send_parts(Some(backend), &request, false, &[], EarlyRoom::new(None), &mut tried)
             .await;
         let mut sent = sent.and_then(|sent| sent.ok_or(Fault::Closed)).map_err(io::Error::other)?;
-        Ok(sent.line.head(&[]).await.map_err(io::Error::other)?.status)
+        Ok(sent.line.head(&[], || ()).await.map_err(io::Error::other)?.status)
     }
 
     fn is_well(&self) {
