@@ -60,10 +60,10 @@ still believed its old look-up and could take that gate. It now asks again.
 The rule costs no fee, since a gate costs what a merge does. Where credit has expired, it saves the meeting's three for a young deposit in one lane, so
 `a_lane_that_had_expired_before_crossing_is_not_taken_for_a_newer_copys` asks for two fees again. The state has two more fields, and a lane that expires in mid-crossing is looked up once more.
 
-## What is left
+## What that left
 
-**Still open.** The late deposit is unprotected from the last epoch of that lifetime on, or if it was merged by 0.3.0 or by a third copy that caught up before the first sent. The stopped copy must still be stopped then.
-`a_late_deposit_keeps_out_of_a_stopped_copys_gate_in_its_last_epoch_too` shows it, and is expected to fail.
+The late deposit was unprotected from the last epoch of that lifetime on, or if it was merged by 0.3.0 or by a third copy that caught up before the first sent. The stopped copy had to be stopped still.
+`a_late_deposit_keeps_out_of_a_stopped_copys_gate_in_its_last_epoch_too` showed it.
 
 Sending every wallet to a meeting would close this between new copies, and would raise the two fees for a gate that 0.3.0 documented to five for everyone. Wallets that do go to a meeting already pay that, as
 `a_gate_costs_two_fees_also_where_deposits_are_unsearched` shows, which is expected to fail too. Without the meeting, two such copies lose all that one of them sends.
@@ -71,3 +71,17 @@ Sending every wallet to a meeting would close this between new copies, and would
 That was then tried in the model, by making every crossing due at a meeting. The scene above no longer loses its deposit. But eight other tests failed. Four count the fees, and one the meetings.
 Two lanes that are too large to merge never finished crossing, a wallet that is killed every 24 spends made no progress, and the runs with unmarked merges and changes of key failed on most seeds, for a cause that was not traced.
 Every wallet would take that path at every change of key, and a stopped copy that runs 0.3.0 would still go to no meeting. So it was undone.
+
+## Late money takes the newest gates
+
+The rule about undivided lanes argued from the lane, so it broke whenever the lane was merged or seemed expired. The same fact can be had from the tree. A copy that skips the meeting has merged every deposit
+up to some leaf, and knows no later gate. So money that is apart from it comes from later leaves, and fits their gates, however it has been merged since. Two rules replace the old one, its two stored fields and its second look-up:
+
+1. A copy that may have lost track always meets. It first fills the gates of codes that could have been funded after the switch, newest leaf first. The order is the tree's, since an old code can be funded after a newer one.
+2. No copy merges or sends to a gate while a gate that it has sent to is unspent. Otherwise a late deposit joins the stopped copy's remainder, and a copy that follows that deposit holds more than the newest gates.
+
+Cancelling still goes on beside an unspent gate, since it mixes nothing, and a call may be waiting for it. Filling all gates newest first would need no dates, but a wallet with many small deposits would pay five fees for each.
+
+`late_money_is_conserved_wherever_copies_stop` lets three copies take turns, stops each anywhere, and funds old codes meanwhile. Without rule 1, 33 of its 1,000 seeds fail. It never met rule 2, which needs a remainder that fits only the gate that was taken. `a_late_deposit_does_not_join_what_is_left_beside_an_unspent_gate` builds that, and fails without the rule.
+
+It costs three more fees for a young deposit in a wallet with expired credit, which now meets. And a crossing waits for a gate's shard before it merges again.

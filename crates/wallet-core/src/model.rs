@@ -57,6 +57,8 @@ impl Record {
 #[derive(Default)]
 pub struct Store {
     deposits: BTreeMap<TicketId, u64>,
+    /// The same in the order of the tree.
+    leaves: Vec<(TicketId, Money)>,
     records: BTreeMap<TicketId, Record>,
     /// Every ticket that was ever spent, and what each was sent. A real store knows neither.
     spent: BTreeSet<TicketId>,
@@ -426,9 +428,14 @@ impl World {
         self.fund_a_code_of(self.epoch, amount);
     }
 
+    pub fn code_lifetime(&self) -> Epoch {
+        (self.lifetime / 2).min(30)
+    }
+
     pub fn fund_a_code_of(&mut self, opened: Epoch, amount: u64) {
         let ticket = TicketId::first(opened, self.rng.random());
         self.store.deposits.insert(ticket, amount);
+        self.store.leaves.push((ticket, money(amount)));
         self.store.deposited += amount;
         self.lanes.deposit(ticket, money(amount), self.now);
     }
@@ -525,7 +532,7 @@ impl World {
 
     pub fn scene(&self) -> Scene {
         let busy = self.tasks.iter().flat_map(|task| task.leases.clone()).collect();
-        let Store { schedule, deposits, .. } = &self.store;
+        let Store { schedule, leaves, .. } = &self.store;
         Scene {
             epoch: self.epoch,
             lifetime: self.lifetime,
@@ -533,7 +540,8 @@ impl World {
             now: self.now,
             busy,
             schedule: schedule.clone(),
-            leaves: deposits.iter().map(|(ticket, amount)| (*ticket, money(*amount))).collect(),
+            code_lifetime: self.code_lifetime(),
+            leaves: leaves.clone(),
             works_ahead: self.works_ahead,
             may_miss_a_deposit: self.may_miss_a_deposit,
             may_cross: self.may_cross_in == Some(schedule.of(self.epoch)),

@@ -587,12 +587,93 @@ fn a_copy_that_slept_while_a_lane_expired_asks_again_before_it_takes_that_lanes_
     assert_all_is_spendable(&mut world);
 }
 
-/// Known issue: another copy may take such a deposit for expired, so its own gate is no safer than any.
 #[test]
-#[should_panic(expected = "money is sent to a ticket that is spent or has been sent some")]
 fn a_late_deposit_keeps_out_of_a_stopped_copys_gate_in_its_last_epoch_too() {
     let (mut world, too_old) = stopped_before_its_gate(1);
     fund_two_late_codes(&mut world);
     world.epoch = 400 + world.lifetime;
     give_up_the_rest(&mut world, &too_old);
+}
+
+#[test]
+fn a_late_deposit_does_not_join_what_is_left_beside_an_unspent_gate() {
+    for steps in 0..40 {
+        let mut world = funded(10 * DOLLAR);
+        // What is left after the first gate fits no other.
+        (0..2).for_each(|_| world.deposit(6 * DOLLAR));
+        let too_old = renewed_out_of_reach(&mut world);
+        world.start(Goal::Upkeep);
+        while !world.lanes.lanes.values().any(Lane::is_gate) {
+            world.round(true);
+        }
+        world.kill();
+        world.fund_a_code_of(400, 3 * DOLLAR);
+        tend_for(&mut world, steps, true);
+        let first = world.backup();
+        give_up_the_rest(&mut world, &too_old);
+        put_back(&mut world, &first);
+        assert_all_is_spendable(&mut world);
+    }
+}
+
+/// Keeps all lanes alive until a switch in epoch 401. Returns a backup that is too old to follow them.
+fn renewed_out_of_reach(world: &mut World) -> Backup {
+    let (too_old, lanes) = (world.backup(), Vec::from_iter(world.lanes.lanes.keys().copied()));
+    for epoch in [2, 200, 400] {
+        world.epoch = epoch;
+        lanes.iter().for_each(|lane| renew(world, *lane));
+    }
+    world.store.forget_before(30);
+    world.switch();
+    too_old
+}
+
+fn tend_for(world: &mut World, steps: usize, are_gates_down: bool) {
+    world.start(Goal::Upkeep);
+    for _ in 0..steps {
+        let gates = world.lanes.lanes.values().filter(|it| it.is_gate() && are_gates_down);
+        for gate in Vec::from_iter(gates.map(|lane| lane.ticket)) {
+            world.lanes.unreachable(gate, world.now);
+        }
+        world.tasks().checked_sub(1).into_iter().for_each(|last| world.step(last, false));
+        world.store.running().into_iter().for_each(|(id, ..)| world.store.settle(id, FEE));
+    }
+}
+
+/// Three copies take turns, and each stops anywhere, mostly while no gate can be spent. One knows all of the
+/// money, one is its snapshot, and one is too old to follow it. Codes from before the switch are funded meanwhile.
+#[test]
+fn late_money_is_conserved_wherever_copies_stop() {
+    for_each_seed(1000, |seed| {
+        let mut world = World::new(seed, 365);
+        let dollars = |world: &mut World| world.rng.random_range(1..=10) * DOLLAR;
+        for _ in 0..world.rng.random_range(1..=4) {
+            let amount = dollars(&mut world);
+            world.deposit(amount);
+        }
+        let too_old = renewed_out_of_reach(&mut world);
+        world.accepts_losses = true;
+        let mut copies = [world.backup(), world.backup(), too_old];
+        let jumps_at = world.rng.random_range(0..24);
+        for turn in 0..8 {
+            if turn == jumps_at {
+                world.epoch = 400 + world.lifetime;
+            }
+            if world.epoch < 430 && world.rng.random() {
+                let (opened, amount) = (world.rng.random_range(390..=400), dollars(&mut world));
+                world.fund_a_code_of(opened, amount);
+            }
+            let copy = if turn == 0 { 0 } else { world.rng.random_range(0..copies.len()) };
+            put_back(&mut world, &copies[copy]);
+            let are_gates_down = world.rng.random_ratio(3, 4);
+            let steps = world.rng.random_range(0..200);
+            tend_for(&mut world, steps, are_gates_down);
+            copies[copy] = world.backup();
+        }
+        put_back(&mut world, &copies[0]);
+        tend(&mut world);
+        let Store { deposited, charged, lost_at_meetings, .. } = world.store;
+        let kept: u64 = world.store.unspent().map(|(_, value)| value).sum();
+        assert!(deposited <= kept + charged + lost_at_meetings, "money has vanished");
+    });
 }

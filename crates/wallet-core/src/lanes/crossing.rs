@@ -3,12 +3,17 @@
 //! Each deposit has one gate into the next generation, which passes at most that deposit and is used
 //! up by whatever passes. So a generation's money is first merged into one lane, which takes the smallest
 //! gate that it fits, or else fills the largest. Each gate is then spent over the bridge, and becomes an ordinary lane.
-//! A deposit that may have come late [crosses by itself](super::own_gates).
+//!
+//! The store shows a gate only once it is spent. Copies that have lost track of money find each other at
+//! [meetings](super::meetings), but one that knows all of it goes to none. It has then merged every deposit
+//! up to some leaf. So money that is apart from it comes from later leaves, and fits their gates. Hence a copy
+//! that has lost track fills the newest gates first, and no copy merges while a gate that it sent to is unspent.
 //!
 //! Nothing records how far a crossing has got. The next step follows from the lanes alone, so a
 //! process that is killed, or a backup that has caught up, goes on where the money is.
 
 use std::cmp::Ordering;
+use std::collections::BTreeSet;
 
 use quietmeter_credit::TicketId;
 use quietmeter_protocol::{Epoch, Generation, Money, Schedule};
@@ -73,14 +78,13 @@ impl Lanes {
             gates.into_iter().filter(|it| self.can_cross(it, scene)).map(pass).collect();
 
         idle.retain(|lane| lane.generation(scene) == oldest);
-        let alone = idle.extract_if(.., |lane| self.goes_alone(lane, scene));
-        jobs.extend(alone.map(|lane| Job::Cross { lane: lane.id() }));
         let releases = idle.extract_if(.., |lane| self.is_awaited(lane));
         jobs.extend(releases.filter_map(|source| source.cancel(scene)));
         let is_expired = |lane: &&Lane| self.status(lane, scene) == Status::Expired && may_go(lane);
         let late = old().filter(is_expired).filter(|lane| self.has_a_last_word(lane, scene));
         jobs.extend(late.filter_map(|source| source.cancel(scene)));
-        idle.retain(|lane| self.can_cross(lane, scene));
+        let is_gate_first = self.has_an_unspent_gate(scene);
+        idle.retain(|lane| self.can_cross(lane, scene) && !is_gate_first);
         idle.sort_by_key(|lane| lane.value());
         let is_moving = |lane: &&Lane| self.status(lane, scene) == Status::Returning;
         let room =
@@ -158,12 +162,13 @@ impl Lanes {
     /// What a gate does not pass is gone, so one is left part empty only if the others have room for
     /// all that a newer copy may hold. Late in its lifetime, the money in hand goes first.
     pub(super) fn next_gate(&self, source: &Lane, scene: &Scene) -> Option<(TicketId, Money)> {
-        if let Some(own) = self.own_gate(source, scene) {
-            return self.is_alone(source, scene).then_some(own);
-        }
         let rest = Money::from_nanos(source.value())?.checked_sub(scene.fee)?;
         let mut gates: Vec<_> = self.free_gates(source, scene).collect();
         let all: u128 = gates.iter().map(|(room, _)| u128::from(room.nanos())).sum();
+        if self.may_miss_a_lane(scene) {
+            let newest = self.newest_late_gate(source, scene);
+            gates.retain(|(_, gate)| newest.is_none_or(|newest| newest == *gate));
+        }
         if !source.is_in_its_last_quarter(scene) {
             let leaves_room =
                 |room: Money| all - u128::from(room.nanos()) >= self.out_of_reach.into();
@@ -172,6 +177,21 @@ impl Lanes {
         gates.sort();
         let (room, gate) = *gates.iter().find(|(room, _)| *room >= rest).or(gates.last())?;
         self.is_alone(source, scene).then_some((gate, rest.min(room)))
+    }
+
+    /// The free gate of the newest leaf whose code could have been funded after the switch.
+    fn newest_late_gate(&self, source: &Lane, scene: &Scene) -> Option<TicketId> {
+        let switch = scene.schedule.first_epoch(source.generation(scene) + 1)?;
+        let may_be_late = |it: &TicketId| it.opened() + scene.code_lifetime + 1 >= switch;
+        let late = scene.leaves.iter().rev().map(|(deposit, _)| *deposit).filter(may_be_late);
+        let free: BTreeSet<_> = self.free_gates(source, scene).map(|(_, gate)| gate).collect();
+        late.filter_map(|deposit| deposit.gate(switch)).find(|gate| free.contains(gate))
+    }
+
+    /// Whether a gate has been sent money that other copies cannot see yet. If a late deposit joined what is
+    /// left, a copy that follows that deposit would have more than the newest gates hold, and try this one.
+    fn has_an_unspent_gate(&self, scene: &Scene) -> bool {
+        self.to_cross(scene).any(|lane| lane.is_gate() && self.can_cross(lane, scene))
     }
 
     /// Whether `source` has all the money that is next to cross.
@@ -185,10 +205,7 @@ impl Lanes {
                 Ordering::Equal => other.id() != source.id() && may_join(other),
                 Ordering::Greater => false,
             };
-        scene.may_cross
-            && !source.is_gate()
-            && !self.to_cross(scene).any(is_in_the_way)
-            && !self.lanes.values().any(|lane| self.may_have_crossed(lane, scene))
+        scene.may_cross && !source.is_gate() && !self.to_cross(scene).any(is_in_the_way)
     }
 
     /// Whether a ticket other than `source` has sent to `gate`, or may yet turn out to have.
@@ -285,9 +302,7 @@ impl Lanes {
                 // A spend decides it too, and with many such lanes some look-up would always be due.
                 let can_be_spent =
                     self.has_a_last_word(lane, scene) && lane.cancel(scene).is_some();
-                lane.look.is_none()
-                    || self.may_have_crossed(lane, scene)
-                    || self.is_awaited(lane) && is_due && !can_be_spent
+                lane.look.is_none() || self.is_awaited(lane) && is_due && !can_be_spent
             }
             // The answer is what marks it as left behind.
             Status::Idle | Status::Promised => {

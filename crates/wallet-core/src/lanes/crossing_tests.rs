@@ -140,7 +140,7 @@ fn a_lane_that_had_expired_before_crossing_is_not_taken_for_a_newer_copys() {
     world.epoch += 1;
     upkeep(&mut world);
     let totals = world.totals();
-    assert_eq!((totals.balance, totals.expired, totals.out_of_reach), (CENT - 2 * FEE, DOLLAR, 0));
+    assert_eq!((totals.balance, totals.expired, totals.out_of_reach), (CENT - 5 * FEE, DOLLAR, 0));
 }
 
 /// Known issue: another copy may be crossing unseen, so three more fees go to a meeting.

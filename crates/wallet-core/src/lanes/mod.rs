@@ -12,7 +12,6 @@ mod crossing;
 mod crossing_tests;
 mod holds;
 mod meetings;
-mod own_gates;
 mod payouts;
 mod plan;
 pub mod rehearsal;
@@ -121,8 +120,6 @@ struct Lane {
     look: Option<Look>,
     /// Another copy of the wallet may have spent `ticket`.
     unchecked: bool,
-    /// It comes from one deposit's ticket, and has sent only to meetings and to that deposit's gates.
-    is_undivided: bool,
     /// `ticket` was looked up beside a payout, so a call that it paid for would have a name.
     is_shown: bool,
     write_off: Option<WriteOff>,
@@ -245,14 +242,11 @@ struct Look {
     /// It covered every epoch in which any copy of the wallet could have spent the ticket.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     is_whole: bool,
-    /// The lane was past its lifetime by then.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    is_after_expiry: bool,
 }
 
 impl Look {
     fn at(at: Millis) -> Self {
-        Self { at, in_progress: false, is_whole: false, is_after_expiry: false }
+        Self { at, in_progress: false, is_whole: false }
     }
 }
 
@@ -278,7 +272,10 @@ pub struct Scene {
     /// This process prepares proofs while its calls run.
     pub works_ahead: bool,
     pub schedule: Schedule,
-    /// The ticket and the amount of each deposit whose path is known. Only crossing reads them.
+    /// For how many epochs after its own a deposit code can be funded.
+    pub code_lifetime: Epoch,
+    /// The ticket and the amount of each deposit whose path is known, in the order of the tree. Only
+    /// crossing reads them.
     pub leaves: Vec<(TicketId, Money)>,
     /// This process has done [`Job::CatchUp`] in this generation.
     pub may_cross: bool,
@@ -328,7 +325,6 @@ impl Lane {
             attempts: Vec::new(),
             look: None,
             unchecked: false,
-            is_undivided: false,
             is_shown: false,
             write_off: None,
             payout: PayoutState::None,

@@ -167,7 +167,6 @@ impl Lanes {
                     (lane.ticket, held.ticket, held.held_for()) == (source, target, Some(source));
                 Some(intact.then_some((target, amount.map_or(rest, |amount| amount.min(rest))))?)
             }
-            Step::Cross { .. } if self.goes_alone(lane, scene) => self.own_gate(lane, scene),
             Step::Cross { .. } => {
                 let gate = self.next_gate(lane, scene)?;
                 self.begin_meeting(lane, scene).or(Some(gate))
@@ -307,7 +306,7 @@ impl Lanes {
             return None;
         }
         let is_whole = search.covers(lane.born, scene.epoch);
-        lane.look = Some(Look { is_whole, is_after_expiry: !is_alive, ..Look::at(scene.now) });
+        lane.look = Some(Look { is_whole, ..Look::at(scene.now) });
         for attempt in &mut lane.attempts {
             let age = scene.epoch.saturating_sub(attempt.claim.epoch);
             attempt.never_arrived |= (2..=scene.lifetime).contains(&age);
@@ -379,7 +378,6 @@ impl Lanes {
             if own.as_ref().is_none_or(|own| own.0.purpose.is_call()) { now } else { lane.used_at };
         let held_for = sealed_in(&state).or(own.as_ref().and_then(|own| own.0.then_hold));
         let filed = own.as_ref().map(|(attempt, _)| attempt.claim.epoch);
-        let was_undivided = lane.has_all_of_its_deposit();
         let next = Lane {
             own: state.left.checked_add(refund.amount).ok_or(Mismatch)?,
             carried: Some(ticket),
@@ -390,8 +388,6 @@ impl Lanes {
             }),
             unchecked,
             origin: if own.is_some() { Origin::Own } else { Origin::AnotherCopy },
-            is_undivided: was_undivided
-                && (state.sent == Money::ZERO || state.to.is_some_and(is_meeting)),
             ..Lane::new(spent.next().ok_or(Mismatch)?, refund.epoch, used_at)
         };
         let hold = held_for.zip(filed).filter(|_| just_sent);
@@ -408,8 +404,7 @@ impl Lanes {
         if let Some(to) = state.to.filter(|_| state.sent != Money::ZERO) {
             if to.index() == 0 && !self.meetings.contains(&to) && !self.was_followed(to) {
                 let opened = Lane { unchecked, ..Lane::new(to, to.opened(), now) };
-                self.lanes.entry(lane_of(to)).or_insert(opened).is_undivided |=
-                    was_undivided && to.lane() == spent.lane() && state.left == Money::ZERO;
+                self.lanes.entry(lane_of(to)).or_insert(opened);
             }
             payout = payout.or(self.add_to_payout(to, state.sent));
             self.pass.ahead.push((to, Transfer { from: spent, ticket, amount: state.sent }));

@@ -88,8 +88,6 @@ struct Lane {
     #[serde(default, skip_serializing_if = "Not::not")]
     is_unmarked: bool,
     #[serde(default, skip_serializing_if = "Not::not")]
-    is_undivided: bool,
-    #[serde(default, skip_serializing_if = "Not::not")]
     is_shown: bool,
     #[serde(default, skip_serializing_if = "Not::not")]
     is_lead: bool,
@@ -222,7 +220,6 @@ impl From<Lane> for super::Lane {
             attempts: it.attempts,
             look: it.look,
             unchecked: it.unchecked,
-            is_undivided: it.is_undivided,
             is_shown: it.is_shown,
             write_off: match (it.untraceable, it.left_behind) {
                 (true, _) => Some(WriteOff::OutOfReach),
@@ -263,7 +260,6 @@ impl From<super::Lane> for Lane {
             unchecked: it.unchecked,
             is_anothers: it.is_anothers(),
             is_unmarked: it.origin == Origin::Unmarked,
-            is_undivided: it.is_undivided,
             is_shown: it.is_shown,
             is_lead: it.is_lead(),
             untraceable: it.is_out_of_reach(),

@@ -53,6 +53,7 @@ pub(crate) fn scene(wallet: &Wallet, state: &State, fee: Money) -> Scene {
         now: now(),
         busy,
         schedule: state.schedule.clone(),
+        code_lifetime: wallet.home.identity.deployment.code_lifetime(),
         leaves: if generation == 0 { Vec::new() } else { state.deposits.leaves() },
         works_ahead: wallet.ledger.is_scheduled() && wallet.home.options.parallel,
         may_miss_a_deposit: state.deposits.has_many_to_search(),
