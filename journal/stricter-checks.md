@@ -61,3 +61,15 @@ The recorder's rule 65 gave a false alarm with `--more prices`, whose rate for c
 
 A cluster test on a busy machine once saw that, and it has not been seen since. It did not come of freezing one, two or all ledger nodes for 5.5 s, nor of restarting them, nor in 254 runs of `status` beside twelve busy loops on three cores.
 A store node that is frozen for 4.3 s is found down, and one that is frozen for 3.8 s is not. Its runtime also stands still during a sync on its serving thread, so a stall of the machine or its disk is the likely cause. Nothing was changed.
+
+## Tests that new features had loosened
+
+| Check | What it let through | Now |
+|---|---|---|
+| The privacy scan | A root anywhere in the signed part of a keeper's record | Only in its milestone. A root is planted behind both kinds of file |
+| Cache salts | Any salt in a call's later offers | Each salt counts once for each call. A fixed one is planted in second offers |
+| `false_relay`, `held_back` | They paid for a deposit's renewal before the relay misbehaved | A test in each lets the relay at that renewal |
+| `backend-reload-fails-calls` | nginx answered each head at once, so no body was ever held back | nginx waits for the body. The script counts those that came on kept connections, and calls that ran twice. 0.3.1 fails 22 of 179 calls in it |
+
+Two losses that had been suspected from reading the code were both shown, and are now known issues. An old copy of a wallet took $9 more for a reference of $8 at the last old gateway.
+And the model's gateways of 0.3.0 had wrongly filed notes of further references. Without them a snapshot withdraws twice.

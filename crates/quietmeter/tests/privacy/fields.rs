@@ -21,6 +21,8 @@ pub struct Fields {
     plain: BTreeMap<String, BTreeSet<Vec<u8>>>,
     /// Fields that are drawn afresh each time.
     random: BTreeMap<String, Vec<Vec<u8>>>,
+    /// Each cache salt with its call's token, since a call that is offered again has the same one.
+    salted: BTreeSet<([u8; 16], Vec<u8>)>,
 }
 
 impl Fields {
@@ -95,7 +97,7 @@ impl Fields {
         let (mut body, field) = (body.to_vec(), br#""cache_salt":""#);
         let start = body.windows(field.len()).position(|it| it == field).map(|at| at + field.len());
         let cache_salt = start.map(|at| Vec::from_iter(body.drain(at..at + 32)));
-        let cache_salt = cache_salt.map(|digits| hex::decode(digits).expect("it is hex"));
+        let mut cache_salt = cache_salt.map(|digits| hex::decode(digits).expect("it is hex"));
         self.plain(format!("{kind}: body"), body);
         for httparse::Header { name, value } in head.headers.iter() {
             match *name {
@@ -110,14 +112,15 @@ impl Fields {
                     let resume = Resume::parse(value).expect("it has nothing but its fields");
                     if resume.turn == 1 {
                         self.random("token", &resume.token.0);
-                        cache_salt.iter().for_each(|it| self.random(format!("{kind}: cache"), it));
                         self.plain(format!("{kind}: {name}"), &value[32..]);
                     }
+                    cache_salt.take_if(|it| !self.salted.insert((resume.token.0, it.clone())));
                 }
                 "authorization" => self.plain(format!("{kind}: spend"), value.len().to_string()),
                 _ => self.plain(format!("{kind}: {name}"), value),
             }
         }
+        cache_salt.iter().for_each(|it| self.random(format!("{kind}: cache"), it));
         kind
     }
 

@@ -65,6 +65,10 @@ async fn no_field_tells_two_wallets_apart() -> Result<()> {
         let found = Fields::of(&leaky).telling_apart(&theirs);
         assert!(found.keys().any(|name| name.ends_with(field)), "a leak in `{field}` was missed");
     }
+    let mut offered_again = sent[0].clone();
+    offered_again.extend(sent[0].iter().cloned().filter_map(second_offer_with_a_fixed_salt));
+    let found = Fields::of(&offered_again).telling_apart(&theirs);
+    assert!(found.keys().any(|name| name.ends_with("cache")), "a later offer's salt was missed");
     // The owner can make a real wallet leak.
     let (_child, proxy) = old.serve(&["--allow-field", "user"]).await?;
     old.ask(&proxy, CHAT, PYTHON.chat).await?;
@@ -98,10 +102,7 @@ pub const PLANTS: [(&str, Plant); 18] = [
         let at = it.request.windows(8).position(|it| it == b"resume: ");
         at.into_iter().for_each(|at| it.request[at + 8] = b'7')
     }),
-    ("cache", |it| {
-        let at = it.request.windows(8).position(|it| it == br#"_salt":""#);
-        at.into_iter().for_each(|at| it.request[at + 8..at + 24].fill(b'7'))
-    }),
+    ("cache", fix_cache_salt),
     ("socks credentials", |it| it.socks_credentials[..16].fill(b'a')),
     // After the 43 bytes up to the random come the session id and the cipher suites.
     ("tls session id", |it| it.client_hello[44..76].fill(7)),
@@ -112,6 +113,18 @@ pub const PLANTS: [(&str, Plant); 18] = [
 const FAVOURITE_SECTOR: (&str, Plant) = ("free call's sector", |it| {
     (0..64).for_each(|own| replace(it, &format!("sector: {own}\r"), "sector: 7\r"))
 });
+
+fn fix_cache_salt(connection: &mut Connection) {
+    let at = connection.request.windows(8).position(|it| it == br#"_salt":""#);
+    at.into_iter().for_each(|at| connection.request[at + 8..at + 24].fill(b'7'))
+}
+
+fn second_offer_with_a_fixed_salt(mut offer: Connection) -> Option<Connection> {
+    let token = offer.request.windows(8).position(|it| it == b"resume: ")? + 8;
+    offer.request[token + 33] = b'2';
+    fix_cache_salt(&mut offer);
+    Some(offer)
+}
 
 fn replace(connection: &mut Connection, from: &str, to: &str) {
     connection.request = String::from_utf8_lossy(&connection.request).replacen(from, to, 1).into();

@@ -40,6 +40,15 @@ fn flip_a_bit(reply: &mut Response<Bytes>) {
     *reply.body_mut() = body.into();
 }
 
+fn cut_short(reply: &mut Response<Bytes>) {
+    reply.headers_mut().remove("content-length");
+    *reply.body_mut() = reply.body().slice(..reply.body().len() - 1);
+}
+
+fn deny(reply: &mut Response<Bytes>) {
+    *reply = Response::builder().status(400).body(refusal("stale_root")).unwrap();
+}
+
 fn refusal(code: &str) -> Bytes {
     format!(r#"{{"error":{{"code":"{code}","message":"a lie","retryable":false}}}}"#).into()
 }
@@ -68,13 +77,6 @@ async fn whatever_a_relay_says_of_a_call_it_is_sealed_anew_and_runs_once() -> Re
         );
     }
 
-    let cut_short: fn(&mut Response<Bytes>) = |reply| {
-        reply.headers_mut().remove("content-length");
-        *reply.body_mut() = reply.body().slice(..reply.body().len() - 1);
-    };
-    let deny: fn(&mut Response<Bytes>) = |reply| {
-        *reply = Response::builder().status(400).body(refusal("stale_root")).unwrap();
-    };
     for (mark, alter) in
         [("flipped", flip_a_bit as fn(&mut _)), ("short", cut_short), ("denied", deny)]
     {
@@ -83,6 +85,35 @@ async fn whatever_a_relay_says_of_a_call_it_is_sealed_anew_and_runs_once() -> Re
         assert_eq!(testbed.runs(mark).await?, 1, "{mark}");
         assert_books_balance(&testbed, &wallet).await?;
     }
+    Ok(())
+}
+
+/// A deposit is renewed before its first call, so that renewal is what the relay meets first.
+#[tokio::test]
+async fn whatever_a_relay_says_of_a_deposits_renewal_it_is_paid_once_and_the_call_runs_once()
+-> Result<()> {
+    let testbed = common::start(Shape::default()).await;
+    let relay = StandIn::to(&testbed.urls(NodeRole::Relay)[0]).await?;
+    let mut charged = 0;
+    for (mark, act) in [
+        ("lost", Act::LoseRequest),
+        ("page", Act::Reply(200, "<html>".into())),
+        ("refused", Act::Reply(400, refusal("invalid_spend"))),
+        ("key", Act::Reply(503, refusal("unknown_key"))),
+        ("flipped", Act::Alter(flip_a_bit)),
+        ("short", Act::Alter(cut_short)),
+        ("denied", Act::Alter(deny)),
+    ] {
+        let wallet = testbed.wallet(mark, "1").await?;
+        Cli(testbed.scratch(mark)).run(&["gateways", "--relay", &relay.url]).await?;
+        next_sealed(&relay, act);
+        let receipt = pay(&wallet, &format!("[sim mark={mark}]")).await.context(mark)?;
+        let (balance, cost) = (wallet.balance().await?, FEE + receipt.charge.nanos());
+        assert_eq!((testbed.runs(mark).await?, fees(&wallet).await?), (1, 1), "{mark}");
+        assert_eq!((balance.balance, balance.pending), (DOLLAR - cost, 0), "{mark}");
+        charged += u128::from(cost);
+    }
+    assert_eq!(testbed.operator.audit().await?.charged, charged);
     Ok(())
 }
 

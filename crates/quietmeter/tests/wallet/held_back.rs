@@ -118,6 +118,30 @@ async fn a_call_whose_shard_is_down_may_be_repeated_and_runs_once() -> Result<()
     Ok(())
 }
 
+/// What the relay keeps is then the renewal that comes before a deposit's first call.
+#[tokio::test]
+async fn a_first_call_whose_shard_is_down_may_be_repeated_and_runs_once() -> Result<()> {
+    for is_delivered_first in [false, true] {
+        let mut testbed = common::start(Shape::default()).await;
+        testbed.wallet("w", "1").await?;
+        let (mut hoard, directory) = (Hoard::new(&testbed).await?, testbed.scratch("w"));
+        kill_stores(&mut testbed);
+        let refusal = pay(&Wallet::open(&directory)?, "[sim mark=first]").await.unwrap_err();
+        assert!(refusal.downcast_ref().is_some_and(Error::is_transient), "{refusal}");
+        start_stores(&mut testbed).await?;
+        if is_delivered_first {
+            hoard.deliver_all().await?;
+            assert_eq!(testbed.all_runs().await?, 0);
+        }
+        let wallet = Wallet::open(&directory)?;
+        pay(&wallet, "[sim mark=first]").await?;
+        hoard.deliver_all().await?;
+        assert_eq!(testbed.all_runs().await?, 1);
+        assert_books_balance(&testbed, &wallet).await?;
+    }
+    Ok(())
+}
+
 /// A switch has every relayed call close its ticket, so a brief fault just then must not fail them all.
 #[tokio::test]
 async fn closing_a_ticket_is_tried_again_while_the_call_has_time() -> Result<()> {

@@ -235,7 +235,8 @@ impl World {
     pub(super) fn vouch(&mut self, reference: Element, ticket: TicketId) {
         self.store.name_payout(reference, ticket);
         let is_further = self.store.records[&ticket].message.digest != reference;
-        if is_further && self.mistake == Some(SlipMistake::FilesNoSlip) {
+        let files_notes = self.gateways != super::Gateways::OfAnOldWallet;
+        if is_further && files_notes && self.mistake == Some(SlipMistake::FilesNoSlip) {
             self.store.slips.notes.push((ticket, reference));
         }
     }

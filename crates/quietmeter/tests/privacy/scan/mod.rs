@@ -15,6 +15,7 @@ use quietmeter::local::Shape;
 use quietmeter_deploy::{NodeRole, Tls};
 use quietmeter_lab::{Lane, Testbed};
 use quietmeter_ledger_client::LedgerClient;
+use quietmeter_ledger_core::milestone::Milestone;
 use quietmeter_protocol::Document;
 use quietmeter_wallet::Setup;
 use rustls::ClientConfig;
@@ -163,7 +164,7 @@ impl Run {
                     // The ledger's newest root, which no spend has a say in.
                     Kind::Root if is_a_stores_milestone(place) => self
                         .after_milestone(place, bytes)
-                        .is_some_and(|rest| !search.kinds_in(rest).contains(&kind)),
+                        .is_some_and(|rest| !search.kinds_in(&rest).contains(&kind)),
                     Kind::Commitment | Kind::Root => place.starts_with("data/ledger"),
                     // A node may name itself and its peers, but not beside a record.
                     Kind::Gateway => !place.starts_with("data/store"),
@@ -175,8 +176,9 @@ impl Run {
         leaks
     }
 
-    /// The rest of a file that begins with a milestone which the ledger has signed.
-    fn after_milestone<'a>(&self, place: &str, file: &'a [u8]) -> Option<&'a [u8]> {
+    /// The rest of a file that begins with a milestone which the ledger has signed. That includes the
+    /// rest of a keeper's record, though it is signed too.
+    fn after_milestone(&self, place: &str, file: &[u8]) -> Option<Vec<u8>> {
         let deployment = &self.testbed.operator.cluster.deployment;
         let (document, file) = match place.ends_with("/milestone") {
             true => (Document::Milestone, file),
@@ -184,8 +186,8 @@ impl Run {
             false => (Document::Record, postcard::take_from_bytes::<(u64, u64)>(file).ok()?.1),
         };
         let (signed, rest) = postcard::take_from_bytes(file).ok()?;
-        document.verify(signed, &deployment.id(), &deployment.head_key).ok()?;
-        Some(rest)
+        let text = document.verify(signed, &deployment.id(), &deployment.head_key).ok()?;
+        Some([postcard::take_from_bytes::<Milestone>(text).ok()?.1, rest].concat())
     }
 
     async fn plant_leaks(&mut self) -> Result<()> {
@@ -235,10 +237,12 @@ impl Run {
         let label = format!("calls_total{{peer=\"{source}\"}} 1\n");
         self.evidence.insert(("metrics/gateway-0".into(), label.into()));
         planted.insert((Kind::Address, "metrics/gateway-0".into()));
-        let milestone = self.evidence.iter().find(|(place, _)| is_a_stores_milestone(place));
-        let (place, file) = milestone.cloned().context("no store node has kept a milestone")?;
-        self.evidence.insert((place.clone(), [&*file, &examples[&Kind::Root]].concat()));
-        planted.insert((Kind::Root, place));
+        for name in ["store-0/milestone", "store-0/keeper-record-0"] {
+            let kept = self.evidence.iter().find(|(place, _)| place.ends_with(name));
+            let (place, file) = kept.cloned().with_context(|| format!("there is no {name}"))?;
+            self.evidence.insert((place.clone(), [&*file, &examples[&Kind::Root]].concat()));
+            planted.insert((Kind::Root, place));
+        }
         assert_eq!(self.leaks(), planted);
         println!("found all {} planted leaks", planted.len());
         Ok(())

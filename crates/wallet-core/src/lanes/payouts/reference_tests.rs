@@ -302,3 +302,18 @@ fn only_a_backup_doubts_that_an_unmarked_payout_has_no_further_reference() {
         assert_eq!(withdraw(&mut world, 2, CENT).is_err(), is_a_backup);
     }
 }
+
+/// A gateway of 0.3.0 filed no note of a further reference, and that wallet spent nothing for it.
+#[test]
+#[should_panic(expected = "one reference has two payouts")]
+fn a_snapshot_withdraws_nothing_for_a_second_reference_that_0_3_0_served() {
+    let mut world = held(DOLLAR);
+    (world.gateways, world.mistake) = (Gateways::OfAnOldWallet, Some(SlipMistake::FilesNoSlip));
+    withdraw(&mut world, 1, CENT).unwrap();
+    let snapshot = world.backup();
+    instead_of(&mut world, 2, 1).unwrap();
+    world.restore(&snapshot);
+    world.upgrade();
+    assert_eq!(withdraw(&mut world, 2, CENT), Err(Refusal::Unclear(vec![money(CENT)])));
+    assert_eq!(paid_out(&world), CENT);
+}
