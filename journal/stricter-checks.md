@@ -73,3 +73,6 @@ A store node that is frozen for 4.3 s is found down, and one that is frozen for 
 
 Two losses that had been suspected from reading the code were both shown, and are now known issues. An old copy of a wallet took $9 more for a reference of $8 at the last old gateway.
 And the model's gateways of 0.3.0 had wrongly filed notes of further references. Without them a snapshot withdraws twice.
+
+`tests/reconcile` then failed once: nobody was told `redeemed` for a voucher that was sent while three store nodes of four were paused. The ledger now waits for its keepers, so the command timed out, as the manual says it may.
+The check excuses that fault too. In return it excuses no fault unless a command failed or reported a lost answer.

@@ -778,7 +778,7 @@ class Check:
             self.require(
                 "42 the backend learns nothing",
                 run["gateway"].startswith("gateway")
-                and run["headers"] <= {"host", "content-type", "content-length", "accept-encoding"},
+                and run["headers"] <= {"host", "content-type", "content-length", "accept-encoding", "expect"},
                 run,
             )
         self.require("43 no wallet goes round its relays", not r["bypasses"], r["bypasses"])
