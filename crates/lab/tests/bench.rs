@@ -101,6 +101,22 @@ fn the_calls_of_a_killed_relay_get_their_tickets_through_another() {
 }
 
 #[test]
+fn persistent_callers_on_shared_connections_lose_no_answer_to_a_killed_relay() {
+    let workload = "connections = 'sealed'\nwallets = 2000\ncalls_per_connection = 8\n[[calls]]\n\
+                    stream = true\nrequest_bytes = [200, 200]\nlasts = '1s'\npace = '20ms'";
+    let (_, report) = bench(workload, "50", &["--set", "persistent=true", "--kill", "relay-0"]);
+    assert!(report["wrong"] == 0 && report["events"]["resumed"].is_u64(), "{report}");
+    assert!(report["events"]["connection lost"].is_null(), "{report}");
+}
+
+#[test]
+fn sealed_calls_can_pass_the_relays_by() {
+    let settings = "connections = 'sealed'\npast_relays = true\ncalls_per_connection = 1000";
+    let report = check_mixed(&format!("{settings}\n{MIXED}"));
+    assert!(report["connected"].as_u64() < report["paid"].as_u64().map(|paid| paid / 2));
+}
+
+#[test]
 fn failures_stalls_and_slow_readers_are_billed_as_documented() {
     let (_, report) = bench(ROUGH, "100", &[]);
     assert_eq!(report["wrong"], 0, "{report}");

@@ -66,8 +66,8 @@ impl Behaviour {
     /// This behaviour, changed by the last `[sim ...]` directive in `text`.
     pub fn directed(&self, text: &str) -> Result<Self, String> {
         let mut behaviour = self.clone();
-        let directive =
-            text.rfind(OPENING).and_then(|at| text[at + OPENING.len()..].split_once(']'));
+        let last = memchr::memmem::find_iter(text.as_bytes(), OPENING).last();
+        let directive = last.and_then(|at| text[at + OPENING.len()..].split_once(']'));
         for setting in directive.iter().flat_map(|(settings, _)| settings.split_whitespace()) {
             behaviour
                 .set(setting)

@@ -6,6 +6,7 @@
 mod anthropic;
 mod behaviour;
 mod calls;
+mod listen;
 mod media;
 mod openai;
 mod plain;
@@ -75,14 +76,6 @@ pub async fn serve(
     // The standard library's backlog of 128 would drop connections in a burst.
     rustix::net::listen(&listener, i32::MAX)?;
     listener.set_nonblocking(true)?;
-    let runtime = match config.threads {
-        0 | 1 => tokio::runtime::Builder::new_current_thread().enable_all().build()?,
-        n => tokio::runtime::Builder::new_multi_thread().worker_threads(n).enable_all().build()?,
-    };
-    let server = Arc::new(server::Server::new(config));
-    let (done, finished) = tokio::sync::oneshot::channel();
-    std::thread::Builder::new()
-        .name("backend".into())
-        .spawn(move || done.send(runtime.block_on(server.accept(listener, shutdown))))?;
-    finished.await.map_err(io::Error::other)?
+    let threads = config.threads;
+    listen::serve(Arc::new(server::Server::new(config)), listener, threads, shutdown).await
 }

@@ -88,9 +88,7 @@ impl Script {
         Ok(Self {
             dialect,
             model: model.ok_or("`model` must be a string")?.to_string(),
-            seed: prompt.as_bytes().chunks(8).fold(0, |seed, bytes| {
-                mix(bytes.iter().fold(seed, |seed, &byte| seed.rotate_left(8) ^ u64::from(byte)))
-            }),
+            seed: seed_of(prompt.as_bytes()),
             streams: request["stream"] == true && dialect != Dialect::Embeddings,
             include_usage: request["stream_options"]["include_usage"] == true,
             continuous_usage: request["stream_options"]["continuous_usage_stats"] == true,
@@ -176,6 +174,15 @@ pub(crate) enum Part {
     /// The event that begins with this token.
     Token(u64),
     Closing,
+}
+
+fn seed_of(prompt: &[u8]) -> u64 {
+    let (words, rest) = prompt.as_chunks();
+    let seed = words.iter().fold(0, |seed, word| mix(seed ^ u64::from_be_bytes(*word)));
+    match rest {
+        [] => seed,
+        _ => mix(rest.iter().fold(seed, |seed, &byte| seed.rotate_left(8) ^ u64::from(byte))),
+    }
 }
 
 /// SplitMix64.

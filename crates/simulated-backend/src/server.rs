@@ -8,27 +8,17 @@ use bytes::Bytes;
 use futures_util::{StreamExt, stream};
 use http::header::{AUTHORIZATION, CONTENT_LENGTH, CONTENT_TYPE};
 use http::request::Parts;
-use http::{Method, Request, Response};
+use http::{Method, Response};
 use http_body_util::combinators::UnsyncBoxBody;
-use http_body_util::{BodyExt, Full, Limited, StreamBody};
-use hyper::body::{Frame, Incoming};
-use hyper::service::service_fn;
-use hyper_util::rt::{TokioExecutor, TokioIo};
-use hyper_util::server::conn::auto;
+use http_body_util::{BodyExt, Full, StreamBody};
+use hyper::body::Frame;
 use quietmeter_protocol::api::UNITS_HEADER;
-use tokio::net::{TcpListener, TcpStream};
-use tokio_util::sync::CancellationToken;
-use tokio_util::task::TaskTracker;
 
 use crate::calls::{Calls, Running};
 use crate::media::{self, Made};
 use crate::script::{Dialect, Part, Script};
 use crate::{Behaviour, Config, Failure, TIMING_HEADER, plain};
 
-const BODY_BYTES: usize = 64 << 20;
-/// Calls at once on one HTTP/2 connection.
-const STREAMS: u32 = 1000;
-const DRAIN: Duration = Duration::from_secs(5);
 /// Lets what was written reach the socket before a failure that was asked for closes it.
 const BEFORE_BREAKING: Duration = Duration::from_millis(20);
 
@@ -51,51 +41,9 @@ impl Server {
         Self { config, calls: Arc::default() }
     }
 
-    pub async fn accept(
-        self: Arc<Self>,
-        listener: std::net::TcpListener,
-        shutdown: CancellationToken,
-    ) -> io::Result<()> {
-        let listener = TcpListener::from_std(listener)?;
-        let connections = TaskTracker::new();
-        while let Some(accepted) = shutdown.run_until_cancelled(listener.accept()).await {
-            match accepted {
-                Ok((socket, _)) => {
-                    connections.spawn(self.clone().converse(socket, shutdown.child_token()));
-                }
-                // Out of descriptors, most likely. Some will come free.
-                Err(_) => tokio::time::sleep(Duration::from_millis(10)).await,
-            }
-        }
-        drop(listener);
-        connections.close();
-        _ = tokio::time::timeout(DRAIN, connections.wait()).await;
-        Ok(())
-    }
-
-    async fn converse(self: Arc<Self>, socket: TcpStream, shutdown: CancellationToken) {
-        _ = socket.set_nodelay(true);
-        let service = service_fn(|request| self.clone().answer(request));
-        let mut protocols = auto::Builder::new(TokioExecutor::new());
-        // Copying an event behind its chunk header is cheaper than a vectored write.
-        protocols.http1().writev(false);
-        protocols
-            .http2()
-            .max_concurrent_streams(STREAMS)
-            .max_pending_accept_reset_streams(STREAMS as usize);
-        let connection = protocols.serve_connection(TokioIo::new(socket), service);
-        let mut connection = std::pin::pin!(connection);
-        if shutdown.run_until_cancelled(&mut connection).await.is_none() {
-            connection.as_mut().graceful_shutdown();
-            _ = connection.await;
-        }
-    }
-
     /// An error closes the connection, or resets the stream, without a reply.
-    async fn answer(self: Arc<Self>, request: Request<Incoming>) -> io::Result<Reply> {
-        let (head, body) = request.into_parts();
-        let body = Limited::new(body, BODY_BYTES).collect().await.map_err(io::Error::other)?;
-        let (body, arrived) = (body.to_bytes(), Instant::now());
+    pub async fn answer(&self, head: Parts, body: Bytes) -> io::Result<Reply> {
+        let arrived = Instant::now();
         let mut reply = match (&head.method, head.uri.path()) {
             (&Method::GET, "/sim/calls") => {
                 json(200, self.calls.summary(head.uri.query()).to_string())

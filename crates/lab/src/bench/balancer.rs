@@ -22,6 +22,8 @@ pub struct Aim {
     pub gateway: usize,
     /// It is to avoid the gateway that got the same spend before.
     pub is_repeat: bool,
+    /// The relay that has just failed it.
+    pub shuns: Option<usize>,
 }
 
 /// Gateways are named by their position in `gateways`.
@@ -71,11 +73,11 @@ impl Balancer {
     }
 
     pub fn aim(&self, sector: Sector) -> Aim {
-        Aim { gateway: self.draw(sector), is_repeat: false }
+        Aim { gateway: self.draw(sector), is_repeat: false, shuns: None }
     }
 
     pub fn aim_repeat(&self, first: Aim, sector: Sector) -> Aim {
-        Aim { gateway: self.other_than(first.gateway, sector), is_repeat: true }
+        Aim { gateway: self.other_than(first.gateway, sector), is_repeat: true, shuns: None }
     }
 
     fn draw(&self, sector: Sector) -> usize {

@@ -37,8 +37,11 @@ pub struct Call<'a> {
     pub conduct: Conduct,
     pub due: Instant,
     pub second: Option<usize>,
-    /// Whether any request of this call has been sent, so that its lag is counted once.
-    pub has_left: Cell<bool>,
+    pub token: Token,
+    /// That of the last request with the token.
+    pub turn: Cell<u32>,
+    /// The relay or gateway that its last request went to.
+    pub last_hop: Cell<Option<usize>>,
 }
 
 impl Call<'_> {
@@ -71,11 +74,13 @@ impl Call<'_> {
             // The proof is for another request, so it fails nothing but the pairing.
             let claim = self.lane.clone().offer(mint, terms, hashes);
             let spend = worker.proofs.run(mint.bind(claim, &head, target, b"")).await;
-            worker.note(match self.send(aim, &spend.to_authorization().try_into()?).await? {
-                Outcome::Refused(Code::InvalidSpend, _) => "false proof refused",
-                Outcome::Served(_) => bail!("a false proof ran the backend"),
-                _ => "false proof turned away unread",
-            });
+            worker.note(
+                match self.send(aim, &spend.to_authorization().try_into()?, anew()).await? {
+                    Outcome::Refused(Code::InvalidSpend, _) => "false proof refused",
+                    Outcome::Served(_) => bail!("a false proof ran the backend"),
+                    _ => "false proof turned away unread",
+                },
+            );
             return Ok(());
         }
 
@@ -85,7 +90,7 @@ impl Call<'_> {
         let spend: HeaderValue = worker.proofs.run(unproved).await.to_authorization().try_into()?;
         let (first, twin) = match self.conduct {
             Conduct::Duplicate => self.race(aim, &spend).await?,
-            _ => (self.send(aim, &spend).await?, None),
+            _ => (self.send(aim, &spend, self.next_turn()).await?, None),
         };
         let (outcome, was_retried) = self.insist(first, &mut aim, &spend, published).await?;
         let ticket = match outcome {
@@ -126,16 +131,16 @@ impl Call<'_> {
                 self.fail("not sent: every socket had a call waiting");
                 return Ok(());
             }
-            Outcome::Lost => {
+            Outcome::Lost | Outcome::Cut(_) => {
                 self.fail("connection lost");
                 return self.ask_after_loss().await;
             }
         };
 
         let again = match self.conduct {
-            Conduct::Retry => {
-                Some(self.send(worker.shared.balancer.aim_repeat(aim, sector), &spend).await?)
-            }
+            Conduct::Retry => Some(
+                self.send(worker.shared.balancer.aim_repeat(aim, sector), &spend, anew()).await?,
+            ),
             _ => twin,
         };
         match again {
@@ -168,7 +173,10 @@ impl Call<'_> {
             self.worker.note("waited for a root");
             tokio::time::sleep(ROOT_POLL).await;
             sent = Instant::now();
-            outcome = self.send(*aim, spend).await?;
+            outcome = self.send(*aim, spend, self.next_turn()).await?;
+        }
+        if workload.persistent && self.conduct != Conduct::Duplicate && outcome.is_passing() {
+            return Ok((Box::pin(self.pursue(outcome, aim, spend)).await?, true));
         }
         let Some(retries) = workload.retries.as_ref().filter(|_| outcome.is_passing()) else {
             return Ok((outcome, false));
@@ -178,7 +186,7 @@ impl Call<'_> {
             self.worker.note("sent again after a pause");
             backoff.wait().await;
             *aim = balancer.aim(self.lane.nullifier().sector());
-            outcome = self.send(*aim, spend).await?;
+            outcome = self.send(*aim, spend, anew()).await?;
             if !outcome.is_passing() {
                 break;
             }
@@ -202,13 +210,12 @@ impl Call<'_> {
     /// Returns the outcome that got further first.
     async fn race(&self, aim: Aim, spend: &HeaderValue) -> Result<(Outcome, Option<Outcome>)> {
         let second = self.worker.shared.balancer.aim_repeat(aim, self.lane.nullifier().sector());
-        let (one, other) = tokio::try_join!(self.send(aim, spend), self.send(second, spend))?;
+        let (one, other) =
+            tokio::try_join!(self.send(aim, spend, anew()), self.send(second, spend, anew()))?;
         Ok(match (&one, &other) {
-            (Outcome::Served(_), _)
-            | (_, Outcome::Refused(..) | Outcome::Outer(..) | Outcome::Lost | Outcome::NoSocket) => {
-                (one, Some(other))
-            }
-            _ => (other, Some(one)),
+            (Outcome::Served(_), _) => (one, Some(other)),
+            (_, Outcome::Served(_) | Outcome::Spent(_)) => (other, Some(one)),
+            _ => (one, Some(other)),
         })
     }
 
@@ -257,19 +264,27 @@ impl Call<'_> {
         Ok(ticket)
     }
 
-    async fn send(&self, aim: Aim, spend: &HeaderValue) -> Result<Outcome> {
+    pub fn next_turn(&self) -> Resume {
+        self.turn.update(|turn| turn + 1);
+        Resume { token: self.token, turn: self.turn.get(), offset: 0, gateway: None }
+    }
+
+    pub async fn send(&self, aim: Aim, spend: &HeaderValue, resume: Resume) -> Result<Outcome> {
         let request = Request::post(Uri::from_static(self.order.target))
             .header(header::CONTENT_TYPE, HeaderValue::from_static("application/json"))
-            .header(header::TE, HeaderValue::from_static("trailers"))
             .header(header::AUTHORIZATION, spend);
         // A wallet's call has a row, which is part of its cost. One that is to be hung up on has none,
         // since the load sends no stops.
-        let resume = Resume { token: Token(rand::random()), turn: 1, offset: 0, gateway: None };
         let request = match self.conduct {
             Conduct::HangUp => request,
             _ => request.header(RESUME_HEADER, resume.to_header()),
         };
-        let request = request.body(self.order.body.clone())?;
+        self.exchange(aim, request.body(self.order.body.clone())?).await
+    }
+
+    /// Sends a request for this call's answer.
+    pub async fn exchange(&self, aim: Aim, mut request: Request<Bytes>) -> Result<Outcome> {
+        request.headers_mut().insert(header::TE, HeaderValue::from_static("trailers"));
         let outgoing = Outgoing {
             due: self.due,
             limit: self.order.length + SILENCE,
@@ -280,8 +295,9 @@ impl Call<'_> {
             },
             message: self.worker.address(request, aim, self.lane.nullifier().sector()),
         };
+        let is_first = self.last_hop.replace(Some(outgoing.message.hop())).is_none();
         let sent = self.worker.wire.send(outgoing).await;
-        if !self.has_left.replace(true) {
+        if is_first {
             self.worker.count(self.second, |slice| slice.lag.record(sent.at - self.due));
         }
         outcome(sent.reply)
@@ -298,19 +314,16 @@ impl Call<'_> {
     }
 }
 
+/// For a request that is to get no answer but its own.
+fn anew() -> Resume {
+    Resume { token: Token(rand::random()), turn: 1, offset: 0, gateway: None }
+}
+
 /// The ticket of a lane that has been offered, or `None` if no offer was accepted.
 pub async fn collect(worker: &Worker, lane: &Lane) -> Result<Option<RefundTicket>> {
-    let Some((first, last)) = lane.offered() else { return Ok(None) };
-    let target = format!("{REFUNDS_PATH}{}?epoch={last}&from={first}", lane.nullifier().0);
     let (deadline, mut pause) = (Instant::now() + REFUND_WITHIN, Duration::from_millis(20));
     loop {
-        let (sector, request) =
-            (lane.nullifier().sector(), Request::get(&target).body(Bytes::new())?);
-        let message = worker.address(request, worker.shared.balancer.aim(sector), sector);
-        let (due, reading) = (Instant::now(), Reading::Promptly);
-        match outcome(
-            worker.wire.send(Outgoing { due, limit: SILENCE, reading, message }).await.reply,
-        )? {
+        match look_up(worker, lane).await? {
             Outcome::Served(Answered { reply, .. }) => return ticket_of(&reply).map(Some),
             Outcome::Refused(Code::NotSpent, _) => return Ok(None),
             _ => ensure!(Instant::now() < deadline, "a refund is stranded"),
@@ -318,4 +331,16 @@ pub async fn collect(worker: &Worker, lane: &Lane) -> Result<Option<RefundTicket
         tokio::time::sleep(pause).await;
         pause = (pause * 2).min(Duration::from_secs(1));
     }
+}
+
+/// Asks once for the ticket of a lane.
+pub async fn look_up(worker: &Worker, lane: &Lane) -> Result<Outcome> {
+    let (due, reading, sector) = (Instant::now(), Reading::Promptly, lane.nullifier().sector());
+    let Some((first, last)) = lane.offered() else {
+        return Ok(Outcome::Refused(Code::NotSpent, due));
+    };
+    let target = format!("{REFUNDS_PATH}{}?epoch={last}&from={first}", lane.nullifier().0);
+    let request = Request::get(&target).body(Bytes::new())?;
+    let message = worker.address(request, worker.shared.balancer.aim(sector), sector);
+    outcome(worker.wire.send(Outgoing { due, limit: SILENCE, reading, message }).await.reply)
 }

@@ -2,6 +2,7 @@
 
 use std::cell::RefCell;
 use std::collections::VecDeque;
+use std::rc::Rc;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -10,7 +11,7 @@ use bytes::Bytes;
 use http::{HeaderValue, Request, header};
 use rustix::process::{Resource, getrlimit};
 
-use super::workload::Connections;
+use super::workload::{Connections, Workload};
 use crate::caller::{self, ClosesFirst, Reading, Reply, Route, Sealed, direct, sealed};
 
 /// A gateway closes a connection that has been idle for 75 s, perhaps just as a request goes out.
@@ -24,21 +25,29 @@ const QUICK_PORTS: usize = 13_000;
 /// How many connections may be open at once.
 #[derive(Clone, Copy)]
 pub struct Sockets {
-    pub in_all: usize,
+    in_all: usize,
     per_gateway: usize,
+    /// The sealed calls that each carries at once.
+    calls_on_each: usize,
 }
 
 impl Sockets {
     /// One thread's part of what this process may open.
-    pub fn share(threads: usize, connections: Connections) -> Self {
+    pub fn share(threads: usize, workload: &Workload) -> Self {
         let files = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |files| files as usize);
         let in_all = files - SPARE_FILES.min(files / 4);
-        let per_gateway = match connections {
+        let per_gateway = match workload.connections {
             Connections::Sealed => in_all,
             // A gateway under the same limit has two files open for each call, and drops any more.
             Connections::Kept | Connections::New => QUICK_PORTS.min(in_all / 2),
         };
-        Self { in_all: in_all / threads, per_gateway: per_gateway / threads }
+        let calls_on_each = workload.calls_per_connection.get().into();
+        Self { in_all: in_all / threads, per_gateway: per_gateway / threads, calls_on_each }
+    }
+
+    /// How many calls can be under way at once.
+    pub fn calls(self) -> usize {
+        self.in_all.saturating_mul(self.calls_on_each)
     }
 }
 
@@ -56,6 +65,14 @@ pub enum Message {
     Sealed(Sealed),
 }
 
+impl Message {
+    /// Its gateway or its relay.
+    pub fn hop(&self) -> usize {
+        let (Self::Direct(hop, _) | Self::Sealed(Sealed { relay: hop, .. })) = self;
+        *hop
+    }
+}
+
 pub struct Answered {
     pub reply: Reply,
     /// The call had to open its connection, and waited for that too.
@@ -64,13 +81,16 @@ pub struct Answered {
 
 enum Connection {
     ToGateway(caller::Connection),
-    ToRelay(quietmeter_mux::Client),
+    /// A place for one call on it.
+    ToRelay(Rc<quietmeter_mux::Client>),
 }
 
 pub enum Failure {
     /// Every socket that this thread may open has a call on it, so nothing was sent.
     NoSocket,
     Lost,
+    /// Lost after the answer had begun.
+    Cut(Box<Answered>),
 }
 
 /// Its routes lead to gateways, or for sealed calls to relays.
@@ -93,7 +113,7 @@ impl Client {
 
     pub async fn send(&self, outgoing: Outgoing) -> Result<Answered, Failure> {
         let Outgoing { limit, reading, message, .. } = outgoing;
-        let (Message::Direct(to, _) | Message::Sealed(Sealed { relay: to, .. })) = *message;
+        let to = message.hop();
         let kept = self.take_idle(to).await;
         if kept.is_none() && !self.make_room(to) {
             return Err(Failure::NoSocket);
@@ -110,7 +130,13 @@ impl Client {
             }
         };
         let reusable = tokio::time::timeout(limit, exchange).await.ok().and_then(Result::ok);
-        let (reply, reusable) = reply.zip(reusable).ok_or(Failure::Lost)?;
+        let reply = reply.ok_or(Failure::Lost)?;
+        let Some(reusable) = reusable else {
+            return Err(match reply.status.is_success() && !reply.is_outer {
+                true => Failure::Cut(Answered { reply, connected }.into()),
+                false => Failure::Lost,
+            });
+        };
         self.idle.borrow_mut()[to].extend(reusable.map(|connection| (connection, reply.last_byte)));
         Ok(Answered { reply, connected })
     }
@@ -126,10 +152,22 @@ impl Client {
         let route = &self.routes[sealed.relay];
         let client = match kept {
             Some(Connection::ToRelay(client)) => client,
-            _ => Box::pin(route.multiplex(self.open[sealed.relay].clone())).await?,
+            _ => Box::pin(self.connect(sealed.relay)).await?,
         };
         sealed::exchange(&client, route, sealed, reading, reply).await?;
         Ok(Some(Connection::ToRelay(client)))
+    }
+
+    /// Returns one place on a new connection, and leaves the others for later calls.
+    async fn connect(&self, relay: usize) -> Result<Rc<quietmeter_mux::Client>> {
+        let client = Rc::new(self.routes[relay].multiplex(self.open[relay].clone()).await?);
+        if self.sockets.calls_on_each > 1 {
+            client.greeted().await?;
+            let now = Instant::now();
+            let place = |_| (Connection::ToRelay(client.clone()), now);
+            self.idle.borrow_mut()[relay].extend((1..self.sockets.calls_on_each).map(place));
+        }
+        Ok(client)
     }
 
     /// Returns the connection if another call can use it.
@@ -165,7 +203,7 @@ impl Client {
             let (mut connection, since) = self.idle.borrow_mut()[gateway].pop_back()?;
             let is_open = match &mut connection {
                 Connection::ToGateway(connection) => connection.ready().await.is_ok(),
-                Connection::ToRelay(client) => client.is_open(),
+                Connection::ToRelay(client) => client.has_room(),
             };
             if !is_old(since) && is_open {
                 return Some(connection);
@@ -204,7 +242,7 @@ mod tests {
         let name = || "a".to_owned().try_into().unwrap();
         let address = || address.clone().try_into().unwrap();
         let node = Node::new(name(), NodeRole::Gateway, name(), address(), address());
-        let sockets = Sockets { in_all: 9, per_gateway: 1 };
+        let sockets = Sockets { in_all: 9, per_gateway: 1, calls_on_each: 1 };
         let client = Client::new(vec![Route::to(&node).unwrap()], Connections::Kept, sockets);
         let get = || {
             let (due, limit, reading) =

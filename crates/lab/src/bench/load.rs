@@ -8,7 +8,7 @@ use anyhow::{Result, ensure};
 use futures_util::future::try_join_all;
 use quietmeter::operator::Operator;
 use quietmeter::process;
-use quietmeter_deploy::files;
+use quietmeter_deploy::{NodeRole, files};
 use quietmeter_meter::PriceTable;
 use tempfile::TempDir;
 
@@ -95,6 +95,9 @@ impl Load {
 
         let deployment = operator.cluster.deployment.clone();
         let relays = match workload.connections {
+            Connections::Sealed if workload.past_relays => {
+                Some(Relays::among(NodeRole::Gateway, &operator.cluster).await?)
+            }
             Connections::Sealed => Some(Relays::start(&operator.cluster).await?),
             Connections::Kept | Connections::New => None,
         };
@@ -114,19 +117,15 @@ impl Load {
             deployment,
         });
         let workers = (1..=threads).rev().map(|left| {
-            let routes = match &shared.relays {
-                Some(relays) => {
-                    relays.all.iter().map(|it| it.route.at(options.client_distance)).collect()
-                }
-                None => shared
-                    .balancer
-                    .gateways
-                    .iter()
-                    .map(|it| it.route.at(options.client_distance))
-                    .collect(),
+            let Shared { relays, balancer, workload, .. } = &*shared;
+            let routes: Vec<_> = match relays {
+                Some(relays) => relays.all.iter().map(|it| &it.route).collect(),
+                None => balancer.gateways.iter().map(|it| &it.route).collect(),
             };
-            let connections = shared.workload.connections;
-            let wire = Wire::spawn(routes, connections, Sockets::share(threads, connections))?;
+            let routes = routes.into_iter().map(|route| route.at(options.client_distance));
+            let routes = routes.map(|it| if workload.persistent { it.watched() } else { it });
+            let sockets = Sockets::share(threads, workload);
+            let wire = Wire::spawn(routes.collect(), workload.connections, sockets)?;
             Handle::spawn(shared.clone(), wire, forged.drain(..forged.len() / left).collect())
         });
         Ok(Self {

@@ -16,6 +16,7 @@ mod measurement;
 pub mod merge;
 mod order;
 mod outcome;
+mod pursuit;
 mod report;
 mod shape;
 mod tally;
@@ -58,7 +59,7 @@ const PROVER_THREADS: usize = 1;
 /// A run has a wallet for each call that arrives in this time and half of its longest call, whatever
 /// its workload says.
 const WALLETS_COVER: Duration = Duration::from_secs(3);
-const MOST_EXTRA_WALLETS: usize = 50_000;
+const MOST_EXTRA_WALLETS: usize = 150_000;
 /// Funding stops this long before `--start-at`, to let the last deposits reach a root.
 const FUNDED_BEFORE: Duration = Duration::from_secs(8);
 
@@ -67,6 +68,9 @@ pub struct Args {
     /// What load to offer [default: 1 KiB each way on kept connections]
     #[arg(long, value_name = "FILE")]
     workload: Option<PathBuf>,
+    /// Replaces one of its settings, such as `persistent=true`. It can be given many times
+    #[arg(long, value_name = "SETTING")]
+    set: Vec<String>,
     /// Stretches the workload's phases to this length
     #[arg(long, value_name = "D", value_parser = humantime::parse_duration)]
     duration: Option<Duration>,
@@ -138,7 +142,7 @@ pub fn run(args: Args, program: Program) -> Result<()> {
 
 impl Args {
     async fn bench(&self, program: Program) -> Result<Report> {
-        let workload = Workload::read(self.workload.as_deref())?;
+        let workload = Workload::read(self.workload.as_deref(), &self.set)?;
         if let Some(directory) = &self.cluster {
             let operator = Operator::open(directory)?;
             let mint = Arc::new(Mint::open(&operator.cluster)?);
@@ -268,7 +272,7 @@ impl Args {
 /// be held than there are sockets, besides the calls that are being made ready or checked.
 fn least_wallets(rate: f64, workload: &Workload) -> usize {
     let arriving = (rate * (WALLETS_COVER + workload.longest_call() / 2).as_secs_f64()) as usize;
-    let held = Sockets::share(1, workload.connections).in_all.saturating_add(arriving / 10);
+    let held = Sockets::share(1, workload).calls().saturating_add(arriving / 10);
     arriving.min(held).min(MOST_EXTRA_WALLETS)
 }
 

@@ -172,8 +172,17 @@ enum End {
 impl<'a> Stream<'a> {
     fn read(body: &'a str, reply: &Reply, timeline: &mut Timeline) -> Result<Self> {
         ensure!(body.ends_with("\n\n"), "the stream has no end");
-        let (mut stream, mut read) = (Self::default(), 0);
-        for line in body.split_inclusive('\n') {
+        let (mut stream, mut read, mut pattern) = (Self::default(), 0, None::<Pattern>);
+        while read < body.len() {
+            let rest = &body[read..];
+            let alike = pattern.and_then(|it| it.read(rest)).filter(|_| stream.end.is_none());
+            if let Some((made, text, length)) = alike {
+                read += length;
+                timeline.events.push(Stamped { made, came: reply.came(read) });
+                stream.text.push_str(text);
+                continue;
+            }
+            let line = rest.split_inclusive('\n').next().expect("some is left");
             read += line.len();
             let stamped = |made| Stamped { made, came: reply.came(read) };
             if let Some(comment) = line.strip_prefix(REFUND_COMMENT) {
@@ -187,11 +196,41 @@ impl<'a> Stream<'a> {
                 Some(Completion { error: Some(_), .. }) => stream.end = Some(End::Error),
                 Some(event) => {
                     timeline.events.push(stamped(event.created));
-                    stream.text.extend(event.text());
+                    let (created, text) = (event.created, event.text().collect::<String>());
+                    pattern = Pattern::of(line, created, &text).or(pattern);
+                    stream.text += &text;
                 }
             }
         }
         Ok(stream)
+    }
+}
+
+/// A line that has been parsed, less its time and its text. Another with the same bytes around those
+/// two means the same, and is checked for a tenth of the cost.
+#[derive(Clone, Copy)]
+struct Pattern<'a>([&'a str; 3]);
+
+impl<'a> Pattern<'a> {
+    fn of(line: &'a str, created: i64, text: &str) -> Option<Self> {
+        let after = |from: usize, key: &str| Some(from + line[from..].find(key)? + key.len());
+        let time = after(0, r#""created":"#)?;
+        let words = after(time, r#""content":""#)?;
+        let between = line[time..words].strip_prefix(&created.to_string())?;
+        Some(Self([&line[..time], between, line[words..].strip_prefix(text)?]))
+    }
+
+    /// The time, the text and the length of the event that `events` begins with, if it is like this.
+    fn read(self, events: &str) -> Option<(i64, &str, usize)> {
+        let split = |text, is_in: fn(u8) -> bool| {
+            str::split_at_checked(text, text.bytes().position(|byte| !is_in(byte))?)
+        };
+        let Self([before, between, after]) = self;
+        let (time, rest) = split(events.strip_prefix(before)?, |it| it.is_ascii_digit())?;
+        let is_plain = |byte| matches!(byte, b' ' | b'a'..=b'z');
+        let (text, rest) = split(rest.strip_prefix(between)?, is_plain)?;
+        let rest = rest.strip_prefix(after)?.strip_prefix('\n')?;
+        Some((time.parse().ok()?, text, events.len() - rest.len()))
     }
 }
 
@@ -259,4 +298,30 @@ fn words(bytes: usize) -> Vec<u8> {
         .iter_mut()
         .for_each(|it| *it = b"abcdefghijklmnopqrstuvwxyz      "[usize::from(*it & 31)]);
     words
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_event_that_is_like_the_last_is_read_as_the_parser_would() {
+        let event = |time: i64, text: &str, end: &str| {
+            format!(
+                r#"data: {{"created":{time},"choices":[{{"delta":{{"content":"{text}"}}}}]{end}"#
+            ) + "\n\n"
+        };
+        let read = |last: String| {
+            let body = event(1, " owl", "}") + &event(22, " sea sky", "}") + &last;
+            let (reply, mut timeline) =
+                (Reply::begun(StatusCode::OK, |_| None), Timeline::default());
+            let stream = Stream::read(&body, &reply, &mut timeline).ok()?;
+            let times = Vec::from_iter(timeline.events.iter().map(|it| it.made));
+            Some((stream.text, times, stream.end.is_some()))
+        };
+        let whole = Some((" owl sea sky\"".into(), vec![1, 22, 3], false));
+        assert_eq!(read(event(3, "\\\"", "}")), whole);
+        assert_eq!(read(event(3, " fox", "")), None);
+        assert!(read(event(3, " fox", r#","error":1}"#)).unwrap().2);
+    }
 }

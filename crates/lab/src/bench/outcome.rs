@@ -19,6 +19,8 @@ pub enum Outcome {
     Outer(String, Instant),
     /// No reply, so the spend may or may not have been accepted.
     Lost,
+    /// The beginning of an answer.
+    Cut(Answered),
     NoSocket,
 }
 
@@ -28,7 +30,7 @@ impl Outcome {
         match self {
             Self::Served(_) | Self::Spent(_) => false,
             Self::Refused(code, _) => code.retryable(),
-            Self::Outer(..) | Self::Lost | Self::NoSocket => true,
+            Self::Outer(..) | Self::Lost | Self::Cut(_) | Self::NoSocket => true,
         }
     }
 }
@@ -37,6 +39,7 @@ pub fn outcome(reply: Result<Answered, Failure>) -> Result<Outcome> {
     let Answered { reply, connected } = match reply {
         Ok(answered) => answered,
         Err(Failure::Lost) => return Ok(Outcome::Lost),
+        Err(Failure::Cut(answered)) => return Ok(Outcome::Cut(*answered)),
         Err(Failure::NoSocket) => return Ok(Outcome::NoSocket),
     };
     if reply.status.is_success() && !reply.is_outer {

@@ -13,7 +13,7 @@ use futures_util::StreamExt;
 use http::Request;
 use quietmeter_ledger_client::Window;
 use quietmeter_meter::PriceTable;
-use quietmeter_protocol::{Deployment, Head, Money, RefundTicket, Sector, Spend};
+use quietmeter_protocol::{Deployment, Head, Money, RefundTicket, Sector, Spend, Token};
 use rand_distr::{Distribution, Zipf};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio_util::task::TaskTracker;
@@ -180,9 +180,18 @@ impl Worker {
         due: Instant,
         second: Option<usize>,
     ) {
-        let (conduct, has_left) = (self.shared.workload.shares.draw(), Cell::new(false));
-        let call =
-            Call { worker: &self, wallet, lane: &mut lane, order, conduct, due, second, has_left };
+        let call = Call {
+            worker: &self,
+            wallet,
+            lane: &mut lane,
+            order,
+            conduct: self.shared.workload.shares.draw(),
+            due,
+            second,
+            token: Token(rand::random()),
+            turn: Cell::new(0),
+            last_hop: Cell::new(None),
+        };
         match call.run().await {
             Ok(()) => self.wallets.borrow_mut()[wallet].push(lane),
             Err(cause) => self.tally.borrow_mut().note_wrong(&cause),
@@ -249,7 +258,7 @@ impl Worker {
         let Shared { relays, balancer, workload, .. } = &*self.shared;
         let Some(relays) = relays else { return Message::Direct(aim.gateway, request).into() };
         let gateway = &balancer.gateways[aim.gateway].node;
-        let relay = relays.near(gateway);
+        let relay = relays.near(gateway, aim.shuns);
         // The relay picks the gateway, so a skew has to name one of that gateway's sectors.
         let skewed = workload.gateway_skew.and_then(|_| relays.all[relay].sector_for(gateway));
         let is_detour = aim.is_repeat && skewed.is_none();

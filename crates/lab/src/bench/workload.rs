@@ -1,5 +1,6 @@
 //! The workload file: what load to offer. `docs/lab.md` lists its settings.
 
+use std::num::NonZeroU16;
 use std::path::Path;
 use std::time::Duration;
 
@@ -29,6 +30,13 @@ pub struct Workload {
     /// Wallets that use the real prover, each for a call a second.
     pub real_wallets: usize,
     pub connections: Connections,
+    /// Sealed calls that share a connection at once. With more than one, the load needs fewer sockets
+    /// than it has streams, and a relay costs less than real wallets would make it.
+    pub calls_per_connection: NonZeroU16,
+    /// Whether sealed calls go straight to the gateways, as if from a relay.
+    pub past_relays: bool,
+    /// Whether callers offer their spends again and resume their answers, as wallets do.
+    pub persistent: bool,
     /// Whether a cluster that the bench starts serves TLS.
     pub tls: bool,
     /// Whether its gateways speak HTTP/2 to the backend.
@@ -60,6 +68,9 @@ impl Default for Workload {
             gateway_skew: None,
             real_wallets: 1,
             connections: Connections::Kept,
+            calls_per_connection: NonZeroU16::MIN,
+            past_relays: false,
+            persistent: false,
             tls: false,
             backend_http2: true,
             latency_limit: Duration::from_millis(25),
@@ -84,7 +95,7 @@ pub enum Connections {
     Kept,
     /// To gateways, one for each call.
     New,
-    /// To relays, as a running wallet keeps one. No two calls share one at the same time.
+    /// To relays, as a running wallet keeps one.
     Sealed,
 }
 
@@ -188,11 +199,20 @@ impl Shares {
 }
 
 impl Workload {
-    /// With no file, the main job.
-    pub fn read(path: Option<&Path>) -> Result<Self> {
-        let Some(path) = path else { return Self::parse(MAIN_JOB) };
-        Self::parse(&files::read_text(path)?)
-            .with_context(|| format!("{} has a wrong setting", path.display()))
+    /// With no file, the main job. Each of `changes` is a line of TOML that replaces a setting.
+    pub fn read(path: Option<&Path>, changes: &[String]) -> Result<Self> {
+        let text = path.map_or(Ok(MAIN_JOB.into()), files::read_text)?;
+        let name = path.unwrap_or("the workload".as_ref()).display();
+        let workload = Self::parse(&text).with_context(|| format!("{name} has a wrong setting"))?;
+        if changes.is_empty() {
+            return Ok(workload);
+        }
+        let changed = || {
+            let mut settings: toml::Table = text.parse()?;
+            settings.extend(changes.join("\n").parse::<toml::Table>()?);
+            Self::parse(&settings.to_string())
+        };
+        changed().context("--set has a wrong setting")
     }
 
     pub fn parse(text: &str) -> Result<Self> {
@@ -209,6 +229,11 @@ impl Workload {
         ensure!(!calls.is_empty(), "give at least one [[calls]] table");
         ensure!(calls.iter().all(|call| is_positive(call.weight)), "each `weight` is above 0");
         ensure!(workload.rate.is_none_or(is_positive), "`rate` is above 0");
+        let needs_seals = workload.past_relays || workload.calls_per_connection.get() > 1;
+        ensure!(
+            !needs_seals || workload.connections == Connections::Sealed,
+            "`past_relays` and `calls_per_connection` are for sealed calls"
+        );
         ensure!(workload.wallets > 0, "`wallets` is at least 1");
         ensure!(skews.iter().all(|skew| *skew >= 0.0), "a skew is at least 0");
         ensure!(!workload.duration().is_zero(), "the phases last no time");

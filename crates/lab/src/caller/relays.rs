@@ -55,10 +55,15 @@ pub struct Sealed {
 
 impl Relays {
     pub async fn start(cluster: &Cluster) -> Result<Self> {
+        Self::among(NodeRole::Relay, cluster).await
+    }
+
+    /// Gateways take sealed calls as relays do, so either `role` will serve.
+    pub async fn among(role: NodeRole, cluster: &Cluster) -> Result<Self> {
         let Cluster { topology, deployment, .. } = cluster;
         let relay = |node: &Node| -> Result<_> {
             let upstream = Bundle::open(&cluster.bundle_path(&node.name))?.settings.upstream;
-            let gateways = upstream.context("a relay's bundle names its gateways")?.gateways;
+            let gateways = upstream.map_or_else(|| vec![node.url()], |it| it.gateways);
             Ok(Relay {
                 gateways,
                 route: Route::to(node)?,
@@ -66,7 +71,7 @@ impl Relays {
                 node: node.clone(),
             })
         };
-        let all: Vec<_> = topology.with_role(NodeRole::Relay).map(relay).collect::<Result<_>>()?;
+        let all: Vec<_> = topology.with_role(role).map(relay).collect::<Result<_>>()?;
         ensure!(!all.is_empty(), "sealed calls need a node with role `relay` in the topology");
         let routes: Vec<_> = all.iter().map(|relay| relay.route.clone()).collect();
         let (id, head_key) = (deployment.id(), deployment.head_key);
@@ -90,11 +95,16 @@ impl Relays {
         Ok(Self { all, key })
     }
 
-    /// A relay in the region of `gateway`, or any if none there is ready.
-    pub fn near(&self, gateway: &Node) -> usize {
-        let ready = || (0..self.all.len()).filter(|at| self.all[*at].health.is_ready());
-        let near = ready().filter(|at| self.all[*at].node.region == gateway.region);
-        near.choose(&mut rand::rng()).or_else(|| ready().choose(&mut rand::rng())).unwrap_or(0)
+    /// A relay in the region of `gateway`, or any if none there is ready. It is the `shunned` one only
+    /// if no other is ready. Where gateways stand in for relays, it is `gateway` itself.
+    pub fn near(&self, gateway: &Node, shunned: Option<usize>) -> usize {
+        let is_ready = |at: &usize| self.all[*at].health.is_ready() && Some(*at) != shunned;
+        let ready = || (0..self.all.len()).filter(is_ready);
+        let near = || ready().filter(|at| self.all[*at].node.region == gateway.region);
+        (near().find(|at| self.all[*at].node.name == gateway.name))
+            .or_else(|| near().choose(&mut rand::rng()))
+            .or_else(|| ready().choose(&mut rand::rng()))
+            .unwrap_or(shunned.unwrap_or(0))
     }
 
     pub fn seal(

@@ -4,7 +4,8 @@ use std::num::NonZeroU32;
 use std::time::{Duration, Instant};
 
 use http::{HeaderValue, StatusCode};
-use quietmeter_protocol::api::REFUND_HEADER;
+use quietmeter_protocol::GatewayName;
+use quietmeter_protocol::api::{GATEWAY_HEADER, REFUND_HEADER};
 use quietmeter_simulated_backend::TIMING_HEADER;
 
 /// How a caller takes the body of a successful reply.
@@ -22,6 +23,8 @@ pub struct Reply {
     pub body: Vec<u8>,
     /// From the header or the trailer.
     pub ticket: Option<HeaderValue>,
+    /// The one that keeps the answer, if it can be resumed.
+    pub gateway: Option<GatewayName>,
     pub first_byte: Instant,
     pub last_byte: Instant,
     /// What the backend says that it took before its own first byte.
@@ -43,6 +46,7 @@ impl Reply {
         Self {
             status,
             body: Vec::new(),
+            gateway: header(GATEWAY_HEADER).and_then(GatewayName::parse),
             ticket: ticket_in(header),
             first_byte: now,
             last_byte: now,
@@ -60,6 +64,18 @@ impl Reply {
         }
         self.body.extend_from_slice(piece);
         self.pieces.push((self.body.len(), self.last_byte));
+    }
+
+    /// Adds what a resume has brought.
+    pub fn append(&mut self, rest: Self) {
+        let before = self.body.len();
+        if before == 0 {
+            self.first_byte = rest.first_byte;
+        }
+        self.body.extend(rest.body);
+        self.pieces.extend(rest.pieces.into_iter().map(|(length, came)| (before + length, came)));
+        self.ticket = self.ticket.take().or(rest.ticket);
+        (self.last_byte, self.is_whole) = (rest.last_byte, rest.is_whole);
     }
 
     pub(super) fn take_trailers<'a>(&mut self, trailer: impl Fn(&str) -> Option<&'a [u8]>) {

@@ -22,7 +22,7 @@ use tokio_util::either::Either;
 const CLOSE_WITHIN: Duration = Duration::from_secs(1);
 
 const WALLET: Settings = Settings {
-    streams: 100,
+    streams: 16_000,
     window: 1 << 20,
     idle: Duration::from_secs(600),
     silence: Duration::from_secs(60),
@@ -51,6 +51,8 @@ pub struct Route {
     near_relay: Option<SocketAddr>,
     /// A round trip that is added to the real one.
     distance: Duration,
+    /// How long an HTTP/2 peer may answer no ping.
+    silence: Duration,
 }
 
 impl Route {
@@ -75,11 +77,17 @@ impl Route {
             resolved: Arc::default(),
             near_relay,
             distance: Duration::ZERO,
+            silence: WALLET.silence,
         })
     }
 
     pub fn at(&self, distance: Duration) -> Self {
         Self { distance, ..self.clone() }
+    }
+
+    /// Its connections in HTTP/2 are pinged after a second of silence, and given up two later.
+    pub fn watched(self) -> Self {
+        Self { silence: Duration::from_secs(3), ..self }
     }
 
     pub async fn connect(&self) -> Result<Connection> {
@@ -104,7 +112,8 @@ impl Route {
             (Some((tls, name)), socket) => Either::Left(tls.connect(name.clone(), socket).await?),
             (None, socket) => Either::Right(socket),
         };
-        let (client, driver) = quietmeter_mux::connect(socket, WALLET);
+        let (client, driver) =
+            quietmeter_mux::connect(socket, Settings { silence: self.silence, ..WALLET });
         tokio::spawn(async move {
             let _held = held;
             driver.await
