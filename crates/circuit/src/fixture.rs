@@ -4,7 +4,7 @@ use std::sync::LazyLock;
 
 use quietmeter_credit::tree::{Leaf, MemoryTree};
 use quietmeter_credit::{RefundKey, State, TicketId, WalletSecret};
-use quietmeter_protocol::{Commitment, DeploymentId, Epoch, Money, Refund, RefundTicket};
+use quietmeter_protocol::{Commitment, DeploymentId, Epoch, Money, Refund, SchnorrTicket};
 use quietmeter_verifier::VerifyingKey;
 
 use crate::{ProvingKey, Trapdoor, Witness, setup, setup_bridge};
@@ -40,7 +40,7 @@ pub fn secret() -> WalletSecret {
 }
 
 /// The refund ticket that a gateway would give for a spend of `ticket`.
-pub fn settled(ticket: TicketId, state: State, refund: u64, epoch: Epoch) -> RefundTicket {
+pub fn settled(ticket: TicketId, state: State, refund: u64, epoch: Epoch) -> SchnorrTicket {
     let (nullifier, state) = (secret().nullifier(ticket), secret().seal(ticket, SALT, &state));
     let refund = Refund { nullifier, salt: SALT, state, amount: money(refund), epoch };
     REFUND_KEY.sign(&DeploymentId([1; 32]), &refund)

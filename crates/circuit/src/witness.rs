@@ -2,7 +2,7 @@
 
 use quietmeter_credit::tree::Path;
 use quietmeter_credit::{RefundPublicKey, State, TicketId, WalletSecret, public_inputs, schnorr};
-use quietmeter_protocol::{Claim, Element, Epoch, Money, Refund, RefundTicket, Salt};
+use quietmeter_protocol::{Claim, Element, Epoch, Money, Refund, Salt, SchnorrTicket};
 
 use crate::statement::{DepositValues, Kind, RefundValues, Values};
 
@@ -21,9 +21,9 @@ pub struct Witness {
     /// Any deposit of this secret, under the root that the spend will name.
     pub path: Path,
     /// The refund ticket of the previous ticket, unless `ticket` is its lane's first.
-    pub carried: Option<RefundTicket>,
+    pub carried: Option<SchnorrTicket>,
     /// The ticket whose spend sent money to `ticket`, with its refund ticket.
-    pub transferred: Option<(TicketId, RefundTicket)>,
+    pub transferred: Option<(TicketId, SchnorrTicket)>,
     /// A transfer that this spend makes.
     pub send: Option<(TicketId, Money)>,
     pub reserve: Money,
@@ -125,7 +125,7 @@ impl Witness {
 
     /// The state that balances this spend (C4).
     pub fn state(&self) -> Result<State, ProveError> {
-        let open = |(spent, RefundTicket { refund, .. })| {
+        let open = |(spent, SchnorrTicket { refund, .. })| {
             self.secret.open(spent, refund.salt, refund.state).ok_or(ProveError::ForeignRefund)
         };
         let carried = self.ticket.previous().zip(self.carried).map(open).transpose()?;
@@ -151,7 +151,7 @@ impl Witness {
         &self,
         key: &RefundPublicKey,
         ticket: TicketId,
-        signed: &RefundTicket,
+        signed: &SchnorrTicket,
     ) -> Result<OpenedRefund, ProveError> {
         let refund = signed.refund;
         let opened = key

@@ -4,7 +4,7 @@ use group::{Group, GroupEncoding};
 use jubjub::{AffinePoint, ExtendedPoint, Fq, Fr, SubgroupPoint};
 use proptest::prelude::*;
 use quietmeter_credit::*;
-use quietmeter_protocol::{DeploymentId, Element, Money, Nullifier, Refund, RefundTicket};
+use quietmeter_protocol::{DeploymentId, Element, Money, Nullifier, Refund, SchnorrTicket};
 
 const DEPLOYMENT: DeploymentId = DeploymentId([1; 32]);
 
@@ -107,7 +107,7 @@ proptest! {
     fn a_signature_fits_no_other_message_or_key(refund in refund(), bit in 0..512usize) {
         let (key, ticket) = (key(), key().sign(&DEPLOYMENT, &refund));
         for refund in &neighbours(refund)[1..] {
-            let moved = RefundTicket { refund: *refund, ..ticket };
+            let moved = SchnorrTicket { refund: *refund, ..ticket };
             prop_assert!(key.public_key().verify(&moved).is_err());
         }
         let mut flipped = ticket;

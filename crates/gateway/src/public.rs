@@ -155,7 +155,7 @@ impl Public {
             target => {
                 let question = target.strip_prefix(api::REFUNDS_PATH).ok_or_else(unknown)?;
                 let found = look_up(gateway, question, caller.holder()).await?;
-                ticket = Some(found.refund_ticket);
+                ticket = Some(found.refund_ticket.clone());
                 (FRESH_JSON, serde_json::to_vec(&found).expect("it is plain data").into())
             }
         };

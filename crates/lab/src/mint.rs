@@ -119,7 +119,7 @@ impl Mint {
     }
 
     pub fn check(&self, ticket: &RefundTicket) -> Result<()> {
-        self.check_all(&[*ticket]).remove(0).map(drop)
+        self.check_all(std::slice::from_ref(ticket)).remove(0).map(drop)
     }
 
     /// A ticket must be the one signature that the key makes (C9). Signing again costs far less than
@@ -130,15 +130,18 @@ impl Mint {
         for run in tickets.chunk_by(|one, other| generation(one) == generation(other)) {
             let (Keys { issuer, checker, .. }, last) =
                 (self.keys(generation(&run[0])), schedule.last_epoch(generation(&run[0])));
-            let refunds: Vec<_> = run.iter().map(|ticket| ticket.refund).collect();
-            let check = |(ticket, expected): (&RefundTicket, RefundTicket)| {
-                ensure!(*ticket == expected, "the ticket's signature is not its generation's");
+            let records: Vec<_> = run.iter().map(RefundTicket::record).collect();
+            let check = |(ticket, expected): (&RefundTicket, Option<RefundTicket>)| {
+                ensure!(
+                    Some(ticket) == expected.as_ref(),
+                    "the ticket's signature is not its generation's"
+                );
                 if rand::random_ratio(1, 64) {
                     checker.check(ticket)?;
                 }
                 Ok(Signed { refund: ticket.refund, is_last: last == Some(ticket.refund.epoch) })
             };
-            checked.extend(run.iter().zip(issuer.issue_batch(&refunds)).map(check));
+            checked.extend(run.iter().zip(issuer.issue_batch(&records)).map(check));
         }
         checked
     }

@@ -32,7 +32,7 @@ impl FromStr for DeploymentId {
 #[serde(deny_unknown_fields)]
 pub struct Deployment {
     pub version: u8,
-    /// The Jubjub key that signs refund tickets.
+    /// The key that signs refund tickets. It and the next two mean what the [scheme](Self::scheme) says.
     #[serde(with = "hex")]
     pub refund_key: [u8; 32],
     /// The Ed25519 key that signs heads.
@@ -50,10 +50,22 @@ pub struct Deployment {
 }
 
 impl Deployment {
+    /// That of one whose generation 0 has [`Scheme::Groth16`].
     pub const VERSION: u8 = 1;
+    /// That of one whose generation 0 has [`Scheme::Notes`].
+    pub const NOTES_VERSION: u8 = 2;
+
+    /// That of one whose generation 0 has `scheme`.
+    pub fn version_for(scheme: Scheme) -> Option<u8> {
+        match scheme {
+            Scheme::Groth16 => Some(Self::VERSION),
+            Scheme::Notes => Some(Self::NOTES_VERSION),
+            Scheme::Unknown => None,
+        }
+    }
 
     pub fn check(&self) -> Result<(), DecodeError> {
-        if self.version != Self::VERSION {
+        if self.scheme() == Scheme::Unknown {
             return Err(DecodeError::Version(self.version));
         }
         let tiers = &self.reserve_tiers;
@@ -74,7 +86,11 @@ impl Deployment {
 
     /// That of generation 0. The version names it, and the id covers that.
     pub fn scheme(&self) -> Scheme {
-        if self.version == Self::VERSION { Scheme::Groth16 } else { Scheme::Unknown }
+        match self.version {
+            Self::VERSION => Scheme::Groth16,
+            Self::NOTES_VERSION => Scheme::Notes,
+            _ => Scheme::Unknown,
+        }
     }
 
     pub fn id(&self) -> DeploymentId {

@@ -229,7 +229,13 @@ impl Notices {
         }
     }
 
-    /// Likewise for vouchers, though the empty chain has none.
+    /// N17: the first epoch of the first generation of notes, once that has one.
+    pub fn notes_since(&self, deployment: &Deployment) -> Option<Epoch> {
+        let has_notes = |it: &Generation| self.scheme(deployment, *it) == Some(Scheme::Notes);
+        self.schedule.first_epoch((0..=self.announced()).find(has_notes)?)
+    }
+
+    /// The key that signs the vouchers of a generation, though the empty chain has none.
     pub fn voucher_key(&self, generation: Generation) -> Option<[u8; 32]> {
         match generation {
             0 => self.charter.as_ref().map(|charter| charter.voucher_key),
@@ -237,7 +243,7 @@ impl Notices {
         }
     }
 
-    /// Likewise for a statement's setup.
+    /// What the setup of a generation's statement made.
     pub fn setup(
         &self,
         deployment: &Deployment,

@@ -2,8 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::wire::{Reader, concat, from_base64, to_base64};
-use crate::{DecodeError, Element, Epoch, Height, Money, Nullifier, Salt};
+use crate::notes::{self, Source};
+use crate::wire::{Reader, from_base64, to_base64};
+use crate::{Annex, DecodeError, Element, Epoch, Height, Home, Money, NoteProof, Nullifier, Salt};
 
 /// A Groth16 proof as three uncompressed points: A in G1, B in G2, C in G1.
 pub const PROOF_BYTES: usize = 384;
@@ -17,7 +18,7 @@ const SCHEME: &str = "Quietmeter";
 pub struct Claim {
     pub nullifier: Nullifier,
     pub salt: Salt,
-    /// The lane's balance and transfer, under a pad that only the owner can remove.
+    /// What the lane's next ticket holds, in a form that only the owner can read.
     pub state: Element,
     /// The most that this call may be charged.
     pub reserve: Money,
@@ -28,34 +29,92 @@ pub struct Claim {
 
 /// The part of a spend that only its [`Scheme`](crate::Scheme) reads. The spend's version says which.
 #[derive(Clone, Debug, PartialEq, Eq)]
+#[expect(clippy::large_enum_variant, reason = "a box would cost each spend an allocation")]
 pub enum Proof {
     Groth16([u8; PROOF_BYTES]),
+    Notes(NoteProof),
 }
 
 impl Proof {
+    /// Its points and scalars.
     pub fn as_bytes(&self) -> &[u8] {
-        let Self::Groth16(bytes) = self;
-        bytes
+        match self {
+            Self::Groth16(bytes) => bytes,
+            Self::Notes(proof) => proof.body(),
+        }
+    }
+
+    /// `None` for one of the first scheme.
+    pub fn of_notes(&self) -> Option<&NoteProof> {
+        match self {
+            Self::Groth16(_) => None,
+            Self::Notes(proof) => Some(proof),
+        }
     }
 }
 
+/// A ticket's one use: what it claims, and the proof that it may.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Spend {
-    /// Names the root that the proof is about.
+    /// Names the root that the proof is about. It is 0 if the spend [names none](Self::names_root).
     pub height: Height,
     pub claim: Claim,
     pub proof: Proof,
 }
 
+impl From<NoteProof> for Spend {
+    fn from(proof: NoteProof) -> Self {
+        let height = proof.terms().height.unwrap_or_default();
+        Self { height, claim: proof.claim(), proof: Proof::Notes(proof) }
+    }
+}
+
 impl Spend {
-    /// The first byte. Raising it shuts out every earlier wallet.
+    /// The first byte of one with a [`Proof::Groth16`]. Raising it shuts out every earlier wallet.
     pub const VERSION: u8 = 2;
+    /// That of one with a [`Proof::Notes`].
+    pub const NOTES_VERSION: u8 = notes::terms::VERSION;
+    /// The length of one with a [`Proof::Groth16`].
     pub const BYTES: usize = 97 + PROOF_BYTES;
 
-    pub fn to_bytes(&self) -> [u8; Self::BYTES] {
+    /// What it adds to its record.
+    pub fn annex(&self) -> Annex {
+        self.proof.of_notes().map(NoteProof::annex).unwrap_or_default()
+    }
+
+    /// That of its ticket.
+    pub fn home(&self) -> Home {
+        self.terms().map_or(Home::NONE, |terms| terms.home)
+    }
+
+    /// N14: whether it has the shape that every paid call and payout has.
+    pub fn is_plain(&self) -> bool {
+        self.terms()
+            .is_none_or(|it| it.source == Source::Note && !it.has_incoming && it.sending.is_none())
+    }
+
+    /// Whether it has a proof against the tree. Only a generation's design can excuse it from that.
+    pub fn names_root(&self) -> bool {
+        self.terms().is_none_or(|terms| terms.height.is_some())
+    }
+
+    /// How many signatures its refund ticket takes, beyond the one that each has.
+    pub fn lanes(&self) -> usize {
+        self.terms().and_then(|terms| terms.sending).map_or(0, |(sending, _)| sending.notes())
+    }
+
+    fn terms(&self) -> Option<&notes::Terms> {
+        self.proof.of_notes().map(NoteProof::terms)
+    }
+
+    /// Its one encoding.
+    pub fn to_bytes(&self) -> Vec<u8> {
         let claim = &self.claim;
-        concat(&[
-            &[Self::VERSION],
+        if let Proof::Notes(proof) = &self.proof {
+            return proof.to_bytes(self.height, claim);
+        }
+        [
+            &[Self::VERSION][..],
             &self.height.to_le_bytes(),
             &claim.epoch.to_le_bytes(),
             &claim.floor.to_le_bytes(),
@@ -64,11 +123,15 @@ impl Spend {
             claim.state.as_bytes(),
             &claim.reserve.nanos().to_le_bytes(),
             self.proof.as_bytes(),
-        ])
+        ]
+        .concat()
     }
 
     /// Checks every public value (C7). The proof's points are the verifier's to check.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, DecodeError> {
+        if bytes.first() == Some(&Self::NOTES_VERSION) {
+            return NoteProof::from_bytes(bytes).map(Self::from);
+        }
         let is_refused = bytes.first() == Some(&REFUSED_VERSION);
         let version = if is_refused { REFUSED_VERSION } else { Self::VERSION };
         let mut reader = Reader::open(bytes, version, Self::BYTES)?;

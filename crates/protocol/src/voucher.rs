@@ -129,7 +129,7 @@ pub struct PayoutClaim {
 }
 
 /// The answer to a look-up that has found a refund ticket.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct RefundReply {
     pub refund_ticket: RefundTicket,
     /// Of a payout that was redeemed, if the ledger has said. It is not signed.

@@ -48,7 +48,7 @@ proptest! {
         let refund = Refund::after(&spend.claim, charge);
         prop_assert_eq!(refund.is_some(), charge <= spend.claim.reserve);
         if let Some(refund) = refund {
-            let ticket = RefundTicket { refund, signature: [7; SIGNATURE_BYTES] };
+            let ticket = RefundTicket { refund, signature: Signature::Schnorr([7; _]) };
             prop_assert_eq!(ticket.to_string().parse(), Ok(ticket));
         }
     }
@@ -80,7 +80,7 @@ proptest! {
 fn spend_bytes() -> [u8; Spend::BYTES] {
     let (nullifier, state) = (Nullifier(Element::from(0)), Element::from(5));
     let claim = Claim { nullifier, salt: 1, state, reserve: Money::MAX, epoch: 8, floor: 7 };
-    Spend { height: 3, claim, proof: Proof::Groth16([0; _]) }.to_bytes()
+    Spend { height: 3, claim, proof: Proof::Groth16([0; _]) }.to_bytes().try_into().unwrap()
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use quietmeter_circuit::{Prover, ProvingKey};
 use quietmeter_credit::{PUBLIC_INPUTS, RefundKey, RefundPublicKey, public_inputs};
 use quietmeter_protocol::{
-    DecodeError, DeploymentId, Element, Proof, Refund, RefundTicket, Salt, Scheme, Setup, Statement,
+    DecodeError, DeploymentId, Element, Proof, Record, RefundTicket, Salt, Scheme, Setup, Statement,
 };
 use quietmeter_verifier::{Verifier, VerifyingKey};
 
@@ -95,23 +95,28 @@ struct Issuer {
 }
 
 impl Issue for Issuer {
-    fn issue_batch(&self, refunds: &[Refund]) -> Vec<RefundTicket> {
-        self.key.sign_batch(&self.deployment, refunds)
+    fn issue_batch(&self, records: &[Record]) -> Vec<Option<RefundTicket>> {
+        let refunds: Vec<_> = records.iter().map(|record| record.refund).collect();
+        let signed = self.key.sign_batch(&self.deployment, &refunds).into_iter().zip(records);
+        signed.map(|(ticket, it)| it.annex.sending().is_none().then(|| ticket.into())).collect()
     }
 }
 
 impl Check for RefundPublicKey {
     fn check(&self, ticket: &RefundTicket) -> Result<(), DecodeError> {
-        self.verify(ticket)
+        self.verify(&ticket.schnorr().ok_or(DecodeError::Signature)?)
     }
 }
 
 impl Verify for Verifier {
     fn verify_batch(&self, batch: &[(&Proof, Subject)]) -> Vec<bool> {
-        let batch = batch.iter().map(|(Proof::Groth16(proof), Subject { claim, root, digest })| {
-            (proof, public_inputs(claim, *root, *digest))
+        let own = batch.iter().filter_map(|(proof, Subject { claim, root, digest })| match proof {
+            Proof::Groth16(proof) => Some((proof, public_inputs(claim, *root, *digest))),
+            Proof::Notes(_) => None,
         });
-        Self::verify_batch(self, &Vec::from_iter(batch)).iter().map(Result::is_ok).collect()
+        let mut verdicts = Self::verify_batch(self, &Vec::from_iter(own)).into_iter();
+        let mut holds = || verdicts.next().is_some_and(|verdict| verdict.is_ok());
+        batch.iter().map(|(proof, _)| matches!(proof, Proof::Groth16(_)) && holds()).collect()
     }
 }
 

@@ -11,7 +11,9 @@ use std::sync::Arc;
 
 pub use keys::{KeyError, PublicKeys, SecretKeys, Tables, refund_key};
 pub use quietmeter_circuit::{ProveError, Witness};
-use quietmeter_protocol::{Claim, DecodeError, Element, Proof, Refund, RefundTicket, Root, Salt};
+use quietmeter_protocol::{
+    Claim, DecodeError, Element, Proof, Record, Refund, RefundTicket, Root, Salt,
+};
 
 /// What a proof is about.
 #[derive(Clone, Copy, Debug)]
@@ -32,17 +34,18 @@ pub trait Verify: Send + Sync {
 
 /// Makes one generation's refund tickets. Whoever has it can mint credit.
 pub trait Issue: Send + Sync {
-    /// One ticket for each refund, which the store must have decided. A refund always gives the same
-    /// bytes, since of two tickets a caller would pick one (C9).
+    /// One ticket for each record, which the store must have decided. A record always gives the same
+    /// bytes, since of two tickets a caller would pick one (C9). One that no spend of this scheme can
+    /// have left gives none (N9).
     ///
     /// # Panics
     ///
     /// If the machine has miscomputed a ticket, which would reveal the key if it were returned.
-    fn issue_batch(&self, refunds: &[Refund]) -> Vec<RefundTicket>;
+    fn issue_batch(&self, records: &[Record]) -> Vec<Option<RefundTicket>>;
 
-    /// The same for one refund.
-    fn issue(&self, refund: &Refund) -> RefundTicket {
-        self.issue_batch(std::slice::from_ref(refund)).remove(0)
+    /// The same for one spend that sent nothing.
+    fn issue(&self, refund: &Refund) -> Option<RefundTicket> {
+        self.issue_batch(&[Record::from(*refund)]).remove(0)
     }
 }
 

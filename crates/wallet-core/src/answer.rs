@@ -10,7 +10,7 @@ const COMMENT: &[u8] = REFUND_COMMENT.as_bytes();
 const ESTIMATE: &[u8] = ESTIMATE_COMMENT.as_bytes();
 const TOKENS: &[u8] = TOKENS_COMMENT.as_bytes();
 /// A line longer than this is not a ticket's.
-const LINE_BYTES: usize = COMMENT.len() + 2 * RefundTicket::BYTES;
+const LINE_BYTES: usize = COMMENT.len() + 2 * RefundTicket::MAX_PLAIN_BYTES;
 
 /// Takes the gateway's own comment lines out of an event stream, and delays nothing else.
 #[derive(Default)]
@@ -114,7 +114,7 @@ mod tests {
             amount: Money::MAX,
             epoch: 3,
         };
-        RefundTicket { refund, signature: [9; 64] }
+        RefundTicket { refund, signature: quietmeter_protocol::Signature::Schnorr([9; 64]) }
     }
 
     proptest! {

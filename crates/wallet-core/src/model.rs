@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use quietmeter_credit::{State, TicketId};
 use quietmeter_protocol::{
     Claim, DeploymentId, Element, Epoch, Generation, Money, Nullifier, PAYOUT_UNIT, Payee, Refund,
-    RefundTicket, Salt, Schedule, Voucher, VoucherKey,
+    Salt, Schedule, SchnorrTicket, Voucher, VoucherKey,
 };
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -43,14 +43,14 @@ pub struct Message {
 pub struct Record {
     message: Message,
     state: State,
-    ticket: Option<RefundTicket>,
+    ticket: Option<SchnorrTicket>,
     is_paid_out: bool,
 }
 
 impl Record {
     fn sign(&mut self, schedule: &Schedule, charge: Money) {
         let refund = Refund::after(&schedule.as_proved(&self.message.claim), charge).unwrap();
-        self.ticket = Some(RefundTicket { refund, signature: [0; 64] });
+        self.ticket = Some(SchnorrTicket { refund, signature: [0; 64] });
     }
 }
 
@@ -92,14 +92,14 @@ pub struct Store {
 }
 
 impl Store {
-    fn settled(&self, id: TicketId, shown: RefundTicket) -> &Record {
+    fn settled(&self, id: TicketId, shown: SchnorrTicket) -> &Record {
         let record = &self.records[&id];
         assert_eq!(record.ticket, Some(shown), "a ticket that was never signed");
         record
     }
 
     /// A refund ticket that is read must be signed with the key of `generation`.
-    fn read(&self, id: TicketId, shown: RefundTicket, generation: Generation) -> State {
+    fn read(&self, id: TicketId, shown: SchnorrTicket, generation: Generation) -> State {
         assert_eq!(self.schedule.of(shown.refund.epoch), generation, "another generation's key");
         self.settled(id, shown).state
     }
@@ -290,7 +290,7 @@ impl Store {
         .collect()
     }
 
-    pub fn ticket(&self, id: TicketId) -> Option<(TicketId, RefundTicket, State)> {
+    pub fn ticket(&self, id: TicketId) -> Option<(TicketId, SchnorrTicket, State)> {
         let record = self.records.get(&id)?;
         Some((id, record.ticket?, record.state))
     }

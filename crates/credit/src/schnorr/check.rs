@@ -14,7 +14,7 @@ use std::sync::LazyLock;
 use blstrs::Scalar;
 use ff::Field;
 use jubjub::Fr;
-use quietmeter_protocol::{DeploymentId, RefundTicket};
+use quietmeter_protocol::{DeploymentId, SchnorrTicket};
 use zeroize::Zeroizing;
 
 use super::batch::Steps;
@@ -44,9 +44,9 @@ impl Check {
         &self,
         steps: &dyn Steps,
         deployment: &DeploymentId,
-        tickets: &[RefundTicket],
+        tickets: &[SchnorrTicket],
     ) -> bool {
-        let halves = |ticket: &RefundTicket| {
+        let halves = |ticket: &SchnorrTicket| {
             let (halves, _) = ticket.signature.as_chunks();
             let nonce_u = Scalar::from_bytes_le(&halves[0]).into_option();
             nonce_u.zip(Fr::from_bytes(&halves[1]).into_option())
@@ -54,13 +54,13 @@ impl Check {
         let Some(signatures) = tickets.iter().map(halves).collect::<Option<Vec<_>>>() else {
             return false;
         };
-        let negated = |ticket: &RefundTicket| -*self.nonces.of(deployment, &ticket.refund);
+        let negated = |ticket: &SchnorrTicket| -*self.nonces.of(deployment, &ticket.refund);
         let nonces = Zeroizing::new(tickets.iter().map(negated).collect::<Vec<_>>());
         let digits = Zeroizing::new(nonces.iter().map(Fr::to_bytes).collect::<Vec<_>>());
         let (points, scales) = steps.nonce_points(&digits);
 
         let turn = *TURN;
-        let turned = |(ticket, (nonce_u, _)): (&RefundTicket, &(Scalar, Fr))| {
+        let turned = |(ticket, (nonce_u, _)): (&SchnorrTicket, &(Scalar, Fr))| {
             hashed(self.key_tag, *nonce_u, &ticket.refund).map(|word| word * turn)
         };
         let states: Vec<_> = tickets.iter().zip(&signatures).map(turned).collect();

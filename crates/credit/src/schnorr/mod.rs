@@ -16,7 +16,7 @@ use group::Group;
 use hmac::{Hmac, KeyInit, Mac};
 use jubjub::{AffinePoint, ExtendedPoint, Fq, Fr, SubgroupPoint};
 use quietmeter_curve::Engine;
-use quietmeter_protocol::{DecodeError, DeploymentId, Refund, RefundTicket};
+use quietmeter_protocol::{DecodeError, DeploymentId, Refund, SchnorrTicket};
 use sha2::Sha512;
 use zeroize::Zeroizing;
 
@@ -65,7 +65,7 @@ impl RefundKey {
         &self.public
     }
 
-    pub fn sign(&self, deployment: &DeploymentId, refund: &Refund) -> RefundTicket {
+    pub fn sign(&self, deployment: &DeploymentId, refund: &Refund) -> SchnorrTicket {
         self.sign_batch(deployment, &[*refund])[0]
     }
 
@@ -73,7 +73,7 @@ impl RefundKey {
     ///
     /// # Panics
     /// If the machine has miscomputed a signature, which would reveal the key if it were returned.
-    pub fn sign_batch(&self, deployment: &DeploymentId, refunds: &[Refund]) -> Vec<RefundTicket> {
+    pub fn sign_batch(&self, deployment: &DeploymentId, refunds: &[Refund]) -> Vec<SchnorrTicket> {
         self.sign_checked(&**STEPS, deployment, refunds).expect(
             "a refund signature came out wrong and was withheld: test this machine's memory and CPU",
         )
@@ -84,7 +84,7 @@ impl RefundKey {
         steps: &dyn Steps,
         deployment: &DeploymentId,
         refunds: &[Refund],
-    ) -> Option<Vec<RefundTicket>> {
+    ) -> Option<Vec<SchnorrTicket>> {
         let tickets = self.sign_unchecked(steps, deployment, refunds);
         self.check.passes(steps, deployment, &tickets).then_some(tickets)
     }
@@ -94,7 +94,7 @@ impl RefundKey {
         steps: &dyn Steps,
         deployment: &DeploymentId,
         refunds: &[Refund],
-    ) -> Vec<RefundTicket> {
+    ) -> Vec<SchnorrTicket> {
         let nonces: Vec<_> = refunds.iter().map(|r| self.nonces.of(deployment, r)).collect();
         let digits = Zeroizing::new(nonces.iter().map(|k| k.to_bytes()).collect::<Vec<_>>());
         let (mut points, mut scales) = steps.nonce_points(&digits);
@@ -108,7 +108,7 @@ impl RefundKey {
             let mut signature = [0; 64];
             signature[..32].copy_from_slice(&points[i].to_bytes_le());
             signature[32..].copy_from_slice(&response.to_bytes());
-            RefundTicket { refund: refunds[i], signature }
+            SchnorrTicket { refund: refunds[i], signature }
         };
         (0..refunds.len()).map(ticket).collect()
     }
@@ -176,12 +176,12 @@ impl RefundPublicKey {
         self.tag
     }
 
-    pub fn verify(&self, ticket: &RefundTicket) -> Result<(), DecodeError> {
+    pub fn verify(&self, ticket: &SchnorrTicket) -> Result<(), DecodeError> {
         self.signature(ticket).map(drop).ok_or(DecodeError::Signature)
     }
 
     /// The ticket's signature, if it is valid. Each half has one encoding.
-    pub fn signature(&self, ticket: &RefundTicket) -> Option<Signature> {
+    pub fn signature(&self, ticket: &SchnorrTicket) -> Option<Signature> {
         let (halves, _) = ticket.signature.as_chunks();
         let nonce_u = Fq::from_bytes(&halves[0]).into_option()?;
         let response = Fr::from_bytes(&halves[1]).into_option()?;

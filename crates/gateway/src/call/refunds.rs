@@ -12,8 +12,8 @@ use parking_lot::Mutex;
 use quietmeter_ledger_client::{Fate, LedgerClient, Unpaid, Window};
 use quietmeter_protocol::api::Code;
 use quietmeter_protocol::{
-    Claim, Counterfoil, Deployment, Epoch, Generation, Money, Nullifier, PayoutClaim, Refund,
-    RefundReply, RefundTicket, void_ages,
+    Claim, Counterfoil, Deployment, Epoch, Generation, Money, Nullifier, PayoutClaim, Record,
+    Refund, RefundReply, RefundTicket, void_ages,
 };
 use quietmeter_store_client::{LookUp, Payout, wide};
 use tokio::sync::watch;
@@ -91,9 +91,9 @@ impl Refunds {
             let generation = generation(&run[0]);
             let named = |(_, refund): &(Epoch, Refund)| as_signed(&window, generation, refund);
             let era = self.eras.get(generation).expect("the spend was claimed under it");
-            let signable: Vec<_> = run.iter().filter_map(named).collect();
+            let signable: Vec<_> = run.iter().filter_map(named).map(Record::from).collect();
             let mut signed = era.issuer.issue_batch(&signable).into_iter();
-            tickets.extend(run.iter().map(|decided| named(decided).and_then(|_| signed.next())));
+            tickets.extend(run.iter().map(|decided| named(decided).and_then(|_| signed.next()?)));
         }
         tickets
     }
@@ -102,7 +102,8 @@ impl Refunds {
     fn sign(&self, generation: Generation, decided: &Refund) -> Result<RefundTicket, Refusal> {
         let refund = as_signed(&self.window.borrow(), generation, decided);
         let refund = refund.ok_or(Unfit::Unseen("epoch of that spend"))?;
-        Ok(self.era(generation)?.issuer.issue(&refund))
+        let ticket = self.era(generation)?.issuer.issue(&refund);
+        ticket.ok_or_else(|| Refusal::new(Code::InvalidRequest, "that is no spend's nullifier"))
     }
 
     pub fn already_spent(&self, generation: Generation, decided: &Refund) -> Refusal {

@@ -151,8 +151,10 @@ async fn sign_orders(gateway: Arc<Gateway>, mut orders: mpsc::UnboundedReceiver<
         let tickets = batches.flat_map(|batch| gateway.refunds.sign_all(batch));
         for (ticket, order) in tickets.zip(decided.drain(..ready)) {
             if let Some(ticket) = ticket {
-                _ = order.caller.send(ticket);
-                order.receipt.into_iter().for_each(|receipt| receipt.give(ticket));
+                _ = order.caller.send(ticket.clone());
+                if let Some(receipt) = order.receipt {
+                    receipt.give(ticket);
+                }
             }
         }
     }

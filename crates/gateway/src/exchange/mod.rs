@@ -45,7 +45,7 @@ pub enum Ending {
 }
 
 /// What a reply says after its body.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Trailers {
     pub ticket: Option<RefundTicket>,
     /// The charge is an estimate, which the head was too early to say.

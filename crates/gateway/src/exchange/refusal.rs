@@ -176,7 +176,7 @@ impl Refusal {
         let (headers, has_last) =
             ([kind, NO_STORE, advice, last], self.is_the_answer || self.gateway.is_some());
         let headers = &headers[..headers.len() - usize::from(!has_last)];
-        let (status, ticket) = (self.code.status(), self.ticket.as_deref().copied());
+        let (status, ticket) = (self.code.status(), self.ticket.as_deref().cloned());
         caller.reply(ReplyHead { status, headers, ticket }, &self.body()).await;
     }
 }

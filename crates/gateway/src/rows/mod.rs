@@ -150,8 +150,8 @@ impl Rows {
         match part {
             Part::Head(head) => pass_on(question, head, resume.offset, caller).await,
             Part::Stopped(ticket) => {
-                let body =
-                    serde_json::to_vec(&RefundReply::from(*ticket)).expect("it is plain data");
+                let body = serde_json::to_vec(&RefundReply::from((*ticket).clone()))
+                    .expect("it is plain data");
                 let head =
                     ReplyHead { status: 200, headers: &[JSON, NO_STORE], ticket: Some(*ticket) };
                 caller.reply(head, &body).await

@@ -141,7 +141,7 @@ impl<'a, C: Caller> Resumable<'a, C> {
             head.iter().for_each(|head| row.begin(head.clone()));
             let is_held = row.has_sent_all(*turn);
             row.push(piece, entry.allowance(row));
-            row.end(Some(trailers), now());
+            row.end(Some(trailers.clone()), now());
             is_held
         });
         if !is_held {

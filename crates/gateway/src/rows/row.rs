@@ -25,7 +25,7 @@ pub struct Head {
 
 impl Head {
     pub fn as_reply(&self) -> ReplyHead<'_> {
-        let ticket = self.ticket.as_deref().copied();
+        let ticket = self.ticket.as_deref().cloned();
         ReplyHead { status: self.status, headers: &self.headers, ticket }
     }
 }

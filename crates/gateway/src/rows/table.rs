@@ -310,7 +310,7 @@ impl Entry {
     pub async fn settled(&self, patience: Duration) -> Part {
         let ticket = poll_fn(|cx| {
             let Shared { row, reader, .. } = &mut *self.shared.lock();
-            row.ticket.map_or_else(|| wait(reader, cx.waker()), Poll::Ready)
+            row.ticket.clone().map_or_else(|| wait(reader, cx.waker()), Poll::Ready)
         });
         match tokio::time::timeout(patience, ticket).await {
             Ok(ticket) => ticket.map_or(Part::Gone, |it| Part::Stopped(it.into())),

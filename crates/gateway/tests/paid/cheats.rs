@@ -59,7 +59,7 @@ async fn a_spent_nullifier_has_no_second_spelling() {
     let first = call.to(&gateway).await;
 
     let (bytes, mut carry) = (call.spend().to_bytes(), false);
-    let (mut plus_modulus, mut wide_reserve) = (bytes, bytes);
+    let (mut plus_modulus, mut wide_reserve) = (bytes.clone(), bytes.clone());
     for (half, addend) in plus_modulus[NULLIFIER_AT..].as_chunks_mut().0.iter_mut().zip(MODULUS) {
         let sum;
         (sum, carry) = u128::from_le_bytes(*half).carrying_add(addend, carry);

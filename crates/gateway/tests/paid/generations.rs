@@ -105,7 +105,8 @@ async fn settled(call: &Call, gateway: &Node) -> Reply {
 /// The generation whose key signed the reply's ticket, and the epoch that it names.
 fn signed(reply: &Reply) -> (usize, Epoch) {
     let ticket = reply.ticket().unwrap_or_else(|| panic!("no ticket in {reply:?}"));
-    let signs = |seed| RefundKey::from_seed(seed).public_key().verify(&ticket).is_ok();
+    let signs =
+        |seed| RefundKey::from_seed(seed).public_key().verify(&ticket.schnorr().unwrap()).is_ok();
     (SEEDS.iter().position(signs).expect("some key signed it"), ticket.refund.epoch)
 }
 

@@ -276,7 +276,10 @@ impl Rig {
     /// What a reply's ticket says was charged out of [`RESERVE`], once its signature has passed.
     pub fn charge(&self, reply: &Reply) -> u64 {
         let ticket = reply.ticket().unwrap_or_else(|| panic!("no ticket in {reply:?}"));
-        RefundPublicKey::from_bytes(&self.deployment.refund_key).unwrap().verify(&ticket).unwrap();
+        RefundPublicKey::from_bytes(&self.deployment.refund_key)
+            .unwrap()
+            .verify(&ticket.schnorr().unwrap())
+            .unwrap();
         RESERVE - ticket.refund.amount.nanos()
     }
 

@@ -245,7 +245,7 @@ impl Worker {
         lane: &mut Lane,
         ticket: &RefundTicket,
     ) -> Result<Money> {
-        let redeemed = lane.redeem_signed(self.signatures.run(*ticket).await?)?;
+        let redeemed = lane.redeem_signed(self.signatures.run(ticket.clone()).await?)?;
         self.wallets.borrow_mut()[wallet].extend(redeemed.opened);
         let mut tally = self.tally.borrow_mut();
         tally.tickets += 1;

@@ -144,7 +144,7 @@ impl Payouts {
         };
         let ticket = reply.ticket.as_ref().map(|it| anyhow::Ok(it.to_str()?.parse()?));
         let mut heard = Heard { ticket: ticket.transpose()?, ..Heard::default() };
-        if let Some(ticket) = heard.ticket {
+        if let Some(ticket) = heard.ticket.clone() {
             self.client.mint.check(&ticket)?;
             self.note(Cashing::Ticket(ticket, self.client.history.now()));
         }

@@ -96,8 +96,8 @@ impl Report {
             let settled = story.settled();
             report.accepted += usize::from(settled.is_some());
             report.refunded_in_full += usize::from(story.runs() > 0 && story.charge() == Some(0));
-            let is_before = |(at, _)| index.windows.iter().any(|window| at < window.from);
-            report.before_window += usize::from(settled.is_some_and(is_before));
+            let is_before = |(at, _): &(_, _)| index.windows.iter().any(|window| *at < window.from);
+            report.before_window += usize::from(settled.as_ref().is_some_and(is_before));
             if index.forgettings(story) > 0 {
                 report.in_window += 1;
                 let is_denied = |it| check::shows_forgetting(&index, story, it);
@@ -124,7 +124,8 @@ impl Report {
                     report.sealed_in_calm += 1;
                     report.keys_in_calm.extend(exchange.key);
                 }
-                if let Some((_, ticket)) = settled.filter(|(at, _)| *at < exchange.span.from)
+                if let Some((_, ticket)) =
+                    settled.as_ref().filter(|(at, _)| *at < exchange.span.from)
                     && let Some(head) = index.ledger_after(exchange.span.to)
                 {
                     let age = match head.epoch.saturating_sub(ticket.refund.epoch) {

@@ -151,7 +151,7 @@ impl Lane {
 
     /// Checks a refund ticket as a wallet does (C11), and moves on to the next ticket.
     pub fn redeem(&mut self, mint: &Mint, ticket: &RefundTicket) -> Result<Redeemed> {
-        self.redeem_signed(mint.check_all(&[*ticket]).remove(0)?)
+        self.redeem_signed(mint.check_all(std::slice::from_ref(ticket)).remove(0)?)
     }
 
     pub(crate) fn redeem_signed(&mut self, ticket: Signed) -> Result<Redeemed> {

@@ -4,7 +4,7 @@ use anyhow::{Context, Result, ensure};
 use quietmeter::process::cpu_time;
 use quietmeter_forge::Forger;
 use quietmeter_protocol::{
-    Claim, DeploymentId, Element, Money, Nullifier, Refund, Root, Scheme, Setup, Statement,
+    Claim, DeploymentId, Element, Money, Nullifier, Record, Refund, Root, Scheme, Setup, Statement,
 };
 use quietmeter_scheme::{Forge, PublicKeys, SecretKeys, Subject, Tables, refund_key};
 
@@ -116,8 +116,9 @@ pub fn sign(figures: &mut Figures) -> Result<()> {
         let refunds: Option<Vec<_>> =
             claims()?.iter().map(|claim| Refund::after(claim, Money::ZERO)).collect();
         let refunds = refunds.context("nothing is charged")?;
+        let records: Vec<_> = refunds.into_iter().map(Record::from).collect();
         let (tickets, micros) = micros_per_item(|| {
-            refunds.chunks(size).flat_map(|batch| issuer.issue_batch(batch)).collect()
+            records.chunks(size).flat_map(|batch| issuer.issue_batch(batch)).flatten().collect()
         });
         tickets.iter().try_for_each(|ticket| checker.check(ticket))?;
         Ok(micros)

@@ -66,7 +66,7 @@ pub fn prove(figures: &mut Figures) -> Result<()> {
         let subject = Subject { claim, root: witness.path.root(), digest };
         ensure!(verifier.verify_batch(&[(&proof, subject)]) == [true], "a proof was refused");
         let refund = Refund::after(&claim, Money::ZERO).context("nothing is charged")?;
-        witness.carried = Some(issuer.issue(&refund));
+        witness.carried = issuer.issue(&refund).and_then(|ticket| ticket.schnorr());
         witness.ticket = witness.ticket.next().context("the lane is young")?;
         Ok((millis_since(start, loaded), millis_since(loaded, proved)))
     };

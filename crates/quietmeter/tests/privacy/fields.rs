@@ -236,3 +236,11 @@ fn counted<'a>(bytes: &mut &'a [u8], width: usize) -> &'a [u8] {
     let count = number(bytes, width);
     take(bytes, count)
 }
+
+/// Changes the points and scalars of a spend of either scheme.
+pub fn alter_proof(spend: &mut Spend, change: fn(&mut [u8])) {
+    let mut bytes = spend.to_bytes();
+    let start = bytes.len() - spend.proof.as_bytes().len();
+    change(&mut bytes[start..]);
+    *spend = Spend::from_bytes(&bytes).expect("its terms are unchanged");
+}

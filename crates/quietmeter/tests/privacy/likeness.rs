@@ -3,7 +3,7 @@
 use anyhow::Result;
 use quietmeter_lab::CHAT;
 use quietmeter_protocol::api::{BUILT_IN_PATH, HEADS_PATH, PRICES_PATH, REFUNDS_PATH, TILES_PATH};
-use quietmeter_protocol::{Money, Proof, Spend};
+use quietmeter_protocol::{Money, Spend};
 
 use crate::fields::{Fields, SAMPLES, assert_alike};
 use crate::tap::{Connection, Tap};
@@ -97,7 +97,7 @@ pub const PLANTS: [(&str, Plant); 18] = [
     }),
     ("salt", |it| alter(it, |spend| spend.claim.salt |= 1 << 17)),
     ("state", |it| alter(it, |spend| spend.claim.state = spend.claim.salt.into())),
-    ("proof", |it| alter(it, |Spend { proof: Proof::Groth16(bytes), .. }| bytes[8..16].fill(7))),
+    ("proof", |it| alter(it, |it| crate::fields::alter_proof(it, |bytes| bytes[40..48].fill(7)))),
     ("token", |it| {
         let at = it.request.windows(8).position(|it| it == b"resume: ");
         at.into_iter().for_each(|at| it.request[at + 8] = b'7')

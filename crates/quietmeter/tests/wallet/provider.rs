@@ -231,7 +231,7 @@ async fn a_state_that_the_provider_has_altered_is_refused_in_another_copys_spend
     let key = Bundle::open(&cluster.bundle_path("gateway-0"))?.refund_key()?;
     let altered = key.sign(&cluster.deployment.id(), &refund);
     stand_in.rule(move |request| match request.uri().path() == path {
-        true => Act::Ticket(altered),
+        true => Act::Ticket(altered.into()),
         false => Act::Pass,
     });
     let backup = Cli(testbed.scratch("backup"));

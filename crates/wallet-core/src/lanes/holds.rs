@@ -4,7 +4,7 @@
 //! copy of the wallet that reaches the target learns of the hold, whichever of them made it.
 
 use quietmeter_credit::{State, TicketId};
-use quietmeter_protocol::{Epoch, Generation, Money, RefundTicket};
+use quietmeter_protocol::{Epoch, Generation, Money, SchnorrTicket};
 use serde::{Deserialize, Serialize};
 
 use super::{Filed, Job, Lane, LaneId, Lanes, Millis, Scene, Status, Transfer, elapsed, lane_of};
@@ -58,7 +58,7 @@ pub(super) struct Trace {
 
 /// What became of such a source.
 pub enum Traced {
-    Settled(RefundTicket, State),
+    Settled(SchnorrTicket, State),
     Running,
     NotFound,
 }

@@ -29,7 +29,9 @@ mod upkeep;
 use std::collections::{BTreeMap, BTreeSet};
 
 use quietmeter_credit::TicketId;
-use quietmeter_protocol::{Claim, Element, Epoch, Generation, Money, RefundTicket, Salt, Schedule};
+use quietmeter_protocol::{
+    Claim, Element, Epoch, Generation, Money, Salt, Schedule, SchnorrTicket,
+};
 use serde::{Deserialize, Serialize};
 
 pub use self::crossing::Remainder;
@@ -110,7 +112,7 @@ struct Lane {
     born: Epoch,
     /// The deposit, or what `carried` brings.
     own: Money,
-    carried: Option<RefundTicket>,
+    carried: Option<SchnorrTicket>,
     incoming: Option<Transfer>,
     origin: Origin,
     hold: Option<Held>,
@@ -156,7 +158,7 @@ enum WriteOff {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Transfer {
     pub from: TicketId,
-    pub ticket: RefundTicket,
+    pub ticket: SchnorrTicket,
     pub amount: Money,
 }
 

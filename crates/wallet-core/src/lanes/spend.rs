@@ -2,7 +2,7 @@
 
 use quietmeter_credit::{State, TicketId};
 use quietmeter_protocol::api::SLIPS_PATH;
-use quietmeter_protocol::{Claim, Element, Epoch, Generation, Money, Refund, RefundTicket, Salt};
+use quietmeter_protocol::{Claim, Element, Epoch, Generation, Money, Refund, Salt, SchnorrTicket};
 
 use super::holds::{Held, Hold, last_arrival, sealed_in};
 use super::{
@@ -57,7 +57,7 @@ pub struct Draft {
     pub is_deposit: bool,
     /// It is spent over the bridge.
     pub is_gate: bool,
-    pub carried: Option<RefundTicket>,
+    pub carried: Option<SchnorrTicket>,
     pub incoming: Option<Transfer>,
     pub reserve: Money,
     pub send: Option<(TicketId, Money)>,
@@ -350,7 +350,7 @@ impl Lanes {
     /// `sent` is the salt of the attempt that the caller has itself just sent, if any.
     pub fn settle(
         &mut self,
-        (spent, ticket, state): (TicketId, RefundTicket, State),
+        (spent, ticket, state): (TicketId, SchnorrTicket, State),
         sent: Option<Salt>,
         now: Millis,
     ) -> Result<Settled, Mismatch> {

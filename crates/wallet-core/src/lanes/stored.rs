@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Not;
 
 use quietmeter_credit::TicketId;
-use quietmeter_protocol::{Counterfoil, Epoch, Money, PaidTo, RefundTicket};
+use quietmeter_protocol::{Counterfoil, Epoch, Money, PaidTo, SchnorrTicket};
 use serde::{Deserialize, Serialize};
 
 use super::holds::{Held, Trace};
@@ -73,7 +73,7 @@ struct Lane {
     ticket: TicketId,
     born: Epoch,
     own: Money,
-    carried: Option<RefundTicket>,
+    carried: Option<SchnorrTicket>,
     incoming: Option<Transfer>,
     held_for: Option<TicketId>,
     #[serde(default, skip_serializing_if = "Option::is_none")]

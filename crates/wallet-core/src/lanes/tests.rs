@@ -394,7 +394,7 @@ fn a_ticket_that_differs_from_the_attempt_is_refused() {
         quietmeter_protocol::Refund { state: 1.into(), ..refund },
     ] {
         assert!(
-            world.lanes.settle((id, RefundTicket { refund, ..ticket }, state), None, 0).is_err()
+            world.lanes.settle((id, SchnorrTicket { refund, ..ticket }, state), None, 0).is_err()
         );
     }
     assert!(world.lanes.settle((id, ticket, state), None, 0).is_ok());
@@ -480,7 +480,7 @@ fn a_higher_fee_does_not_free_the_target_of_a_merge_that_may_have_happened() {
 }
 
 /// Proves one call 17 times, and has the store settle the first proof, which is folded by then.
-fn settled_after_folding(world: &mut World) -> (TicketId, RefundTicket, quietmeter_credit::State) {
+fn settled_after_folding(world: &mut World) -> (TicketId, SchnorrTicket, quietmeter_credit::State) {
     let lane = *world.lanes.lanes.keys().next().unwrap();
     let step = Step::Pay { lane, reserve: money(CENT), purpose: Purpose::Call };
     let proofs: Vec<_> =
@@ -505,7 +505,7 @@ fn a_changed_state_is_refused_however_often_its_request_was_proved() {
         let robbed = quietmeter_credit::State { left: money(8 * CENT), ..state };
         let diverted = quietmeter_credit::State { sent: money(91 * CENT), ..robbed };
         for changed in [robbed, diverted] {
-            let news = (id, RefundTicket { refund, ..ticket }, changed);
+            let news = (id, SchnorrTicket { refund, ..ticket }, changed);
             assert!(world.lanes.settle(news, None, 0).is_err());
         }
         let (_, charge) = world.lanes.settle((id, ticket, state), None, 0).unwrap().own.unwrap();

@@ -6,7 +6,7 @@
 //! looked up, and the suspect then waits for a newer state.
 
 use quietmeter_credit::{State, TicketId};
-use quietmeter_protocol::{Money, RefundTicket, Salt};
+use quietmeter_protocol::{Money, Salt, SchnorrTicket};
 
 use super::spend::Mismatch;
 use super::{Lane, Lanes, Millis, Origin, Scene, Settled};
@@ -22,7 +22,7 @@ impl Lanes {
     /// [`Self::settle`] for a spend whose salt has no mark. `fee` is today's base fee.
     pub fn settle_unmarked(
         &mut self,
-        (spent, ticket, state): (TicketId, RefundTicket, State),
+        (spent, ticket, state): (TicketId, SchnorrTicket, State),
         sent: Option<Salt>,
         fee: Money,
         now: Millis,

@@ -320,7 +320,7 @@ impl Machine {
 
     fn note_a_decision(&mut self, ticket: TicketId) {
         let World { lanes, store, network, .. } = &self.world;
-        let Some((_, RefundTicket { refund, .. }, _)) =
+        let Some((_, SchnorrTicket { refund, .. }, _)) =
             store.ticket(ticket).filter(|_| !lanes.is_next(ticket))
         else {
             return;

@@ -40,7 +40,7 @@ impl Receipts {
     /// `None` unless `path` asks for a receipt. An SDK may have put its base URL's `/v1` before it.
     pub fn answer(&self, path: &str) -> Option<Response<Bytes>> {
         let name = u64::from_str_radix(path.trim_start_matches("/v1").strip_prefix(PATH)?, 16).ok();
-        let found = self.0.lock().iter().find(|(kept, _)| Some(*kept) == name).copied();
+        let found = self.0.lock().iter().find(|(kept, _)| Some(*kept) == name).cloned();
         let Some((_, Receipt { charge, balance, estimated, tokens, .. })) = found else {
             let cause = "that call has not ended, was cut off, or is too old. \
                 `quietmeter wallet history` has every charge";

@@ -43,7 +43,7 @@ async fn a_wallet_in_format_1_opens_with_all_that_it_needs_to_spend() {
     let identity = &wallet.home.identity;
     let opened = identity.open(
         used.ticket.previous().unwrap(),
-        &used.carried.unwrap(),
+        &used.carried.unwrap().into(),
         &identity.refund_key,
     );
     assert_eq!(opened.unwrap().left.nanos(), 993_989_000);

@@ -123,7 +123,7 @@ impl Sought {
 }
 
 /// What the store knows about a nullifier.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub(crate) enum Found {
     NotSpent,
     InProgress,

@@ -51,7 +51,7 @@ impl Reply {
 }
 
 /// What a call cost.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct Receipt {
     pub reserve: Money,
     pub charge: Money,
@@ -284,7 +284,7 @@ impl Answer {
     #[doc(hidden)]
     pub fn receipt_so_far(&self) -> Option<Receipt> {
         match &self.payment {
-            Payment::Done(done) => Some(done.0),
+            Payment::Done(done) => Some(done.0.clone()),
             _ => None,
         }
     }
@@ -348,7 +348,7 @@ impl Answer {
         let (settled, funds) = settlement::absorb(
             &self.wallet,
             (spent, generation),
-            ticket,
+            ticket.clone(),
             Some(claim.salt),
             Remarks { estimated, tokens },
         )

@@ -296,7 +296,7 @@ impl Courier<'_> {
         let settled = settlement::absorb(
             wallet,
             (sent.ticket, sent.generation),
-            ticket,
+            ticket.clone(),
             Some(sent.claim.salt),
             Remarks::default(),
         );
@@ -318,14 +318,15 @@ impl Courier<'_> {
     /// this very spend, and its answer may still be had.
     async fn await_an_earlier_answer(&self, said: &Said, by: &Hop) {
         let ticket = match said {
-            Said::Spent(ticket) => Some(*ticket),
+            Said::Spent(ticket) => Some(ticket.clone()),
             Said::Refusal(detail, _) if matches!(detail.code, Code::InProgress | Code::PaidOut) => {
                 None
             }
             _ => return,
         };
         // A relay can deliver one offer twice.
-        let is_own = ticket.is_some_and(|it| it.refund.salt == self.signed.sent.claim.salt);
+        let is_own =
+            ticket.as_ref().is_some_and(|it| it.refund.salt == self.signed.sent.claim.salt);
         if self.delivery().is_unanswered() || is_own && by.relay.is_some() {
             self.pursuit.claimed(ticket);
         }

@@ -263,7 +263,11 @@ async fn trace(wallet: &Wallet, target: LaneId, fee: Money) -> Result<()> {
         Ok(match home.gateways.look_up(sought, epochs_of(wallet, search, &scene)).await? {
             Found::Settled(ticket, _) => {
                 let key = home.refund_key(generation).await?;
-                Traced::Settled(ticket, home.identity.open(source, &ticket, &key)?)
+                let state = home.identity.open(source, &ticket, &key)?;
+                Traced::Settled(
+                    ticket.schnorr().ok_or(Error::BadTicket("it is of another scheme"))?,
+                    state,
+                )
             }
             Found::InProgress => Traced::Running,
             _ => Traced::NotFound,

@@ -429,7 +429,9 @@ impl Call {
         let (gateways, epoch) = (&self.wallet.home.gateways, sent.claim.epoch);
         let found = gateways.look_up_besides(suspect.as_ref(), sent.sought(), (epoch, epoch));
         let found = found.await.ok();
-        self.tell(|it, now| it.looked_up(found.map_or(Fate::Unknown, |it| self.fate(it)), now));
+        self.tell(|it, now| {
+            it.looked_up(found.clone().map_or(Fate::Unknown, |it| self.fate(it)), now)
+        });
         let Found::Settled(ticket, _) = found? else { return None };
         Some(Got::Ticket(Box::new(ticket)))
     }

@@ -61,6 +61,7 @@ pub(crate) async fn absorb(
 ) -> Result<(Settled, Funds)> {
     let key = wallet.home.refund_key(generation.unwrap_or(0)).await?;
     let (opened, own) = (wallet.home.identity.open(spent, &ticket, &key)?, wallet.clone());
+    let ticket = ticket.schnorr().ok_or(Error::BadTicket("it is of another scheme"))?;
     let salt = ticket.refund.salt;
     let emptied = emptied_by(&wallet.home.identity.secret, spent, &ticket.refund);
     let fee_if_unmarked = match salts::spend::is_marked(&wallet.home.identity.secret, spent, salt) {

@@ -110,7 +110,7 @@ impl Story<'_> {
 
     fn tickets_before(&self, time: Micros) -> Vec<RefundTicket> {
         let mut tickets = Vec::new();
-        for ticket in self.before(time).filter_map(|it| it.ticket) {
+        for ticket in self.before(time).filter_map(|it| it.ticket.clone()) {
             if !tickets.contains(&ticket) {
                 tickets.push(ticket);
             }
@@ -128,7 +128,7 @@ impl Story<'_> {
 
     /// The first ticket, and when it arrived.
     pub fn settled(&self) -> Option<(Micros, RefundTicket)> {
-        self.exchanges.iter().find_map(|it| Some((it.span.to, it.ticket?)))
+        self.exchanges.iter().find_map(|it| Some((it.span.to, it.ticket.clone()?)))
     }
 
     /// From its first request until its first ticket.

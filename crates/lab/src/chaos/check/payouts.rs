@@ -127,7 +127,10 @@ mod tests {
         };
         let ticket = |charge| {
             let refund = Refund::after(&claim, charge).unwrap();
-            Cashing::Ticket(RefundTicket { refund, signature: [0; _] }, 0)
+            Cashing::Ticket(
+                RefundTicket { refund, signature: quietmeter_protocol::Signature::Schnorr([0; _]) },
+                0,
+            )
         };
         let violations = |more: Cashing| {
             let redeemed = Cashing::Verdict(voucher(1, "a"), Ok(Redemption::Redeemed));

@@ -130,7 +130,7 @@ async fn after_revoke_and_rotate_he_keeps_no_more_than_he_deposited() -> Result<
 
     // His fortune buys nothing, under either key.
     let next = leaf.next().context("it is the first")?;
-    let fortune = Witness { carried: Some(ticket), ..spender.witness(next, leaf, 1, 1) };
+    let fortune = Witness { carried: ticket.schnorr(), ..spender.witness(next, leaf, 1, 1) };
     let refused = spender.offer(OLD, &fortune, CHAT, E)?.to(&gateway).await?;
     assert_eq!(fetch::refusal(&refused), Some(Code::GenerationEnded));
     assert!(
@@ -140,8 +140,10 @@ async fn after_revoke_and_rotate_he_keeps_no_more_than_he_deposited() -> Result<
     // He can send it to his deposit's gate, where none of it gets through.
     let moved = Witness { send: Some((gate(leaf), dollars("1000"))), ..fortune };
     let sent = spender.offer(OLD, &moved, BUILT_IN_PATH, E)?.served(&gateway).await?;
-    let at_gate =
-        Witness { transferred: Some((next, sent)), ..spender.witness(gate(leaf), leaf, E, E) };
+    let at_gate = Witness {
+        transferred: Some((next, sent.try_into()?)),
+        ..spender.witness(gate(leaf), leaf, E, E)
+    };
     assert_eq!(unprovable(spender.offer(NEW, &at_gate, CHAT, E)), ProveError::ForeignRefund);
     assert_eq!(
         unprovable(spender.offer(BRIDGE, &at_gate, BRIDGE_PATH, E)),

@@ -11,7 +11,7 @@ use quietmeter_credit::{RefundKey, RefundPublicKey, State, TicketId};
 use quietmeter_deploy::Bundle;
 use quietmeter_lab::{CHAT, Testbed, eventually};
 use quietmeter_protocol::api::{BRIDGE_PATH, BUILT_IN_PATH, Code, NOTICES_PATH, REFUNDS_PATH};
-use quietmeter_protocol::{Claim, Epoch, Money, Notices, Refund, RefundTicket, Statement};
+use quietmeter_protocol::{Claim, Epoch, Money, Notices, Refund, SchnorrTicket, Statement};
 use quietmeter_store_client::{ClaimOutcome, StoreClient};
 
 use super::spender::{Key, Offer, Spender, dollars};
@@ -55,7 +55,7 @@ impl Thief {
         Claim { nullifier, salt, state, reserve: Money::ZERO, epoch, floor: epoch }
     }
 
-    fn sign(&self, ticket: TicketId, state: State, epoch: Epoch) -> RefundTicket {
+    fn sign(&self, ticket: TicketId, state: State, epoch: Epoch) -> SchnorrTicket {
         let refund = Refund::after(&self.made_up(ticket, state, epoch), Money::ZERO);
         self.key.sign(&self.spender.deployment.id(), &refund.expect("nothing is charged"))
     }
@@ -125,7 +125,10 @@ async fn after_revoke_and_rotate_he_keeps_only_the_face_value_of_his_deposits() 
     let forged_call = |thief: &Thief| thief.spender.offer(OLD, &thief.fortune(five, 0, 1), CHAT, 1);
     forged_call(&thief)?.served(&honest).await?;
     let planted = thief.plant(TicketId::random_lane(1), 1).await?;
-    thief.key.public_key().verify(&fetch::ticket(&look_up(&planted, "epoch=1").await?)?)?;
+    thief
+        .key
+        .public_key()
+        .verify(&fetch::ticket(&look_up(&planted, "epoch=1").await?)?.try_into()?)?;
     let ahead =
         [thief.plant(gate(five), E).await?, thief.plant(TicketId::random_lane(E), E).await?];
     assert_eq!(fetch::refusal(&look_up(&ahead[0], "epoch=2").await?), Some(Code::RootUnknown));
@@ -161,7 +164,7 @@ async fn after_revoke_and_rotate_he_keeps_only_the_face_value_of_his_deposits() 
             assert_eq!(fetch::refusal(&look_up(claim, query).await?), Some(Code::NotSpent));
         }
         let ticket = fetch::ticket(&look_up(claim, "epoch=2&from=1").await?)?;
-        assert!(new_key.verify(&ticket).is_err() && ticket.refund.epoch < E);
+        assert!(new_key.verify(&ticket.clone().try_into()?).is_err() && ticket.refund.epoch < E);
     }
     // His fortune buys nothing: not under the old key, whatever epoch it names, nor under the new.
     for (floor, epoch, refusal) in
@@ -177,9 +180,9 @@ async fn after_revoke_and_rotate_he_keeps_only_the_face_value_of_his_deposits() 
     // An honest gateway still moves it, but the ticket that comes back is of the old generation too.
     let moved = Witness { send: Some((gate(five), dollars("1000"))), ..thief.fortune(five, 1, 1) };
     let ticket = thief.spender.offer(OLD, &moved, BUILT_IN_PATH, E)?.served(&honest).await?;
-    assert!(new_key.verify(&ticket).is_err() && ticket.refund.epoch < E);
+    assert!(new_key.verify(&ticket.clone().try_into()?).is_err() && ticket.refund.epoch < E);
     let at_gate = Witness {
-        transferred: Some((moved.ticket, ticket)),
+        transferred: Some((moved.ticket, ticket.try_into()?)),
         ..thief.spender.witness(gate(five), five, E, E)
     };
     assert_eq!(unprovable(thief.spender.offer(NEW, &at_gate, CHAT, E)), ProveError::ForeignRefund);
@@ -194,7 +197,7 @@ async fn after_revoke_and_rotate_he_keeps_only_the_face_value_of_his_deposits() 
     let mut held = 0;
     for (leaf, amount) in [(five, "5"), (two, "2"), (late, "1")] {
         let ticket = thief.crossing(leaf, gate(leaf), dollars(amount))?.served(&honest).await?;
-        new_key.verify(&ticket)?;
+        new_key.verify(&ticket.clone().try_into()?)?;
         held += thief.spender.kept(gate(leaf), &ticket)?;
         let again = thief.crossing(leaf, gate(leaf), dollars(amount))?.to(&honest).await?;
         assert_eq!(

@@ -7,7 +7,7 @@ use quietmeter::local::Signal;
 use quietmeter_deploy::NodeRole;
 use quietmeter_lab::{Billing, CHAT, Terms, chat, eventually};
 use quietmeter_protocol::api::{BUILT_IN_PATH, REFUNDS_PATH, TILES_PATH};
-use quietmeter_protocol::{Commitment, DepositCode, Element, Proof, Spend, request_digest};
+use quietmeter_protocol::{Commitment, DepositCode, Element, Spend, request_digest};
 use quietmeter_wallet::{Request, Setup, Wallet};
 use rustls::ClientConfig;
 use serde_json::json;
@@ -189,7 +189,7 @@ impl Run {
     pub(super) async fn refused_calls(&mut self) -> Result<()> {
         let body = self.prompt("");
         let spoilers: [(Spoil, &str); 4] = [
-            (|Spend { proof: Proof::Groth16(bytes), .. }| bytes[100] ^= 1, "invalid_spend"),
+            (|spend| crate::fields::alter_proof(spend, |bytes| bytes[100] ^= 1), "invalid_spend"),
             (|spend| spend.claim.salt ^= 1, "invalid_spend"),
             (|spend| spend.height += 1000, "root_unknown"),
             (|spend| (spend.claim.epoch, spend.claim.floor) = (0, 0), "HTTP/1.1 400"),

@@ -55,7 +55,7 @@ fn offer(mark: Mark) -> Offer {
 
 fn ticket(mark: Mark, charge: u64) -> Option<RefundTicket> {
     let refund = Refund::after(&offer(mark).claim, Money::from_nanos(charge).unwrap()).unwrap();
-    Some(RefundTicket { refund, signature: [0; 64] })
+    Some(RefundTicket { refund, signature: quietmeter_protocol::Signature::Schnorr([0; 64]) })
 }
 
 fn exchange(second: u64, ask: Ask, answer: Ending, ticket: Option<RefundTicket>) -> Event {
