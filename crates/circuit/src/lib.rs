@@ -3,7 +3,7 @@
 //!
 //! A provider runs [`setup`] for each generation, and [`setup_bridge`] for each but the first. A wallet
 //! checks each key once (P3), and then turns each [`Witness`] into a proof with that key's [`Prover`].
-//! Proofs are verified by `quietmeter-verifier`.
+//! The scheme of notes has smaller statements, in [`tree`]. Proofs are verified by `quietmeter-verifier`.
 
 #[cfg(test)]
 mod fixture;
@@ -11,6 +11,7 @@ mod gadgets;
 mod groth16;
 mod statement;
 mod system;
+pub mod tree;
 #[cfg(test)]
 mod vectors;
 mod witness;

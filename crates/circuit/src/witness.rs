@@ -54,14 +54,16 @@ pub enum ProveError {
     NotAGate,
     #[error("more was sent to the gate than its deposit")]
     OverTheDeposit,
+    #[error("{0}")]
+    Plan(&'static str),
     #[error("the witness breaks the statement at: {0}")]
     Unsatisfied(String),
 }
 
-struct OpenedRefund {
+pub(crate) struct OpenedRefund {
     refund: Refund,
-    state: State,
-    values: RefundValues,
+    pub state: State,
+    pub values: RefundValues,
 }
 
 impl Witness {
@@ -77,11 +79,11 @@ impl Witness {
             return Err(ProveError::ForeignDeposit);
         }
         let carried = match (ticket.previous(), &self.carried) {
-            (Some(previous), Some(refund)) => Some(self.open(key, previous, refund)?),
+            (Some(previous), Some(refund)) => Some(OpenedRefund::new(secret, key, previous, refund)?),
             (None, None) => None,
             _ => return Err(ProveError::Carried),
         };
-        let transferred = self.transferred.map(|(source, refund)| self.open(key, source, &refund));
+        let transferred = self.transferred.map(|(source, refund)| OpenedRefund::new(secret, key, source, &refund));
         let transferred = transferred.transpose()?;
         if transferred.as_ref().is_some_and(|opened| opened.state.to != Some(ticket)) {
             return Err(ProveError::MisaddressedTransfer);
@@ -146,9 +148,11 @@ impl Witness {
         let left = Money::from_nanos(left.ok_or(ProveError::Insolvent)?);
         Ok(State { left: left.ok_or(ProveError::TooMuchLeft)?, sent, to })
     }
+}
 
-    fn open(
-        &self,
+impl OpenedRefund {
+    pub fn new(
+        secret: &WalletSecret,
         key: &RefundPublicKey,
         ticket: TicketId,
         signed: &SchnorrTicket,
@@ -156,8 +160,8 @@ impl Witness {
         let refund = signed.refund;
         let opened = key
             .signature(signed)
-            .filter(|_| refund.nullifier == self.secret.nullifier(ticket))
-            .zip(self.secret.open(ticket, refund.salt, refund.state));
+            .filter(|_| refund.nullifier == secret.nullifier(ticket))
+            .zip(secret.open(ticket, refund.salt, refund.state));
         let (signature, state) = opened.ok_or(ProveError::ForeignRefund)?;
         let values = RefundValues {
             state: state.fields(),
@@ -165,6 +169,6 @@ impl Witness {
             challenge: signature.challenge,
             response: signature.response,
         };
-        Ok(OpenedRefund { refund, state, values })
+        Ok(Self { refund, state, values })
     }
 }

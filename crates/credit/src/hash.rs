@@ -20,6 +20,9 @@ enum Tag {
     Node = 5,
     RefundKey = 6,
     DepositLane = 7,
+    MemberKey = 8,
+    StubbedCommitment = 9,
+    Stub = 10,
 }
 
 impl Tag {
@@ -52,6 +55,28 @@ pub fn pad<T: Linear>(sbox: &mut impl Sbox<T>, secret: T, ticket: T, salt: T) ->
 
 pub fn commitment<T: Linear>(sbox: &mut impl Sbox<T>, secret: T, ticket: T) -> T {
     two(sbox, Tag::Commitment, secret, ticket)
+}
+
+/// N7: what all of a wallet's deposits with a stub have in common.
+pub fn member_key<T: Linear>(sbox: &mut impl Sbox<T>, secret: T) -> T {
+    two(sbox, Tag::MemberKey, secret, Scalar::from(0).into())
+}
+
+/// N17: a ticket's number has only 48 secret bits, which a holder of the member key could search.
+pub fn stub<T: Linear>(sbox: &mut impl Sbox<T>, secret: T, ticket: T) -> T {
+    two(sbox, Tag::Stub, secret, ticket)
+}
+
+/// N17: the newer form of a commitment.
+pub fn stubbed_commitment<T: Linear>(sbox: &mut impl Sbox<T>, member_key: T, stub: T) -> T {
+    two(sbox, Tag::StubbedCommitment, member_key, stub)
+}
+
+/// [`stub`] if `is_stub` is 1, and [`commitment`] if it is 0. A circuit pays for one of them.
+pub fn commitment_or_stub<T: Linear>(sbox: &mut impl Sbox<T>, is_stub: T, secret: T, ticket: T) -> T {
+    let step = Scalar::from(Tag::Stub as u64 - Tag::Commitment as u64);
+    let [_, hash, _] = WIDTH_3.permute(sbox, [Tag::Commitment.word::<T>() + is_stub * step, secret, ticket]);
+    hash
 }
 
 #[inline(always)]

@@ -5,6 +5,7 @@
 
 mod field;
 pub mod hash;
+mod membership;
 pub mod poseidon;
 pub mod schnorr;
 mod secret;
@@ -14,6 +15,7 @@ pub mod tree;
 
 pub use blstrs::Scalar;
 pub use field::{Linear, pack, power_of_two, random_scalar, to_element, to_scalar};
+pub use membership::{Form, Membership, OWNER_BITS};
 use quietmeter_protocol::{Claim, Element, Root};
 pub use schnorr::{RefundKey, RefundPublicKey};
 pub use secret::WalletSecret;

@@ -34,7 +34,7 @@ impl WalletSecret {
         Nullifier(to_element(hash::nullifier(&mut Native, *self.0, ticket.to_scalar())))
     }
 
-    /// What a deposit that funds `ticket` is made to.
+    /// What a deposit that funds `ticket` is made to, in [`Form::Direct`](crate::Form::Direct).
     pub fn commitment(&self, ticket: TicketId) -> Commitment {
         Commitment(to_element(hash::commitment(&mut Native, *self.0, ticket.to_scalar())))
     }

@@ -27,6 +27,8 @@ impl TicketId {
     /// Index, lane and opening epoch. With the index lowest, the previous ticket is one less.
     pub const WIDTHS: [u32; 3] = [u32::BITS, LANE_BITS, Epoch::BITS];
     pub const BITS: u32 = u32::BITS + LANE_BITS + Epoch::BITS;
+    /// The length of its number.
+    pub const BYTES: usize = Self::BITS as usize / 8;
 
     /// Ticket 0 of the lane named by the low 48 bits of `lane`.
     pub fn first(opened: Epoch, lane: u64) -> Self {
@@ -72,6 +74,20 @@ impl TicketId {
 
     pub fn to_scalar(self) -> Scalar {
         pack(self.fields(), Self::WIDTHS)
+    }
+
+    /// Its number, lowest byte first.
+    pub fn to_bytes(self) -> [u8; Self::BYTES] {
+        let number = u128::from(self.opened) << LANE_BITS | u128::from(self.lane);
+        let bytes = (number << u32::BITS | u128::from(self.index)).to_le_bytes();
+        std::array::from_fn(|i| bytes[i])
+    }
+
+    /// Any bytes are a ticket's number.
+    pub fn from_bytes(bytes: [u8; Self::BYTES]) -> Self {
+        let number = bytes.iter().rfold(0, |number, byte| number << 8 | u128::from(*byte));
+        let first = Self::first((number >> (u32::BITS + LANE_BITS)) as u32, (number >> u32::BITS) as u64);
+        Self { index: number as u32, ..first }
     }
 
     fn from_number(number: u128) -> Option<Self> {

@@ -20,6 +20,7 @@ mod portable;
 mod randomizer;
 mod runs;
 pub mod scalar;
+mod scale;
 #[cfg(target_arch = "x86_64")]
 #[allow(unsafe_code)]
 mod simd;

@@ -17,7 +17,7 @@ use crate::randomizer::{BITS_PER_DIGIT, DIGITS_PER_HALF, Digit, LAMBDA, SHIFTS};
 use crate::{Engine, Randomizer, z_bit};
 
 /// `1`, `β` and `β²`: multiplying a point of G1 by `λ^k` multiplies its `x` by `β^k`.
-static BETA_POWERS: LazyLock<[blst_fp; 3]> = LazyLock::new(|| {
+pub(crate) static BETA_POWERS: LazyLock<[blst_fp; 3]> = LazyLock::new(|| {
     let generator = G1Affine::generator();
     let rotated = (generator * *LAMBDA).to_affine();
     let beta = Fp(*rotated.xy()[0]) * Fp(*generator.xy()[0]).invert().expect("x is not zero");

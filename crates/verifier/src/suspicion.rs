@@ -2,8 +2,6 @@
 
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
-use crate::Verdict;
-
 /// About how many proofs the share remembers.
 const MEMORY: f32 = 256.0;
 
@@ -16,18 +14,20 @@ const SWAMPED: f32 = 0.35;
 
 /// The bits of an `f32`. Threads may overwrite one another's updates, which loses only a sample.
 #[derive(Default)]
-pub(crate) struct Suspicion(AtomicU32);
+pub struct Suspicion(AtomicU32);
 
 impl Suspicion {
+    /// Whether a batch of this size is better taken apart from the start.
     pub fn expects_failure(&self, batch_size: usize) -> bool {
         self.share() * batch_size as f32 > HOPELESS
     }
 
-    pub fn is_swamped(&self) -> bool {
+    pub(crate) fn is_swamped(&self) -> bool {
         self.share() > SWAMPED
     }
 
-    pub fn record(&self, verdicts: &[Verdict]) {
+    /// Takes the verdicts of a batch.
+    pub fn record<E>(&self, verdicts: &[Result<(), E>]) {
         let share = verdicts.iter().fold(self.share(), |share, verdict| {
             share + (f32::from(verdict.is_err()) - share) / MEMORY
         });
@@ -59,7 +59,7 @@ mod tests {
         suspicion.record(&[Err(Rejection::False); 128]);
         assert!(suspicion.is_swamped());
 
-        suspicion.record(&[Ok(()); 1200]);
+        suspicion.record::<Rejection>(&[Ok(()); 1200]);
         assert!(!suspicion.expects_failure(64));
     }
 }

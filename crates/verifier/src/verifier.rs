@@ -5,9 +5,10 @@ use quietmeter_curve::Engine;
 
 use crate::equation::{self, Candidate, Equation};
 use crate::search::SET_SIZE;
+use crate::showing::{COMMITTED_ROWS, Opening};
 use crate::suspicion::Suspicion;
 use crate::weighted::Weighted;
-use crate::{PointError, Proof, ProofBytes, VerifyingKey};
+use crate::{PointError, Proof, ProofBytes, Showing, Shown, VerifyingKey};
 
 /// Larger batches are cut up. They would save little more, and one false proof would spoil more work.
 const MAX_BATCH: usize = 128;
@@ -61,8 +62,40 @@ impl Verifier {
     /// Runs on the calling thread. Whatever the batch holds, a verdict is wrong only if an invalid proof
     /// passes one of the at most 31 tests that it is in. The chance of that is below `2^-129` in all.
     pub fn verify_batch<I: AsRef<[Scalar]>>(&self, batch: &[(&ProofBytes, I)]) -> Vec<Verdict> {
-        let decoded: Vec<_> =
-            batch.iter().map(|(proof, inputs)| self.decode(proof, inputs.as_ref())).collect();
+        let decode = |(proof, _): &(&ProofBytes, I)| Ok((Proof::on_curves(proof)?, None));
+        let decoded: Vec<_> = batch.iter().map(decode).collect();
+        self.verify_decoded(&decoded, batch.iter().map(|(_, inputs)| inputs.as_ref()))
+    }
+
+    /// The same for proofs with committed inputs.
+    ///
+    /// # Panics
+    ///
+    /// If the key has too few rows for any.
+    pub fn verify_showings(&self, batch: &[Shown]) -> Vec<Verdict> {
+        assert!(self.equation.inputs >= COMMITTED_ROWS, "the key has the rows of a commitment");
+        let decode = |&Shown { bytes, challenge, .. }: &Shown| {
+            let Showing { proof, announcement, commitment } = Showing::on_curves(bytes)?;
+            Ok((proof, Some(Opening { announcement, commitment, challenge })))
+        };
+        let decoded: Vec<_> = batch.iter().map(decode).collect();
+        self.verify_decoded(&decoded, batch.iter().map(|shown| &shown.inputs[..]))
+    }
+
+    fn verify_decoded<'a>(
+        &self,
+        decoded: &'a [Result<(Proof, Option<Opening>), PointError>],
+        inputs: impl Iterator<Item = &'a [Scalar]>,
+    ) -> Vec<Verdict> {
+        let candidate = |(decoded, inputs): (&'a Result<(_, Option<_>), PointError>, &'a [Scalar])| {
+            let (expected, found) = (self.equation.inputs, inputs.len());
+            if found != expected {
+                return Err(Rejection::InputCount { expected, found });
+            }
+            let (proof, opening) = decoded.as_ref().map_err(|cause| *cause)?;
+            Ok(Candidate { proof: *proof, inputs, opening: opening.as_ref() })
+        };
+        let decoded: Vec<_> = decoded.iter().zip(inputs).map(candidate).collect();
         let candidates: Vec<_> = decoded.iter().flatten().copied().collect();
         let mut judged = candidates.chunks(MAX_BATCH).flat_map(|candidates| {
             let verdicts = self.judge(candidates);
@@ -71,18 +104,6 @@ impl Verifier {
         });
         let mut verdict = |_| judged.next().expect("one verdict for each candidate");
         decoded.into_iter().map(|decoded| decoded.and_then(&mut verdict)).collect()
-    }
-
-    fn decode<'a>(
-        &self,
-        proof: &ProofBytes,
-        inputs: &'a [Scalar],
-    ) -> Result<Candidate<'a>, Rejection> {
-        let (expected, found) = (self.equation.inputs, inputs.len());
-        if found != expected {
-            return Err(Rejection::InputCount { expected, found });
-        }
-        Ok(Candidate { proof: Proof::on_curves(proof)?, inputs })
     }
 
     fn judge(&self, candidates: &[Candidate]) -> Vec<Verdict> {

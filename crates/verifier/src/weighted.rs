@@ -6,9 +6,10 @@
 
 use std::ops::AddAssign;
 
-use blstrs::{G1Affine, G2Affine};
+use blstrs::{G1Affine, G1Projective, G2Affine, Scalar};
+use group::Group;
 use quietmeter_curve::scalar::SimdScalars;
-use quietmeter_curve::{MillerValue, Randomizer};
+use quietmeter_curve::{Engine, MillerValue, Randomizer};
 
 use crate::equation::{Candidate, Equation, OUTSIDE_SUBGROUP, WeightedSum};
 use crate::{Rejection, Verdict, search};
@@ -49,12 +50,16 @@ impl<'a> Weighted<'a> {
             .flat_map(|(Candidate { proof, .. }, weight)| [(&proof.a, weight), (&proof.c, weight)])
             .collect();
         let scaled = equation.engine.check_and_scale(&points);
+        let weights: Vec<_> = weights.iter().map(Randomizer::to_scalar).collect();
+        let opened = weigh_openings(equation.engine, candidates, &weights);
         let member = |(position, &[a, c]): (usize, &[Option<G1Affine>; 2])| {
-            let Candidate { proof, inputs } = candidates[position];
-            let weight = weights[position].to_scalar();
-            let inputs = inputs.iter().map(|input| weight.times(*input)).collect();
-            let sum = WeightedSum { weight, inputs, c: c?.into() };
-            Some(Member { position, pair: (a?, proof.b), sum })
+            let (candidate, weight) = (candidates[position], weights[position]);
+            let (own_weight, committed) = opened[position]?;
+            let (public, responses) = candidate.inputs.split_at(candidate.public());
+            let responses = responses.iter().map(|response| own_weight.times(*response));
+            let inputs = public.iter().map(|input| weight.times(*input)).chain(responses).collect();
+            let sum = WeightedSum { weight, inputs, c: c?.into(), committed };
+            Some(Member { position, pair: (a?, candidate.proof.b), sum })
         };
         let members = scaled.as_chunks().0.iter().enumerate().filter_map(member).collect();
         Self { equation, members, candidates: candidates.len() }
@@ -102,4 +107,34 @@ impl<'a> Weighted<'a> {
         }
         verdicts
     }
+}
+
+/// For each candidate, a weight `v` of its opening's own, and `w S - v (T + c S)`. With the responses'
+/// rows times `v`, that adds `S` to the equation of weight `w`, and the opening's error beside it.
+/// `None` if `S` or `T` is outside G1.
+fn weigh_openings(
+    engine: Engine,
+    candidates: &[Candidate],
+    weights: &[Scalar],
+) -> Vec<Option<(Scalar, G1Projective)>> {
+    let mut weighed = vec![Some((Scalar::from(0), G1Projective::identity())); candidates.len()];
+    let mut rng = rand::rng();
+    let openings: Vec<_> = (candidates.iter().enumerate())
+        .filter_map(|(position, it)| Some((position, it.opening?, Randomizer::random(&mut rng))))
+        .collect();
+    if openings.is_empty() {
+        return weighed;
+    }
+    let announcements = Vec::from_iter(openings.iter().map(|(_, it, own)| (&it.announcement, own)));
+    let own_weights = Vec::from_iter(openings.iter().map(|(.., own)| own.to_scalar()));
+    let commitments: Vec<_> = (openings.iter().zip(&own_weights))
+        .map(|((position, it, _), own)| (it.commitment, weights[*position] - own * it.challenge))
+        .collect();
+    let are_in_group = engine.in_g1(&Vec::from_iter(commitments.iter().map(|it| it.0)));
+    let (announced, committed) = (engine.check_and_scale(&announcements), engine.vartime_scale(&commitments));
+    for (i, (position, ..)) in openings.iter().enumerate() {
+        let sum = |announced: G1Affine| (own_weights[i], G1Projective::from(committed[i]) - announced);
+        weighed[*position] = announced[i].filter(|_| are_in_group[i]).map(sum);
+    }
+    weighed
 }

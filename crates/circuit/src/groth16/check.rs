@@ -12,8 +12,10 @@ use quietmeter_curve::{Base, Engine, FixedBases};
 use quietmeter_verifier::VerifyingKey;
 use rayon::prelude::*;
 
-use super::{KeyError, ProvingKey, domain};
+use super::key::shape;
+use super::{KeyError, Points, ProvingKey, Shape};
 use crate::statement::{DIGEST, Kind, PUBLIC_VARIABLES, Statement};
+use crate::system::Recorder;
 
 impl ProvingKey {
     /// Pass the two keys of one generation. Once is enough for the same bytes.
@@ -40,24 +42,50 @@ impl ProvingKey {
         verifying_key: &VerifyingKey,
         refund_key: &RefundPublicKey,
     ) -> Result<(), KeyError> {
-        let VerifyingKey { alpha, beta, delta, rows, .. } = verifying_key;
-        if (alpha, beta, delta) != (&self.alpha_g1, &self.beta_g2, &self.delta_g2)
-            || rows.len() != PUBLIC_VARIABLES
+        if verifying_key.rows.len() != PUBLIC_VARIABLES
             || (kind, *refund_key) != (self.kind, self.refund_key)
         {
             return Err(KeyError::OtherDeployment);
         }
+        let Self { points, beta_g1, delta_g1, digest, .. } = self;
+        points.check(verifying_key, &Statement::new(kind, refund_key).record(), shape(kind))?;
+        let consistent = same_in_both_groups(*beta_g1, points.beta_g2)
+            && same_in_both_groups(*delta_g1, points.delta_g2);
+        require(consistent, "trapdoor points")?;
+
+        let weights = random_weights(kind.variables());
+        let (offered, b) = (sum(digest, &weights), sum(&points.b, &weights));
+        require(pair(offered, points.delta_g2) == pair(points.a[DIGEST], b), "digest points")?;
+        points.check_groups(verifying_key, digest.iter().chain([beta_g1, delta_g1]))
+    }
+}
+
+impl Points {
+    /// All but [`Self::check_groups`]. `recorded` is this release's own copy of the statement.
+    pub fn check(
+        &self,
+        verifying_key: &VerifyingKey,
+        recorded: &Recorder,
+        shape: Shape,
+    ) -> Result<(), KeyError> {
+        let VerifyingKey { alpha, beta, delta, .. } = verifying_key;
+        if (alpha, beta, delta) != (&self.alpha_g1, &self.beta_g2, &self.delta_g2) {
+            return Err(KeyError::OtherDeployment);
+        }
         self.check_trapdoor(verifying_key)?;
         self.check_powers()?;
-        self.check_variables(verifying_key)?;
-        self.check_groups(verifying_key)
+        self.check_variables(verifying_key, recorded, shape)
     }
 
     /// Pairings do not see a point's part of small order, but it would carry a variable's low bits
-    /// into every proof.
-    fn check_groups(&self, verifying_key: &VerifyingKey) -> Result<(), KeyError> {
-        let sound = all_in_group(self.g1_points().chain(&verifying_key.rows), Engine::in_g1)
-            && all_in_group(self.g2_points().chain([&verifying_key.gamma]), Engine::in_g2);
+    /// into every proof. `more` are the key's other points.
+    pub fn check_groups<'a>(
+        &'a self,
+        verifying_key: &'a VerifyingKey,
+        more: impl IntoIterator<Item = &'a G1Affine>,
+    ) -> Result<(), KeyError> {
+        let sound = all_in_group(self.in_g1().chain(&verifying_key.rows).chain(more), Engine::in_g1)
+            && all_in_group(self.in_g2().chain([&verifying_key.gamma]), Engine::in_g2);
         if sound { Ok(()) } else { Err(KeyError::Point) }
     }
 
@@ -67,14 +95,12 @@ impl ProvingKey {
             [self.beta_g2, verifying_key.gamma, self.delta_g2, self.tau_g2, self.vanishing_g2];
         let any_zero = bool::from(self.alpha_g1.is_identity())
             || in_g2.iter().any(|point| point.is_identity().into());
-        let consistent = same_in_both_groups(self.beta_g1, self.beta_g2)
-            && same_in_both_groups(self.delta_g1, self.delta_g2);
-        require(!any_zero && consistent, "trapdoor points")
+        require(!any_zero, "trapdoor points")
     }
 
     fn check_powers(&self) -> Result<(), KeyError> {
         let one = G2Affine::generator();
-        let weights = random_weights(domain::SIZE - 1);
+        let weights = random_weights(self.quotient.len());
         let (highest, lower) = self.powers.split_last().expect("the domain is not empty");
         let lower = sum(lower, &weights);
         let higher = sum(&self.powers[1..], &weights);
@@ -90,28 +116,24 @@ impl ProvingKey {
     }
 
     /// Gives every variable a random value, and computes the three sides at `tau` twice: from the
-    /// key's points, and from the powers of `tau` and this release's own copy of the statement.
-    fn check_variables(&self, verifying_key: &VerifyingKey) -> Result<(), KeyError> {
-        let weights = random_weights(self.kind.variables());
-        let constraints = Statement::new(self.kind, &self.refund_key).record().constraints;
+    /// key's points, and from the powers of `tau` and the statement.
+    fn check_variables(&self, verifying_key: &VerifyingKey, recorded: &Recorder, shape: Shape) -> Result<(), KeyError> {
+        let weights = random_weights(shape.variables);
         let [u, v, w]: [G1Projective; 3] = std::array::from_fn(|side| {
-            let rows = constraints.par_iter().map(|(_, sums)| sums[side].evaluate(&weights));
-            sum(&self.powers, &domain::interpolate(&rows.collect::<Vec<_>>()))
+            let rows = recorded.constraints.par_iter().map(|(_, sums)| sums[side].evaluate(&weights));
+            sum(&self.powers, &shape.domain.interpolate(&rows.collect::<Vec<_>>()))
         });
 
         require(sum(&self.a, &weights) == u, "A points")?;
         let b = sum(&self.b, &weights);
         require(same_in_both_groups(v, b), "B points")?;
 
-        let (public, private) = weights.split_at(PUBLIC_VARIABLES);
-        let offered = pair(sum(&verifying_key.rows, public), verifying_key.gamma)
+        let (public, private) = weights.split_at(shape.rows);
+        let offered = pair(sum(&verifying_key.rows[..shape.rows], public), verifying_key.gamma)
             + pair(sum(&self.c, private), self.delta_g2);
         let expected =
             pair(u, self.beta_g2) + pair(self.alpha_g1, b) + pair(w, G2Affine::generator());
-        require(offered == expected, "C points and input rows")?;
-
-        let digest = sum(&self.digest, &weights);
-        require(pair(digest, self.delta_g2) == pair(self.a[DIGEST], b), "digest points")
+        require(offered == expected, "C points and input rows")
     }
 }
 
@@ -128,7 +150,7 @@ fn all_in_group<'a, G: Base>(
     points.par_chunks(256).all(|points| !in_group(Engine::detect(), points).contains(&false))
 }
 
-fn require(holds: bool, part: &'static str) -> Result<(), KeyError> {
+pub fn require(holds: bool, part: &'static str) -> Result<(), KeyError> {
     if holds { Ok(()) } else { Err(KeyError::Malformed(part)) }
 }
 
@@ -136,7 +158,7 @@ fn random_weights(count: usize) -> Vec<Scalar> {
     (0..count).into_par_iter().map(|_| random_scalar()).collect()
 }
 
-fn pair(g1: impl Into<G1Affine>, g2: impl Into<G2Affine>) -> blstrs::Gt {
+pub fn pair(g1: impl Into<G1Affine>, g2: impl Into<G2Affine>) -> blstrs::Gt {
     let (g1, g2) = (g1.into(), g2.into());
     if (g1.is_identity() | g2.is_identity()).into() { Group::identity() } else { pairing(&g1, &g2) }
 }

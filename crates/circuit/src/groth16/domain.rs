@@ -1,96 +1,109 @@
 //! The points at which constraints are evaluated, and Fourier transforms over them.
 //!
-//! There are 3 * 2^12 of them. The next power of two would make the quotient, which is the largest
-//! sum in a proof, a third longer.
+//! Their number is three times a power of two. The next power of two would make the quotient, which
+//! is the largest sum in a proof, a third longer.
 
 use std::iter::successors;
-use std::sync::LazyLock;
+use std::sync::OnceLock;
 
 use blstrs::Scalar;
 use ff::{BatchInvert, Field, PrimeField};
 use quietmeter_curve::scalar::SimdScalars;
 use rayon::prelude::*;
 
-const TWOS: u32 = 12;
-pub const SIZE: usize = 3 << TWOS;
+/// For the statements that check no signature.
+pub static SMALL: Domain = Domain(11);
+pub static LARGE: Domain = Domain(12);
 
 /// Below this many values, handing half of a transform to another thread costs more than it saves.
 const PARALLEL_SIZE: usize = 1024;
 
-/// The field's generator, raised to (modulus - 1) / `SIZE`, and all its powers.
-static POINTS: LazyLock<Vec<Scalar>> = LazyLock::new(|| {
-    let exponent =
-        (-Scalar::from(SIZE as u64).invert().expect("the size is not zero")).to_bytes_le();
-    let limbs: Vec<_> =
-        exponent.as_chunks().0.iter().map(|limb| u64::from_le_bytes(*limb)).collect();
-    powers(Scalar::MULTIPLICATIVE_GENERATOR.pow_vartime(limbs)).take(SIZE).collect()
-});
+/// How many times two divides its size.
+pub struct Domain(usize);
 
 pub fn powers(base: Scalar) -> impl Iterator<Item = Scalar> {
     successors(Some(Scalar::ONE), move |power| Some(power * base))
 }
 
-pub fn vanishing(at: Scalar) -> Scalar {
-    at.pow_vartime([SIZE as u64]) - Scalar::ONE
+impl Domain {
+pub const fn size(&self) -> usize {
+    3 << self.0
+}
+
+/// The field's generator, raised to (modulus - 1) / size, and all its powers.
+fn points(&self) -> &'static [Scalar] {
+    static POINTS: [OnceLock<Vec<Scalar>>; 2] = [const { OnceLock::new() }; 2];
+    POINTS[self.0 - SMALL.0].get_or_init(|| {
+        let exponent = (-self.size_inverse()).to_bytes_le();
+        let limbs: Vec<_> =
+            exponent.as_chunks().0.iter().map(|limb| u64::from_le_bytes(*limb)).collect();
+        powers(Scalar::MULTIPLICATIVE_GENERATOR.pow_vartime(limbs)).take(self.size()).collect()
+    })
+}
+
+pub fn vanishing(&self, at: Scalar) -> Scalar {
+    at.pow_vartime([self.size() as u64]) - Scalar::ONE
 }
 
 /// For each point, the value at `at` of the polynomial that is 1 there and 0 at the others.
-pub fn lagrange(at: Scalar) -> Vec<Scalar> {
-    let mut values: Vec<_> = POINTS.iter().map(|point| at - point).collect();
+pub fn lagrange(&self, at: Scalar) -> Vec<Scalar> {
+    let mut values: Vec<_> = self.points().iter().map(|point| at - point).collect();
     values.iter_mut().batch_invert();
-    let scale = vanishing(at) * size_inverse();
-    values.iter_mut().zip(POINTS.iter()).for_each(|(value, point)| *value *= point * scale);
+    let scale = self.vanishing(at) * self.size_inverse();
+    values.iter_mut().zip(self.points().iter()).for_each(|(value, point)| *value *= point * scale);
     values
 }
 
 /// The coefficients of the polynomial with these values at the first points, and 0 at the rest.
-pub fn interpolate(values: &[Scalar]) -> Vec<Scalar> {
-    interpolate_scaled(values, Scalar::ONE, Scalar::ONE)
+pub fn interpolate(&self, values: &[Scalar]) -> Vec<Scalar> {
+    self.interpolate_scaled(values, Scalar::ONE, Scalar::ONE)
 }
 
 /// The coefficients of `(a * b - c) / Z`, from the sides of constraints that all hold.
-pub fn quotient([a, b, c]: &[Vec<Scalar>; 3]) -> Vec<Scalar> {
-    // On the shifted points `X^SIZE` is a constant, `k`. With `ab = c + h * Z`, the product's values
+pub fn quotient(&self, [a, b, c]: &[Vec<Scalar>; 3]) -> Vec<Scalar> {
+    // On the shifted points `X^size` is a constant, `k`. With `ab = c + h * Z`, the product's values
     // there are those of `c + h * (k - 1)`, whose degree is low enough to interpolate.
     let shift = Scalar::MULTIPLICATIVE_GENERATOR;
-    let scale = vanishing(shift).invert().expect("the shift is not in the domain");
-    let shifted = |side| evaluate(&interpolate_scaled(side, Scalar::ONE, shift));
+    let scale = self.vanishing(shift).invert().expect("the shift is not in the domain");
+    let shifted = |side| self.evaluate(&self.interpolate_scaled(side, Scalar::ONE, shift));
     let ((a, b), c) = rayon::join(
         || rayon::join(|| shifted(a), || shifted(b)),
-        || interpolate_scaled(c, scale, Scalar::ONE),
+        || self.interpolate_scaled(c, scale, Scalar::ONE),
     );
     let product: Vec<_> = a.par_iter().zip(b).map(|(a, b)| a * b).collect();
-    let mut quotient = interpolate_scaled(&product, scale, shift.invert().expect("it is not zero"));
+    let mut quotient = self.interpolate_scaled(&product, scale, shift.invert().expect("it is not zero"));
     quotient.iter_mut().zip(c).for_each(|(coefficient, c)| *coefficient -= c);
-    quotient.truncate(SIZE - 1);
+    quotient.truncate(self.size() - 1);
     quotient
 }
 
-fn size_inverse() -> Scalar {
-    Scalar::from(SIZE as u64).invert().expect("the size is not zero")
+fn size_inverse(&self) -> Scalar {
+    Scalar::from(self.size() as u64).invert().expect("the size is not zero")
 }
 
 /// The coefficients of `scale * p(shift * X)`, where `p` interpolates `values`.
-fn interpolate_scaled(values: &[Scalar], scale: Scalar, shift: Scalar) -> Vec<Scalar> {
-    let mut coefficients = evaluate(values);
+fn interpolate_scaled(&self, values: &[Scalar], scale: Scalar, shift: Scalar) -> Vec<Scalar> {
+    let mut coefficients = self.evaluate(values);
     coefficients[1..].reverse();
-    let mut factor = scale * size_inverse();
+    let mut factor = scale * self.size_inverse();
     for coefficient in &mut coefficients {
         (*coefficient, factor) = (coefficient.times(factor), factor.times(shift));
     }
     coefficients
 }
 
-fn evaluate(coefficients: &[Scalar]) -> Vec<Scalar> {
-    assert!(coefficients.len() <= SIZE, "the statement fits the domain");
-    let mut values = vec![Scalar::ZERO; SIZE];
-    transform(coefficients, 0, &mut values, &POINTS);
+fn evaluate(&self, coefficients: &[Scalar]) -> Vec<Scalar> {
+    assert!(coefficients.len() <= self.size(), "the statement fits the domain");
+    let mut values = vec![Scalar::ZERO; self.size()];
+    transform(coefficients, 0, &mut values, self.points());
     values
+}
+
 }
 
 /// Evaluates the polynomial of every `stride`th coefficient from `first`, at every `stride`th point.
 fn transform(coefficients: &[Scalar], first: usize, values: &mut [Scalar], points: &[Scalar]) {
-    let stride = SIZE / values.len();
+    let stride = points.len() / values.len();
     if let [v0, v1, v2] = values {
         let coefficient = |k| coefficients.get(first + k * stride).copied().unwrap_or_default();
         let (c0, c1, c2) = (coefficient(0), coefficient(1), coefficient(2));
@@ -125,21 +138,26 @@ mod tests {
 
     #[test]
     fn the_points_are_distinct_roots_of_the_vanishing_polynomial() {
-        assert_eq!(vanishing(POINTS[1]), Scalar::ZERO);
-        assert!(POINTS[1..].iter().all(|point| *point != Scalar::ONE));
+        for domain in [&SMALL, &LARGE] {
+            assert_eq!(domain.vanishing(domain.points()[1]), Scalar::ZERO);
+            assert!(domain.points()[1..].iter().all(|point| *point != Scalar::ONE));
+        }
     }
 
     #[test]
     fn the_quotient_divides_exactly() {
-        let random = || (0..SIZE - 5).map(|_| random_scalar()).collect::<Vec<_>>();
-        let (a, b) = (random(), random());
-        let c = a.iter().zip(&b).map(|(a, b)| a * b).collect();
-        let sides = [a, b, c];
+        for domain in [&SMALL, &LARGE] {
+            let random = || (0..domain.size() - 5).map(|_| random_scalar()).collect::<Vec<_>>();
+            let (a, b) = (random(), random());
+            let c = a.iter().zip(&b).map(|(a, b)| a * b).collect();
+            let sides = [a, b, c];
 
-        let at = random_scalar();
-        let (basis, powers) = (lagrange(at), powers(at).take(SIZE).collect::<Vec<_>>());
-        let [a, b, c] = sides.each_ref().map(|side| Scalar::dot(side, &basis));
-        assert_eq!(Scalar::dot(&interpolate(&sides[0]), &powers), a);
-        assert_eq!(Scalar::dot(&quotient(&sides), &powers) * vanishing(at), a * b - c);
+            let at = random_scalar();
+            let (basis, powers) = (domain.lagrange(at), Vec::from_iter(powers(at).take(domain.size())));
+            let [a, b, c] = sides.each_ref().map(|side| Scalar::dot(side, &basis));
+            assert_eq!(Scalar::dot(&domain.interpolate(&sides[0]), &powers), a);
+            let quotient = Scalar::dot(&domain.quotient(&sides), &powers);
+            assert_eq!(quotient * domain.vanishing(at), a * b - c);
+        }
     }
 }

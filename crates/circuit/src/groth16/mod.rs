@@ -1,13 +1,14 @@
-//! Groth16 for the two statements: setup, the proving key and its check, and the prover.
+//! Groth16: setup, the proving key and its check, and the prover of the first scheme's two statements.
 //!
 //! `u_j`, `v_j` and `w_j` are the polynomials of variable `j` on the three sides of the constraints,
 //! and `Z` is the polynomial that vanishes on the [`domain`].
 
-mod check;
-mod domain;
+pub mod check;
+pub mod domain;
 mod key;
+mod points;
 mod prover;
-mod setup;
+pub mod setup;
 #[cfg(test)]
 mod subverted;
 mod sums;
@@ -15,5 +16,6 @@ mod sums;
 mod tests;
 
 pub use self::key::{KeyError, ProvingKey};
+pub use self::points::{Points, Reader, Shape};
 pub use self::prover::{Prepared, Prover};
 pub use self::setup::{Trapdoor, setup, setup_bridge};

@@ -71,13 +71,13 @@ impl Prover {
             statement: Statement::new(key.kind, &key.refund_key),
             kind: key.kind,
             refund_key: key.refund_key,
-            alpha: key.alpha_g1,
-            beta: key.beta_g2,
-            delta: key.delta_g2,
-            a_per_digest: key.a[DIGEST],
-            a: in_g1(&key.a),
-            b: RunningSum::new(FixedBases::new(engine, &key.b)),
-            c: in_g1(&[key.c, key.quotient].concat()),
+            alpha: key.points.alpha_g1,
+            beta: key.points.beta_g2,
+            delta: key.points.delta_g2,
+            a_per_digest: key.points.a[DIGEST],
+            a: in_g1(&key.points.a),
+            b: RunningSum::new(FixedBases::new(engine, &key.points.b)),
+            c: in_g1(&[key.points.c, key.points.quotient].concat()),
             c_per_digest: in_g1(&key.digest),
             precomputing: Mutex::new(()),
         }
@@ -141,7 +141,7 @@ impl Prover {
         if let Some(group) = evaluated.violated.first() {
             return Err(ProveError::Unsatisfied(group.to_string()));
         }
-        let quotient = domain::quotient(&evaluated.sides).into();
+        let quotient = domain::LARGE.quotient(&evaluated.sides).into();
         let path = (witness.path.leaf().commitment, witness.path.root());
         Ok((claim, Solution { path, variables: take(&mut evaluated.variables).into(), quotient }))
     }

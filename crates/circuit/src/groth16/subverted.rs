@@ -61,7 +61,7 @@ fn an_honest_key_passes() {
 #[test]
 fn a_key_that_shows_who_receives_transfers_is_refused() {
     let mut key = KEYS.0.clone();
-    nudge(&mut key.c[transfer_flag() - PUBLIC_VARIABLES]);
+    nudge(&mut key.points.c[transfer_flag() - PUBLIC_VARIABLES]);
     let refusal = key.check(&KEYS.1, REFUND_KEY.public_key());
     assert_eq!(refusal, Err(KeyError::Malformed("C points and input rows")));
 
@@ -74,10 +74,10 @@ fn a_key_that_shows_who_receives_transfers_is_refused() {
 #[test]
 fn a_point_with_a_part_outside_its_group_is_refused() {
     // No pairing sees this change, so only the subgroup check can.
-    let marked = check(|key, _| key.c[100] = (outside::<G1Affine>() + key.c[100]).into());
+    let marked = check(|key, _| key.points.c[100] = (outside::<G1Affine>() + key.points.c[100]).into());
     assert_eq!(marked, Err(KeyError::Point));
     let flag = transfer_flag();
-    assert!(check(|key, _| key.b[flag] = (outside::<G2Affine>() + key.b[flag]).into()).is_err());
+    assert!(check(|key, _| key.points.b[flag] = (outside::<G2Affine>() + key.points.b[flag]).into()).is_err());
 }
 
 #[test]
@@ -86,22 +86,22 @@ fn one_wrong_point_in_any_part_of_the_key_is_refused() {
     let cases: [(&str, Alter); 15] = [
         ("trapdoor points", |key, _| nudge(&mut key.beta_g1)),
         ("trapdoor points", |key, _| nudge(&mut key.delta_g1)),
-        ("powers of tau", |key, _| nudge(&mut key.tau_g2)),
-        ("powers of tau", |key, _| nudge(key.powers.last_mut().unwrap())),
-        ("vanishing polynomial", |key, _| nudge(&mut key.vanishing_g2)),
-        ("quotient points", |key, _| nudge(&mut key.quotient[0])),
-        ("quotient points", |key, _| nudge(key.quotient.last_mut().unwrap())),
-        ("A points", |key, _| nudge(&mut key.a[PUBLIC_VARIABLES])),
+        ("powers of tau", |key, _| nudge(&mut key.points.tau_g2)),
+        ("powers of tau", |key, _| nudge(key.points.powers.last_mut().unwrap())),
+        ("vanishing polynomial", |key, _| nudge(&mut key.points.vanishing_g2)),
+        ("quotient points", |key, _| nudge(&mut key.points.quotient[0])),
+        ("quotient points", |key, _| nudge(key.points.quotient.last_mut().unwrap())),
+        ("A points", |key, _| nudge(&mut key.points.a[PUBLIC_VARIABLES])),
         // These two errors would cancel if the weights were equal.
-        ("A points", |key, _| key.a.swap(20, 21)),
+        ("A points", |key, _| key.points.a.swap(20, 21)),
         // The digest's entry is the identity in an honest key.
-        ("B points", |key, _| nudge(&mut key.b[PUBLIC_VARIABLES - 1])),
-        ("C points and input rows", |key, _| nudge(key.c.last_mut().unwrap())),
+        ("B points", |key, _| nudge(&mut key.points.b[PUBLIC_VARIABLES - 1])),
+        ("C points and input rows", |key, _| nudge(key.points.c.last_mut().unwrap())),
         ("C points and input rows", |_, verifying| nudge(&mut verifying.rows[4])),
         ("C points and input rows", |_, verifying| nudge(&mut verifying.gamma)),
         ("C points and input rows", |key, verifying| {
-            nudge(&mut key.alpha_g1);
-            verifying.alpha = key.alpha_g1;
+            nudge(&mut key.points.alpha_g1);
+            verifying.alpha = key.points.alpha_g1;
         }),
         ("digest points", |key, _| nudge(&mut key.digest[PUBLIC_VARIABLES])),
     ];
@@ -114,8 +114,8 @@ fn one_wrong_point_in_any_part_of_the_key_is_refused() {
 fn a_key_whose_delta_would_hide_nothing_is_refused() {
     let refusal = check(|key, verifying| {
         key.delta_g1 = G1Projective::identity().into();
-        key.delta_g2 = G2Projective::identity().into();
-        verifying.delta = key.delta_g2;
+        key.points.delta_g2 = G2Projective::identity().into();
+        verifying.delta = key.points.delta_g2;
     });
     assert_eq!(refusal, Err(KeyError::Malformed("trapdoor points")));
 }
@@ -137,7 +137,7 @@ fn a_bridges_key_is_checked_like_a_spends_and_never_taken_for_one() {
     assert_eq!(key.check(verifying, previous), Err(KeyError::OtherDeployment));
     assert_eq!(KEYS.0.check_bridge(&KEYS.1, previous), Err(KeyError::OtherDeployment));
     let mut altered = key.clone();
-    nudge(&mut altered.c[100]);
+    nudge(&mut altered.points.c[100]);
     let refusal = altered.check_bridge(verifying, previous);
     assert_eq!(refusal, Err(KeyError::Malformed("C points and input rows")));
 }

@@ -31,7 +31,7 @@ fn the_statement_has_the_size_that_keys_assume() {
     for kind in [Kind::Spend, Kind::Bridge] {
         let recorded = Statement::new(kind, REFUND_KEY.public_key()).record();
         assert_eq!(recorded.variables, kind.variables());
-        assert!(recorded.constraints.len() <= domain::SIZE);
+        assert!(recorded.constraints.len() <= domain::LARGE.size());
     }
 }
 

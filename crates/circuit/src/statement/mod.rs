@@ -56,10 +56,10 @@ pub struct Statement {
 }
 
 /// The contents of a refund ticket. They mean nothing unless the ticket was required.
-struct Opened<W> {
+pub struct Opened<W> {
     left: W,
-    sent: W,
-    to: W,
+    pub sent: W,
+    pub to: W,
     refund: W,
     epoch: W,
 }
@@ -141,7 +141,7 @@ impl Statement {
     }
 
     /// If `required` is 1, shows that the gateway signed these contents for `ticket` of `secret`.
-    fn open<S: System>(
+    pub fn open<S: System>(
         &self,
         cs: &mut S,
         rule: &'static str,
@@ -181,10 +181,7 @@ impl Statement {
 
 /// Gives each public variable a constraint of its own, `x * 0 = 0`. That makes their polynomials
 /// independent, so that a proof cannot be moved to other inputs. Nothing else binds the digest.
-fn public_inputs<S: System>(
-    cs: &mut S,
-    values: [Scalar; PUBLIC_INPUTS],
-) -> [S::Wire; PUBLIC_INPUTS] {
+pub fn public_inputs<S: System, const N: usize>(cs: &mut S, values: [Scalar; N]) -> [S::Wire; N] {
     cs.begin("C7", "public inputs");
     let inputs = values.map(|value| cs.variable(value));
     for input in [one()].iter().chain(&inputs) {
@@ -194,7 +191,7 @@ fn public_inputs<S: System>(
 }
 
 /// Variables that fit their widths, so that packing them has one reading.
-fn ranged<S: System>(cs: &mut S, values: [Scalar; 3], widths: [u32; 3]) -> [S::Wire; 3] {
+pub fn ranged<S: System>(cs: &mut S, values: [Scalar; 3], widths: [u32; 3]) -> [S::Wire; 3] {
     from_fn(|field| {
         let variable = cs.variable(values[field]);
         cs.bits(&variable, widths[field] as usize);
@@ -231,8 +228,30 @@ fn leaf_under<S: System>(
     cs.begin("C1", "leaf");
     let amount = cs.variable(values.amount);
     let commitment = hash::commitment(&mut cs.sbox(), secret.clone(), funds.clone());
-    let mut node = hash::leaf(&mut cs.sbox(), commitment, amount.clone());
+    in_tree(cs, root, [commitment, amount.clone()], values);
+    amount
+}
 
+/// Shows that a leaf under `root` has this commitment, and returns its amount.
+pub fn path_under<S: System>(
+    cs: &mut S,
+    root: &S::Wire,
+    commitment: S::Wire,
+    values: &DepositValues,
+) -> S::Wire {
+    cs.begin("C1", "leaf");
+    let amount = cs.variable(values.amount);
+    in_tree(cs, root, [commitment, amount.clone()], values);
+    amount
+}
+
+fn in_tree<S: System>(
+    cs: &mut S,
+    root: &S::Wire,
+    [commitment, amount]: [S::Wire; 2],
+    values: &DepositValues,
+) {
+    let mut node = hash::leaf(&mut cs.sbox(), commitment, amount);
     cs.begin("C1", "path");
     for family in values.families {
         let family = family.map(|member| cs.variable(member));
@@ -241,7 +260,6 @@ fn leaf_under<S: System>(
     }
     cs.begin("C1", "root");
     cs.equal(&node, root);
-    amount
 }
 
 /// C4: `credit` is the reserve and what the new state holds. Returns that state, packed.
