@@ -79,11 +79,15 @@ impl Witness {
             return Err(ProveError::ForeignDeposit);
         }
         let carried = match (ticket.previous(), &self.carried) {
-            (Some(previous), Some(refund)) => Some(OpenedRefund::new(secret, key, previous, refund)?),
+            (Some(previous), Some(refund)) => {
+                Some(OpenedRefund::new(secret, key, previous, refund)?)
+            }
             (None, None) => None,
             _ => return Err(ProveError::Carried),
         };
-        let transferred = self.transferred.map(|(source, refund)| OpenedRefund::new(secret, key, source, &refund));
+        let transferred = self
+            .transferred
+            .map(|(source, refund)| OpenedRefund::new(secret, key, source, &refund));
         let transferred = transferred.transpose()?;
         if transferred.as_ref().is_some_and(|opened| opened.state.to != Some(ticket)) {
             return Err(ProveError::MisaddressedTransfer);

@@ -73,9 +73,15 @@ pub fn stubbed_commitment<T: Linear>(sbox: &mut impl Sbox<T>, member_key: T, stu
 }
 
 /// [`stub`] if `is_stub` is 1, and [`commitment`] if it is 0. A circuit pays for one of them.
-pub fn commitment_or_stub<T: Linear>(sbox: &mut impl Sbox<T>, is_stub: T, secret: T, ticket: T) -> T {
+pub fn commitment_or_stub<T: Linear>(
+    sbox: &mut impl Sbox<T>,
+    is_stub: T,
+    secret: T,
+    ticket: T,
+) -> T {
     let step = Scalar::from(Tag::Stub as u64 - Tag::Commitment as u64);
-    let [_, hash, _] = WIDTH_3.permute(sbox, [Tag::Commitment.word::<T>() + is_stub * step, secret, ticket]);
+    let [_, hash, _] =
+        WIDTH_3.permute(sbox, [Tag::Commitment.word::<T>() + is_stub * step, secret, ticket]);
     hash
 }
 

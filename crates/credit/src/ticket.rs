@@ -86,7 +86,8 @@ impl TicketId {
     /// Any bytes are a ticket's number.
     pub fn from_bytes(bytes: [u8; Self::BYTES]) -> Self {
         let number = bytes.iter().rfold(0, |number, byte| number << 8 | u128::from(*byte));
-        let first = Self::first((number >> (u32::BITS + LANE_BITS)) as u32, (number >> u32::BITS) as u64);
+        let first =
+            Self::first((number >> (u32::BITS + LANE_BITS)) as u32, (number >> u32::BITS) as u64);
         Self { index: number as u32, ..first }
     }
 

@@ -2,24 +2,20 @@
 
 use std::sync::Arc;
 
-use quietmeter_circuit::{Prover, ProvingKey};
+use quietmeter_circuit::{Prover, ProvingKey, Trapdoor, setup, setup_bridge};
 use quietmeter_credit::{PUBLIC_INPUTS, RefundKey, RefundPublicKey, public_inputs};
 use quietmeter_protocol::{
     DecodeError, DeploymentId, Element, Proof, Record, RefundTicket, Salt, Scheme, Setup, Statement,
 };
 use quietmeter_verifier::{Verifier, VerifyingKey};
 
-use crate::keys::System;
+use crate::keys::{System, malformed};
 use crate::{
-    Check, Checker, Issue, KeyError, Prepared, Prove, ProveError, Proved, PublicKeys, SecretKeys,
-    Subject, Tables, Verify, Witness,
+    Check, Checker, Issue, KeyError, Prepared, Prove, ProveError, Proved, PublicKeys, Recipe,
+    SecretKeys, Subject, Tables, Verify, Witness,
 };
 
 pub(crate) struct Groth16;
-
-fn malformed(cause: impl ToString) -> KeyError {
-    KeyError::Malformed(cause.to_string())
-}
 
 fn verifying_key(setup: &Setup) -> Result<VerifyingKey, KeyError> {
     let key = VerifyingKey::from_bytes(&setup.verifying_key).map_err(malformed)?;
@@ -30,6 +26,26 @@ fn verifying_key(setup: &Setup) -> Result<VerifyingKey, KeyError> {
 impl System for Groth16 {
     fn refund_key(&self, seed: &[u8; 32]) -> [u8; 32] {
         RefundKey::from_seed(seed).public()
+    }
+
+    fn set_up(&self, _: &Recipe, seed: &[u8; 32], trapdoor: &Trapdoor) -> (Vec<u8>, Vec<u8>) {
+        let (proving, verifying) = setup(trapdoor, RefundKey::from_seed(seed).public_key());
+        (proving.to_bytes(), verifying.to_bytes())
+    }
+
+    fn set_up_bridge(
+        &self,
+        trapdoor: &Trapdoor,
+        previous: (Scheme, [u8; 32]),
+    ) -> Result<(Vec<u8>, Vec<u8>), KeyError> {
+        let (Scheme::Groth16, key) = previous else { return Err(KeyError::OtherScheme) };
+        let previous = RefundPublicKey::from_bytes(&key).map_err(malformed)?;
+        let (proving, verifying) = setup_bridge(trapdoor, &previous);
+        Ok((proving.to_bytes(), verifying.to_bytes()))
+    }
+
+    fn check_seed(&self, _: &SecretKeys) -> Result<(), KeyError> {
+        Ok(())
     }
 
     fn issuer(&self, keys: &SecretKeys) -> Box<dyn Issue> {
@@ -43,8 +59,8 @@ impl System for Groth16 {
         Ok(Arc::new(RefundPublicKey::from_bytes(&keys.refund_key).map_err(malformed)?))
     }
 
-    fn check_setup(&self, setup: &Setup) -> Result<(), KeyError> {
-        verifying_key(setup).map(drop)
+    fn check_setup(&self, keys: &PublicKeys, statement: Statement) -> Result<(), KeyError> {
+        verifying_key(keys.setup(statement)?).map(drop)
     }
 
     fn verifier(
@@ -53,15 +69,11 @@ impl System for Groth16 {
         statement: Statement,
         tables: Tables,
     ) -> Result<Arc<dyn Verify>, KeyError> {
-        let key = verifying_key(keys.public.setup(statement)?)?;
-        Ok(Arc::new(match tables {
-            Tables::Full => Verifier::new(&key),
-            Tables::Lean => Verifier::lean(&key),
-        }))
+        Ok(Arc::new(tables.verifier(&verifying_key(keys.public.setup(statement)?)?)))
     }
 
-    fn most_proving_key_bytes(&self) -> usize {
-        ProvingKey::BYTES
+    fn most_proving_key_bytes(&self, _: &PublicKeys) -> Result<usize, KeyError> {
+        Ok(ProvingKey::BYTES)
     }
 
     fn check_proving_key(

@@ -3,12 +3,15 @@
 use std::sync::Arc;
 
 use quietmeter_protocol::{
-    Deployment, DeploymentId, Generation, Notices, Scheme, Setup, Statement,
+    Deployment, DeploymentId, Epoch, Generation, Notices, Scheme, Setup, Statement,
 };
+use quietmeter_verifier::{Verifier, VerifyingKey};
+use sha2::{Digest, Sha256};
 use zeroize::Zeroizing;
 
 use crate::groth16::Groth16;
-use crate::{Checker, Issue, Prove, Verify};
+use crate::notes::Notes;
+use crate::{Checker, Design, Issue, Prove, Trapdoor, Verify};
 
 /// Why a generation's keys cannot be used.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -21,8 +24,16 @@ pub enum KeyError {
     OtherSeed,
     #[error("no bridge leads into generation 0")]
     NoBridge,
+    #[error("its generation has another proof scheme")]
+    OtherScheme,
+    #[error("a gate needs the seed of the generation before")]
+    NoPreviousSeed,
     #[error("{0}")]
     Malformed(String),
+}
+
+pub(crate) fn malformed(cause: impl ToString) -> KeyError {
+    KeyError::Malformed(cause.to_string())
 }
 
 /// How much memory a verifier may spend on speed.
@@ -34,13 +45,32 @@ pub enum Tables {
     Lean,
 }
 
+impl Tables {
+    pub(crate) fn verifier(self, key: &VerifyingKey) -> Verifier {
+        match self {
+            Self::Full => Verifier::new(key),
+            Self::Lean => Verifier::lean(key),
+        }
+    }
+}
+
 /// What a scheme makes of the keys that name it. Only it reads their bytes.
 pub(crate) trait System: Sync {
     fn refund_key(&self, seed: &[u8; 32]) -> [u8; 32];
+    /// The proving key and the verifying key.
+    fn set_up(&self, recipe: &Recipe, seed: &[u8; 32], trapdoor: &Trapdoor) -> (Vec<u8>, Vec<u8>);
+    fn set_up_bridge(
+        &self,
+        trapdoor: &Trapdoor,
+        previous: (Scheme, [u8; 32]),
+    ) -> Result<(Vec<u8>, Vec<u8>), KeyError>;
+
+    /// For any keys beside the refund key that come from the seed.
+    fn check_seed(&self, keys: &SecretKeys) -> Result<(), KeyError>;
     fn issuer(&self, keys: &SecretKeys) -> Box<dyn Issue>;
     fn checker(&self, keys: &PublicKeys) -> Result<Checker, KeyError>;
 
-    fn check_setup(&self, setup: &Setup) -> Result<(), KeyError>;
+    fn check_setup(&self, keys: &PublicKeys, statement: Statement) -> Result<(), KeyError>;
     /// It has the seed, since a scheme of keyed signatures verifies with the key that issues.
     fn verifier(
         &self,
@@ -49,7 +79,7 @@ pub(crate) trait System: Sync {
         tables: Tables,
     ) -> Result<Arc<dyn Verify>, KeyError>;
 
-    fn most_proving_key_bytes(&self) -> usize;
+    fn most_proving_key_bytes(&self, keys: &PublicKeys) -> Result<usize, KeyError>;
     fn check_proving_key(
         &self,
         keys: &PublicKeys,
@@ -62,7 +92,8 @@ pub(crate) trait System: Sync {
 fn system(scheme: Scheme) -> Result<&'static dyn System, KeyError> {
     match scheme {
         Scheme::Groth16 => Ok(&Groth16),
-        Scheme::Notes | Scheme::Unknown => Err(KeyError::UnknownScheme),
+        Scheme::Notes => Ok(&Notes),
+        Scheme::Unknown => Err(KeyError::UnknownScheme),
     }
 }
 
@@ -71,11 +102,50 @@ pub fn refund_key(scheme: Scheme, seed: &[u8; 32]) -> Result<[u8; 32], KeyError>
     Ok(system(scheme)?.refund_key(seed))
 }
 
+/// What a generation's keys are made from, apart from its secrets.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Recipe {
+    /// That of the generation.
+    pub scheme: Scheme,
+    /// Only notes have a choice.
+    pub design: Design,
+    /// The deployment's.
+    pub lookbacks: Vec<Epoch>,
+}
+
+impl Recipe {
+    /// The proving key of [`Statement::Spend`], and what pins it. The same secrets give the same bytes.
+    pub fn set_up(
+        &self,
+        seed: &[u8; 32],
+        trapdoor: &Trapdoor,
+    ) -> Result<(Vec<u8>, Setup), KeyError> {
+        Ok(pinned(system(self.scheme)?.set_up(self, seed, trapdoor)))
+    }
+
+    /// The same for [`Statement::Bridge`], with a trapdoor of its own. `previous` has the scheme and
+    /// the refund key of the generation before. No bridge leads from notes back to the first scheme.
+    pub fn set_up_bridge(
+        &self,
+        trapdoor: &Trapdoor,
+        previous: (Scheme, [u8; 32]),
+    ) -> Result<(Vec<u8>, Setup), KeyError> {
+        system(self.scheme)?.set_up_bridge(trapdoor, previous).map(pinned)
+    }
+}
+
+fn pinned((proving_key, verifying_key): (Vec<u8>, Vec<u8>)) -> (Vec<u8>, Setup) {
+    let proving_key_sha256 = Sha256::digest(&proving_key).into();
+    (proving_key, Setup { verifying_key, proving_key_sha256 })
+}
+
 /// All that is published of one generation's scheme.
 #[derive(Clone, Debug)]
 pub struct PublicKeys {
     pub scheme: Scheme,
     pub deployment: DeploymentId,
+    /// The deployment's.
+    pub lookbacks: Vec<Epoch>,
     pub refund_key: [u8; 32],
     pub spend: Setup,
     /// With the scheme and the refund key of the generation that it leads from.
@@ -97,6 +167,7 @@ impl PublicKeys {
         Some(Self {
             scheme,
             deployment: deployment.id(),
+            lookbacks: deployment.lookbacks.clone(),
             refund_key,
             spend: setup(Statement::Spend)?,
             bridge: bridge.map(|(setup, (scheme, key))| (setup, scheme, key)),
@@ -113,7 +184,7 @@ impl PublicKeys {
 
     /// Fails where [`SecretKeys::verifier`] would, and builds no tables.
     pub fn check_setup(&self, statement: Statement) -> Result<(), KeyError> {
-        system(self.scheme)?.check_setup(self.setup(statement)?)
+        system(self.scheme)?.check_setup(self, statement)
     }
 
     /// Making one takes longer than checking a ticket with it.
@@ -123,7 +194,7 @@ impl PublicKeys {
 
     /// No proving key of this generation is longer.
     pub fn most_proving_key_bytes(&self) -> Result<usize, KeyError> {
-        Ok(system(self.scheme)?.most_proving_key_bytes())
+        system(self.scheme)?.most_proving_key_bytes(self)
     }
 
     /// P3: fails if proofs under `key` could leak a wallet's secrets. It takes seconds, and once is
@@ -132,7 +203,7 @@ impl PublicKeys {
         system(self.scheme)?.check_proving_key(self, statement, key)
     }
 
-    /// `key` must have passed that check, in this process or an earlier one.
+    /// For the first scheme. `key` must have passed that check, in this process or an earlier one.
     pub fn prover(&self, key: &[u8]) -> Result<Arc<dyn Prove>, KeyError> {
         system(self.scheme)?.prover(self, key)
     }
@@ -142,6 +213,8 @@ impl PublicKeys {
 pub struct SecretKeys {
     pub(crate) public: PublicKeys,
     pub(crate) seed: Zeroizing<[u8; 32]>,
+    /// That of the generation before, if that had notes.
+    pub(crate) previous: Option<Zeroizing<[u8; 32]>>,
     system: &'static dyn System,
 }
 
@@ -149,8 +222,21 @@ impl SecretKeys {
     /// Tickets under any other seed could never be spent, and every caller would lose its lane.
     pub fn new(public: PublicKeys, seed: &[u8; 32]) -> Result<Self, KeyError> {
         let system = system(public.scheme)?;
-        let is_named = system.refund_key(seed) == public.refund_key;
-        is_named.then(|| Self { public, seed: (*seed).into(), system }).ok_or(KeyError::OtherSeed)
+        if system.refund_key(seed) != public.refund_key {
+            return Err(KeyError::OtherSeed);
+        }
+        let keys = Self { public, seed: (*seed).into(), previous: None, system };
+        system.check_seed(&keys).map(|()| keys)
+    }
+
+    /// With the seed of the generation before. If that had notes, only its key can judge what was sent
+    /// to a gate. Any other is not kept.
+    pub fn after(self, previous: &[u8; 32]) -> Result<Self, KeyError> {
+        let Some((_, Scheme::Notes, named)) = self.public.bridge else { return Ok(self) };
+        let is_named = Notes.refund_key(previous) == named;
+        is_named
+            .then(|| Self { previous: Some((*previous).into()), ..self })
+            .ok_or(KeyError::OtherSeed)
     }
 
     pub fn public(&self) -> &PublicKeys {
@@ -180,6 +266,7 @@ mod tests {
         let known = PublicKeys {
             scheme: Scheme::Groth16,
             deployment: DeploymentId([0; 32]),
+            lookbacks: vec![1],
             refund_key: refund_key(Scheme::Groth16, &[1; 32]).unwrap(),
             spend: Setup { verifying_key: Vec::new(), proving_key_sha256: [0; 32] },
             bridge: None,

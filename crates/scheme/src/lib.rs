@@ -1,16 +1,18 @@
 //! The seam between a generation's cryptography and all that uses it. It has no clock, socket or file.
 //!
 //! Each generation names its [`Scheme`](quietmeter_protocol::Scheme) (K1). Its [`PublicKeys`] give a
-//! wallet [`Prove`] and [`Check`]. With its seed they make [`SecretKeys`], which give a gateway
+//! wallet [`Check`], and [`Prove`] or a prover of notes. With its seed they make [`SecretKeys`], which give a gateway
 //! [`Verify`] and [`Issue`]. A new scheme is a module beside `groth16`, and one arm in `keys.rs`.
 
 mod groth16;
 mod keys;
+mod notes;
 
 use std::sync::Arc;
 
-pub use keys::{KeyError, PublicKeys, SecretKeys, Tables, refund_key};
-pub use quietmeter_circuit::{ProveError, Witness};
+pub use keys::{KeyError, PublicKeys, Recipe, SecretKeys, Tables, refund_key};
+pub use quietmeter_circuit::{ProveError, Trapdoor, Witness};
+pub use quietmeter_notes::Design;
 use quietmeter_protocol::{
     Claim, DecodeError, Element, Proof, Record, Refund, RefundTicket, Root, Salt,
 };

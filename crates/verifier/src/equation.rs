@@ -99,8 +99,11 @@ impl Equation {
     /// `X`, unless the candidate has an opening that is false.
     fn public_rows(&self, candidate: &Candidate) -> Option<G1Affine> {
         let mut public = row_scalars(Scalar::ONE, candidate.inputs);
-        let Some(opening) = candidate.opening else { return self.table.vartime_sums([public]).pop() };
-        let (mut responses, first) = (vec![Scalar::ZERO; public.len()], public.len() - COMMITTED_ROWS);
+        let Some(opening) = candidate.opening else {
+            return self.table.vartime_sums([public]).pop();
+        };
+        let (mut responses, first) =
+            (vec![Scalar::ZERO; public.len()], public.len() - COMMITTED_ROWS);
         responses[first..].swap_with_slice(&mut public[first..]);
         let sums = self.table.vartime_sums([public, responses]);
         let opens = opening.commitment * opening.challenge + opening.announcement == sums[1].into();

@@ -87,14 +87,15 @@ impl Verifier {
         decoded: &'a [Result<(Proof, Option<Opening>), PointError>],
         inputs: impl Iterator<Item = &'a [Scalar]>,
     ) -> Vec<Verdict> {
-        let candidate = |(decoded, inputs): (&'a Result<(_, Option<_>), PointError>, &'a [Scalar])| {
-            let (expected, found) = (self.equation.inputs, inputs.len());
-            if found != expected {
-                return Err(Rejection::InputCount { expected, found });
-            }
-            let (proof, opening) = decoded.as_ref().map_err(|cause| *cause)?;
-            Ok(Candidate { proof: *proof, inputs, opening: opening.as_ref() })
-        };
+        let candidate =
+            |(decoded, inputs): (&'a Result<(_, Option<_>), PointError>, &'a [Scalar])| {
+                let (expected, found) = (self.equation.inputs, inputs.len());
+                if found != expected {
+                    return Err(Rejection::InputCount { expected, found });
+                }
+                let (proof, opening) = decoded.as_ref().map_err(|cause| *cause)?;
+                Ok(Candidate { proof: *proof, inputs, opening: opening.as_ref() })
+            };
         let decoded: Vec<_> = decoded.iter().zip(inputs).map(candidate).collect();
         let candidates: Vec<_> = decoded.iter().flatten().copied().collect();
         let mut judged = candidates.chunks(MAX_BATCH).flat_map(|candidates| {

@@ -131,9 +131,11 @@ fn weigh_openings(
         .map(|((position, it, _), own)| (it.commitment, weights[*position] - own * it.challenge))
         .collect();
     let are_in_group = engine.in_g1(&Vec::from_iter(commitments.iter().map(|it| it.0)));
-    let (announced, committed) = (engine.check_and_scale(&announcements), engine.vartime_scale(&commitments));
+    let (announced, committed) =
+        (engine.check_and_scale(&announcements), engine.vartime_scale(&commitments));
     for (i, (position, ..)) in openings.iter().enumerate() {
-        let sum = |announced: G1Affine| (own_weights[i], G1Projective::from(committed[i]) - announced);
+        let sum =
+            |announced: G1Affine| (own_weights[i], G1Projective::from(committed[i]) - announced);
         weighed[*position] = announced[i].filter(|_| are_in_group[i]).map(sum);
     }
     weighed

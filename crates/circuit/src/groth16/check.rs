@@ -84,8 +84,9 @@ impl Points {
         verifying_key: &'a VerifyingKey,
         more: impl IntoIterator<Item = &'a G1Affine>,
     ) -> Result<(), KeyError> {
-        let sound = all_in_group(self.in_g1().chain(&verifying_key.rows).chain(more), Engine::in_g1)
-            && all_in_group(self.in_g2().chain([&verifying_key.gamma]), Engine::in_g2);
+        let sound =
+            all_in_group(self.in_g1().chain(&verifying_key.rows).chain(more), Engine::in_g1)
+                && all_in_group(self.in_g2().chain([&verifying_key.gamma]), Engine::in_g2);
         if sound { Ok(()) } else { Err(KeyError::Point) }
     }
 
@@ -117,10 +118,16 @@ impl Points {
 
     /// Gives every variable a random value, and computes the three sides at `tau` twice: from the
     /// key's points, and from the powers of `tau` and the statement.
-    fn check_variables(&self, verifying_key: &VerifyingKey, recorded: &Recorder, shape: Shape) -> Result<(), KeyError> {
+    fn check_variables(
+        &self,
+        verifying_key: &VerifyingKey,
+        recorded: &Recorder,
+        shape: Shape,
+    ) -> Result<(), KeyError> {
         let weights = random_weights(shape.variables);
         let [u, v, w]: [G1Projective; 3] = std::array::from_fn(|side| {
-            let rows = recorded.constraints.par_iter().map(|(_, sums)| sums[side].evaluate(&weights));
+            let rows =
+                recorded.constraints.par_iter().map(|(_, sums)| sums[side].evaluate(&weights));
             sum(&self.powers, &shape.domain.interpolate(&rows.collect::<Vec<_>>()))
         });
 

@@ -26,79 +26,82 @@ pub fn powers(base: Scalar) -> impl Iterator<Item = Scalar> {
 }
 
 impl Domain {
-pub const fn size(&self) -> usize {
-    3 << self.0
-}
-
-/// The field's generator, raised to (modulus - 1) / size, and all its powers.
-fn points(&self) -> &'static [Scalar] {
-    static POINTS: [OnceLock<Vec<Scalar>>; 2] = [const { OnceLock::new() }; 2];
-    POINTS[self.0 - SMALL.0].get_or_init(|| {
-        let exponent = (-self.size_inverse()).to_bytes_le();
-        let limbs: Vec<_> =
-            exponent.as_chunks().0.iter().map(|limb| u64::from_le_bytes(*limb)).collect();
-        powers(Scalar::MULTIPLICATIVE_GENERATOR.pow_vartime(limbs)).take(self.size()).collect()
-    })
-}
-
-pub fn vanishing(&self, at: Scalar) -> Scalar {
-    at.pow_vartime([self.size() as u64]) - Scalar::ONE
-}
-
-/// For each point, the value at `at` of the polynomial that is 1 there and 0 at the others.
-pub fn lagrange(&self, at: Scalar) -> Vec<Scalar> {
-    let mut values: Vec<_> = self.points().iter().map(|point| at - point).collect();
-    values.iter_mut().batch_invert();
-    let scale = self.vanishing(at) * self.size_inverse();
-    values.iter_mut().zip(self.points().iter()).for_each(|(value, point)| *value *= point * scale);
-    values
-}
-
-/// The coefficients of the polynomial with these values at the first points, and 0 at the rest.
-pub fn interpolate(&self, values: &[Scalar]) -> Vec<Scalar> {
-    self.interpolate_scaled(values, Scalar::ONE, Scalar::ONE)
-}
-
-/// The coefficients of `(a * b - c) / Z`, from the sides of constraints that all hold.
-pub fn quotient(&self, [a, b, c]: &[Vec<Scalar>; 3]) -> Vec<Scalar> {
-    // On the shifted points `X^size` is a constant, `k`. With `ab = c + h * Z`, the product's values
-    // there are those of `c + h * (k - 1)`, whose degree is low enough to interpolate.
-    let shift = Scalar::MULTIPLICATIVE_GENERATOR;
-    let scale = self.vanishing(shift).invert().expect("the shift is not in the domain");
-    let shifted = |side| self.evaluate(&self.interpolate_scaled(side, Scalar::ONE, shift));
-    let ((a, b), c) = rayon::join(
-        || rayon::join(|| shifted(a), || shifted(b)),
-        || self.interpolate_scaled(c, scale, Scalar::ONE),
-    );
-    let product: Vec<_> = a.par_iter().zip(b).map(|(a, b)| a * b).collect();
-    let mut quotient = self.interpolate_scaled(&product, scale, shift.invert().expect("it is not zero"));
-    quotient.iter_mut().zip(c).for_each(|(coefficient, c)| *coefficient -= c);
-    quotient.truncate(self.size() - 1);
-    quotient
-}
-
-fn size_inverse(&self) -> Scalar {
-    Scalar::from(self.size() as u64).invert().expect("the size is not zero")
-}
-
-/// The coefficients of `scale * p(shift * X)`, where `p` interpolates `values`.
-fn interpolate_scaled(&self, values: &[Scalar], scale: Scalar, shift: Scalar) -> Vec<Scalar> {
-    let mut coefficients = self.evaluate(values);
-    coefficients[1..].reverse();
-    let mut factor = scale * self.size_inverse();
-    for coefficient in &mut coefficients {
-        (*coefficient, factor) = (coefficient.times(factor), factor.times(shift));
+    pub const fn size(&self) -> usize {
+        3 << self.0
     }
-    coefficients
-}
 
-fn evaluate(&self, coefficients: &[Scalar]) -> Vec<Scalar> {
-    assert!(coefficients.len() <= self.size(), "the statement fits the domain");
-    let mut values = vec![Scalar::ZERO; self.size()];
-    transform(coefficients, 0, &mut values, self.points());
-    values
-}
+    /// The field's generator, raised to (modulus - 1) / size, and all its powers.
+    fn points(&self) -> &'static [Scalar] {
+        static POINTS: [OnceLock<Vec<Scalar>>; 2] = [const { OnceLock::new() }; 2];
+        POINTS[self.0 - SMALL.0].get_or_init(|| {
+            let exponent = (-self.size_inverse()).to_bytes_le();
+            let limbs: Vec<_> =
+                exponent.as_chunks().0.iter().map(|limb| u64::from_le_bytes(*limb)).collect();
+            powers(Scalar::MULTIPLICATIVE_GENERATOR.pow_vartime(limbs)).take(self.size()).collect()
+        })
+    }
 
+    pub fn vanishing(&self, at: Scalar) -> Scalar {
+        at.pow_vartime([self.size() as u64]) - Scalar::ONE
+    }
+
+    /// For each point, the value at `at` of the polynomial that is 1 there and 0 at the others.
+    pub fn lagrange(&self, at: Scalar) -> Vec<Scalar> {
+        let mut values: Vec<_> = self.points().iter().map(|point| at - point).collect();
+        values.iter_mut().batch_invert();
+        let scale = self.vanishing(at) * self.size_inverse();
+        values
+            .iter_mut()
+            .zip(self.points().iter())
+            .for_each(|(value, point)| *value *= point * scale);
+        values
+    }
+
+    /// The coefficients of the polynomial with these values at the first points, and 0 at the rest.
+    pub fn interpolate(&self, values: &[Scalar]) -> Vec<Scalar> {
+        self.interpolate_scaled(values, Scalar::ONE, Scalar::ONE)
+    }
+
+    /// The coefficients of `(a * b - c) / Z`, from the sides of constraints that all hold.
+    pub fn quotient(&self, [a, b, c]: &[Vec<Scalar>; 3]) -> Vec<Scalar> {
+        // On the shifted points `X^size` is a constant, `k`. With `ab = c + h * Z`, the product's values
+        // there are those of `c + h * (k - 1)`, whose degree is low enough to interpolate.
+        let shift = Scalar::MULTIPLICATIVE_GENERATOR;
+        let scale = self.vanishing(shift).invert().expect("the shift is not in the domain");
+        let shifted = |side| self.evaluate(&self.interpolate_scaled(side, Scalar::ONE, shift));
+        let ((a, b), c) = rayon::join(
+            || rayon::join(|| shifted(a), || shifted(b)),
+            || self.interpolate_scaled(c, scale, Scalar::ONE),
+        );
+        let product: Vec<_> = a.par_iter().zip(b).map(|(a, b)| a * b).collect();
+        let mut quotient =
+            self.interpolate_scaled(&product, scale, shift.invert().expect("it is not zero"));
+        quotient.iter_mut().zip(c).for_each(|(coefficient, c)| *coefficient -= c);
+        quotient.truncate(self.size() - 1);
+        quotient
+    }
+
+    fn size_inverse(&self) -> Scalar {
+        Scalar::from(self.size() as u64).invert().expect("the size is not zero")
+    }
+
+    /// The coefficients of `scale * p(shift * X)`, where `p` interpolates `values`.
+    fn interpolate_scaled(&self, values: &[Scalar], scale: Scalar, shift: Scalar) -> Vec<Scalar> {
+        let mut coefficients = self.evaluate(values);
+        coefficients[1..].reverse();
+        let mut factor = scale * self.size_inverse();
+        for coefficient in &mut coefficients {
+            (*coefficient, factor) = (coefficient.times(factor), factor.times(shift));
+        }
+        coefficients
+    }
+
+    fn evaluate(&self, coefficients: &[Scalar]) -> Vec<Scalar> {
+        assert!(coefficients.len() <= self.size(), "the statement fits the domain");
+        let mut values = vec![Scalar::ZERO; self.size()];
+        transform(coefficients, 0, &mut values, self.points());
+        values
+    }
 }
 
 /// Evaluates the polynomial of every `stride`th coefficient from `first`, at every `stride`th point.
@@ -153,7 +156,8 @@ mod tests {
             let sides = [a, b, c];
 
             let at = random_scalar();
-            let (basis, powers) = (domain.lagrange(at), Vec::from_iter(powers(at).take(domain.size())));
+            let (basis, powers) =
+                (domain.lagrange(at), Vec::from_iter(powers(at).take(domain.size())));
             let [a, b, c] = sides.each_ref().map(|side| Scalar::dot(side, &basis));
             assert_eq!(Scalar::dot(&domain.interpolate(&sides[0]), &powers), a);
             let quotient = Scalar::dot(&domain.quotient(&sides), &powers);

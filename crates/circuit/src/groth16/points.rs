@@ -86,7 +86,11 @@ impl Reader<'_> {
     /// The lists of G1 up to the quotient's. The others are read by [`Self::rest`].
     pub fn lists(&mut self, shape: Shape) -> Result<[Vec<G1Affine>; 3], KeyError> {
         let Shape { variables, rows, domain } = shape;
-        Ok([self.points(variables)?, self.points(variables - rows)?, self.points(domain.size() - 1)?])
+        Ok([
+            self.points(variables)?,
+            self.points(variables - rows)?,
+            self.points(domain.size() - 1)?,
+        ])
     }
 
     /// The fields are read in the order written here.

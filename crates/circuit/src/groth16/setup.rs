@@ -4,9 +4,9 @@ use blstrs::{G1Affine, G1Projective, G2Affine, G2Projective, Scalar};
 use ff::Field;
 use group::Group;
 use quietmeter_credit::{RefundPublicKey, random_scalar, to_scalar};
+use quietmeter_curve::{Base, Engine, Table};
 use quietmeter_protocol::Element;
 use quietmeter_protocol::notes::Stream;
-use quietmeter_curve::{Base, Engine, Table};
 use quietmeter_verifier::VerifyingKey;
 use rayon::prelude::*;
 use zeroize::{Zeroize, ZeroizeOnDrop, Zeroizing};
@@ -51,7 +51,9 @@ impl Trapdoor {
     pub(crate) fn derive(&self, label: &[u8]) -> Scalar {
         let parts = [self.tau, self.alpha, self.beta, self.gamma, self.delta];
         let parts = Zeroizing::new(parts.map(|part| part.to_bytes_le()));
-        to_scalar(Element::truncating(Stream::of("trapdoor", &[parts.as_flattened(), label]).bytes()))
+        to_scalar(Element::truncating(
+            Stream::of("trapdoor", &[parts.as_flattened(), label]).bytes(),
+        ))
     }
 
     pub(crate) fn rows_of(&self, polynomials: &[Secrets; 3], shape: Shape) -> Vec<Scalar> {
@@ -86,7 +88,8 @@ impl Trapdoor {
         let (Self { tau, alpha, beta, gamma, delta }, [u, v, _]) = (self, polynomials);
         let (vanishing, over_delta) = (shape.domain.vanishing(*tau), invert(*delta));
         let powers = secrets(domain::powers(*tau).take(shape.domain.size()));
-        let quotient = powers[..powers.len() - 1].iter().map(|power| power * vanishing * over_delta);
+        let quotient =
+            powers[..powers.len() - 1].iter().map(|power| power * vanishing * over_delta);
         let g2 = |scalar: &Scalar| G2Affine::from(G2Projective::generator() * scalar);
         let points = Points {
             alpha_g1: in_g1(alpha),
@@ -131,7 +134,8 @@ fn make_keys(
     trapdoor: &Trapdoor,
     refund_key: &RefundPublicKey,
 ) -> (ProvingKey, VerifyingKey) {
-    let (polynomials, many_g1) = rayon::join(|| trapdoor.of_kind(kind, refund_key), || multiplier(12));
+    let (polynomials, many_g1) =
+        rayon::join(|| trapdoor.of_kind(kind, refund_key), || multiplier(12));
     let (points, verifying) = trapdoor.points(&polynomials, shape(kind), &many_g1);
     let ([u, v, _], over_delta) = (&polynomials, invert(trapdoor.delta));
     let proving = ProvingKey {

@@ -74,10 +74,14 @@ fn a_key_that_shows_who_receives_transfers_is_refused() {
 #[test]
 fn a_point_with_a_part_outside_its_group_is_refused() {
     // No pairing sees this change, so only the subgroup check can.
-    let marked = check(|key, _| key.points.c[100] = (outside::<G1Affine>() + key.points.c[100]).into());
+    let marked =
+        check(|key, _| key.points.c[100] = (outside::<G1Affine>() + key.points.c[100]).into());
     assert_eq!(marked, Err(KeyError::Point));
     let flag = transfer_flag();
-    assert!(check(|key, _| key.points.b[flag] = (outside::<G2Affine>() + key.points.b[flag]).into()).is_err());
+    assert!(
+        check(|key, _| key.points.b[flag] = (outside::<G2Affine>() + key.points.b[flag]).into())
+            .is_err()
+    );
 }
 
 #[test]

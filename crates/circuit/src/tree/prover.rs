@@ -78,7 +78,13 @@ impl TreeProver {
             return Err(ProveError::Unsatisfied("N12 the proof does not hold".into()));
         }
         let rows = *self.verifying.rows.last_chunk().expect("the key's rows were counted");
-        Ok(Unblinded { inputs, proof, rows, unblinder: self.unblinder, delta: self.verifying.delta })
+        Ok(Unblinded {
+            inputs,
+            proof,
+            rows,
+            unblinder: self.unblinder,
+            delta: self.verifying.delta,
+        })
     }
 
     fn proof(&self, values: &Values) -> Result<Proof, ProveError> {
@@ -101,7 +107,8 @@ impl TreeProver {
         let terms = rows[1..].iter().zip(inputs.to_scalars()).map(|(row, input)| row * input);
         let public = G1Affine::from(terms.sum::<G1Projective>() + rows[0]);
         let engine = Engine::detect().unless_avx2();
-        let product = engine.miller_product(&[(-a, b), (alpha, beta), (public, gamma), (c, delta)], &[]);
+        let product =
+            engine.miller_product(&[(-a, b), (alpha, beta), (public, gamma), (c, delta)], &[]);
         product.is_some_and(|product| engine.final_exponentiation(&product).is_one())
     }
 }

@@ -91,10 +91,10 @@ impl TreeStatement {
     /// A test keeps these true.
     pub(super) fn shape(&self) -> Shape {
         let (variables, domain) = match self {
-            Self::Member => (1, &domain::SMALL),
-            Self::Deposit => (2, &domain::SMALL),
-            Self::Gate => (3, &domain::SMALL),
-            Self::Bridge(_) => (4, &domain::LARGE),
+            Self::Member => (5665, &domain::SMALL),
+            Self::Deposit => (6137, &domain::SMALL),
+            Self::Gate => (6158, &domain::SMALL),
+            Self::Bridge(_) => (8716, &domain::LARGE),
         };
         Shape { variables, rows: ROWS, domain }
     }
@@ -130,8 +130,12 @@ impl TreeStatement {
         let is_deposit = *self == Self::Deposit;
         let funds = if is_deposit { cs.variable(values.deposit.ticket) } else { ticket.clone() };
         cs.begin("N17", "commitment");
-        let inner =
-            hash::commitment_or_stub(&mut cs.sbox(), is_stubbed.clone(), secret.clone(), funds.clone());
+        let inner = hash::commitment_or_stub(
+            &mut cs.sbox(),
+            is_stubbed.clone(),
+            secret.clone(),
+            funds.clone(),
+        );
         let commitment = either_form(cs, &is_stubbed, inner.clone(), [member, inner]);
         let amount = path_under(cs, &root, commitment, &values.deposit);
 
@@ -155,7 +159,8 @@ impl TreeStatement {
             ticket = pack([zero(), lane, floor], TicketId::WIDTHS);
         }
         if let Self::Bridge(previous) = self {
-            let (old, source) = (Statement::new(Kind::Bridge, previous), cs.variable(values.source));
+            let (old, source) =
+                (Statement::new(Kind::Bridge, previous), cs.variable(values.source));
             let opened = old.open(cs, "K6", &secret, &source, &one(), &values.transferred);
             cs.begin("K6", "addressed to the gate");
             cs.equal(&opened.to, &ticket);

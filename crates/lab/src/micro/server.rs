@@ -42,7 +42,10 @@ pub fn throwaway_keys(set_up: impl FnOnce(&[u8; 32]) -> Result<Vec<u8>>) -> Resu
         (Scheme::Groth16, DeploymentId(rand::random()), rand::random());
     let refund_key = refund_key(scheme, &seed)?;
     let spend = Setup { verifying_key: set_up(&refund_key)?, proving_key_sha256: [0; 32] };
-    Ok(SecretKeys::new(PublicKeys { scheme, deployment, refund_key, spend, bridge: None }, &seed)?)
+    Ok(SecretKeys::new(
+        PublicKeys { scheme, deployment, lookbacks: vec![1], refund_key, spend, bridge: None },
+        &seed,
+    )?)
 }
 
 fn forgeable_keys() -> Result<(impl Forge, SecretKeys)> {

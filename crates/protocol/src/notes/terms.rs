@@ -139,10 +139,11 @@ impl Terms {
             height: has_height.then(|| reader.u64()),
             sending: sending.map(|sending| (sending, reader.bytes())),
         };
-        terms.fault().map_or(Ok((terms, length)), |field| Err(DecodeError::Range(field)))
+        terms.check().map(|()| (terms, length))
     }
 
-    fn fault(&self) -> Option<&'static str> {
+    /// Fails unless a spend may have these terms.
+    pub fn check(&self) -> Result<(), DecodeError> {
         let is_entry = self.source.is_entry();
         let has_shape = match self.source {
             Source::Note | Source::Deposit => true,
@@ -159,6 +160,8 @@ impl Terms {
             ("home", self.home == Home::NONE || !is_entry),
             ("reserve", self.reserve.nanos() >> RESERVE_BITS == 0),
         ];
-        checks.into_iter().find(|(_, holds)| !holds).map(|(field, _)| field)
+        checks
+            .iter()
+            .try_for_each(|(field, holds)| holds.then_some(()).ok_or(DecodeError::Range(field)))
     }
 }

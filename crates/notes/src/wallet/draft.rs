@@ -1,0 +1,305 @@
+//! Making a spend: first its points, and then, for a request, the proof about them.
+
+use curve25519_dalek::traits::MultiscalarMul;
+use quietmeter_circuit::ProveError;
+use quietmeter_protocol::notes::{DIGITS, Source, Stream, Terms, Word, nullifier};
+use quietmeter_protocol::{Claim, Element, Home, NoteProof, Salt, Spend};
+use zeroize::Zeroizing;
+
+use super::account::{Contents, TicketKey, Written};
+use super::memo::Memo;
+use super::note::Signed;
+use super::tree_proof::Blinded;
+use super::{Account, Funds, Plan, Send, TreeProof};
+use crate::PublicKeys;
+use crate::group::{Draw, Generator, Point, Scalar, decode, encode, encode_doubles, fresh};
+use crate::statement::{DIGIT_BITS, Of, challenge, equations, is_in_both_groups};
+use crate::table::Table;
+
+/// More than any spend has, so that its secrets are never copied to make room.
+const MOST_SECRETS: usize = 64;
+
+/// A spend that lacks only its request. It serves once, since two spends that share its points are linked.
+pub struct Draft {
+    pub(crate) keys: PublicKeys,
+    pub(crate) terms: Terms,
+    pub(crate) window: usize,
+    /// That of a note, and otherwise the identity.
+    pub(crate) name: Point,
+    /// In the order in which the statement reads them. So are the secrets.
+    pub(crate) points: Vec<Point>,
+    pub(crate) secrets: Zeroizing<Vec<Scalar>>,
+    pub(crate) tree: Option<Blinded>,
+}
+
+/// The states that a spend writes.
+struct States {
+    written: Written,
+    /// The lane's own first.
+    contents: Vec<Contents>,
+    points: Vec<Point>,
+    /// The encoding of the lane's own.
+    own: Word,
+}
+
+impl Draft {
+    /// Checks only the floor. A plan that is false gives a spend that is.
+    pub(crate) fn unchecked(
+        keys: &PublicKeys,
+        tables: &[Table],
+        account: &Account,
+        plan: &Plan,
+        tree: Option<&TreeProof>,
+        random: &mut Stream,
+    ) -> Result<Self, ProveError> {
+        let (Plan { funds, scene, .. }, source) = (plan, plan.funds.source());
+        let window =
+            if source.is_entry() { Some(0) } else { keys.window(scene.epoch, scene.floor) };
+        let window = window.ok_or(ProveError::Plan("no lookback gives that floor"))?;
+        let (address, point, name) = match funds {
+            Funds::Note(note) => {
+                let point = note.address.name();
+                (note.address.clone(), point, encode(&point))
+            }
+            Funds::Entry(entry) => (entry.address(), Point::default(), *entry.name.as_bytes()),
+        };
+        let key = account.ticket_key(address.ticket, nullifier(source, &name));
+        let seed: Zeroizing<Word> = random.bytes().into();
+        let States { written, contents, points, own } = States::draw(account, &key, plan, &seed);
+
+        let mut pad = key.pad(&own);
+        let terms = Terms {
+            salt: Salt::from_le_bytes(pad.mask(written.salt)),
+            epoch: scene.epoch,
+            floor: scene.floor,
+            name,
+            source,
+            has_incoming: plan.incoming.is_some(),
+            home: address.home,
+            reserve: plan.reserve,
+            height: tree.map(|_| scene.height),
+            sending: written.memo.map(|(sending, memo)| (sending, pad.mask(memo))),
+        };
+        // A restored snapshot repeats `seed`, and one blinding factor in two spends would link them.
+        let proof = tree.map_or(&[0; 32], TreeProof::id);
+        let random = &mut key.stream("blinding", &[&*seed, &own, &terms.to_bytes(), proof]);
+        let mut secrets = Zeroizing::new(Vec::with_capacity(MOST_SECRETS));
+        secrets.extend([account.owner().into(), Scalar::from(funds.credit().nanos())]);
+        let tree = tree.map(|tree| tree.blind(random));
+        let mut draft =
+            Self { keys: keys.clone(), terms, window, name: point, points, secrets, tree };
+
+        let of_address = |amount: u64, index, signed: &Signed| Contents {
+            amount: Scalar::from(amount).into(),
+            index,
+            key: address.key.clone(),
+            home: address.home,
+            blind: signed.blind.clone(),
+        };
+        if let Funds::Note(note) = funds {
+            let (age, index) =
+                (i128::from(scene.epoch) - i128::from(note.born), address.ticket.index());
+            draft.secrets.extend([*address.key, signed(age), index.into()]);
+            draft.list(&tables[1 + window], age, random)?;
+            let state = account.commit(&of_address(note.amount.nanos(), index, &note.signed));
+            draft.show(&note.signed, state + Generator::Epoch.times(&note.born.into()), random)?;
+        }
+        if let Some(transfer) = &plan.incoming {
+            let amount = transfer.amount.nanos();
+            draft.secrets.extend((source != Source::Gate).then(|| Scalar::from(amount)));
+            let state = account.commit(&of_address(amount, 0, &transfer.signed));
+            draft.show(&transfer.signed, state + Generator::Kind.point(), random)?;
+        }
+        if let Some((_, each)) = plan.send.as_ref().map(Send::terms) {
+            draft.secrets.push(each.nanos().into());
+            draft.range(&tables[0], each.nanos().into(), random)?;
+            contents[1..].iter().for_each(|it| draft.hold(it));
+        }
+        draft.range(&tables[0], plan.left(), random)?;
+        draft.hold(&contents[0]);
+        // A reserve that no gateway would read must not reach `finish`, which cannot fail.
+        draft.terms.check().map_err(|_| ProveError::Plan("the reserve is out of range"))?;
+        Ok(draft)
+    }
+
+    /// What the store will keep of its spend, beside the annex.
+    pub fn claim(&self) -> Claim {
+        let Terms { salt, epoch, floor, ref name, source, reserve, .. } = self.terms;
+        let state = Element::from_bytes(encode(&self.points[0])).expect("it was drawn to be one");
+        Claim { nullifier: nullifier(source, name), salt, state, reserve, epoch, floor }
+    }
+
+    /// The spend, for the request with this digest.
+    pub fn finish(self, digest: Element) -> Spend {
+        self.finish_with(digest, &mut fresh())
+    }
+
+    /// The same with the caller's randomness, which only test vectors should fix.
+    pub fn finish_with(self, digest: Element, random: &mut Stream) -> Spend {
+        NoteProof::from_bytes(&self.prove(digest, random)).expect("a draft is well formed").into()
+    }
+
+    pub(crate) fn prove(&self, digest: Element, random: &mut Stream) -> Vec<u8> {
+        let mut start = self.terms.to_bytes();
+        start.extend(self.points.iter().flat_map(encode));
+        let of = self.tree.as_ref().map(Blinded::of);
+        let (root, proof) = (of.map(TreeProof::root), of.map_or(&[0; 32], TreeProof::id));
+
+        // Two challenges for one nonce would show every secret, and a restored snapshot repeats `random`.
+        let subject = challenge(&self.keys, root, digest, &start);
+        let secrets = Zeroizing::new(Vec::from_iter(self.secrets.iter().map(Scalar::to_bytes)));
+        let seed: Zeroizing<Word> = random.bytes().into();
+        let random =
+            &mut Stream::of("nonces", &[&*seed, subject.as_bytes(), secrets.as_flattened(), proof]);
+        let shared = self.terms.shared_responses();
+        loop {
+            let nonce = |at| if at < shared { below_both_orders(random) } else { random.scalar() };
+            let nonces = Zeroizing::new(Vec::from_iter((0..self.secrets.len()).map(nonce)));
+            let mut bytes = [&start, self.announcements(&nonces).as_flattened()].concat();
+            let shown =
+                self.tree.as_ref().map(|tree| (tree, tree.announce(&nonces[..shared], random)));
+            bytes.extend(shown.iter().flat_map(|(_, (showing, _))| showing));
+
+            let challenge = challenge(&self.keys, root, digest, &bytes);
+            let responses =
+                nonces.iter().zip(self.secrets.iter()).map(|(nonce, it)| nonce + challenge * it);
+            let responses = Zeroizing::new(Vec::from_iter(responses));
+            // One in 4,096 is not.
+            if responses[..shared].iter().all(is_in_both_groups) {
+                bytes.extend(
+                    shown
+                        .into_iter()
+                        .flat_map(|(tree, (_, nonce))| tree.respond(nonce, &challenge)),
+                );
+                bytes.extend(responses.iter().flat_map(Scalar::to_bytes));
+                return bytes;
+            }
+        }
+    }
+
+    /// Each equation at the nonces. Which of its terms are zero depends only on the spend's shape.
+    fn announcements(&self, nonces: &[Scalar]) -> Vec<Word> {
+        let half = |(_, terms): (_, Vec<(Of, Scalar)>)| {
+            let used = || terms.iter().filter(|(_, value)| *value != Scalar::ZERO);
+            let halves = Zeroizing::new(Vec::from_iter(used().map(|(_, value)| value.div_by_2())));
+            Point::multiscalar_mul(&*halves, Vec::from_iter(used().map(|(of, _)| self.point(*of))))
+        };
+        let (equations, _) = equations(&self.terms, self.window, nonces, Scalar::ZERO);
+        encode_doubles(&Vec::from_iter(equations.into_iter().map(half)))
+    }
+
+    pub(crate) fn point(&self, of: Of) -> Point {
+        match of {
+            Of::Fixed(generator) => generator.point(),
+            Of::Name => self.name,
+            Of::Sent(at) => self.points[at],
+        }
+    }
+
+    /// `contents` is the message that was signed, without `U`.
+    fn show(
+        &mut self,
+        signed: &Signed,
+        contents: Point,
+        random: &mut Stream,
+    ) -> Result<(), ProveError> {
+        let point = decode(&signed.point).ok_or(ProveError::ForeignRefund)?;
+        let drawn = Zeroizing::new([random.scalar(), random.scalar()]);
+        let [r1, r2] = &*drawn;
+        let (shown, message) = (point * (r1 * r2), (contents + Generator::Unit.point()) * r1);
+        let product = Point::multiscalar_mul([*r2, -signed.exponent], [message, shown]);
+        self.points.extend([shown, product, message]);
+        self.secrets.extend([signed.exponent, *r2, r1.invert(), *signed.blind]);
+        Ok(())
+    }
+
+    fn list(&mut self, table: &Table, number: i128, random: &mut Stream) -> Result<(), ProveError> {
+        let entry = &table.entries()[number.rem_euclid(table.entries().len() as i128) as usize];
+        let u = Zeroizing::new(random.scalar());
+        let shown = decode(entry).ok_or(ProveError::Plan("the key file is damaged"))? * *u;
+        let product =
+            Point::multiscalar_mul([*u, -signed(number)], [Generator::Base.point(), shown]);
+        self.points.extend([shown, product]);
+        self.secrets.push(*u);
+        Ok(())
+    }
+
+    fn range(
+        &mut self,
+        digits: &Table,
+        amount: i128,
+        random: &mut Stream,
+    ) -> Result<(), ProveError> {
+        let mask = (1 << DIGIT_BITS) - 1;
+        for place in 1..DIGITS {
+            let digit = amount >> (DIGIT_BITS * place) & if place + 1 < DIGITS { mask } else { -1 };
+            self.secrets.push(signed(digit));
+            self.list(digits, digit, random)?;
+        }
+        self.list(digits, amount & mask, random)
+    }
+
+    fn hold(&mut self, contents: &Contents) {
+        self.secrets.extend([*contents.key, u64::from(contents.home).into(), *contents.blind]);
+    }
+}
+
+impl States {
+    /// It draws the salt's nonce until the lane's state is a field element, as the store and the
+    /// ledger take every state to be. One in eleven is not.
+    fn draw(account: &Account, key: &TicketKey, plan: &Plan, seed: &Word) -> Self {
+        let memo = plan.send.as_ref().map(|send| {
+            let (sending, sent) = send.terms();
+            let (to, lead) = match send {
+                Send::Transfer { to, lead, .. } => (to.ticket, lead),
+                Send::Split { first, lead, .. } => (*first, lead),
+            };
+            (sending, Memo { sent: sent.nanos(), to, lead: lead.to_bytes() }.to_bytes())
+        });
+        let (mut nonces, left) = (key.stream("salt", &[seed]), plan.left().to_le_bytes());
+        let fixed = plan.payout.as_ref().map_or(&left[..super::memo::AMOUNT_BYTES], |it| it);
+        loop {
+            let mut salt: [u8; 8] = nonces.bytes();
+            salt[..fixed.len()].copy_from_slice(fixed);
+            let states =
+                Self::of(account, key, plan, Written { epoch: plan.scene.named, salt, memo });
+            if Element::from_bytes(states.own).is_some() {
+                return states;
+            }
+        }
+    }
+
+    fn of(account: &Account, key: &TicketKey, plan: &Plan, written: Written) -> Self {
+        let each = plan.send.as_ref().map_or(0, |it| it.terms().1.nanos());
+        let mut contents = key.sent(&written, each.into());
+        for sent in &mut contents {
+            sent.home = match &plan.send {
+                Some(Send::Transfer { to, .. }) => {
+                    sent.key.clone_from(&to.key);
+                    to.home
+                }
+                Some(Send::Split { home, .. }) => *home,
+                None => Home::NONE,
+            };
+        }
+        let mut points: Vec<_> = contents.iter().map(|it| account.commit(it)).collect();
+        let left =
+            key.left(&written, signed(plan.left()), &Vec::from_iter(points.iter().map(encode)));
+        contents.insert(0, Contents { home: plan.next_home, ..left });
+        points.insert(0, account.commit(&contents[0]));
+        Self { written, own: encode(&points[0]), contents, points }
+    }
+}
+
+/// Only a false plan has a number that is negative.
+pub(crate) fn signed(number: i128) -> Scalar {
+    let size = Scalar::from(number.unsigned_abs());
+    if number < 0 { -size } else { size }
+}
+
+/// Uniform below 2^252.
+fn below_both_orders(random: &mut Stream) -> Scalar {
+    let mut bytes: Zeroizing<Word> = random.bytes().into();
+    bytes[31] &= 15;
+    Scalar::from_bytes_mod_order(*bytes)
+}
