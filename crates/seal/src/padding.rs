@@ -7,8 +7,8 @@
 
 use crate::binary::{put_string, put_wide};
 
-/// Look-ups, built-in calls and short prompts all look alike.
-const LEAST_REQUEST: usize = 2 << 10;
+/// Look-ups, built-in calls and short prompts all look alike. A spend of notes has 2,531 characters.
+const LEAST_REQUEST: usize = 4 << 10;
 /// Requests double in size up to here, and then grow by this much.
 pub const REQUEST_STEP: usize = 1 << 20;
 const LEAST_REPLY: usize = 512;

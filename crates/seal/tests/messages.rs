@@ -204,8 +204,8 @@ fn a_replayed_request_gets_a_reply_under_another_key() {
 fn requests_have_few_sizes_and_stay_within_the_limit() {
     let key = key(1);
     let size = |bytes| key.public().seal("POST", "/", JSON, &vec![0; bytes]).0.len();
-    assert_eq!(size(0), size(1900));
-    assert_eq!((0..100_000).step_by(499).map(size).collect::<BTreeSet<_>>().len(), 7);
+    assert_eq!(size(0), size(3900));
+    assert_eq!((0..100_000).step_by(499).map(size).collect::<BTreeSet<_>>().len(), 6);
     assert!([0, 1 << 20, 3 << 20].iter().all(|bytes| size(*bytes) <= sealed_limit(bytes + 100)));
 }
 
