@@ -12,7 +12,7 @@ use metrics::gauge;
 use parking_lot::Mutex;
 use quietmeter_ledger_client::{LedgerClient, Window};
 use quietmeter_protocol::{
-    Deployment, Generation, Notices, Statement, VoucherKey, store_key, voucher_seed,
+    Deployment, Generation, Notices, Scheme, Statement, VoucherKey, store_key, voucher_seed,
 };
 use quietmeter_scheme::{Issue, KeyError, PublicKeys, SecretKeys, Tables, Verify};
 use quietmeter_store_client::StoreClient;
@@ -45,6 +45,10 @@ pub struct Era {
 }
 
 impl Era {
+    pub fn has_notes(&self) -> bool {
+        self.keys.public().scheme == Scheme::Notes
+    }
+
     /// # Panics
     ///
     /// For the bridge of generation 0, which has no floor and so is never admitted.
@@ -102,10 +106,15 @@ impl Generations {
             };
             made.map(Mutex::new).context("a verifying key cannot be used")
         };
+        let store_key = Zeroizing::new(store_key(seed));
+        let store = match keys.public().scheme {
+            Scheme::Notes => store.masked_under(&store_key),
+            _ => store.under(&store_key),
+        };
         Ok(Era {
             issuer: keys.issuer(),
             voucher_key: VoucherKey::new(number, voucher_seed(seed)),
-            store: store.under(&Zeroizing::new(store_key(seed))),
+            store,
             verifiers: [verifier(Statement::Spend)?, verifier(Statement::Bridge)?],
             keys,
         })

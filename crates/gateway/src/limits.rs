@@ -234,6 +234,9 @@ pub const ENDED_PAGE_BYTES: u32 = 32 << 10;
 /// Spends of an ended generation, each second, from one source. Whoever stole its key pays their fees
 /// with forged credit, so nothing else keeps him from filling the store (K3).
 pub const ENDED_SPENDS: u32 = 500;
+/// The notes that look-ups and replays of one source's splits may have signed in a second. All sources
+/// together have twice as many, which take about a quarter of a core.
+pub const REPEATED_LANES: u32 = 2_048;
 /// A sealed one that is over that waits for up to this long, and is refused if it would have to wait longer.
 pub const ENDED_SPEND_WAIT: Duration = Duration::from_secs(1);
 /// Requests to the backend on free routes, each second, from one source. All together get twice that.

@@ -19,7 +19,7 @@ use quietmeter_seal::OpeningKey;
 use tokio::sync::watch;
 
 use crate::call::Unfit;
-use crate::exchange::{Caller, JSON, NO_STORE, Refusal, ReplyHead};
+use crate::exchange::{Caller, JSON, NO_STORE, Refusal, ReplyHead, ticketed};
 use crate::http::{Header, RequestHead, header};
 use crate::load::holder::Holder;
 use crate::load::quota::Quota;
@@ -155,8 +155,9 @@ impl Public {
             target => {
                 let question = target.strip_prefix(api::REFUNDS_PATH).ok_or_else(unknown)?;
                 let found = look_up(gateway, question, caller.holder()).await?;
-                ticket = Some(found.refund_ticket.clone());
-                (FRESH_JSON, serde_json::to_vec(&found).expect("it is plain data").into())
+                let body;
+                (body, ticket) = ticketed(&found, Some(found.refund_ticket.clone()));
+                (FRESH_JSON, body.into())
             }
         };
         caller.reply(ReplyHead { status: 200, headers, ticket }, &body).await;

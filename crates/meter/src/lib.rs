@@ -22,6 +22,7 @@ mod rates;
 mod reply;
 mod request;
 pub mod scan;
+mod sending;
 mod settings;
 mod stream;
 mod table;

@@ -135,11 +135,15 @@ pub struct RefundReply {
     /// Of a payout that was redeemed, if the ledger has said. It is not signed.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub paid_to: Option<PaidTo>,
+    /// Of a payout in a generation of notes: the epoch of its spend, which reading its state takes. The
+    /// ticket may name a later one (W12).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub proved_in: Option<Epoch>,
 }
 
 impl From<RefundTicket> for RefundReply {
     fn from(refund_ticket: RefundTicket) -> Self {
-        Self { refund_ticket, paid_to: None }
+        Self { refund_ticket, paid_to: None, proved_in: None }
     }
 }
 

@@ -7,7 +7,9 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
-use quietmeter_protocol::{Claim, Epoch, FiledPage, Filing, Money, Nullifier, PageName, Refund};
+use quietmeter_protocol::{
+    Annex, Claim, Epoch, FiledPage, Filing, Money, Nullifier, PageName, Record,
+};
 use quietmeter_shardmap::{Layout, ShardId, ShardMap};
 use quietmeter_store_core::limits::BORNE_CUT;
 use quietmeter_store_core::{
@@ -18,6 +20,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
 
 use crate::driver::{Command, Driver, PageJob, Responder};
 use crate::limits::{BEHIND_AFTER, CROWDED_JOBS, NEW_JOBS};
+use crate::mask::Masked;
 
 pub struct Config {
     pub credentials: Credentials,
@@ -30,15 +33,15 @@ pub struct Config {
 pub enum ClaimOutcome {
     Won(Claimed),
     InProgress,
-    Settled(Refund),
+    Settled(Record),
     PaidOut(Payout),
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum LookUp {
     NotFound,
     InProgress,
-    Settled(Refund),
+    Settled(Record),
     PaidOut(Payout),
 }
 
@@ -73,6 +76,7 @@ pub struct StoreClient {
     ready: watch::Receiver<bool>,
     rest: Rest,
     locator: Locator,
+    has_masks: bool,
     layout: Layout,
 }
 
@@ -107,13 +111,20 @@ impl StoreClient {
             ready,
             rest,
             locator,
+            has_masks: false,
             layout,
         })
     }
 
     /// A handle on the same links for the records under another store key, which these never meet.
     pub fn under(&self, store_key: &[u8; 32]) -> Self {
-        Self { locator: Locator::new(store_key), ..self.clone() }
+        Self { locator: Locator::new(store_key), has_masks: false, ..self.clone() }
+    }
+
+    /// The same, for records whose reserves and refunds are masked (S25). A store key is always used with
+    /// masks, or always without.
+    pub fn masked_under(&self, store_key: &[u8; 32]) -> Self {
+        Self { has_masks: true, ..self.under(store_key) }
     }
 
     /// A handle on the same links for the pages under this key.
@@ -123,6 +134,10 @@ impl StoreClient {
 
     fn slot(&self, nullifier: &Nullifier) -> Slot {
         self.locator.slot(nullifier, self.layout)
+    }
+
+    fn masked(&self, nullifier: Nullifier) -> Masked {
+        Masked::new(nullifier, self.has_masks.then(|| self.locator.pad(&nullifier)))
     }
 
     /// Waits until the client has tried to reach every node.
@@ -137,18 +152,23 @@ impl StoreClient {
     }
 
     pub fn claim(&self, claim: Claim) -> Pending<ClaimOutcome> {
-        self.submit(|room, responder| {
-            Command::Claim(self.slot(&claim.nullifier), claim, room, responder)
-        })
+        self.claim_all([claim]).remove(0)
     }
 
     /// Claims a batch with one wake-up, and at most one write to each node.
     pub fn claim_all(&self, claims: impl IntoIterator<Item = Claim>) -> Vec<Pending<ClaimOutcome>> {
+        self.claim_with_annexes(claims.into_iter().map(|claim| (claim, Annex::default())))
+    }
+
+    /// The same for spends that may send money to other tickets. A claim and its annex stay together (N9).
+    pub fn claim_with_annexes(
+        &self,
+        claims: impl IntoIterator<Item = (Claim, Annex)>,
+    ) -> Vec<Pending<ClaimOutcome>> {
         let mut batch = Vec::new();
-        let admit = |claim: Claim| {
-            self.admit(&mut batch, |room, to| {
-                Command::Claim(self.slot(&claim.nullifier), claim, room, to)
-            })
+        let admit = |(claim, annex): (Claim, Annex)| {
+            let (slot, masked) = (self.slot(&claim.nullifier), self.masked(claim.nullifier));
+            self.admit(&mut batch, |room, to| Command::Claim(slot, masked, claim, annex, room, to))
         };
         let pending = claims.into_iter().map(admit).collect();
         self.hand_over(batch);
@@ -159,14 +179,15 @@ impl StoreClient {
     /// so no backend can run on it. The result is how the ticket was spent, whether now or earlier.
     pub fn pay_out(&self, claim: Claim) -> Pending<LookUp> {
         self.submit(|room, responder| {
-            Command::PayOut(self.slot(&claim.nullifier), claim, room, responder)
+            let (slot, masked) = (self.slot(&claim.nullifier), self.masked(claim.nullifier));
+            Command::PayOut(slot, masked, claim, room, responder)
         })
     }
 
     /// Searches `epochs` for the nullifier, and recovers its refund if its call was orphaned (S6).
     pub fn look_up(&self, nullifier: Nullifier, epochs: RangeInclusive<Epoch>) -> Pending<LookUp> {
         self.submit(|room, responder| {
-            Command::LookUp(self.slot(&nullifier), nullifier, epochs, room, responder)
+            Command::LookUp(self.slot(&nullifier), self.masked(nullifier), epochs, room, responder)
         })
     }
 
@@ -226,7 +247,7 @@ impl StoreClient {
     }
 }
 
-/// Files and reads pages (S22). It names no nullifier and gives no [`Refund`], so no page gets signed.
+/// Files and reads pages (S22). It names no nullifier and gives no [`Record`], so no page gets signed.
 #[derive(Clone)]
 pub struct PageClient {
     store: StoreClient,
@@ -279,6 +300,7 @@ impl<T> Future for Pending<T> {
 #[derive(Debug)]
 pub struct Claimed {
     claim: Claim,
+    masked: Masked,
     /// No replica had heard of the claim before this.
     asked: Instant,
     /// Taken when the call is settled or dropped.
@@ -289,13 +311,13 @@ pub struct Claimed {
 
 impl Claimed {
     pub(crate) fn new(
-        claim: Claim,
+        (claim, masked): (Claim, Masked),
         asked: Instant,
         permit: Permit,
         commands: mpsc::UnboundedSender<Vec<Command>>,
         rest: Rest,
     ) -> Self {
-        Self { claim, asked, permit: Some(permit), commands, rest }
+        Self { claim, masked, asked, permit: Some(permit), commands, rest }
     }
 
     pub fn claim(&self) -> &Claim {
@@ -313,16 +335,16 @@ impl Claimed {
     /// # Panics
     ///
     /// If `charge` is above the reserve (C9).
-    pub fn settle(self, charge: Money) -> Pending<Refund> {
+    pub fn settle(self, charge: Money) -> Pending<Record> {
         self.settle_with(charge, Urgency::Unhurried)
     }
 
     /// As [`settle`](Self::settle), but with [`Urgency::Now`] it does not wait.
-    pub fn settle_with(mut self, charge: Money, urgency: Urgency) -> Pending<Refund> {
+    pub fn settle_with(mut self, charge: Money, urgency: Urgency) -> Pending<Record> {
         assert!(charge <= self.claim.reserve, "the meter caps the charge at the reserve");
         let permit = self.permit.take().expect("only settling and dropping take the permit");
         let (responder, result) = oneshot::channel();
-        let command = Command::Settle(self.claim.nullifier, permit, charge, urgency, responder);
+        let command = Command::Settle(self.masked, permit, charge, urgency, responder);
         let _ = self.commands.send(vec![command]);
         if urgency == Urgency::Now {
             self.rest.interrupt();
@@ -385,6 +407,7 @@ mod tests {
             ready: watch::channel(true).1,
             rest: Rest::default(),
             locator: Locator::new(&[0; 32]),
+            has_masks: false,
             layout: map().layout(),
         };
         let ask = || drop(client.look_up(Nullifier(Element::from(1u64)), 1..=1));
@@ -404,7 +427,8 @@ mod tests {
         let (rest, (commands, _inbox)) = (Rest::default(), mpsc::unbounded_channel());
         let until = Instant::now() + Duration::from_secs(60);
         rest.until(until);
-        let claimed = Claimed::new(claim, Instant::now(), win(&claim), commands, rest.clone());
+        let masked = (claim, Masked::new(nullifier, None));
+        let claimed = Claimed::new(masked, Instant::now(), win(&claim), commands, rest.clone());
         drop(claimed.settle_with(Money::MAX, Urgency::Now));
         let nap = async { tokio::time::sleep(Duration::from_millis(20)).await };
         rest.runtime().unwrap().block_on(nap);

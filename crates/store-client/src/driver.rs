@@ -5,11 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use metrics::{Counter, Gauge, counter, gauge};
-use quietmeter_protocol::{Claim, Epoch, Money, Nullifier, Refund};
+use quietmeter_protocol::{Annex, Claim, Epoch, Money, Record};
 use quietmeter_shardmap::{NodeId, ShardId, ShardMap};
 use quietmeter_store_core::{
-    Coordinator, Effect, Job, Kind, Outcome, PAGES_SINCE, Payout, Permit, ReplicaAnswer, Reply,
-    Request, ShardAudit, Slot, Terms, Tick, Unavailable,
+    Coordinator, Effect, Job, Kind, Outcome, PAGES_SINCE, Permit, ReplicaAnswer, Reply, Request,
+    ShardAudit, Slot, Terms, Tick, Unavailable,
 };
 use quietmeter_store_link::{Clock, Mesh, MeshEvent};
 use quietmeter_transport::{Load, Rest};
@@ -19,16 +19,17 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::client::Untaken;
 use crate::limits::{CROWD, FIRST_CONTACT, FULL_RATE, POLL_GAP, SETTLE_SLACK, URGENT_POLL_GAP};
+use crate::mask::Masked;
 use crate::{ClaimOutcome, Claimed, Config, LookUp, Named, Urgency};
 
 pub type Responder<T> = oneshot::Sender<Result<T, Unavailable>>;
 
 #[derive(Debug)]
 pub enum Command {
-    Claim(Slot, Claim, OwnedSemaphorePermit, Responder<ClaimOutcome>),
-    LookUp(Slot, Nullifier, RangeInclusive<Epoch>, OwnedSemaphorePermit, Responder<LookUp>),
-    PayOut(Slot, Claim, OwnedSemaphorePermit, Responder<LookUp>),
-    Settle(Nullifier, Permit, Money, Urgency, Responder<Refund>),
+    Claim(Slot, Masked, Claim, Annex, OwnedSemaphorePermit, Responder<ClaimOutcome>),
+    LookUp(Slot, Masked, RangeInclusive<Epoch>, OwnedSemaphorePermit, Responder<LookUp>),
+    PayOut(Slot, Masked, Claim, OwnedSemaphorePermit, Responder<LookUp>),
+    Settle(Masked, Permit, Money, Urgency, Responder<Record>),
     Page(Slot, PageJob, OwnedSemaphorePermit, Responder<Named>),
     Abandon(Permit),
     Audit(ShardId, Responder<ShardAudit>),
@@ -46,20 +47,21 @@ pub enum PageJob {
 enum Waiter {
     Claim {
         claim: Claim,
+        masked: Masked,
         asked: Tick,
         responder: Responder<ClaimOutcome>,
         _room: OwnedSemaphorePermit,
     },
     /// Or a payout.
     LookUp {
-        nullifier: Nullifier,
+        masked: Masked,
         responder: Responder<LookUp>,
         _room: OwnedSemaphorePermit,
     },
     Settle {
-        nullifier: Nullifier,
+        masked: Masked,
         urgency: Urgency,
-        responder: Responder<Refund>,
+        responder: Responder<Record>,
     },
     Page {
         responder: Responder<Named>,
@@ -212,38 +214,38 @@ impl Driver {
 
     /// Such a request would end the link, and every call on it.
     fn cannot_read(&self, node: NodeId, request: &Request) -> bool {
-        request.is_of_page() && self.mesh.version(node).is_some_and(|it| it < PAGES_SINCE)
+        request.is_long() && self.mesh.version(node).is_some_and(|it| it < PAGES_SINCE)
     }
 
     fn on_command(&mut self, tick: Tick, command: Command) {
         self.last_job += 1;
         let job = self.last_job;
         let waiter = match command {
-            Command::Claim(slot, claim, _room, responder) => {
-                self.coordinator.claim(tick, job, slot, (&claim).into());
-                Waiter::Claim { claim, asked: tick, responder, _room }
+            Command::Claim(slot, masked, claim, annex, _room, responder) => {
+                self.coordinator.claim(tick, job, slot, masked.terms(&claim, &annex));
+                Waiter::Claim { claim, masked, asked: tick, responder, _room }
             }
-            Command::LookUp(slot, nullifier, epochs, _room, responder) => {
+            Command::LookUp(slot, masked, epochs, _room, responder) => {
                 self.coordinator.look_up(tick, job, slot, epochs);
-                Waiter::LookUp { nullifier, responder, _room }
+                Waiter::LookUp { masked, responder, _room }
             }
-            Command::PayOut(slot, claim, _room, responder) => {
+            Command::PayOut(slot, masked, claim, _room, responder) => {
                 self.coordinator.claim(
                     tick,
                     job,
                     slot,
                     Terms { kind: Kind::Payout, ..(&claim).into() },
                 );
-                Waiter::LookUp { nullifier: claim.nullifier, responder, _room }
+                Waiter::LookUp { masked, responder, _room }
             }
-            Command::Settle(nullifier, permit, charge, urgency, responder) => {
+            Command::Settle(masked, permit, charge, urgency, responder) => {
                 let slack = match urgency {
                     Urgency::Now => Duration::ZERO,
                     Urgency::Unhurried => self.if_busy(SETTLE_SLACK),
                 };
                 self.coordinator.settle(tick, job, permit, charge, slack.as_millis() as Tick);
                 self.can_wait += usize::from(urgency == Urgency::Unhurried);
-                Waiter::Settle { nullifier, urgency, responder }
+                Waiter::Settle { masked, urgency, responder }
             }
             Command::Page(slot, page_job, _room, responder) => {
                 match page_job {
@@ -265,39 +267,47 @@ impl Driver {
 
     fn finish(&mut self, tick: Tick, job: Job, outcome: Outcome) {
         match self.waiters.remove(&job).expect("a job ends once") {
-            Waiter::Claim { claim, asked, responder, .. } => {
+            Waiter::Claim { claim, masked, asked, responder, .. } => {
                 let result = match (outcome, self.commands.upgrade()) {
                     (Outcome::Won(permit), Some(commands)) => {
                         let (asked, rest) =
                             (self.clock.instant_of(asked).into_std(), self.rest.clone());
-                        Ok(ClaimOutcome::Won(Claimed::new(claim, asked, permit, commands, rest)))
+                        Ok(ClaimOutcome::Won(Claimed::new(
+                            (claim, masked),
+                            asked,
+                            permit,
+                            commands,
+                            rest,
+                        )))
                     }
                     (Outcome::Won(permit), None) => return self.coordinator.abandon(permit),
                     (Outcome::InProgress, _) => Ok(ClaimOutcome::InProgress),
-                    (other, _) => decided(claim.nullifier, other)
+                    (other, _) => masked
+                        .decided(other)
                         .map(|it| it.map_or_else(ClaimOutcome::PaidOut, ClaimOutcome::Settled)),
                 };
                 let _ = responder.send(result);
             }
-            Waiter::LookUp { nullifier, responder, _room } => {
+            Waiter::LookUp { masked, responder, _room } => {
                 let result = match outcome {
                     Outcome::Won(permit) => {
                         self.coordinator.settle(tick, job, permit, Money::ZERO, 0);
-                        self.waiters.insert(job, Waiter::LookUp { nullifier, responder, _room });
+                        self.waiters.insert(job, Waiter::LookUp { masked, responder, _room });
                         return;
                     }
                     Outcome::NotFound => Ok(LookUp::NotFound),
                     Outcome::InProgress => Ok(LookUp::InProgress),
-                    other => decided(nullifier, other)
+                    other => masked
+                        .decided(other)
                         .map(|it| it.map_or_else(LookUp::PaidOut, LookUp::Settled)),
                 };
                 let _ = responder.send(result);
             }
-            Waiter::Settle { nullifier, urgency, responder } => {
+            Waiter::Settle { masked, urgency, responder } => {
                 self.can_wait -= usize::from(urgency == Urgency::Unhurried);
                 // Only a shard that has lost its records can decide a payout for a call's permit.
                 let refund =
-                    decided(nullifier, outcome).and_then(|it| it.or(Err(Unavailable::NoMajority)));
+                    masked.decided(outcome).and_then(|it| it.or(Err(Unavailable::NoMajority)));
                 let _ = responder.send(refund);
             }
             Waiter::Page { responder, _room } => {
@@ -332,16 +342,7 @@ impl Driver {
     }
 }
 
-fn decided(nullifier: Nullifier, outcome: Outcome) -> Result<Result<Refund, Payout>, Unavailable> {
-    match outcome {
-        Outcome::Settled(settlement) => {
-            settlement.refund_for(nullifier).ok_or(Unavailable::OtherKind)
-        }
-        other => Err(refusal(other)),
-    }
-}
-
-fn refusal(outcome: Outcome) -> Unavailable {
+pub fn refusal(outcome: Outcome) -> Unavailable {
     match outcome {
         Outcome::Unavailable(cause) => cause,
         _ => unreachable!("the coordinator ends a job with an outcome of its own kind"),

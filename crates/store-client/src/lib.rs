@@ -9,6 +9,7 @@ mod client;
 mod driver;
 mod inspect;
 mod limits;
+mod mask;
 
 pub use audit::{Audit, AuditError, Totals, audit};
 pub use client::{

@@ -69,6 +69,13 @@ impl Locator {
         let key: [u8; Key::BYTES] = *hash.as_bytes().first_chunk().expect("a hash is longer");
         Slot { shard: self.shards.shard_of(nullifier, layout), key: key.into() }
     }
+
+    /// Bits that go with a nullifier, and that its key does not show. No server keeps a nullifier, so
+    /// nothing stored gives them.
+    pub fn pad(&self, nullifier: &Nullifier) -> u64 {
+        let hash = blake3::keyed_hash(&self.keys, nullifier.0.as_bytes());
+        u64::from_le_bytes(*hash.as_bytes().last_chunk().expect("a hash is longer"))
+    }
 }
 
 /// Turns pages' names into slots, by a hash that no nullifier goes through. A page has no sector, so

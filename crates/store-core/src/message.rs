@@ -69,6 +69,16 @@ impl Request {
             _ => false,
         }
     }
+
+    /// Whether it is of a page or carries an annex. Nodes learnt both in one release.
+    pub fn is_long(&self) -> bool {
+        let state = match self {
+            Self::Ask { question, .. } => question.terms().map(|it| &it.state),
+            Self::Decided { settlement, .. } => Some(&settlement.state),
+            _ => None,
+        };
+        self.is_of_page() || state.is_some_and(|it| !it.annex().is_empty())
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

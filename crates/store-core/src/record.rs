@@ -1,6 +1,8 @@
 //! One key's undecided record, and every way in which a replica may change it (S1 to S4, S8, S23).
 
-use quietmeter_protocol::{Claim, Epoch, FiledPage, Money, Nullifier, Refund, Salt};
+use quietmeter_protocol::{
+    self as protocol, Claim, Epoch, FiledPage, Money, Nullifier, Refund, Salt,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::limits::BYTES_PER_WEIGHT;
@@ -65,13 +67,17 @@ impl Settlement {
     /// What the gateway signs. A payout has nothing to sign until the ledger has closed it (W1).
     ///
     /// `None` for a page, whose bytes no proof has checked. Signed as a state, they would mint.
-    pub fn refund_for(&self, nullifier: Nullifier) -> Option<Result<Refund, Payout>> {
+    pub fn refund_for(&self, nullifier: Nullifier) -> Option<Result<protocol::Record, Payout>> {
         let Self { salt, refund: amount, epoch, .. } = *self;
-        let refund = Refund { nullifier, salt, state: self.state.to_element()?, amount, epoch };
+        let (state, annex) = self.state.to_spent()?;
+        let refund = Refund { nullifier, salt, state, amount, epoch };
         match self.kind {
-            Kind::Call => Some(Ok(refund)),
-            Kind::Payout => Some(Err(Payout(Refund { amount: self.charge, ..refund }))),
-            Kind::Page => None,
+            Kind::Call => Some(Ok(protocol::Record { refund, annex })),
+            // A payout sends nothing (N14), and its counterfoil has no room for an annex.
+            Kind::Payout if annex.sending().is_none() => {
+                Some(Err(Payout(Refund { amount: self.charge, ..refund })))
+            }
+            Kind::Payout | Kind::Page => None,
         }
     }
 

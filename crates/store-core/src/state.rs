@@ -3,7 +3,7 @@
 use std::fmt;
 use std::sync::Arc;
 
-use quietmeter_protocol::{Element, Page};
+use quietmeter_protocol::{Annex, Element, Page};
 
 use crate::limits::MAX_SPEND_STATE_BYTES;
 
@@ -73,8 +73,8 @@ impl State {
         self.annex.is_none() && u64::from_le_bytes(self.head.as_chunks().0[3]) < Self::SHORT_BELOW
     }
 
-    pub(crate) fn to_element(&self) -> Option<Element> {
-        Element::from_bytes(self.head).filter(|_| self.annex.is_none())
+    pub(crate) fn to_spent(&self) -> Option<(Element, Annex)> {
+        Element::from_bytes(self.head).zip(Annex::from_bytes(self.annex()))
     }
 
     pub(crate) fn to_page(&self) -> Option<Page> {

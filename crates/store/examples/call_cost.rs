@@ -76,7 +76,7 @@ async fn call(claiming: Pending<ClaimOutcome>, begun: Instant, backend: Duration
     sleep(backend).await;
     let (charge, begun) = (money(rand::random_range(1..1000)), Instant::now());
     let expected = Refund::after(claimed.claim(), charge);
-    assert_eq!(Some(claimed.settle(charge).await.ok()?), expected);
+    assert_eq!(Some(claimed.settle(charge).await.ok()?.refund), expected);
     Some([claim_took, begun.elapsed()])
 }
 

@@ -1,10 +1,12 @@
-//! Admit: the checks on a spend's root, epoch, floor and generation (C8, K3), which come before any costly work.
+//! Admit: the checks on a spend's root, epoch, floor and generation (C8, K3), and on its shape (N14, N15), which come before any costly work.
 
 use quietmeter_ledger_client::Window;
 use quietmeter_protocol::api::{
     BRIDGE_PATH, BUILT_IN_PATH, Code, PAGES_PATH, PAYOUT_PATH, SLIPS_PATH,
 };
-use quietmeter_protocol::{Deployment, Epoch, Generation, Head, Root, Schedule, Spend, Statement};
+use quietmeter_protocol::{
+    Deployment, Element, Epoch, Generation, Head, Home, Root, Schedule, Spend, Statement,
+};
 
 use crate::exchange::Refusal;
 use crate::load::unjudged::InLine;
@@ -42,6 +44,8 @@ pub enum Unfit {
     Unseen(&'static str),
     /// The floor is not on offer for this route.
     Floor,
+    /// Only a built-in call may enter, take a transfer or send, and a payout has no home.
+    Shape,
     /// The spend's generation buys nothing any more.
     Ended,
 }
@@ -59,6 +63,10 @@ impl From<Unfit> for Refusal {
             Unfit::Ended => Self::new(
                 Code::GenerationEnded,
                 "the refund key has been rotated; take this credit across the bridge, and call again",
+            ),
+            Unfit::Shape => Self::new(
+                Code::InvalidSpend,
+                "this route takes a spend of one note that sends nothing, and a payout has no home",
             ),
             Unfit::Floor => {
                 Self::new(Code::InvalidSpend, "this route does not take the spend's floor")
@@ -114,7 +122,8 @@ fn check(
     root: Option<Root>,
 ) -> Result<Admitted, Unfit> {
     let Spend { height, claim, .. } = spend;
-    // First, since the generation of such an epoch is not known, nor are its floors.
+    check_shape(spend, purpose)?;
+    // Before the floor, since the generation of such an epoch is not known, nor are its floors.
     if claim.epoch > newest.epoch {
         return Err(Unfit::Unseen("epoch"));
     }
@@ -140,12 +149,25 @@ fn check(
         if *height > newest.height { Unfit::Unseen("root") } else { Unfit::Stale("root") };
     let statement = if purpose == Purpose::Bridge { Statement::Bridge } else { Statement::Spend };
     let epoch = schedule.named(generation, claim.epoch);
-    Ok(Admitted { root: root.ok_or(missing)?, epoch, generation, statement, is_ended })
+    // The verifier knows whether this generation lets a spend go without one.
+    let root = if spend.names_root() { root.ok_or(missing)? } else { Root(Element::default()) };
+    Ok(Admitted { root, epoch, generation, statement, is_ended })
+}
+
+/// All paid calls look alike, and so do all payouts.
+fn check_shape(spend: &Spend, purpose: Purpose) -> Result<(), Unfit> {
+    match (purpose, spend.home() == Home::NONE) {
+        (Purpose::Call | Purpose::Payout, _) if !spend.is_plain() => Err(Unfit::Shape),
+        (Purpose::Payout, false) => Err(Unfit::Shape),
+        // The map lists no homes yet, so any is one that this gateway has not seen.
+        (_, false) => Err(Unfit::Unseen("home")),
+        (_, true) => Ok(()),
+    }
 }
 
 #[cfg(test)]
 mod tests {
-    use quietmeter_protocol::{Claim, Element, Epoch, Height, Money, Nullifier, Proof};
+    use quietmeter_protocol::{Claim, Epoch, Height, Money, Nullifier, Proof};
 
     use super::*;
 

@@ -16,7 +16,7 @@ use tokio::time::{sleep_until, timeout_at};
 
 use super::pump::Metered;
 use super::settle::Payment;
-use crate::exchange::{Caller, Ending, JSON, Refusal, ReplyHead, Trailers, WHOLE_ANSWER};
+use crate::exchange::{Caller, Ending, Refusal, ReplyHead, Trailers, WHOLE_ANSWER};
 use crate::http::{Fault, Header, header};
 use crate::load::holder::Holder;
 use crate::rows::FirstLink;
@@ -58,12 +58,6 @@ pub fn counted(bytes: usize, answer: &BackendReply) -> usize {
 }
 
 impl<C: Caller> Forward<'_, C> {
-    /// The built-in route.
-    pub async fn do_nothing(mut self, payment: Payment<'_>) {
-        let charge = payment.tariff.built_in();
-        self.deliver(200, vec![JSON], b"{}", payment, charge).await;
-    }
-
     pub async fn run(
         mut self,
         pool: &Pool,

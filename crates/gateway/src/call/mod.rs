@@ -5,6 +5,7 @@
 
 mod admit;
 mod batches;
+mod built_in;
 mod forward;
 mod gather;
 pub mod models;
@@ -24,6 +25,7 @@ mod verify;
 use std::sync::Arc;
 
 use quietmeter_meter::{BodyType, Kind, Quote, Tariff};
+use quietmeter_protocol::Money;
 use quietmeter_protocol::api::{Code, OWN_PATHS, UNITS_HEADER};
 use quietmeter_store_client::Claimed;
 use tokio::runtime::Handle;
@@ -52,6 +54,8 @@ struct Cleared<'a> {
     descriptor: Option<Descriptor>,
     expected: Expected,
     tariff: Tariff,
+    /// All of which a built-in call is charged.
+    price: Money,
     till: &'static Till,
     /// `None` on a free route.
     claimed: Option<(Claimed, Paying)>,
@@ -101,8 +105,16 @@ pub async fn serve(context: &Context, request: Request, caller: &mut impl Caller
             return refusal.send(gateway, caller).await;
         }
     };
-    let Cleared { mut request, pool, descriptor: _descriptor, expected, tariff, till, claimed } =
-        cleared;
+    let Cleared {
+        mut request,
+        pool,
+        descriptor: _descriptor,
+        expected,
+        tariff,
+        price,
+        till,
+        claimed,
+    } = cleared;
     let (claimed, _paying) = claimed.map(|(claimed, paying)| (Box::new(claimed), paying)).unzip();
     let caller = &mut Resumable::new(&gateway.rows, resume, claimed.is_some(), holder, caller);
     let (stats, receipt) = (&gateway.stats, caller.receipt());
@@ -111,12 +123,12 @@ pub async fn serve(context: &Context, request: Request, caller: &mut impl Caller
     if expected.kind == Kind::Free && request.head.method == "GET" && path == models::PATH {
         return Box::pin(models::answer(context, &mut request, caller)).await;
     }
-    let forward =
-        Forward { gateway, kept, holder, row: caller.first_link(), caller, reads_on_until: None };
     if expected.kind == Kind::BuiltIn {
         drop(request);
-        return Box::pin(forward.do_nothing(payment)).await;
+        return Box::pin(built_in::answer(payment, price, &serde_json::json!({}), caller)).await;
     }
+    let forward =
+        Forward { gateway, kept, holder, row: caller.first_link(), caller, reads_on_until: None };
     forward.run(pool, request, expected, payment).await;
 }
 
@@ -165,7 +177,7 @@ fn prepare<'a>(
     (pool, descriptor): (&'a Pool, Option<Descriptor>),
     claimed: Option<(Claimed, Paying)>,
 ) -> Cleared<'a> {
-    let Quote { kind, model, tariff, edited_body, added_cap, unlisted_calls, .. } = quote;
+    let Quote { kind, model, tariff, price, edited_body, added_cap, unlisted_calls, .. } = quote;
     let Quote { body_type, is_stateful, mut reply_headers, units_at, calls, .. } = quote;
     let Request { mut head, body, mut memory, .. } = request;
     let body = edited_body.unwrap_or(body);
@@ -186,5 +198,5 @@ fn prepare<'a>(
     let till = gateway.stats.takings.of(model.as_deref());
     let (calls, unlisted_calls) = (calls.map(Box::new), unlisted_calls.map(Box::new));
     let expected = Expected { kind, added_cap, calls, unlisted_calls, units_at };
-    Cleared { request, pool, descriptor, expected, tariff, till, claimed }
+    Cleared { request, pool, descriptor, expected, tariff, price, till, claimed }
 }

@@ -3,17 +3,19 @@
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use quietmeter_meter::Charge;
+use quietmeter_meter::Quote;
 use quietmeter_protocol::api::Code;
-use quietmeter_protocol::{Claim, Epoch, FiledPage, Filing, FilingOutcome, FilingReply, PageName};
+use quietmeter_protocol::{
+    Claim, Epoch, FiledPage, Filing, FilingOutcome, FilingReply, Money, PageName,
+};
 use quietmeter_store_client::{Named, PageClient, Unavailable, wide};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::pay::{Tender, pay};
 use super::quote::quote;
-use super::{Context, Payment};
-use crate::exchange::{Caller, JSON, NO_STORE, Refusal, ReplyHead, Request, WHOLE_ANSWER};
+use super::{Context, Payment, built_in};
+use crate::exchange::{Caller, NO_STORE, Refusal, ReplyHead, Request};
 use crate::http::header;
 use crate::load::holder::Holder;
 use crate::load::quota::{Quota, Rate, Share};
@@ -82,6 +84,8 @@ pub async fn answer_filing(
                 .map_or(refusal, |it| Refusal::already_spent(it.refund_ticket)));
         }
     }
+    let beyond_base_fee = |it: &Quote| it.price.saturating_sub(it.tariff.built_in().amount);
+    let page_price = quote.as_ref().map_or(Money::ZERO, beyond_base_fee);
     let (quote, claimed) = pay(gateway, &mut request.head, tender, quote, digest, caller).await?;
     let ((claimed, _paying), filing) =
         claimed.zip(filing.ok()).expect("only a filing has a quote here, and none is free");
@@ -104,12 +108,9 @@ pub async fn answer_filing(
         false => None,
     };
     // A store that fails has earned nothing for keeping the page.
-    let base_fee = tariff.built_in();
-    let charge = Charge { amount: outcome.map_or(base_fee.amount, |_| quote.price), ..base_fee };
-    let ticket = payment.settle_now(charge).await;
+    let unearned = outcome.map_or(page_price, |_| Money::ZERO);
     let reply = FilingReply { outcome: outcome.unwrap_or(FilingOutcome::Unknown) };
-    let head = ReplyHead { status: 200, headers: &[JSON, WHOLE_ANSWER], ticket };
-    caller.reply(head, &serde_json::to_vec(&reply).expect("a reply is plain data")).await;
+    built_in::answer(payment, quote.price.saturating_sub(unearned), &reply, caller).await;
     Ok(())
 }
 

@@ -98,6 +98,8 @@ async fn claim(
     // A price table could sell another method at a built-in path, and that would run the backend.
     let is_built_in = quote.as_ref().is_ok_and(|quote| quote.kind == Kind::BuiltIn);
     let purpose = if is_built_in { purpose } else { Purpose::Call };
+    let is_dearer = quote.as_ref().is_ok_and(|quote| is_dearer(quote, as_quoted));
+    let quote = quote.map(|quote| Quote { price: quote.price_with(spend.lanes()), ..quote });
     let admitted = admit(gateway, &spend, purpose, &mut in_line).await;
     let in_line = in_line.filter(|_| admitted.is_ok());
     let is_in_line = in_line.is_some();
@@ -105,7 +107,7 @@ async fn claim(
     // A spend that cannot be served now may have been served before, under an older root or older
     // prices. Its owner needs the refund ticket then, and not the advice to pay again.
     let refusal = match (admitted, quote) {
-        (Ok(_), Ok(quote)) if is_dearer(&quote, as_quoted) => Refusal::dearer(&quote),
+        (Ok(_), Ok(quote)) if is_dearer => Refusal::dearer(&quote),
         (Ok(admitted), Ok(quote)) if quote.kind != Kind::Free && quote.price <= claim.reserve => {
             let ration = admitted.is_ended.then_some(&source.ended_spends);
             if ration.is_some() && !source.turn_for_an_ended_spend(is_in_line).await {
@@ -134,7 +136,11 @@ async fn claim(
                 Ok(ClaimOutcome::Settled(refund)) => {
                     drop(paying);
                     holder.turn().await;
-                    return Err(gateway.refunds.already_spent(admitted.generation, &refund));
+                    return Err(gateway.refunds.already_spent(
+                        admitted.generation,
+                        &refund,
+                        holder,
+                    ));
                 }
                 Err(unavailable) => Refusal::from(unavailable),
             }

@@ -162,7 +162,9 @@ impl<'a> Proved<'a> {
                 let voucher = key.sign(&gateway.id, payout.nullifier(), payout.amount(), payee);
                 Ok(PayoutReply { voucher, counterfoil: key.counterfoil(payout.lapsed()) })
             }
-            LookUp::Settled(refund) => Err(gateway.refunds.already_spent(generation, &refund)),
+            LookUp::Settled(refund) => {
+                Err(gateway.refunds.already_spent(generation, &refund, self.holder))
+            }
             LookUp::InProgress | LookUp::NotFound => Err(Refusal::in_progress()),
         }
     }
@@ -181,7 +183,7 @@ impl<'a> Proved<'a> {
                 match self.search().await? {
                     LookUp::PaidOut(_) => {}
                     LookUp::Settled(refund) => {
-                        Err(gateway.refunds.already_spent(generation, &refund))?
+                        Err(gateway.refunds.already_spent(generation, &refund, holder))?
                     }
                     LookUp::InProgress => Err(Refusal::in_progress())?,
                     LookUp::NotFound => break,

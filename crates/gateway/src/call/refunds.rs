@@ -2,6 +2,7 @@
 
 mod fates;
 mod lapses;
+mod payouts;
 
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
@@ -9,24 +10,24 @@ use std::sync::atomic::AtomicUsize;
 use std::time::Instant;
 
 use parking_lot::Mutex;
-use quietmeter_ledger_client::{Fate, LedgerClient, Unpaid, Window};
+use quietmeter_ledger_client::{LedgerClient, Window};
 use quietmeter_protocol::api::Code;
+use quietmeter_protocol::notes::Sending;
 use quietmeter_protocol::{
-    Claim, Counterfoil, Deployment, Epoch, Generation, Money, Nullifier, PayoutClaim, Record,
-    Refund, RefundReply, RefundTicket, void_ages,
+    Claim, Deployment, Epoch, Generation, Money, Nullifier, Record, Refund, RefundReply,
+    RefundTicket, void_ages,
 };
-use quietmeter_store_client::{LookUp, Payout, wide};
+use quietmeter_store_client::{LookUp, wide};
 use tokio::sync::watch;
 
-use self::fates::{Ending, Fates, IfOpen};
-use self::lapses::Naming;
+use self::fates::Fates;
 use super::Unfit;
 use super::settle::Payment;
 use crate::exchange::Refusal;
 use crate::generations::{Era, Eras};
 use crate::limits;
 use crate::load::holder::Holder;
-use crate::load::quota::{Quota, Share};
+use crate::load::quota::{Quota, Rate, Share};
 
 pub struct Refunds {
     eras: Arc<Eras>,
@@ -36,6 +37,7 @@ pub struct Refunds {
     look_ups: Quota,
     wide_look_ups: Quota,
     wide_epochs: Mutex<wide::LookUps>,
+    repeated_lanes: Rate,
     started: Instant,
 }
 
@@ -55,10 +57,11 @@ impl Refunds {
             eras,
             void_ages,
             window,
-            fates: Fates::new(ledger),
+            fates: Fates::new(ledger, deployment),
             look_ups,
             wide_look_ups,
             wide_epochs,
+            repeated_lanes: Rate::per_second(2 * limits::REPEATED_LANES),
             started,
         }
     }
@@ -83,31 +86,49 @@ impl Refunds {
 
     /// Only ever given refunds that the store has decided: of two tickets, a caller would pick one.
     /// Each comes with the floor of its spend.
-    pub fn sign_all(&self, decided: &[(Epoch, Refund)]) -> Vec<Option<RefundTicket>> {
+    pub fn sign_all(&self, decided: &[(Epoch, Record)]) -> Vec<Option<RefundTicket>> {
         let window = self.window.borrow().clone();
-        let generation = |(floor, _): &(Epoch, Refund)| window.notices().schedule().of(*floor);
+        let generation = |(floor, _): &(Epoch, Record)| window.notices().schedule().of(*floor);
         let mut tickets = Vec::with_capacity(decided.len());
         for run in decided.chunk_by(|one, other| generation(one) == generation(other)) {
             let generation = generation(&run[0]);
-            let named = |(_, refund): &(Epoch, Refund)| as_signed(&window, generation, refund);
+            let named = |(_, record): &(Epoch, Record)| as_signed(&window, generation, record);
             let era = self.eras.get(generation).expect("the spend was claimed under it");
-            let signable: Vec<_> = run.iter().filter_map(named).map(Record::from).collect();
+            let signable: Vec<_> = run.iter().filter_map(named).collect();
             let mut signed = era.issuer.issue_batch(&signable).into_iter();
             tickets.extend(run.iter().map(|decided| named(decided).and_then(|_| signed.next()?)));
         }
         tickets
     }
 
-    /// The ticket of a refund that was found under `generation`'s store key.
-    fn sign(&self, generation: Generation, decided: &Refund) -> Result<RefundTicket, Refusal> {
-        let refund = as_signed(&self.window.borrow(), generation, decided);
-        let refund = refund.ok_or(Unfit::Unseen("epoch of that spend"))?;
-        let ticket = self.era(generation)?.issuer.issue(&refund);
+    /// The ticket of a record that was found under `generation`'s store key. Nobody pays for this.
+    fn sign(
+        &self,
+        generation: Generation,
+        decided: &Record,
+        holder: &Holder,
+    ) -> Result<RefundTicket, Refusal> {
+        let record = as_signed(&self.window.borrow(), generation, decided);
+        let record = record.ok_or(Unfit::Unseen("epoch of that spend"))?;
+        if let Some(lanes) = record.annex.sending().map(Sending::notes) {
+            let rates = [&holder.source().repeated_lanes, &self.repeated_lanes];
+            let now = tokio::time::Instant::now().into_std();
+            if rates.iter().any(|rate| !rate.until_room(now).is_zero()) {
+                return Err(Refusal::new(Code::RateLimited, "too many look-ups of splits"));
+            }
+            rates.iter().for_each(|rate| rate.count_many(now, lanes));
+        }
+        let ticket = self.era(generation)?.issuer.issue_batch(&[record]).remove(0);
         ticket.ok_or_else(|| Refusal::new(Code::InvalidRequest, "that is no spend's nullifier"))
     }
 
-    pub fn already_spent(&self, generation: Generation, decided: &Refund) -> Refusal {
-        self.sign(generation, decided).map_or_else(|unseen| unseen, Refusal::already_spent)
+    pub fn already_spent(
+        &self,
+        generation: Generation,
+        decided: &Record,
+        holder: &Holder,
+    ) -> Refusal {
+        self.sign(generation, decided, holder).map_or_else(|unseen| unseen, Refusal::already_spent)
     }
 
     /// The ticket of a spend of `generation` that is filed in `epochs`, or `None` if a majority knows
@@ -126,99 +147,15 @@ impl Refunds {
             // A switch may lie ahead, and this would then be said of the wrong generation (K4).
             LookUp::NotFound => Err(Unfit::Unseen("epoch").into()),
             LookUp::InProgress => Err(Refusal::in_progress()),
-            LookUp::Settled(refund) => Ok(Some(self.sign(generation, &refund)?.into())),
+            LookUp::Settled(refund) => Ok(Some(self.sign(generation, &refund, holder)?.into())),
             // It is a gateway's note, which has no voucher and is no wallet's ticket.
             LookUp::PaidOut(note) if note.amount() == Money::ZERO => {
-                Ok(Some(self.sign(generation, &note.lapsed())?.into()))
+                Ok(Some(self.sign(generation, &note.lapsed().into(), holder)?.into()))
             }
             LookUp::PaidOut(payout) => {
                 Box::pin(self.close(generation, payout, holder)).await.map(Some)
             }
         }
-    }
-
-    /// The same for a payout that the store may have forgotten (W8).
-    pub async fn find_by(
-        &self,
-        counterfoil: &Counterfoil,
-        generation: Option<Generation>,
-        holder: &Holder,
-    ) -> Result<RefundReply, Refusal> {
-        let payout = counterfoil.payout();
-        let generation = generation.unwrap_or_else(|| self.generation_of(payout.epoch));
-        if !self.era(generation)?.voucher_key.has_made(counterfoil) {
-            return Err(Refusal::new(Code::InvalidRequest, "no gateway has made that counterfoil"));
-        }
-        Box::pin(self.ticket_of(generation, payout, IfOpen::Renew, holder)).await
-    }
-
-    /// A payout's ticket, which it has only once the ledger has closed its id (W1, W3). Asking for
-    /// that of an old one closes it (W6).
-    pub async fn close(
-        &self,
-        generation: Generation,
-        payout: Payout,
-        holder: &Holder,
-    ) -> Result<RefundReply, Refusal> {
-        // A wallet of 0.3.0 would refuse a refund of another epoch.
-        self.ticket_of(generation, payout.lapsed(), IfOpen::Leave, holder).await
-    }
-
-    /// `payout` is the refund of its whole amount.
-    async fn ticket_of(
-        &self,
-        generation: Generation,
-        payout: Refund,
-        if_expired: IfOpen,
-        holder: &Holder,
-    ) -> Result<RefundReply, Refusal> {
-        let (key, _room) = (&self.era(generation)?.voucher_key, self.room(holder)?);
-        let Refund { nullifier, salt, state, amount, epoch } = payout;
-        let window = self.window.borrow().clone();
-        let (today, unpaid) =
-            (window.newest().epoch, Unpaid { id: key.id(nullifier), generation, amount });
-        let last = window.notices().schedule().named(generation, today);
-        let (has_ended, may_be_renewed) =
-            (generation < window.generation(), last.saturating_sub(epoch) >= self.void_ages.end);
-        let agree_on = |naming| self.agree_on(naming, (generation, last), &payout, holder);
-        let mut if_open = match today.saturating_sub(epoch) {
-            age if age >= self.void_ages.end => if_expired,
-            age if age >= self.void_ages.start => IfOpen::Void,
-            _ => IfOpen::Leave,
-        };
-        let as_copied = || self.fates.as_copied(&unpaid, may_be_renewed);
-        // Another gateway may have told of its lapse without the ledger.
-        if if_open == IfOpen::Renew
-            && has_ended
-            && !may_be_renewed
-            && (as_copied() == Some(Fate::Redeemed) || !agree_on(Naming::Later).await?)
-        {
-            if_open = IfOpen::Void;
-        }
-        let answer = self.fates.of(unpaid, if_open).await;
-        let is_unsure = answer.is_err();
-        let Ending { fate, paid_to, renewed_in } = match answer {
-            Ok(ending) => ending,
-            Err(_) => match as_copied() {
-                Some(Fate::Lapsed) if !has_ended || !agree_on(Naming::Own).await? => {
-                    return Err(Refusal::no_ledger());
-                }
-                Some(fate) => fate.into(),
-                // It is true whatever the ledger knows, and no crossing waits for more than that.
-                None if generation == window.generation() => Fate::Open.into(),
-                None => return Err(Refusal::no_ledger()),
-            },
-        };
-        let refund = match fate {
-            Fate::Open => {
-                let counterfoil = Some(key.counterfoil(payout));
-                let claim = PayoutClaim { salt, state, epoch, counterfoil, is_unsure };
-                return Err(Refusal::paid_out(claim));
-            }
-            Fate::Redeemed => Refund { amount: Money::ZERO, ..payout },
-            Fate::Lapsed => Refund { epoch: renewed_in.unwrap_or(epoch), ..payout },
-        };
-        Ok(RefundReply { refund_ticket: self.sign(generation, &refund)?, paid_to })
     }
 
     /// What `generation`'s part of the store has in `epochs`, within the limits on look-ups.
@@ -281,7 +218,9 @@ impl Refunds {
 
 /// What the ticket of a decided refund says: no epoch after its generation's last (K3). `None` for an
 /// epoch that is not in the window yet, since that generation may have ended before it (K4).
-fn as_signed(window: &Window, generation: Generation, decided: &Refund) -> Option<Refund> {
-    let epoch = window.notices().schedule().named(generation, decided.epoch);
-    (decided.epoch <= window.newest().epoch).then_some(Refund { epoch, ..*decided })
+fn as_signed(window: &Window, generation: Generation, decided: &Record) -> Option<Record> {
+    let Record { refund, annex } = decided;
+    let epoch = window.notices().schedule().named(generation, refund.epoch);
+    let signed = || Record { refund: Refund { epoch, ..*refund }, annex: annex.clone() };
+    (refund.epoch <= window.newest().epoch).then(signed)
 }

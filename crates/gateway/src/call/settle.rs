@@ -10,7 +10,7 @@ use std::sync::Arc;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use quietmeter_meter::{Charge, Tariff};
-use quietmeter_protocol::{Claim, Epoch, Refund, RefundTicket};
+use quietmeter_protocol::{Claim, Epoch, Record, RefundTicket};
 use quietmeter_store_client::{Claimed, Pending, Urgency};
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot};
@@ -26,7 +26,7 @@ use crate::{Gateway, limits};
 /// Tickets that are signed side by side.
 const SLOTS: usize = 8;
 
-type Settling = Pending<Refund>;
+type Settling = Pending<Record>;
 
 /// A call that has yet to be settled. Settling consumes it, so nothing is billed twice.
 pub struct Payment<'a> {
@@ -121,7 +121,7 @@ impl Signer {
 }
 
 async fn sign_orders(gateway: Arc<Gateway>, mut orders: mpsc::UnboundedReceiver<Order<Settling>>) {
-    let (mut waiting, mut decided) = (FuturesUnordered::new(), Vec::<Order<Refund>>::new());
+    let (mut waiting, mut decided) = (FuturesUnordered::new(), Vec::<Order<Record>>::new());
     let mut alarm = pin!(sleep(limits::SIGNED_WITHIN));
     loop {
         let held = decided.len();
@@ -146,7 +146,7 @@ async fn sign_orders(gateway: Arc<Gateway>, mut orders: mpsc::UnboundedReceiver<
             alarm.as_mut().reset(Instant::now() + limits::SIGNED_WITHIN);
         }
         let refunds: Vec<_> =
-            decided[..ready].iter().map(|order| (order.floor, order.refund)).collect();
+            decided[..ready].iter().map(|order| (order.floor, order.refund.clone())).collect();
         let batches = refunds.chunks(limits::SIGNED_TOGETHER);
         let tickets = batches.flat_map(|batch| gateway.refunds.sign_all(batch));
         for (ticket, order) in tickets.zip(decided.drain(..ready)) {

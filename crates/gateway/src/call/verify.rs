@@ -12,7 +12,7 @@ use std::time::Instant;
 
 use parking_lot::{Mutex, MutexGuard};
 use quietmeter_protocol::api::Code;
-use quietmeter_protocol::{Claim, Element, Spend};
+use quietmeter_protocol::{Annex, Claim, Element, Spend};
 use quietmeter_scheme::{Subject, Verify};
 use quietmeter_store_client::{ClaimOutcome, Pending, StoreClient, Unavailable};
 use tokio::sync::oneshot;
@@ -294,7 +294,7 @@ fn next_batch(queue: &Mutex<Queue>) -> Option<(usize, Batch)> {
 }
 
 /// A claim whose proof holds. Only [`Verified::among`] makes one, and [`claim_all`] takes nothing else.
-struct Verified(Claim);
+struct Verified(Claim, Annex);
 
 impl Verified {
     fn among(verifier: &dyn Verify, batch: &[Job]) -> Vec<Option<Self>> {
@@ -305,7 +305,9 @@ impl Verified {
         };
         let proofs: Vec<_> = batch.iter().map(|job| (&job.spend.proof, subject(job))).collect();
         let verdicts = verifier.verify_batch(&proofs).into_iter().zip(batch);
-        verdicts.map(|(holds, job)| holds.then_some(Self(job.spend.claim))).collect()
+        verdicts
+            .map(|(holds, job)| holds.then(|| Self(job.spend.claim, job.spend.annex())))
+            .collect()
     }
 }
 
@@ -314,7 +316,7 @@ fn claim_all<'a>(
     store: &StoreClient,
     spends: impl Iterator<Item = &'a Verified>,
 ) -> Vec<Pending<ClaimOutcome>> {
-    store.claim_all(spends.map(|verified| verified.0))
+    store.claim_with_annexes(spends.map(|Verified(claim, annex)| (*claim, annex.clone())))
 }
 
 /// Verifies each proof with its own key, and claims it under its own generation's (K3). Except while

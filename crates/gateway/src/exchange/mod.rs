@@ -1,6 +1,7 @@
 //! One request and the way back to its caller: what a front hands to a call.
 
 mod refusal;
+mod ticketed;
 
 use std::time::Duration;
 
@@ -12,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use tokio::task::unconstrained;
 
 pub use refusal::{JSON, NO_STORE, Refusal, WHOLE_ANSWER};
+pub use ticketed::ticketed;
 
 use crate::http::{Fault, Header, RequestHead, header};
 use crate::load::holder::{Holder, Memory};

@@ -9,7 +9,7 @@ use quietmeter_protocol::api::{
 use quietmeter_protocol::{DecodeError, GatewayName, Money, PayoutClaim, RefundTicket, quoted};
 use quietmeter_store_client::Unavailable;
 
-use super::{Caller, ReplyHead};
+use super::{Caller, ReplyHead, ticketed};
 use crate::http::{Fault, Header, header};
 use crate::{Gateway, limits};
 
@@ -103,7 +103,7 @@ impl Refusal {
     }
 
     pub fn already_spent(ticket: RefundTicket) -> Self {
-        let message = "this ticket is spent; its refund ticket is in the Quietmeter-Refund header";
+        let message = "this ticket is spent; its refund ticket comes with this reply";
         Self::new(Code::AlreadySpent, message).with(Some(ticket))
     }
 
@@ -130,7 +130,7 @@ impl Refusal {
         Self { price, rates, ..Self::new(Code::PaymentRequired, message) }
     }
 
-    fn body(&self) -> Vec<u8> {
+    fn body(&self) -> (Vec<u8>, Option<RefundTicket>) {
         let (code, message) = (self.code, self.message.to_string());
         let (price, rates, payout) = (self.price, self.rates.clone(), self.payout.clone());
         let error =
@@ -138,9 +138,9 @@ impl Refusal {
         if code == Code::UnknownKey {
             let problem =
                 serde_json::json!({ "type": KEY_PROBLEM, "title": error.message, "error": error });
-            return problem.to_string().into();
+            return (problem.to_string().into(), None);
         }
-        serde_json::to_vec(&ErrorBody { error }).expect("an error is valid JSON")
+        ticketed(&ErrorBody { error }, self.ticket.as_deref().cloned())
     }
 
     /// As the last event of a stream. OpenAI's SDKs raise on its data, and Anthropic's on its name.
@@ -176,8 +176,8 @@ impl Refusal {
         let (headers, has_last) =
             ([kind, NO_STORE, advice, last], self.is_the_answer || self.gateway.is_some());
         let headers = &headers[..headers.len() - usize::from(!has_last)];
-        let (status, ticket) = (self.code.status(), self.ticket.as_deref().cloned());
-        caller.reply(ReplyHead { status, headers, ticket }, &self.body()).await;
+        let (status, (body, ticket)) = (self.code.status(), self.body());
+        caller.reply(ReplyHead { status, headers, ticket }, &body).await;
     }
 }
 

@@ -41,6 +41,8 @@ pub struct Source {
     /// Its reads of pages that wait for the store, and the bytes that it has read.
     pub page_reads: AtomicUsize,
     pub page_bytes: Rate,
+    /// The notes of splits and transfers that it has had signed again, for nothing.
+    pub repeated_lanes: Rate,
     /// The refusals of its wasted spends, while it is suspect.
     refusals: Rate,
     /// Room for those to wait. Each holds a stream, of which a relay has only so many for all its users.
@@ -106,7 +108,7 @@ impl Source {
             || self.waste.fetch_update(Relaxed, Relaxed, halve).is_ok()
             || !self.free_calls.is_rested(now)
             || !self.searches.is_rested(now)
-            || [&self.ended_spends, &self.ended_page_bytes, &self.page_bytes]
+            || [&self.ended_spends, &self.ended_page_bytes, &self.page_bytes, &self.repeated_lanes]
                 .iter()
                 .any(|it| !it.is_rested(now))
     }
@@ -160,6 +162,7 @@ impl Sources {
             ended_page_bytes: Rate::per_second(limits::ENDED_PAGE_BYTES),
             page_reads: 0.into(),
             page_bytes: Rate::per_second(limits::PAGE_BYTES_READ),
+            repeated_lanes: Rate::per_second(limits::REPEATED_LANES),
             refusals: Rate::per_second(limits::WASTE_REFUSALS),
             held_refusals: Semaphore::new(limits::HELD_REFUSALS),
             waste: 0.into(),

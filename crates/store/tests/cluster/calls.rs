@@ -35,7 +35,7 @@ async fn a_spend_runs_once_and_any_gateway_returns_its_refund() {
     assert_eq!(cluster.audit().await.open_claims, 1);
 
     let refund = claimed.settle(money(300)).await.unwrap();
-    assert_eq!(Some(refund), Refund::after(&claim, money(300)));
+    assert_eq!(Some(refund.refund), Refund::after(&claim, money(300)));
     assert!(matches!(second.claim(claim).await, Ok(ClaimOutcome::Settled(same)) if same == refund));
     let audit = cluster.audit().await;
     assert_eq!((audit.charged(), audit.open_claims), (300, 0));
@@ -125,9 +125,12 @@ async fn the_sweep_refunds_an_orphan_and_spares_a_running_call() {
 
     until("the orphan is settled unasked", async || !cluster.audit().await.epochs.is_empty()).await;
     assert_eq!(cluster.audit().await.open_claims, 1);
-    let full = Refund::after(&orphan, Money::ZERO).unwrap();
+    let full = Refund::after(&orphan, Money::ZERO).unwrap().into();
     assert_eq!(gateway.look_up(orphan.nullifier, 1..=1).await, Ok(LookUp::Settled(full)));
-    assert_eq!(running.settle(money(7)).await.ok(), Refund::after(&long, money(7)));
+    assert_eq!(
+        running.settle(money(7)).await.ok().map(|it| it.refund),
+        Refund::after(&long, money(7))
+    );
 }
 
 #[tokio::test]
@@ -136,7 +139,7 @@ async fn a_flood_is_refused_as_overload_and_settling_goes_on() {
     let gateway = cluster.gateway().await;
     let running = win(&gateway, fresh_claim(1)).await;
     let flood = gateway.claim_all((0..20_000).map(|_| fresh_claim(1)));
-    assert_eq!(running.settle(money(5)).await.unwrap().amount, money(999_995));
+    assert_eq!(running.settle(money(5)).await.unwrap().refund.amount, money(999_995));
     let last = flood.into_iter().next_back().unwrap();
     assert!(matches!(last.await, Err(Unavailable::Overloaded)));
 }

@@ -66,7 +66,7 @@ async fn sealed_files_are_copied_to_a_blank_disk_and_repaired_when_they_rot() {
     history.check(&cluster).await;
 
     // A wallet that renews on an old floor must meet its own earlier spend.
-    let (claim, refund) = history.settled[0];
+    let (claim, refund) = history.settled[0].clone();
     let renewal = gateway.claim(Claim { epoch: epoch(&cluster).await, floor: 0, ..claim }).await;
     assert!(matches!(renewal, Ok(ClaimOutcome::Settled(found)) if found == refund));
 }

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use quietmeter_protocol::{Claim, Epoch, Refund};
+use quietmeter_protocol::{Claim, Epoch, Record};
 use quietmeter_store_client::{ClaimOutcome, Claimed, StoreClient, Unavailable};
 use tokio::task::JoinSet;
 
@@ -51,7 +51,7 @@ async fn renew_amid(gateway: &StoreClient, replayed: Claim) -> (Vec<Claimed>, Ve
     (won, answers)
 }
 
-async fn replays_cost_one_search(cluster: &Cluster, gateway: &StoreClient, spent: (Claim, Refund)) {
+async fn replays_cost_one_search(cluster: &Cluster, gateway: &StoreClient, spent: (Claim, Record)) {
     cluster.devices.iter().for_each(|device| device.state().sealed_reads = 0);
     let (replayed, mut running) = (renewal(spent.0), Vec::new());
     for _ in 0..2 {
@@ -83,7 +83,7 @@ async fn replays_of_a_settled_renewal_keep_no_other_out() {
 #[tokio::test]
 async fn replays_of_a_ticket_that_was_spent_long_ago_keep_no_renewal_out() {
     let (cluster, gateway, history) = start(EPOCHS).await;
-    replays_cost_one_search(&cluster, &gateway, history.settled[0]).await;
+    replays_cost_one_search(&cluster, &gateway, history.settled[0].clone()).await;
 }
 
 #[tokio::test]

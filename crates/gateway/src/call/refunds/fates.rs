@@ -8,8 +8,10 @@ use std::sync::Arc;
 
 use metrics::gauge;
 use parking_lot::Mutex;
-use quietmeter_ledger_client::{Closure, Error, Fate, LedgerClient, Redemptions, Unpaid, Window};
-use quietmeter_protocol::{Epoch, Generation, PaidTo};
+use quietmeter_ledger_client::{
+    Closure, Error, Fate, IfOpen, LedgerClient, Redemptions, Tellings, Unpaid, Window,
+};
+use quietmeter_protocol::{Deployment, Epoch, Generation, PaidTo, Scheme};
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout_at};
 
@@ -17,6 +19,7 @@ use crate::limits::FATE_TIME;
 
 pub struct Fates {
     ledger: LedgerClient,
+    deployment: Deployment,
     copied: Mutex<Copied>,
 }
 
@@ -25,14 +28,8 @@ struct Copied {
     redeemed: HashSet<[u8; 32]>,
     /// Any other payout of an earlier generation than this has lapsed.
     whole_before: Generation,
-}
-
-/// What to have the ledger do with a payout that is still open or untold, if it allows that.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum IfOpen {
-    Leave,
-    Void,
-    Renew,
+    /// For those generations, if one has notes and the copy is whole.
+    tellings: Option<Tellings>,
 }
 
 /// A fate, and the rest of its [`Closure`] if the ledger has told that.
@@ -55,10 +52,27 @@ impl From<Closure> for Ending {
 }
 
 impl Fates {
-    pub fn new(ledger: LedgerClient) -> Self {
-        Self { ledger, copied: Mutex::default() }
+    pub fn new(ledger: LedgerClient, deployment: &Deployment) -> Self {
+        Self { ledger, deployment: deployment.clone(), copied: Mutex::default() }
     }
 
+    /// In a generation of notes (W12). `None` if neither the ledger nor the copy says.
+    pub async fn returned(&self, payout: Unpaid, how: IfOpen, window: &Window) -> Option<Ending> {
+        if let Ok(closed) = by(Instant::now() + FATE_TIME, self.ledger.give_back(payout, how)).await
+        {
+            return Some(closed.map_or(Fate::Open.into(), Ending::from));
+        }
+        let copied = self.copied.lock();
+        if copied.redeemed.contains(&payout.id.0) {
+            return Some(Fate::Redeemed.into());
+        }
+        let tellings =
+            copied.tellings.as_ref().filter(|_| payout.generation < copied.whole_before)?;
+        let last = window.notices().schedule().last_epoch(payout.generation)?;
+        Some(Ending { renewed_in: Some(tellings.epoch(&payout, last)?), ..Fate::Lapsed.into() })
+    }
+
+    /// In any other.
     pub async fn of(&self, payout: Unpaid, if_open: IfOpen) -> Result<Ending, Error> {
         let deadline = Instant::now() + FATE_TIME;
         // The plain question would tie a lapse to the payout's own epoch.
@@ -89,13 +103,18 @@ impl Fates {
     /// Copies the redemptions after each switch, until it is dropped.
     pub async fn follow(&self, mut window: watch::Receiver<Arc<Window>>) {
         let mut copied_in = 0;
-        while let Ok(generation) =
-            window.wait_for(|it| it.generation() > copied_in).await.map(|it| it.generation())
+        while let Ok(seen) =
+            window.wait_for(|it| it.generation() > copied_in).await.map(|it| it.clone())
         {
+            let generation = seen.generation();
             let Redemptions { ids, is_whole } = self.ledger.copy_redemptions().await;
+            let tellings = match seen.notices().scheme(&self.deployment, generation - 1) {
+                Some(Scheme::Notes) => self.ledger.copy_tellings().await,
+                _ => None,
+            };
             let redeemed = HashSet::from_iter(ids.iter().map(|id| id.0));
             let whole_before = if is_whole { generation } else { 0 };
-            *self.copied.lock() = Copied { redeemed, whole_before };
+            *self.copied.lock() = Copied { redeemed, whole_before, tellings };
             gauge!("quietmeter_gateway_copied_redemptions").set(ids.len() as f64);
             copied_in = generation;
         }

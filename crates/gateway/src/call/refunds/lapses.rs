@@ -43,7 +43,7 @@ impl Refunds {
         };
         match era.store.pay_out(note).await? {
             LookUp::PaidOut(first) => Ok(first.lapsed().salt == note.salt),
-            LookUp::Settled(first) => Ok(first.salt == note.salt),
+            LookUp::Settled(first) => Ok(first.refund.salt == note.salt),
             LookUp::InProgress | LookUp::NotFound => Err(Refusal::in_progress()),
         }
     }

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use quietmeter_protocol::{Claim, Element, Epoch, Money, Nullifier, Refund};
+use quietmeter_protocol::{Claim, Element, Epoch, Money, Nullifier, Record, Refund};
 use quietmeter_store_client::{ClaimOutcome, Claimed, LookUp, StoreClient, Unavailable};
 use quietmeter_testkit::{PATIENCE, until};
 use tokio::task::JoinSet;
@@ -34,7 +34,7 @@ pub async fn win(gateway: &StoreClient, claim: Claim) -> Claimed {
 
 #[derive(Default)]
 pub struct History {
-    pub settled: Vec<(Claim, Refund)>,
+    pub settled: Vec<(Claim, Record)>,
     /// Claims and settlements that had to be tried again.
     pub refusals: usize,
 }
@@ -57,7 +57,8 @@ impl History {
                 Ok(ClaimOutcome::PaidOut(_)) => panic!("nobody asked for a payout"),
                 Ok(ClaimOutcome::InProgress) | Err(_) => None,
             };
-            let possible = [charge, Money::ZERO].map(|charge| Refund::after(&claim, charge));
+            let possible =
+                [charge, Money::ZERO].map(|charge| Refund::after(&claim, charge).map(Record::from));
             assert!(refund.is_none() || possible.contains(&refund), "a refund nobody proposed");
             if let Some(refund) = refund {
                 return self.settled.push((claim, refund));
@@ -75,7 +76,7 @@ impl History {
 
     pub fn charged(&self) -> u128 {
         let charge =
-            |(claim, refund): &(Claim, Refund)| claim.reserve.nanos() - refund.amount.nanos();
+            |(claim, it): &(Claim, Record)| claim.reserve.nanos() - it.refund.amount.nanos();
         self.settled.iter().map(charge).map(u128::from).sum()
     }
 
@@ -99,7 +100,7 @@ impl History {
         }
         for (claim, refund) in self.settled.iter().step_by(97) {
             let found = gateway.look_up(claim.nullifier, claim.epoch..=claim.epoch).await;
-            assert_eq!(found, Ok(LookUp::Settled(*refund)));
+            assert_eq!(found, Ok(LookUp::Settled(refund.clone())));
         }
     }
 
