@@ -67,8 +67,12 @@ impl Page {
 
     /// What filing it costs, the spend's own base fee included. `None` if no amount is so large.
     pub fn price(&self, base_fee: Money) -> Option<Money> {
-        let fees = 1 + self.0.len().div_ceil(Self::BYTES_PER_FEE) as u64;
-        Money::from_nanos(base_fee.nanos().checked_mul(fees)?)
+        Money::from_nanos(base_fee.nanos().checked_mul(Self::fees_for(self.0.len()))?)
+    }
+
+    /// The same in base fees, for a page of this length.
+    pub fn fees_for(length: usize) -> u64 {
+        1 + length.div_ceil(Self::BYTES_PER_FEE) as u64
     }
 }
 

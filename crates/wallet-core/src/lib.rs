@@ -19,6 +19,7 @@ pub mod limits;
 pub mod model;
 pub mod once;
 pub mod options;
+pub mod purses;
 pub mod request;
 pub mod resume;
 pub mod salts;

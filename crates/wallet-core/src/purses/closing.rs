@@ -1,0 +1,364 @@
+//! Closing a purse, this device's or another's, and moving its money to the common purse (D5).
+
+use quietmeter_protocol::Epoch;
+use serde::{Deserialize, Serialize};
+
+use super::jobs::{Cause, Task};
+use super::lanes::{Lane, Place};
+use super::note::Tip;
+use super::pace::{Backoff, Progress};
+use super::pages::{Listed, Start, Text};
+use super::search::Subject;
+use super::{Effect, Key, Mark, Notes, Purpose, PurseId, Purses, Tick, limits};
+use crate::elapsed;
+
+/// A closing that is under way. Any number of devices may close one purse at once.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Closure {
+    /// The page that listed the rest which it began from, if it did.
+    pub basis: Option<u64>,
+    /// When it began.
+    epoch: Epoch,
+    /// It began from what this device knew as the holder.
+    pub is_own: bool,
+    stage: Stage,
+    #[serde(skip)]
+    pub key: Key,
+    /// All that can be moved has been, and a page can say so.
+    #[serde(skip)]
+    pub is_finished: bool,
+    #[serde(skip)]
+    pub is_under_way: bool,
+    #[serde(skip)]
+    pause: Backoff,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+enum Stage {
+    /// Searching for its newest page.
+    Find,
+    /// Looking up its draw, since it has no page.
+    Seed,
+    /// Spending its head, so that its holder files no more pages. So many more of the head's spends can be
+    /// met before a later page is to be expected.
+    Stop(i8),
+    /// Searching again, so as to look up as few calls as can be.
+    FindAgain,
+    /// Following and merging its lanes.
+    Sweep,
+}
+
+impl Closure {
+    /// Whether its lanes are known.
+    pub fn has_lanes(&self) -> bool {
+        !matches!(self.stage, Stage::Find | Stage::Seed)
+    }
+}
+
+impl Purses {
+    /// The purses that this device neither holds nor is closing.
+    pub(super) fn others(&self) -> impl Iterator<Item = (PurseId, &Listed)> {
+        let all = self.common.listing.purses.iter().map(|(id, listed)| (*id, listed));
+        all.filter(|(id, _)| !self.held.contains_key(id) && !self.closings.contains_key(id))
+    }
+
+    /// Whether the driver has lately taken over the wallet's free slots, whose purses need no closing.
+    pub(super) fn has_adopted(&mut self) -> bool {
+        let has = self.adopted_at.is_some_and(|at| elapsed(at, self.now) < limits::SLOT_MEMORY);
+        if !has && !self.jobs.chores().any(|task| matches!(task, Task::Adopt)) {
+            let job = self.start(Task::Adopt);
+            self.effects.push(Effect::WantsMore { job });
+        }
+        has
+    }
+
+    fn begin_closing(&mut self, purse: PurseId, basis: Option<u64>, is_own: bool, stage: Stage) {
+        let (epoch, key, pause) = (self.scene.epoch, self.new_key(), Backoff::default());
+        let closure = Closure {
+            basis,
+            epoch,
+            is_own,
+            stage,
+            key,
+            is_finished: false,
+            is_under_way: true,
+            pause,
+        };
+        self.closings.insert(purse, closure);
+        self.set_stage(purse, stage);
+    }
+
+    fn set_stage(&mut self, purse: PurseId, stage: Stage) {
+        let closure = self.closings.get_mut(&purse).expect("it is being closed");
+        closure.stage = stage;
+        self.dirty.insert(closure.key, Some(purse));
+        if matches!(stage, Stage::Find | Stage::FindAgain) {
+            self.search(Subject::Purse(purse));
+        }
+        self.is_stirred = true;
+        self.tick();
+    }
+
+    /// Its holder knows its lanes, and so looks up no call.
+    pub(super) fn close_own(&mut self, purse: PurseId) {
+        self.let_go(purse);
+        for key in self.lanes.keys_at(Place::Held(purse)) {
+            self.lanes.edit(key, |lane| lane.place = Place::Closing(purse));
+        }
+        self.begin_closing(purse, None, true, Stage::Sweep);
+    }
+
+    pub(super) fn close_other(&mut self, purse: PurseId) {
+        match self.common.listing.purses[&purse].start.clone() {
+            Start::Rest(page, tips) if !planted!(self, ReadsARestsOldPages) => {
+                self.begin_closing(purse, Some(page), false, Stage::Sweep);
+                self.open_lanes(purse, tips);
+            }
+            _ => self.begin_closing(
+                purse,
+                self.common.listing.purses[&purse].basis(),
+                false,
+                Stage::Find,
+            ),
+        }
+    }
+
+    fn open_lanes(&mut self, purse: PurseId, tips: Vec<Tip>) {
+        self.abandon(Place::Closing(purse));
+        self.abandon(Place::Returning(purse));
+        tips.into_iter().for_each(|tip| _ = self.put(Place::Closing(purse), tip, false));
+    }
+
+    /// Forgets a closing. What it has moved is found again by the next.
+    pub(super) fn discard(&mut self, purse: PurseId) {
+        if let Some(closure) = self.closings.remove(&purse) {
+            self.dirty.insert(closure.key, Some(purse));
+            self.searches.remove(&Subject::Purse(purse));
+            self.open_lanes(purse, Vec::new());
+        }
+    }
+
+    /// For when a page has listed what a closing moved.
+    pub(super) fn struck_out(&mut self, purse: PurseId, is_whole: bool) {
+        let dust = if is_whole { self.lanes.sum(Place::Closing(purse)).value } else { 0 };
+        self.report_loss(purse, 0, 0, dust);
+        self.discard(purse);
+        self.lose(purse);
+        self.surveyed.remove(&purse);
+    }
+
+    /// Reads the newest page of another's purse, unless that has been done `since` then.
+    pub(super) fn survey(&mut self, purse: PurseId, since: Tick) -> Progress {
+        let has_pages = self.common.listing.purses[&purse].basis().is_none();
+        let is_due = has_pages && self.surveyed.get(&purse).is_none_or(|began| *began < since);
+        if is_due
+            && !self.searches.contains_key(&Subject::Purse(purse))
+            && self.searches.len() < limits::LOOKS
+        {
+            self.search(Subject::Purse(purse));
+        }
+        Progress::working_if(is_due)
+    }
+
+    /// Takes in the end of a search for a purse's newest page.
+    pub(super) fn purse_found(&mut self, purse: PurseId, text: Option<Text>, began: Tick) {
+        let tips = if let Some(Text::Purse(tips)) = text { Some(tips) } else { None };
+        self.surveyed.insert(purse, began);
+        let scene = self.scene.clone();
+        let Some(listed) = self.edit_common().listing.purses.get_mut(&purse) else {
+            return self.discard(purse);
+        };
+        if let Some(tips) = tips.as_ref().filter(|_| listed.basis().is_none()) {
+            let worthy = tips.iter().filter(|tip| tip.value() > scene.merge_cost());
+            listed.most = listed.most.min(tips.iter().map(Tip::value).sum());
+            listed.fresh = worthy.map(Tip::born).min().unwrap_or(0).max(listed.fresh);
+        } else if listed.basis().is_none() && scene.is_beyond_recall(listed.born) {
+            let expired = std::mem::take(&mut listed.most);
+            self.report_loss(purse, expired, 0, 0);
+        }
+        match (self.closings.get(&purse).map(|it| it.stage), tips) {
+            (Some(Stage::Find), None) => self.set_stage(purse, Stage::Seed),
+            (Some(Stage::FindAgain), None) => self.set_stage(purse, Stage::Sweep),
+            (Some(stage @ (Stage::Find | Stage::FindAgain)), Some(tips)) => {
+                self.open_lanes(purse, tips);
+                // A page lists the head as it was before it paid for that page.
+                self.set_stage(
+                    purse,
+                    if stage == Stage::Find { Stage::Stop(1) } else { Stage::Sweep },
+                );
+            }
+            _ => {}
+        }
+    }
+
+    fn is_seeding(&self, purse: PurseId) -> bool {
+        self.closings.get(&purse).is_some_and(|it| it.stage == Stage::Seed)
+    }
+
+    pub(super) fn seed_found(&mut self, purse: PurseId, notes: Notes) {
+        if notes.lanes.first().map(|head| head.ticket) != Some(purse) {
+            return self.seed_not_found(purse, true);
+        }
+        if self.is_seeding(purse) {
+            self.open_lanes(purse, notes.lanes.into_iter().map(Tip::from).collect());
+            self.set_stage(purse, Stage::Stop(0));
+        }
+    }
+
+    pub(super) fn seed_not_found(&mut self, purse: PurseId, is_answer: bool) {
+        if !self.is_seeding(purse) {
+            return;
+        }
+        if is_answer && self.scene.is_beyond_recall(purse.opened()) {
+            return self.set_stage(purse, Stage::Sweep);
+        }
+        self.closings.get_mut(&purse).expect("it was just there").pause.fail(self.now);
+        self.fail(Cause::Passing, true);
+    }
+
+    /// Whether a lane may be looked up or spent yet.
+    pub(super) fn may_follow(&self, lane: &Lane) -> bool {
+        let Place::Closing(purse) = lane.place else { return true };
+        match self.closings[&purse].stage {
+            Stage::Stop(_) => lane.is_head() && self.may_pay(),
+            stage => stage == Stage::Sweep && (self.may_pay() || !lane.attempts.is_empty()),
+        }
+    }
+
+    /// For each spend that is followed in a closing. False if that has ended it.
+    pub(super) fn closing_met(
+        &mut self,
+        purse: PurseId,
+        is_head: bool,
+        is_foreign: bool,
+        has_won: bool,
+    ) -> bool {
+        let Closure { is_own, stage, .. } = self.closings[&purse];
+        match stage {
+            // Another copy may have gone far, and its pages spare the walk.
+            _ if is_own && is_foreign => self.discard(purse),
+            Stage::Stop(spare) if is_head && has_won => self.stopped(purse, spare),
+            Stage::Stop(spare) if is_head => {
+                self.set_stage(purse, Stage::Stop(spare.saturating_sub(1)))
+            }
+            _ => {}
+        }
+        self.closings.contains_key(&purse)
+    }
+
+    fn stopped(&mut self, purse: PurseId, spare: i8) {
+        self.set_stage(purse, if spare < 0 { Stage::FindAgain } else { Stage::Sweep });
+    }
+
+    /// Takes each closing one step on.
+    pub(super) fn advance_closings(&mut self) -> Progress {
+        let mut all = Progress::Done;
+        for purse in Vec::from_iter(self.closings.keys().copied()) {
+            let (progress, is_finished) = self.advance_closing(purse);
+            let is_stuck =
+                |it: &Closure| it.pause.is_on() || self.is_search_stuck(Subject::Purse(purse));
+            let is_under_way = !is_finished
+                && progress == Progress::Working
+                && self.closings.get(&purse).is_some_and(|it| !is_stuck(it))
+                && !self.lanes.at(Place::Closing(purse)).any(|it| self.is_stuck(it.1));
+            if let Some(closure) = self.closings.get_mut(&purse) {
+                (closure.is_finished, closure.is_under_way) = (is_finished, is_under_way);
+            }
+            all = all.max(progress);
+        }
+        all
+    }
+
+    /// Whether a lane has failed again and again, or waits for one that has.
+    fn is_stuck(&self, lane: &Lane) -> bool {
+        let source = lane.tip.hold.and_then(|source| self.lanes.find(source.ticket));
+        let has_failed = |lane: &Lane| lane.live.pause.setbacks >= 2 && !lane.live.is_running;
+        has_failed(lane) || source.is_some_and(|key| has_failed(&self.lanes[key]))
+    }
+
+    fn advance_closing(&mut self, purse: PurseId) -> (Progress, bool) {
+        let (Closure { basis, epoch, is_own, stage, pause, .. }, place) =
+            (self.closings[&purse], Place::Closing(purse));
+        // What it began from may be so old that the store has forgotten how the money moved on.
+        let has_expired = self.lanes.at(place).any(|it| !self.scene.is_alive(it.1.tip.born()));
+        let is_old = self.scene.epoch > epoch.saturating_add(2 * self.scene.period_length());
+        let listed = self.common.listing.purses.get(&purse);
+        let is_listed = listed.map(Listed::basis) == Some(basis);
+        let is_stale =
+            if is_own { has_expired } else { is_old } && !planted!(self, TrustsAnOldCopy);
+        if is_stale || !is_listed && self.is_caught_up() {
+            self.discard(purse);
+            return (Progress::Working, false);
+        }
+        match (stage, listed.map(|it| (it.born, &it.start))) {
+            (Stage::Sweep, _) => {
+                let (progress, is_finished) = self.sweep(purse);
+                return (progress.max(Progress::working_if(!is_listed)), is_finished && is_listed);
+            }
+            (Stage::Find | Stage::FindAgain, _)
+                if !self.searches.contains_key(&Subject::Purse(purse)) =>
+            {
+                self.search(Subject::Purse(purse));
+            }
+            (Stage::Seed, Some((born, &Start::Draw(draw)))) => {
+                let is_out =
+                    self.jobs.chores().any(|task| matches!(task, Task::Seed(it) if *it == purse));
+                if !is_out && self.is_over(pause) {
+                    self.look_up(Task::Seed(purse), draw, (born, born));
+                }
+            }
+            (Stage::Seed, _) => self.set_stage(purse, Stage::Sweep),
+            (Stage::Stop(spare), _) => {
+                match self.lanes.head_of(purse, place).map(|key| (key, &self.lanes[key])) {
+                    Some((key, head)) if self.can_turn(head) => {
+                        self.built_in(key, Purpose::Cancel, None);
+                    }
+                    Some((_, head)) if !head.is_still() && !self.is_stuck(head) => {}
+                    _ => self.stopped(purse, spare),
+                }
+            }
+            _ => {}
+        }
+        (Progress::Working, false)
+    }
+
+    fn sweep(&mut self, purse: PurseId) -> (Progress, bool) {
+        let place = Place::Closing(purse);
+        self.merge_all(place, |_| true);
+        let lanes = || self.lanes.at(place).map(|it| it.1);
+        if lanes().any(|it| self.progress_of(it) == Progress::Working && !self.is_stuck(it)) {
+            return (Progress::Working, false);
+        }
+        let movable = self.lanes.at(place).find(|it| it.1.is_movable(&self.scene));
+        if let Some((key, value)) = movable.map(|(key, lane)| (key, lane.value())) {
+            self.split(key, Purpose::Return, (1, value - self.scene.cost(1)), Mark::Common);
+            return (Progress::Working, false);
+        }
+        // A page that would only list the same lanes as a rest is not worth its price.
+        let left = self.progress_at(place);
+        let is_finished =
+            left == Progress::Done || self.lanes.sum(Place::Returning(purse)).lanes > 0;
+        (left, is_finished)
+    }
+
+    /// What takes the place of a finished closing's purse on this page. `None` if only dust is left.
+    pub(super) fn rest_of(&self, purse: PurseId, page: u64) -> Option<Listed> {
+        let (scene, lanes) = (&self.scene, || self.lanes.at(Place::Closing(purse)).map(|it| it.1));
+        if lanes().all(|it| self.is_dust(it)) || planted!(self, DropsABusyLane) {
+            return None;
+        }
+        // A lane that is not followed to its end may have been sent more.
+        let most = |lane: &Lane| match lane.is_still() && lane.tip.hold.is_none() {
+            true if !scene.is_alive(lane.tip.born()) || self.is_dust(lane) => 0,
+            true => lane.value(),
+            false => lane.value().max(4 * scene.merge_cost()),
+        };
+        let (most, tips) = (lanes().map(most).sum(), self.lanes.tips_at(Place::Closing(purse)));
+        Some(Listed {
+            born: purse.opened(),
+            most,
+            fresh: self.oldest_of(&tips),
+            start: Start::Rest(page, tips),
+        })
+    }
+}

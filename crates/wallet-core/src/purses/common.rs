@@ -1,0 +1,496 @@
+//! The common purse: its pages, and the money that enters it (D2).
+//!
+//! What a device knows of it is always some page, with some of the later spends followed. Following
+//! changes nothing that another device would not find too. All else, such as taking in a deposit or
+//! striking out a purse, counts only once it is on the next page, and that is filed once.
+
+use std::collections::BTreeSet;
+
+use quietmeter_credit::TicketId;
+use quietmeter_protocol::{Epoch, FilingOutcome, Money};
+use rand::RngExt;
+use serde::{Deserialize, Serialize};
+
+use super::jobs::Cause;
+use super::lanes::{Lane, Place};
+use super::note::{MOST, Tip, lane_of};
+use super::pace::{Backoff, Progress};
+use super::pages::{Gate, Listed, Listing, Sheet, TEXT_BYTES, Text};
+use super::search::{Found, Subject};
+use super::spend::{Filing, Own};
+use super::stored::{COMMON, encode};
+use super::{Funds, Key, Mark, Opening, PageId, Paper, Purpose, PurseId, Purses, Tick, limits};
+use crate::Millis;
+
+/// A deposit whose money is in a generation of notes.
+#[derive(Clone, Debug)]
+pub struct Funding {
+    /// The ticket that it funds.
+    pub deposit: TicketId,
+    pub leaf: Money,
+    /// What was sent to its gate, if it was made before notes began.
+    pub bridged: Option<Bridged>,
+}
+
+/// Money that is on its way from a generation of Groth16 spends (K6).
+#[derive(Clone, Debug)]
+pub struct Bridged {
+    pub gate: TicketId,
+    pub sent: Money,
+    pub opening: Opening,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Common {
+    /// The lineage and the number of the newest page known.
+    pub last: Option<(u64, u64)>,
+    /// The next page is of this epoch or a later one. `None` until there has been a search.
+    pub floor: Option<Epoch>,
+    pub listing: Listing,
+    /// The spends that have been followed since that page.
+    pub spends: u32,
+    /// The birth of the oldest note in it.
+    pub paged_oldest: Epoch,
+    /// The last period that is known to have a signpost.
+    pub signposted: Option<u32>,
+    /// A later page may have been filed.
+    pub is_behind: bool,
+    /// The deposits that expired before a page listed them.
+    pub lapsed: BTreeSet<TicketId>,
+    /// All that has been written off as expired, in nano-dollars.
+    pub expired: u64,
+    /// The base fee that this device last paid.
+    pub paid_fee: Money,
+    #[serde(skip)]
+    pub live: Live,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Live {
+    /// Before the next filing, or the next reading of a signpost.
+    pub pause: Backoff,
+    /// When it last began to catch up, and when it last fell behind.
+    pub caught_up: Tick,
+    pub fell_behind: Tick,
+    /// The period whose signpost was found missing, and when.
+    pub upkeep: Option<(u32, Tick)>,
+    /// When it noticed that there is money to take into this generation.
+    pub crossing: Option<(u32, Tick, Millis)>,
+    /// It has had a purse, since the process began or a deposit came.
+    pub has_drawn: bool,
+}
+
+impl Common {
+    pub fn new(created: Option<Epoch>) -> Self {
+        let floor = created.map(|epoch| epoch.saturating_sub(1));
+        Self { floor, is_behind: floor.is_none(), ..Self::default() }
+    }
+}
+
+/// What a common page changes.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Amendment {
+    lineage: u64,
+    deposits: Vec<(TicketId, Money)>,
+    /// Each purse that it strikes out, with the rest that takes its place.
+    closed: Vec<(PurseId, Option<Listed>)>,
+    /// The lanes that those bring, with where they are.
+    lanes: Vec<(Place, Tip)>,
+    /// Gates, each with the lane that gets it.
+    gifts: Vec<(TicketId, TicketId)>,
+}
+
+impl Purses {
+    pub(super) fn edit_common(&mut self) -> &mut Common {
+        self.dirty.insert(COMMON, None);
+        &mut self.common
+    }
+
+    /// Takes in a deposit. A repeat changes nothing.
+    pub fn fund(&mut self, Funding { deposit, leaf, bridged }: Funding) {
+        let place = Place::Arriving(deposit, leaf);
+        if self.lists(deposit)
+            || self.common.lapsed.contains(&deposit)
+            || self.lanes.sum(place).lanes > 0
+        {
+            return;
+        }
+        let funds = match bridged {
+            Some(Bridged { gate, sent, opening }) => {
+                Funds::Bridge { ticket: gate, deposit, amount: sent, opening }
+            }
+            None => Funds::Deposit { ticket: deposit, amount: leaf },
+        };
+        self.put(place, funds.into(), true);
+        self.suspect_expired_lanes();
+        (self.common.live.has_drawn, self.is_stirred) = (false, true);
+    }
+
+    pub(super) fn lists(&self, deposit: TicketId) -> bool {
+        let listing = &self.common.listing;
+        listing.leaves.contains_key(&deposit) || deposit.opened() < listing.whole_from
+    }
+
+    fn arrivals(&self) -> Vec<(TicketId, Money)> {
+        let arriving = |(place, _)| {
+            if let Place::Arriving(it, leaf) = place { Some((it, leaf)) } else { None }
+        };
+        self.lanes.places().filter_map(arriving).collect()
+    }
+
+    /// A newer page may know how the money of an expired lane moved on.
+    pub(super) fn suspect_expired_lanes(&mut self) {
+        let is_common = |lane: &Lane| matches!(lane.place, Place::Common | Place::Arriving(..));
+        if self
+            .lanes
+            .iter()
+            .any(|(_, it)| is_common(it) && self.scene.is_beyond_recall(it.tip.born()))
+        {
+            self.fall_behind();
+        }
+    }
+
+    /// Has the newest page read.
+    pub(super) fn fall_behind(&mut self) {
+        self.common.live.fell_behind = self.tick();
+        self.edit_common().is_behind = true;
+    }
+
+    /// Reads the newest page and follows its lanes, unless that has been done `since` then.
+    pub(super) fn catch_up(&mut self, since: Tick) -> Progress {
+        if self.common.live.caught_up < since {
+            self.fall_behind();
+            self.doubt_all(Place::Common);
+            self.common.live.caught_up = self.tick();
+        }
+        Progress::working_if(!self.is_caught_up())
+    }
+
+    pub(super) fn is_caught_up(&self) -> bool {
+        !self.common.is_behind && self.lanes.at(Place::Common).all(|(_, lane)| !lane.is_unchecked)
+    }
+
+    /// For each spend that is followed in the common purse, or on its way there (D6).
+    pub(super) fn common_met(&mut self, is_listed: bool, is_foreign: bool) {
+        self.edit_common().spends += u32::from(is_listed);
+        if is_foreign {
+            self.fall_behind();
+        }
+    }
+
+    pub(super) fn paid_a_fee(&mut self, own: &Own) {
+        let fee = self.scene.fee.min(own.charge);
+        if fee != self.common.paid_fee {
+            self.edit_common().paid_fee = fee;
+        }
+    }
+
+    /// Whether a filing of the next page would find a rival that was filed at any time.
+    pub(super) fn can_go_on(&self) -> bool {
+        self.common.floor.is_some_and(|floor| self.scene.is_alive(floor))
+    }
+
+    pub(super) fn is_filing_common(&self) -> bool {
+        self.jobs.is_filing(|page| matches!(page, PageId::Common { .. }))
+    }
+
+    /// Takes in the end of a search for the newest page, which began then, in that epoch.
+    pub(super) fn common_found(&mut self, found: Option<Found>, began: Tick, epoch: Epoch) {
+        if let Some(Found { id: PageId::Common { lineage, number }, epoch, text }) = found {
+            let last = self.common.last;
+            let is_newer = |number| last.is_none_or(|last| last.0 != lineage || last.1 < number);
+            if let Some(Text::Common(sheet)) = text
+                && is_newer(sheet.number)
+            {
+                self.adopt_sheet(sheet);
+            }
+            if is_newer(number) {
+                (self.common.last, self.common.floor) = (Some((lineage, number)), Some(epoch));
+            }
+        }
+        // With no page to go on from, the numbers begin again, from whatever this device still knows.
+        if self.common.last.is_none() || !self.can_go_on() {
+            (self.common.last, self.common.floor) = (None, Some(epoch.saturating_sub(1)));
+        }
+        self.edit_common().is_behind = self.common.live.fell_behind > began;
+    }
+
+    fn adopt_sheet(&mut self, Sheet { tips, listing, .. }: Sheet) {
+        self.abandon(Place::Common);
+        let paged_oldest = self.oldest_of(&tips);
+        let common = self.edit_common();
+        (common.listing, common.spends, common.paged_oldest) = (listing, 0, paged_oldest);
+        self.surveyed.clear();
+        for (deposit, leaf) in self.arrivals() {
+            if self.lists(deposit) {
+                self.abandon(Place::Arriving(deposit, leaf));
+            }
+        }
+        for (purse, basis) in Vec::from_iter(self.closings.iter().map(|(id, it)| (*id, it.basis))) {
+            if self.common.listing.purses.get(&purse).map(Listed::basis) != Some(basis) {
+                self.discard(purse);
+            }
+        }
+        for purse in Vec::from_iter(self.held.keys().copied()) {
+            if self.common.listing.purses.get(&purse).is_some_and(|it| it.basis().is_some()) {
+                self.lose(purse);
+            }
+        }
+        tips.into_iter().for_each(|tip| _ = self.put(Place::Common, tip, false));
+    }
+
+    /// The birth of the oldest of these that is worth renewing.
+    pub(super) fn oldest_of<'a>(&self, tips: impl IntoIterator<Item = &'a Tip>) -> Epoch {
+        let worthy = tips
+            .into_iter()
+            .filter(|it| self.scene.is_worth_moving(it) && self.scene.is_current(it.born()));
+        worthy.map(Tip::born).fold(self.scene.epoch, Epoch::min)
+    }
+
+    /// About what the next common page costs.
+    pub(super) fn common_page_cost(&self) -> u64 {
+        let Listing { purses, leaves, gates, .. } = &self.common.listing;
+        let lanes = self.lanes.sum(Place::Common).lanes + 2;
+        self.scene.page_cost(
+            lanes * limits::TIP_BYTES + 80 * purses.len() + 24 * (leaves.len() + gates.len()),
+        )
+    }
+
+    pub(super) fn kept_in_common(&self) -> u64 {
+        limits::PAGES_KEPT * self.common_page_cost()
+    }
+
+    /// Moves on all the money that is on its way to the common purse, or to this generation.
+    pub(super) fn tend_common(&mut self) -> Progress {
+        let moving = Progress::of([self.enter(), self.cross(), self.advance_closings()]);
+        let is_worth_a_page = |(deposit, leaf): (TicketId, Money)| {
+            let mut lanes = self.lanes.at(Place::Arriving(deposit, leaf));
+            lanes.any(|(_, it)| it.value() > self.common_page_cost() && self.may_be_listed(it))
+        };
+        // Closings that end together share a page.
+        let has_closed = self.closings.values().any(|it| it.is_finished)
+            && !self.closings.values().any(|it| it.is_under_way);
+        let is_due = self.common.spends >= limits::COMMON_SPENDS
+            && self.calls.waiting() == 0
+            && self.is_caught_up();
+        match has_closed || is_due || self.arrivals().into_iter().any(is_worth_a_page) {
+            true => moving.max(self.file_common(Vec::new()).unwrap_or(Progress::Done)),
+            false => moving.max(Progress::working_if(self.is_filing_common())),
+        }
+    }
+
+    fn may_be_listed(&self, lane: &Lane) -> bool {
+        self.scene.is_alive(lane.tip.born()) && !lane.needs_entering()
+    }
+
+    /// Spends the entries that pay for no page. They take nothing else with them.
+    fn enter(&mut self) -> Progress {
+        let arriving =
+            self.arrivals().into_iter().map(|(deposit, leaf)| Place::Arriving(deposit, leaf));
+        let lanes = arriving.chain([Place::Common]).flat_map(|place| self.lanes.at(place));
+        let entries = lanes.filter(|(_, it)| {
+            (it.needs_entering() || it.place == Place::Common && it.tip.is_entry())
+                && self.scene.is_worth_moving(&it.tip)
+        });
+        let mut progress = Progress::Done;
+        for key in Vec::from_iter(entries.map(|(key, _)| key)) {
+            let value = self.lanes[key].value();
+            if self.lanes[key].is_free(&self.scene) {
+                match (value.div_ceil(MOST) as usize).next_power_of_two() {
+                    1 => self.built_in(key, Purpose::Enter, None),
+                    count => {
+                        let count = count.min(limits::SPLIT_LANES);
+                        let each = ((value - self.scene.cost(count)) / count as u64).min(MOST);
+                        self.split(key, Purpose::Enter, (count, each), Mark::SamePurse)
+                    }
+                };
+            }
+            progress = progress.max(self.progress_of(&self.lanes[key]));
+        }
+        progress
+    }
+
+    fn amend(&self, listing: &mut Listing, amendment: &Amendment) {
+        listing.leaves.extend(amendment.deposits.iter().copied());
+        for (purse, rest) in &amendment.closed {
+            match rest {
+                Some(rest) => listing.purses.insert(*purse, rest.clone()),
+                None => listing.purses.remove(purse),
+            };
+        }
+        for (gate, lane) in &amendment.gifts {
+            listing.gates.entry(*gate).or_insert(Gate::GivenTo(*lane));
+        }
+        listing.gates.retain(|gate, _| !self.scene.is_beyond_recall(gate.opened()));
+        // An expired deposit matters only for its gates, of which the largest do most.
+        while listing.leaves.len() > limits::LEAVES {
+            let expired =
+                listing.leaves.iter().filter(|(it, _)| self.scene.is_beyond_recall(it.opened()));
+            let Some((_, smallest)) = expired.map(|(it, leaf)| (*leaf, *it)).min() else { break };
+            listing.leaves.remove(&smallest);
+            listing.whole_from = listing.whole_from.max(smallest.opened() + 1);
+        }
+    }
+
+    /// All that the next page could take in. It leaves out what would overfill it.
+    fn amendment(&mut self, number: u64) -> Amendment {
+        let lineage =
+            self.common.last.map_or_else(|| self.random.random::<u64>().max(1), |it| it.0);
+        let mut amendment = Amendment { lineage, ..Amendment::default() };
+        let Listing { purses, leaves, gates, .. } = &self.common.listing;
+        let rests = purses.values().map(Listed::lanes).sum::<usize>();
+        let lanes = rests + self.lanes.sum(Place::Common).lanes;
+        let mut bytes = lanes * limits::TIP_BYTES + 24 * (leaves.len() + gates.len());
+        let mut take = |place: Place, rest: usize, freed: usize| {
+            let more = (self.lanes.sum(place).lanes + rest) * limits::TIP_BYTES + 24;
+            let fits = bytes + more <= limits::SHEET_BYTES + freed * limits::TIP_BYTES;
+            if fits {
+                bytes += more;
+                amendment.lanes.extend(self.lanes.at(place).map(|(_, it)| (place, it.tip.clone())));
+            }
+            fits
+        };
+        let (mut deposits, mut closed) = (Vec::new(), Vec::new());
+        for (purse, _) in self.closings.iter().filter(|(_, it)| it.is_finished) {
+            let rest = self.rest_of(*purse, number);
+            let freed = purses.get(purse).map_or(0, Listed::lanes);
+            if take(Place::Returning(*purse), rest.as_ref().map_or(0, Listed::lanes), freed) {
+                closed.push((*purse, rest));
+            }
+        }
+        for (deposit, leaf) in self.arrivals() {
+            let place = Place::Arriving(deposit, leaf);
+            if self.lanes.at(place).all(|(_, it)| self.may_be_listed(it)) && take(place, 0, 0) {
+                deposits.push((deposit, leaf));
+            }
+        }
+        Amendment { deposits, closed, ..amendment }
+    }
+
+    /// Files the next page, with these gifts of gates. `None` if no lane can pay for it, or it would
+    /// change nothing that it was wanted for.
+    pub(super) fn file_common(&mut self, gifts: Vec<(TicketId, TicketId)>) -> Option<Progress> {
+        if !self.can_go_on() && !self.common.is_behind && !planted!(self, FilesWithoutAFloor) {
+            self.fall_behind();
+        }
+        let is_reading = self.common.is_behind || self.searches.contains_key(&Subject::Common);
+        if is_reading || self.is_filing_common() || !self.is_over(self.common.live.pause) {
+            return Some(Progress::Working);
+        }
+        let (floor, epoch) = (self.common.floor?, self.scene.epoch);
+        if epoch < floor {
+            return Some(Progress::Blocked);
+        }
+        let number = self.common.last.map_or(0, |(_, number)| number + 1);
+        let amendment = Amendment { gifts, ..self.amendment(number) };
+        let is_idle = amendment.closed.is_empty()
+            && amendment.deposits.is_empty()
+            && amendment.gifts.is_empty();
+        if is_idle && self.common.spends < limits::COMMON_SPENDS && !self.is_page_stale() {
+            return None;
+        }
+        let (lineage, mut listing) = (amendment.lineage, self.common.listing.clone());
+        self.amend(&mut listing, &amendment);
+        let mut tips = self.lanes.tips_at(Place::Common);
+        tips.extend(amendment.lanes.iter().map(|(_, tip)| tip.clone()));
+        let oldest = self.oldest_of(&tips);
+        let text = encode(&Text::Common(Sheet { lineage, number, epoch, tips, listing }));
+        if text.len() > TEXT_BYTES {
+            self.fail(Cause::Lasting, true);
+            return None;
+        }
+        let id = if number == 0 { PageId::FIRST } else { PageId::Common { lineage, number } };
+        let payer = match self.payer(self.scene.page_cost(text.len())) {
+            Ok(payer) => payer,
+            Err(progress) => return progress,
+        };
+        self.file(payer, Paper { id, floor, text }, oldest, amendment);
+        Some(Progress::Working)
+    }
+
+    /// The lane to pay for a common page or a signpost, or else how soon there will be one. A deposit comes
+    /// first, which saves a spend. A head comes last.
+    pub(super) fn payer(&self, cost: u64) -> Result<Key, Option<Progress>> {
+        let rank = |lane: &Lane| match lane.place {
+            Place::Arriving(..) => Some(3),
+            Place::Returning(_) => Some(2),
+            Place::Common => Some(1),
+            Place::Held(_) => lane.is_head().then_some(0),
+            Place::Closing(_) | Place::Loose => None,
+        };
+        let able = self.lanes.iter().filter(|(_, it)| it.value() >= cost && self.may_be_listed(it));
+        let able = Vec::from_iter(able.filter_map(|(key, it)| Some((rank(it)?, it.value(), key))));
+        let free = able.iter().filter(|it| self.lanes[it.2].is_free(&self.scene)).max();
+        free.map(|it| it.2)
+            .ok_or_else(|| able.iter().map(|it| self.progress_of(&self.lanes[it.2])).max())
+    }
+
+    /// For when the spend of a filing was accepted under `epoch`, or may have been.
+    pub(super) fn end_filing(&mut self, filing: Filing, epoch: Epoch) {
+        let (now, outcome) = (self.now, filing.outcome.unwrap_or(FilingOutcome::Unknown));
+        if let PageId::Purse { purse, period, count } = filing.paper.id {
+            return self.purse_page_ended(purse, (period, count), filing.oldest, outcome);
+        }
+        match outcome {
+            FilingOutcome::Unknown => self.common.live.pause.fail(now),
+            _ => self.common.live.pause = Backoff::default(),
+        }
+        if filing.outcome == Some(FilingOutcome::Unknown) {
+            self.fail(Cause::Passing, matches!(filing.paper.id, PageId::Common { .. }));
+        }
+        match (filing.paper.id, outcome) {
+            (PageId::Signpost { period }, FilingOutcome::Filed | FilingOutcome::Taken) => {
+                self.saw_signpost(period);
+            }
+            (PageId::Common { number, .. }, FilingOutcome::Filed) => {
+                self.page_filed(number, epoch, filing);
+            }
+            (PageId::Common { number, .. }, _) if planted!(self, TakesAnyPageForFiled) => {
+                self.page_filed(number, epoch, filing);
+            }
+            (PageId::Common { .. }, _) => self.fall_behind(),
+            _ => {}
+        }
+    }
+
+    pub(super) fn saw_signpost(&mut self, period: u32) {
+        self.edit_common().signposted = self.common.signposted.max(Some(period));
+    }
+
+    fn page_filed(&mut self, number: u64, epoch: Epoch, Filing { amendment, oldest, .. }: Filing) {
+        let mut listing = std::mem::take(&mut self.common.listing);
+        self.amend(&mut listing, &amendment);
+        let common = self.edit_common();
+        (common.last, common.floor) = (Some((amendment.lineage, number)), Some(epoch));
+        (common.listing, common.spends, common.paged_oldest) = (listing, 0, oldest);
+        // A search reads page 0 beside the signposts.
+        if number == 0 && oldest >= self.scene.period_of(epoch) * self.scene.period_length() {
+            self.saw_signpost(self.scene.period_of(epoch));
+        }
+        for (place, tip) in amendment.lanes {
+            let is_it = |lane: &Lane| {
+                matches!(place, Place::Arriving(..))
+                    || lane_of(lane.ticket()) == lane_of(tip.ticket())
+            };
+            let keys = Vec::from_iter(self.lanes.at(place).filter(|it| is_it(it.1)).map(|it| it.0));
+            keys.into_iter()
+                .for_each(|key| self.lanes.edit(key, |lane| lane.place = Place::Common));
+            // Its closing may have been given up meanwhile.
+            if self.lanes.head_of(lane_of(tip.ticket()), Place::Common).is_none()
+                && !matches!(place, Place::Arriving(..))
+            {
+                self.put(Place::Common, tip, false);
+            }
+        }
+        for (purse, rest) in amendment.closed {
+            self.struck_out(purse, rest.is_none());
+        }
+    }
+}
+
+impl Lane {
+    /// Whether its ticket cannot pay for a page: a gate takes another route, and a lane holds only so much.
+    fn needs_entering(&self) -> bool {
+        matches!(self.tip.funds, Funds::Gate { .. } | Funds::Bridge { .. }) || self.value() > MOST
+    }
+}

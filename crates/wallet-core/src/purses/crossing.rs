@@ -1,0 +1,164 @@
+//! Taking the money into a new generation of notes (K5, K6, D9).
+//!
+//! A gate is used up by whatever passes. So all of the old generation's money is first gathered in one
+//! lane, and a page gives that lane its gates. A lane's spends are in one order for all copies, so each
+//! copy that could send to a gate has seen whether it has been sent to.
+
+use std::collections::BTreeSet;
+
+use quietmeter_credit::TicketId;
+use quietmeter_protocol::Generation;
+
+use super::lanes::{Lane, Place};
+use super::note::{MOST, Tip, lane_of, money};
+use super::pace::Progress;
+use super::pages::{Gate, Listed};
+use super::{Funds, Key, Lead, Mark, Notes, Purpose, Purses, Send, Transfer, limits};
+use crate::after;
+
+/// The smallest of `gates` that has room for `amount`, or else the largest. They are in order of size.
+fn choose(gates: &mut Vec<(u64, TicketId)>, amount: u64) -> Option<(u64, TicketId)> {
+    let at = gates.iter().position(|it| it.0 >= amount).or(gates.len().checked_sub(1))?;
+    Some(gates.remove(at))
+}
+
+impl Purses {
+    pub(super) fn may_hold_money(&self, purse: &Listed) -> bool {
+        purse.basis().is_none() || purse.most > self.scene.merge_cost()
+    }
+
+    fn old_generations(&self) -> BTreeSet<Generation> {
+        if self.scene.generation() == 0 {
+            return BTreeSet::new();
+        }
+        let lanes = self.lanes.at(Place::Common).map(|it| it.1);
+        let lanes = lanes.filter(|it| it.tip.hold.is_some() || self.scene.is_worth_moving(&it.tip));
+        let purses = self.common.listing.purses.values().filter(|it| self.may_hold_money(it));
+        let births = lanes.map(|it| it.tip.born()).chain(purses.map(|it| it.born));
+        births
+            .filter(|born| !self.scene.is_current(*born))
+            .map(|born| self.scene.schedule.of(born))
+            .collect()
+    }
+
+    pub(super) fn has_old_money(&self) -> bool {
+        !self.old_generations().is_empty()
+    }
+
+    /// The next step for the oldest generation whose money can move.
+    pub(super) fn cross(&mut self) -> Progress {
+        let old =
+            Vec::from_iter(self.held.keys().copied().filter(|id| {
+                !self.scene.is_current(id.opened()) && id.opened() <= self.scene.epoch
+            }));
+        old.into_iter().for_each(|purse| self.close_own(purse));
+        let (generations, current) = (self.old_generations(), self.scene.generation());
+        if generations.first().is_none_or(|oldest| *oldest > current) {
+            return Progress::Done;
+        }
+        if self.common.live.crossing.is_none_or(|it| it.0 != current) {
+            self.common.live.crossing = Some((current, self.tick(), self.now));
+        }
+        let (_, since, noticed) = self.common.live.crossing.expect("it was just set");
+        if self.catch_up(since) == Progress::Working {
+            return Progress::Working;
+        }
+        // Holders close their own purses, which looks up none of their calls.
+        let is_new = self.scene.schedule.first_epoch(current) == Some(self.scene.epoch);
+        let grace =
+            if is_new && self.stays { after(noticed, limits::SWITCH_GRACE) } else { noticed };
+        for generation in generations.into_iter().filter(|it| *it < current) {
+            let progress = self.cross_from(generation, grace);
+            if progress != Progress::Done {
+                return progress;
+            }
+        }
+        Progress::Done
+    }
+
+    fn cross_from(&mut self, generation: Generation, grace: crate::Millis) -> Progress {
+        let scene = self.scene.clone();
+        let is_of_it = |born| scene.schedule.of(born) == generation;
+        let others = self.others().filter(|(_, it)| is_of_it(it.born) && self.may_hold_money(it));
+        let others = Vec::from_iter(others.map(|(id, _)| id));
+        if !others.is_empty() {
+            if self.has_adopted() && self.has_come(grace) {
+                others.into_iter().for_each(|purse| self.close_other(purse));
+            }
+            return Progress::Working;
+        }
+        // They say themselves how they stand.
+        let is_closing = self.closings.keys().any(|purse| is_of_it(purse.opened()));
+        if is_closing && !planted!(self, CrossesBeforeAllIsGathered) {
+            return Progress::Blocked;
+        }
+        self.merge_all(Place::Common, |lane| is_of_it(lane.tip.born()));
+        let lanes = self.lanes.at(Place::Common).filter(|it| is_of_it(it.1.tip.born()));
+        let progress = Progress::of(lanes.clone().map(|it| self.progress_of(it.1)));
+        let is_entering = |lane: &Lane| lane.tip.is_entry() && scene.is_worth_moving(&lane.tip);
+        if progress != Progress::Done || lanes.clone().any(|it| is_entering(it.1)) {
+            return progress.max(Progress::Blocked);
+        }
+        let largest = lanes.filter(|it| it.1.is_movable(&scene)).max_by_key(|it| it.1.value());
+        largest
+            .map(|it| it.0)
+            .map_or(Progress::Done, |key| self.send_to_a_gate(key, generation + 1))
+    }
+
+    fn send_to_a_gate(&mut self, key: Key, generation: Generation) -> Progress {
+        let (lane, scene, listing) = (&self.lanes[key], &self.scene, &self.common.listing);
+        let (name, amount) = (lane_of(lane.ticket()), lane.value() - scene.cost(1));
+        let switch = scene.schedule.first_epoch(generation).expect("it has begun");
+        let gates = |state: Option<&Gate>| {
+            let all = listing
+                .leaves
+                .iter()
+                .filter_map(|(it, leaf)| Some((leaf.nanos().min(MOST), it.gate(switch)?)));
+            let worthy =
+                all.filter(|it| it.0 > scene.merge_cost() && listing.gates.get(&it.1) == state);
+            let mut gates = Vec::from_iter(worthy);
+            gates.sort();
+            gates
+        };
+        let (mut given, mut free) = (gates(Some(&Gate::GivenTo(name))), gates(None));
+        if amount <= scene.merge_cost() {
+            return Progress::Done;
+        }
+        let (mut lacking, mut gifts) =
+            (amount.saturating_sub(given.iter().map(|it| it.0).sum()), Vec::new());
+        while let Some((room, gate)) = choose(&mut free, lacking).filter(|_| lacking > 0) {
+            gifts.push((gate, name));
+            lacking = lacking.saturating_sub(room);
+            given.extend(planted!(self, SendsToAGateWithoutAPage).then_some((room, gate)));
+        }
+        if !gifts.is_empty() && !planted!(self, SendsToAGateWithoutAPage) {
+            return self.file_common(gifts).unwrap_or(Progress::Done);
+        }
+        let Some((room, gate)) = choose(&mut given, amount) else { return Progress::Done };
+        self.built_in(
+            key,
+            Purpose::Cross,
+            Some(Send::Gate { gate, amount: money(amount.min(room)) }),
+        );
+        Progress::Working
+    }
+
+    fn deposit_of(&self, gate: TicketId) -> Option<TicketId> {
+        self.common.listing.leaves.keys().find(|it| it.gate(gate.opened()) == Some(gate)).copied()
+    }
+
+    /// False if this sends to the gate of a deposit that only a later page lists.
+    pub(super) fn knows_the_gate_of(&self, notes: &Notes) -> bool {
+        let transfer =
+            notes.transfer.as_ref().filter(|_| notes.lead == Some(Lead::Mark(Mark::Gate)));
+        transfer.is_none_or(|it| self.deposit_of(it.to).is_some())
+    }
+
+    pub(super) fn sent_to_gate(&mut self, transfer: Transfer, is_sure: bool) {
+        let ticket = transfer.to;
+        let Some(deposit) = self.deposit_of(ticket) else { return };
+        self.edit_common().listing.gates.insert(ticket, Gate::Used);
+        let tip = Tip { incoming: Some(transfer), ..Funds::Gate { ticket, deposit }.into() };
+        self.put(Place::Common, tip, is_sure);
+    }
+}

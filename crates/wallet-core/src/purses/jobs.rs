@@ -1,0 +1,304 @@
+//! The work that is out with the driver, and what follows when some of it ends without a refund ticket.
+
+use std::collections::BTreeMap;
+
+use quietmeter_protocol::Epoch;
+
+use super::lanes::Place;
+use super::note::Address;
+use super::pace::Backoff;
+use super::search::Subject;
+use super::spend::Spending;
+use super::{Effect, JobId, Key, PageId, Purpose, PurseId, Purses, Tick};
+use crate::{Millis, limits};
+
+/// How a job ended that brought no refund ticket and no page.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Ending {
+    /// A look-up found no spend.
+    NotFound,
+    /// Some spend of the ticket is running.
+    Running,
+    Failed {
+        reach: Reach,
+        cause: Cause,
+    },
+}
+
+/// How far a spend got.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Reach {
+    NeverLeft,
+    /// Only gateways have had it, and each has refused it.
+    Refused,
+    /// It may have been accepted, or may yet be.
+    InDoubt,
+}
+
+/// Why a job failed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Cause {
+    Passing,
+    /// The ticket's shard did not answer, and other lanes' may.
+    Unreachable,
+    /// Another try would fail too.
+    Lasting,
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct Job {
+    pub task: Task,
+    pub began: Tick,
+    /// The epoch then. The ticket may have been spent between that and any later one.
+    pub epoch: Epoch,
+}
+
+#[derive(Clone, Debug)]
+pub(super) enum Task {
+    Spend(Key, Spending),
+    Look(Key),
+    /// Looks up the source of this lane's hold.
+    Trace(Key),
+    /// Looks up the draw of a purse that has no page.
+    Seed(PurseId),
+    /// Reads a page for the search that began at that tick.
+    Read(Subject, Tick, PageId),
+    /// Reads this period's signpost.
+    Signpost(u32),
+    /// The driver takes over the wallet's free slots.
+    Adopt,
+}
+
+impl Task {
+    fn lane(&self) -> Option<Key> {
+        if let Self::Spend(key, _) | Self::Look(key) | Self::Trace(key) = self {
+            Some(*key)
+        } else {
+            None
+        }
+    }
+
+    fn is_call(&self) -> bool {
+        matches!(self, Self::Spend(_, spending) if spending.purpose.is_call())
+    }
+}
+
+/// Calls are kept apart from the chores, which are few, and which planning passes over.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Jobs {
+    calls: BTreeMap<JobId, Job>,
+    chores: BTreeMap<JobId, Job>,
+}
+
+impl Jobs {
+    pub fn get(&self, id: JobId) -> Option<&Job> {
+        self.calls.get(&id).or_else(|| self.chores.get(&id))
+    }
+
+    pub fn get_mut(&mut self, id: JobId) -> Option<&mut Job> {
+        self.calls.get_mut(&id).or_else(|| self.chores.get_mut(&id))
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.calls.is_empty() && self.chores.is_empty()
+    }
+
+    pub fn chores(&self) -> impl Iterator<Item = &Task> {
+        self.chores.values().map(|job| &job.task)
+    }
+
+    pub fn built_ins(&self) -> impl Iterator<Item = (Key, &Spending)> {
+        self.chores()
+            .filter_map(|it| if let Task::Spend(key, it) = it { Some((*key, it)) } else { None })
+    }
+
+    pub fn count(&self, purpose: Purpose) -> usize {
+        self.built_ins().filter(|(_, it)| it.purpose == purpose).count()
+    }
+
+    pub fn is_filing(&self, is_it: impl Fn(PageId) -> bool) -> bool {
+        self.built_ins().any(|(_, it)| it.filing.as_ref().is_some_and(|it| is_it(it.paper.id)))
+    }
+}
+
+/// The chores that have failed since a built-in call last moved some money.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Trouble {
+    pub since: Option<Millis>,
+    /// The worst since the last poll, and whether a call could have been waiting for one of them.
+    pub news: Option<(Cause, bool)>,
+}
+
+impl Purses {
+    pub(super) fn start(&mut self, task: Task) -> JobId {
+        let id = self.tick();
+        if let Some(key) = task.lane() {
+            let other = self.lanes.touch(key, |live| live.job.replace(id));
+            assert!(other.is_none(), "a lane has one job at a time");
+        }
+        let jobs = if task.is_call() { &mut self.jobs.calls } else { &mut self.jobs.chores };
+        jobs.insert(id, Job { task, began: id, epoch: self.scene.epoch });
+        id
+    }
+
+    /// Ends a job, and frees its lanes.
+    pub(super) fn take(&mut self, id: JobId) -> Option<Job> {
+        let job = self.jobs.calls.remove(&id).or_else(|| self.jobs.chores.remove(&id))?;
+        let source = if let Task::Spend(_, spending) = &job.task { spending.source } else { None };
+        for key in job.task.lane().into_iter().chain(source) {
+            self.lanes.touch(key, |live| {
+                live.job = None;
+                live.paying = live.paying.filter(|_| live.call.is_some());
+            });
+        }
+        self.is_stirred |= !job.task.is_call();
+        Some(job)
+    }
+
+    pub(super) fn may_look(&self) -> bool {
+        let looks = self.jobs.chores().filter(|it| matches!(it, Task::Look(_) | Task::Trace(_)));
+        looks.count() < super::limits::LOOKS
+    }
+
+    /// Asks whether a lane's ticket has been spent.
+    pub(super) fn look(&mut self, key: Key) {
+        let (lane, now) = (&self.lanes[key], self.scene.epoch);
+        let (ticket, born) = (lane.ticket(), lane.tip.born());
+        let nullifier = lane.tip.funds.note().map(|note| note.nullifier);
+        // Wide searches are rationed. In its own purse a device asks only after its own spends.
+        let is_own = matches!(lane.place, Place::Held(_) | Place::Loose)
+            && !lane.is_shown
+            && !lane.live.is_running
+            && self.scene.is_alive(born);
+        let epochs = || lane.attempts.iter().map(|attempt| attempt.epoch).filter(|_| is_own);
+        let (from, to) = epochs().min().zip(epochs().max()).unwrap_or((born, now.max(born)));
+        let (job, generation) = (self.start(Task::Look(key)), self.scene.schedule.of(born));
+        self.effects.push(Effect::Look { job, ticket, nullifier, generation, from, to });
+    }
+
+    /// The same for a ticket that is on no known lane.
+    pub(super) fn look_up(&mut self, task: Task, address: Address, (from, to): (Epoch, Epoch)) {
+        let (job, generation) = (self.start(task), self.scene.schedule.of(address.ticket.opened()));
+        let (ticket, nullifier) = (address.ticket, Some(address.nullifier));
+        self.effects.push(Effect::Look { job, ticket, nullifier, generation, from, to });
+    }
+
+    /// Has a lane looked up before it is used.
+    pub(super) fn doubt(&mut self, key: Key) {
+        let tick = self.tick();
+        self.lanes.edit(key, |lane| (lane.is_unchecked, lane.live.doubted) = (true, tick));
+    }
+
+    pub(super) fn doubt_all(&mut self, place: Place) {
+        self.lanes.keys_at(place).into_iter().for_each(|key| self.doubt(key));
+    }
+
+    /// Takes in the end of a job that brought no refund ticket and no page.
+    pub fn ended(&mut self, id: JobId, ending: Ending, now: Millis) {
+        self.now = now;
+        if let Some(job) = self.take(id) {
+            self.end(job, ending);
+        }
+    }
+
+    fn end(&mut self, job: Job, ending: Ending) {
+        let now = self.now;
+        if let Ending::Failed { cause, .. } = ending {
+            self.note_failure(&job.task, cause);
+        }
+        match (job.task, ending) {
+            (Task::Spend(key, spending), _) => self.leave_open(key, spending, ending),
+            (Task::Look(key), Ending::NotFound) => self.not_spent(key, job.began, job.epoch),
+            (Task::Trace(key), Ending::NotFound) => self.source_not_found(key, job.began),
+            (Task::Look(key) | Task::Trace(key), Ending::Running) => self.is_running(key),
+            (Task::Look(key) | Task::Trace(key), Ending::Failed { .. }) => {
+                self.lanes.touch(key, |live| live.pause.fail(now));
+            }
+            (Task::Seed(purse), _) => self.seed_not_found(purse, ending == Ending::NotFound),
+            (Task::Read(subject, search, page), _) => self.read_failed(subject, search, page),
+            (Task::Signpost(_), _) => self.common.live.pause.fail(now),
+            (Task::Adopt, _) => self.adopted_at = Some(now),
+        }
+    }
+
+    /// Ends a job whose answer cannot be believed.
+    pub(super) fn refuse(&mut self, job: Job) {
+        self.end(job, Ending::Failed { reach: Reach::InDoubt, cause: Cause::Lasting });
+    }
+
+    fn note_failure(&mut self, task: &Task, cause: Cause) {
+        let is_loose = task.lane().is_some_and(|key| self.lanes[key].place == Place::Loose);
+        let holds_up_calls = match task {
+            Task::Spend(_, spending) if spending.purpose.is_call() => return,
+            Task::Spend(key, _) if self.lanes[*key].live.call.is_some() => return,
+            Task::Spend(_, Spending { filing: Some(filing), .. }) => {
+                matches!(filing.paper.id, PageId::Common { .. })
+            }
+            _ => !is_loose,
+        };
+        self.fail(cause, holds_up_calls);
+    }
+
+    pub(super) fn fail(&mut self, cause: Cause, holds_up_calls: bool) {
+        let (worst, held_up) = self.trouble.news.unwrap_or((cause, false));
+        let worst = if cause == Cause::Lasting { cause } else { worst };
+        self.trouble.news = Some((worst, held_up || holds_up_calls));
+        self.trouble.since.get_or_insert(self.now);
+    }
+
+    fn leave_open(&mut self, key: Key, spending: Spending, ending: Ending) {
+        let (now, purpose, salt) = (self.now, spending.purpose, spending.salt);
+        // A spend that met a running one may have been that one's rival, and a relay may still have it.
+        let (reach, cause) = match ending {
+            Ending::Failed { reach, cause } => (reach, cause),
+            Ending::NotFound | Ending::Running => (Reach::InDoubt, Cause::Passing),
+        };
+        let reach = if salt.is_some() { reach } else { Reach::NeverLeft };
+        self.lanes.edit(key, |lane| {
+            match reach {
+                Reach::NeverLeft => lane.attempts.retain(|attempt| Some(attempt.salt) != salt),
+                Reach::Refused => {
+                    lane.attempts.iter_mut().for_each(|it| it.is_refused |= Some(it.salt) == salt);
+                }
+                Reach::InDoubt => {}
+            }
+            if ending != Ending::Running && (cause == Cause::Unreachable || !purpose.is_call()) {
+                lane.live.pause.fail(now);
+            }
+        });
+        if ending == Ending::Running {
+            self.is_running(key);
+        } else if reach == Reach::InDoubt && purpose != Purpose::Signed {
+            self.doubt(key);
+        }
+        if let Some(filing) = spending.filing.filter(|_| reach == Reach::InDoubt) {
+            self.end_filing(*filing, spending.epoch);
+        }
+    }
+
+    /// Look-ups of one spend thin out as it ages, since a run of them shows whose spend it is.
+    fn is_running(&mut self, key: Key) {
+        let now = self.now;
+        self.lanes.edit(key, |lane| {
+            (lane.is_unchecked, lane.live.is_running) = (true, true);
+            lane.live.pause.begin(limits::LOOK_AGAIN, now);
+        });
+    }
+
+    fn not_spent(&mut self, key: Key, began: Tick, epoch: Epoch) {
+        if self.lanes[key].live.doubted > began {
+            return;
+        }
+        self.lanes.edit(key, |lane| {
+            (lane.is_unchecked, lane.live.is_running) = (false, false);
+            // An own spend that fails again must find its pause longer.
+            if lane.attempts.is_empty() {
+                lane.live.pause = Backoff::default();
+            }
+        });
+        let last_chance = self.lanes[key].tip.born().saturating_add(self.scene.lifetime + 1);
+        if epoch > last_chance {
+            self.expire(key);
+        }
+    }
+}

@@ -1,0 +1,55 @@
+//! The limits and delays of purses. Those that lanes have too are in [`crate::limits`].
+
+use std::time::Duration;
+
+/// The lanes of one purse. Its largest page holds no more.
+pub const PURSE_LANES: usize = 256;
+/// The lanes of one device.
+pub const DEVICE_LANES: usize = 2048;
+/// The purses that a common page lists.
+pub const PURSES: usize = 192;
+/// The deposits that it lists, unless more than these are still alive.
+pub const LEAVES: usize = 1024;
+/// What it may hold besides drawn purses, so that no draw can overfill it.
+pub const SHEET_BYTES: usize = 48 << 10;
+/// The most bytes that a page takes for a lane.
+pub const TIP_BYTES: usize = 240;
+/// The lanes that one split opens.
+pub const SPLIT_LANES: usize = 64;
+/// The lanes that one draw opens. Each has a state of its own (N6).
+pub const DRAW_LANES: usize = 8;
+/// A draw takes this fraction of the common purse, unless waiting calls need more.
+pub const DRAW_SHARE: u64 = 8;
+/// The most reserves that a split gives a lane.
+pub const LANE_RESERVES: u64 = 32;
+/// A head, and the common purse, keep the price of so many pages, unless a call needs that money.
+pub const PAGES_KEPT: u64 = 4;
+
+/// A common page is due after so many spends.
+pub const COMMON_SPENDS: u32 = 16;
+/// A purse's page is due after so many calls for each lane, and no fewer than the next.
+pub const CALLS_PER_LANE: u32 = 32;
+pub const LEAST_CALLS: u32 = 64;
+/// It is also due after any call, once the last is this old.
+pub const PAGE_AGE: Duration = Duration::from_secs(3600);
+/// A device that stays puts a due page off by up to this long, at random.
+pub const PAGE_SPREAD: Duration = Duration::from_secs(10);
+
+/// Look-ups that are out at once.
+pub const LOOKS: usize = 16;
+/// Merges and renewals that no call waits for, and that are out at once.
+pub const CHORES: usize = 32;
+/// Worn lanes are merged once a device has so many.
+pub const WORN_LANES: usize = 8;
+/// The common purse's lanes are merged once it has more.
+pub const COMMON_LANES: usize = 3;
+/// The richest purses, which a device keeps however long they are idle.
+pub const KEPT_PURSES: usize = 2;
+/// How often a device that stays looks for upkeep to do.
+pub const TENDING: Duration = Duration::from_secs(30);
+/// The longest pause before a job that nobody waits for is tried again.
+pub const LONGEST_PAUSE: Duration = Duration::from_secs(320);
+/// How long holders have after a switch to close their own purses.
+pub const SWITCH_GRACE: Duration = Duration::from_secs(15);
+/// How long it is believed that no other slot of this wallet is free.
+pub const SLOT_MEMORY: Duration = Duration::from_secs(10);

@@ -1,0 +1,318 @@
+//! A wallet's money in generations of notes, and every rule about moving it (docs/purses.md).
+//!
+//! Credit rests in the *common purse*, which all of an account's devices share. A device pays calls from
+//! purses that it has drawn from there. *Pages* in the store list the lanes of both, so the secret alone
+//! finds all the money.
+//!
+//! One [`Purses`] is one device. Its driver tells it what has happened, and then takes its
+//! [effects](Purses::poll) and its [changes](Purses::changes). Each step follows afresh from the lanes,
+//! so a device that is killed, or put back to any earlier state, has nothing to undo.
+
+/// Whether the model has planted this mistake, to show that it would catch it.
+macro_rules! planted {
+    ($purses:expr, $mistake:ident) => {{
+        #[cfg(test)]
+        let is_planted = $purses.mistake == Some($crate::purses::model::Mistake::$mistake);
+        #[cfg(not(test))]
+        let is_planted = false;
+        is_planted
+    }};
+}
+
+mod calls;
+mod closing;
+mod common;
+mod crossing;
+mod held;
+mod holds;
+mod jobs;
+mod lanes;
+mod limits;
+#[cfg(test)]
+mod model;
+mod note;
+mod pace;
+mod pages;
+mod scene;
+mod search;
+mod settle;
+mod shortage;
+mod spend;
+mod stored;
+mod supply;
+mod totals;
+mod upkeep;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use quietmeter_credit::TicketId;
+use quietmeter_protocol::{Epoch, Generation, Money, Nullifier};
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+
+use self::calls::Calls;
+pub use self::calls::{Closing, Demand, Unpaid};
+use self::closing::Closure;
+use self::common::Common;
+pub use self::common::{Bridged, Funding};
+use self::held::Held;
+pub use self::jobs::{Cause, Ending, Reach};
+use self::jobs::{Jobs, Trouble};
+use self::lanes::{Lanes, Place};
+pub use self::note::{Funds, Lead, Mark, Note, Notes, Opening, Transfer};
+use self::pace::Backoff;
+pub use self::pages::{PageId, PageKeys, Paper, PurseId};
+pub use self::scene::Scene;
+use self::search::{Search, Subject};
+pub use self::settle::Mismatch;
+pub use self::spend::{Draft, Label, Own, Purpose, Send, Spent};
+pub use self::stored::Damaged;
+pub use self::totals::Totals;
+pub use self::upkeep::Goal;
+use self::upkeep::Wish;
+use crate::Millis;
+
+/// Names a saved record.
+pub type Key = u64;
+/// Names a piece of work that is out with the driver. Each ends exactly once.
+pub type JobId = u64;
+/// The driver's name for a call or a goal.
+pub type CallId = u64;
+/// Counts a device's steps. Unlike a time, it tells which of any two came first.
+type Tick = u64;
+
+/// How a device runs.
+#[derive(Clone, Debug)]
+pub struct Setup {
+    /// The secret is no older than this. `None` if that is unknown, as after a restore.
+    pub created: Option<Epoch>,
+    /// It keeps running. So it does its upkeep unasked, and opens lanes ahead of calls.
+    pub stays: bool,
+    /// How long jobs may fail before those who wait for them are told.
+    pub patience: Duration,
+    /// Fresh randomness. It decides only when things happen.
+    pub seed: [u8; 32],
+}
+
+/// What the driver is to do.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Effect {
+    /// Prove and send this for the call's request.
+    Pay { call: CallId, draft: Draft },
+    /// The call gets no lane, and is forgotten.
+    Unpaid { call: CallId, why: Unpaid },
+    /// Prove and send this built-in call.
+    Spend(Draft),
+    /// Look for a spend that was filed in these epochs. An entry's `nullifier` comes from the secret.
+    Look {
+        job: JobId,
+        ticket: TicketId,
+        nullifier: Option<Nullifier>,
+        generation: Generation,
+        from: Epoch,
+        to: Epoch,
+    },
+    /// Read a page. None was filed before `from`.
+    Read { job: JobId, page: PageId, from: Epoch },
+    /// A ticket is decided of which this device had made a spend.
+    Spent(Spent),
+    /// Money that can no longer be moved, in nano-dollars. `unresolved` is the reserve of a call whose
+    /// record is gone, and `dust` would cost more to move than it is worth.
+    Lost { ticket: TicketId, expired: u64, unresolved: u64, dust: u64 },
+    /// Others' purses are about to be closed. [Adopt](Purses::adopt) the wallet's free slots, and then end
+    /// the job as not found.
+    WantsMore { job: JobId },
+    /// A goal is over. It is not whole if some of its jobs kept failing.
+    Done { goal: CallId, is_whole: bool },
+}
+
+/// One device's money.
+#[derive(Debug)]
+pub struct Purses {
+    lanes: Lanes,
+    common: Common,
+    held: BTreeMap<PurseId, Held>,
+    closings: BTreeMap<PurseId, Closure>,
+
+    scene: Scene,
+    stays: bool,
+    patience: Duration,
+    calls: Calls,
+    wishes: BTreeMap<CallId, Wish>,
+    jobs: Jobs,
+    searches: BTreeMap<Subject, Search>,
+    /// When the newest search for each purse's last page began.
+    surveyed: BTreeMap<PurseId, Tick>,
+    adopted_at: Option<Millis>,
+    trouble: Trouble,
+    effects: Vec<Effect>,
+    /// The records that have changed, besides lanes, each with its purse.
+    dirty: BTreeMap<Key, Option<PurseId>>,
+    last_key: Key,
+    ticks: Tick,
+    now: Millis,
+    alarm: Option<Millis>,
+    /// Something has happened that upkeep may depend on. No paid call sets it, so none pays for a scan.
+    is_stirred: bool,
+    random: StdRng,
+    #[cfg(test)]
+    mistake: Option<model::Mistake>,
+}
+
+impl Purses {
+    fn new(setup: Setup, scene: Scene, now: Millis) -> Self {
+        Self {
+            lanes: Lanes::new(scene.clone()),
+            common: Common::new(setup.created),
+            held: BTreeMap::new(),
+            closings: BTreeMap::new(),
+            scene,
+            stays: setup.stays,
+            patience: setup.patience,
+            calls: Calls::default(),
+            wishes: BTreeMap::new(),
+            jobs: Jobs::default(),
+            searches: BTreeMap::new(),
+            surveyed: BTreeMap::new(),
+            adopted_at: None,
+            trouble: Trouble::default(),
+            effects: Vec::new(),
+            dirty: BTreeMap::new(),
+            last_key: stored::COMMON,
+            ticks: 0,
+            now,
+            alarm: None,
+            is_stirred: true,
+            random: StdRng::from_seed(setup.seed),
+            #[cfg(test)]
+            mistake: None,
+        }
+    }
+
+    /// Takes in a newer head, prices or cap. It is cheap if only the cap has changed.
+    pub fn observe(&mut self, scene: Scene) {
+        self.scene.room = scene.room;
+        if scene != self.scene {
+            self.scene = scene.clone();
+            self.lanes.observe(scene);
+            self.suspect_expired_lanes();
+            self.is_stirred = true;
+        }
+    }
+
+    /// What to do now. Call it after every input, and at [`Self::wake_at`].
+    pub fn poll(&mut self, now: Millis) -> Vec<Effect> {
+        self.now = now;
+        self.ring();
+        // A step may allow another without waiting for a job. Each one ticks, and they are few.
+        for _ in 0..100 {
+            let before = self.ticks;
+            self.step();
+            if self.ticks == before {
+                self.report_trouble();
+                return std::mem::take(&mut self.effects);
+            }
+        }
+        self.wake(now);
+        std::mem::take(&mut self.effects)
+    }
+
+    fn step(&mut self) {
+        // A merge's source must not go to a call between its halves.
+        self.attend(|lane| lane.tip.hold.is_some() && !lane.is_unchecked);
+        self.serve();
+        // A command that only calls looks nothing up beside its spend, unless it must.
+        if self.stays || !self.wishes.is_empty() || self.calls.waiting() > 0 {
+            self.pursue_goals();
+            if self.stays {
+                self.tend();
+            }
+            self.attend(|_| true);
+            self.read_pages();
+        }
+    }
+
+    /// When to [poll](Self::poll) again if nothing else happens.
+    pub fn wake_at(&self) -> Option<Millis> {
+        self.lanes.alarms().next().map(|(at, _)| at).into_iter().chain(self.alarm).min()
+    }
+
+    /// Whether no job is out.
+    pub fn is_quiet(&self) -> bool {
+        self.jobs.is_empty()
+    }
+
+    /// Whether anybody has asked for work that costs fees.
+    fn may_pay(&self) -> bool {
+        self.stays || self.calls.waiting() > 0 || self.wishes.values().any(Wish::may_pay)
+    }
+
+    fn tick(&mut self) -> Tick {
+        self.ticks += 1;
+        self.ticks
+    }
+
+    fn new_key(&mut self) -> Key {
+        self.last_key += 1;
+        self.last_key
+    }
+
+    fn wake(&mut self, at: Millis) {
+        self.alarm = Some(self.alarm.map_or(at, |earlier| earlier.min(at)));
+    }
+
+    /// Whether it is `at` by now. If not, the driver is to poll then.
+    fn has_come(&mut self, at: Millis) -> bool {
+        if self.now < at {
+            self.wake(at);
+        }
+        self.now >= at
+    }
+
+    /// Whether a pause is over. It is short while somebody is waiting.
+    fn is_over(&mut self, pause: Backoff) -> bool {
+        let is_hurried = self.calls.waiting() > 0 || !self.wishes.is_empty();
+        let until = if is_hurried { pause.until_hurried() } else { pause.until() };
+        until.is_none_or(|until| self.has_come(until))
+    }
+
+    fn ring(&mut self) {
+        let now = self.now;
+        self.is_stirred |= self.alarm.take_if(|at| *at <= now).is_some();
+        loop {
+            let Some((_, key)) = self.lanes.alarms().next().filter(|(at, _)| *at <= now) else {
+                return;
+            };
+            self.lanes.touch(key, |live| match live.pause.is_on() {
+                true => live.pause.end(),
+                false => live.is_abandoned = true,
+            });
+            self.is_stirred = true;
+        }
+    }
+
+    /// Cuts lanes' pauses short, for somebody who is waiting.
+    fn hurry(&mut self) {
+        let paused =
+            |(_, key): (Millis, Key)| Some((key, self.lanes[key].live.pause.until_hurried()?));
+        for (key, until) in Vec::from_iter(self.lanes.alarms().filter_map(paused)) {
+            if self.has_come(until) {
+                self.lanes.touch(key, |live| live.pause.end());
+                self.tick();
+            }
+        }
+    }
+
+    /// All that this device's lanes in the common purse and its own hold, in nano-dollars.
+    fn at_hand(&self) -> u64 {
+        let own =
+            self.lanes.places().filter(|(it, _)| matches!(it, Place::Common | Place::Held(_)));
+        own.map(|(_, sum)| sum.value).sum()
+    }
+
+    /// The deposits whose money pages list, with their amounts. A crossing needs their paths.
+    pub fn leaves(&self) -> impl Iterator<Item = (TicketId, Money)> {
+        self.common.listing.leaves.iter().map(|(ticket, amount)| (*ticket, *amount))
+    }
+}

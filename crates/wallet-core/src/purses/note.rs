@@ -1,0 +1,177 @@
+//! Money as the rules see it. What only the cryptography reads is an opaque `opening`.
+
+use std::fmt;
+
+use bytes::Bytes;
+use quietmeter_credit::TicketId;
+use quietmeter_protocol::{Epoch, Money, Nullifier};
+use serde::{Deserialize, Serialize};
+
+/// The most that a lane may hold, or a spend may send, in nano-dollars (N5).
+pub(super) const MOST: u64 = (1 << 48) - 1;
+
+/// The secrets that open a note or a transfer.
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Opening(pub Bytes);
+
+impl fmt::Debug for Opening {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("..")
+    }
+}
+
+/// A ticket, with a gateway's checked signature on what it holds.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Note {
+    pub ticket: TicketId,
+    pub nullifier: Nullifier,
+    pub amount: Money,
+    pub born: Epoch,
+    /// 0 for none.
+    pub home: u64,
+    pub opening: Opening,
+}
+
+/// Money that counts only beside the ticket that it was sent to (N4).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Transfer {
+    pub to: TicketId,
+    pub amount: Money,
+    pub opening: Opening,
+}
+
+/// Where a split or a transfer sends its money. It tells every copy of the wallet how to go on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Mark {
+    SamePurse,
+    NewPurse,
+    Grant,
+    Payout,
+    /// Back to the common purse.
+    Common,
+    Gate,
+}
+
+/// What a spend that sends tells the wallet's other copies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lead {
+    /// That of a hold's source.
+    Nullifier(Nullifier),
+    Mark(Mark),
+}
+
+/// All that a checked refund ticket gives.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Notes {
+    pub next: Note,
+    /// The first tickets of a split's lanes.
+    pub lanes: Vec<Note>,
+    pub transfer: Option<Transfer>,
+    pub lead: Option<Lead>,
+}
+
+/// What a spend draws on, besides a transfer.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Funds {
+    Note(Note),
+    Deposit {
+        ticket: TicketId,
+        amount: Money,
+    },
+    /// The gate of `deposit` after a generation of notes. Its money is the transfer beside it.
+    Gate {
+        ticket: TicketId,
+        deposit: TicketId,
+    },
+    /// The same after a generation of Groth16 spends, whose refund ticket is the `opening`.
+    Bridge {
+        ticket: TicketId,
+        deposit: TicketId,
+        amount: Money,
+        opening: Opening,
+    },
+}
+
+impl Funds {
+    pub fn ticket(&self) -> TicketId {
+        match self {
+            Self::Note(Note { ticket, .. })
+            | Self::Deposit { ticket, .. }
+            | Self::Gate { ticket, .. }
+            | Self::Bridge { ticket, .. } => *ticket,
+        }
+    }
+
+    pub fn born(&self) -> Epoch {
+        self.note().map_or_else(|| self.ticket().opened(), |note| note.born)
+    }
+
+    /// `None` for an entry.
+    pub fn note(&self) -> Option<&Note> {
+        if let Self::Note(note) = self { Some(note) } else { None }
+    }
+
+    fn amount(&self) -> Money {
+        match self {
+            Self::Note(Note { amount, .. })
+            | Self::Deposit { amount, .. }
+            | Self::Bridge { amount, .. } => *amount,
+            Self::Gate { .. } => Money::ZERO,
+        }
+    }
+}
+
+/// A ticket, and what is needed to look it up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Address {
+    pub ticket: TicketId,
+    pub nullifier: Nullifier,
+}
+
+/// The newest known ticket of a lane. Pages list these.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Tip {
+    pub funds: Funds,
+    pub incoming: Option<Transfer>,
+    /// A ticket that may yet send to this one. Spending this one first would lose that money (C12).
+    pub hold: Option<Address>,
+}
+
+impl From<Funds> for Tip {
+    fn from(funds: Funds) -> Self {
+        Self { funds, incoming: None, hold: None }
+    }
+}
+
+impl From<Note> for Tip {
+    fn from(note: Note) -> Self {
+        Funds::Note(note).into()
+    }
+}
+
+impl Tip {
+    pub fn ticket(&self) -> TicketId {
+        self.funds.ticket()
+    }
+
+    pub fn born(&self) -> Epoch {
+        self.funds.born()
+    }
+
+    pub fn value(&self) -> u64 {
+        self.funds.amount().nanos() + self.incoming.as_ref().map_or(0, |it| it.amount.nanos())
+    }
+
+    pub fn is_entry(&self) -> bool {
+        self.funds.note().is_none()
+    }
+}
+
+/// Ticket 0 of the lane that `ticket` is on, which names that lane.
+pub(super) fn lane_of(ticket: TicketId) -> TicketId {
+    TicketId::first(ticket.opened(), ticket.lane())
+}
+
+pub(super) fn money(nanos: u64) -> Money {
+    Money::from_nanos(nanos).expect("it is part of one lane's value")
+}

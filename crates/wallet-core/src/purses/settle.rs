@@ -1,0 +1,326 @@
+//! Following a lane: what a refund ticket changes, whichever copy of the wallet made its spend.
+
+use quietmeter_credit::TicketId;
+use quietmeter_protocol::{Money, Refund};
+
+use super::jobs::Task;
+use super::lanes::{Lane, Live, Place};
+use super::note::{Address, Tip, lane_of};
+use super::pages::{Gate, Listed, Start};
+use super::spend::Own;
+use super::{Effect, JobId, Key, Lead, Mark, Note, Notes, Purpose, Purses, Spent, Transfer};
+use crate::Millis;
+
+/// A signed refund ticket that does not settle the spend which it names.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Mismatch;
+
+impl Notes {
+    fn mark(&self) -> Option<Mark> {
+        if let Some(Lead::Mark(mark)) = self.lead { Some(mark) } else { None }
+    }
+
+    /// The source that the next ticket is held for. A transfer of nothing is how a spend names it.
+    fn hold(&self) -> Option<Address> {
+        let (Some(Lead::Nullifier(nullifier)), Some(transfer)) = (self.lead, &self.transfer) else {
+            return None;
+        };
+        (transfer.amount == Money::ZERO).then_some(Address { ticket: transfer.to, nullifier })
+    }
+
+    /// The transfer of a merge's second half.
+    pub(super) fn merged(&self) -> Option<&Transfer> {
+        self.transfer
+            .as_ref()
+            .filter(|it| it.amount > Money::ZERO && self.mark() != Some(Mark::Gate))
+    }
+}
+
+impl Purses {
+    /// Takes in the checked refund ticket that ends a spend or a look-up, and the notes in it. The
+    /// result is `None` unless this device had spent that ticket, or was about to.
+    pub fn settled(
+        &mut self,
+        id: JobId,
+        refund: &Refund,
+        notes: Notes,
+        now: Millis,
+    ) -> Result<Option<Spent>, Mismatch> {
+        self.now = now;
+        let Some(job) = self.take(id) else { return Ok(None) };
+        let own = match &job.task {
+            Task::Spend(key, _) | Task::Look(key) => self.own_spend(*key, refund, &notes),
+            Task::Trace(_) | Task::Seed(_) => Ok(None),
+            Task::Read(..) | Task::Signpost(_) | Task::Adopt => Err(Mismatch),
+        };
+        let Ok(own) = own else {
+            self.refuse(job);
+            return Err(Mismatch);
+        };
+        Ok(match job.task {
+            Task::Spend(key, spending) => {
+                let has_won = own.as_ref().is_some_and(|own| Some(own.salt) == spending.salt);
+                let spent = self.advance(key, own, notes, has_won);
+                if let Some(filing) = spending.filing.filter(|_| has_won) {
+                    self.end_filing(*filing, spending.epoch);
+                }
+                Some(spent)
+            }
+            Task::Look(key) => {
+                let was_tried = !self.lanes[key].attempts.is_empty();
+                Some(self.advance(key, own, notes, false)).filter(|_| was_tried)
+            }
+            Task::Trace(key) => {
+                self.source_settled(key, &notes);
+                None
+            }
+            Task::Seed(purse) => {
+                self.seed_found(purse, notes);
+                None
+            }
+            Task::Read(..) | Task::Signpost(_) | Task::Adopt => None,
+        })
+    }
+
+    /// Which of this device's spends a refund ticket settles. Only the very state that was sent is
+    /// believed (C11).
+    fn own_spend(&self, key: Key, refund: &Refund, notes: &Notes) -> Result<Option<Own>, Mismatch> {
+        let (lane, schedule) = (&self.lanes[key], &self.scene.schedule);
+        let born = lane.tip.born();
+        // The epoch says whose key signed it, and an earlier generation's may have been stolen.
+        let is_in_time = refund.epoch >= born && schedule.of(refund.epoch) == schedule.of(born);
+        if !is_in_time || Some(notes.next.ticket) != lane.ticket().next() {
+            return Err(Mismatch);
+        }
+        let Some(attempt) = lane.attempts.iter().find(|it| it.salt == refund.salt) else {
+            return Ok(None);
+        };
+        // A payout that has come back may name a later epoch than its proof did (W12).
+        let is_renewed = attempt.purpose == Purpose::Payout && refund.epoch > attempt.named;
+        let is_it = attempt.state == refund.state && (attempt.named == refund.epoch || is_renewed);
+        let charge =
+            attempt.reserve.checked_sub(refund.amount).filter(|_| is_it).ok_or(Mismatch)?;
+        let (salt, purpose, digest) = (attempt.salt, attempt.purpose, attempt.digest);
+        Ok(Some(Own { salt, purpose, digest, label: attempt.label.clone(), charge }))
+    }
+
+    /// Moves a lane on. If this device `has_won` its ticket just now, nobody has had the next.
+    fn advance(&mut self, key: Key, own: Option<Own>, notes: Notes, has_won: bool) -> Spent {
+        let lane = &self.lanes[key];
+        let (place, ticket, is_head) = (lane.place, lane.ticket(), lane.is_head());
+        let (was_tried, is_entry) = (!lane.attempts.is_empty(), lane.tip.is_entry());
+        let address = lane.tip.funds.note().map(|it| Address { ticket, nullifier: it.nullifier });
+        let purpose = own.as_ref().map(|own| own.purpose);
+        let spent = Spent { ticket, own };
+        if was_tried {
+            self.effects.push(Effect::Spent(spent.clone()));
+            self.lanes.edit(key, |lane| lane.attempts.clear());
+        }
+        self.lanes.touch(key, |live| (live.call, live.paying) = (None, None));
+        spent.own.as_ref().inspect(|own| self.count_charge(own));
+
+        self.is_stirred |= !matches!(place, Place::Held(_));
+        let is_foreign = purpose.is_none();
+        let goes_on = match place {
+            Place::Loose => false,
+            Place::Held(purse) if is_foreign && !planted!(self, IgnoresASurprise) => {
+                self.lose(purse);
+                false
+            }
+            Place::Held(_) => true,
+            Place::Closing(purse) => self.closing_met(purse, is_head, is_foreign, has_won),
+            Place::Common | Place::Arriving(..) | Place::Returning(_) => {
+                self.common_met(place == Place::Common, is_foreign);
+                // All else shows that a page lists the lane by now, and only that page knows the rest.
+                let is_listed = notes.lead.is_some() && !is_entry && place != Place::Common;
+                if is_listed || !self.knows_the_gate_of(&notes) {
+                    let now = self.now;
+                    self.lanes.touch(key, |live| live.pause.fail(now));
+                    self.doubt(key);
+                    return spent;
+                }
+                true
+            }
+        };
+        let drawn =
+            notes.lanes.first().map(|head| head.ticket).filter(|_| purpose == Some(Purpose::Draw));
+        if let (Some(address), true) = (address, goes_on && place == Place::Common) {
+            self.list_purse(address, &notes);
+        }
+        if let Some(purse) = drawn.filter(|_| notes.mark() == Some(Mark::NewPurse)) {
+            self.take_purse(purse, &notes.lanes);
+        }
+        if goes_on {
+            // In a held purse nobody else is expected, and a look-up would link the next call.
+            let is_sure = has_won || matches!(place, Place::Held(_));
+            self.follow(key, notes, is_sure, purpose.is_some_and(Purpose::is_call));
+        } else if self.lanes.get(key).is_some() {
+            self.lanes.remove(key);
+        }
+        spent
+    }
+
+    fn count_charge(&mut self, own: &Own) {
+        if own.purpose.is_call() {
+            self.scene.room = self.scene.room.saturating_sub(own.charge);
+        } else if own.charge > Money::ZERO {
+            self.paid_a_fee(own);
+        }
+        if own.purpose != Purpose::Page {
+            self.trouble.since = None;
+        }
+    }
+
+    fn follow(&mut self, key: Key, notes: Notes, is_sure: bool, was_a_call: bool) {
+        let (mark, hold, merged) = (notes.mark(), notes.hold(), notes.merged().cloned());
+        let (lane, now) = (&self.lanes[key], self.now);
+        let (place, spent) = (lane.place, lane.ticket());
+        let used_at = if was_a_call { now } else { lane.live.used_at };
+        let tip = Tip { hold, ..notes.next.into() };
+        let next = if self.lanes.find(tip.ticket()).is_some() {
+            self.lanes.remove(key);
+            self.put(place, tip, is_sure)
+        } else {
+            let tick = self.tick();
+            self.lanes.edit(key, |lane| {
+                (lane.tip, lane.is_shown, lane.is_unchecked) = (tip, false, !is_sure);
+                lane.live = Live::after(&lane.live, used_at, tick);
+            });
+            key
+        };
+        let opened_in = match (mark, place) {
+            (Some(Mark::SamePurse), _) => Some(place),
+            (Some(Mark::Common), Place::Closing(purse) | Place::Held(purse)) => {
+                Some(Place::Returning(purse))
+            }
+            _ => None,
+        };
+        if let Some(place) = opened_in {
+            let is_sure = is_sure || matches!(place, Place::Returning(_));
+            notes.lanes.into_iter().for_each(|note| _ = self.put(place, note.into(), is_sure));
+        }
+        if let Some(transfer) = notes.transfer.filter(|_| mark == Some(Mark::Gate)) {
+            self.sent_to_gate(transfer, is_sure);
+        }
+        if merged.is_some() && place == Place::Common {
+            let emptied = Gate::GivenTo(lane_of(spent));
+            self.edit_common().listing.gates.retain(|_, gate| *gate != emptied);
+        }
+        self.end_holds(place, spent, merged);
+        self.drop_if_dust(next);
+    }
+
+    /// Adds a lane. One that has its ticket already takes its place, with the spends that it has out.
+    pub(super) fn put(&mut self, place: Place, tip: Tip, is_sure: bool) -> Key {
+        let key = match self.lanes.find(tip.ticket()) {
+            Some(key) => {
+                self.lanes.edit(key, |lane| {
+                    lane.place = place;
+                    if lane.tip.hold.is_some() && lane.live.job.is_none() {
+                        lane.tip = tip;
+                    }
+                });
+                key
+            }
+            None => {
+                let key = self.new_key();
+                self.lanes.insert(key, Lane::new(place, tip, self.now));
+                key
+            }
+        };
+        if !is_sure {
+            self.doubt(key);
+        }
+        key
+    }
+
+    /// Forgets the lanes in `place`, but for those on which this device has something open.
+    pub(super) fn abandon(&mut self, place: Place) {
+        for key in self.lanes.keys_at(place) {
+            let lane = &self.lanes[key];
+            let keeps = !lane.attempts.is_empty() && !planted!(self, ForgetsOpenSpends);
+            if lane.is_busy() || keeps {
+                self.lanes.edit(key, |lane| lane.place = Place::Loose);
+            } else {
+                self.lanes.remove(key);
+            }
+        }
+        self.is_stirred = true;
+        self.tick();
+    }
+
+    /// Notes the purse that the spend of `draw` has opened, if any.
+    fn list_purse(&mut self, draw: Address, notes: &Notes) {
+        let (Some(Note { ticket, born, .. }), Some(Mark::NewPurse)) =
+            (notes.lanes.first(), notes.mark())
+        else {
+            return;
+        };
+        let most = notes.lanes.iter().map(|note| note.amount.nanos()).sum();
+        let listed = Listed { born: *born, most, fresh: *born, start: Start::Draw(draw) };
+        self.edit_common().listing.purses.insert(*ticket, listed);
+    }
+
+    /// Whether moving it would cost all that it holds. Only a fee that this device has paid counts, or
+    /// a provider could name one for a moment, and have the wallet forget its money.
+    pub(super) fn is_dust(&self, lane: &Lane) -> bool {
+        let most = self.scene.merge_cost().min(3 * self.common.paid_fee.nanos());
+        lane.value() <= most && lane.is_still() && lane.tip.hold.is_none()
+    }
+
+    /// A head may be smaller than what is merged into it, so it is never dropped early. Nor is a lane of
+    /// a closing, which may be one.
+    pub(super) fn drop_if_dust(&mut self, key: Key) {
+        let lane = &self.lanes[key];
+        let is_empty = lane.value() == 0 && lane.tip.hold.is_none() && !lane.is_busy();
+        let may_go = matches!(lane.place, Place::Common | Place::Held(_)) && !lane.is_head();
+        if lane.attempts.is_empty() && (is_empty || may_go && self.is_dust(lane)) {
+            self.write_off(key, false);
+        }
+    }
+
+    /// Drops a lane whose money can no longer be moved.
+    pub(super) fn write_off(&mut self, key: Key, has_expired: bool) {
+        let lane = self.lanes.remove(key);
+        if lane.place == Place::Common {
+            // A lower fee could wake it, so its gates are given to no other.
+            let given = Gate::GivenTo(lane_of(lane.ticket()));
+            let gates = self.edit_common().listing.gates.values_mut();
+            gates.filter(|gate| **gate == given).for_each(|gate| *gate = Gate::Used);
+        }
+        let unresolved = if has_expired { lane.reserved() } else { 0 };
+        let rest = lane.value() - unresolved;
+        let (expired, dust) = if has_expired { (rest, 0) } else { (0, rest) };
+        self.report_loss(lane.ticket(), expired, unresolved, dust);
+    }
+
+    pub(super) fn report_loss(
+        &mut self,
+        ticket: TicketId,
+        expired: u64,
+        unresolved: u64,
+        dust: u64,
+    ) {
+        if expired > 0 {
+            self.edit_common().expired += expired;
+        }
+        if expired + unresolved + dust > 0 {
+            self.effects.push(Effect::Lost { ticket, expired, unresolved, dust });
+        }
+    }
+
+    /// For a lane that was not found spent after its last chance.
+    pub(super) fn expire(&mut self, key: Key) {
+        match self.lanes[key].place {
+            Place::Loose => drop(self.lanes.remove(key)),
+            // This copy may be old, and the store may have forgotten how the money moved on.
+            Place::Held(purse) if !planted!(self, TrustsAnOldCopy) => self.lose(purse),
+            Place::Closing(purse) if self.closings[&purse].is_own => self.discard(purse),
+            Place::Arriving(deposit, _) => {
+                self.edit_common().lapsed.insert(deposit);
+                self.write_off(key, true);
+            }
+            _ => self.write_off(key, true),
+        }
+    }
+}

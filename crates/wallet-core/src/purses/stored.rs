@@ -1,0 +1,215 @@
+//! What a device saves: one small record for each lane and purse, and one for the common purse.
+//!
+//! A record, like the text of a page, is a version byte and then postcard. That form has no names, so any
+//! change to a type in it needs a new version, and a reader for the old one.
+
+use std::borrow::Cow;
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use super::closing::Closure;
+use super::common::Common;
+use super::held::Held;
+use super::lanes::{Lane, Place};
+use super::{Key, Purpose, PurseId, Purses, Scene, Setup};
+use crate::Millis;
+
+const VERSION: u8 = 1;
+/// The key of the common purse's record.
+pub(super) const COMMON: Key = 0;
+
+/// Records that this release cannot go on from.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Damaged {
+    #[error("a record of the wallet's purses has version {0}, so it needs a later release")]
+    Version(u8),
+    #[error("the records of the wallet's purses are damaged")]
+    Unreadable,
+}
+
+#[derive(Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "each lives only while it is read or written")]
+enum Record<'a> {
+    Common(Cow<'a, Common>),
+    Lane(Cow<'a, Lane>),
+    Held(PurseId, Cow<'a, Held>),
+    Closing(PurseId, Cow<'a, Closure>),
+}
+
+pub(super) fn encode(value: &impl Serialize) -> Vec<u8> {
+    let mut bytes = Vec::with_capacity(512);
+    bytes.push(VERSION);
+    postcard::to_extend(value, bytes).expect("it is plain data")
+}
+
+/// Bytes after the value are a page's padding.
+pub(super) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Damaged> {
+    match bytes.split_first() {
+        Some((&VERSION, rest)) => postcard::from_bytes(rest).map_err(|_| Damaged::Unreadable),
+        Some((&version, _)) => Err(Damaged::Version(version)),
+        None => Err(Damaged::Unreadable),
+    }
+}
+
+impl Purses {
+    /// A device as its records left it. With none it knows nothing, and goes by the pages.
+    pub fn open(
+        setup: Setup,
+        scene: Scene,
+        records: impl IntoIterator<Item = (Key, Vec<u8>)>,
+        now: Millis,
+    ) -> Result<Self, Damaged> {
+        let mut purses = Self::new(setup, scene, now);
+        for (key, bytes) in records {
+            purses.last_key = purses.last_key.max(key);
+            purses.load(key, decode(&bytes)?)?;
+        }
+        let has_its_purse = |(place, _)| match place {
+            Place::Held(purse) => purses.held.contains_key(&purse),
+            Place::Closing(purse) | Place::Returning(purse) => purses.closings.contains_key(&purse),
+            Place::Common | Place::Arriving(..) | Place::Loose => true,
+        };
+        if !purses.lanes.places().all(has_its_purse) {
+            return Err(Damaged::Unreadable);
+        }
+        purses.lanes.dirty.clear();
+        let is_filing = |lane: &Lane| {
+            !lane.is_head() && lane.open_attempts().any(|it| it.purpose == Purpose::Page)
+        };
+        if purses.lanes.iter().any(|it| is_filing(it.1)) {
+            purses.fall_behind();
+        }
+        purses.suspect_expired_lanes();
+        Ok(purses)
+    }
+
+    fn load(&mut self, key: Key, record: Record) -> Result<(), Damaged> {
+        let now = self.now;
+        match record {
+            Record::Common(common) if key == COMMON => self.common = common.into_owned(),
+            Record::Lane(lane)
+                if self.lanes.find(lane.ticket()).is_none() && self.lanes.get(key).is_none() =>
+            {
+                let mut lane = lane.into_owned();
+                // Nobody is waiting for its spend now, and that may have been accepted.
+                let is_open = lane.open_attempts().any(|it| it.purpose != Purpose::Signed);
+                lane.is_unchecked |= is_open;
+                lane.attempts.iter_mut().for_each(|attempt| attempt.at = attempt.at.min(now));
+                lane.live.used_at = now;
+                self.lanes.insert(key, lane);
+            }
+            Record::Held(purse, held) => {
+                let mut held = held.into_owned();
+                (held.key, held.paged_at, held.used_at) =
+                    (key, held.paged_at.min(now), held.used_at.min(now));
+                self.held.insert(purse, held);
+            }
+            Record::Closing(purse, closure) => {
+                self.closings.entry(purse).or_insert(closure.into_owned()).key = key;
+            }
+            _ => return Err(Damaged::Unreadable),
+        }
+        Ok(())
+    }
+
+    fn record(&self, key: Key, purse: Option<PurseId>) -> Option<Vec<u8>> {
+        let Some(purse) = purse else {
+            let common = (key == COMMON).then_some(Record::Common(Cow::Borrowed(&self.common)));
+            return common
+                .or(self.lanes.get(key).map(|it| Record::Lane(Cow::Borrowed(it))))
+                .map(|it| encode(&it));
+        };
+        let held = self.held.get(&purse).filter(|it| it.key == key);
+        let closure = self.closings.get(&purse).filter(|it| it.key == key);
+        let held = held.map(|it| Record::Held(purse, Cow::Borrowed(it)));
+        held.or(closure.map(|it| Record::Closing(purse, Cow::Borrowed(it)))).map(|it| encode(&it))
+    }
+
+    /// The records to write or delete, since the last call. Write each batch whole or not at all, and
+    /// after all earlier ones.
+    pub fn changes(&mut self) -> Vec<(Key, Option<Vec<u8>>)> {
+        let lanes = std::mem::take(&mut self.lanes.dirty).into_iter().map(|key| (key, None));
+        let dirty = std::mem::take(&mut self.dirty).into_iter().chain(lanes);
+        dirty.map(|(key, purse)| (key, self.record(key, purse))).collect()
+    }
+
+    /// All records, as they are now.
+    pub fn records(&self) -> Vec<(Key, Vec<u8>)> {
+        let held = self.held.iter().map(|(id, it)| (it.key, Some(*id)));
+        let closings = self.closings.iter().map(|(id, it)| (it.key, Some(*id)));
+        let keys = self
+            .lanes
+            .iter()
+            .map(|it| (it.0, None))
+            .chain(held)
+            .chain(closings)
+            .chain([(COMMON, None)]);
+        keys.filter_map(|(key, purse)| Some((key, self.record(key, purse)?))).collect()
+    }
+
+    /// The first records of a new slot, from those of another: what that one knows of the common purse.
+    pub fn seed(
+        records: impl IntoIterator<Item = (Key, Vec<u8>)>,
+    ) -> Result<Vec<(Key, Vec<u8>)>, Damaged> {
+        let mut kept = Vec::new();
+        for (key, bytes) in records {
+            match decode::<Record>(&bytes)? {
+                Record::Common(_) => kept.push((key, bytes)),
+                Record::Lane(mut lane) if lane.place == Place::Common => {
+                    // Its spends are the other slot's, and so is any purse that they draw.
+                    let had_some = !std::mem::take(&mut lane.to_mut().attempts).is_empty();
+                    lane.to_mut().is_unchecked |= had_some;
+                    kept.push((key, encode(&Record::Lane(lane))));
+                }
+                _ => {}
+            }
+        }
+        Ok(kept)
+    }
+
+    /// Takes over the purses and the open spends of a slot that no process has. Delete that slot once the
+    /// next changes are synced.
+    pub fn adopt(
+        &mut self,
+        records: impl IntoIterator<Item = (Key, Vec<u8>)>,
+    ) -> Result<(), Damaged> {
+        let setup = Setup { created: None, stays: false, patience: self.patience, seed: [0; 32] };
+        let other = Self::open(setup, self.scene.clone(), records, self.now)?;
+        let is_clear = |purse: &PurseId| {
+            let mut lanes = other.lanes.at(Place::Held(*purse));
+            !self.held.contains_key(purse)
+                && !self.closings.contains_key(purse)
+                && self.common.listing.purses.get(purse).is_none_or(|it| it.basis().is_none())
+                && lanes.all(|it| !self.is_next(it.1.ticket()))
+        };
+        let taken = Vec::from_iter(other.held.keys().copied().filter(is_clear));
+        for purse in &taken {
+            let mut held = other.held[purse].clone();
+            held.key = self.new_key();
+            self.held.insert(*purse, held);
+            self.edit_held(*purse);
+        }
+        for (_, lane) in other.lanes.iter() {
+            let is_taken = matches!(lane.place, Place::Held(purse) if taken.contains(&purse));
+            if let Some(key) = self.lanes.find(lane.ticket()) {
+                let unknown =
+                    lane.attempts.iter().filter(|it| !self.has_saved(lane.ticket(), it.salt));
+                let unknown = Vec::from_iter(unknown.cloned());
+                if !unknown.is_empty() {
+                    self.lanes.edit(key, |own| own.attempts.extend(unknown));
+                    self.doubt(key);
+                }
+            } else if is_taken || !lane.attempts.is_empty() {
+                let (key, place) =
+                    (self.new_key(), if is_taken { lane.place } else { Place::Loose });
+                self.lanes.insert(key, Lane { place, ..lane.clone() });
+            }
+        }
+        // This device may not have followed their draws yet.
+        let tick = self.tick();
+        self.catch_up(tick);
+        self.is_stirred = true;
+        Ok(())
+    }
+}

@@ -1,0 +1,243 @@
+//! Opening lanes for the calls that wait: renewals, splits side by side, and draws (D3).
+//!
+//! A paid call locks its whole lane, so a burst needs a lane for each call. All that is lacking is
+//! planned at once, for all calls of one need, and takes one round of splits or a draw and one round.
+
+use super::lanes::{Place, Shelf};
+use super::note::MOST;
+use super::pace::Progress;
+use super::{Key, Mark, Purpose, Purses, Unpaid, limits};
+use crate::lanes::reserves::round_reserves;
+
+/// The smallest lane that is opened for calls of `need`. One with no more would be worn by its first.
+fn least(need: u64) -> u64 {
+    need + need / 4
+}
+
+fn power_of_two_within(most: usize) -> usize {
+    most.checked_ilog2().map_or(0, |power| 1 << power)
+}
+
+impl Purses {
+    /// Gives lanes to the calls that wait, and starts what the others need.
+    pub(super) fn serve(&mut self) {
+        if self.calls.waiting() > 0 {
+            self.keep_within_the_cap();
+            let (favoured, mut needs) = (self.calls.favoured, self.calls.needs());
+            let tick = |it: &Self, need| it.calls.oldest(need).map(|(_, call)| call.tick);
+            // The largest go first, or smaller ones would split their lanes.
+            for &need in needs.iter().rev() {
+                if favoured.is_none() || tick(self, need) <= favoured {
+                    self.multiply(need, self.wanted(need), true);
+                    self.assign(need);
+                }
+            }
+            needs.retain(|need| self.calls.waiting_for(*need) > 0);
+            needs.sort_by_key(|need| tick(self, *need));
+            self.calls.favoured = None;
+            for need in needs {
+                if self.find_money(need) == Progress::Working || self.calls.favoured.is_some() {
+                    break;
+                }
+            }
+            if self.calls.favoured != favoured {
+                self.tick();
+            }
+        }
+        if let Some(need) = self.calls.just_served.take().filter(|_| self.stays) {
+            self.work_ahead(need);
+        }
+    }
+
+    /// Lowers the reserves that today's cap has no room for.
+    fn keep_within_the_cap(&mut self) {
+        let room = self.scene.room;
+        for need in self.calls.needs() {
+            while let Some((id, call)) = self.calls.oldest(need).filter(|it| it.1.reserve > room) {
+                match round_reserves(call.demand.price, room).next() {
+                    Some(it) => self.calls.enqueue(id, it, it.nanos() + self.scene.cost(0)),
+                    None => self.turn_away(id, Unpaid::OverCap),
+                }
+            }
+        }
+    }
+
+    /// The calls of `need` that the cap would let run now.
+    pub(super) fn wanted(&self, need: u64) -> usize {
+        let Some((_, call)) = self.calls.oldest(need) else { return 0 };
+        let room = self.scene.room.nanos().saturating_sub(self.lanes.reserved());
+        let allowed = room.checked_div(call.reserve.nanos()).unwrap_or(u64::MAX);
+        self.calls.waiting_for(need).min(allowed.try_into().unwrap_or(usize::MAX))
+    }
+
+    /// The lanes that jobs are opening for calls of `need`.
+    pub(super) fn coming(&self, need: u64) -> usize {
+        self.jobs.built_ins().filter(|(_, it)| it.yields.0 == need).map(|(_, it)| it.yields.1).sum()
+    }
+
+    /// How many of `wanted` lanes are neither ready nor coming.
+    pub(super) fn lacking(&self, need: u64, wanted: usize) -> usize {
+        match wanted - self.lanes.shelf(Shelf::Ready, need).take(wanted).count() {
+            0 => 0,
+            unready => unready.saturating_sub(self.coming(need)),
+        }
+    }
+
+    /// Keeps some lanes ready, so that the next calls wait for no split.
+    fn work_ahead(&mut self, need: u64) {
+        let (paying, spare) = (self.lanes.paying(), 1 + self.lanes.paying() / 4);
+        let is_rich =
+            || self.at_hand() / (4 * (paying + spare) as u64) >= least(need).saturating_mul(2);
+        if self.calls.waiting() == 0 && self.lacking(need, spare) > 0 && is_rich() {
+            self.multiply(need, spare, false);
+            if paying > 1 && self.lacking(need, spare) > 0 {
+                self.draw(need, spare);
+            }
+        }
+    }
+
+    /// Starts renewals and splits in the held purses, until `wanted` lanes are ready or coming.
+    fn multiply(&mut self, need: u64, wanted: usize, may_take_ready: bool) {
+        let mut lacking = self.lacking(need, wanted);
+        while lacking > 0 {
+            let gained = (self.renew_dull(need, lacking))
+                .or_else(|| self.split_a_head(need, lacking))
+                .or_else(|| may_take_ready.then(|| self.split_ready(need, lacking)).flatten());
+            let Some(gained) = gained else { return };
+            lacking = lacking.saturating_sub(gained);
+        }
+    }
+
+    fn renew_dull(&mut self, need: u64, lacking: usize) -> Option<usize> {
+        let fitting = || self.lanes.shelf(Shelf::Dull, need + self.scene.cost(0));
+        let (smallest, largest) = (fitting().next()?.1, fitting().next_back()?.1);
+        if let Some(split) = self.plan_split(largest, need, lacking - 1).filter(|_| lacking > 1) {
+            self.split(largest, Purpose::Split, split, Mark::SamePurse).yields =
+                (need, split.0 + 1);
+            return Some(split.0 + 1);
+        }
+        let is_shown = self.lanes[smallest].attempts.iter().any(|it| it.purpose.is_call());
+        let purpose = if is_shown { Purpose::Cancel } else { Purpose::Renew };
+        self.built_in(smallest, purpose, None).yields = (need, 1);
+        Some(1)
+    }
+
+    fn split_a_head(&mut self, need: u64, lacking: usize) -> Option<usize> {
+        // A burst arrives call by call, and has mostly grown by the time that a split is back.
+        let expected = if self.stays { self.lanes.paying().max(3) } else { 0 };
+        let heads = self.held.keys().filter_map(|id| self.lanes.head_of(*id, Place::Held(*id)));
+        let usable = heads.filter(|key| {
+            self.lanes[*key].is_free(&self.scene)
+                && self.scene.is_current(self.lanes[*key].tip.born())
+        });
+        let splits =
+            usable.filter_map(|key| Some((self.plan_split(key, need, lacking + expected)?, key)));
+        let (split, key) = splits.max()?;
+        self.split(key, Purpose::Split, split, Mark::SamePurse).yields = (need, split.0);
+        Some(split.0)
+    }
+
+    fn split_ready(&mut self, need: u64, lacking: usize) -> Option<usize> {
+        let (split, key) = {
+            // The largest may be in a purse that is full.
+            let large =
+                self.lanes.shelf(Shelf::Ready, 2 * least(need)).rev().take(2 * limits::DRAW_LANES);
+            large.filter_map(|(_, key)| Some((self.plan_split(key, need, lacking)?, key))).next()?
+        };
+        self.split(key, Purpose::Split, split, Mark::SamePurse).yields = (need, split.0 + 1);
+        Some(split.0)
+    }
+
+    /// The lanes that a held purse can still open.
+    pub(super) fn room_in(&self, place: Place) -> usize {
+        let opening = self.jobs.built_ins().filter(|(key, _)| self.lanes[*key].place == place);
+        let lanes = self.lanes.sum(place).lanes + opening.map(|(_, it)| it.opens).sum::<usize>();
+        limits::PURSE_LANES
+            .saturating_sub(lanes)
+            .min(limits::DEVICE_LANES.saturating_sub(self.lanes.len()))
+    }
+
+    /// What a head keeps for the pages of so many lanes.
+    pub(super) fn kept_for_pages(&self, lanes: usize) -> u64 {
+        limits::PAGES_KEPT * self.scene.page_cost(lanes * limits::TIP_BYTES)
+    }
+
+    /// The count and the size of the lanes that a split should open. Unless it is of a head, what it
+    /// leaves is one more.
+    fn plan_split(&self, key: Key, need: u64, wanted: usize) -> Option<(usize, u64)> {
+        let (lane, lane_fee) = (&self.lanes[key], self.scene.lane_fee.nanos());
+        let most =
+            wanted.next_power_of_two().min(limits::SPLIT_LANES).min(self.room_in(lane.place));
+        let (kept, own_share) = match lane.is_head() {
+            true => (self.kept_for_pages(self.lanes.sum(lane.place).lanes + most), 0),
+            false => (0, 1),
+        };
+        let value = lane.value().checked_sub(kept + self.scene.cost(0))?;
+        let affordable = (value / (least(need) + lane_fee).max(1)).checked_sub(own_share)?;
+        let count = power_of_two_within(affordable.min(most as u64) as usize) as u64;
+        let each = (value - lane_fee * count).checked_div(count + own_share)?;
+        (count > 0).then(|| (count as usize, each.min(self.lane_size(need))))
+    }
+
+    /// Large enough for many calls, for as long as most of the money stays out of the lanes that calls lock.
+    pub(super) fn lane_size(&self, need: u64) -> u64 {
+        let crowd = (self.lanes.paying() + self.calls.waiting()).max(4) as u64;
+        let fair = self.at_hand() / crate::limits::WORKING_SHARE / crowd;
+        fair.min(need.saturating_mul(limits::LANE_RESERVES)).max(least(need))
+    }
+
+    /// Whether the built-in calls that are out in held purses leave enough for `lacking` more lanes.
+    pub(super) fn will_multiply(&self, need: u64, lacking: usize) -> bool {
+        let spare = self.jobs.built_ins().filter_map(|(key, spending)| {
+            let lane = &self.lanes[key];
+            let is_of_use = matches!(lane.place, Place::Held(_))
+                && lane.live.call.is_none()
+                && lane.live.pause.setbacks == 0
+                && (spending.opens == 0 || self.room_in(lane.place) > 0);
+            let given = spending.yields.0.saturating_mul(2 * spending.yields.1 as u64);
+            is_of_use.then(|| lane.value().saturating_sub(given) / (2 * need).max(1))
+        });
+        spare.sum::<u64>() >= lacking as u64
+    }
+
+    /// Draws a purse for `lacking` calls of `need`, and for all others that wait. False if no lane of the
+    /// common purse can give even one of them a lane now.
+    pub(super) fn draw(&mut self, need: u64, lacking: usize) -> bool {
+        if self.jobs.count(Purpose::Draw) > 0 {
+            return true;
+        }
+        let scene = &self.scene;
+        let is_full = self.common.listing.purses.len() >= limits::PURSES
+            || self.lanes.len() + limits::DRAW_LANES > limits::DEVICE_LANES;
+        let free = self.lanes.at(Place::Common).filter(|(_, lane)| {
+            lane.is_free(scene) && !lane.tip.is_entry() && scene.is_current(lane.tip.born())
+        });
+        let largest = free.map(|(key, lane)| (lane.value(), key)).max();
+        let Some((value, key)) = largest.filter(|it| it.0 >= need + 2 * scene.cost(1) && !is_full)
+        else {
+            return false;
+        };
+        let for_head = self.kept_for_pages(2 * limits::DRAW_LANES);
+        let spare = value.saturating_sub(scene.cost(limits::DRAW_LANES) + self.kept_in_common());
+        let others =
+            self.calls.needs().into_iter().filter(|it| *it != need && 2 * least(*it) <= spare);
+        let others = others.map(|it| (it, self.lacking(it, self.wanted(it)))).filter(|it| it.1 > 0);
+        let classes = Vec::from_iter(others.chain([(need, lacking)]));
+        let for_class = |(need, lanes): &(u64, usize)| {
+            (self.lane_size(*need) + scene.cost(0))
+                .saturating_mul((*lanes).min(limits::PURSE_LANES) as u64)
+        };
+        let wanted = classes.iter().map(for_class).fold(0, u64::saturating_add).min(MOST);
+        let each = classes.iter().map(|it| least(it.0)).fold(for_head, u64::max);
+        let share = self.lanes.sum(Place::Common).value / limits::DRAW_SHARE;
+        let amount = share.max(wanted + wanted / 7 + for_head).max(2 * each).min(spare);
+        let split = match [8, 4, 2].into_iter().find(|count| amount / count >= each) {
+            Some(count) => (count as usize, amount / count),
+            None if need == 0 => return false,
+            // Lanes are equal, so most of the money goes to the head alone, which then splits.
+            None => (1, amount.max(least(need) + for_head).min(value - scene.cost(1))),
+        };
+        self.split(key, Purpose::Draw, split, Mark::NewPurse);
+        true
+    }
+}

@@ -1,0 +1,105 @@
+//! What a wallet's money comes to.
+
+use std::collections::BTreeSet;
+
+use quietmeter_protocol::Epoch;
+
+use super::lanes::{Lane, Place};
+use super::{Purses, Scene};
+
+/// A wallet's money in nano-dollars. The balance, what is pending and what has expired do not overlap.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Totals {
+    pub balance: u64,
+    /// The reserves of open spends.
+    pub pending: u64,
+    /// The part of the balance that is in purses which others hold. They may have spent some of it.
+    pub elsewhere: u64,
+    pub expired: u64,
+    pub lanes: usize,
+    /// The last epoch in which all of the balance can be spent.
+    pub last_epoch: Option<Epoch>,
+}
+
+impl Totals {
+    /// Of the slots of one wallet. The common purse counts as the one that is furthest on knows it.
+    pub fn of(slots: &[&Purses]) -> Self {
+        let progress = |it: &&&Purses| {
+            let tickets = it.lanes.at(Place::Common).map(|it| u64::from(it.1.ticket().index()));
+            (
+                it.common.last.is_some(),
+                it.common.floor,
+                it.common.last,
+                it.common.spends,
+                tickets.sum::<u64>(),
+            )
+        };
+        let Some(view) = slots.iter().rev().max_by_key(progress) else { return Self::default() };
+        let (mut totals, scene) =
+            (Self { expired: view.common.expired, ..Self::default() }, &view.scene);
+        view.lanes.at(Place::Common).for_each(|it| totals.add(it.1, scene));
+
+        let mut deposits = BTreeSet::new();
+        for slot in [view].into_iter().chain(slots) {
+            for (place, _) in slot.lanes.places() {
+                if matches!(place, Place::Arriving(it, _) if !view.lists(it) && deposits.insert(it))
+                {
+                    slot.lanes.at(place).for_each(|it| totals.add(it.1, scene));
+                }
+            }
+        }
+        for (purse, listed) in &view.common.listing.purses {
+            let is_closing = |it: &&&Purses| {
+                it.closings
+                    .get(purse)
+                    .is_some_and(|it| it.has_lanes() && it.basis == listed.basis())
+            };
+            let is_holding =
+                |it: &&&Purses| it.held.contains_key(purse) && listed.basis().is_none();
+            match slots.iter().find(is_closing).or_else(|| slots.iter().find(is_holding)) {
+                Some(slot) => {
+                    let places =
+                        [Place::Held(*purse), Place::Closing(*purse), Place::Returning(*purse)];
+                    places
+                        .into_iter()
+                        .flat_map(|it| slot.lanes.at(it))
+                        .for_each(|it| totals.add(it.1, scene));
+                }
+                None if listed.most > 0 => {
+                    totals.balance += listed.most;
+                    totals.elsewhere += listed.most;
+                    totals.lasts_until(listed.fresh, scene);
+                }
+                None => {}
+            }
+        }
+        totals
+    }
+
+    fn add(&mut self, lane: &Lane, scene: &Scene) {
+        let pending = lane.open_attempts().map(|it| it.reserve.nanos()).max().unwrap_or(0);
+        let may_be_renewed = lane.is_unchecked && pending > 0;
+        if !scene.is_alive(lane.tip.born()) && !may_be_renewed {
+            self.expired += lane.value();
+            return;
+        }
+        self.balance += lane.value() - pending;
+        self.pending += pending;
+        self.lanes += 1;
+        if lane.value() > scene.merge_cost() {
+            self.lasts_until(lane.tip.born(), scene);
+        }
+    }
+
+    fn lasts_until(&mut self, born: Epoch, scene: &Scene) {
+        let last = born.saturating_add(scene.lifetime);
+        self.last_epoch = Some(self.last_epoch.map_or(last, |other| other.min(last)));
+    }
+}
+
+impl Purses {
+    /// This reads every lane, so it is not for the paying path.
+    pub fn totals(&self) -> Totals {
+        Totals::of(&[self])
+    }
+}

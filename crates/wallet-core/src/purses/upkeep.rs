@@ -1,0 +1,392 @@
+//! Work that no call is waiting for: the owner's goals, and the upkeep of each period (D7).
+
+use quietmeter_protocol::Epoch;
+
+use super::common::Amendment;
+use super::jobs::{Cause, Task};
+use super::lanes::{Lane, Place};
+use super::pace::{Backoff, Progress};
+use super::pages::{Sheet, TEXT_BYTES, Text};
+use super::stored::encode;
+use super::{CallId, Effect, PageId, Paper, Purses, Tick, limits};
+use crate::{Millis, after};
+
+/// What the owner can ask for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Goal {
+    /// All that is due. It waits for no call, and stops at its first failure.
+    Upkeep,
+    /// Fetches the refunds that may be waiting. It pays no fee.
+    Collect,
+    /// Collects, and finds out what other copies have done. It pays no fee. If it `is_thorough` it looks
+    /// up every lane, and each then needs a built-in call before it pays for another.
+    Check { is_thorough: bool },
+    /// Takes back the spends that have not arrived.
+    Cancel,
+    /// Gives all the money a whole lifetime.
+    Renew,
+    /// Closes every purse, so that the balance is exact.
+    Gather,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Wish {
+    goal: Goal,
+    tick: Tick,
+    since: Millis,
+    epoch: Epoch,
+}
+
+impl Wish {
+    pub fn may_pay(&self) -> bool {
+        !matches!(self.goal, Goal::Collect | Goal::Check { .. })
+    }
+}
+
+impl Purses {
+    /// Works towards a goal until [`Effect::Done`], or until it is released.
+    pub fn want(&mut self, id: CallId, goal: Goal, now: Millis) {
+        self.now = now;
+        let wish = Wish { goal, tick: self.tick(), since: now, epoch: self.scene.epoch };
+        self.wishes.insert(id, wish);
+    }
+
+    pub(super) fn pursue_goals(&mut self) {
+        if self.wishes.is_empty() {
+            return;
+        }
+        self.hurry();
+        for (id, wish) in Vec::from_iter(self.wishes.iter().map(|(id, wish)| (*id, *wish))) {
+            let before = self.ticks;
+            let progress = self.pursue(wish);
+            let waits =
+                progress == Progress::Blocked && matches!(wish.goal, Goal::Renew | Goal::Gather);
+            if progress != Progress::Working && !waits && self.ticks == before {
+                self.end_goal(id, true);
+            }
+        }
+    }
+
+    fn end_goal(&mut self, goal: CallId, is_whole: bool) {
+        self.wishes.remove(&goal);
+        self.effects.push(Effect::Done { goal, is_whole });
+    }
+
+    fn pursue(&mut self, Wish { goal, tick, since, epoch }: Wish) -> Progress {
+        match goal {
+            Goal::Upkeep => {
+                let length = self.scene.period_length();
+                let (pages, upkeep) =
+                    (self.file_due_pages(false), self.upkeep(epoch / length * length));
+                let open = self
+                    .lanes
+                    .iter()
+                    .map(|it| it.1)
+                    .filter(|it| !it.attempts.is_empty() || it.tip.hold.is_some());
+                let is_open =
+                    |it: &&Lane| self.may_follow(it) && (!it.is_still() || it.tip.hold.is_some());
+                Progress::of(
+                    open.filter(is_open).map(|it| self.progress_of(it)).chain([pages, upkeep]),
+                )
+            }
+            Goal::Collect => self.collect(tick),
+            Goal::Check { is_thorough } => self.collect(tick).max(self.check(tick, is_thorough)),
+            Goal::Cancel => match self.collect(tick) {
+                Progress::Working => Progress::Working,
+                _ => self.take_back(|lane| lane.open_calls().all(|it| it.at <= since)),
+            },
+            Goal::Renew => self.renew_all(tick, epoch),
+            Goal::Gather => self.gather(tick),
+        }
+    }
+
+    /// Tells those who wait of the jobs that keep failing.
+    pub(super) fn report_trouble(&mut self) {
+        let Some((cause, holds_up_calls)) = self.trouble.news.take() else { return };
+        let (since, is_lasting) = (self.trouble.since.unwrap_or(self.now), cause == Cause::Lasting);
+        if holds_up_calls {
+            self.give_up_calls(since, is_lasting);
+        }
+        for (id, wish) in Vec::from_iter(self.wishes.iter().map(|(id, wish)| (*id, *wish))) {
+            if is_lasting
+                || wish.goal == Goal::Upkeep
+                || self.now >= after(since.max(wish.since), self.patience)
+            {
+                self.end_goal(id, false);
+            }
+        }
+    }
+
+    /// Looks up each of these lanes once from `since` on, unless a call has it.
+    fn look_once(&mut self, since: Tick, is_it: impl Fn(&Lane) -> bool) -> Progress {
+        let lanes = self
+            .lanes
+            .iter()
+            .filter(|(_, it)| is_it(it) && it.live.paying.is_none() && self.may_follow(it));
+        let mut progress = Progress::Done;
+        for key in Vec::from_iter(lanes.map(|it| it.0)) {
+            if self.lanes[key].live.doubted < since && !self.lanes[key].is_busy() {
+                self.doubt(key);
+                self.lanes.touch(key, |live| live.is_running = false);
+            }
+            let lane = &self.lanes[key];
+            if lane.is_unchecked {
+                progress = progress.max(lane.progress(&self.scene));
+            }
+        }
+        progress
+    }
+
+    /// Fetches the refunds that may be waiting. Gateways have seen those tickets, or soon will.
+    pub(super) fn collect(&mut self, since: Tick) -> Progress {
+        self.look_once(since, |lane| lane.open_attempts().next().is_some())
+    }
+
+    /// Cancels the open calls of these lanes, unless a call has them.
+    pub(super) fn take_back(&mut self, is_it: impl Fn(&Lane) -> bool) -> Progress {
+        let open = self.lanes.iter().filter(|(_, it)| {
+            it.open_calls().next().is_some()
+                && it.live.paying.is_none()
+                && self.may_follow(it)
+                && is_it(it)
+        });
+        let mut progress = Progress::Done;
+        for key in Vec::from_iter(open.map(|it| it.0)) {
+            self.lanes.touch(key, |live| live.is_abandoned = true);
+            let lane = &self.lanes[key];
+            progress = progress.max(if self.can_turn(lane) {
+                Progress::Working
+            } else {
+                lane.progress(&self.scene)
+            });
+        }
+        progress
+    }
+
+    /// No ticket that this looks up pays for a call, unless it `is_thorough`.
+    fn check(&mut self, since: Tick, is_thorough: bool) -> Progress {
+        let is_due = move |lane: &Lane| {
+            matches!(lane.place, Place::Held(_)) && (is_thorough || lane.is_head())
+        };
+        let unseen = self.lanes.iter().filter(|(_, it)| {
+            is_due(it) && !it.is_shown && !it.is_busy() && it.live.doubted < since
+        });
+        for key in Vec::from_iter(unseen.map(|it| it.0)) {
+            let is_shown = !planted!(self, ReusesALookedUpTicket);
+            self.lanes.edit(key, |lane| lane.is_shown = is_shown);
+        }
+        let own = self.look_once(since, |lane| {
+            is_due(lane) || matches!(lane.place, Place::Arriving(..)) && !lane.tip.is_entry()
+        });
+        if self.catch_up(since) == Progress::Working {
+            return Progress::Working;
+        }
+        self.review_held(false);
+        let others = Vec::from_iter(self.others().map(|(id, _)| id));
+        let is_expiring = |lane: &Lane| {
+            lane.place != Place::Loose
+                && self.may_follow(lane)
+                && self.scene.is_beyond_recall(lane.tip.born())
+        };
+        let expiring = Progress::working_if(self.lanes.iter().any(|it| is_expiring(it.1)));
+        Progress::of(
+            others.into_iter().map(|purse| self.survey(purse, since)).chain([own, expiring]),
+        )
+    }
+
+    /// For a device that stays.
+    pub(super) fn tend(&mut self) {
+        self.file_due_pages(true);
+        self.merge_worn();
+        if std::mem::take(&mut self.is_stirred) {
+            self.upkeep(self.scene.period_start());
+            self.merge_idle();
+            // The first call then waits for no draw, and no time ties it to the deposit's entry.
+            let is_without =
+                self.held.is_empty() && self.closings.is_empty() && self.wishes.is_empty();
+            if is_without && !self.common.live.has_drawn && self.calls.waiting() == 0 {
+                self.draw(0, 0);
+            }
+            self.wake(after(self.now, limits::TENDING));
+        }
+    }
+
+    /// All that is due in the period that began with the epoch `before`.
+    fn upkeep(&mut self, before: Epoch) -> Progress {
+        self.review_held(true);
+        let (own, common) = (self.renew_held(before), self.tend_common());
+        if self.lanes.sum(Place::Common).lanes > limits::COMMON_LANES && self.calls.waiting() == 0 {
+            self.merge_common();
+        }
+        let period = self.scene.period();
+        let has_money = !self.common.listing.purses.is_empty()
+            || self.lanes.at(Place::Common).any(|it| it.1.value() > self.scene.merge_cost());
+        if self.common.signposted >= Some(period)
+            || !has_money
+            || own.max(common) == Progress::Working
+        {
+            return own.max(common);
+        }
+        let signpost = match self.common.live.upkeep.filter(|it| it.0 == period) {
+            Some((_, since)) => {
+                let old = (self.scene.epoch + 1).saturating_sub(2 * self.scene.period_length());
+                self.keep(since, before, old)
+            }
+            None => self.read_signpost(period),
+        };
+        Progress::of([own, common, signpost])
+    }
+
+    fn merge_common(&mut self) -> Progress {
+        let scene = self.scene.clone();
+        self.merge_all(Place::Common, |lane| scene.is_current(lane.tip.born()));
+        self.progress_at(Place::Common)
+    }
+
+    fn read_signpost(&mut self, period: u32) -> Progress {
+        let is_out = self.jobs.chores().any(|task| matches!(task, Task::Signpost(_)));
+        if !is_out && self.is_over(self.common.live.pause) {
+            let (job, page) = (self.start(Task::Signpost(period)), PageId::Signpost { period });
+            self.effects.push(Effect::Read { job, page, from: self.scene.period_start() });
+        }
+        Progress::Working
+    }
+
+    pub(super) fn signpost_read(&mut self, period: u32, page: Option<Option<Text>>) {
+        self.common.live.pause = Backoff::default();
+        let Some(text) = page else { return self.common.live.upkeep = Some((period, self.tick())) };
+        self.saw_signpost(period);
+        if let Some(Text::Common(Sheet { lineage, number, .. })) = text {
+            let last = self.common.last;
+            if last.is_none_or(|last| last.0 != lineage) {
+                self.edit_common().floor = None;
+            }
+            if last.is_none_or(|last| last.0 != lineage || last.1 < number) {
+                self.fall_behind();
+            }
+        }
+    }
+
+    /// The epoch before which a renewal that is under way leaves no note, if one is.
+    fn renewing_from(&self) -> Option<Epoch> {
+        self.wishes.values().filter(|it| it.goal == Goal::Renew).map(|it| it.epoch).max()
+    }
+
+    /// Whether the last common page, or a note in it, is older than this period or a renewal allows.
+    pub(super) fn is_page_stale(&self) -> bool {
+        let before = self.renewing_from().unwrap_or(0).max(self.scene.period_start());
+        self.common.last.is_none()
+            || self.common.floor.unwrap_or(0).min(self.common.paged_oldest) < before
+    }
+
+    /// Closes the purses with notes from before the epoch `old`, renews the common lanes from `before`
+    /// that one, files a page, and then this period's signpost.
+    fn keep(&mut self, since: Tick, before: Epoch, old: Epoch) -> Progress {
+        if self.catch_up(since) == Progress::Working {
+            return Progress::Working;
+        }
+        let is_old =
+            |it: &Self, fresh: Epoch, born: Epoch| fresh < old && it.scene.is_current(born);
+        let aged = self.others().filter(|(_, it)| is_old(self, it.fresh, it.born));
+        let mut progress = Progress::Done;
+        for purse in Vec::from_iter(aged.map(|(id, _)| id)) {
+            if self.has_adopted() && self.survey(purse, since) == Progress::Done {
+                self.close_other(purse);
+            }
+            progress = Progress::Working;
+        }
+        let listed = &self.common.listing.purses;
+        let is_closing = self
+            .closings
+            .keys()
+            .filter_map(|id| listed.get(id))
+            .any(|it| is_old(self, it.fresh, it.born));
+        let is_holding =
+            self.held.iter().any(|(id, it)| is_old(self, it.paged_oldest, id.opened()));
+        if (is_closing || is_holding) && !planted!(self, SignpostsFirst) {
+            progress = progress.max(Progress::Blocked);
+        }
+        progress = progress.max(self.renew(Place::Common, before));
+        if progress != Progress::Done && !planted!(self, SignpostsFirst) {
+            return progress;
+        }
+        let is_stale = self.common.last.is_none()
+            || self.common.floor.unwrap_or(0).min(self.common.paged_oldest) < before;
+        let filing = match is_stale {
+            true => self.file_common(Vec::new()),
+            false if self.common.signposted >= Some(self.scene.period()) => Some(Progress::Done),
+            false => self.file_signpost(),
+        };
+        filing.unwrap_or_else(|| self.close_for_fees())
+    }
+
+    fn file_signpost(&mut self) -> Option<Progress> {
+        let is_out = self.jobs.is_filing(|page| !matches!(page, PageId::Purse { .. }));
+        if is_out || !self.is_over(self.common.live.pause) {
+            return Some(Progress::Working);
+        }
+        let ((lineage, number), epoch) = self.common.last.zip(self.common.floor)?;
+        let (tips, listing) = (self.lanes.tips_at(Place::Common), self.common.listing.clone());
+        let text = encode(&Text::Common(Sheet { lineage, number, epoch, tips, listing }));
+        let payer = match self.payer(self.scene.page_cost(text.len())) {
+            Ok(payer) if text.len() <= TEXT_BYTES => payer,
+            Ok(_) => return None,
+            Err(progress) => return progress,
+        };
+        let (id, floor) =
+            (PageId::Signpost { period: self.scene.period() }, self.scene.period_start());
+        self.file(payer, Paper { id, floor, text }, epoch, Amendment::default());
+        Some(Progress::Working)
+    }
+
+    /// For when no lane at hand can pay for a page.
+    fn close_for_fees(&mut self) -> Progress {
+        let enough = 2 * self.kept_in_common();
+        let own =
+            self.held.keys().find(|id| self.lanes.sum(Place::Held(**id)).value > enough).copied();
+        let other =
+            self.others().filter(|(_, it)| it.most > enough).map(|(id, it)| (it.born, id)).min();
+        match (own, other) {
+            _ if self.closings.values().any(|it| !it.is_finished) => return Progress::Blocked,
+            (Some(purse), _) => self.close_own(purse),
+            (None, Some((_, purse))) => self.close_other(purse),
+            (None, None) => return Progress::Done,
+        }
+        Progress::Working
+    }
+
+    fn renew_all(&mut self, since: Tick, epoch: Epoch) -> Progress {
+        if self.catch_up(since).max(self.collect(since)) == Progress::Working {
+            return Progress::Working;
+        }
+        self.review_held(false);
+        match (self.renew_held(epoch), self.tend_common()) {
+            (Progress::Working, _) | (_, Progress::Working) => Progress::Working,
+            _ if self.lanes.sum(Place::Common).lanes + self.common.listing.purses.len() == 0 => {
+                Progress::Done
+            }
+            (_, common) => self.keep(since, epoch, epoch).max(if self.has_old_money() {
+                common
+            } else {
+                Progress::Done
+            }),
+        }
+    }
+
+    fn gather(&mut self, since: Tick) -> Progress {
+        if self.catch_up(since) == Progress::Working
+            || !self.has_adopted() && self.others().next().is_some()
+        {
+            return Progress::Working;
+        }
+        Vec::from_iter(self.held.keys().copied())
+            .into_iter()
+            .for_each(|purse| self.close_own(purse));
+        let others = self.others().filter(|(_, it)| self.may_hold_money(it));
+        Vec::from_iter(others.map(|(id, _)| id))
+            .into_iter()
+            .for_each(|purse| self.close_other(purse));
+        let moving = self.tend_common();
+        moving.max(self.merge_common())
+    }
+}
