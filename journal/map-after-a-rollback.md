@@ -67,7 +67,7 @@ A later run of 8,000 seeds, with 33,250 rollbacks, met the third again, and that
 
 Two scenes show the cloned keeper, and are expected to fail. In one the old process acknowledges a fact, and the clone ends the wait. Counting only the process with the latest start would mend that.
 In the other they change places. That rule is then of no use, since the ledger has lost the clone's start too, and takes the old process for the latest. Every other keeper would have to hold a start before
-its process counted, so none could restart beside a dead one. And a resuming ledger gives no start until its keepers have acknowledged its leap. So neither half was built.
+its process counted, so none could restart beside a dead one. And a resuming ledger gives no start until its keepers have acknowledged its leap. So neither half was built then. [A roll of processes](keepers-that-run-twice.md) has since ended both, and the fork after `--accept-loss` below.
 
 Whole clusters were a poor way to test the keepers. Of 14 mistakes first planted for them, 384 seeds caught eight, and one of those by the accident above. A lagging keeper, a lost disk and a rollback seldom meet. A random walk over the
 keepers alone, which tries every rollback after every step, catches each of five mistakes in D3 to D5 within seven seeds. All 30 mistakes are now caught, five by seeds and the rest by scenes.

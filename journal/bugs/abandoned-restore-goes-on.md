@@ -18,4 +18,4 @@ Found by the model that wrote [the milestones](rolled-back-ledger-redeems-again.
 
 **Tests.** `a_snapshot_of_an_unfinished_restore_gives_way_to_a_later_restore_of_the_same_backup` was an expected failure, and now also takes the way out. A unit test in `milestone.rs` has each condition.
 
-**Cost and limits.** A restore that forgets heads, on a machine whose date lies before an earlier restore's, halts and must be repeated with the right date. If the snapshot's own date was the later by mistake, it still goes on.
+**Cost and limits.** A restore that forgets heads, on a machine whose date lies before an earlier restore's, halts and must be repeated with the right date. If the snapshot's own date was the later by mistake, it went on all the same, until [a rule without dates](../keepers-that-run-twice.md#an-abandoned-restore-with-a-wrong-date) ended that.

@@ -22,7 +22,7 @@ pub use payouts::{
 };
 pub use quietmeter_ledger_core::Calendar;
 pub use quietmeter_ledger_core::deposit::{CodeState, Deposit, DepositRefusal, Receipt, Totals};
-pub use quietmeter_ledger_core::keeping::{Vouch, Wait};
+pub use quietmeter_ledger_core::keeping::{Vouch, Vouching, Wait};
 pub use quietmeter_ledger_core::payouts::{
     Fate, IfOpen, Pause, PayoutSetting, Redemption, Tellings, Unpaid, Verdict, Voids,
     VoucherRefusal,

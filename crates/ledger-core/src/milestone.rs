@@ -197,8 +197,18 @@ impl State {
         (is_young || self.added.payouts.pause == Some(Pause::Restored))
             && self.first_version < other.first_version
             && u128::from(other.first_version) <= date.as_micros()
-            && (other.deposits() > Some(self.frontier.size())
-                || !self.heads().any(|own| own.root == other.head.root))
+            && self.lacks_deposits_of(other)
+    }
+
+    /// Whether `other` is of a restore that this one knows nothing of, and has deposits that this lacks.
+    pub(crate) fn is_outdone_by(&self, other: &Milestone) -> bool {
+        let is_kin = other.history == self.history || self.added.forebears.contains(&other.history);
+        !is_kin && self.lacks_deposits_of(other)
+    }
+
+    fn lacks_deposits_of(&self, other: &Milestone) -> bool {
+        other.deposits() > Some(self.frontier.size())
+            || !self.heads().any(|own| own.root == other.head.root)
     }
 }
 

@@ -85,6 +85,8 @@ pub const PASSED_MILESTONES: usize = 256;
 pub const KEPT_WITHIN: Duration = Duration::from_secs(3);
 /// If nothing waits for the log to say what is kept, one entry serves for all facts of this long.
 pub const KEPT_ENTRY_DELAY: Duration = Duration::from_millis(500);
+/// Once a keeper has been silent for this long, the ledger makes a roll of the others.
+pub const ROLL_AFTER: Duration = Duration::from_secs(3);
 /// A keeper that has not called for this long no longer counts as heard.
 pub const KEEPER_SILENCE: Duration = Duration::from_secs(15);
 

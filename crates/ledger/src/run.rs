@@ -179,6 +179,7 @@ async fn take_part(node: &Node, ready: &watch::Sender<bool>) -> anyhow::Result<(
             witness::sign_milestones(node, replica),
             keepers::await_keepers(replica),
             keepers::record_kept(replica),
+            keepers::tend_roll(replica),
             keepers::watch_keepers(replica),
             witness::judge(node, replica),
         )

@@ -44,6 +44,7 @@ pub struct Counts {
     /// Restores that took a keeper's list, and waits that the operator's word ended.
     pub adoptions: u64,
     pub vouchings: u64,
+    pub waits_ended_by_roll: u64,
     pub faults: BTreeMap<Fault, u64>,
 }
 
@@ -86,6 +87,7 @@ impl Report {
         sum.forks += more.forks;
         sum.adoptions += more.adoptions;
         sum.vouchings += more.vouchings;
+        sum.waits_ended_by_roll += more.waits_ended_by_roll;
         sum.covers += more.covers;
         sum.searches += more.searches;
         sum.restarts_beside_the_dead += more.restarts_beside_the_dead;

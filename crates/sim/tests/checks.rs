@@ -28,6 +28,7 @@ fn a_ledger_that_goes_back_or_is_restored_loses_nothing_that_was_confirmed() {
     let counts = report.counts;
     assert!(Fault::OF_THE_LEDGER.iter().all(|it| counts.faults.contains_key(it)), "{counts:?}");
     let reached = [counts.halts, counts.forks, counts.adoptions, counts.faults[&Fault::MoveShard]];
+    assert!(counts.waits_ended_by_roll >= 10, "{counts:?}");
     assert!(reached.iter().all(|count| *count >= 30) && counts.vouchings > 0, "{counts:?}");
 }
 

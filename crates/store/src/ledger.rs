@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use quietmeter_ledger_client::LedgerClient;
 use quietmeter_protocol::{Chain, Epoch, Schedule};
 use quietmeter_shardmap::{Command, DiskMark, MarkReport, Member, NodeId, ShardMap};
@@ -23,23 +24,24 @@ pub struct Ledger {
     pub marks: mpsc::Receiver<(Member, Option<DiskMark>)>,
     mark_reports: mpsc::Sender<MarkReport>,
     reports: mpsc::Sender<Command>,
-    _tasks: [AbortOnDropHandle<()>; 5],
+    _tasks: [AbortOnDropHandle<()>; 6],
 }
 
 impl Ledger {
     /// Waits, for as long as it takes, until the ledger answers and its map has a node of this name.
-    /// `noted` is the signed milestone of the disk's views.
+    /// `map_milestone` holds the signed milestone of the disk's views, and is given that of each later map.
     pub async fn join(
         config: &Config,
         milestones: Milestones,
-        noted: Option<Vec<u8>>,
+        map_milestone: watch::Sender<Option<Bytes>>,
     ) -> (Self, NodeId) {
         let Config { ledger: client, data_dir, address, .. } = config;
         let name = config.credentials.identity().name.as_str();
         // Before the node shows its epoch, or a restored ledger could reach a switch unawares (K4).
         let notices = data_dir.join("notices");
         client.return_notices(&notices).await;
-        let mut maps = client.watch_map_after(noted.map(Into::into)).await;
+        let noted = map_milestone.borrow().clone();
+        let mut maps = client.watch_map_after(noted).await;
         let id = loop {
             if let Some(id) = maps.borrow_and_update().node_named(name) {
                 break id;
@@ -65,6 +67,7 @@ impl Ledger {
         let ((mark_reports, unsent_marks), (answers, marks)) = (mpsc::channel(1), mpsc::channel(1));
         let tasks = [
             tokio::spawn(milestone::keep(data_dir.clone(), milestones)),
+            tokio::spawn(follow_milestone(maps.clone(), map_milestone)),
             tokio::spawn(send_marks(client.clone(), unsent_marks, answers)),
             tokio::spawn(send_reports(client.clone(), unsent)),
             tokio::spawn(follow_epoch(client.clone(), epoch)),
@@ -92,6 +95,18 @@ impl Ledger {
     /// May drop the report. The node repeats it until it is answered.
     pub fn report_mark(&self, report: MarkReport) {
         let _ = self.mark_reports.try_send(report);
+    }
+}
+
+async fn follow_milestone(
+    mut maps: watch::Receiver<Arc<ShardMap>>,
+    to: watch::Sender<Option<Bytes>>,
+) {
+    loop {
+        if let Some(signed) = maps.borrow_and_update().milestone() {
+            to.send_replace(Some(Bytes::copy_from_slice(signed)));
+        }
+        let Ok(()) = maps.changed().await else { return };
     }
 }
 

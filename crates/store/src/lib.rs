@@ -8,6 +8,7 @@
 
 mod callers;
 mod commits;
+mod keeper;
 mod ledger;
 mod life;
 mod limits;

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, bail};
+use bytes::Bytes;
 use quietmeter_disk::{Disk, LockedDirectory, OpenError, Wake};
-use quietmeter_ledger_client::KeeperConfig;
 use quietmeter_protocol::Epoch;
 use quietmeter_store_core::{Tenancy, noted_milestone};
 use quietmeter_transport::Rest;
@@ -14,6 +14,7 @@ use tokio::sync::{Notify, watch};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::keeper::Keeper;
 use crate::ledger::Ledger;
 use crate::milestone::{self, Milestones};
 use crate::restarts::Restarts;
@@ -39,7 +40,7 @@ pub async fn live_until_shutdown(
     let _witness = AbortOnDropHandle::new(tokio::spawn(config.ledger.clone().bear_witness(newest)));
     let (mut restarts, mut has_served) = (Restarts::load(data_dir), false);
     let mut tenancy = Tenancy::at(config.address.clone());
-    let mut keeper = None;
+    let (mut keeper, map_milestone) = (None, watch::Sender::new(None));
     loop {
         let disk_news = Arc::new(Notify::new());
         let (news, resting) = (disk_news.clone(), rest.clone());
@@ -49,8 +50,10 @@ pub async fn live_until_shutdown(
         });
         let starting = async {
             let disk = open(&config, mount.clone(), wake).await?;
-            keeper.get_or_insert_with(|| keep(&config));
-            let (tenancy, milestones) = (tenancy.clone(), milestones.clone());
+            map_milestone.send_replace(noted_milestone(&disk).map(Into::into));
+            keeper.get_or_insert_with(|| Keeper::start(&config, map_milestone.subscribe()));
+            let (tenancy, milestones) =
+                (tenancy.clone(), (milestones.clone(), map_milestone.clone()));
             start(&config, epochs_ahead, &listener, disk, &mut restarts, tenancy, milestones).await
         };
         let Some(serving) = shutdown.run_until_cancelled(starting).await else { return Ok(()) };
@@ -70,6 +73,7 @@ pub async fn live_until_shutdown(
         match end {
             End::Shutdown => {
                 restarts.clear();
+                keeper.expect("it began with the first life").stop().await;
                 return Ok(());
             }
             End::Superseded => bail!(Superseded(config.credentials.identity().name.clone())),
@@ -79,16 +83,6 @@ pub async fn live_until_shutdown(
             End::DiskFailed(error) => tracing::error!("{error}: rejoining as if after a restart"),
         }
     }
-}
-
-/// It lasts through all lives. The directory must be known to be this process's.
-fn keep(config: &Config) -> AbortOnDropHandle<()> {
-    AbortOnDropHandle::new(tokio::spawn(config.ledger.clone().keep(KeeperConfig {
-        data_dir: config.data_dir.clone(),
-        deployment: config.deployment.clone(),
-        address: config.address.clone(),
-        scrub_interval: config.scrub_interval,
-    })))
 }
 
 /// Whether a node that has served should outwait `error`, as that of a disk that is full, failing or
@@ -124,7 +118,7 @@ async fn start(
     disk: Disk,
     restarts: &mut Restarts,
     tenancy: Tenancy,
-    milestones: Milestones,
+    (milestones, map_milestone): (Milestones, watch::Sender<Option<Bytes>>),
 ) -> anyhow::Result<Serving> {
     if let Some(cause) = disk.salvaged() {
         tracing::error!(cause, "the disk may have lost records: copying from the other replicas");
@@ -135,8 +129,7 @@ async fn start(
         tracing::warn!(?pause, "the last few starts did not last: waiting before this one");
         tokio::time::sleep(pause).await;
     }
-    let noted = noted_milestone(&disk);
-    let (ledger, id) = Ledger::join(config, milestones, noted).await;
+    let (ledger, id) = Ledger::join(config, milestones, map_milestone).await;
     let listener = listener.try_clone()?.try_into()?;
     Ok(Serving::new(id, disk, ledger, listener, config.credentials.clone(), epochs_ahead, tenancy))
 }

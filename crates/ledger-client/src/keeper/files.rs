@@ -81,9 +81,9 @@ impl Files {
         let is_first = std::mem::replace(&mut self.slot, slot).is_none();
         let found = match &record {
             Some(it) if !self.leads_to(it).unwrap_or(false) => {
-                Keeper { record, standing: Standing::Empty }
+                Keeper { record, ..Keeper::default() }
             }
-            _ => Keeper::start(record, is_damaged),
+            _ => Keeper::start(record, is_damaged, 0),
         };
         if self.slot.is_some() && found.standing < Standing::Whole {
             tracing::error!(

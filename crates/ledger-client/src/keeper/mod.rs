@@ -1,4 +1,4 @@
-//! A keeper: a store node that syncs the ledger's facts before the ledger reveals them (D1 to D7).
+//! A keeper: a store node that syncs the ledger's facts before the ledger reveals them (D1 to D8).
 //!
 //! Every store node runs this, and the ledger gives work only to those of shard 0. It needs neither a map
 //! nor a start, since the ledger gives those only after it has heard its keepers.
@@ -13,10 +13,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::select_all;
-use quietmeter_ledger_core::keeping::{Standing, Vouch, Wait};
+use quietmeter_ledger_core::keeping::{Standing, Vouching, Wait};
 use quietmeter_ledger_core::payouts::{Stub, Tally};
 use quietmeter_protocol::{Chain, Deployment};
 use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use self::files::Files;
@@ -34,6 +35,11 @@ pub enum KeeperQuestion {
         record: Option<Bytes>,
         standing: Standing,
         address: String,
+        /// Tells this process from any other of its node (D8).
+        process: u64,
+        stopped: Option<u64>,
+        /// The signed milestone of its views (M2).
+        map: Option<Bytes>,
     },
     /// The part of the list at these positions.
     Stubs(Range<u64>),
@@ -46,7 +52,7 @@ pub enum KeeperQuestion {
     },
     /// The operator asks whom the ledger waits for.
     Wait,
-    Vouch(Vouch),
+    Vouch(Vouching),
 }
 
 /// Variants are only ever added, at the end.
@@ -80,6 +86,11 @@ pub struct KeeperConfig {
     pub address: String,
     /// How often the files are read back and checked.
     pub scrub_interval: Duration,
+    /// Drawn at random for this process, and that of the last one which stopped cleanly on this disk (D8).
+    pub process: u64,
+    pub stopped: Option<u64>,
+    /// The signed milestone of the node's views. The ledger accepts no loss until it has seen this (D7).
+    pub map_milestone: watch::Receiver<Option<Bytes>>,
 }
 
 /// Runs each use of the files on a thread that may block.
@@ -108,15 +119,23 @@ impl LedgerClient {
     }
 
     /// Ends that wait, or is refused with what would (D7). Operator only.
-    pub async fn vouch_for_keepers(&self, vouch: Vouch) -> Result<(), Error> {
-        self.call_within(&Request::Keeper(KeeperQuestion::Vouch(vouch)), KEEPER_ATTEMPT)
+    pub async fn vouch_for_keepers(&self, vouching: impl Into<Vouching>) -> Result<(), Error> {
+        self.call_within(&Request::Keeper(KeeperQuestion::Vouch(vouching.into())), KEEPER_ATTEMPT)
             .await
             .map(drop)
     }
 
     /// Syncs whatever the ledger gives this node to keep. It never returns. Store nodes only.
     pub async fn keep(self, config: KeeperConfig) {
-        let KeeperConfig { data_dir, deployment, address, scrub_interval } = config;
+        let KeeperConfig {
+            data_dir,
+            deployment,
+            address,
+            scrub_interval,
+            process,
+            stopped,
+            map_milestone,
+        } = config;
         let (disk, mut has_warned) =
             (Disk(Mutex::new(Files::at(data_dir, deployment)).into()), false);
         loop {
@@ -125,7 +144,9 @@ impl LedgerClient {
                 disk.run(Files::check).await?;
                 loop {
                     let (record, standing) = disk.run(|files| Ok(files.shown())).await?;
-                    let show = KeeperQuestion::Show { record, standing, address: address.clone() };
+                    let (address, map) = (address.clone(), map_milestone.borrow().clone());
+                    let show =
+                        KeeperQuestion::Show { record, standing, address, process, stopped, map };
                     match timeout_at(scrub, self.next_work(&Request::Keeper(show))).await {
                         Ok(Some(KeeperAnswer::Sync(news))) => self.sync(&disk, news).await?,
                         Ok(Some(KeeperAnswer::HandBack(from))) => {

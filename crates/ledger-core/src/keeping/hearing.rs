@@ -3,10 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use quietmeter_protocol::{Chain, Deployment, DeploymentId, Document, HeadKey, Schedule};
-use quietmeter_shardmap::{Version, majority};
+use quietmeter_shardmap::{Duty, Version, majority};
 use serde::{Deserialize, Serialize};
 
-use super::{Adoption, Entry, KEPT_SINCE, Rank, Seats, as_json};
+use super::{Adoption, Entry, KEPT_SINCE, Processes, Rank, Roll, Seats, as_json};
 use crate::milestone::Milestone;
 use crate::payouts::Payouts;
 use crate::state::State;
@@ -19,6 +19,7 @@ pub struct Record {
     payouts: Payouts,
     audit_failed: bool,
     seats: Seats,
+    roll: Option<Roll>,
 }
 
 impl Record {
@@ -30,6 +31,7 @@ impl Record {
             payouts: state.added.payouts.clone(),
             audit_failed: state.added.audit_failed,
             seats: state.seats(),
+            roll: state.added.keeping.roll.clone(),
         }
     }
 
@@ -60,6 +62,7 @@ impl Record {
                 audit_failed: self.audit_failed,
                 chain,
                 schedule,
+                roll: self.roll.clone(),
                 are_lists_lost,
             }
             .into(),
@@ -86,17 +89,21 @@ pub enum Standing {
 pub struct Keeper {
     pub record: Option<Record>,
     pub standing: Standing,
+    /// Drawn at random when the process starts (D8).
+    pub process: u64,
+    /// That of the last process which stopped cleanly on this disk.
+    pub stopped: Option<u64>,
 }
 
 impl Keeper {
     /// For a process that has found `record` on its disk, with all of its list.
-    pub fn start(record: Option<Record>, is_damaged: bool) -> Self {
+    pub fn start(record: Option<Record>, is_damaged: bool, process: u64) -> Self {
         let standing = match record {
             None => Standing::Empty,
             Some(_) if is_damaged => Standing::Damaged,
             Some(_) => Standing::Whole,
         };
-        Self { record, standing }
+        Self { record, standing, process, stopped: None }
     }
 
     /// Whether the ledger must confirm a record as current before it gives it to this keeper. An older one
@@ -109,7 +116,7 @@ impl Keeper {
     pub fn synced(&mut self, record: Record) {
         let held = self.facts_in(record.milestone.history);
         assert!(held <= Some(record.rank().1), "a keeper never gives up a fact");
-        *self = Self { record: Some(record), standing: Standing::InStep };
+        (self.record, self.standing) = (Some(record), Standing::InStep);
     }
 
     /// How many facts of `history` it has synced.
@@ -122,6 +129,13 @@ impl Keeper {
         self.record.as_ref().filter(|_| self.standing > Standing::Empty)
     }
 
+    /// The roll in its record, if that names this very process. Such a process remembers all that it has
+    /// acknowledged, and would have noticed if its disk did not.
+    fn own_roll(&self, name: &str) -> Option<&Roll> {
+        let roll = self.record.as_ref()?.roll.as_ref()?;
+        (self.standing == Standing::InStep && roll.names(name, self.process)).then_some(roll)
+    }
+
     /// What it holds from an earlier stay says nothing of the time between.
     fn standing_since(&self, seated: Version) -> Standing {
         let is_current = self.record.as_ref().is_some_and(|it| it.milestone.map >= seated);
@@ -132,10 +146,26 @@ impl Keeper {
 /// The operator's word, in place of keepers that cannot be heard (D7).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Vouch {
-    /// No keeper's disk that seems whole is an earlier copy.
+    /// No keeper's disk that seems whole is an earlier copy, and no keeper runs twice.
     Disks,
     /// The same, and if too few are whole, the lists count as lost.
     Loss,
+}
+
+/// A [`Vouch`], with what the operator knows of the store nodes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Vouching {
+    pub word: Vouch,
+    /// The store nodes of the present topology. A ledger that has gone back may lack some.
+    pub listed: BTreeSet<String>,
+    /// Those whose disks are gone for good.
+    pub without: BTreeSet<String>,
+}
+
+impl From<Vouch> for Vouching {
+    fn from(word: Vouch) -> Self {
+        Self { word, listed: BTreeSet::new(), without: BTreeSet::new() }
+    }
 }
 
 /// What a ledger node that waits for its keepers does next.
@@ -165,13 +195,28 @@ pub struct Wait {
     pub advice: String,
 }
 
+impl Wait {
+    /// No date can say which of two restores was given up, so the operator must (D6).
+    pub fn for_another_restore() -> Self {
+        Self {
+            problem: "the restored ledger lacks deposits that another restore went on to take".into(),
+            advice: "If its disks were put back to a restore that was given up, restore again. If you have \
+                     just restored without those deposits, run `quietmeter keepers vouch --accept-loss`, \
+                     and have billing send them again."
+                .into(),
+        }
+    }
+}
+
 /// What one process of a ledger node has heard from the keepers.
 #[derive(Clone, Debug, Default)]
 pub struct Hearing {
     heard: BTreeMap<String, Keeper>,
     /// The most facts of this history that each has acknowledged, whatever has become of its disk.
     acknowledged: BTreeMap<String, u64>,
-    vouch: Option<Vouch>,
+    /// The most that any process on a roll has.
+    acknowledged_by_roll: u64,
+    vouching: Option<Vouching>,
     has_ended: bool,
 }
 
@@ -188,10 +233,10 @@ impl Hearing {
 
     /// As a [`Ruling`] says, or once another member's wait has ended.
     pub fn end(&mut self) {
-        (self.has_ended, self.vouch) = (true, None);
+        (self.has_ended, self.vouching) = (true, None);
     }
 
-    /// Only for a keeper of whose record `state` lacks nothing. Returns whether this is news.
+    /// Only for a store node of whose record and map `state` lacks nothing. Returns whether this is news.
     pub fn hear(&mut self, name: &str, keeper: Keeper, state: &State) -> bool {
         if let Some(facts) = keeper.facts_in(state.history) {
             assert!(
@@ -200,6 +245,9 @@ impl Hearing {
             );
             let known = self.acknowledged.entry(name.to_owned()).or_default();
             *known = facts.max(*known);
+            if keeper.own_roll(name).is_some() {
+                self.acknowledged_by_roll = self.acknowledged_by_roll.max(facts);
+            }
         }
         self.heard.insert(name.to_owned(), keeper.clone()) != Some(keeper)
     }
@@ -216,21 +264,54 @@ impl Hearing {
 
     /// How many of the facts of `state` are kept.
     pub fn kept(&self, state: &State) -> u64 {
-        let by_majority = |seats: &Seats| {
-            let of = |(name, _): &(String, _)| self.acknowledged.get(name).copied().unwrap_or(0);
-            let mut all: Vec<u64> = seats.iter().map(of).collect();
-            all.sort_unstable();
-            all[seats.len() - majority(seats.len())]
+        let (sets, keeping) = (state.keepers(), &state.added.keeping);
+        let by_majority =
+            |seats: &Seats| self.held_by(majority(seats.len()), seats.iter().map(|it| &it.0));
+        // Fewer than a majority run twice. So if that many have gone on, a process on the roll has ended.
+        let by_roll = |roll: &Roll| {
+            let has_stopped = |(name, process): (&String, &u64)| {
+                self.heard.get(name).is_some_and(|keeper| keeper.stopped == Some(*process))
+            };
+            if roll.named.iter().any(has_stopped) {
+                return u64::MAX;
+            }
+            self.held_by(majority(sets[0].len()), roll.named.keys()).max(self.acknowledged_by_roll)
         };
-        let heard = state.keepers().iter().map(by_majority).min().filter(|_| self.has_ended);
-        heard.unwrap_or(0).clamp(state.added.keeping.kept, state.added.keeping.facts)
+        let heard = sets.iter().map(by_majority).chain(keeping.roll.iter().map(by_roll)).min();
+        heard.filter(|_| self.has_ended).unwrap_or(0).clamp(keeping.kept, keeping.facts)
+    }
+
+    /// The most facts that `count` of these keepers have all acknowledged.
+    fn held_by<'a>(&self, count: usize, names: impl Iterator<Item = &'a String>) -> u64 {
+        let mut all =
+            Vec::from_iter(names.map(|it| self.acknowledged.get(it).copied().unwrap_or(0)));
+        all.sort_unstable();
+        all[all.len() - count]
+    }
+
+    /// The entry that brings the roll nearer to the keepers that are in touch, if any does (D8).
+    pub fn next_roll(&self, state: &State, is_in_touch: impl Fn(&str) -> bool) -> Option<Entry> {
+        let seats = state.seats();
+        let heard = seats.iter().filter(|(name, _)| is_in_touch(name));
+        let heard: Processes = heard
+            .filter_map(|(name, _)| Some((name.clone(), self.heard.get(name)?.process)))
+            .collect();
+        let are_all_there = heard.len() == seats.len();
+        match state.open_roll() {
+            _ if state.format < KEPT_SINCE || state.is_recovering() => None,
+            _ if heard.len() < majority(seats.len()) => None,
+            Some(roll) => (are_all_there || roll.named != heard).then_some(Entry::CloseRoll),
+            None => {
+                (!are_all_there && state.may_open_roll(&heard)).then_some(Entry::OpenRoll(heard))
+            }
+        }
     }
 
     /// Takes the operator's word if that ends the wait, and otherwise says what does.
-    pub fn vouch(&mut self, vouch: Vouch, state: &State) -> Result<(), Wait> {
-        let before = self.vouch.replace(vouch);
+    pub fn vouch(&mut self, vouching: impl Into<Vouching>, state: &State) -> Result<(), Wait> {
+        let before = self.vouching.replace(vouching.into());
         let Ruling::Waits(wait) = self.ruling(state) else { return Ok(()) };
-        self.vouch = before;
+        self.vouching = before;
         Err(wait)
     }
 
@@ -244,22 +325,24 @@ impl Hearing {
         let moved = best.filter(|it| state.is_recovering() && newest(&it.seats) > newest(&sets[0]));
         sets.extend(moved.map(|it| it.seats.clone()));
 
+        let word = self.vouching.as_ref().map(|it| it.word);
         let are_all_heard = |seats: &Seats| seats.iter().all(|(name, _)| self.has_heard(name));
         let suffices = |seats: &Seats| {
-            self.has_majority(seats, Standing::InStep)
-                || self.has_majority(seats, Standing::Whole)
-                    && (are_all_heard(seats) || self.vouch.is_some())
+            self.has_majority(seats, Standing::Whole) && (are_all_heard(seats) || word.is_some())
         };
         let have_gone_back = keeping.recovery.is_some_and(|it| best.map(Record::rank) < it.floor);
-        let are_whole = sets.iter().all(suffices) && !have_gone_back;
+        let are_whole = (self.has_heard_a_roll() || sets.iter().all(suffices)) && !have_gone_back;
         let has_nothing_to_lose = !keeping.was_ever_kept() && sets.iter().all(are_all_heard);
-        let accepts_loss = self.vouch == Some(Vouch::Loss);
-        let wait = || Ruling::Waits(self.wait_for(&sets, state, have_gone_back));
+        let unheard = self.wait_for_every_node(state);
+        let accepts_loss = word == Some(Vouch::Loss) && unheard.is_none();
+        let wait = || {
+            Ruling::Waits(
+                unheard.clone().unwrap_or_else(|| self.wait_for(&sets, state, have_gone_back)),
+            )
+        };
         match (keeping.recovery, best) {
-            (None, _) if state.format < KEPT_SINCE && self.vouch.is_some() => Ruling::Ends,
-            (None, _) if are_whole && self.vouch.is_some() => {
-                Ruling::Vouched { are_lists_lost: false }
-            }
+            (None, _) if state.format < KEPT_SINCE && word.is_some() => Ruling::Ends,
+            (None, _) if are_whole && word.is_some() => Ruling::Vouched { are_lists_lost: false },
             (None, _) if are_whole || has_nothing_to_lose => Ruling::Ends,
             (None, _) if accepts_loss => Ruling::Vouched { are_lists_lost: true },
             (None, _) => wait(),
@@ -269,6 +352,13 @@ impl Hearing {
                         .into(),
                 advice: "Restart every store node.".into(),
             }),
+            (_, Some(record))
+                if are_whole
+                    && word != Some(Vouch::Loss)
+                    && state.is_outdone_by(&record.milestone) =>
+            {
+                Ruling::Waits(Wait::for_another_restore())
+            }
             (_, Some(record)) if are_whole => Ruling::Adopts { record, are_lists_lost: false },
             (Some(recovery), Some(record))
                 if accepts_loss && Some(record.rank()) > recovery.own =>
@@ -294,17 +384,59 @@ impl Hearing {
     pub fn hindrance(&self, state: &State) -> Wait {
         let has_all = |name: &str| self.acknowledged.get(name) >= Some(&state.added.keeping.facts);
         let lagging = names(&state.keepers(), |name, _| !has_all(name));
-        let moving = " If former keepers are gone for good, run `quietmeter keepers vouch`.";
+        let keeping = &state.added.keeping;
+        let way_out = match () {
+            _ if keeping.is_moving() => {
+                " If former keepers are gone for good, run `quietmeter keepers vouch`."
+            }
+            _ if keeping.has_roll() => {
+                " If a majority runs all the same, and none of those runs twice, run `quietmeter keepers vouch`."
+            }
+            _ => "",
+        };
         Wait {
             problem: format!(
                 "the ledger confirms no deposit, payout or epoch until a majority of its keepers has synced \
                  it, and waits for {lagging}"
             ),
-            advice: format!(
-                "Start those store nodes, on empty disks if theirs are lost.{}",
-                if state.added.keeping.is_moving() { moving } else { "" }
-            ),
+            advice: format!("Start those store nodes, on empty disks if theirs are lost.{way_out}"),
         }
+    }
+
+    /// D8. They all show the roll open, so each has all that it acknowledged since.
+    fn has_heard_a_roll(&self) -> bool {
+        let roll_of = |name: &String| self.heard.get(name)?.own_roll(name);
+        let mut open = self.heard.keys().filter_map(roll_of).filter(|roll| roll.until.is_none());
+        open.any(|roll| roll.named.keys().all(|name| roll_of(name) == Some(roll)))
+    }
+
+    /// D7. Without the keepers, only the other store nodes can show that the map has gone back. Those that
+    /// hold a shard's latest spends may be any of them, so a loss is accepted only once all have had their say.
+    fn wait_for_every_node(&self, state: &State) -> Option<Wait> {
+        let Vouching { listed, without, .. } =
+            self.vouching.as_ref().filter(|it| it.word == Vouch::Loss)?;
+        let in_use = state.map.nodes().zip(state.map.loads());
+        let in_use = in_use.filter(|((_, node), seats)| node.duty == Duty::Serving || *seats > 0);
+        let all = BTreeSet::from_iter(in_use.map(|((_, node), _)| &node.spec.name).chain(listed));
+        let (silent, unknown): (Vec<&str>, Vec<&str>) = all
+            .into_iter()
+            .filter(|name| !self.has_heard(name) && !without.contains(*name))
+            .map(String::as_str)
+            .partition(|name| state.map.node_named(name).is_some());
+        let risk = "no loss is accepted until every store node has shown that the ledger has not gone back";
+        if !unknown.is_empty() {
+            return Some(Wait {
+                problem: format!("{risk}, and the ledger does not know {}", unknown.join(", ")),
+                advice: "If they were ever added, its disks were put back: restore it. Otherwise name each \
+                         with `--without`."
+                    .into(),
+            });
+        }
+        (!silent.is_empty()).then(|| Wait {
+            problem: format!("{risk}; silent: {}", silent.join(", ")),
+            advice: "Start them on their own disks. Name with `--without` any whose disk is gone for good."
+                .into(),
+        })
     }
 
     fn standing(&self, name: &str, seated: Version) -> Standing {
@@ -340,12 +472,11 @@ impl Hearing {
         let is_enough = sets.iter().all(|seats| self.has_majority(seats, Standing::Whole));
         advice += match is_enough && !have_gone_back || state.format < KEPT_SINCE {
             true => {
-                "Or, if no other keeper's disk was put back or copied, run `quietmeter keepers vouch`."
+                "Or, if no other keeper's disk was put back or copied and none runs twice, run `quietmeter keepers vouch`."
             }
             false => {
-                "Failing that, run `quietmeter keepers vouch --accept-loss`, which pauses payouts until \
-                 billing has replayed its vouchers. Start every store node first: if the ledger has gone \
-                 back and all that could tell are down, spent credit can be spent again."
+                "Failing that, start every store node and run `quietmeter keepers vouch --accept-loss`, which \
+                 pauses payouts until billing has replayed its vouchers."
             }
         };
         Wait { problem, advice }

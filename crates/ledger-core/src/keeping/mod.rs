@@ -1,4 +1,4 @@
-//! The ledger reveals only what shard 0's nodes, its *keepers*, have synced (D1 to D7 in `docs/ledger.md`).
+//! The ledger reveals only what shard 0's nodes, its *keepers*, have synced (D1 to D8 in `docs/ledger.md`).
 //!
 //! Raft cannot notice that all of its disks have gone back, and a backup lacks whatever came after it. So
 //! each *fact* also goes to disks that are not the ledger's, and is *kept* once a majority of them has it.
@@ -7,6 +7,7 @@
 //! what one ledger node has heard from them.
 
 mod hearing;
+mod roll;
 #[cfg(test)]
 mod tests;
 
@@ -18,7 +19,8 @@ use quietmeter_protocol::{Chain, Epoch, Head, Schedule};
 use quietmeter_shardmap::{ShardId, Version};
 use serde::{Deserialize, Serialize};
 
-pub use self::hearing::{Hearing, Keeper, Record, Ruling, Standing, Vouch, Wait};
+pub use self::hearing::{Hearing, Keeper, Record, Ruling, Standing, Vouch, Vouching, Wait};
+pub use self::roll::{Processes, Roll};
 use crate::Format;
 use crate::payouts::{AppendStubs, Pause, Payouts, Stub, Tally};
 use crate::state::State;
@@ -50,6 +52,8 @@ pub struct Keeping {
     pub rewrites: u64,
     /// Keepers from before a move, each set with the fact that must be kept to release it (D3).
     former: Vec<(Seats, u64)>,
+    /// While a keeper is down (D8).
+    roll: Option<Roll>,
     withheld: Option<Withheld>,
     /// From a restore until it has the keepers' list (D6).
     pub recovery: Option<Recovery>,
@@ -80,12 +84,16 @@ pub struct Recovery {
 pub enum Entry {
     /// So many facts are kept.
     Kept(u64),
-    /// The operator has vouched, which releases former keepers (D7).
+    /// The operator has vouched, which releases former keepers and the roll (D7).
     Vouched { are_lists_lost: bool },
     /// For a restored ledger: the stubs after `from`, of a list that ends at `source`.
     Take { source: Tally, from: Tally, stubs: Vec<Stub> },
     /// Ends a restored ledger's recovery. Without a keeper's record, it goes on with its own list, in doubt.
     Adopt(Option<Box<Adoption>>),
+    /// Opens a [`Roll`] of these, unless there is one.
+    OpenRoll(Processes),
+    /// Closes the roll, which goes once that is kept.
+    CloseRoll,
 }
 
 /// What a restored ledger takes from a keeper's [`Record`], once it has all of that one's list.
@@ -98,6 +106,7 @@ pub struct Adoption {
     audit_failed: bool,
     chain: Chain,
     schedule: Schedule,
+    roll: Option<Roll>,
     are_lists_lost: bool,
 }
 
@@ -112,6 +121,7 @@ pub(crate) struct Facts {
     settings: u64,
     audit_failed: bool,
     seats: Seats,
+    has_open_roll: bool,
     map: Version,
 }
 
@@ -122,7 +132,7 @@ impl Keeping {
 
     /// For a ledger that is being restored. It shows nothing until it has recovered, and that is kept.
     pub(crate) fn restore(&mut self, recovery: Recovery) {
-        self.former.clear();
+        (self.former, self.roll) = Default::default();
         self.withheld = Some(Withheld { until: u64::MAX, ..Withheld::default() });
         (self.kept, self.recovery) = (0, Some(recovery));
     }
@@ -152,6 +162,11 @@ impl Keeping {
         !self.former.is_empty()
     }
 
+    /// Whether facts wait for a [`Roll`], beside a majority.
+    pub fn has_roll(&self) -> bool {
+        self.roll.is_some()
+    }
+
     /// Whether the newest head or notice is not yet shown.
     pub fn is_withholding(&self) -> bool {
         self.withheld.is_some()
@@ -172,9 +187,10 @@ impl State {
         [self.seats()].into_iter().chain(former).collect()
     }
 
-    /// Whether the store node of this name is in any of those sets.
+    /// Whether the store node of this name is in any of those sets, or on the roll.
     pub fn is_keeper(&self, name: &str) -> bool {
         self.keepers().iter().flatten().any(|(keeper, _)| keeper == name)
+            || self.added.keeping.roll.as_ref().is_some_and(|roll| roll.named.contains_key(name))
     }
 
     /// Whether this is a restored ledger that has yet to take the keepers' list (D6).
@@ -213,11 +229,12 @@ impl State {
 
     /// Whether anything waits for the log to say that so many facts are kept. Answers need not.
     pub fn is_released_by(&self, kept: u64) -> bool {
-        let Keeping { withheld, former, .. } = &self.added.keeping;
+        let Keeping { withheld, former, roll, .. } = &self.added.keeping;
         withheld
             .iter()
             .map(|it| it.until)
             .chain(former.iter().map(|(_, until)| *until))
+            .chain(roll.iter().filter_map(|roll| roll.until))
             .chain(self.added.map_facts.awaited())
             .any(|it| it <= kept)
     }
@@ -232,6 +249,7 @@ impl State {
             settings: self.added.payout_settings,
             audit_failed: self.added.audit_failed,
             seats: self.seats(),
+            has_open_roll: self.open_roll().is_some(),
             map: self.added.map_facts.newest,
         }
     }
@@ -243,7 +261,12 @@ impl State {
             return;
         }
         keeping.facts += 1;
-        let Facts { heads, chain, seats, .. } = before;
+        let Facts { heads, chain, seats, has_open_roll, .. } = before;
+        match &mut keeping.roll {
+            Some(roll) if after.has_open_roll && !has_open_roll => roll.since = keeping.facts,
+            Some(roll) if has_open_roll && !after.has_open_roll => roll.until = Some(keeping.facts),
+            _ => {}
+        }
         if (&heads, &chain) != (&after.heads, &after.chain) {
             keeping.withheld.get_or_insert(Withheld { until: 0, heads, chain }).until =
                 keeping.facts;
@@ -257,9 +280,18 @@ impl State {
         match (entry, self.added.keeping.recovery) {
             (Entry::Kept(facts), None) => self.record_kept(*facts),
             (Entry::Vouched { are_lists_lost }, None) => {
-                self.added.keeping.former.clear();
+                (self.added.keeping.former, self.added.keeping.roll) = Default::default();
                 if *are_lists_lost {
                     self.doubt_list(self.head().epoch);
+                }
+            }
+            // Both are facts, and get their numbers when they are counted.
+            (Entry::OpenRoll(named), None) if self.may_open_roll(named) => {
+                self.added.keeping.roll = Some(Roll { named: named.clone(), since: 0, until: None })
+            }
+            (Entry::CloseRoll, None) => {
+                if let Some(roll) = &mut self.added.keeping.roll {
+                    roll.until.get_or_insert(u64::MAX);
                 }
             }
             (Entry::Take { source, from, stubs: page }, Some(recovery)) => {
@@ -296,6 +328,7 @@ impl State {
         let keeping = &mut self.added.keeping;
         keeping.kept = keeping.kept.max(facts.min(keeping.facts));
         keeping.former.retain(|(_, until)| *until > facts);
+        keeping.roll.take_if(|roll| roll.until.is_some_and(|until| until <= facts));
         if keeping.withheld.take_if(|_| is_shown).is_some() {
             // Not before, since gateways have gone on in the last epoch that they were shown.
             self.announce_horizon();
@@ -303,10 +336,9 @@ impl State {
         self.keep_map(facts);
     }
 
-    fn adopt(
-        &mut self,
-        Adoption { began, epoch, payouts, audit_failed, chain, schedule, are_lists_lost }: &Adoption,
-    ) {
+    fn adopt(&mut self, adoption: &Adoption) {
+        let Adoption { began, epoch, payouts, audit_failed, chain, schedule, roll, are_lists_lost } =
+            adoption;
         // The file that was restored may hold a switch that was never kept, and so never happened.
         let is_rival = self.added.schedule.of(*epoch) > schedule.of(*epoch);
         if is_rival || self.take_notices(chain, schedule).is_err() {
@@ -318,6 +350,10 @@ impl State {
         self.added.audit_failed = *audit_failed;
         if *are_lists_lost {
             self.doubt_list(*epoch);
+        } else if let Some(roll) = roll {
+            // Its processes could still end the wait of the lost ledger, were that put back.
+            let until = Some(self.added.keeping.facts + 1);
+            self.added.keeping.roll = Some(Roll { until, ..roll.clone() });
         }
         self.end_recovery(*began);
     }

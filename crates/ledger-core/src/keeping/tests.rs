@@ -66,7 +66,12 @@ impl Ledger {
     }
 
     fn keeper(&self, standing: Standing) -> Keeper {
-        Keeper { record: Some(Record::of(&self.0, Milestone::of(&self.0))), standing }
+        Keeper {
+            record: Some(Record::of(&self.0, Milestone::of(&self.0))),
+            standing,
+            process: 7,
+            stopped: None,
+        }
     }
 
     /// A process that has heard these from the present keepers, in order.
@@ -76,6 +81,15 @@ impl Ledger {
             hearing.hear(name, Keeper::clone(keeper), &self.0);
         }
         hearing
+    }
+
+    /// The operator accepts a loss, and gives up the node that is no keeper.
+    fn loss(&self) -> Vouching {
+        let names = self.0.map.nodes().map(|(_, node)| node.spec.name.clone());
+        Vouching {
+            without: names.filter(|it| !self.0.is_keeper(it)).collect(),
+            ..Vouch::Loss.into()
+        }
     }
 
     fn waits(&self, hearing: &Hearing) -> bool {
@@ -104,11 +118,11 @@ impl Ledger {
 }
 
 #[test]
-fn a_restart_needs_a_majority_in_step_or_every_keeper_with_a_majority_whole() {
+fn without_a_roll_a_restart_needs_every_keeper_with_a_majority_whole() {
     use Standing::*;
     let ledger = Ledger::paying();
     for (standings, waits) in [
-        (&[InStep, InStep][..], false),
+        (&[InStep, InStep][..], true),
         (&[Whole, Whole, Empty], false),
         (&[InStep], true),
         (&[InStep, Whole], true),
@@ -140,7 +154,60 @@ fn a_move_needs_both_majorities_until_it_is_kept_and_an_earlier_stay_is_not_whol
 
     ledger.move_a_seat();
     ledger.keep_all();
-    assert!(ledger.waits(&ledger.hearing(&[&stale, &ledger.keeper(Standing::InStep)])));
+    let (whole, empty) = (ledger.keeper(Standing::InStep), Keeper::default());
+    assert!(ledger.waits(&ledger.hearing(&[&stale, &whole, &empty])));
+    assert!(!ledger.waits(&ledger.hearing(&[&whole, &whole, &empty])));
+}
+
+#[test]
+fn a_roll_ends_a_wait_beside_a_dead_keeper_and_no_fact_passes_it_by() {
+    let mut ledger = Ledger::paying();
+    let before = ledger.keeper(Standing::InStep);
+    let opening = ledger.hearing(&[&before, &before]).next_roll(&ledger.0, |_| true);
+    ledger.apply(Change::Keeping(opening.unwrap()));
+    ledger.keep_all();
+    let named = ledger.keeper(Standing::InStep);
+    let other = Keeper { process: 8, ..named.clone() };
+    assert!(!ledger.waits(&ledger.hearing(&[&named, &named])));
+    assert!([&other, &before].iter().all(|it| ledger.waits(&ledger.hearing(&[&named, it]))));
+
+    let closing = ledger.hearing(&[&named, &named, &other]).next_roll(&ledger.0, |_| true);
+    ledger.apply(Change::Keeping(closing.unwrap()));
+    let (named, empty) = (ledger.keeper(Standing::InStep), Keeper::default());
+    let other = Keeper { process: 8, ..named.clone() };
+    assert!(ledger.waits(&ledger.hearing(&[&named, &named])));
+    let successor = Keeper { stopped: Some(7), ..other.clone() };
+    for (keepers, is_kept) in [
+        ([&successor, &empty, &other], true),
+        ([&other, &empty, &other], false),
+        ([&named, &empty, &other], true),
+        ([&other, &other, &empty], true),
+    ] {
+        let mut hearing = ledger.hearing(&keepers);
+        hearing.end();
+        assert_eq!(hearing.kept(&ledger.0) == ledger.facts(), is_kept);
+    }
+    ledger.keep_all();
+    assert!(!ledger.0.added.keeping.has_roll());
+}
+
+#[test]
+fn a_loss_is_accepted_only_once_every_store_node_is_heard_or_given_up() {
+    let (ledger, empty) = (Ledger::paying(), Keeper::default());
+    let spare =
+        ledger.0.map.nodes().map(|it| it.1.spec.name.clone()).find(|it| !ledger.0.is_keeper(it));
+    let (spare, added) = (spare.unwrap(), "added".to_owned());
+    let mut hearing = ledger.hearing(&[&empty, &empty, &empty]);
+    assert!(hearing.vouch(Vouch::Loss, &ledger.0).unwrap_err().problem.ends_with(&spare));
+    hearing
+        .clone()
+        .vouch(Vouching { without: [spare.clone()].into(), ..Vouch::Loss.into() }, &ledger.0)
+        .unwrap();
+
+    hearing.hear(&spare, empty, &ledger.0);
+    let listed = Vouching { listed: [added].into(), ..Vouch::Loss.into() };
+    assert!(hearing.vouch(listed, &ledger.0).unwrap_err().problem.ends_with("does not know added"));
+    hearing.vouch(Vouch::Loss, &ledger.0).unwrap();
 }
 
 #[test]
@@ -183,7 +250,7 @@ fn vouching_pauses_payouts_only_if_too_few_disks_are_whole() {
 
     let mut hearing = ledger.hearing(&[&whole, &empty, &empty]);
     assert!(hearing.vouch(Vouch::Disks, &ledger.0).unwrap_err().advice.contains("--accept-loss"));
-    hearing.vouch(Vouch::Loss, &ledger.0).unwrap();
+    hearing.vouch(ledger.loss(), &ledger.0).unwrap();
     assert_eq!(hearing.ruling(&ledger.0), Ruling::Vouched { are_lists_lost: true });
     let before = ledger.facts();
     ledger.apply(Change::Keeping(Entry::Vouched { are_lists_lost: true }));
@@ -223,7 +290,7 @@ fn keepers_that_show_less_than_the_backup_are_not_believed() {
     let restored = ledger.restored(2);
     let mut hearing = restored.hearing(&[&old, &old, &old]);
     assert!(hearing.vouch(Vouch::Disks, &restored.0).is_err());
-    hearing.vouch(Vouch::Loss, &restored.0).unwrap();
+    hearing.vouch(restored.loss(), &restored.0).unwrap();
     assert_eq!(hearing.ruling(&restored.0), Ruling::AdoptsOwn);
 }
 

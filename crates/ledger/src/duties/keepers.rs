@@ -20,7 +20,7 @@ use tokio::time::{sleep, timeout};
 use crate::duties::calendar::date;
 use crate::limits::{
     HEARING, KEEPER_SILENCE, KEPT_ENTRY_DELAY, KEPT_WITHIN, PEER_CALL, PEER_POLL, RETRY,
-    TOUCH_EVERY,
+    ROLL_AFTER, TOUCH_EVERY,
 };
 use crate::raft::peers::{PeerRequest, unavailable};
 use crate::raft::replica::Replica;
@@ -58,6 +58,14 @@ impl Keepers {
 
     pub fn are_awaited(&self) -> bool {
         self.hearing.borrow().is_waiting()
+    }
+
+    fn next_roll(&self, state: &State) -> Option<Entry> {
+        let callers = self.callers.lock();
+        let is_in_touch = |name: &str| {
+            callers.get(name).is_some_and(|(at, can)| *can && at.elapsed() < ROLL_AFTER)
+        };
+        self.hearing.borrow().next_roll(state, is_in_touch)
     }
 
     fn forget_the_silent(&self) {
@@ -142,6 +150,10 @@ impl Replica {
         }
         for change in resumption {
             self.forward(change).await?;
+        }
+        // If it has gone on without a keeper, it can then do so again.
+        if let Some(roll) = self.keepers.next_roll(&self.current().await?.state) {
+            self.forward(Change::Keeping(roll)).await?;
         }
         // No keeper and no watcher may be given a state from before those.
         self.current().await?;
@@ -239,6 +251,21 @@ pub async fn record_kept(replica: &Replica) {
                 Err(_) => sleep(RETRY).await,
             }
         }
+    }
+}
+
+/// Has the leader keep a roll for as long as a keeper is silent (D8).
+pub async fn tend_roll(replica: &Replica) {
+    // Keepers that run have called by then.
+    sleep(ROLL_AFTER).await;
+    loop {
+        if replica.raft.is_leader()
+            && !replica.keepers.are_awaited()
+            && let Some(entry) = replica.keepers.next_roll(&replica.applied().state)
+        {
+            let _ = replica.forward(Change::Keeping(entry)).await;
+        }
+        sleep(TOUCH_EVERY).await;
     }
 }
 

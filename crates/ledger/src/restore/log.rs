@@ -30,7 +30,9 @@ pub fn safe_to_apply(log: Vec<Change>, mut held: Generation, switched: Generatio
         // It may since have lapsed and been refunded. The keepers have the others.
         Change::Payouts(_) => false,
         // The new restore hears the keepers for itself.
-        Change::Keeping(entry) => matches!(entry, Entry::Kept(_)),
+        Change::Keeping(entry) => {
+            matches!(entry, Entry::Kept(_) | Entry::OpenRoll(_) | Entry::CloseRoll)
+        }
         // Tickets that were spent after its epoch could be spent again (K4). The store nodes know the others.
         Change::Notices(_, schedule) if !is_committed(schedule) => {
             lacks_switch = true;

@@ -7,7 +7,7 @@ use quietmeter_ledger_client::limits::{BATCH, STUBS_PER_MESSAGE, WATCH_HOLD};
 use quietmeter_ledger_client::message::{Failure, Response, Success};
 use quietmeter_ledger_client::{KeeperAnswer, KeeperQuestion, News};
 use quietmeter_ledger_core::keeping::{
-    Entry, Hearing, KEPT_SINCE, Keeper, Record, Ruling, Standing, Vouch,
+    Entry, Hearing, KEPT_SINCE, Keeper, Record, Ruling, Standing, Vouching,
 };
 use quietmeter_ledger_core::payouts::{Stub, Tally};
 use quietmeter_ledger_core::state::{Change, State};
@@ -33,9 +33,12 @@ pub fn is_allowed(role: Role, question: &KeeperQuestion) -> bool {
 pub async fn answer(node: &Node, name: &str, question: KeeperQuestion) -> Response {
     let replica = node.replica()?;
     let answer = match question {
-        KeeperQuestion::Show { record, standing, address } => {
+        KeeperQuestion::Show { record, standing, address, process, stopped, map } => {
             let record = record.map(|signed| verified(node, &signed)).transpose()?;
-            show(node, name, Keeper { record, standing }, &address).await?
+            if let Some(signed) = map.filter(|_| replica.keepers.are_awaited()) {
+                witness::check_map(node, name, &signed).await?;
+            }
+            show(node, name, Keeper { record, standing, process, stopped }, &address).await?
         }
         KeeperQuestion::Stubs(positions) => {
             replica.check_wait().await?;
@@ -50,7 +53,7 @@ pub async fn answer(node: &Node, name: &str, question: KeeperQuestion) -> Respon
             let is_kept = replica.when(replica.paced(HEARING), is_kept).await;
             Some(KeeperAnswer::Wait((!is_kept).then(|| replica.wait())))
         }
-        KeeperQuestion::Vouch(word) => vouch(node, word).await.map(|()| None)?,
+        KeeperQuestion::Vouch(vouching) => vouch(node, vouching).await.map(|()| None)?,
     };
     Ok(answer.map_or(Success::Done, Success::Keeper))
 }
@@ -186,20 +189,26 @@ async fn take_back(
     Ok(())
 }
 
-async fn vouch(node: &Node, word: Vouch) -> Result<(), Failure> {
+async fn vouch(node: &Node, vouching: Vouching) -> Result<(), Failure> {
     let replica = node.replica()?;
     // Keepers that run have had their say by then.
     replica.hold_for_witnesses().await?;
     let state = &replica.current().await?.state;
+    let keeping = &state.added.keeping;
+    let is_held_by_roll =
+        async || keeping.has_roll() && replica.until_kept(keeping.facts).await.is_err();
     if replica.keepers.are_awaited() {
         let mut taken = Ok(());
-        replica.keepers.hearing.send_modify(|hearing| taken = hearing.vouch(word, state));
+        replica
+            .keepers
+            .hearing
+            .send_modify(|hearing| taken = hearing.vouch(vouching.clone(), state));
         taken.map_err(refused)?;
-    } else if state.added.keeping.is_moving() {
+    } else if keeping.is_moving() || is_held_by_roll().await {
         replica.forward(Change::Keeping(Entry::Vouched { are_lists_lost: false })).await?;
     } else {
         return Ok(());
     }
-    tracing::warn!(?word, "the operator vouches for the keepers");
+    tracing::warn!(?vouching, "the operator vouches for the keepers");
     replica.check_wait().await
 }

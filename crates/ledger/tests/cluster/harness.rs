@@ -51,11 +51,12 @@ pub struct Keeper {
     pub disk: TempDir,
     /// If not that of [`topology`].
     pub address: Option<String>,
+    pub map_milestone: Option<bytes::Bytes>,
 }
 
 impl Default for Keeper {
     fn default() -> Self {
-        Self { running: None, disk: TempDir::new().unwrap(), address: None }
+        Self { running: None, disk: TempDir::new().unwrap(), address: None, map_milestone: None }
     }
 }
 
@@ -177,6 +178,9 @@ impl Cluster {
             deployment: self.deployment.clone(),
             address: keeper.address.clone().unwrap_or(format!("store-{number}.invalid:1")),
             scrub_interval: Duration::from_hours(1),
+            process: rand::random(),
+            stopped: None,
+            map_milestone: tokio::sync::watch::channel(keeper.map_milestone.clone()).1,
         };
         keeper.running =
             Some((client.clone(), AbortOnDropHandle::new(tokio::spawn(client.keep(config)))));

@@ -13,7 +13,9 @@ use quietmeter_transport::Role;
 
 use crate::harness::{Cluster, Keeper, topology};
 use crate::payouts::{paying, voucher};
-use crate::rollback::{back_up, halted, lose_and_restore, put_the_ledger_back, redeem, snapshot};
+use crate::rollback::{
+    back_up, halted, lose_and_restore, newest, put_the_ledger_back, redeem, snapshot,
+};
 
 /// It asks one node, for long enough to hear why that waits.
 fn hasty(cluster: &Cluster) -> LedgerClient {
@@ -24,7 +26,7 @@ fn is_held_back<T>(answer: Result<T, Error>) -> bool {
     matches!(answer, Err(Error::Unavailable(_)))
 }
 
-async fn waits_because(cluster: &Cluster, text: &str) {
+pub async fn waits_because(cluster: &Cluster, text: &str) {
     let mut last = String::new();
     until(text, async || {
         let said = match cluster.operator_at(0).wait_for_keepers().await {
@@ -76,11 +78,18 @@ async fn with_one_keeper_nothing_is_revealed_even_after_a_restart_and_payouts_st
     assert!(operator.deposit(cluster.deposit(0)).await.unwrap().repeated);
 }
 
+/// Ends `store-2`, and returns once the others are on a roll. Nothing else makes a milestone meanwhile.
+async fn lose_a_keeper(cluster: &mut Cluster) {
+    let before = newest(cluster, None).await;
+    (cluster.keepers[2].running, cluster.has_a_store) = (None, false);
+    newest(cluster, Some(before)).await;
+}
+
 /// Rolls back a redemption that `store-2` has missed, and leaves the keepers down.
 async fn without_a_redemption() -> Cluster {
     let mut cluster = paying().await;
     // It must miss all that follows the snapshot, or it would halt the ledger by itself.
-    (cluster.keepers[2].running, cluster.has_a_store) = (None, false);
+    lose_a_keeper(&mut cluster).await;
     cluster.fund(0..1).await;
     let snapshots = snapshot(&mut cluster).await;
     redeem(&cluster, 0).await;
@@ -125,10 +134,28 @@ async fn after_a_power_cut_that_one_keeper_does_not_survive_vouching_loses_nothi
     cluster.operator_at(0).vouch_for_keepers(Vouch::Disks).await.unwrap();
     redeem(&cluster, 1).await;
 
-    // These two are now in step, so the ledger can restart without the third.
+    // These two are now on a roll, so the ledger can restart without the third.
     cluster.stop_all().await;
     cluster.start_all();
     assert_eq!(cluster.operator().payouts().await.unwrap().redemptions, 2);
+}
+
+#[tokio::test]
+async fn a_ledger_restarts_beside_a_dead_keeper_only_once_the_others_are_on_a_roll() {
+    let mut cluster = paying().await;
+    cluster.stop_all().await;
+    (cluster.keepers[2].running, cluster.has_a_store) = (None, false);
+    cluster.start_all();
+    // It may have kept something together with a second process of one of the others.
+    waits_because(&cluster, "silent: store-2").await;
+    cluster.start_keeper(2);
+    redeem(&cluster, 0).await;
+
+    lose_a_keeper(&mut cluster).await;
+    redeem(&cluster, 1).await;
+    cluster.stop_all().await;
+    cluster.start_all();
+    redeem(&cluster, 2).await;
 }
 
 #[tokio::test]

@@ -176,3 +176,25 @@ async fn a_map_s_milestone_is_told_from_a_fork_s_after_any_number_of_changes() {
         () = halted(&cluster, "a change of the shard map") => {}
     }
 }
+
+#[tokio::test]
+async fn no_loss_is_accepted_until_the_node_that_knows_a_later_map_is_heard() {
+    let mut cluster = Cluster::new(3, DAY_MS);
+    cluster.found(4).await;
+    cluster.fund(0..1).await;
+    let map = cluster.operator().status().await.unwrap().map;
+    let other = (0..4).find(|it| map.shard(ShardId(0)).unwrap().seat_of(NodeId(*it)).is_none());
+    let (other, snapshots) = (other.unwrap(), snapshot(&mut cluster).await);
+    let later = milestone_of_a_start(&cluster, other).await;
+    let other = other as usize;
+    cluster.stop_keepers();
+    cluster.keepers.fill_with(Keeper::default);
+    put_the_ledger_back(&mut cluster, &snapshots).await;
+    (0..4).filter(|it| *it != other).for_each(|number| cluster.start_keeper(number));
+    let refusal = cluster.operator().vouch_for_keepers(Vouch::Loss).await.unwrap_err().to_string();
+    assert!(refusal.contains(&format!("silent: store-{other}.")), "{refusal}");
+
+    cluster.keepers[other].map_milestone = Some(later);
+    cluster.start_keeper(other);
+    halted(&cluster, "a change of the shard map").await;
+}

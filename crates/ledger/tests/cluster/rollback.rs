@@ -88,7 +88,7 @@ fn gateway_at(cluster: &Cluster, node: usize) -> LedgerClient {
 }
 
 /// What a witness that held `shown` comes to hold, once the ledger has no more news.
-async fn newest(cluster: &Cluster, mut shown: Option<Bytes>) -> Bytes {
+pub async fn newest(cluster: &Cluster, mut shown: Option<Bytes>) -> Bytes {
     cluster.operator_at(0).status().await.unwrap();
     let (gateway, first) = (gateway_at(cluster, 0), shown.clone());
     eventually("a new milestone", async || {
@@ -348,5 +348,34 @@ async fn a_snapshot_of_an_unfinished_restore_gives_way_to_a_later_restore_of_the
     cluster.start_all();
     finish(&cluster, version).await;
     newest(&cluster, Some(milestone)).await;
+    cluster.fund(0..2).await;
+}
+
+/// The restore that is given up has the later date, as if either machine's clock had been wrong.
+#[tokio::test]
+async fn an_abandoned_restore_does_not_go_on_without_later_deposits_whatever_its_date() {
+    let mut cluster = Cluster::founded(3).await;
+    let file = back_up(&cluster).await;
+    let mut restore = async || {
+        lose_and_restore(&mut cluster, &file).await;
+        snapshot_and_start(&mut cluster).await
+    };
+    let (finished, abandoned) = (restore().await, restore().await);
+    put_the_ledger_back(&mut cluster, &finished).await;
+    cluster.muster().await;
+    cluster.fund(0..2).await;
+
+    put_the_ledger_back(&mut cluster, &abandoned).await;
+    cluster.muster().await;
+    let hasty = cluster.operator_at(0).with_patience(Duration::from_secs(5));
+    assert!(
+        hasty.deposit(cluster.deposit(7)).await.is_err(),
+        "it has signed a second root at one height"
+    );
+    crate::keepers::waits_because(&cluster, "lacks deposits that another restore").await;
+    assert!(cluster.operator().vouch_for_keepers(Vouch::Disks).await.is_err());
+
+    // An operator who had meant to restore without them says so.
+    cluster.operator().vouch_for_keepers(Vouch::Loss).await.unwrap();
     cluster.fund(0..2).await;
 }

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, bail};
 use clap::{Args, Subcommand};
 use quietmeter_deploy::{Cluster, NodeRole};
-use quietmeter_ledger_client::{CodeState, Deposit, LedgerClient, Pause, Routine, Vouch};
+use quietmeter_ledger_client::{CodeState, Deposit, LedgerClient, Pause, Routine, Vouch, Vouching};
 use quietmeter_protocol::{DepositCode, Money};
 use quietmeter_shardmap::{Command as Change, Concern, Member};
 use quietmeter_transport::Role;
@@ -127,7 +127,7 @@ pub enum Command {
 
 #[derive(Subcommand)]
 pub enum KeepersCommand {
-    /// Declare that no keeper which runs is on an earlier copy of its disk. If one is, a voucher can be paid twice
+    /// Declare that no keeper runs twice, or on an earlier copy of its disk. If one does, a voucher can be paid twice
     Vouch {
         #[command(flatten)]
         at: At,
@@ -135,10 +135,12 @@ pub enum KeepersCommand {
         // ledger may have forgotten payouts. Turn it on once those disks cannot come back. See
         // journal/keepers.md.
         /// If too few of their disks are whole, go on all the same, and pause payouts for billing's replay.
-        /// Start every store node first: if the ledger has gone back and all that could tell are down, spent credit
-        /// can be spent again
+        /// Every store node must run, so that any of them can halt a ledger that has gone back
         #[arg(long)]
         accept_loss: bool,
+        /// A store node whose disk is gone for good, and need not run. It counts as a lost disk
+        #[arg(long, value_name = "NAME", requires = "accept_loss")]
+        without: Vec<String>,
     },
 }
 
@@ -254,10 +256,15 @@ impl Command {
                 rotation.check()
             }
             Self::Node(command) => command.run().await,
-            Self::Keepers(KeepersCommand::Vouch { at, accept_loss }) => {
-                let Operator { ledger, .. } = at.operator()?;
+            Self::Keepers(KeepersCommand::Vouch { at, accept_loss, without }) => {
+                let Operator { cluster, ledger, .. } = at.operator()?;
+                let listed = cluster.topology.placement().nodes.into_iter().map(|it| it.name);
                 ledger
-                    .vouch_for_keepers(if accept_loss { Vouch::Loss } else { Vouch::Disks })
+                    .vouch_for_keepers(Vouching {
+                        word: if accept_loss { Vouch::Loss } else { Vouch::Disks },
+                        listed: listed.collect(),
+                        without: without.into_iter().collect(),
+                    })
                     .await?;
                 if let Some(wait) = ledger.wait_for_keepers().await? {
                     return print(format!("vouched, but {wait}"));
@@ -267,6 +274,7 @@ impl Command {
                         "the ledger goes on. Payouts are paused: have billing replay its vouchers, and \
                          then run `quietmeter payouts resume`"
                     }
+                    _ if accept_loss => "the ledger goes on, and has lost no payout",
                     _ => "the ledger goes on, and has lost nothing",
                 })
             }

@@ -193,11 +193,11 @@ impl World {
         if self.zombies.len() == MAX_ZOMBIES {
             self.end_zombie(*self.zombies.first().expect("there are some"));
         }
+        self.leave_keeper_behind(node);
         let mut copy = self.disk(node).clone();
         copy.kill();
         self.machine(node).running = Err(copy);
         self.zombies.insert(pid);
-        self.end_keeper(node);
         if self.dice.percent(80) {
             self.network.ledger_cuts.insert(pid, Tick::MAX);
         }

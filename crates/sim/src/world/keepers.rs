@@ -1,16 +1,16 @@
-//! The keepers' processes, the callers who give the ledger facts to keep, and its operator (D1 to D7).
+//! The keepers' processes, the callers who give the ledger facts to keep, and its operator (D1 to D8).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use quietmeter_credit::tree::Leaf;
-use quietmeter_ledger_core::keeping::{Entry, Keeper, Record, Ruling, Vouch};
+use quietmeter_ledger_core::keeping::{Entry, Keeper, Rank, Record, Ruling, Vouch, Vouching, Wait};
 use quietmeter_ledger_core::milestone::Milestone;
 use quietmeter_ledger_core::payouts::{self, PayoutSetting, Stub, Tally};
 use quietmeter_ledger_core::state::{Change, Offer};
 use quietmeter_protocol::{Commitment, DeploymentId, Money, Nullifier, PAYOUT_UNIT, VoucherKey};
 use quietmeter_shardmap::NodeId;
-use quietmeter_store_core::Tick;
+use quietmeter_store_core::{Tick, noted_milestone};
 
 use super::healing::QUIET;
 use super::ledger::{Ledger, LedgerDisk};
@@ -34,11 +34,18 @@ pub(super) enum KeeperEvent {
     Sync(Box<Keeper>, Box<Kept>),
 }
 
-/// It begins before its store node's core, which needs a map. It ends when its node is cloned, since D5
-/// assumes that a keeper has one process.
+/// It begins before its store node's core, which needs a map.
 pub(super) struct KeeperProcess {
     node: NodeId,
     keeper: Keeper,
+    /// Once its node has been cloned.
+    old: Option<OldProcess>,
+}
+
+/// It goes on by itself, with a disk and a link of its own.
+struct OldProcess {
+    kept: Option<Box<Kept>>,
+    cut_until: Tick,
 }
 
 #[derive(Default)]
@@ -51,28 +58,45 @@ pub(super) struct Keepers {
     pub cuts: BTreeMap<NodeId, Tick>,
     /// The nodes that have synced a record since their disks were damaged, or they became keepers.
     sound: BTreeSet<NodeId>,
+    /// The most that an old process of each node has synced. The node is damaged until it has that too.
+    owed: BTreeMap<NodeId, Rank>,
     /// The keepers of the last ledger that ended its wait.
     sets: Vec<Vec<NodeId>>,
 }
 
 impl World {
     pub(super) fn start_keeper(&mut self, node: NodeId) {
-        if !self.keepers.running.values().any(|it| it.node == node) {
-            let keeper = Keeper::start(self.disk(node).kept.as_ref().map(|it| it.0.clone()), false);
+        if !self.keepers.running.values().any(|it| it.node == node && it.old.is_none()) {
             self.keepers.started += 1;
-            self.keepers.running.insert(self.keepers.started, KeeperProcess { node, keeper });
-            self.show_keeper(self.keepers.started);
+            let (record, kid) =
+                (self.disk(node).kept.as_ref().map(|it| it.0.clone()), self.keepers.started);
+            let keeper = Keeper::start(record, false, kid);
+            self.keepers.running.insert(kid, KeeperProcess { node, keeper, old: None });
+            self.show_keeper(kid);
         }
     }
 
     pub(super) fn end_keeper(&mut self, node: NodeId) {
-        self.keepers.running.retain(|_, it| it.node != node);
+        self.keepers.running.retain(|_, it| it.node != node || it.old.is_some());
+    }
+
+    /// Its node is cloned, and it runs on.
+    pub(super) fn leave_keeper_behind(&mut self, node: NodeId) {
+        let kept = self.disk(node).kept.clone();
+        let mut running = self.keepers.running.values_mut();
+        if let Some(process) = running.find(|it| it.node == node && it.old.is_none()) {
+            process.old = Some(OldProcess { kept, cut_until: 0 });
+        }
+    }
+
+    fn is_keeper_cut(&self, process: &KeeperProcess) -> bool {
+        let until = process.old.as_ref().map(|it| &it.cut_until);
+        until.or(self.keepers.cuts.get(&process.node)).is_some_and(|until| *until > self.now)
     }
 
     fn show_keeper(&mut self, kid: Kid) {
         let (life, process) = (self.ledger().life, &self.keepers.running[&kid]);
-        let is_cut = self.keepers.cuts.get(&process.node).is_some_and(|until| *until > self.now);
-        if !is_cut {
+        if !self.is_keeper_cut(process) {
             self.send_about(kid, &KeeperEvent::Show(life, process.keeper.clone().into()));
         }
     }
@@ -90,9 +114,17 @@ impl World {
                 self.hear_keeper(kid, node, *keeper)
             }
             KeeperEvent::Sync(shown, kept) if *shown == self.keepers.running[&kid].keeper => {
-                self.keepers.running.get_mut(&kid)?.keeper.synced(kept.0.clone());
-                self.disk(node).kept = Some(kept);
-                self.keepers.sound.insert(node);
+                let (Keepers { running, owed, sound, .. }, rank) =
+                    (&mut self.keepers, kept.0.rank());
+                let runs_twice = running.values().any(|it| it.node == node && it.old.is_some());
+                let (process, owed) = (running.get_mut(&kid)?, owed.entry(node).or_default());
+                process.keeper.synced(kept.0.clone());
+                if let Some(old) = &mut process.old {
+                    (old.kept, *owed) = (Some(kept), rank.max(*owed));
+                } else {
+                    sound.extend((!runs_twice && rank >= *owed).then_some(node));
+                    self.disk(node).kept = Some(kept);
+                }
                 self.show_keeper(kid);
             }
             _ => {}
@@ -109,10 +141,16 @@ impl World {
                 lost.expect("memory does not fail").or(is_given_up.then_some("a restore")),
             );
         }
+        let old = self.keepers.running[&kid].old.as_ref().map(|it| it.kept.clone());
+        // A keeper always shows its node's views. Only a loss needs that, and forks are rarer with it.
+        if self.ledger().books.may_have_lost_lists && old.is_none() {
+            let shown = noted_milestone(self.disk(node));
+            self.checks_descent(shown.as_deref());
+        }
         if !self.ledger_is_up() {
             return;
         }
-        let held = self.disk(node).kept.clone();
+        let held = old.unwrap_or_else(|| self.disk(node).kept.clone());
         let hearing = &mut self.ledger().hearing;
         hearing.hear(&name, keeper.clone(), &disk.state);
         if hearing.is_waiting()
@@ -181,10 +219,17 @@ impl World {
         for node in self.nodes() {
             self.keepers.cuts.extend(self.dice.percent(chance).then_some((node, until)));
         }
+        for old in self.keepers.running.values_mut().filter_map(|it| it.old.as_mut()) {
+            old.cut_until = if self.dice.percent(chance) { until } else { old.cut_until };
+        }
     }
 
     pub(super) fn hide_keepers_beyond(&mut self, snapshot: &LedgerDisk, until: Tick) {
         let own = (snapshot.state.added.keeping.began, snapshot.facts());
+        for old in self.keepers.running.values_mut().filter_map(|it| it.old.as_mut()) {
+            old.cut_until =
+                if old.kept.as_ref().is_some_and(|it| it.0.rank() > own) { until } else { 0 };
+        }
         for node in self.nodes() {
             if self.disk(node).kept.as_ref().is_some_and(|it| it.0.rank() > own) {
                 self.keepers.cuts.insert(node, until);
@@ -208,6 +253,7 @@ impl World {
 
     /// Beyond the budget: every keeper loses its record and list, and nothing else.
     pub(super) fn lose_lists(&mut self) {
+        self.keepers.running.clear();
         for node in self.nodes() {
             self.kill_store(node, 10);
             self.disk(node).kept = None;
@@ -251,6 +297,9 @@ impl World {
 
     /// The keepers' polls, and the operator.
     pub(super) fn attend_ledger(&mut self) {
+        let Self { keepers, dice, healing, .. } = self;
+        keepers.running.retain(|_, it| it.old.is_none() || !*healing && dice.percent(95));
+        self.tend_roll();
         Vec::from_iter(self.keepers.running.keys().copied())
             .into_iter()
             .for_each(|kid| self.show_keeper(kid));
@@ -261,8 +310,14 @@ impl World {
         let (version, waits) = (self.map.version(), self.healing && self.map.awaits_nodes());
         let is_outdated =
             waits && self.pids().into_iter().any(|it| self.process(it).map.version() > version);
-        if acts && (is_halted || is_refused || is_outdated) {
+        let Ledger { hearing, disk, was_put_back, .. } = self.ledger();
+        let is_outdone = hearing.is_waiting()
+            && hearing.ruling(&disk.state) == Ruling::Waits(Wait::for_another_restore());
+        let is_given_up = is_outdone && *was_put_back;
+        if acts && (is_halted || is_refused || is_outdated || is_given_up) {
             self.restore_now();
+        } else if acts && is_outdone {
+            self.vouch_for_keepers(Vouch::Loss);
         } else if acts
             && self.keepers.sets.iter().flatten().all(|it| self.keepers.sound.contains(it))
         {
@@ -270,10 +325,22 @@ impl World {
         }
     }
 
+    fn tend_roll(&mut self) {
+        let running = self.keepers.running.values().filter(|it| !self.is_keeper_cut(it));
+        let in_touch = BTreeSet::from_iter(running.map(|it| self.name_of(it.node)));
+        let (is_up, Ledger { hearing, disk, .. }) = (self.ledger_is_up(), self.ledger());
+        let entry = hearing.next_roll(&disk.state, |name| in_touch.contains(name));
+        if let Some(entry) = entry.filter(|_| is_up && !hearing.is_waiting()) {
+            self.commit(&Change::Keeping(entry));
+        }
+    }
+
     fn vouch_for_keepers(&mut self, word: Vouch) {
         let is_allowed = word == Vouch::Loss || !self.healing && self.profile.vouches_for_keepers();
+        let listed = self.served_map().nodes().map(|(_, node)| node.spec.name.clone());
+        let vouching = Vouching { listed: listed.collect(), ..word.into() };
         let Ledger { hearing, disk, .. } = self.ledger();
-        if is_allowed && hearing.is_waiting() && hearing.vouch(word, &disk.state).is_ok() {
+        if is_allowed && hearing.is_waiting() && hearing.vouch(vouching, &disk.state).is_ok() {
             self.note(format_args!("the operator vouches for the keepers: {word:?}"));
             self.counts.vouchings += 1;
             self.run_ledger();

@@ -1,5 +1,5 @@
 //! The whole ledger on its production rules, for the runs in which it restarts, goes back and is restored
-//! (D1 to D7, M1 to M5).
+//! (D1 to D8, M1 to M5).
 //!
 //! It is one process on one disk. Raft, signatures and the wire are left to the ledger's own tests. No
 //! process bears witness but by its map or as a keeper, so less halts this ledger than a real one.
@@ -45,6 +45,8 @@ pub(super) struct Ledger {
     pub is_halted: bool,
     /// A store node has told the operator that it takes no map from this ledger.
     pub is_refused: bool,
+    /// Since it was last restored, as the operator knows.
+    pub was_put_back: bool,
     /// The last map that it gave out.
     pub served: Arc<ShardMap>,
     /// The states of which callers wait to be told, and whether each is for a backup.
@@ -89,6 +91,7 @@ impl Ledger {
             gate: MapGate::default(),
             is_halted: false,
             is_refused: false,
+            was_put_back: false,
             served: disk.attested_map(),
             unanswered: Vec::new(),
             recent: [disk.clone()].into(),
@@ -207,6 +210,7 @@ impl World {
     }
 
     pub(super) fn end_wait(&mut self, entry: Option<Entry>) {
+        self.counts.waits_ended_by_roll += u64::from(self.is_ended_by_roll(entry.as_ref()));
         let Ledger { disk, highest, .. } = self.ledger();
         let resumption =
             disk.state.resumption(entry.as_ref(), Duration::from_micros(*highest + LEAP));
@@ -216,6 +220,11 @@ impl World {
         let Ledger { hearing, disk, books, .. } = self.ledger();
         hearing.end();
         books.go_on_from(disk);
+    }
+
+    fn is_ended_by_roll(&mut self, entry: Option<&Entry>) -> bool {
+        let Ledger { hearing, disk, .. } = self.ledger();
+        entry.is_none() && disk.state.seats().iter().any(|(name, _)| !hearing.has_heard(name))
     }
 
     /// A map that is not served says nothing of where the records are.
@@ -298,6 +307,7 @@ impl World {
             self.restores.first_since = self.processes.len();
         }
         self.restart_ledger(snapshot);
+        self.ledger().was_put_back = true;
     }
 
     /// As `restore` does, with the deposits and heads that billing and the gateways have been told of.
@@ -318,6 +328,7 @@ impl World {
         disk.state = restored.expect("the topology is valid");
         (*is_refused, *highest) = (false, restoration.version);
         self.restart_ledger(disk.into());
+        self.ledger().was_put_back = false;
         self.run_ledger();
     }
 }

@@ -1,4 +1,4 @@
-//! D3 to D6 and M1 on the production rules, without the store. A whole cluster seldom has a keeper that lags, one
+//! D3 to D8 and M1 on the production rules, without the store. A whole cluster seldom has a keeper that lags, one
 //! that has lost its disk and a rollback at once. Here every rollback is tried after every step.
 
 use std::time::Duration;
@@ -18,6 +18,8 @@ struct Walk {
     hearing: Hearing,
     /// Each node's process, and every record that it has ever synced.
     nodes: Vec<(Keeper, Vec<Record>)>,
+    /// Processes that run on beside their nodes' clones.
+    twins: Vec<(usize, Keeper)>,
     /// How many facts have been revealed.
     revealed: u64,
     dice: Dice,
@@ -38,6 +40,7 @@ impl Walk {
             log: vec![State::found(&deployment(), map.unwrap(), 0)],
             hearing: Hearing::new(true),
             nodes: vec![Default::default(); usize::from(seats) + 1],
+            twins: Vec::new(),
             revealed: 0,
             dice: Dice::new(seed),
         };
@@ -79,17 +82,38 @@ impl Walk {
         }
     }
 
-    /// A keeper that has more would halt the ledger, so only the others are heard.
+    fn move_seat(&mut self, seat: usize, to: usize) {
+        let from = self.state().map.shard(KEEPERS).unwrap().seats[seat].member.node;
+        self.commit(Change::Map(Command::Replace { shard: KEEPERS, from, to: NodeId(to as u32) }));
+    }
+
+    /// Any set of keepers may seem to be in touch.
+    fn tend_roll(&mut self) {
+        let in_touch = self.dice.below(64) | self.dice.below(64);
+        let is_in_touch = |name: &str| in_touch >> name.parse::<usize>().unwrap() & 1 == 1;
+        if let Some(entry) = self.hearing.next_roll(self.state(), is_in_touch) {
+            self.commit(Change::Keeping(entry));
+        }
+    }
+
+    /// A keeper that has more would halt the ledger, so only the others are heard. Of a node that runs
+    /// twice, either process may be.
     fn can_forget(&self) -> bool {
-        self.log.iter().filter(|old| old.added.keeping.facts < self.revealed).any(|old| {
-            let mut hearing = Hearing::new(false);
-            for (node, (keeper, _)) in self.nodes.iter().enumerate() {
-                if keeper.record.as_ref().is_none_or(|it| old.lacks(&it.milestone).is_none()) {
-                    hearing.hear(&node.to_string(), keeper.clone(), old);
+        let mut olds = self.log.iter().filter(|old| old.added.keeping.facts < self.revealed);
+        olds.any(|old| {
+            (0..1 << self.twins.len()).any(|twins_heard: usize| {
+                let mut hearing = Hearing::new(false);
+                let twins =
+                    self.twins.iter().enumerate().filter(|(at, _)| twins_heard >> at & 1 == 1);
+                let twins = twins.map(|(_, (node, keeper))| (*node, keeper));
+                for (node, keeper) in self.nodes.iter().map(|it| &it.0).enumerate().chain(twins) {
+                    if keeper.record.as_ref().is_none_or(|it| old.lacks(&it.milestone).is_none()) {
+                        hearing.hear(&node.to_string(), keeper.clone(), old);
+                    }
                 }
-            }
-            // Until something is kept, a ledger takes empty disks for new ones.
-            old.added.keeping.kept > 0 && !matches!(hearing.ruling(old), Ruling::Waits(_))
+                // Until something is kept, a ledger takes empty disks for new ones.
+                old.added.keeping.kept > 0 && !matches!(hearing.ruling(old), Ruling::Waits(_))
+            })
         })
     }
 }
@@ -100,25 +124,18 @@ fn no_rollback_forgets_a_fact_while_keepers_move_and_any_are_wiped_or_a_minority
     for seed in 0..2_000 {
         let (seats, wipes) = ([3, 5][seed as usize % 2], seed % 4 < 2);
         let (mut walk, mut old_copies) = (Walk::new(seats, seed), 0..seats / 2);
-        for _ in 0..40 {
+        for process in 1..=40 {
             let (node, seat) = (walk.dice.below(walk.nodes.len()), walk.dice.below(seats.into()));
             let (keeper, synced) = &mut walk.nodes[node];
             match walk.dice.below(14) {
                 0 => walk.make_a_fact(),
                 1 | 2 => walk.record_kept(),
-                3 => {
-                    let from = walk.state().map.shard(KEEPERS).unwrap().seats[seat].member.node;
-                    walk.commit(Change::Map(Command::Replace {
-                        shard: KEEPERS,
-                        from,
-                        to: NodeId(node as u32),
-                    }));
-                }
-                4 => *keeper = Keeper::start(keeper.record.clone(), false),
-                5 if wipes => *keeper = Keeper::start(None, false),
+                3 => walk.move_seat(seat, node),
+                4 => *keeper = Keeper::start(keeper.record.clone(), false, process),
+                5 if wipes => *keeper = Keeper::start(None, false, process),
                 5 if synced.len() > 1 && old_copies.next().is_some() => {
-                    *keeper =
-                        Keeper::start(Some(synced[walk.dice.below(synced.len())].clone()), false)
+                    let copy = synced[walk.dice.below(synced.len())].clone();
+                    *keeper = Keeper::start(Some(copy), false, process)
                 }
                 _ => walk.sync(node),
             }
@@ -130,6 +147,40 @@ fn no_rollback_forgets_a_fact_while_keepers_move_and_any_are_wiped_or_a_minority
     assert!(moves > 200, "{moves}");
 }
 
+#[test]
+fn no_rollback_forgets_a_fact_while_rolls_come_and_go_and_a_minority_runs_twice() {
+    let mut rolls = 0;
+    for seed in 0..2_000 {
+        let seats = [3, 3, 3, 5][seed as usize % 4];
+        let mut walk = Walk::new(seats, seed);
+        for process in 1..=60 {
+            let (node, seat) = (walk.dice.below(walk.nodes.len()), walk.dice.below(seats.into()));
+            let (keeper, has_room) =
+                (&mut walk.nodes[node].0, walk.twins.len() < usize::from(seats / 2));
+            match walk.dice.below(20) {
+                0 | 1 => walk.make_a_fact(),
+                2 | 3 => walk.record_kept(),
+                4 | 5 => walk.tend_roll(),
+                6 if seed % 3 == 0 => walk.move_seat(seat, node),
+                6 => *keeper = Keeper::start(keeper.record.clone(), false, process),
+                7 | 8 if has_room => {
+                    let clone = Keeper::start(keeper.record.clone(), false, process);
+                    walk.twins.push((node, std::mem::replace(keeper, clone)));
+                }
+                7 | 8 => {
+                    let (node, twin) = &mut walk.twins[seat % usize::from(seats / 2)];
+                    std::mem::swap(&mut walk.nodes[*node].0, twin);
+                }
+                _ => walk.sync(node),
+            }
+            walk.revealed = walk.revealed.max(walk.hearing.kept(walk.state()));
+            assert!(!walk.can_forget(), "seed {seed}");
+        }
+        rolls += usize::from(walk.log.iter().any(|state| state.added.keeping.has_roll()));
+    }
+    assert!(rolls > 1_000, "{rolls}");
+}
+
 /// Keeper 0 is cloned, and one of its processes makes a majority with keeper 1. Then the ledger goes back,
 /// and hears keeper 2 and the other process.
 fn forgets_beside_a_clone(clone_acknowledges: bool) -> bool {
@@ -137,7 +188,7 @@ fn forgets_beside_a_clone(clone_acknowledges: bool) -> bool {
     let keepers =
         Vec::from_iter(walk.state().seats().iter().map(|it| it.0.parse::<usize>().unwrap()));
     let mut other = walk.nodes[keepers[0]].0.clone();
-    walk.nodes[keepers[0]].0 = Keeper::start(other.record.clone(), false);
+    walk.nodes[keepers[0]].0 = Keeper::start(other.record.clone(), false, 1);
     walk.sync(keepers[0]);
     if !clone_acknowledges {
         std::mem::swap(&mut walk.nodes[keepers[0]].0, &mut other);
@@ -151,16 +202,14 @@ fn forgets_beside_a_clone(clone_acknowledges: bool) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn no_rollback_forgets_what_a_keepers_old_process_acknowledged() {
-    assert!(!forgets_beside_a_clone(false), "known issue");
+    assert!(!forgets_beside_a_clone(false));
 }
 
 /// Counting only the latest start would not mend this, since the ledger has lost the clone's start too.
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_keepers_old_process_does_not_end_the_wait_of_a_ledger_that_has_gone_back() {
-    assert!(!forgets_beside_a_clone(true), "known issue");
+    assert!(!forgets_beside_a_clone(true));
 }
 
 /// The two go on from one state: `lost` by facts that are never kept, and `fork` after a rollback.
