@@ -253,7 +253,10 @@ impl World {
 
     pub(super) fn mark_damaged(&mut self, node: NodeId) {
         self.machine(node).damaged = self.restores.shards_of(node).into_iter().collect();
-        self.machine(node).damaged_at = self.served_map().version();
+        // A restore that is put back serves lower versions than those in which the node last caught up.
+        let shards = self.restores.shards_of(node).into_iter();
+        let views = shards.map(|shard| self.restores.seating(shard).view_number);
+        self.machine(node).damaged_at = views.fold(self.served_map().version(), u64::max);
         self.damage_keeper(node);
     }
 
