@@ -24,6 +24,7 @@ Each was written at the time, so its figures are of that day's build. The [manua
 - [Sealing calls: the cipher, the padding and the keys](sealing.md). Chunked Oblivious HTTP, with keys that last hours.
 - [The relay](relay.md). Our own relay, with a cache that shows every wallet the same.
 - [The wallet's way to its relays](wallet-relays.md). A random relay for each request, so the choice shows nothing.
+- [Handing an answer over before its ticket](answer-first.md). One far round trip less for every call.
 - [What a sealed call costs a gateway](multiplexing.md). Many calls share one HTTP/2 connection and one write.
 - [An independent check of sealed calls](review-sealed-calls.md). The faults that a second reader found.
 - [An independent check of generations, payouts and units](review-money-and-leaks.md). Four faults, what held, and what remains.

@@ -121,6 +121,8 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [Ordinary requests were refused for their characters](ordinary-characters-refused.md)
 - [Another API's request was taken for a model's](other-api-taken-for-model.md)
 - [In an outage, calls took minutes to fail](outage-queues-calls.md)
+- [The last offer in an outage had no wait of its own](last-offer-in-an-outage.md)
+- [A proxy that was stopped forgot a reply that had not left](drain-forgets-unsent-reply.md)
 - [New changes hid the ones that a ledger had lost](outnumbered-change-goes-unnoticed.md)
 - [Lost packets, a dead relay or a long pause cost a paid answer](packet-loss-loses-paid-answers.md)
 - [The fixes for slow readers and cut replies lost paused answers, and held streams back](paused-app-loses-answer.md)

@@ -116,6 +116,13 @@ pub const WHOLE: &str = "whole";
 pub const OPEN: &str = "open";
 /// How the line that gives them in an event stream begins, just before the refund ticket's.
 pub const TOKENS_COMMENT: &str = ": quietmeter-tokens ";
+/// The request header that, with the value [`LAST`], asks for a stream's last event before its ticket.
+pub const TICKET_HEADER: &str = "quietmeter-ticket";
+pub const LAST: &str = "last";
+/// How the line begins that says how many more bytes such a stream has, before its ticket's line.
+pub const REST_COMMENT: &str = ": quietmeter-rest ";
+/// The reply header with the length of a body that a ticket follows, which rules out `Content-Length`.
+pub const LENGTH_HEADER: &str = "quietmeter-length";
 /// Tells a balancer the sector of a request that shows no spend, as a number.
 pub const SECTOR_HEADER: &str = "quietmeter-sector";
 /// The request header that holds a [`Resume`](crate::Resume).

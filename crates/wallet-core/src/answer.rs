@@ -4,11 +4,14 @@ use bytes::Bytes;
 use http::HeaderMap;
 use quietmeter_meter::Tokens;
 use quietmeter_protocol::RefundTicket;
-use quietmeter_protocol::api::{CAP_HEADER, ESTIMATE_COMMENT, REFUND_COMMENT, TOKENS_COMMENT};
+use quietmeter_protocol::api::{
+    CAP_HEADER, ESTIMATE_COMMENT, REFUND_COMMENT, REST_COMMENT, TOKENS_COMMENT,
+};
 
 const COMMENT: &[u8] = REFUND_COMMENT.as_bytes();
 const ESTIMATE: &[u8] = ESTIMATE_COMMENT.as_bytes();
 const TOKENS: &[u8] = TOKENS_COMMENT.as_bytes();
+const REST: &[u8] = REST_COMMENT.as_bytes();
 /// A line longer than this is not a ticket's.
 const LINE_BYTES: usize = COMMENT.len() + 2 * RefundTicket::MAX_PLAIN_BYTES;
 
@@ -23,19 +26,31 @@ pub struct TicketFilter {
     pub is_estimate: bool,
     /// What a line has said that the backend counted.
     pub tokens: Option<Tokens>,
+    /// The bytes that are still to come for the app, once a line has said so.
+    rest: Option<usize>,
 }
 
 impl TicketFilter {
+    /// Whether all that is for the app has been passed on, so that only the ticket can follow.
+    pub fn has_ended(&self) -> bool {
+        self.rest == Some(0)
+    }
+
     /// Returns what to pass on, and the ticket if its line ended in these bytes.
     pub fn feed(&mut self, bytes: &[u8]) -> (Bytes, Option<RefundTicket>) {
         let (mut passed, mut found) = (Vec::with_capacity(bytes.len()), None);
-        for piece in bytes.split_inclusive(|byte| matches!(byte, b'\n' | b'\r')) {
+        for mut piece in bytes.split_inclusive(|byte| matches!(byte, b'\n' | b'\r')) {
+            if let Some(rest) = &mut self.rest {
+                let own = piece.split_off(..piece.len().min(*rest)).expect("it is in range");
+                passed.extend_from_slice(own);
+                *rest -= own.len();
+            }
             let ends_line = matches!(piece.last(), Some(b'\n' | b'\r'));
             self.held.extend_from_slice(piece);
             let line = &self.held[..];
             let candidate = !self.passing
                 && line.len() <= LINE_BYTES
-                && [COMMENT, ESTIMATE, TOKENS]
+                && [COMMENT, ESTIMATE, TOKENS, REST]
                     .iter()
                     .any(|it| line.starts_with(it) || it.starts_with(line));
             if candidate && !ends_line {
@@ -43,10 +58,11 @@ impl TicketFilter {
             }
             // The gateway ends its own line with LF alone.
             let after = |start| line.strip_suffix(b"\n")?.strip_prefix(start).filter(|_| candidate);
-            if let Some(ticket) =
-                after(COMMENT).and_then(|it| str::from_utf8(it).ok()?.parse().ok())
-            {
+            let text = |start| str::from_utf8(after(start)?).ok();
+            if let Some(ticket) = text(COMMENT).and_then(|it| it.parse().ok()) {
                 found = Some(ticket);
+            } else if let Some(rest) = text(REST).and_then(|it| it.parse().ok()) {
+                self.rest = Some(rest);
             } else if let Some(tokens) = after(TOKENS).and_then(Tokens::parse) {
                 self.tokens = Some(tokens);
             } else if after(ESTIMATE).is_some_and(<[u8]>::is_empty) {
@@ -140,6 +156,25 @@ mod tests {
             passed.extend(filter.finish());
             prop_assert_eq!(String::from_utf8(passed).unwrap(), before + &after);
             prop_assert_eq!(found, [ticket()]);
+        }
+    }
+
+    #[test]
+    fn a_stream_whose_ticket_is_last_ends_with_its_own_last_byte() {
+        for last in ["data: [DONE]\n\n", "data: unended", ": quiet", ""] {
+            let start = format!("data: a\n\n{REST_COMMENT}{}\n{last}", last.len());
+            let stream = format!("{start}{REFUND_COMMENT}{}\n", ticket());
+            for size in [1, 7, stream.len()] {
+                let (mut filter, mut passed, mut fed) = (TicketFilter::default(), Vec::new(), 0);
+                for chunk in stream.as_bytes().chunks(size) {
+                    let (bytes, found) = filter.feed(chunk);
+                    passed.extend(bytes);
+                    fed += chunk.len();
+                    assert_eq!(filter.has_ended(), fed >= start.len(), "{last:?} {fed}");
+                    assert_eq!(found, (fed == stream.len()).then(ticket));
+                }
+                assert_eq!(passed, format!("data: a\n\n{last}").as_bytes());
+            }
         }
     }
 

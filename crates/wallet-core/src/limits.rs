@@ -144,3 +144,5 @@ pub const TURN_MEMORY: Duration = Duration::from_secs(3600);
 /// The newest turns that are remembered for that, and the choices of each.
 pub const TURNS: usize = CONNECTIONS;
 pub const TURN_CHOICES: u64 = 4;
+/// For how long a spend is offered again while no gateway is heard.
+pub const BLIND_OFFER_TIME: Duration = Duration::from_secs(4);

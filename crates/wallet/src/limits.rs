@@ -112,13 +112,14 @@ pub const DOCUMENT_BYTES: usize = 16 << 20;
 pub const REFUSAL_BYTES: usize = 64 << 10;
 /// Receipts that the proxy keeps for apps to fetch.
 pub const RECEIPTS: usize = 1024;
-/// How long it holds back the end of a reply that came without a refund ticket, to fetch that.
+/// How long the history and the balance wait for the refund tickets of answers that apps have had.
 pub const RECEIPT_TIME: Duration = Duration::from_secs(2);
-/// How long it reads on after its last reply on a connection.
+pub const TICKET_POLL: Duration = Duration::from_millis(5);
+/// How long the proxy reads on after its last reply on a connection.
 pub const LINGER_TIME: Duration = Duration::from_secs(10);
 /// How long it holds one that is still arriving. Some apps give up after 5 s of silence.
 pub const HELD_REPLY_TIME: Duration = Duration::from_secs(3);
-/// A whole reply of less than this is held until its refund ticket has come, however late that is.
+/// A whole reply of less than this is held until it has all come, however late that is.
 pub const SHORT_REPLY_BYTES: usize = 64 << 10;
 /// Credit is low below this fraction of what the wallet held after its last deposit,
 pub const LOW_SHARE: u64 = 10;

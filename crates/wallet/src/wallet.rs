@@ -29,6 +29,7 @@ use tokio_util::task::TaskTracker;
 use crate::clock::{now, wall};
 use crate::disk::history;
 use crate::disk::identity::Identity;
+use crate::disk::tickets_due::TicketsDue;
 use crate::generations::crossing::Crossing;
 use crate::home::{Home, blocking};
 use crate::ledger::Ledger;
@@ -129,6 +130,7 @@ pub struct Inner {
     pub(crate) warnings: Warnings,
     /// Counts the calls that are open, or are being stopped.
     pub(crate) pursuits: TaskTracker,
+    pub(crate) tickets_due: TicketsDue,
     rpc_calls: rpc::Recent,
     conversations: Conversations,
     /// See [`Options::share_cache`].
@@ -198,6 +200,7 @@ impl Wallet {
             crossing: Crossing::default(),
             warnings: Warnings::default(),
             pursuits: TaskTracker::new(),
+            tickets_due: TicketsDue::new(files),
             rpc_calls: rpc::Recent::default(),
             conversations: Conversations::default(),
             shared_salt: rand::random(),
@@ -397,6 +400,7 @@ impl Wallet {
     /// It shows a gateway one unspent ticket, or after an interrupted call each, and catches up if
     /// another copy has spent any.
     pub async fn balance(&self) -> Result<Balance> {
+        self.tickets_due.none_left().await;
         let since = now();
         let collected = self.collect().await;
         let state = self.home.state.snapshot().await?;
@@ -575,6 +579,7 @@ impl Wallet {
 
     /// Every deposit, charge and fee, oldest first.
     pub async fn history(&self) -> Result<Vec<Entry>> {
+        self.tickets_due.none_left().await;
         let files = self.home.files.clone();
         self.home.state.look(move |state| history::entries(&state.history, &files)).await
     }

@@ -10,7 +10,7 @@ use futures_util::future::OptionFuture;
 use quietmeter_meter::{Calls, Charge, HangUp, Kind, StreamMeter, UnlistedCalls};
 use quietmeter_protocol::RefundTicket;
 use quietmeter_protocol::api::{
-    ANSWER_HEADER, CAP_HEADER, CHARGE_HEADER, Code, ESTIMATED, OPEN, TOKENS_HEADER,
+    ANSWER_HEADER, CAP_HEADER, CHARGE_HEADER, Code, ESTIMATED, LENGTH_HEADER, OPEN, TOKENS_HEADER,
 };
 use tokio::time::{sleep_until, timeout_at};
 
@@ -57,6 +57,11 @@ pub fn counted(bytes: usize, answer: &BackendReply) -> usize {
     bytes.saturating_sub(limits::UNCOUNTED_BYTES) + answer.decoder_bytes()
 }
 
+/// Lets a caller see that it has all of a body, while the store has yet to settle the call.
+pub fn length_header(bytes: u64) -> Header {
+    (LENGTH_HEADER.into(), bytes.to_string().into_bytes().into())
+}
+
 impl<C: Caller> Forward<'_, C> {
     pub async fn run(
         mut self,
@@ -65,6 +70,7 @@ impl<C: Caller> Forward<'_, C> {
         expected: Expected,
         payment: Payment<'_>,
     ) {
+        let is_ticket_last = request.head.wants_its_ticket_last;
         // Boxed, so that an open stream does not carry the state of this phase.
         let Some((mut answer, payment)) = Box::pin(self.ask(pool, request, payment)).await else {
             return;
@@ -88,7 +94,7 @@ impl<C: Caller> Forward<'_, C> {
             && tariff.is_stream(head.header("content-type").unwrap_or_default());
         match StreamMeter::new(tariff) {
             Some(meter) if is_stream => {
-                self.metered_stream(Metered { answer, meter }.into(), payment).await
+                self.metered_stream(Metered { answer, meter }.into(), payment, is_ticket_last).await
             }
             _ => Box::pin(self.plain(answer, is_stream, expected, payment)).await,
         }
@@ -222,8 +228,9 @@ impl<C: Caller> Forward<'_, C> {
         let tokens = charge.tokens.counted().map(|it| it.to_string().into_bytes());
         headers.extend(tokens.map(|tokens| (TOKENS_HEADER.into(), tokens.into())));
         headers.push(WHOLE_ANSWER);
-        let headers = &headers;
         let trails = self.caller.takes_trailers() && !payment.is_free() && !body.is_empty();
+        headers.extend(trails.then(|| length_header(body.len() as u64)));
+        let headers = &headers;
         if !trails {
             let ticket = payment.settle_now(charge).await;
             return self.caller.reply(ReplyHead { status, headers, ticket }, body).await;

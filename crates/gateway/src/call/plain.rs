@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use quietmeter_meter::{Api, Charge, HangUp, Head, Kind, Label, ReplyMeter};
 use quietmeter_protocol::api::{CHARGE_HEADER, Code, ESTIMATE_COMMENT, ESTIMATED, UNITS_HEADER};
 
-use super::forward::{Expected, Forward, Stop, counted};
+use super::forward::{Expected, Forward, Stop, counted, length_header};
 use super::settle::Payment;
 use crate::exchange::{Caller, Ending, Refusal, Trailers};
 use crate::http::header;
@@ -21,6 +21,7 @@ const HELD_BYTES: usize = 16 << 20;
 /// What the head of a successful reply says about passing it on.
 #[derive(Clone, Copy)]
 struct Shape {
+    length: Option<u64>,
     /// Its length is given, and is at most [`limits::SHORT_REPLY_BYTES`].
     is_short: bool,
     /// It is one JSON document, of which a part is of no use.
@@ -65,6 +66,7 @@ impl<C: Caller> Forward<'_, C> {
             (self.caller.takes_trailers(), kind == Kind::Paid(Api::JsonRpc));
         let is_short = length.is_some_and(|it| it <= limits::SHORT_REPLY_BYTES as u64);
         let shape = (answer.head.is_success() && !tariff.counts_tokens()).then(|| Shape {
+            length,
             is_short,
             is_json: label == Label::Json || (is_rpc && label != Label::Stream),
             is_events: is_stream,
@@ -168,6 +170,9 @@ impl<C: Caller> Forward<'_, C> {
         mut meter: ReplyMeter,
         payment: Payment<'_>,
     ) {
+        // Lines may be added to events.
+        let length = shape.length.filter(|_| !shape.is_events && !payment.is_free());
+        answer.head.headers.extend(length.map(length_header));
         self.begin_open(&mut answer, None, Ending::Ticket);
         let awaits_report = shape.known.is_none() && payment.tariff.counts_units();
         let on_hang_up = if awaits_report { HangUp::ReadOn } else { HangUp::Cancel };

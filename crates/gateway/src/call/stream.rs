@@ -1,11 +1,15 @@
 //! A model's event stream, metered as it passes, and read on if its caller leaves too early to tell.
 
 use std::io::Write;
+use std::pin::pin;
 use std::time::Duration;
 
 use futures_util::FutureExt;
+use futures_util::future::maybe_done;
 use quietmeter_meter::{Flow, HangUp, StreamMeter};
-use quietmeter_protocol::api::{Code, ESTIMATE_COMMENT, REFUND_COMMENT, TOKENS_COMMENT};
+use quietmeter_protocol::api::{
+    Code, ESTIMATE_COMMENT, REFUND_COMMENT, REST_COMMENT, TOKENS_COMMENT,
+};
 use tokio::task::unconstrained;
 use tokio::time::{Instant, timeout};
 
@@ -25,7 +29,7 @@ const LATE_COUNTS_BYTES: usize = 4 * limits::READ_BYTES;
 
 /// How a stream came to its end.
 enum End {
-    /// With the backend's own last event, which the refund ticket goes before.
+    /// With the backend's own last event.
     Last(Vec<u8>),
     Broken(String),
     /// The caller has left, and there is no more to learn.
@@ -83,7 +87,12 @@ impl Backlog {
 }
 
 impl<C: Caller> Forward<'_, C> {
-    pub(super) async fn metered_stream(&mut self, mut stream: Box<Metered>, payment: Payment<'_>) {
+    pub(super) async fn metered_stream(
+        &mut self,
+        mut stream: Box<Metered>,
+        payment: Payment<'_>,
+        is_ticket_last: bool,
+    ) {
         let answer = &mut stream.answer;
         // Under any other label, a wallet would not look for the ticket and the app would get it.
         if !answer
@@ -97,11 +106,17 @@ impl<C: Caller> Forward<'_, C> {
         self.begin_open(answer, None, Ending::Plain);
         let (stream, end) = self.pass_events(stream).await;
         // Boxed, so that an open stream does not carry the state of this phase.
-        Box::pin(self.close_stream(stream, end, payment)).await
+        Box::pin(self.close_stream(stream, end, payment, is_ticket_last)).await
     }
 
     /// Settles, and sends the refund ticket and the last event.
-    async fn close_stream(&mut self, stream: Box<Metered>, mut end: End, payment: Payment<'_>) {
+    async fn close_stream(
+        &mut self,
+        stream: Box<Metered>,
+        mut end: End,
+        payment: Payment<'_>,
+        is_ticket_last: bool,
+    ) {
         let Metered { mut answer, mut meter } = *stream;
         if let End::Last(last) = &mut end
             && meter.awaits_counts()
@@ -113,10 +128,10 @@ impl<C: Caller> Forward<'_, C> {
             self.gateway.stats.refused(Code::BackendFailed);
         }
         let (charge, events) = (meter.charge(), meter.all_events());
-        let ticket = payment.settle(charge);
+        let mut ticket = pin!(maybe_done(payment.settle(charge)));
         drop(meter);
         // A backend that was cut off must stop now, and not once the store has answered.
-        let (mut last, answer) = match end {
+        let (mut last, mut answer) = match end {
             End::Last(last) if self.reads_on_until.is_none() => (last, Some(answer)),
             End::Broken(cause) if self.reads_on_until.is_none() => {
                 drop(answer);
@@ -132,11 +147,33 @@ impl<C: Caller> Forward<'_, C> {
         if charge.is_estimate() {
             _ = writeln!(ending, "{ESTIMATE_COMMENT}");
         }
-        if let Some(ticket) = ticket.await {
+        let mut memory = self.holder.memory();
+        memory.set(last.capacity().saturating_sub(limits::UNCOUNTED_BYTES));
+        // The length of the rest is known only once the backend has ended, which one that lingers does
+        // after the store has answered.
+        let is_ticket_last = is_ticket_last
+            && tokio::select! {
+                biased;
+                () = &mut ticket => false,
+                has_ended = read_out(answer.as_mut(), &mut last) => has_ended,
+            };
+        if is_ticket_last {
+            if let Some(answer) = answer.take() {
+                answer.mask().answer(&mut last);
+                self.kept.put(answer);
+            }
+            _ = writeln!(ending, "{REST_COMMENT}{}", last.len());
+            ending.append(&mut last);
+            if Box::pin(self.caller.send(&std::mem::take(&mut ending))).await.is_err() {
+                return;
+            }
+        }
+        ticket.as_mut().await;
+        if let Some(ticket) = ticket.take_output().flatten() {
             _ = writeln!(ending, "{REFUND_COMMENT}{ticket}");
         }
         ending.append(&mut last);
-        let mut memory = self.holder.memory();
+        drop(last);
         memory.set(ending.capacity().saturating_sub(limits::UNCOUNTED_BYTES));
         let Some(mut answer) = answer else {
             return Box::pin(self.caller.end(&ending, Trailers::default())).await;
@@ -228,6 +265,19 @@ impl<C: Caller> Forward<'_, C> {
         self.caller.take_back(outlet);
         (stream, piece)
     }
+}
+
+/// Adds the rest of the body to `last`. False if that fails or is long.
+async fn read_out(answer: Option<&mut BackendReply>, last: &mut Vec<u8>) -> bool {
+    let (Some(answer), most) = (answer, last.len() + LATE_COUNTS_BYTES) else { return true };
+    while !answer.is_done() {
+        let Ok(data) = answer.next().await else { return false };
+        last.extend(data);
+        if last.len() > most {
+            return false;
+        }
+    }
+    true
 }
 
 /// Adds to `last` what the backend sends right after it, where some servers put their counts.

@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use httparse::{EMPTY_HEADER, Status};
 use quietmeter_meter::dialect::headers::joined;
-use quietmeter_protocol::api::{RESUME_HEADER, RETURNED_HEADERS};
+use quietmeter_protocol::api::{LAST, RESUME_HEADER, RETURNED_HEADERS, TICKET_HEADER};
 use quietmeter_protocol::{DecodeError, FORWARDED_HEADERS, Resume, Spend, quoted};
 
 use super::{Body, Fault};
@@ -21,13 +21,14 @@ pub const fn header(name: &'static str, value: &'static str) -> Header {
 }
 
 /// The headers that are read on every route.
-const READ: [&str; 6] = [
+const READ: [&str; 7] = [
     FORWARDED_HEADERS[0],
     FORWARDED_HEADERS[1],
     FORWARDED_HEADERS[2],
     "authorization",
     quoted::HEADER,
     RESUME_HEADER,
+    TICKET_HEADER,
 ];
 /// What else wallets and relays send with every request. No route can list these.
 const NEVER_LISTED: [&str; 5] = ["connection", "content-length", "host", "incremental", "te"];
@@ -49,6 +50,8 @@ pub struct RequestHead {
     pub quoted: Box<[u8]>,
     /// What [`RESUME_HEADER`] says.
     pub resume: Option<Resume>,
+    /// What [`TICKET_HEADER`] says.
+    pub wants_its_ticket_last: bool,
     /// Until the route is known: the other headers, each as `name:value` and a line feed.
     others: Vec<u8>,
     /// From then on: those that the backend gets beside [`Self::forwarded`].
@@ -106,7 +109,7 @@ impl RequestHead {
             }
         }
         others.shrink_to(limits::UNCOUNTED_BYTES);
-        let [forwarded @ .., authorization, quoted, resume] = read;
+        let [forwarded @ .., authorization, quoted, resume, ticket] = read;
         let unreadable =
             Fault::Malformed("Quietmeter-Resume is a token, a turn, an offset and perhaps a name");
         let resume = resume.map(|it| Resume::parse(it).ok_or(unreadable)).transpose()?;
@@ -116,7 +119,17 @@ impl RequestHead {
         let spend = authorization.and_then(Spend::from_authorization);
         let spend = spend.map(|spend| spend.map(Box::new));
         let (method, target) = (method.into(), target.into());
-        Ok(Self { method, target, forwarded, spend, quoted, resume, others, listed: Vec::new() })
+        Ok(Self {
+            method,
+            target,
+            forwarded,
+            spend,
+            quoted,
+            resume,
+            wants_its_ticket_last: ticket == Some(LAST.as_bytes()),
+            others,
+            listed: Vec::new(),
+        })
     }
 
     /// Keeps those of the other headers that `names` gives for this method and target, in its order.

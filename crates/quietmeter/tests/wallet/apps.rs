@@ -196,7 +196,7 @@ async fn an_app_and_the_history_are_told_what_each_call_cost() -> Result<()> {
     for (prompt, output) in [("[sim tokens=7]", Some(7)), ("[sim usage=off]", None)] {
         for stream in [false, true] {
             let body = chat(prompt).replacen('{', &format!(r#"{{"stream":{stream},"#), 1);
-            let reply = post(&url, &body, &[]).await?;
+            let reply = post(&url, &body, &[("quietmeter-wait", "cost")]).await?;
             assert!(!text(reply.body()).contains("quietmeter"), "{}", text(reply.body()));
             let header = |name| reply.headers().get(name).map(|it| text(it.as_bytes()));
             let path = header("quietmeter-receipt").context("no receipt")?;

@@ -271,7 +271,9 @@ async fn a_backends_error_without_a_ticket_reaches_the_app_with_its_receipt() ->
     });
     let reply = as_an_sdk(&url, "/echo", "[sim mark=bare fail=400]", 0).await?;
     assert_eq!((reply.status().as_u16(), testbed.runs("bare").await?), (400, 1));
-    assert_eq!(reply.headers()["quietmeter-cost"], FEE.to_string());
+    let receipt = format!("{url}{}", reply.headers()["quietmeter-receipt"].to_str()?);
+    let receipt: serde_json::Value = serde_json::from_slice(fetch::get(&receipt).await?.body())?;
+    assert_eq!(receipt["cost"], FEE);
     assert_books_balance(&testbed, &wallet).await
 }
 

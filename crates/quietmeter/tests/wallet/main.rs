@@ -2,6 +2,7 @@
 
 mod accidents;
 mod ahead;
+mod answer_first;
 mod apps;
 mod caps;
 mod certificates;

@@ -9,7 +9,7 @@ use super::*;
 
 const JOB: &str = "[sim mark=job delay=30s]";
 
-fn fixed_address(testbed: &Testbed) -> Result<String> {
+pub fn fixed_address(testbed: &Testbed) -> Result<String> {
     Ok(format!("127.0.0.1:{}", quietmeter::local::reserve_ports(testbed.directory(), 1)?[0]))
 }
 

@@ -28,7 +28,8 @@ pub async fn behind_a_line(testbed: &Testbed) -> Result<(Wallet, Line)> {
 
 async fn echo(wallet: &Wallet, body: &str) -> Result<()> {
     let mut answer = wallet.call(&Request::post("/echo", body.to_owned())?).await?;
-    ensure!(answer.bytes().await? == body.as_bytes(), "the answer is not whole");
+    let (status, echo) = (answer.status, answer.bytes().await?);
+    ensure!(echo == body.as_bytes(), "the answer is not whole: {status}, {} bytes", echo.len());
     Ok(())
 }
 

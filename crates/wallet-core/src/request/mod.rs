@@ -22,6 +22,7 @@ use quietmeter_meter::dialect::headers;
 use quietmeter_meter::form::Form;
 use quietmeter_meter::{Api, Kind, Label, PriceTable, Quote, QuoteError};
 use quietmeter_protocol::api::{BRIDGE_PATH, BUILT_IN_PATH};
+use quietmeter_protocol::api::{LAST, TICKET_HEADER};
 use quietmeter_protocol::{
     DeploymentId, Element, FORWARDED_HEADERS, Spend, quoted, request_digest_with,
 };
@@ -160,6 +161,7 @@ impl Request {
         }
         if let Some(spend) = spend {
             request = request.header(AUTHORIZATION, spend.to_authorization());
+            request = request.header(TICKET_HEADER, LAST);
             request = request.header(TE, "trailers").header(CONNECTION, "te");
         }
         request.body(self.body.clone()).expect("its parts were checked when it was made")

@@ -286,7 +286,9 @@ impl Resumption {
     /// An offer has ended without a gateway's word. Returns how long to wait before the next, which takes
     /// the answer too. A search begins only in case that is slow.
     pub fn unanswered(&mut self, now: Millis) -> Duration {
-        self.unanswered_at.get_or_insert(self.clock.read(now));
+        // A gateway may have taken it unheard, and then keeps its answer for the whole time.
+        self.lived_at = self.clock.read(now);
+        self.unanswered_at.get_or_insert(self.lived_at);
         if self.stage == Stage::Wanted && !self.is_gone && !self.is_found() && self.search.is_none()
         {
             self.search_in(self.pace()).next_look_up = None;
@@ -446,6 +448,23 @@ impl Resumption {
         self.search.is_some() || !self.links.is_empty() || self.lacks_a_link()
     }
 
+    /// Whether the next offer should wait until a try has reached a gateway. Each offer that leaves
+    /// in an outage would begin the wait for its answer anew.
+    pub fn awaits_a_word(&self) -> bool {
+        self.is_unheard_for(limits::BLIND_OFFER_TIME)
+            && self.search.is_some_and(|search| !search.is_missed)
+    }
+
+    /// Whether no gateway has been heard for as long as one keeps an answer, so that no offer is left to make.
+    pub fn is_cut_off(&self) -> bool {
+        self.stage == Stage::GivenUp && self.is_unheard_for(RESUME_TIME)
+    }
+
+    fn is_unheard_for(&self, time: Duration) -> bool {
+        (self.kind == Kind::Paid && self.links.is_empty())
+            && self.unanswered_at.is_some_and(|at| elapsed(at, self.clock.own) >= time)
+    }
+
     pub fn is_open(&self, turn: Turn) -> bool {
         self.links.contains_key(&turn)
     }
@@ -546,12 +565,7 @@ impl Resumption {
         {
             self.set_overdue();
         }
-        // Or the last offer in an outage would begin the whole wait again.
-        // Silence may be the wallet's own line, with the answer waiting beyond it.
-        let is_an_outage = (self.links.is_empty() && self.fate == Fate::Unknown)
-            && !(search.met_silence || search.is_missed)
-            && self.unanswered_at.is_some_and(|at| is_unseen && elapsed(at, now) >= RESUME_TIME);
-        if age.min(quiet) < if is_an_outage { limits::SILENCE / 2 } else { RESUME_TIME } {
+        if age.min(quiet) < RESUME_TIME {
             return None;
         }
         let is_held_up = self.is_crowded() || self.read.is_none() && now < self.hidden_until;

@@ -360,22 +360,34 @@ fn a_silent_link_is_given_up_only_on_evidence() {
 }
 
 #[test]
-fn the_last_offer_in_an_outage_begins_the_wait_again_only_on_a_silent_line() {
-    assert!(matches!(end_of_an_outage(Some(Word::Nothing)), Some(35_000..38_000)));
-    assert!(matches!(end_of_an_outage(None), Some(60_000..63_000)));
+fn an_outage_is_reported_soon_and_its_last_offer_gets_the_whole_wait() {
+    for word in [Some(Word::Nothing), None] {
+        let (last_offer, end) = outage(word, Millis::MAX);
+        assert!(end >= last_offer + 30_000 && end < 38_000, "{word:?}: {last_offer}, {end}");
+    }
 }
 
-/// When a call is given up whose offers fail for 31 s, and whose tries get this `word`.
-fn end_of_an_outage(word: Option<Word>) -> Option<Millis> {
-    let (mut machine, mut offer) = machine(Kind::Paid, 1);
-    (0..100_000).step_by(STEP as usize).find(|&now| {
-        if now <= 31_000 && now % 1000 == 0 {
+#[test]
+fn offers_go_on_once_a_try_has_reached_a_gateway() {
+    let (last_offer, _) = outage(Some(Word::Nothing), 20_000);
+    assert!((20_000..23_000).contains(&last_offer), "{last_offer}");
+}
+
+/// When the last offer leaves and when the call is given up, if offers fail and tries get this `word`
+/// until gateways are `back`. Offers are made for 31 s, whenever the machine lets them.
+fn outage(word: Option<Word>, back: Millis) -> (Millis, Millis) {
+    let ((mut machine, offer), mut last_offer) = (machine(Kind::Paid, 1), 0);
+    machine.closed(offer.turn, 0);
+    machine.unanswered(0);
+    let end = (0..100_000).step_by(STEP as usize).find(|&now| {
+        let is_held = machine.awaits_a_word() || machine.is_cut_off();
+        if now <= 31_000 && now % 500 == 0 && last_offer < back && !is_held {
+            let offer = machine.offer(limits::HEDGE, Duration::ZERO, now);
             machine.closed(offer.turn, now);
             machine.unanswered(now);
-            if now < 31_000 {
-                offer = machine.offer(limits::HEDGE, Duration::ZERO, now);
-            }
+            last_offer = now;
         }
+        let word = if now < back { word } else { Some(Word::Missing) };
         while let Some(action) = machine.poll(now) {
             match action {
                 Action::Send(it) => word.into_iter().for_each(|word| machine.heard(it, word, now)),
@@ -384,7 +396,8 @@ fn end_of_an_outage(word: Option<Word>) -> Option<Millis> {
             }
         }
         now > 31_000 && !machine.is_hopeful()
-    })
+    });
+    (last_offer, end.expect("every call ends"))
 }
 
 #[test]

@@ -129,6 +129,7 @@ impl Proxy {
             stopping.cancel();
             let drained = async { while connections.join_next().await.is_some() {} };
             let _ = timeout(limits::DRAIN_TIME, drained).await;
+            handler.wallet.finish_stops().await;
             let _ = timeout(limits::ROLL_PERIOD, handler.host.save()).await;
         };
         tokio::select! {
@@ -180,7 +181,7 @@ impl Handler {
             preflight
         } else if let Err(refusal) = self.guard.check_token(request.headers(), peer) {
             refusal.into_response().map(whole)
-        } else if let Some(receipt) = self.receipts.answer(request.uri().path()) {
+        } else if let Some(receipt) = self.receipts.answer(request.uri().path()).await {
             receipt.map(whole)
         } else if request.headers().get(UPGRADE).is_some_and(is_websocket) {
             // This status has a client such as Codex CLI use plain HTTP at once, without retries.
@@ -202,13 +203,14 @@ impl Handler {
     ) -> Result<Response<Body>, Refusal> {
         let refuse = |cause| Refusal::of(cause, &self.wallet);
         let is_an_sdks_repeat = request.headers().get(TRY_HEADER).is_some_and(|it| it != "0");
+        let wants_the_cost = receipts::is_cost_wanted(request.headers());
         let request = self.read(request).await.map_err(refuse)?;
         let prices = self.wallet.known_prices().await.map_err(refuse)?;
         let kind = request.quote(&prices).map_or(Kind::Free, |quote| quote.kind);
         let likeness = request.likeness(&prices, kind, &self.wallet.deployment_id());
         let stay =
             self.host.receive(likeness, matches!(kind, Kind::Paid(it) if it.is_for_models()));
-        let guest = &stay.0;
+        let guest = &stay.guest;
         let mut is_guarded = true;
         let reply = async {
             // The repeat of a lost answer is refused even while no gateway can be reached.
@@ -219,9 +221,8 @@ impl Handler {
             // The app has the start of a model's stream, and its user may well ask anew at once.
             is_guarded = !answer.is_free() && !answer.is_a_models_stream();
             answer.is_of_a_job_that_may_have_run().then(|| guest.cut());
-            let response =
-                self.pass_on(answer, is_guarded.then(|| (guest.clone(), backlog.clone()))).await?;
-            Ok(response)
+            let guest = is_guarded.then(|| (guest.clone(), backlog.clone()));
+            self.pass_on(answer, guest, wants_the_cost).await
         };
         let response = match reply.await {
             Ok(response) => response,
@@ -251,37 +252,30 @@ impl Handler {
         &self,
         mut answer: Answer,
         guest: Option<(Guest, Backlog)>,
+        wants_the_cost: bool,
     ) -> Result<Response<Body>> {
         let (guest, backlog) = guest.unzip();
         let (mut held, mut bytes, mut has_ended) = (Vec::new(), 0, false);
         let began = Instant::now();
         while let Some(time) = answer.holding_time(bytes).filter(|_| !has_ended) {
-            let Ok(chunk) = timeout_at(began + time, next_chunk(&mut answer)).await else { break };
+            let Ok(chunk) = timeout_at(began + time, answer.chunk_before_ticket()).await else {
+                break;
+            };
             let chunk = chunk?;
             (bytes, has_ended) = (bytes + chunk.as_ref().map_or(0, Bytes::len), chunk.is_none());
             held.extend(chunk.map(Ok));
         }
-        let (mut response, name) = (Response::new(()), rand::random());
+        // The head waits for the store only if the app wants the cost in it.
+        if has_ended && wants_the_cost {
+            let _ = timeout(limits::LONGEST_SILENCE, answer.collect_refund()).await;
+        }
+        let mut response = Response::new(());
         *response.status_mut() = answer.status;
         *response.headers_mut() = answer.headers.clone();
         response.headers_mut().insert("x-accel-buffering", HeaderValue::from_static("no"));
-        if !answer.is_free() {
-            Receipts::headers(name, answer.receipt_so_far(), response.headers_mut());
-        }
-        // An app may stop reading at a stream's last event, so the receipt is kept before that leaves.
-        let mut receipts = Some(self.receipts.clone());
-        let mut keep = move |answer: &Answer| {
-            if let Some(receipt) = answer.receipt_so_far()
-                && let Some(receipts) = receipts.take()
-            {
-                receipts.keep(name, receipt);
-            }
-        };
-        keep(&answer);
-        let rest = stream::try_unfold((answer, keep), move |(mut answer, mut keep)| async move {
-            let chunk = if has_ended { None } else { next_chunk(&mut answer).await? };
-            keep(&answer);
-            Ok(chunk.map(|chunk| (chunk, (answer, keep))))
+        let answer = self.receipts.follow(answer, wants_the_cost, response.headers_mut());
+        let rest = stream::try_unfold(answer, async |mut answer| {
+            Ok(answer.chunk().await?.map(|chunk| (chunk, answer)))
         });
         let (rest, work) = read_ahead(rest);
         // It goes with the body, so an app that leaves hangs the call up.
@@ -318,15 +312,6 @@ impl Handler {
         // A thread for each request of a burst would cost more memory than its proofs.
         if is_encoded { blocking(read).await } else { read() }
     }
-}
-
-/// A balancer may have dropped the trailer with the refund ticket, which is then fetched at the end.
-async fn next_chunk(answer: &mut Answer) -> Result<Option<Bytes>> {
-    let chunk = answer.chunk().await?;
-    if chunk.is_none() {
-        let _ = timeout(limits::RECEIPT_TIME, answer.collect_refund()).await;
-    }
-    Ok(chunk)
 }
 
 /// Some SDKs want `/v1` in their base URL and others add it, so an app's path may lack it or have

@@ -7,7 +7,7 @@
 use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::sync::Arc;
-use std::task::{Context, Poll, ready};
+use std::task::{Context, Poll};
 use std::time::Duration;
 
 use http::Version;
@@ -36,6 +36,8 @@ struct Held {
     /// The reply lacks only its end mark.
     is_at_its_end: bool,
     is_corked: bool,
+    /// The proxy is stopping, and has left bytes to the kernel, which gives them up after some minutes.
+    may_not_arrive: bool,
     turn: Turn,
 }
 
@@ -90,7 +92,11 @@ pub(super) struct Escort(pub Option<Stay>, pub Backlog);
 impl Drop for Escort {
     fn drop(&mut self) {
         let Self(stay, Backlog(held)) = self;
-        held.lock().stay = stay.take();
+        let mut held = held.lock();
+        match stay.take() {
+            Some(stay) if held.may_not_arrive => stay.outlive_the_proxy(),
+            stay => held.stay = stay,
+        }
     }
 }
 
@@ -160,10 +166,13 @@ impl AsyncWrite for Outlet<'_> {
         }
         if held.is_corked || held.waiting.is_some() {
             // A system that cannot say must not cost the app its reply.
-            let _ = match stopping.is_cancelled() {
-                true => unix::hold_little_unsent(socket),
-                false => ready!(unix::poll_all_sent(socket, cx)),
-            };
+            if unix::poll_all_sent(socket, cx).is_pending() {
+                if !stopping.is_cancelled() {
+                    return Poll::Pending;
+                }
+                held.may_not_arrive = true;
+                let _ = unix::hold_little_unsent(socket);
+            }
             let _ = held.waiting.take().map(|tell| tell.send(()));
         }
         if std::mem::take(&mut held.is_corked) && !stopping.is_cancelled() {

@@ -11,3 +11,4 @@ pub mod old_formats;
 pub mod repair;
 pub mod rolls;
 pub mod state_file;
+pub mod tickets_due;

@@ -49,7 +49,9 @@ mod tests {
         let ask = async |job: &str| {
             let request = Request::post("/job", format!(r#"{{"job": "{job}"}}"#))?;
             let stay = host.receive(request.likeness(&table, Kind::Free, &id), false);
-            Caller { guest: Some(stay.0.clone()), digest: request.digest(&id) }.ask(&wallet).await
+            Caller { guest: Some(stay.guest.clone()), digest: request.digest(&id) }
+                .ask(&wallet)
+                .await
         };
         assert!(matches!(ask("answered").await, Err(Error::Repeated)));
         assert_eq!((ask("answered").await?, ask("new").await?), (None, None));

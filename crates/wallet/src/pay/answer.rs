@@ -8,7 +8,9 @@ use http::header::{CONTENT_LENGTH, CONTENT_TYPE};
 use http::{HeaderMap, Response, StatusCode};
 use parking_lot::Mutex;
 use quietmeter_meter::Tokens;
-use quietmeter_protocol::api::{ANSWER_HEADER, CHARGE_HEADER, ESTIMATED, TOKENS_HEADER, WHOLE};
+use quietmeter_protocol::api::{
+    ANSWER_HEADER, CHARGE_HEADER, ESTIMATED, LENGTH_HEADER, TOKENS_HEADER, WHOLE,
+};
 use quietmeter_protocol::{Money, RefundTicket};
 use quietmeter_wallet_core::after;
 use quietmeter_wallet_core::answer::{CapWatch, TicketFilter};
@@ -90,6 +92,9 @@ pub struct Answer {
     remarks: Remarks,
     /// The gateway had all of the reply before it sent any, so the refund ticket is close behind.
     is_whole: bool,
+    /// The bytes of the body that have yet to arrive, if the gateway has said how long it is.
+    awaited_bytes: Option<usize>,
+    is_read: bool,
     is_a_models: bool,
     /// Keeps the lane of a paid call until its refund is saved.
     lease: Option<WhileRead>,
@@ -127,6 +132,9 @@ impl Answer {
                 tokens: said(TOKENS_HEADER).and_then(Tokens::parse),
             },
             is_whole: said(ANSWER_HEADER) == Some(WHOLE.as_bytes()),
+            awaited_bytes: said(LENGTH_HEADER)
+                .and_then(|it| str::from_utf8(it).ok()?.parse::<usize>().ok())
+                .map(|length| length.saturating_sub(reply.start.len())),
             status: reply.head.status,
             filter: is_event_stream(&reply.head.headers).then(TicketFilter::default),
             cap: CapWatch::new(&reply.head.headers),
@@ -137,6 +145,7 @@ impl Answer {
             pursuit: reply.pursuit,
             restorer: None,
             listener: None,
+            is_read: false,
             is_a_models: false,
             payment: sent.map_or(Payment::Free, Payment::Open),
             lease: None,
@@ -178,13 +187,31 @@ impl Answer {
 
     /// The next piece of the body, as soon as it arrives.
     pub async fn chunk(&mut self) -> Result<Option<Bytes>> {
+        let chunk = self.chunk_before_ticket().await?;
+        if chunk.is_none() {
+            self.read_ticket().await;
+        }
+        Ok(chunk)
+    }
+
+    /// The same, but the end does not wait for the refund ticket, which comes a round trip between regions
+    /// later. Call [`Self::receipt`] afterwards, as in a task of its own.
+    pub async fn chunk_before_ticket(&mut self) -> Result<Option<Bytes>> {
         self.lease.iter().for_each(|lease| lease.set_awaited(true));
         let chunk = self.restored_piece().await;
         self.lease.iter().for_each(|lease| lease.set_awaited(false));
-        if let (Some(listener), Ok(piece)) = (&mut self.listener, &chunk) {
-            listener.hear(piece.as_deref(), is_event_stream(&self.headers));
+        let chunk = chunk?;
+        // Only a restorer holds anything back for the end.
+        let is_last = self.start.is_empty() && self.has_arrived() && self.restorer.is_none();
+        self.is_read = chunk.is_none() || is_last;
+        let is_events = is_event_stream(&self.headers);
+        if let Some(listener) = self.listener.as_mut().filter(|_| chunk.is_some()) {
+            listener.hear(chunk.as_deref(), is_events);
         }
-        chunk
+        if let Some(mut listener) = self.listener.take_if(|_| self.is_read) {
+            listener.hear(None, is_events);
+        }
+        Ok(chunk)
     }
 
     async fn restored_piece(&mut self) -> Result<Option<Bytes>> {
@@ -198,33 +225,66 @@ impl Answer {
         }
     }
 
-    async fn next_piece(&mut self) -> Result<Option<Bytes>> {
-        while self.start.is_empty() {
-            let Some(body) = &mut self.rest else { return Ok(None) };
-            let ticket = match body.frame().await.map_err(Error::Interrupted)? {
-                None => {
-                    self.start = self.filter.take().map(TicketFilter::finish).unwrap_or_default();
-                    self.rest = None;
+    /// Whether the last piece of the body has been given out.
+    #[doc(hidden)]
+    pub fn is_read(&self) -> bool {
+        self.is_read
+    }
+
+    /// Whether all of the body has arrived, whatever has become of the refund ticket.
+    fn has_arrived(&self) -> bool {
+        self.rest.is_none()
+            || self.awaited_bytes == Some(0)
+            || self.filter.as_ref().is_some_and(TicketFilter::has_ended)
+    }
+
+    async fn read_frame(&mut self) -> Result<()> {
+        let Some(body) = &mut self.rest else { return Ok(()) };
+        let ticket = match body.frame().await.map_err(Error::Interrupted)? {
+            None => {
+                self.start = self.filter.take().map(TicketFilter::finish).unwrap_or_default();
+                self.rest = None;
+                None
+            }
+            Some(frame) => match (frame.into_data(), &mut self.filter) {
+                (Ok(data), Some(filter)) => {
+                    let ticket;
+                    (self.start, ticket) = filter.feed(&data);
+                    ticket
+                }
+                (Ok(data), None) => {
+                    self.awaited_bytes = self.awaited_bytes.map(|it| it.saturating_sub(data.len()));
+                    self.start = data;
                     None
                 }
-                Some(frame) => match (frame.into_data(), &mut self.filter) {
-                    (Ok(data), Some(filter)) => {
-                        let ticket;
-                        (self.start, ticket) = filter.feed(&data);
-                        ticket
-                    }
-                    (Ok(data), None) => {
-                        self.start = data;
-                        None
-                    }
-                    (Err(frame), _) => {
-                        self.remarks.estimated |= frame.trailers_ref().is_some_and(says_estimated);
-                        frame.trailers_ref().and_then(ticket_in)
-                    }
-                },
-            };
-            // Saved before the end of the answer is passed on, so the next call finds the lane free.
-            self.offered(ticket).await;
+                (Err(frame), _) => {
+                    self.remarks.estimated |= frame.trailers_ref().is_some_and(says_estimated);
+                    frame.trailers_ref().and_then(ticket_in)
+                }
+            },
+        };
+        self.offered(ticket).await;
+        Ok(())
+    }
+
+    /// Reads what follows a body that has arrived. If that fails, the ticket can still be looked up.
+    async fn read_ticket(&mut self) {
+        self.lease.iter().for_each(|lease| lease.set_awaited(true));
+        while self.rest.is_some() {
+            if self.read_frame().await.is_err() {
+                self.rest = None;
+            }
+        }
+        self.start.clear();
+        self.lease.iter().for_each(|lease| lease.set_awaited(false));
+    }
+
+    async fn next_piece(&mut self) -> Result<Option<Bytes>> {
+        while self.start.is_empty() {
+            if self.has_arrived() {
+                return Ok(None);
+            }
+            self.read_frame().await?;
         }
         if let Some(CapWatch { tokens, .. }) = self.cap.take_if(|cap| cap.is_cut_in(&self.start)) {
             self.wallet.home.options.say(format_args!(
@@ -266,16 +326,15 @@ impl Answer {
     }
 
     /// How long a proxy should read on before it sends the head, once it has `bytes` of the body.
-    /// That head can then give the cost, and a reply that breaks off can be an error. But the app
-    /// hears nothing meanwhile, and one that gives up has paid for nothing.
+    /// A reply that breaks off can then be an error. But the app hears nothing meanwhile, and one that
+    /// gives up has paid for nothing.
     #[doc(hidden)]
     pub fn holding_time(&self, bytes: usize) -> Option<Duration> {
         let is_a_document = self.is_whole || is_json(&self.headers);
         if self.is_free() || !is_a_document || bytes >= limits::HELD_REPLY_BYTES {
             return None;
         }
-        // A short, whole reply waits for the store and not for the line. JSON-RPC is held for its
-        // ids anyway.
+        // A short, whole reply is one piece. JSON-RPC is held for its ids anyway.
         let is_short = self.is_whole && bytes < limits::SHORT_REPLY_BYTES;
         let is_held_to_its_end = is_short || self.restorer.is_some();
         Some(if is_held_to_its_end { limits::LONGEST_SILENCE } else { limits::HELD_REPLY_TIME })
@@ -294,6 +353,19 @@ impl Answer {
         Ok(self.finish().await?.0)
     }
 
+    /// Collects the ticket of a body that has arrived in a task of its own, which [`Wallet::finish_stops`]
+    /// waits for. So do the history and the balance, in any process.
+    #[doc(hidden)]
+    pub fn collect_later(mut self, then: impl FnOnce(Option<Receipt>) + Send + 'static) {
+        let (tasks, due) = (self.wallet.pursuits.clone(), self.wallet.tickets_due.one_more());
+        tasks.spawn(async move {
+            // Whoever next needs the lane looks the ticket up if this fails.
+            let _ = self.collect_refund().await;
+            then(self.receipt_so_far());
+            drop((self, due));
+        });
+    }
+
     /// Reads a short answer to its end, and says how its spend was settled.
     pub(crate) async fn settled(mut self) -> Result<Settled> {
         let _ = tokio::time::timeout(limits::READ_TIME, self.bytes()).await;
@@ -303,6 +375,9 @@ impl Answer {
     /// Stops the call unless it has ended, and fetches the refund ticket unless it has come.
     #[doc(hidden)]
     pub async fn collect_refund(&mut self) -> Result<()> {
+        if self.has_arrived() {
+            self.read_ticket().await;
+        }
         self.rest = None;
         if let Payment::Open(sent) = self.payment {
             self.lease.iter().for_each(|lease| lease.set_awaited(true));

@@ -235,6 +235,9 @@ impl Courier<'_> {
     ) -> Result<Result<Outcome, Miss>> {
         let Signed { wallet, request, sent, .. } = self.signed;
         let gateways = &wallet.home.gateways;
+        if self.pursuit.is_cut_off() {
+            return Ok(Err("no gateway can be reached".into()));
+        }
         // The disk and the handshake take their time side by side.
         let (saved, channel) = tokio::join!(self.save(), gateways.connect(hop, request.body.len()));
         if !saved? {

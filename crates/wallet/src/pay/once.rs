@@ -48,7 +48,10 @@ pub struct Guest {
 }
 
 /// Dropping it says that the app has hung up, or that the end of its reply has left.
-pub struct Stay(pub Guest);
+pub struct Stay {
+    pub guest: Guest,
+    is_known_to_end: bool,
+}
 
 impl Host {
     pub fn new(wallet: &Wallet, inherits: bool, has_heirs: bool) -> Arc<Self> {
@@ -59,7 +62,8 @@ impl Host {
     pub fn receive(self: &Arc<Self>, likeness: Element, may_repeat: bool) -> Stay {
         let (proxy, number) = (self.roll.proxy, self.roll.arrive());
         let visit = Visit { proxy, number, has_heirs: self.has_heirs };
-        Stay(Guest { host: self.clone(), visit, likeness, may_repeat })
+        let guest = Guest { host: self.clone(), visit, likeness, may_repeat };
+        Stay { guest, is_known_to_end: true }
     }
 
     /// Calls that are dropped after this do not look as if their apps had left.
@@ -134,9 +138,19 @@ impl std::fmt::Debug for Guest {
     }
 }
 
+impl Stay {
+    /// For a reply that may never arrive whole. The app stays on the roll, so its repeat is not paid for.
+    pub fn outlive_the_proxy(mut self) {
+        self.is_known_to_end = false;
+    }
+}
+
 impl Drop for Stay {
     fn drop(&mut self) {
-        self.0.host.roll.change(|roll| roll.leave(self.0.visit.number, now()));
+        let Guest { host, visit, .. } = &self.guest;
+        if self.is_known_to_end {
+            host.roll.change(|roll| roll.leave(visit.number, now()));
+        }
     }
 }
 

@@ -131,7 +131,13 @@ impl Pursuit {
     /// For an offer that had no word from a gateway. It ends when another should be made.
     pub async fn unanswered(&self) {
         sleep(self.call.tell(Resumption::unanswered)).await;
+        self.call.until(|it| !it.awaits_a_word()).await;
         self.unless_found().await
+    }
+
+    /// See [`Resumption::is_cut_off`].
+    pub fn is_cut_off(&self) -> bool {
+        self.call.machine.borrow().is_cut_off()
     }
 
     /// Waits for as long as a gateway that has the call may still give its answer.
