@@ -140,3 +140,8 @@ pub const MENTIONS: usize = 64;
 pub const NAMED_RISES: usize = 4;
 /// Names of reply headers that are remembered. A further one is withheld from the app.
 pub const HANDED_HEADERS: usize = 1024;
+
+/// Requests by which `--near` times each relay. The quickest counts.
+pub const TIMINGS: usize = 4;
+/// A relay counts as near if its round trip is within a quarter of the shortest, and this much more.
+pub const NEAR_MARGIN: Duration = Duration::from_millis(8);

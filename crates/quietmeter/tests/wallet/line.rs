@@ -1,5 +1,6 @@
 //! A line in front of a server, which can be slow, stall or break. Its connections share its rate.
 
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -32,6 +33,10 @@ pub struct Direction {
     pub stalls_after: Mutex<Option<usize>>,
     /// A header whose name is spoilt on the way.
     pub hides: Mutex<Option<&'static str>>,
+    /// How long each read is held.
+    pub delay: Mutex<Duration>,
+    /// The bytes that have passed.
+    pub carried: AtomicUsize,
     turn: tokio::sync::Mutex<()>,
 }
 
@@ -111,6 +116,11 @@ impl Line {
                 let _turn = direction.turn.lock().await;
                 sleep(Duration::from_secs(bytes as u64) / rate).await;
             }
+            let delay = *direction.delay.lock().unwrap();
+            if !delay.is_zero() {
+                sleep(delay).await;
+            }
+            direction.carried.fetch_add(bytes, Relaxed);
             let hidden = direction.hides.lock().unwrap().map(str::as_bytes);
             let find = |name: &[u8]| buffer[..bytes].windows(name.len()).position(|it| it == name);
             if let Some(at) = hidden.and_then(find) {

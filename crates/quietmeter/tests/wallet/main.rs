@@ -19,6 +19,7 @@ mod held_back;
 mod lag;
 mod library;
 mod line;
+mod near;
 mod nginx;
 mod old_copies;
 mod old_routes;

@@ -44,7 +44,7 @@ enum Command {
     Gateways {
         #[command(flatten)]
         route: RouteArgs,
-        /// Drop the SOCKS5 proxy, the CA and the choice of relay that were set before
+        /// Drop the SOCKS5 proxy, the CA, --near and the choice of relay that were set before
         #[arg(long)]
         afresh: bool,
     },
@@ -164,6 +164,11 @@ struct RouteArgs {
     /// Use no relay. The provider then sees this machine's address with every call
     #[arg(long, conflicts_with = "relay")]
     direct: bool,
+    // Gains the round trip to a relay of a random region, which is over 100 ms among six. Off because
+    // it shows the provider the user's region. Turn it on if that is no secret. See journal/near.md.
+    /// Time the relays, and use the nearest while they work. This shows the provider your region
+    #[arg(long, conflicts_with = "socks5")]
+    near: bool,
     // Gains an address that no relay sees; its cost was not measured. Off because it needs a proxy,
     // and a connection for each call. Turn it on if you trust none of the relays. See
     // journal/wallet-relays.md.
@@ -210,8 +215,8 @@ struct LimitArgs {
 
 impl RouteArgs {
     fn setup(self, deployment: Option<DeploymentId>) -> Setup {
-        let Self { gateways, relay, direct, socks5, ca } = self;
-        Setup { gateways, deployment, relays: relay, direct, socks5, ca_file: ca }
+        let Self { gateways, relay, direct, near, socks5, ca } = self;
+        Setup { gateways, deployment, relays: relay, direct, socks5, ca_file: ca, near }
     }
 }
 

@@ -53,7 +53,7 @@ impl Followed {
             return;
         };
         let (give, receipt) = oneshot::channel();
-        answer.collect_later(|receipt| _ = receipt.map(|it| give.send(it)));
+        answer.collect_later(|receipt| _ = receipt.map(|it| give.send(it).is_ok()));
         let mut kept = receipts.0.lock();
         kept.truncate(limits::RECEIPTS - 1);
         kept.push_front((name, receipt.shared()));

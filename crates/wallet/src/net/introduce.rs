@@ -16,6 +16,7 @@ use crate::disk::identity::Identity;
 use crate::disk::lock::Lock;
 use crate::home::blocking;
 use crate::net::gateways::Gateways;
+use crate::net::near::RoundTrips;
 use crate::net::relays;
 use crate::net::round::Miss;
 use crate::net::route::{Route, Setup, Via, is_at};
@@ -64,6 +65,7 @@ impl Wallet {
                 via: Via::Listed,
                 relays: None,
                 accepted: None,
+                near: None,
                 ..kept
             },
             kept => kept,
@@ -120,6 +122,10 @@ async fn meet(
             Err(cause) if route.offered().next().is_some() => options.say(cause),
             outcome => outcome?,
         }
+    }
+    if route.near.is_some() {
+        let gateways = Gateways::new(&route, Some(&deployment), options)?;
+        route.near = Some(RoundTrips::time(&gateways).await?);
     }
     Ok((deployment, route))
 }

@@ -48,6 +48,8 @@ pub struct Status {
     pub relays: Vec<RelayInUse>,
     /// The relays that the provider has listed since, which are not used until they are accepted.
     pub offered_relays: Vec<Relay>,
+    /// The relays, or gateways, that are tried first since the owner has chosen to stay near.
+    pub near: Vec<String>,
     /// The number of the deployment's list of relays and a hash of it, to compare with other users'.
     pub relay_list: Option<String>,
     /// The wallet's own SOCKS5 proxy.
@@ -107,6 +109,7 @@ impl Home {
             gateways: route.gateways.clone(),
             relays,
             offered_relays: route.offered().cloned().collect(),
+            near: Vec::from_iter(route.near.iter().flat_map(|it| it.nearest(&route.urls()))),
             relay_list: route.relays.as_ref().map(fingerprint),
             socks5: route.socks5.clone(),
             proxy_variable,
@@ -295,6 +298,13 @@ impl Status {
                  is used until you run `quietmeter wallet relays --accept URL`"
             ),
         };
-        format!("{way}{proxy}{until}. {seen}{advice}")
+        let near = match self.near.is_empty() {
+            true => String::new(),
+            false => format!(
+                ". They stay near, by {} while that works, which shows the provider your region",
+                self.near.join(" or ")
+            ),
+        };
+        format!("{way}{proxy}{until}{near}. {seen}{advice}")
     }
 }

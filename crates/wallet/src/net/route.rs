@@ -8,6 +8,7 @@ use quietmeter_wallet_core::error::{Error, Result};
 use serde::{Deserialize, Serialize};
 
 use crate::disk::files::failed;
+use crate::net::near::RoundTrips;
 
 /// How a wallet reaches its deployment. By default that is through the relays which it names.
 #[derive(Clone, Debug, Default)]
@@ -26,6 +27,8 @@ pub struct Setup {
     pub socks5: Option<String>,
     /// PEM certificates to trust in place of the system's. A relay may have either.
     pub ca_file: Option<PathBuf>,
+    /// Times each relay, and uses the nearest while they work. That shows the provider the owner's region.
+    pub near: bool,
 }
 
 impl Setup {
@@ -75,6 +78,9 @@ pub(crate) struct Route {
     /// from `init` or from a release before format 3.
     #[serde(default)]
     pub chosen_at: u64,
+    /// If the owner has chosen to stay near: the round trip by each URL that answered, as it was timed then.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub near: Option<RoundTrips>,
 }
 
 impl Route {
@@ -92,6 +98,7 @@ impl Route {
             accepted: None,
             provider: None,
             chosen_at: 0,
+            near: None,
         };
         let kept = kept.unwrap_or(fresh);
         let via = match (setup.direct, setup.relays.is_empty(), kept.via) {
@@ -103,6 +110,13 @@ impl Route {
             (false, true, Via::Listed | Via::Undecided) if setup.socks5.is_some() => Via::Direct,
             (false, true, kept) => kept,
         };
+        let socks5 = setup.socks5.clone().or(kept.socks5);
+        if setup.near && socks5.is_some() {
+            let cause =
+                "behind a SOCKS5 proxy nothing is near. `wallet gateways --afresh` drops the proxy";
+            return Err(Error::Input(cause.into()));
+        }
+        let near = kept.near.or(setup.near.then(RoundTrips::default)).filter(|_| socks5.is_none());
         setup.gateways.iter().try_for_each(|url| Address::all_of(url).map(drop))?;
         Ok(Self {
             gateways: if setup.gateways.is_empty() {
@@ -110,13 +124,14 @@ impl Route {
             } else {
                 setup.gateways.clone()
             },
-            socks5: setup.socks5.clone().or(kept.socks5),
+            socks5,
             ca_pem: ca_pem.or(kept.ca_pem),
             via,
             relays: kept.relays,
             accepted: kept.accepted,
             provider: kept.provider,
             chosen_at: kept.chosen_at,
+            near,
         })
     }
 
@@ -192,7 +207,9 @@ impl Route {
     pub fn outlasts(&self, other: &Self) -> bool {
         let age = |route: &Self| (route.relays.as_ref().map(|list| list.number), route.chosen_at);
         if (&self.socks5, &self.via) == (&other.socks5, &other.via) {
-            return self.via == Via::Listed && age(self) > age(other);
+            let has_left_near = self.near.is_none() && other.near.is_some();
+            return self.via == Via::Listed && age(self) > age(other)
+                || has_left_near && self.chosen_at > other.chosen_at;
         }
         let hides = |route: &Self| route.socks5.is_some() || route.is_relayed();
         // Two that an earlier release has saved have the same time.

@@ -25,6 +25,8 @@ pub(crate) struct Hop {
     pub hedge: Duration,
     /// It is given up on early, since a more patient try follows.
     pub is_hurried: bool,
+    /// See [`RoundTrips::rank`](super::near::RoundTrips::rank). All have 0 unless the owner stays near.
+    pub rank: u32,
     /// Shared by all the names of one URL.
     failed_at: Arc<Mutex<Option<Instant>>>,
 }
@@ -83,11 +85,12 @@ impl Way {
         let hedge = if route.socks5.is_some() { limits::PROXIED_HEDGE } else { limits::HEDGE };
         let names = |url: &str| {
             let failed_at = Arc::default();
+            let rank = route.near.as_ref().map_or(0, |near| near.rank(url, &route.urls()));
             let hop = |address| {
                 let (address, connector) = (Arc::new(address), connector.clone());
                 let pool = || Pool::new(connector.clone(), Arc::clone(&address));
                 let (relay, failed_at) = (route.is_relayed().then(pool), Arc::clone(&failed_at));
-                Hop { address, connector, relay, hedge, is_hurried: false, failed_at }
+                Hop { address, connector, relay, hedge, is_hurried: false, rank, failed_at }
             };
             let addresses = Address::all_of(url)?;
             if route.is_relayed() && addresses.len() > 1 {
@@ -102,7 +105,7 @@ impl Way {
         Ok(Self { route: route.clone(), connector, urls })
     }
 
-    /// In random order, since a favourite would mark this wallet's calls. Failed ones come last.
+    /// In random order within a rank, since a favourite would mark this wallet's calls. Failed ones come last.
     ///
     /// The sector picks a name within a URL, and never the URL: which sectors a gateway got would
     /// show the length and order of this wallet's list (P2). Its own name is tried even if it has
@@ -111,7 +114,7 @@ impl Way {
         let mut urls: Vec<_> = self.urls.iter().collect();
         urls.shuffle(&mut rand::rng());
         urls.sort_by_cached_key(|names| {
-            names[0].failed_at.lock().filter(|at| at.elapsed() < limits::SHUNNED)
+            (names[0].failed_at.lock().filter(|at| at.elapsed() < limits::SHUNNED), names[0].rank)
         });
         let mut order = Vec::new();
         for names in urls {
@@ -147,6 +150,7 @@ mod tests {
             accepted: None,
             provider: None,
             chosen_at: 0,
+            near: None,
         };
         Way::new(&route, None, &Options::default()).unwrap()
     }
