@@ -57,3 +57,12 @@ and taking a redeemed payout for dead. The fifth went unnoticed in 3,000 seeds w
 ## What it costs
 
 Sixteen reads, two pages and one more proof for each payout. A payout now needs the shards of nine pages as well as its own, so a shard that is down stops more of them, with an error that says to try again.
+
+## Two repeats that old releases left
+
+A tester, a model, showed both on the way from the suspicion to a test.
+
+- **An old copy at an old gateway.** While gateways roll, an upgraded copy pays out with a slip, which 0.3.1 does not read: $17 left for one reference. Having new gateways refuse slips until no old one is left needs a list of all gateways,
+  and a dead one would stop payouts for good. But an old gateway asks the ledger before every payout, and the ledger is upgraded first. So the ledger tells such a gateway that payouts are off.
+- **A second reference that 0.3.0 served.** It left no trace, and only a state that knew itself to be a backup doubted its payouts. A disk snapshot does not know. Now every state doubts an open payout of 0.3.0.
+  The only copy of a wallet then has to pick another amount, which is a refusal in place of a loss.

@@ -123,7 +123,9 @@ pub async fn answer(
         }
         Request::SealingKeys(asked) => sealing::for_gateway(&node, asked).map(Success::SealingKeys),
         Request::ReturnSealingKeys(ring) => sealing::take_back(&node, ring).await,
-        Request::Payouts(question) => payouts::answer(&node, question).await,
+        Request::Payouts(question) => {
+            payouts::answer(&node, question, caller.role == Role::Gateway && format < 4).await
+        }
         Request::Calendar => {
             Ok(Success::Calendar(node.replica()?.current().await?.state.calendar()))
         }

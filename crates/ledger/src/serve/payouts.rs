@@ -35,8 +35,13 @@ pub fn is_allowed(role: Role, question: &PayoutQuestion) -> bool {
     }
 }
 
-pub async fn answer(node: &Node, question: PayoutQuestion) -> Response {
+/// `is_outdated` says that a gateway of 0.3.1 asks.
+pub async fn answer(node: &Node, question: PayoutQuestion, is_outdated: bool) -> Response {
     Ok(Success::Payouts(match question {
+        // Its wallets read no slips (W10), and would repeat a payout that an upgraded copy has made.
+        PayoutQuestion::Status if is_outdated => {
+            PayoutAnswer::Status(PayoutStatus { daily_limit: None, ..status(node).await? })
+        }
         PayoutQuestion::Status => PayoutAnswer::Status(status(node).await?),
         PayoutQuestion::Fate(generation, id) => {
             PayoutAnswer::Fate(fate(node, generation, id).await?)

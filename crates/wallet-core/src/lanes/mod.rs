@@ -470,7 +470,6 @@ impl Lanes {
     /// Makes every lane wait for a look-up, because another copy may have used any of them.
     pub fn fall_behind(&mut self) {
         (self.pass.has_news, self.pass.is_routine) = (false, false);
-        self.payouts.may_have_more_references |= !self.payouts.withdrawals.is_empty();
         self.lanes.extend(self.unfunded.drain(..).map(|lane| (lane.id(), lane)));
         for lane in self.lanes.values_mut() {
             lane.unchecked = true;

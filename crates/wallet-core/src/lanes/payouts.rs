@@ -41,8 +41,6 @@ pub(super) struct Payouts {
     pub is_inherited: bool,
     /// The epoch in which they first caught up for that.
     pub first_caught_up: Option<Epoch>,
-    /// Another copy may have had this one's payouts, and given them further references.
-    pub may_have_more_references: bool,
 }
 
 /// What the owner has asked for. It is saved before its slip leaves, and forgotten if its ticket

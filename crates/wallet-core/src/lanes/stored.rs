@@ -34,8 +34,6 @@ pub(super) struct Lanes {
     is_inherited: bool,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     first_caught_up: Option<Epoch>,
-    #[serde(default, skip_serializing_if = "Not::not")]
-    may_have_more_references: bool,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     redeemed_elsewhere: Vec<payouts::Redeemed>,
     ahead: Vec<(TicketId, Transfer)>,
@@ -108,9 +106,6 @@ struct Lane {
 struct PayoutNotes {
     is_rumoured: bool,
     claim: Option<EmptyClaim>,
-    /// Format 3 kept `may_have_more_references` here, for each payout.
-    #[serde(skip_serializing)]
-    is_anothers: bool,
     paid_to: Option<PaidTo>,
     asked_in: Epoch,
     #[serde(skip_serializing_if = "Not::not")]
@@ -127,7 +122,6 @@ impl PayoutNotes {
 
 impl From<Lanes> for super::Lanes {
     fn from(it: Lanes) -> Self {
-        let was_doubted = it.lanes.values().any(|lane| lane.payout.is_anothers);
         let lanes = it.lanes.into_values().map(super::Lane::from);
         Self {
             lanes: lanes.map(|lane| (lane.id(), lane)).collect(),
@@ -142,7 +136,6 @@ impl From<Lanes> for super::Lanes {
                 redeemed: it.redeemed_elsewhere,
                 is_inherited: it.is_inherited,
                 first_caught_up: it.first_caught_up,
-                may_have_more_references: it.may_have_more_references || was_doubted,
             },
             pass: Pass {
                 ahead: it.ahead,
@@ -178,7 +171,6 @@ impl From<super::Lanes> for Lanes {
             payouts_in_doubt: it.payouts.in_doubt,
             is_inherited: it.payouts.is_inherited,
             first_caught_up: it.payouts.first_caught_up,
-            may_have_more_references: it.payouts.may_have_more_references,
             redeemed_elsewhere: it.payouts.redeemed,
             ahead: it.pass.ahead,
             closed: it.pass.closed,
@@ -268,7 +260,6 @@ impl From<super::Lane> for Lane {
             payout: PayoutNotes {
                 is_rumoured: it.is_rumoured(),
                 claim: it.signs.claim,
-                is_anothers: false,
                 paid_to: it.signs.paid_to,
                 asked_in,
                 is_unanswered,

@@ -289,23 +289,8 @@ fn a_backup_takes_the_one_unmarked_payout_that_it_has_missed_and_does_not_guess_
     }
 }
 
-#[test]
-fn only_a_backup_doubts_that_an_unmarked_payout_has_no_further_reference() {
-    for is_a_backup in [false, true] {
-        let mut world = held(DOLLAR);
-        (world.gateways, world.mistake) = (Gateways::OfAnOldWallet, Some(SlipMistake::FilesNoSlip));
-        withdraw(&mut world, 1, CENT).unwrap();
-        world.upgrade();
-        if is_a_backup {
-            world.lanes.fall_behind();
-        }
-        assert_eq!(withdraw(&mut world, 2, CENT).is_err(), is_a_backup);
-    }
-}
-
 /// A gateway of 0.3.0 filed no note of a further reference, and that wallet spent nothing for it.
 #[test]
-#[should_panic(expected = "one reference has two payouts")]
 fn a_snapshot_withdraws_nothing_for_a_second_reference_that_0_3_0_served() {
     let mut world = held(DOLLAR);
     (world.gateways, world.mistake) = (Gateways::OfAnOldWallet, Some(SlipMistake::FilesNoSlip));

@@ -426,8 +426,8 @@ impl<'a> Decision<'a> {
         if let [only] = unnamed[..] {
             return Ok(Some(only.into()));
         }
-        let mut unclear = unnamed;
-        unclear.extend(named.into_iter().filter(|_| lanes.payouts.may_have_more_references));
+        // That release left no trace of a further reference either, and no state can know that it is no snapshot.
+        let mut unclear = [unnamed, named].concat();
         for found @ FoundPayout { ticket, made_in, .. } in old {
             let ask =
                 || Action::AskForNote(ticket, scene.schedule.of(made_in), Filed::Since(made_in));
