@@ -313,7 +313,7 @@ impl Bundle {
         Ok(deployment)
     }
 
-    /// That of generation 0.
+    /// That of generation 0, if its tickets are signed by Schnorr's scheme.
     pub fn refund_key(&self) -> Result<RefundKey> {
         Ok(RefundKey::from_seed(&*self.seed(Secret::Refund)?))
     }

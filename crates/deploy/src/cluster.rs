@@ -119,6 +119,7 @@ impl Cluster {
         let nodes = directory.join(NODES);
         bundle::check_inputs(&topology, &nodes)?;
         ShardMap::found(&topology.placement())?;
+        topology.credit.recipe()?;
         let _lock = Self::lock(directory)?;
         let was_begun = Self::is_begun(directory)?;
         if !was_begun {
@@ -128,7 +129,7 @@ impl Cluster {
         let mut estate = Estate { renews_all, ..survey.judge()? };
         check_unchanged(directory, &topology, &mut estate)?;
         let (notices, released) = generations::so_far(directory, &estate.deployment)?;
-        let handout = Offline::of(&estate).handout(directory, &notices, released)?;
+        let handout = Offline::of(&estate).handout(directory, &notices, released, None)?;
         let operator = directory.join(Role::Operator.as_str());
         if was_begun && !operator.exists() {
             files::write(&operator.join(REBUILT), "")?;

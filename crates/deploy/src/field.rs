@@ -5,6 +5,7 @@ use std::net::IpAddr;
 use std::ops::Deref;
 use std::time::Duration;
 
+use quietmeter_protocol::Scheme;
 use quietmeter_protocol::{Checkout, Epoch, Money, Relay, port_in};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
@@ -169,6 +170,16 @@ pub(crate) fn interval<'de, D: Deserializer<'de>>(from: D) -> Result<Duration, D
 pub(crate) fn root_interval<'de, D: Deserializer<'de>>(from: D) -> Result<Duration, D::Error> {
     let rule = "roots are at most 1h apart: milliseconds are written `ms`";
     require(interval(from)?, |time| time.as_secs() <= 3600, rule)
+}
+
+/// A scheme that this release knows, by the name that a notice gives it.
+pub fn parse_scheme(name: &str) -> Result<Scheme, &'static str> {
+    let known = serde_json::from_value(name.into()).ok().filter(|it| *it != Scheme::Unknown);
+    known.ok_or("the scheme is `groth16` or `notes`")
+}
+
+pub(crate) fn scheme<'de, D: Deserializer<'de>>(from: D) -> Result<Scheme, D::Error> {
+    parse_scheme(&String::deserialize(from)?).map_err(de::Error::custom)
 }
 
 pub(crate) fn round_trip<'de, D: Deserializer<'de>>(from: D) -> Result<Duration, D::Error> {

@@ -2,17 +2,18 @@
 //!
 //! All that comes after generation 0 is derived from the authority's key, which no node has. So a
 //! backup of `secrets/` never goes out of date, and two copies of a directory cannot sign two notices
-//! with one number. Only the switches cannot be made again, and the ledger has those.
+//! with one number. Only the switches and a change of scheme cannot be made again, and the ledger has those.
 
 use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use quietmeter_circuit::{Trapdoor, setup, setup_bridge};
-use quietmeter_credit::{RefundKey, to_scalar};
+use quietmeter_circuit::Trapdoor;
+use quietmeter_credit::to_scalar;
 use quietmeter_protocol::{
     Deployment, Element, Generation, HeadKey, Keys, Notices, Scheme, Setup, Statement, voucher_seed,
 };
+use quietmeter_scheme::{PublicKeys, Recipe, refund_key};
 use quietmeter_transport::Revoked;
 use sha2::{Digest, Sha256};
 use zeroize::Zeroizing;
@@ -113,24 +114,43 @@ impl Offline {
         HeadKey::from_seed(&Seed::new(voucher_seed(&self.seed(generation)))).public()
     }
 
-    fn set_up(&self, generation: Generation, statement: Statement) -> (Vec<u8>, Setup) {
-        let trapdoor = self.trapdoor(generation, statement);
-        let key = |generation| RefundKey::from_seed(&self.seed(generation));
-        let (proving, verifying) = match statement {
-            Statement::Spend => setup(&trapdoor, key(generation).public_key()),
-            Statement::Bridge => setup_bridge(&trapdoor, key(generation - 1).public_key()),
-        };
-        let (proving, verifying_key) = (proving.to_bytes(), verifying.to_bytes());
-        let proving_key_sha256 = Sha256::digest(&proving).into();
-        (proving, Setup { verifying_key, proving_key_sha256 })
+    /// What made the keys of a generation that `notices` announce.
+    fn recipe(&self, notices: &Notices, generation: Generation) -> Recipe {
+        let keys = PublicKeys::of(&self.deployment, notices, generation).expect("it is announced");
+        Recipe {
+            scheme: keys.scheme,
+            design: keys.design(),
+            lookbacks: self.deployment.lookbacks.clone(),
+        }
     }
 
-    /// The seeds up to generation `released`, and the public keys of one more.
+    /// `notices` announce the generation before.
+    fn set_up(
+        &self,
+        recipe: &Recipe,
+        notices: &Notices,
+        (generation, statement): (Generation, Statement),
+    ) -> Result<(Vec<u8>, Setup)> {
+        let trapdoor = self.trapdoor(generation, statement);
+        let before =
+            PublicKeys::of(&self.deployment, notices, generation - 1).expect("it is announced");
+        Ok(match statement {
+            Statement::Spend => recipe.set_up(&self.seed(generation), &trapdoor)?,
+            Statement::Bridge => {
+                recipe.set_up_bridge(&trapdoor, (before.scheme, before.refund_key))?
+            }
+        })
+    }
+
+    /// The seeds up to generation `released`, and the public keys of one more. A new generation is made as
+    /// the one before it was, unless another recipe is `wanted`. Only whoever knows the ledger's notices
+    /// may want one, since any copy of the directory could otherwise sign a rival notice.
     pub(crate) fn handout(
         &self,
         directory: &Path,
         known: &Notices,
         released: Generation,
+        wanted: Option<&Recipe>,
     ) -> Result<Handout> {
         let (deployment, notice_key) =
             (&self.deployment, HeadKey::from_seed(&self.derive("notices")));
@@ -145,7 +165,10 @@ impl Offline {
             let name = key_file(generation, statement);
             let mut copies = bundles.iter().filter_map(|it| std::fs::read(it.join(&name)).ok());
             let key = copies.find(|copy| setup.made(copy));
-            let key = key.unwrap_or_else(|| self.set_up(generation, statement).0);
+            let again = || {
+                self.set_up(&self.recipe(&notices, generation), &notices, (generation, statement))
+            };
+            let key = key.map_or_else(|| again().map(|(key, _)| key), Ok)?;
             ensure!(
                 setup.made(&key),
                 "{name} cannot be made again: copy it into a gateway's bundle"
@@ -153,18 +176,23 @@ impl Offline {
             proving_keys.insert((generation, statement), key);
         }
         for generation in notices.announced() + 1..=Notices::MOST_GENERATIONS.min(released + 1) {
+            let before = self.recipe(&notices, generation - 1);
+            let recipe = wanted.unwrap_or(&before);
+            ensure!(
+                before.scheme != Scheme::Notes || recipe.scheme == Scheme::Notes,
+                "no credit can cross from notes to another scheme: set `credit.scheme = \"notes\"`"
+            );
             let [spend, bridge] = STATEMENTS.map(|statement| {
-                let (key, setup) = self.set_up(generation, statement);
+                let (key, setup) = self.set_up(recipe, &notices, (generation, statement))?;
                 proving_keys.insert((generation, statement), key);
-                setup
+                anyhow::Ok(setup)
             });
-            let refund_key = RefundKey::from_seed(&self.seed(generation)).public();
             let keys = Keys {
-                scheme: Scheme::Groth16,
-                refund_key,
+                scheme: recipe.scheme,
+                refund_key: refund_key(recipe.scheme, &self.seed(generation))?,
                 voucher_key: self.voucher_key(generation),
-                spend,
-                bridge,
+                spend: spend?,
+                bridge: bridge?,
             };
             notices = notices.announce(deployment, &notice_key, keys)?;
         }
@@ -195,7 +223,7 @@ pub(crate) fn seeds_in(bundle: &Path, notices: &Notices) -> Result<Option<Vec<Se
     let text = Zeroizing::new(if path.exists() { files::read_text(&path)? } else { String::new() });
     let check = |(line, generation)| {
         let (seed, keys) = keys::parse_seed(line).zip(notices.keys(generation))?;
-        (RefundKey::from_seed(&seed).public() == keys.refund_key).then_some(seed)
+        (refund_key(keys.scheme, &seed) == Ok(keys.refund_key)).then_some(seed)
     };
     Ok(text.split_whitespace().zip(1..).map(check).collect())
 }
@@ -249,7 +277,7 @@ impl Cluster {
     }
 
     /// Puts the seeds up to `generation` into the gateways' bundles, and returns a chain that holds
-    /// `known` and announces one generation more. A gateway that is `revoked` gets nothing, in case its
+    /// `known`, which is the ledger's, and announces one more by the topology's recipe. A gateway that is `revoked` gets nothing, in case its
     /// bundle still finds its way to the thief.
     pub fn release(
         &self,
@@ -264,7 +292,8 @@ impl Cluster {
         let (recorded, released) = so_far(&self.directory, &self.deployment)?;
         let known =
             recorded.merged(known).context("the ledger's notices are not this directory's")?;
-        let handout = offline.handout(&self.directory, &known, generation.max(released))?;
+        let (released, recipe) = (generation.max(released), self.topology.credit.recipe()?);
+        let handout = offline.handout(&self.directory, &known, released, Some(&recipe))?;
         record(&self.directory, &handout.notices)?;
         for gateway in self.topology.with_role(NodeRole::Gateway) {
             let bundle = self.bundle_path(&gateway.name);

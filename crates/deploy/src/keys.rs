@@ -4,8 +4,8 @@ use std::path::Path;
 
 use anyhow::{Context, Result};
 use quietmeter_circuit::Trapdoor;
-use quietmeter_credit::{RefundKey, RefundPublicKey};
 use quietmeter_protocol::{Deployment, HeadKey};
+use quietmeter_scheme::refund_key;
 use quietmeter_transport::Authority;
 use sha2::{Digest, Sha256};
 use zeroize::Zeroizing;
@@ -41,7 +41,7 @@ impl Secret {
 
     pub(crate) fn is_of(self, seed: &Seed, deployment: &Deployment) -> bool {
         match self {
-            Self::Refund => RefundKey::from_seed(seed).public() == deployment.refund_key,
+            Self::Refund => refund_key(deployment.scheme(), seed) == Ok(deployment.refund_key),
             Self::Head => HeadKey::from_seed(seed).public() == deployment.head_key,
         }
     }
@@ -69,24 +69,22 @@ pub(crate) fn is_unfinished(secrets: &Path) -> bool {
 
 /// Writes nothing outside `secrets/`, so a run that is interrupted can simply begin again.
 pub(crate) fn generate(cluster: &Path, credit: &Credit, trapdoor: &Trapdoor) -> Result<()> {
-    let secrets = cluster.join(SECRETS);
+    let (secrets, recipe) = (cluster.join(SECRETS), credit.recipe()?);
     files::write(&secrets.join(UNFINISHED), "")?;
     let authority = Authority::generate()?;
     files::write(&secrets.join(AUTHORITY), authority.certificate_pem())?;
     files::write(&secrets.join(AUTHORITY_KEY), Zeroizing::new(authority.key_pem()))?;
     let head_key = HeadKey::from_seed(&*Secret::Head.generate(&secrets)?).public();
-    let refund_key = RefundKey::from_seed(&*Secret::Refund.generate(&secrets)?).public();
+    let seed = Secret::Refund.generate(&secrets)?;
 
-    let (proving_key, verifying_key) =
-        quietmeter_circuit::setup(trapdoor, &RefundPublicKey::from_bytes(&refund_key)?);
-    let proving_key = proving_key.to_bytes();
+    let (proving_key, setup) = recipe.set_up(&seed, trapdoor)?;
     files::write(&secrets.join(PROVING_KEY), &proving_key)?;
     let deployment = Deployment {
-        version: Deployment::VERSION,
-        refund_key,
+        version: Deployment::version_for(recipe.scheme).expect("its keys have been made"),
+        refund_key: refund_key(recipe.scheme, &seed)?,
         head_key,
-        verifying_key: verifying_key.to_bytes(),
-        proving_key_sha256: Sha256::digest(&proving_key).into(),
+        verifying_key: setup.verifying_key,
+        proving_key_sha256: setup.proving_key_sha256,
         reserve_tiers: credit.reserve_tiers.clone(),
         lookbacks: credit.lookbacks(),
         epoch_ms: credit.epoch.as_millis().try_into().context("the epoch is too long")?,

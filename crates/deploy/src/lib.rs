@@ -22,7 +22,7 @@ pub use bundle::{Bundle, Generations, NodeSettings, Upstream};
 pub use cluster::Cluster;
 pub use credentials::CredentialFiles;
 pub use deposits::Deposits;
-pub use field::{Address, Name, parse_duration};
+pub use field::{Address, Name, parse_duration, parse_scheme};
 pub use generations::{Offline, ProvingKeys};
 use keys::Secret;
 pub use keys::Seed;

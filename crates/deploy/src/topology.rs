@@ -7,9 +7,10 @@ use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use quietmeter_ledger_client::Peer;
-use quietmeter_protocol::{Checkout, Epoch, Money, Relay, RelayList};
+use quietmeter_protocol::{Checkout, Epoch, Money, Relay, RelayList, Scheme};
+use quietmeter_scheme::{Design, Recipe};
 use quietmeter_shardmap::NodeSpec;
 use serde::{Deserialize, Serialize};
 
@@ -45,7 +46,7 @@ pub struct Topology {
     pub relays: Vec<OutsideRelay>,
 }
 
-/// Fixed for the life of a deployment.
+/// The epoch, the lifetime and the tiers are fixed for the life of a deployment.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, default)]
 pub struct Credit {
@@ -60,6 +61,17 @@ pub struct Credit {
     pub root_interval: Duration,
     #[serde(with = "field::tiers")]
     pub reserve_tiers: Vec<Money>,
+    // With notes a spend costs a wallet milliseconds, and not hundreds. Off until they have passed
+    // every fault check. See journal/notes-at-the-gateway.md.
+    /// That of a new deployment, and of the generation that `rotate` announces next.
+    #[serde(deserialize_with = "field::scheme", skip_serializing_if = "Scheme::is_default")]
+    pub scheme: Scheme,
+    // It halves a gateway's work for a spend of notes, and spares wallets a proof for each root. Off
+    // because a spend then shows no funded deposit, so a thief of the key needs none. Turn it on where
+    // that is worth the saving. See journal/notes-at-the-gateway.md.
+    /// Likewise: only the first spend of a deposit or a gate proves anything against the tree.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub proves_entries_only: bool,
 }
 
 impl Default for Credit {
@@ -74,6 +86,8 @@ impl Default for Credit {
             // 64 roots then last over two minutes.
             root_interval: Duration::from_secs(2),
             reserve_tiers: tiers.filter_map(Money::from_nanos).collect(),
+            scheme: Scheme::default(),
+            proves_entries_only: false,
         }
     }
 }
@@ -84,6 +98,15 @@ impl Credit {
         let mut menu = vec![1, self.lifetime.div_ceil(12), self.lifetime];
         menu.dedup();
         menu
+    }
+
+    /// What the keys of a new generation are made by.
+    pub fn recipe(&self) -> Result<Recipe> {
+        let is_sound = !self.proves_entries_only || self.scheme == Scheme::Notes;
+        ensure!(is_sound, "`credit.proves_entries_only` needs `credit.scheme = \"notes\"`");
+        let design =
+            if self.proves_entries_only { Design::EntriesOnly } else { Design::EverySpend };
+        Ok(Recipe { scheme: self.scheme, design, lookbacks: self.lookbacks() })
     }
 }
 

@@ -87,6 +87,10 @@ impl Generations {
     fn keys(&self, deployment: &Deployment, number: Generation) -> anyhow::Result<SecretKeys> {
         let public = PublicKeys::of(deployment, &self.notices, number).ok_or(KeyError::OtherSeed);
         let keys = public.and_then(|public| SecretKeys::new(public, &self.seeds[number as usize]));
+        let keys = match number.checked_sub(1) {
+            Some(before) => keys.and_then(|keys| keys.after(&self.seeds[before as usize])),
+            None => keys,
+        };
         keys.with_context(|| format!("the seed of generation {number} cannot be used"))
     }
 

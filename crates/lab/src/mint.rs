@@ -26,7 +26,7 @@ pub struct Mint {
 
 /// Those of one generation.
 struct Keys {
-    forger: Box<dyn Forge>,
+    forger: Option<Box<dyn Forge>>,
     issuer: Box<dyn Issue>,
     checker: Checker,
 }
@@ -35,7 +35,10 @@ impl Keys {
     fn new(trapdoor: &Trapdoor, public: PublicKeys, seed: &[u8; 32]) -> Result<Self> {
         Ok(Self {
             checker: public.checker()?,
-            forger: Box::new(Forger::of_spends(trapdoor, &public)?),
+            forger: match public.scheme {
+                quietmeter_protocol::Scheme::Notes => None,
+                _ => Some(Box::new(Forger::of_spends(trapdoor, &public)?)),
+            },
             issuer: SecretKeys::new(public, seed)?.issuer(),
         })
     }
@@ -162,7 +165,11 @@ impl Mint {
     pub(crate) fn prove_all(&self, spends: &[Unproved]) -> Vec<Spend> {
         let forge = |run: &[Unproved]| {
             let subjects: Vec<_> = run.iter().map(|spend| spend.subject).collect();
-            self.keys(run[0].generation).forger.forge_all(&subjects)
+            self.keys(run[0].generation)
+                .forger
+                .as_ref()
+                .expect("notes have no forger")
+                .forge_all(&subjects)
         };
         let proofs =
             spends.chunk_by(|one, other| one.generation == other.generation).flat_map(forge);

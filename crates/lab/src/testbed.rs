@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use quietmeter::local::{self, CHAT, LocalCluster, Program, Shape, eventually};
-use quietmeter_deploy::{Cluster, NodeRole, Topology};
+use quietmeter_deploy::{Cluster, NodeRole, Topology, parse_scheme};
 use quietmeter_protocol::{Head, Money, Spend};
 use quietmeter_wallet::{Setup, Wallet};
 use tempfile::TempDir;
@@ -14,7 +14,7 @@ use tempfile::TempDir;
 use crate::{Lane, Mint, Terms};
 
 /// It derefs to its [`LocalCluster`]. Dropping it kills the nodes and deletes their files, unless
-/// `QUIETMETER_KEEP` is set.
+/// `QUIETMETER_KEEP` is set. `QUIETMETER_SCHEME=notes` founds it with notes, whatever its shape says.
 pub struct Testbed {
     // Declared before `scratch`, so that nodes die before their files go.
     cluster: LocalCluster,
@@ -43,6 +43,9 @@ impl Testbed {
         shape.write(&directory)?;
         let path = Cluster::topology_path(&directory);
         let mut topology = Topology::read(&path)?;
+        if let Ok(name) = std::env::var("QUIETMETER_SCHEME") {
+            topology.credit.scheme = parse_scheme(&name).map_err(anyhow::Error::msg)?;
+        }
         change(&mut topology);
         topology.write(&path)?;
         Mint::provision(&directory)?;

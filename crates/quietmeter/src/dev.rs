@@ -7,8 +7,8 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use quietmeter_deploy::{Cluster, NodeRole, Topology, files, parse_duration};
-use quietmeter_protocol::{Checkout, Epoch, Provider};
+use quietmeter_deploy::{Cluster, NodeRole, Topology, files, parse_duration, parse_scheme};
+use quietmeter_protocol::{Checkout, Epoch, Provider, Scheme};
 
 use crate::local::{self, LocalCluster, Program, Shape};
 use crate::output::{note, print};
@@ -43,6 +43,9 @@ pub struct Args {
     /// The least time between two roots [default: 2s]
     #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
     root_interval: Option<Duration>,
+    /// How spends are proved: groth16 or notes [default: groth16]
+    #[arg(long, value_name = "NAME", value_parser = parse_scheme)]
+    scheme: Option<Scheme>,
     /// How long a store node is silent before its shards move [default: 5m]
     #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
     replace_after: Option<Duration>,
@@ -141,6 +144,7 @@ impl Args {
         set(&mut shape.regions, self.regions.map(usize::from));
         set(&mut shape.credit.epoch, self.epoch);
         set(&mut shape.credit.lifetime, self.lifetime);
+        set(&mut shape.credit.scheme, self.scheme);
         set(&mut shape.credit.root_interval, self.root_interval);
         set(&mut shape.store.replace_after, self.replace_after);
         set(&mut shape.threads, self.threads);
@@ -167,6 +171,7 @@ impl Args {
             ("replicas", agrees(self.replicas, before.store.replicas)),
             ("epoch", agrees(self.epoch, before.credit.epoch)),
             ("lifetime", agrees(self.lifetime, before.credit.lifetime)),
+            ("scheme", agrees(self.scheme, before.credit.scheme)),
         ] {
             ensure!(
                 is_same,

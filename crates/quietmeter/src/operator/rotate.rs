@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use quietmeter_deploy::{NodeRole, Offline};
-use quietmeter_protocol::{Chain, Epoch, Generation, Notices, Schedule};
+use quietmeter_protocol::{Chain, Epoch, Generation, Notices, Schedule, Scheme};
 use quietmeter_shardmap::Concern;
 use quietmeter_transport::Role;
 use tokio::time::{Instant, sleep};
@@ -52,6 +52,16 @@ impl Operator {
     /// `at_once` is for a theft. It waits for nothing, and goes on to a generation whose seed had not
     /// left `secrets/` before, passing through any that was on its way.
     pub async fn rotate(&self, at_once: bool) -> Result<Rotation> {
+        let schemes = [self.cluster.deployment.scheme(), self.cluster.topology.credit.scheme];
+        ensure!(
+            !schemes.contains(&Scheme::Notes),
+            "wallets cannot cross into a generation of notes yet, so nothing was changed"
+        );
+        self.rotate_servers(at_once).await
+    }
+
+    /// The same, whether or not wallets can follow.
+    pub async fn rotate_servers(&self, at_once: bool) -> Result<Rotation> {
         let offline = Offline::open(&self.cluster.directory);
         let offline = offline.context("the next generation's seed comes from secrets/")?;
         let known = self.checked(self.ledger.offer_notices(&Chain::default()).await?)?;
