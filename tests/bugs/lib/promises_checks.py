@@ -17,7 +17,7 @@ from lib.promises_world import (
     b64,
     spend_of,
     ticket_of,
-    unb64,
+    with_refund,
     words,
 )
 
@@ -265,7 +265,7 @@ class Check:
             spend = spend_of(it["spend"])
             require(
                 f"16 no fresh root is called stale{how}",
-                height - spend.height >= 64 or epoch - spend.epoch >= 2,
+                spend.height is not None and height - spend.height >= 64 or epoch - spend.epoch >= 2,
                 f"{spend[:3]} was stale at {it['gateway']}, at height {height} of epoch {epoch}",
             )
 
@@ -812,12 +812,11 @@ def plants(r):
         and spend_of(it["spend"]).epoch == newest[spend_of(it["spend"]).nullifier]
         and spend_of(it["spend"]).reserve - ticket_of(it["ticket"]).refund > BASE_FEE
     )
-    run, raw, mine = (
+    run, altered, mine = (
         base.runs[served["tag"]][0],
-        bytearray(unb64(served["ticket"])),
+        with_refund(served["ticket"], ticket_of(served["ticket"]).refund ^ 1),
         lambda it: spend_of(it["spend"]).nullifier == spend_of(served["spend"]).nullifier,
     )
-    raw[73] ^= 1  # the amount refunded
     later = served | dict(
         kind="replay",
         sent=served["ended"] + 1,
@@ -851,9 +850,7 @@ def plants(r):
         return {"histories": r["histories"] | {name: r["histories"][name] + list(entries)}}
 
     def as_unrun(text):
-        ticket = bytearray(unb64(text))
-        ticket[73:81] = (spend_of(served["spend"]).reserve - UNRUN).to_bytes(8, "little")
-        return b64(ticket)
+        return with_refund(text, spend_of(served["spend"]).reserve - UNRUN)
 
     yield from [
         ("1 runs once", more("runs", run | dict(number=999999))),
@@ -898,12 +895,12 @@ def plants(r):
         ("21 a code is funded once", edit("deposits", deposit, other=dict(status="funded"))),
         ("22 one root for each height", {"heads": r["heads"] | {1: {1, 2}}}),
         ("22 heads never go back", more("seen", seen | dict(height=0, roots=1))),
-        ("24 one ticket", more("spends", later | dict(status=409, code="already_spent", ticket=b64(raw)))),
+        ("24 one ticket", more("spends", later | dict(status=409, code="already_spent", ticket=altered))),
         (
             "25 a refund is obtainable",
             {"spends": [it for it in r["spends"] if not (mine(it) and it["kind"] == "look-up")]},
         ),
-        ("26 a ticket is signed", edit("spends", served, ticket=b64(raw))),
+        ("26 a ticket is signed", edit("spends", served, ticket=altered)),
         (
             "27 an orphan is refunded in 10 s",
             {

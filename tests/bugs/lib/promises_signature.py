@@ -3,7 +3,8 @@
 import functools
 import itertools
 
-from lib.promises_world import ticket_of
+from lib import promises_notes as notes
+from lib.promises_world import TICKET_OF_NOTES, ticket_of, unb64
 
 P = 0x73EDA753299D7D483339D80809A1D80553BDA402FFFE5BFEFFFFFFFF00000001
 D = -10240 * pow(10241, -1, P) % P
@@ -73,9 +74,13 @@ def key_point(key):
 
 
 @functools.cache
-def is_signed(text, key):
-    t, (u, v) = ticket_of(text), key_point(key)
+def is_signed(text, keys):
+    """`keys` are its generation's: the deployment's id, the refund key and the verifying key, in hex."""
+    t, parts = ticket_of(text), [bytes.fromhex(it) for it in keys]
+    if unb64(text)[0] == TICKET_OF_NOTES:
+        return len(t.signature) == 128 and notes.is_signed(t, parts[1], notes.h("id", *parts)[:32])
+    (u, v), r, response = key_point(keys[1]), number(t.signature[:32]), number(t.signature[32:])
     packed = t.salt + (t.refund << 64) + (t.epoch << 120)
-    e = poseidon(poseidon(6, u, v), number(t.r), number(t.nullifier), number(t.state), packed) % 2**128
-    x, _, z = add(times(number(t.z), G), times(e, (P - u, v)))
-    return x == number(t.r) * z % P
+    e = poseidon(poseidon(6, u, v), r, number(t.nullifier), number(t.state), packed) % 2**128
+    x, _, z = add(times(response, G), times(e, (P - u, v)))
+    return x == r * z % P

@@ -29,6 +29,8 @@ import sys
 import threading
 import time
 
+from lib import promises_notes as notes
+
 BINARY = os.environ.get("QUIETMETER") or str(pathlib.Path("target/release/quietmeter").resolve())
 CHAT, OWN = "/v1/chat/completions", "/quietmeter/v1/"
 DOLLAR, BASE_FEE, TOKEN = (
@@ -95,11 +97,33 @@ def b64(raw):
 
 
 Spend = collections.namedtuple("Spend", "height epoch floor nullifier salt state reserve")
-Ticket = collections.namedtuple("Ticket", "nullifier salt state refund epoch r z")
-spend_of = functools.cache(
-    lambda header: Spend(*struct.unpack_from("<xQII32sQ32sQ", unb64(header.split()[1])))
-)
-ticket_of = functools.cache(lambda text: Ticket(*struct.unpack("<x32sQ32sQI32s32s", unb64(text))))
+Ticket = collections.namedtuple("Ticket", "nullifier salt state refund epoch signature")
+SPEND_OF_NOTES, TICKET_OF_NOTES = 3, 2
+
+
+@functools.cache
+def spend_of(header):
+    """Of a paid call. One that names no root has no height."""
+    raw = unb64(header.split()[1])
+    if raw[0] != SPEND_OF_NOTES:
+        return Spend(*struct.unpack_from("<xQII32sQ32sQ", raw))
+    salt, epoch, floor, name, shape, reserve = struct.unpack_from("<xQII32sB8xQ", raw)
+    height, state = struct.unpack_from("<Q32s", raw, 66) if shape & 4 else (None, raw[66:98])
+    return Spend(height, epoch, floor, notes.nullifier(name, shape & 3), salt, state, reserve)
+
+
+@functools.cache
+def ticket_of(text):
+    raw = unb64(text)
+    start = 1 + (raw[0] == TICKET_OF_NOTES)
+    return Ticket(*struct.unpack_from("<32sQ32sQI", raw, start), raw[start + 84 :])
+
+
+def with_refund(text, refund):
+    """That ticket with another amount, and its old signature."""
+    raw = unb64(text)
+    at = 73 + (raw[0] == TICKET_OF_NOTES)
+    return b64(raw[:at] + refund.to_bytes(8, "little") + raw[at + 8 :])
 
 
 def isolate():
@@ -431,7 +455,10 @@ def ask(address, path, body=None, headers=(), patience=20, source=None, barrier=
 def summary(got, body):
     """What the checker needs of an exchange about that request."""
     text = got.pop("raw").decode("latin1")
-    code, ticket = re.search(r'"code": ?"(\w+)"', text), re.search(r"quietmeter-refund ([\w-]{199})", text)
+    code, ticket = (
+        re.search(r'"code": ?"(\w+)"', text),
+        re.search(r"quietmeter-refund ([\w-]{286}|[\w-]{199})", text),
+    )
     is_whole = (
         got["status"] == 200
         and ("data: [DONE]" in text or '"finish_reason": "stop"' in text)
@@ -465,6 +492,7 @@ class World:
         clocks=False,
         disks=False,
         prices=PRICES,
+        credit="",
     ):
         self.root, self.dir, self.net, self.process, self.runs, self.frozen = (
             root,
@@ -492,7 +520,7 @@ class World:
         self.region = {name: f"r{int(name.split('-')[1]) % regions}" for name in self.nodes}
         text = (
             f'version = 1\nprices = "prices.toml"\n[backend]\nurl = "http://{ROUTER}:8000"\n[credit]\nepoch = "{epoch}"\nlifetime = {lifetime}\n'
-            f'root_interval = "{root_interval}"\n[store]\nreplicas = {replicas}\nreplace_after = "{replace_after}"\n'
+            f'root_interval = "{root_interval}"\n{credit}[store]\nreplicas = {replicas}\nreplace_after = "{replace_after}"\n'
         )
         self.head, self.device = text, disks and root / "device.so"
         disks and subprocess.run(
@@ -533,6 +561,9 @@ class World:
             }.get(role, "")
         else:
             del self.tables[name]
+        self.write_topology()
+
+    def write_topology(self):
         (self.dir / "topology.toml").write_text(self.head + "".join(self.tables.values()))
 
     def set_clock(self, name, seconds):

@@ -88,11 +88,7 @@ async fn a_relay_sees_the_same_sizes_whatever_the_tokens() -> Result<()> {
         let tokens = lengths.iter().map(|length| event(json!({"content": "x".repeat(*length)})));
         let events =
             Vec::from_iter([event(json!({"role": "assistant"}))].into_iter().chain(tokens));
-        let prompt = chat(&"y".repeat(lengths.iter().sum::<usize>() * 3 / 4)).replacen(
-            '{',
-            r#"{"stream":true,"#,
-            1,
-        );
+        let prompt = chat(&"y".repeat(lengths.iter().sum())).replacen('{', r#"{"stream":true,"#, 1);
         let request = Request::post(CHAT, prompt)?;
         let mut answer = wallet.call(&request).await?;
         let script = scripts.recv().await.context("the backend has ended")?;
