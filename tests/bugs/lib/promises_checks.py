@@ -391,6 +391,11 @@ class Check:
             if it["whole"] and own:
                 self.count["(whole answers that were free)"] += not paid
                 self.require(
+                    "50 an answered request never runs again",
+                    all(run["at"] < it["ended"] for run in runs),
+                    where,
+                )
+                self.require(
                     "28 a whole answer keeps its charge",
                     [amount for _, amount in paid] == [price(own[-1])]
                     or not paid
@@ -964,6 +969,10 @@ def plants(r):
             (
                 "50 a request runs again only after a full refund",
                 more("runs", ran | dict(number=999999)) | edit("calls", call, **before_any_fault),
+            ),
+            (
+                "50 an answered request never runs again",
+                more("runs", ran | dict(number=999999, at=call["ended"] + 1)),
             ),
             (
                 "51 a call that may be retried is free and over",
