@@ -17,6 +17,15 @@ pub async fn connect(to: impl ToSocketAddrs) -> io::Result<TcpStream> {
     race(in_turns(lookup_host(to).await?.collect()), TcpStream::connect).await
 }
 
+/// For either end of a link that carries many calls between servers.
+pub fn prefer_latency(socket: &TcpStream) -> io::Result<()> {
+    // Where BBR is the default, it cuts a link to four packets in flight every ten seconds, and across
+    // an ocean each call then waits an extra round trip. Reno is the one choice that needs no privilege.
+    #[cfg(target_os = "linux")]
+    rustix::net::sockopt::set_tcp_congestion(socket, "reno")?;
+    socket.set_nodelay(true)
+}
+
 /// IPv6 and IPv4 take turns, since a broken network silences all addresses of one.
 fn in_turns(addresses: Vec<SocketAddr>) -> Vec<SocketAddr> {
     let mut seen = [0, 0];

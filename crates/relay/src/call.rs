@@ -74,7 +74,10 @@ async fn deliver(
             never = (&mut turn).then(|()| pending()) => never,
         };
         match outcome {
-            Ok(Ok(head)) => return Ok((head, stream)),
+            Ok(Ok(head)) => {
+                link.standing.answered(head.status() == Some(503));
+                return Ok((head, stream));
+            }
             // Any other call may have run. A second gateway's refusal would hide that from the wallet.
             Ok(Err(Error::Refused)) if request.is_some() => {}
             Ok(Err(_)) => return Err(Refusal::LOST),

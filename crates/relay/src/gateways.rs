@@ -1,15 +1,17 @@
 //! The gateways: keeping connections to each, and choosing one for a call.
 
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use arc_swap::ArcSwapOption;
+use bytes::Bytes;
 use quietmeter_protocol::{Deployment, DeploymentId, Sector, api};
 use quietmeter_transport::Backoff;
 use rand::seq::IteratorRandom;
 
 use crate::link::{Link, Origin};
+use crate::spares::{self, Standing};
 use crate::{Config, GatewayTrust, limits};
 
 const SECTOR: &str = "{sector}";
@@ -26,6 +28,7 @@ pub struct Gateways {
 struct Gateway {
     origin: Origin,
     links: Vec<ArcSwapOption<Link>>,
+    standing: Arc<Standing>,
 }
 
 /// Where a caller would like its call to go. It is a hint, since any gateway serves any spend.
@@ -49,15 +52,17 @@ impl Gateways {
     pub fn connect(config: &Config) -> Result<Arc<Self>> {
         let (usual, spares) = (origins(&config.gateways)?, origins(&config.spares)?);
         ensure!(!usual.is_empty(), "a relay needs a gateway's URL");
-        let gateway = |origin, links| Gateway {
-            origin,
-            links: std::iter::repeat_with(ArcSwapOption::empty).take(links).collect(),
+        let linked = |origins: Vec<Origin>| {
+            let links = limits::LINKS / if origins.len() > limits::MANY_GATEWAYS { 2 } else { 1 };
+            origins.into_iter().map(move |origin| Gateway {
+                origin,
+                links: std::iter::repeat_with(ArcSwapOption::empty).take(links).collect(),
+                standing: Arc::default(),
+            })
         };
-        let (count, few) = (usual.len(), limits::LINKS / 2);
-        let links = if count > limits::MANY_GATEWAYS { few } else { limits::LINKS };
-        let usual = usual.into_iter().map(|origin| gateway(origin, links));
+        let count = usual.len();
         let gateways = Arc::new(Self {
-            all: usual.chain(spares.into_iter().map(|origin| gateway(origin, few))).collect(),
+            all: linked(usual).chain(linked(spares)).collect(),
             usual: count,
             trust: config.trust.clone(),
             id: config.deployment.map(OnceLock::from).unwrap_or_default(),
@@ -66,6 +71,9 @@ impl Gateways {
         for (number, gateway) in gateways.all.iter().enumerate() {
             for place in 0..gateway.links.len() {
                 tokio::spawn(gateways.clone().keep(number, place));
+            }
+            if number >= count {
+                tokio::spawn(gateways.clone().keep_timing(number));
             }
         }
         Ok(gateways)
@@ -92,16 +100,33 @@ impl Gateways {
         let first = if wish.is_detour { None } else { own(false) };
         first
             .or_else(|| other(0..self.usual, false))
-            .or_else(|| other(self.usual..self.all.len(), false))
+            .or_else(|| self.spare())
             .or_else(|| own(true))
             .or_else(|| other(0..self.all.len(), true))
+    }
+
+    fn spare(&self) -> Option<Arc<Link>> {
+        let fit = self.all[self.usual..].iter();
+        spares::choose(fit.filter_map(|it| Some((&*it.standing, it.link(false)?))).collect())
+    }
+
+    /// By a request, since a ping would reach no further than a balancer.
+    async fn keep_timing(self: Arc<Self>, number: usize) {
+        let gateway = &self.all[number];
+        loop {
+            tokio::time::sleep(limits::TIMING_GAP).await;
+            gateway.standing.forgive();
+            if let Some(link) = gateway.link(false) {
+                let _ = timed_deployment(&link).await;
+            }
+        }
     }
 
     async fn keep(self: Arc<Self>, number: usize, place: usize) {
         let (gateway, mut last_cause) = (&self.all[number], String::new());
         let mut backoff = Backoff::new(Duration::from_millis(20), Duration::from_millis(500));
         loop {
-            match self.open(&gateway.origin).await {
+            match self.open(gateway).await {
                 Ok(link) => {
                     backoff.reset();
                     last_cause.clear();
@@ -125,10 +150,9 @@ impl Gateways {
         }
     }
 
-    async fn open(&self, origin: &Origin) -> Result<Arc<Link>> {
-        let link = Link::open(origin, &self.trust.connector()).await?;
-        let json = link.get(api::DEPLOYMENT_PATH, limits::DOCUMENT_BYTES, limits::CONNECT_TIME);
-        let json = json.await.context("a gateway must speak HTTP/2")?;
+    async fn open(&self, Gateway { origin, standing, .. }: &Gateway) -> Result<Arc<Link>> {
+        let link = Link::open(origin, standing.clone(), &self.trust.connector()).await?;
+        let json = timed_deployment(&link).await.context("a gateway must speak HTTP/2")?;
         let deployment = json.and_then(|json| serde_json::from_slice::<Deployment>(&json).ok());
         let deployment = deployment.filter(|it| it.check().is_ok()).context("it is no gateway")?;
         let (found, ours) = (deployment.id(), *self.id.get_or_init(|| deployment.id()));
@@ -146,6 +170,13 @@ impl Gateway {
         let drawn = &self.links[rand::random_range(0..self.links.len())];
         fit(drawn).or_else(|| self.links.iter().filter_map(fit).choose(&mut rand::rng()))
     }
+}
+
+async fn timed_deployment(link: &Link) -> Result<Option<Bytes>> {
+    let began = Instant::now();
+    let json = link.get(api::DEPLOYMENT_PATH, limits::DOCUMENT_BYTES, limits::CONNECT_TIME).await?;
+    link.standing.timed(began.elapsed());
+    Ok(json)
 }
 
 fn origins(urls: &[String]) -> Result<Vec<Origin>> {

@@ -14,6 +14,7 @@ mod limits;
 mod link;
 mod refusal;
 mod shares;
+mod spares;
 mod strain;
 mod trust;
 mod view;

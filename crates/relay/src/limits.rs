@@ -85,10 +85,16 @@ pub const WRITE_TIME: Duration = Duration::from_secs(60);
 /// After a shutdown begins, for running calls.
 pub const DRAIN_TIME: Duration = Duration::from_secs(600);
 
-/// Connections to each gateway: a lost packet stalls only the calls on one. Half as many go to a
-/// spare, and to each of many gateways.
+/// Connections to each gateway: a lost packet stalls only the calls on one. Half as many go to each
+/// of many gateways, or of many spares.
 pub const LINKS: usize = 4;
 pub const MANY_GATEWAYS: usize = 16;
+/// How often the way to each spare is timed.
+pub const TIMING_GAP: Duration = Duration::from_secs(5);
+/// A spare is as near as the nearest if its round trip is within a quarter of that one's, and this much more.
+pub const NEAR_MARGIN: Duration = Duration::from_millis(5);
+/// A spare's refusal for overload takes as much from its share as so many answers give.
+pub const REFUSAL_WEIGHT: u32 = 32;
 pub const CONNECT_TIME: Duration = Duration::from_secs(5);
 /// A gateway that turns a call away unseen does so within this, so the call is kept no longer.
 pub const CROSSING_TIME: Duration = Duration::from_secs(1);

@@ -19,6 +19,7 @@ use tokio_util::sync::CancellationToken;
 use crate::backlog::Backlog;
 use crate::front::Header;
 use crate::limits;
+use crate::spares::Standing;
 
 /// Asks whatever is in between to pass a message on as it arrives.
 pub const INCREMENTAL: Header = ("incremental", b"?1");
@@ -57,7 +58,7 @@ impl Origin {
 
     async fn dial(&self, tls: &TlsConnector) -> Result<Box<dyn Socket>> {
         let socket = quietmeter_dial::connect((&*self.host, self.port)).await?;
-        socket.set_nodelay(true)?;
+        quietmeter_dial::prefer_latency(&socket)?;
         if !self.is_tls {
             return Ok(Box::new(socket));
         }
@@ -68,6 +69,8 @@ impl Origin {
 /// Once it is dropped, the connection closes after its last call.
 pub struct Link {
     origin: Origin,
+    /// Its gateway's.
+    pub standing: Arc<Standing>,
     client: Client,
     /// Its pong is overdue, if only because it waits behind replies.
     is_late: AtomicBool,
@@ -88,7 +91,11 @@ pub struct Link {
 pub struct Mark(u64);
 
 impl Link {
-    pub async fn open(origin: &Origin, tls: &TlsConnector) -> Result<Arc<Self>> {
+    pub async fn open(
+        origin: &Origin,
+        standing: Arc<Standing>,
+        tls: &TlsConnector,
+    ) -> Result<Arc<Self>> {
         let socket = timeout(limits::CONNECT_TIME, origin.dial(tls)).await;
         let (client, connection) =
             quietmeter_mux::connect(socket.context("it does not answer")??, limits::GATEWAYS);
@@ -97,6 +104,7 @@ impl Link {
         let origin = origin.clone();
         let link = Self {
             origin,
+            standing,
             client,
             is_late,
             silent_ticks,

@@ -76,7 +76,7 @@ pub async fn connect_over(
 ) -> Result<Link, Error> {
     let name = expected.dns_name().map_err(io::Error::other)?;
     let name = ServerName::try_from(name).map_err(io::Error::other)?;
-    prefer_latency(&socket)?;
+    quietmeter_dial::prefer_latency(&socket)?;
     let mut tls = Arc::unwrap_or_clone(credentials.client());
     tls.alpn_protocols = vec![WITH_REVOCATIONS.into()];
     greet(credentials, TlsConnector::from(Arc::new(tls)).connect(name, socket), protocol).await
@@ -88,18 +88,10 @@ pub async fn accept(
     socket: TcpStream,
     protocol: Protocol,
 ) -> Result<Link, Error> {
-    prefer_latency(&socket)?;
+    quietmeter_dial::prefer_latency(&socket)?;
     let mut tls = Arc::unwrap_or_clone(credentials.server());
     tls.alpn_protocols = vec![WITH_REVOCATIONS.into()];
     greet(&credentials, TlsAcceptor::from(Arc::new(tls)).accept(socket), protocol).await
-}
-
-fn prefer_latency(socket: &TcpStream) -> io::Result<()> {
-    // Where BBR is the default, it cuts a link to four packets in flight every ten seconds, and across
-    // an ocean each call then waits an extra round trip. Reno is the one choice that needs no privilege.
-    #[cfg(target_os = "linux")]
-    rustix::net::sockopt::set_tcp_congestion(socket, "reno")?;
-    socket.set_nodelay(true)
 }
 
 async fn greet(

@@ -184,3 +184,32 @@ async fn a_relay_that_stops_finishes_its_calls_first() {
     assert_eq!(outcome(reply).await, (200, "long".into()));
     soon(rig.running).await.unwrap().unwrap();
 }
+
+#[tokio::test]
+async fn the_nearest_spare_takes_over_and_passes_on_what_it_has_no_room_for() {
+    let provider = crate::rig::Provider::new(1);
+    provider.lock().further =
+        [(1, 2000), (3, 800)].map(|(it, ms)| (it, Duration::from_millis(ms))).into();
+    let mut rig = Rig::of(provider, 4, |config| config.spares = config.gateways.split_off(1)).await;
+    let wallet = rig.wallet(1).await;
+    sleep(Duration::from_secs(3)).await;
+    rig.gateways[0].state.send_replace(State::Dead);
+    while next_served(&mut rig, &wallet).await == 0 {}
+    for _ in 0..30 {
+        assert_eq!(rig.way(&wallet, "/00", false).await.0, 2);
+    }
+    let mut offered = [0; 4];
+    for _ in 0..300 {
+        let reply = wallet.call("/00", "more");
+        let mut arrival = rig.arrival().await;
+        offered[arrival.gateway] += 1;
+        if arrival.gateway == 2 {
+            let refusal = http::Response::builder().status(503).body(()).unwrap();
+            arrival.respond.send_response(refusal, true).unwrap();
+        } else {
+            arrival.echo().await;
+        }
+        outcome(reply).await;
+    }
+    assert!(offered[1] == 0 && offered[3] > 220, "{offered:?}");
+}

@@ -49,6 +49,8 @@ pub struct Provider {
     pub withholds_tiles: bool,
     /// How long each page takes.
     pub distance: Duration,
+    /// How much longer it takes from some gateways, by their numbers.
+    pub further: HashMap<usize, Duration>,
     height: u64,
 }
 
@@ -82,6 +84,7 @@ impl Provider {
             behind,
             withholds_tiles,
             distance,
+            further: HashMap::new(),
             height,
         };
         provider.deposit(300);
@@ -192,7 +195,9 @@ impl Gateway {
                             _ = body.send_data(page.unwrap_or_default().into(), true);
                         }
                     };
-                    match provider.distance {
+                    match provider.distance
+                        + provider.further.get(&number).copied().unwrap_or_default()
+                    {
                         Duration::ZERO => answer(),
                         far => drop(tokio::spawn(sleep(far).map(|()| answer()))),
                     }
@@ -251,7 +256,15 @@ impl Rig {
 
     /// Returns once the relay is ready, which may be before it has all its connections.
     pub async fn with(count: usize, adjust: impl FnOnce(&mut Config)) -> Self {
-        let (provider, (arrive, arrivals)) = (Provider::new(1), mpsc::unbounded_channel());
+        Self::of(Provider::new(1), count, adjust).await
+    }
+
+    pub async fn of(
+        provider: Arc<Mutex<Provider>>,
+        count: usize,
+        adjust: impl FnOnce(&mut Config),
+    ) -> Self {
+        let (arrive, arrivals) = mpsc::unbounded_channel();
         let mut gateways = Vec::new();
         for number in 0..count {
             gateways.push(Gateway::start(number, provider.clone(), arrive.clone()).await);
