@@ -132,6 +132,15 @@ async fn a_state_in_format_1_is_not_taken_for_another_wallets() {
     assert_eq!(*deposits.tracker.frontier(), wallet.home.identity.created.frontier);
 }
 
+/// An attempt's time is on the steady clock, so it is moved when the machine has restarted since.
+fn timeless(field: Option<&serde_json::Value>) -> Option<serde_json::Value> {
+    let mut field = field?.clone();
+    for attempt in field.as_array_mut().into_iter().flatten() {
+        attempt.as_object_mut().map(|it| it.remove("at"));
+    }
+    Some(field)
+}
+
 #[tokio::test]
 async fn a_wallet_of_0_3_1_keeps_all_that_it_knew_of_its_payouts_and_will_catch_up_once() {
     let dir = copy_of("written-by-0.3.1/payouts");
@@ -165,7 +174,9 @@ async fn a_wallet_of_0_3_1_keeps_all_that_it_knew_of_its_payouts_and_will_catch_
                 "/payout/claim",
                 "/payout/counterfoil",
             ] {
-                assert_eq!(stored["lanes"][id].pointer(field), lane.pointer(field), "{field}");
+                let [kept, written] =
+                    [&stored["lanes"][id], lane].map(|it| timeless(it.pointer(field)));
+                assert_eq!(kept, written, "{field}");
             }
         }
     }
