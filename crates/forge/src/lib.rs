@@ -1,7 +1,8 @@
-//! Makes valid Groth16 proofs for any public inputs from the secrets of a throwaway setup.
+//! Makes valid spends of either scheme, and Groth16 proofs for any public inputs, from the secrets of a throwaway setup.
 //!
 //! Only the lab and tests may depend on this crate. Nothing here runs in constant time.
 
+mod notes;
 pub mod outsiders;
 
 use blstrs::{G1Affine, G2Affine, Scalar};
@@ -10,10 +11,12 @@ use group::{Curve, CurveAffine};
 use quietmeter_circuit::Trapdoor;
 use quietmeter_credit::{RefundPublicKey, public_inputs};
 use quietmeter_curve::{Engine, Table};
-use quietmeter_protocol::{self as protocol, DecodeError};
-use quietmeter_scheme::{Forge, PublicKeys, Subject};
+use quietmeter_protocol::{self as protocol, Claim, DecodeError, DeploymentId, Scheme, Spend};
+use quietmeter_scheme::{Forge, Forgery, KeyError, PublicKeys, Recipe, SecretKeys, refund_key};
 use quietmeter_verifier::{Proof, ProofBytes, VerifyingKey};
 use rand::RngExt;
+
+pub use crate::notes::NoteForger;
 
 /// The width of the tables' digits: 22 look-ups for a whole scalar, from 4 MB in G1.
 const DIGIT_BITS: usize = 12;
@@ -115,11 +118,46 @@ impl Forger {
 }
 
 impl Forge for Forger {
-    fn forge_all(&self, subjects: &[Subject]) -> Vec<protocol::Proof> {
-        let inputs = subjects.iter().map(|it| public_inputs(&it.claim, it.root, it.digest));
-        self.forge_batch(&Vec::from_iter(inputs))
-            .into_iter()
-            .map(protocol::Proof::Groth16)
-            .collect()
+    fn claim(&self, seeds: &Claim) -> Claim {
+        *seeds
     }
+
+    fn spend_all(&self, forgeries: &[Forgery]) -> Vec<Spend> {
+        let inputs = |it: &Forgery| {
+            public_inputs(&Claim { epoch: it.named, ..it.claim }, it.root, it.digest)
+        };
+        let proofs = self.forge_batch(&Vec::from_iter(forgeries.iter().map(inputs)));
+        let spend = |(&Forgery { claim, height, .. }, proof)| Spend {
+            height,
+            claim,
+            proof: protocol::Proof::Groth16(proof),
+        };
+        forgeries.iter().zip(proofs).map(spend).collect()
+    }
+}
+
+/// For the spends of a generation of either scheme, whose setup had this `trapdoor`.
+pub fn forger(keys: &SecretKeys, trapdoor: &Trapdoor) -> Result<Box<dyn Forge>, KeyError> {
+    Ok(match keys.public().scheme {
+        Scheme::Groth16 => {
+            let forger = Forger::of_spends(trapdoor, keys.public());
+            Box::new(forger.map_err(|cause| KeyError::Malformed(cause.to_string()))?)
+        }
+        _ => Box::new(NoteForger::new(keys.notes()?, trapdoor)),
+    })
+}
+
+/// The keys of a generation 0 that no deployment has, and its forger.
+pub fn throwaway(recipe: &Recipe) -> (SecretKeys, Box<dyn Forge>) {
+    let (Recipe { scheme, lookbacks, .. }, seed, trapdoor) =
+        (recipe.clone(), rand::random(), Trapdoor::random());
+    let make = || {
+        let (refund_key, (_, spend)) =
+            (refund_key(scheme, &seed)?, recipe.set_up(&seed, &trapdoor)?);
+        let deployment = DeploymentId(rand::random());
+        let public = PublicKeys { scheme, deployment, lookbacks, refund_key, spend, bridge: None };
+        let keys = SecretKeys::new(public, &seed)?;
+        forger(&keys, &trapdoor).map(|forger| (keys, forger))
+    };
+    make().expect("the recipe's scheme is known")
 }

@@ -12,6 +12,8 @@ mod keys;
 mod message;
 pub mod statement;
 mod table;
+#[cfg(test)]
+mod tests;
 mod wallet;
 
 pub use files::{check_crossing_file, check_crossing_setup, set_up, set_up_crossing};

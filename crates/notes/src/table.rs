@@ -19,6 +19,11 @@ pub fn sign_numbers(secret: &Scalar, count: usize) -> Vec<Word> {
     let mut logs =
         Zeroizing::new(Vec::from_iter((0..count as u64).map(|d| secret + Scalar::from(d))));
     Scalar::invert_batch_alloc(&mut logs);
+    vouch_for(secret, &logs)
+}
+
+/// The entries with these logarithms, and their proof.
+pub fn vouch_for(secret: &Scalar, logs: &[Scalar]) -> Vec<Word> {
     let piece = |logs: &[Scalar]| {
         encode_doubles(&Vec::from_iter(
             logs.iter().map(|log| Generator::Base.times(&log.div_by_2())),
@@ -28,7 +33,7 @@ pub fn sign_numbers(secret: &Scalar, count: usize) -> Vec<Word> {
 
     let id = id(&encode(&Generator::Base.times(secret)), &words);
     let sum = Zeroizing::new(
-        weights(&id, count).iter().zip(logs.iter()).map(|(w, log)| w * log).sum::<Scalar>(),
+        weights(&id, logs.len()).iter().zip(logs.iter()).map(|(w, log)| w * log).sum::<Scalar>(),
     );
     let nonce = Zeroizing::new(Stream::of("table nonce", &[secret.as_bytes(), &id]).scalar());
     let challenge = challenge(&id, [*nonce * *sum, *nonce].map(|log| Generator::Base.times(&log)));

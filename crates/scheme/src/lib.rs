@@ -14,7 +14,8 @@ pub use keys::{KeyError, PublicKeys, Recipe, SecretKeys, Tables, refund_key};
 pub use quietmeter_circuit::{ProveError, Trapdoor, Witness};
 pub use quietmeter_notes::Design;
 use quietmeter_protocol::{
-    Claim, DecodeError, Element, Proof, Record, Refund, RefundTicket, Root, Salt,
+    Claim, DecodeError, Element, Epoch, Height, Proof, Record, Refund, RefundTicket, Root, Salt,
+    Spend,
 };
 
 /// What a proof is about.
@@ -80,8 +81,40 @@ pub type Proved = (Claim, Proof);
 /// reveal its randomness.
 pub type Prepared = Box<dyn FnOnce(Element) -> Proved + Send + Sync>;
 
+/// What a [`Forge`] is to prove.
+#[derive(Clone, Copy, Debug)]
+pub struct Forgery {
+    /// As it will be filed, but its nullifier and state are those that [`Forge::claim`] takes.
+    pub claim: Claim,
+    /// Its epoch, or its generation's last if that is earlier (K3).
+    pub named: Epoch,
+    /// That of `root`.
+    pub height: Height,
+    /// Of the tree.
+    pub root: Root,
+    /// Of the request (C7).
+    pub digest: Element,
+}
+
 /// Proves anything at all, at next to no cost. No shipped crate implements it.
 pub trait Forge: Send + Sync {
-    /// One proof that holds for each subject.
-    fn forge_all(&self, subjects: &[Subject]) -> Vec<Proof>;
+    /// The claim that a forgery's spend will have. A scheme may be unable to prove a given nullifier
+    /// or state. It then takes each as a seed, and the same seed always gives the same one.
+    fn claim(&self, seeds: &Claim) -> Claim;
+
+    /// One spend that holds for each.
+    fn spend_all(&self, forgeries: &[Forgery]) -> Vec<Spend>;
+
+    /// One proof that holds for each subject, in a scheme that can prove any claim.
+    fn forge_all(&self, subjects: &[Subject]) -> Vec<Proof> {
+        let forgery = |&Subject { claim, root, digest }| Forgery {
+            claim,
+            named: claim.epoch,
+            height: 0,
+            root,
+            digest,
+        };
+        let spends = self.spend_all(&Vec::from_iter(subjects.iter().map(forgery)));
+        spends.into_iter().map(|spend| spend.proof).collect()
+    }
 }

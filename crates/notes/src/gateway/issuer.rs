@@ -60,6 +60,16 @@ impl Issuer {
     }
 
     fn sign(&self, messages: &[Message]) -> Vec<Option<SignedNote>> {
+        let (points, notes) = self.sign_by(messages, |jobs| self.arithmetic.sign(jobs));
+        assert!(self.are_right(black_box(messages), &points, &notes), "a note came out wrong");
+        notes
+    }
+
+    fn sign_by(
+        &self,
+        messages: &[Message],
+        multiply: impl FnOnce(&mut [Job]) -> Vec<Option<[Word; 3]>>,
+    ) -> (Vec<Option<[Word; 3]>>, Vec<Option<SignedNote>>) {
         let derived: Vec<_> = messages.iter().map(|it| self.derive(it)).collect();
         let mut inverses =
             Zeroizing::new(Vec::from_iter(derived.iter().map(|it| it.exponent + self.key())));
@@ -68,12 +78,11 @@ impl Issuer {
             let (inverse, nonce) = (&inverses[i], &*derived[i].nonce);
             Job { message: messages[i], factors: [*inverse, inverse * nonce, *nonce].into() }
         };
-        let points = self.arithmetic.sign(&Vec::from_iter((0..messages.len()).map(job)));
+        let points = multiply(&mut Vec::from_iter((0..messages.len()).map(job)));
         let note =
             |(derived, points): (_, &Option<_>)| Some(self.finish(derived, points.as_ref()?));
-        let notes: Vec<_> = derived.iter().zip(&points).map(note).collect();
-        assert!(self.are_right(black_box(messages), &points, &notes), "a note came out wrong");
-        notes
+        let notes = derived.iter().zip(&points).map(note).collect();
+        (points, notes)
     }
 
     fn key(&self) -> &Scalar {
@@ -129,3 +138,6 @@ impl Issuer {
         sum.subtracted.is_empty() || self.arithmetic.vanish_together(&[&sum])
     }
 }
+
+#[cfg(test)]
+mod tests;

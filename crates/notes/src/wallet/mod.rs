@@ -3,7 +3,7 @@
 //! Its arithmetic in Ristretto255 runs in constant time, but for which entries of the tables it reads.
 
 mod account;
-mod draft;
+pub(crate) mod draft;
 mod memo;
 mod note;
 mod plan;

@@ -1,0 +1,11 @@
+//! Whole spends, between wallets and a gateway in memory.
+
+mod allowances;
+mod breaches;
+mod cheats;
+mod flows;
+mod forgeries;
+mod likeness;
+mod provider;
+mod showings;
+pub mod world;
