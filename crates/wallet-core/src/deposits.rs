@@ -52,6 +52,9 @@ pub struct Deposits {
     next_earlier: Option<(Millis, Frontier)>,
     /// The tree that proofs made ahead of time use (P2).
     pub checkpoint: Option<(Height, Frontier)>,
+    /// The tree that is announced to take its place (N16).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub next_checkpoint: Option<(Height, Frontier)>,
     /// Up to here, every leaf has been compared with codes that another copy could have made.
     searched: Mark,
     rescan: Option<Rescan>,
@@ -94,6 +97,7 @@ impl Deposits {
             earlier: None,
             next_earlier: None,
             checkpoint: None,
+            next_checkpoint: None,
             searched: created.clone(),
             rescan: None,
             others_codes_until: 0,
@@ -291,13 +295,14 @@ impl Deposits {
         &mut self,
         head: Head,
         tracker: Tracker,
-        checkpoint: Option<(Height, Frontier)>,
+        [checkpoint, next]: [Option<(Height, Frontier)>; 2],
         now: Millis,
     ) {
         if self.tracker.frontier().size() < head.size {
             self.remember_tree(now);
         }
-        (self.head, self.tracker, self.checkpoint) = (Some(head), tracker, checkpoint);
+        (self.head, self.tracker) = (Some(head), tracker);
+        (self.checkpoint, self.next_checkpoint) = (checkpoint, next);
     }
 
     /// Has `earlier` lie before every root of the last [`limits::FALLBACK_TIME`], and not much further back.
@@ -317,6 +322,11 @@ impl Deposits {
     pub fn heights(&self) -> impl Iterator<Item = Height> {
         let checkpoint = self.checkpoint.as_ref().map(|(height, _)| *height);
         checkpoint.into_iter().chain(self.head.map(|head| head.height))
+    }
+
+    /// Whether some deposit is in `tree`, which is the wallet's or an earlier one.
+    pub fn has_a_leaf_in(&self, tree: &Frontier) -> bool {
+        self.tracker.deposits().next().is_some_and(|(index, _)| index < tree.size())
     }
 
     /// A path, and the ticket that its leaf funds. A deposit's `own` ticket needs that very leaf (C12).

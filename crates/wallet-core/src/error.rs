@@ -308,6 +308,43 @@ impl Error {
         }
     }
 
+    /// The same failure, for another who has waited for the same work. The rarer kinds keep only their words.
+    #[doc(hidden)]
+    pub fn duplicate(&self) -> Self {
+        match *self {
+            Self::File { action, ref path, ref cause } => {
+                let cause = io::Error::new(cause.kind(), cause.to_string());
+                Self::File { action, path: path.clone(), cause }
+            }
+            Self::Damaged { ref path, ref cause, remedy } => {
+                Self::Damaged { path: path.clone(), cause: cause.clone(), remedy }
+            }
+            Self::Locked { ref path, ref holder } => {
+                Self::Locked { path: path.clone(), holder: holder.clone() }
+            }
+            Self::PriceRise { ref what, was, now } => {
+                Self::PriceRise { what: what.clone(), was, now }
+            }
+            Self::CallCap { price, cap, is_mostly_output } => {
+                Self::CallCap { price, cap, is_mostly_output }
+            }
+            Self::Refused(ref detail) => Self::Refused(detail.clone()),
+            Self::Unreachable(ref cause) => Self::Unreachable(cause.clone()),
+            Self::Distrusted(ref cause) => Self::Distrusted(cause.clone()),
+            Self::ProvingKey(ref cause) => Self::ProvingKey(cause.clone()),
+            Self::Proof(ref cause) => Self::Proof(cause.clone()),
+            Self::Fork(ref one, ref other) => Self::Fork(one.clone(), other.clone()),
+            Self::RivalNotices(ref cause) => Self::RivalNotices(cause.clone()),
+            Self::NoNotice(generation) => Self::NoNotice(generation),
+            Self::BadTicket(cause) => Self::BadTicket(cause),
+            Self::Unsettled => Self::Unsettled,
+            Self::InProgress => Self::InProgress,
+            Self::NoProgress => Self::NoProgress,
+            _ if self.is_transient() => Self::Unreachable(self.to_string()),
+            _ => Self::Input(self.to_string()),
+        }
+    }
+
     /// The spend was behind the provider. The next call proves under newer heads, and crosses first.
     #[doc(hidden)]
     pub fn is_outdated(&self) -> bool {

@@ -154,26 +154,36 @@ pub enum Checkpoint {
 }
 
 impl Checkpoint {
-    /// `newest` is the tree of the window's newest head. Heights are the provider's word, so a tree
-    /// that the wallet has not held counts only if `before` is from moments ago.
-    pub fn of(window: &Window, newest: &Frontier, before: &Deposits, is_recent: bool) -> Self {
+    /// The tree at `height`, which the window's newest head names as its checkpoint or as the next. `newest` is
+    /// that head's own tree. Heights are the provider's word, so a tree that the wallet has not held counts only
+    /// if `before` is from moments ago.
+    pub fn of(
+        window: &Window,
+        height: Height,
+        newest: &Frontier,
+        before: &Deposits,
+        is_recent: bool,
+    ) -> Self {
         let (head, held) = (window.newest().head(), before.tracker.frontier());
-        if head.height.saturating_sub(head.checkpoint) >= CHECKPOINT_ROOTS {
-            return Self::None;
-        }
-        let at_hand = [
-            before.checkpoint.as_ref().map(|(height, tree)| (*height, tree)),
-            before.head.map(|known| (known.height, held)),
-            Some((head.height, newest)),
-        ];
-        let known = at_hand.into_iter().flatten().find(|(height, _)| *height == head.checkpoint);
-        match (known, window.at(head.checkpoint)) {
+        let checkpoints = before.checkpoint.iter().chain(&before.next_checkpoint);
+        let mut at_hand = (checkpoints.map(|(height, tree)| (*height, tree)))
+            .chain(before.head.map(|known| (known.height, held)))
+            .chain([(head.height, newest)]);
+        match (at_hand.find(|(it, _)| *it == height), window.at(height)) {
             (Some((height, tree)), _) => Self::Known(height, tree.clone().into()),
             (None, Some(marked)) if is_recent && marked.size >= held.size() => {
                 Self::Unchecked(*marked)
             }
             (None, _) => Self::None,
         }
+    }
+
+    /// The heights of the checkpoint and of the next, unless the provider holds them too far back.
+    pub fn heights(head: &Head, are_notes: bool) -> [Option<Height>; 2] {
+        let most = if are_notes { limits::NOTES_CHECKPOINT_ROOTS } else { CHECKPOINT_ROOTS - 1 };
+        let next = Some(head.next_checkpoint()).filter(|_| head.ahead > 0);
+        [Some(head.checkpoint), next]
+            .map(|it| it.filter(|it| head.height.saturating_sub(*it) <= most))
     }
 }
 

@@ -17,6 +17,7 @@ pub mod lanes;
 pub mod limits;
 #[cfg(test)]
 pub mod model;
+pub mod notes;
 pub mod once;
 pub mod options;
 pub mod purses;

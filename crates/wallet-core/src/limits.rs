@@ -81,6 +81,10 @@ pub const KEY_BREAKS: usize = 3;
 pub const DEPOSIT_DELAY: Duration = Duration::from_secs(3);
 /// A wallet can go back on the roots that it saw this long before its newest, and on none twice as old.
 pub const FALLBACK_TIME: Duration = Duration::from_secs(15);
+/// A spend by notes names no checkpoint that is more roots back than this (N16),
+pub const NOTES_CHECKPOINT_ROOTS: u64 = 40;
+/// or smaller than a tree that the wallet had so long ago.
+pub const CHECKPOINT_AGE: Duration = Duration::from_secs(70);
 
 /// A deposit code's number is drawn from this many, and from two more for each one funded in its
 /// epoch. Two copies of a wallet hand out the same code once in so many times, and a search for

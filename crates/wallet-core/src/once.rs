@@ -70,10 +70,10 @@ impl Roll {
 
 /// The calls whose repeats may come, oldest first.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Once(Vec<Entry>);
+pub struct Once(pub(crate) Vec<Entry>);
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-struct Entry {
+pub(crate) struct Entry {
     likeness: Element,
     app: App,
     fate: Fate,
@@ -176,6 +176,11 @@ pub enum Loss {
 impl Once {
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
+    }
+
+    /// Whether it has a call like the asker's. If not, no roll can keep that from being paid for.
+    pub fn knows(&self, asker: &Asker) -> bool {
+        self.0.iter().any(|entry| entry.likeness == asker.likeness || entry.is_repeated_by(asker))
     }
 
     /// The proxies whose rolls it needs before a request is judged.

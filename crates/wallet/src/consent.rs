@@ -12,7 +12,6 @@ use quietmeter_wallet_core::consent::{
     Accepted, Passed, Price, SentOn, Stored, compared, needs_no_consent,
 };
 use quietmeter_wallet_core::error::{Error, Result};
-use quietmeter_wallet_core::lanes::{Draft, Step};
 use quietmeter_wallet_core::request::Request;
 
 use crate::disk::files::{Files, Name};
@@ -158,10 +157,9 @@ impl Consent {
         &self,
         table: &Arc<PriceTable>,
         fee: Money,
-        step: Step,
-        draft: &Draft,
+        keeps_credit_alive: bool,
     ) -> Result<()> {
-        if needs_no_consent(fee, step, draft) {
+        if needs_no_consent(fee, keeps_credit_alive) {
             return Ok(());
         }
         self.judge(table, |accepted| async move { accepted.check_fee(fee) }).await

@@ -42,6 +42,6 @@ impl Wallet {
 
     /// Loads and checks the current proving key.
     pub async fn load_prover(&self) -> Result<()> {
-        self.proofs.provers.current().await.map(drop)
+        self.proofs.provers.load_current().await
     }
 }

@@ -29,6 +29,7 @@ pub mod hosting;
 mod ledger;
 pub mod limits;
 mod net;
+mod notes;
 mod pay;
 mod prices;
 mod read_ahead;

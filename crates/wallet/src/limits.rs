@@ -104,8 +104,12 @@ pub const JOBS_AT_ONCE: usize = 6;
 pub const PRECOMPUTE_AFTER: usize = 24;
 /// The most threads that make proofs ahead.
 pub const SPARE_THREADS: usize = 8;
+/// Tree proofs that are kept in memory: the newest root's, the checkpoint's, the next one's and an ended generation's.
+pub const TREE_PROOFS: usize = 4;
 /// History entries kept in the state file before they move to the history file.
 pub const RECENT_HISTORY: usize = 32;
+/// The steps that are appended to the state before it is written anew. Each process begins by reading them.
+pub const STEP_BYTES: usize = 1 << 20;
 
 /// The deployment, the price table, the heads, or a free route's reply.
 pub const DOCUMENT_BYTES: usize = 16 << 20;

@@ -18,11 +18,13 @@ use quietmeter_wallet_core::deposits::Rescan;
 use quietmeter_wallet_core::error::{Error, Result};
 use quietmeter_wallet_core::lanes::{Lanes, Plan, Purpose, Scene, Withdrawal};
 use quietmeter_wallet_core::options::Options;
+use quietmeter_wallet_core::purses::Goal;
 use quietmeter_wallet_core::request::conversations::{Conversations, Listener};
 use quietmeter_wallet_core::request::{self, ReplyFilter, rpc};
 use quietmeter_wallet_core::stored::State;
 use quietmeter_wallet_core::stored::history::Entry;
 use serde::Serialize;
+use tokio::sync::OnceCell;
 use tokio::time::{sleep, timeout};
 use tokio_util::task::TaskTracker;
 
@@ -36,10 +38,13 @@ use crate::ledger::Ledger;
 use crate::limits;
 use crate::net::relays::Status;
 use crate::net::route::Setup;
+use crate::notes::device::Slot;
+use crate::notes::goals;
+use crate::notes::trees::Trees;
 use crate::pay::answer::Answer;
 use crate::pay::once::{Caller, Guest};
 use crate::pay::proofs::Proofs;
-use crate::pay::{background, call, caps, free, jobs};
+use crate::pay::{background, call, caps, free, jobs, money};
 use crate::prices::Prices;
 use crate::warnings::Warnings;
 
@@ -61,10 +66,13 @@ impl Request {
     }
 }
 
-/// Amounts are nano-dollars. All but `out_of_reach` add up, with the charges, to the deposits.
+/// Amounts are nano-dollars. All but those that are part of another add up, with the charges, to the deposits.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 pub struct Balance {
     pub balance: u64,
+    /// The part of that which is in the purses of other copies of the wallet. They may have spent some of it, which
+    /// [`Wallet::gather`] finds out.
+    pub elsewhere: u64,
     /// The reserves of open spends.
     pub pending: u64,
     /// Payouts that have not lapsed.
@@ -126,6 +134,9 @@ pub struct Inner {
     pub(crate) ledger: Ledger,
     pub(crate) prices: Prices,
     pub(crate) proofs: Proofs,
+    /// This process's purses, once it has needed any.
+    pub(crate) slot: OnceCell<Arc<Slot>>,
+    pub(crate) trees: Trees,
     pub(crate) crossing: Crossing,
     pub(crate) warnings: Warnings,
     /// Counts the calls that are open, or are being stopped.
@@ -197,6 +208,8 @@ impl Wallet {
             ledger,
             prices,
             proofs: Proofs::new(home.clone()),
+            slot: OnceCell::new(),
+            trees: Trees::new(),
             crossing: Crossing::default(),
             warnings: Warnings::default(),
             pursuits: TaskTracker::new(),
@@ -387,12 +400,13 @@ impl Wallet {
     /// A code that has never been funded, for the operator's billing.
     pub async fn deposit_code(&self) -> Result<DepositCode> {
         self.ledger.refresh(Duration::ZERO).await?;
-        let code = self
-            .home
-            .state
-            .change(|state| state.deposits.offer(&mut rand::rng()).ok_or(Error::TooManyCodes))
-            .await?;
-        Ok(DepositCode::new(&self.home.identity.id, self.home.identity.commitment(code), code.0))
+        let offer = |state: &mut State| {
+            let code = state.deposits.offer(&mut rand::rng()).ok_or(Error::TooManyCodes)?;
+            Ok((code, state.notes_since))
+        };
+        let ((code, notes_since), identity) =
+            (self.home.state.change(offer).await?, &self.home.identity);
+        Ok(DepositCode::new(&identity.id, identity.commitment(code, notes_since), code.0))
     }
 
     /// Collects waiting deposits and refunds, and adds up. It spends nothing.
@@ -402,6 +416,7 @@ impl Wallet {
     pub async fn balance(&self) -> Result<Balance> {
         self.tickets_due.none_left().await;
         let since = now();
+        let was_stale = self.home.state.snapshot().await?.slots.books.may_be_stale;
         let collected = self.collect().await;
         let state = self.home.state.snapshot().await?;
         self.warnings.about_the_crowd(&self.home).await?;
@@ -414,7 +429,11 @@ impl Wallet {
             }
             Ok(()) => true,
             // A copy's own figures could be wrong by any amount.
-            Err(cause) if cause.is_transient() && !state.is_behind() => {
+            Err(cause)
+                if cause.is_transient()
+                    && !state.is_behind()
+                    && !state.slots.books.may_be_stale =>
+            {
                 self.home.options.say(format_args!("these figures may be out of date: {cause}"));
                 false
             }
@@ -426,7 +445,7 @@ impl Wallet {
             ));
         }
         let (deployment, epoch) = (&self.home.identity.deployment, state.deposits.epoch());
-        let totals = state.lanes.totals(epoch, deployment.lifetime());
+        let totals = money::totals(&self.home, &state)?;
         if let waiting @ 1.. = state.lanes.kept_back(epoch, deployment.lifetime(), &state.schedule)
         {
             self.home.options.say(format_args!(
@@ -434,12 +453,14 @@ impl Wallet {
                 Dollars(waiting.into())
             ));
         }
+        let purses = goals::totals(&self.home, &state)?;
         let reclaim = state.lanes.time_to_reclaim(epoch, deployment.lifetime());
         let last_epoch =
             totals.last_epoch.into_iter().chain(reclaim.as_ref().map(|it| *it.end())).min();
         let date = self.dates(epoch);
         Ok(Balance {
             balance: totals.balance,
+            elsewhere: purses.elsewhere,
             pending: totals.pending,
             withdrawn: state.lanes.withdrawn(),
             withdrawn_in_doubt: state.lanes.withdrawn_in_doubt(),
@@ -455,6 +476,8 @@ impl Wallet {
             exhaustive: current
                 && totals.out_of_reach == 0
                 && state.lanes.unconfirmed(since) == 0
+                && purses.elsewhere == 0
+                && (was_stale || purses.lanes <= 1)
                 && state.deposits.has_searched_all(),
         })
     }
@@ -472,7 +495,8 @@ impl Wallet {
         self.look_for_deposits().await?;
         let since = now();
         jobs::work_through(self, move |lanes, scene| lanes.check(since, scene)).await?;
-        self.home.state.note(move |lanes| lanes.checked(since)).await
+        self.home.state.note(move |lanes| lanes.checked(since)).await?;
+        goals::check(self).await
     }
 
     pub(crate) async fn look_for_deposits(&self) -> Result<()> {
@@ -502,7 +526,8 @@ impl Wallet {
         self.ledger.refresh(Duration::ZERO).await?;
         let since = now();
         let done = jobs::work_through(self, move |lanes, scene| lanes.cancel(since, scene)).await?;
-        Ok(done.into_iter().filter(|purpose| *purpose == Purpose::Cancel).count())
+        let of_lanes = done.into_iter().filter(|purpose| *purpose == Purpose::Cancel).count();
+        Ok(of_lanes + goals::pursue(self, Goal::Cancel).await?.cancels)
     }
 
     /// Collects lost refunds, takes back abandoned spends, renews ageing lanes and moves credit to a
@@ -515,7 +540,7 @@ impl Wallet {
         }
         let upkeep = |lanes: &Lanes, scene: &Scene| lanes.upkeep(false, scene);
         let (fees, left) = jobs::work_and_measure(self, upkeep, Lanes::passed_over).await;
-        let fees = fees?.len();
+        let fees = fees?.len() + goals::pursue(self, Goal::Upkeep).await?.all;
         self.none_left(left).await.map(|()| fees)
     }
 
@@ -532,10 +557,21 @@ impl Wallet {
         .await;
         let left = self.none_left(left);
         match fees {
-            Ok(fees) => left.await.map(|()| fees.len()),
+            Ok(fees) => {
+                let fees = fees.len() + goals::pursue(self, Goal::Renew).await?.all;
+                left.await.map(|()| fees)
+            }
             Err(Error::InProgress) => left.await.and(Err(Error::InProgress)),
             Err(cause) => Err(cause),
         }
+    }
+
+    /// Brings the money of all purses together, also that of other copies of the wallet, so that the balance is
+    /// exact. Returns the number of built-in calls paid for. The provider can link the last calls of those copies.
+    pub async fn gather(&self) -> Result<usize> {
+        self.ledger.find_deposits().await?;
+        let fees = goals::pursue(self, Goal::Gather).await?.all;
+        goals::check(self).await.map(|()| fees)
     }
 
     /// The part of [`Self::balance`] that no early renewal changes. It sends nothing.
@@ -560,16 +596,19 @@ impl Wallet {
         }
     }
 
-    /// Whether [`Self::upkeep`] had work at the last heads. Once this process has heads and prices it asks
-    /// no gateway. Those that the state has may be months old.
+    /// [`Self::upkeep`], if it had work at the last heads. Once this process has heads and prices it asks no
+    /// gateway about that. Those that the state has may be months old.
     #[doc(hidden)]
-    pub async fn needs_upkeep(&self) -> Result<bool> {
+    pub async fn tend(&self) -> Result<()> {
         self.ledger.refresh(Duration::MAX).await?;
         let (fee, state) =
             (self.prices.get(Duration::MAX).await?.base_fee(), self.home.state.snapshot().await?);
         let needs_upkeep =
             state.lanes.upkeep(false, &jobs::scene(self, &state, fee)) != Plan::Nothing;
-        Ok(needs_upkeep || self.may_overlook_a_deposit(&state))
+        match needs_upkeep || self.may_overlook_a_deposit(&state) {
+            true => self.upkeep().await.map(drop),
+            false => goals::pursue(self, Goal::Upkeep).await.map(drop),
+        }
     }
 
     /// A deposit that nobody looks for is not renewed, so the search cannot be put off for good.

@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use parking_lot::Mutex;
 use quietmeter_protocol::{Dollars, Money};
 use quietmeter_wallet_core::error::Result;
+use quietmeter_wallet_core::stored::history::History;
 
 use crate::home::Home;
 use crate::limits;
@@ -24,6 +25,12 @@ pub(crate) struct Funds {
     /// With the reserves of other calls under way, most of which come back.
     pub left: u64,
     pub after_last_deposit: u64,
+}
+
+impl Funds {
+    pub fn in_books(history: &History) -> Self {
+        Self { left: history.left(), after_last_deposit: history.after_last_deposit }
+    }
 }
 
 impl Warnings {

@@ -21,6 +21,7 @@ mod library;
 mod line;
 mod near;
 mod nginx;
+mod notes;
 mod old_copies;
 mod old_routes;
 mod payout_accidents;

@@ -15,7 +15,7 @@ use quietmeter_protocol::{Element, Money, Salt};
 use super::lanes::{Lanes, Settled};
 use super::once::Spends;
 use super::{Millis, after, elapsed};
-use crate::limits;
+use crate::{limits, purses};
 
 /// How far a spend has got. It only moves forward.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -104,6 +104,15 @@ impl Delivery {
             false => elapsed(self.since, now) + pause <= limits::SPEND_RETRY_TIME,
         };
         goes_on.then_some(pause)
+    }
+
+    /// How far it has got, as purses hear it.
+    pub fn reach(&self) -> purses::Reach {
+        match self.reach {
+            Reach::Proved | Reach::Saved => purses::Reach::NeverLeft,
+            Reach::Refused => purses::Reach::Refused,
+            Reach::Relayed | Reach::Unanswered => purses::Reach::InDoubt,
+        }
     }
 
     /// Tells the lanes what is known of a spend that is offered no more. One that is in doubt
@@ -227,7 +236,12 @@ impl Call {
 
     /// The store has decided the last move's ticket.
     pub fn decided(&mut self, settled: &Settled) -> Move {
-        match settled.charge_for(self.digest) {
+        self.charged(settled.charge_for(self.digest))
+    }
+
+    /// The same, with the `charge` if this call's own spend is what it has accepted.
+    pub fn charged(&mut self, charge: Option<Money>) -> Move {
+        match charge {
             // A dead gateway's calls are refunded in full, however far their backends had got.
             Some(Money::ZERO) if self.met_silence && !self.may_repeat => {
                 Move::Report(Verdict::Refunded)

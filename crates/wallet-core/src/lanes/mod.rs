@@ -36,7 +36,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::crossing::Remainder;
 use self::holds::Held;
-pub use self::holds::Traced;
+pub use self::holds::{Hold, Traced};
 pub(crate) use self::meetings::is_meeting;
 pub use self::payouts::{
     Action, EmptyClaim, Fate, IsFor, Order, Payout, PayoutNews, Proof, Reading, Refusal, Slip,
@@ -229,6 +229,8 @@ pub enum Purpose {
     Cross,
     /// Turns its whole lane into a voucher.
     Payout,
+    /// Files a page, from which the secret alone finds the money in purses.
+    Page,
 }
 
 impl Purpose {

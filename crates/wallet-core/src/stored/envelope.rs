@@ -6,12 +6,16 @@
 //! CONTENTS
 //! ```
 //!
+//! A state's [steps](super::steps) follow its contents, and have checksums of their own.
+//!
 //! Format 1 has no owner. Formats 3 and 4 add fields to the state, which earlier readers would drop.
 //! Every format keeps the first line as it is, so that an older release tells a newer file from a
 //! damaged one, and does not repair it.
 
 use quietmeter_credit::WalletSecret;
 use zeroize::Zeroizing;
+
+use super::steps;
 
 pub const MAGIC: &str = "quietmeter-wallet";
 pub const VERSION: u32 = 4;
@@ -42,7 +46,14 @@ pub enum Flaw {
     Damage(&'static str),
 }
 
+/// All after the first line that the checksum covers.
+fn covered<'a>(kind: &str, version: u32, rest: &'a [u8]) -> &'a [u8] {
+    let body = first_line(rest).map(|(_, body)| body).filter(|_| kind == "state" && version >= 4);
+    &rest[..rest.len() - body.map_or(0, |body| steps::split(body).1.len())]
+}
+
 fn checksum(kind: &str, version: u32, rest: &[u8]) -> blake3::Hash {
+    let rest = covered(kind, version, rest);
     blake3::Hasher::new().update(format!("{kind} {version}\n").as_bytes()).update(rest).finalize()
 }
 
@@ -51,6 +62,11 @@ pub fn wrap(kind: &str, owner: &Owner, body: &[u8]) -> Zeroizing<Vec<u8>> {
     let rest = Zeroizing::new([OWNER.as_bytes(), owner.0.as_bytes(), b"\n", body].concat());
     let header = format!("{MAGIC} {VERSION} {}\n", checksum(kind, VERSION, &rest));
     Zeroizing::new([header.as_bytes(), &rest].concat())
+}
+
+/// The length of the file that [`wrap`] makes.
+pub fn length(owner: &Owner, body: &[u8]) -> u64 {
+    (wrap("", owner, b"").len() + body.len()) as u64
 }
 
 /// Checks a file. One that an editor, a mail program or a password manager has had may differ in its
@@ -70,6 +86,9 @@ pub fn unwrap(kind: &str, bytes: &[u8]) -> Result<Contents, Flaw> {
 fn tidied(text: &str) -> Zeroizing<String> {
     let mut tidy = Zeroizing::new(String::with_capacity(text.len() + 2));
     for line in text.trim_start_matches('\u{feff}').split(['\n', '\r']).map(str::trim) {
+        if line.starts_with(&steps::MARK[1..]) {
+            tidy.push('\n');
+        }
         tidy.push_str(line);
         if line.starts_with(MAGIC) || line.starts_with(OWNER) {
             tidy.push('\n');
@@ -106,6 +125,8 @@ pub fn unwrap_exactly(kind: &str, bytes: &[u8]) -> Result<Contents, Flaw> {
             .ok_or(Flaw::Damage("it names no owner"))?,
         _ => return Err(Flaw::Version(version)),
     };
+    let body =
+        if covered(kind, version, rest).len() < rest.len() { body.trim_ascii_end() } else { body };
     Ok(Contents { owner, version, body: Zeroizing::new(body.to_vec()) })
 }
 
@@ -126,7 +147,9 @@ mod tests {
         #![proptest_config(crate::seeded())]
 
         #[test]
-        fn any_flip_or_cut_is_reported_as_damage(body: Vec<u8>, at: Index, bit in 0..8u8) {
+        fn any_flip_or_cut_is_reported_as_damage(mut body: Vec<u8>, at: Index, bit in 0..8u8) {
+            // As in JSON. What follows either would be a step.
+            body.retain(|byte| !matches!(byte, b'\n' | 0));
             let (mut file, contents) = sample(&body);
             prop_assert_eq!(unwrap_exactly("state", &file), Ok(contents));
             let at = at.index(file.len());

@@ -117,7 +117,7 @@ impl History {
         let is_credit = matches!(event, Event::Deposit | Event::Lapsed { .. } | Event::Recovered);
         self.net += if is_credit { amount as i64 } else { -(amount as i64) };
         if *event == Event::Deposit {
-            self.after_last_deposit = self.net.try_into().unwrap_or(0);
+            self.after_last_deposit = self.left();
         }
         if matches!(event, Event::Call { .. } | Event::Fee { .. }) {
             if now >= self.today.0 {
@@ -139,11 +139,11 @@ impl History {
     }
 
     /// Accounts for any difference between the entries and the money that `lanes` hold.
-    pub fn reconcile(&mut self, lanes: &mut Lanes, now: &Reading) {
+    pub fn reconcile(&mut self, lanes: &mut Lanes, in_purses: i64, now: &Reading) {
         if let expired @ 1.. = lanes.take_unbooked() {
             self.record(Event::Expired, expired, now);
         }
-        let missing = self.net - lanes.held() as i64;
+        let missing = self.net - in_purses - lanes.held() as i64;
         let (event, amount) = match missing {
             0.. => (Event::OtherCopy, missing.unsigned_abs()),
             _ => (Event::Recovered, lanes.recover(missing.unsigned_abs())),
@@ -151,6 +151,15 @@ impl History {
         if amount > 0 {
             self.record(event, amount, now);
         }
+    }
+
+    /// What the entries leave of the deposits, in nano-dollars.
+    pub fn left(&self) -> u64 {
+        self.net.try_into().unwrap_or(0)
+    }
+
+    pub(super) fn without_entries(&self) -> Self {
+        Self { recent: Vec::new(), ..*self }
     }
 
     /// It grows with each entry.

@@ -5,13 +5,17 @@ pub mod envelope;
 pub mod history;
 pub mod old_calls;
 pub mod reading;
+pub mod slots;
+pub mod steps;
 
-use quietmeter_protocol::{Generation, Schedule};
+use quietmeter_credit::TicketId;
+use quietmeter_protocol::{Epoch, Generation, Money, Schedule};
 use serde::{Deserialize, Serialize};
 
-use self::history::History;
+use self::history::{Event, History};
 use self::old_calls::OldCalls;
 use self::reading::Reading;
+use self::slots::Slots;
 use crate::deposits::{Deposits, Mark, Rescan};
 use crate::error::{Error, Result};
 use crate::lanes::Lanes;
@@ -23,7 +27,10 @@ use crate::once::Once;
 /// by dropping it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct State {
+    /// The money of generations before notes.
     pub lanes: Lanes,
+    #[serde(default, skip_serializing_if = "Slots::is_blank")]
+    pub slots: Slots,
     pub deposits: Deposits,
     pub history: History,
     /// How often it has been saved, which orders two copies of one epoch.
@@ -36,6 +43,9 @@ pub struct State {
     /// The switches of the refund key, at least up to `head`.
     #[serde(default)]
     pub schedule: Schedule,
+    /// The first epoch of notes, once a switch to them is in `schedule` or the deployment has begun with them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub notes_since: Option<Epoch>,
     /// How the provider's notices have contradicted each other (K1).
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub rival_notices: Option<String>,
@@ -47,6 +57,8 @@ impl State {
     pub fn new(created: &Mark) -> Self {
         Self {
             lanes: Lanes::default(),
+            slots: Slots::default(),
+            notes_since: None,
             deposits: Deposits::new(created),
             history: History::default(),
             saves: 0,
@@ -86,6 +98,24 @@ impl State {
         self.schedule.of(self.deposits.epoch())
     }
 
+    /// Whether that generation is one of notes.
+    pub fn pays_by_notes(&self) -> bool {
+        self.is_of_notes(self.deposits.epoch())
+    }
+
+    pub fn is_of_notes(&self, epoch: Epoch) -> bool {
+        self.notes_since.is_some_and(|since| since <= epoch)
+    }
+
+    /// Call once for each deposit. Purses find theirs among the paths.
+    pub fn deposit(&mut self, ticket: TicketId, amount: Money, now: &Reading) {
+        match self.is_of_notes(ticket.opened()) {
+            true => self.slots.books.held += amount.nanos() as i64,
+            false => self.lanes.deposit(ticket, amount, now.steady),
+        }
+        self.history.record(Event::Deposit, amount.nanos(), now);
+    }
+
     pub fn check_not_halted(&self) -> Result<()> {
         self.rival_notices.clone().map_or(Ok(()), |cause| Err(Error::RivalNotices(cause)))?;
         self.fork.clone().map_or(Ok(()), |(one, other)| Err(Error::Fork(one, other)))
@@ -102,19 +132,20 @@ impl State {
             self.lanes.fit_to(&self.deposits.leaves(), &self.deposits.lost());
         }
         if !self.is_behind() {
-            self.history.reconcile(&mut self.lanes, now);
+            self.history.reconcile(&mut self.lanes, self.slots.books.held, now);
         }
     }
 
     /// Has everything looked up before the next spend, since another copy may have moved on.
     pub fn fall_behind(&mut self, rescan: Rescan) {
         self.lanes.fall_behind();
+        self.slots.doubt();
         self.deposits.ask_for(rescan);
     }
 
     /// Whether it has never handed out a code or held money.
     pub fn is_blank(&self) -> bool {
-        self.lanes.is_blank() && self.deposits.is_blank()
+        self.lanes.is_blank() && self.slots.is_blank() && self.deposits.is_blank()
     }
 
     /// Whether it accounted for all of the wallet's money when it was saved.

@@ -114,6 +114,8 @@ enum Command {
     Cancel,
     /// Give all the credit a whole lifetime from now, for a base fee a lane
     Renew,
+    /// Take back the money that other copies of the wallet hold, as after a restore, and show the exact balance
+    Gather,
     /// List deposits, charges and fees, oldest first
     History {
         /// Print a JSON array, in nano-dollars
@@ -305,6 +307,11 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
             wallet.reclaim().await?.into_iter().for_each(|it| say(&show::deadline(it)));
             Ok(())
         }
+        Command::Gather => {
+            let wallet = open(options)?;
+            say(&format!("built-in calls paid for: {}", wallet.gather().await?));
+            show_balance(&wallet, wallet.balance().await?, false)
+        }
         Command::History { json } => {
             let entries = open(options)?.history().await?;
             match json {
@@ -354,8 +361,7 @@ fn explained(wallet: &Wallet, cause: Error) -> anyhow::Error {
 
 /// It follows the command's own work, which has succeeded whatever happens here.
 async fn upkeep(wallet: &Wallet) {
-    let tend = async { if wallet.needs_upkeep().await? { wallet.upkeep().await } else { Ok(0) } };
-    if let Err(cause) = tend.await {
+    if let Err(cause) = wallet.tend().await {
         say(&format!("other lanes were not tended: {cause}"));
     }
 }

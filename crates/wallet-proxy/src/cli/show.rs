@@ -26,6 +26,13 @@ pub(super) fn show_balance(wallet: &Wallet, balance: Balance, json: bool) -> any
     if let expired @ 1.. = balance.expired.saturating_sub(balance.out_of_reach) {
         say(&explain_expiry(expired, wallet.deployment().lifetime()));
     }
+    if balance.elsewhere > 0 {
+        say(&format!(
+            "up to {} of the balance is with another copy of this wallet, which may have spent some. \
+             If that copy is gone, `quietmeter wallet gather` takes back what is left",
+            Dollars(balance.elsewhere.into())
+        ));
+    }
     print_balance(balance, wallet.deployment(), json)?;
     match balance.out_of_reach {
         0 => Ok(()),

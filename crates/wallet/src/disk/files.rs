@@ -30,11 +30,13 @@ pub(crate) enum Name {
     Prices,
     /// Commitments that would take a while to work out again.
     CodeCache,
+    /// The last proof that the wallet has a deposit under some root, likewise.
+    TreeProof,
 }
 
 impl Name {
     /// All but the later generations' keys.
-    pub const ALL: [Self; 9] = [
+    pub const ALL: [Self; 10] = [
         Self::Wallet,
         Self::Public,
         Self::State,
@@ -44,6 +46,7 @@ impl Name {
         Self::History,
         Self::Prices,
         Self::CodeCache,
+        Self::TreeProof,
     ];
 
     /// What the file holds. For all but the spare and later keys, that is its name.
@@ -58,6 +61,7 @@ impl Name {
             Self::History => "history",
             Self::Prices => "prices",
             Self::CodeCache => "code-cache",
+            Self::TreeProof => "tree-proof",
         }
     }
 }

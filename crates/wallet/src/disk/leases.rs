@@ -13,6 +13,7 @@ use quietmeter_protocol::Money;
 use quietmeter_wallet_core::error::{Error, Result};
 use quietmeter_wallet_core::forecast::{Expected, Forecast, Use};
 use quietmeter_wallet_core::lanes::{Busy, LaneId};
+use quietmeter_wallet_core::stored::slots::SlotId;
 use quietmeter_wallet_core::{Millis, elapsed};
 use tokio::sync::{Notify, watch};
 use tokio::task::JoinHandle;
@@ -203,6 +204,17 @@ impl Leases {
             Ok(()) if file.metadata().is_ok_and(|it| it.len() > 0) => {
                 file.set_len(0).map(|()| Some(file)).map_err(failed("clear", &path))
             }
+            Ok(()) => Ok(Some(file)),
+            Err(TryLockError::WouldBlock) => Ok(None),
+            Err(TryLockError::Error(cause)) => Err(failed("lock", &path)(cause)),
+        }
+    }
+
+    /// `None` if another process has that slot of purses. Call while the state is locked.
+    pub fn try_slot(&self, slot: SlotId) -> Result<Option<File>> {
+        let path = self.files.lock_path(&format!("slot-{slot}"));
+        let file = open_private(&path)?;
+        match file.try_lock() {
             Ok(()) => Ok(Some(file)),
             Err(TryLockError::WouldBlock) => Ok(None),
             Err(TryLockError::Error(cause)) => Err(failed("lock", &path)(cause)),

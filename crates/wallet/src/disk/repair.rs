@@ -120,7 +120,8 @@ fn other_copies(home: &Home) -> Result<Vec<(PathBuf, State)>> {
     let intact = |path: &PathBuf| own(path, &|bytes| envelope::unwrap(kind, bytes).ok());
     let current = [Name::State, Name::Spare].map(|name| files.path(name));
     let mut copies: Vec<_> = current.iter().filter_map(intact).collect();
-    let knows_no_spend = copies.iter().all(|(_, state)| state.lanes.progress() == 0);
+    let knows_no_spend =
+        copies.iter().all(|(_, state)| state.lanes.progress() == 0 && state.slots.is_blank());
     copies.retain(|(path, _)| *path != current[0]);
     if knows_no_spend {
         let mended = |bytes: &[u8]| {
@@ -151,7 +152,8 @@ fn held_by_another(files: &Files, present: &Result<State>) -> Option<u64> {
     let Err(Error::Foreign(_)) = present else { return None };
     let anyones = Files::at(files.dir());
     let saved = Saved::parse(&anyones, Name::State, &anyones.load(Name::State).ok()?).ok()?;
-    Some(saved.state.lanes.held()).filter(|held| *held > 0)
+    Some(saved.state.lanes.held().saturating_add_signed(saved.state.slots.books.held))
+        .filter(|held| *held > 0)
 }
 
 fn repair_secret(files: &Files, options: &Options) -> Result<Option<String>> {

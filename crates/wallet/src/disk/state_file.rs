@@ -1,7 +1,9 @@
 //! Keeps the state on disk, twice, and notices when it is somebody else's or a backup.
 
 use std::fs::File;
+use std::io::{self, Write};
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use std::path::Path;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -11,8 +13,9 @@ use quietmeter_wallet_core::deposits::{Mark, Rescan};
 use quietmeter_wallet_core::error::{Error, Result};
 use quietmeter_wallet_core::lanes::Lanes;
 use quietmeter_wallet_core::options::Options;
-use quietmeter_wallet_core::stored::envelope::Contents;
+use quietmeter_wallet_core::stored::envelope::{self, Contents, VERSION};
 use quietmeter_wallet_core::stored::reading::Reading;
+use quietmeter_wallet_core::stored::steps::{self, End};
 use quietmeter_wallet_core::stored::{State, copies};
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
@@ -22,6 +25,7 @@ use crate::disk::files::{Files, Name, failed};
 use crate::disk::identity::Identity;
 use crate::disk::lock::Lock;
 use crate::disk::{history, old_calls};
+use crate::limits;
 use crate::unix::{FileId, Version};
 
 /// The contents of a state file.
@@ -32,16 +36,26 @@ pub(crate) struct Saved<S = State> {
     /// `None` in format 1.
     clock: Option<Reading>,
     pub state: S,
+    /// The length of the steps that follow it, and how they end.
+    #[serde(skip)]
+    steps: Option<(usize, End)>,
 }
 
 impl Saved {
     /// Its times are carried over to this run of the machine.
     pub fn parse(files: &Files, name: Name, contents: &Contents) -> Result<Self> {
-        let mut saved: Self = files.parse(name, contents)?;
+        let (json, steps) = steps::split(&contents.body);
+        let mut saved: Self =
+            serde_json::from_slice(json).map_err(|cause| files.damaged(name, cause))?;
         let calls =
             (contents.version == 3).then(|| old_calls::read(files, name, contents)).transpose()?;
         saved.state.upgrade(contents.version, calls, saved.clock.clone(), &reading());
-        Ok(saved)
+        let end = steps::replay(&mut saved.state, steps, &reading());
+        // The spare's steps are not synced, so a crash can lose any of them.
+        if end == End::Broken && name != Name::Spare {
+            return Err(files.damaged(name, "one of its last changes was altered"));
+        }
+        Ok(Self { steps: Some((steps.len(), end)), ..saved })
     }
 }
 
@@ -56,16 +70,34 @@ fn write(files: &Files, name: Name, state: &State) -> Result<File> {
     files.write(name, |file| {
         // The spare may lag, so it counts as a backup even if it is renamed.
         let home = FileId::of(file).filter(|_| name == Name::State);
-        let saved = Saved { home, clock: Some(reading()), state };
+        let saved = Saved { home, clock: Some(reading()), state, steps: None };
         serde_json::to_vec(&saved).expect("its maps have integer keys")
     })
+}
+
+/// Adds a step to a file. After a failure the file is as it was, or ends in a torn step.
+fn append(path: &Path, step: &[u8], is_synced: bool) -> io::Result<File> {
+    let mut file = File::options().append(true).open(path)?;
+    let length = file.metadata()?.len();
+    let added =
+        file.write_all(step).and_then(|()| if is_synced { file.sync_data() } else { Ok(()) });
+    added.inspect_err(|_| drop(file.set_len(length))).map(|()| file)
 }
 
 struct Cached {
     state: Arc<State>,
     version: Version,
+    /// How many more bytes of steps the file takes before it is replaced.
+    room: usize,
     /// While it is open, no newer file can be given its inode.
     _file: File,
+}
+
+/// The state that was last read or saved, for those who would otherwise wait for a save to end.
+struct Latest {
+    state: Arc<State>,
+    /// `None` while this process is changing the file.
+    version: Option<Version>,
 }
 
 struct Access {
@@ -96,6 +128,7 @@ pub(crate) struct StateFile {
     options: Options,
     access: Mutex<Access>,
     queue: Mutex<Queue>,
+    latest: Mutex<Option<Latest>>,
 }
 
 impl StateFile {
@@ -103,6 +136,7 @@ impl StateFile {
         Self {
             access: Mutex::new(Access { lock: Lock::new(files, options), cached: None }),
             queue: Mutex::default(),
+            latest: Mutex::default(),
             files: files.clone(),
             secret: identity.secret.clone(),
             created: identity.created.clone(),
@@ -124,8 +158,16 @@ impl StateFile {
         look(&self.load(&mut access.cached)?)
     }
 
+    /// The state as it was last saved, by any process.
     pub async fn snapshot(self: &Arc<Self>) -> Result<Arc<State>> {
-        self.look(|state| Ok(state.clone())).await
+        let latest = self.latest.lock().as_ref().map(|it| (it.state.clone(), it.version));
+        match latest {
+            Some((state, None)) => Ok(state),
+            Some((state, version)) if version == Version::at(&self.files.path(Name::State)) => {
+                Ok(state)
+            }
+            _ => self.look(|state| Ok(state.clone())).await,
+        }
     }
 
     /// Shows `look` the state as it is on disk, while nobody can change it.
@@ -170,8 +212,10 @@ impl StateFile {
         let edit: Edit = Box::new(move |state| {
             let done = catch_unwind(AssertUnwindSafe(|| work(state?)));
             Box::new(move |saved| {
-                let _ = tell
-                    .send(done.map(|done| done.and_then(|it| saved.map(|()| it).map_err(again))));
+                let _ =
+                    tell.send(done.map(|done| {
+                        done.and_then(|it| saved.map(|()| it).map_err(Error::duplicate))
+                    }));
             })
         });
         let has_a_thread = {
@@ -217,26 +261,44 @@ impl StateFile {
         let replies: Vec<_> = changes.into_iter().map(|(_, edit)| edit(Ok(&mut state))).collect();
         let saved = match Arc::ptr_eq(&state, &before) || state == before {
             true => Ok(()),
-            false => self.replace(&mut access.cached, &before, Arc::unwrap_or_clone(state)),
+            false => {
+                self.latest.lock().iter_mut().for_each(|latest| latest.version = None);
+                self.replace(&mut access.cached, &before, Arc::unwrap_or_clone(state))
+            }
         };
+        if saved.is_err() {
+            *self.latest.lock() = None;
+        }
         replies.into_iter().for_each(|reply| reply(saved.as_ref().copied()));
         true
     }
 
     fn replace(&self, cached: &mut Option<Cached>, before: &State, mut state: State) -> Result<()> {
+        state.saves += 1;
+        let room = cached.as_ref().map_or(0, |cached| cached.room);
+        if let Some(step) = steps::between(before, &state, reading()).filter(|it| it.len() <= room)
+        {
+            let [path, spare] = [Name::State, Name::Spare].map(|name| self.files.path(name));
+            let file = append(&path, &step, true).map_err(failed("write", &path))?;
+            let _ = append(&spare, &step, false);
+            return self.remember(cached, state, file, room - step.len()).map(drop);
+        }
         // A call waits for the write that records its spend, so the spare skips such changes.
         // Catching up finds them again, for as long as the spends that the spare does know.
         let only_lanes = state.lanes.progress() == before.lanes.progress()
             && state.is_complete() == before.is_complete()
             && state.lanes != before.lanes
-            && State { lanes: before.lanes.clone(), once: before.once.clone(), ..state.clone() }
-                == *before;
-        state.saves += 1;
+            && State {
+                lanes: before.lanes.clone(),
+                once: before.once.clone(),
+                saves: before.saves,
+                ..state.clone()
+            } == *before;
         let file = match only_lanes {
             true => write(&self.files, Name::State, &state)?,
             false => save(&self.files, &mut state)?,
         };
-        self.remember(cached, state, file).map(drop)
+        self.remember(cached, state, file, limits::STEP_BYTES).map(drop)
     }
 
     /// Refuses another wallet's state. Format 1 names no owner, so there the deposits must tell.
@@ -265,22 +327,31 @@ impl StateFile {
     fn load(&self, cached: &mut Option<Cached>) -> Result<Arc<State>> {
         let on_disk = Version::at(&self.files.path(Name::State));
         if let Some(cached) = cached.as_ref().filter(|cached| Some(cached.version) == on_disk) {
-            return Ok(cached.state.clone());
+            return Ok(self.publish(cached));
         }
         let file = self.files.open(Name::State)?;
-        let Saved { home, clock, mut state } =
-            self.parse(Name::State, self.files.read(Name::State, &file)?)?;
+        let contents = self.files.read(Name::State, &file)?;
+        // A step cannot follow an earlier format, or white space that an editor has added.
+        let length = envelope::length(self.files.owner(), &contents.body);
+        let (version, is_tidy) =
+            (contents.version, file.metadata().is_ok_and(|it| it.len() == length));
+        let Saved { home, clock, mut state, steps } = self.parse(Name::State, contents)?;
         let is_backup = home != FileId::of(&file);
         let spare_is_due =
             (is_backup || cached.is_none()) && self.check_spare(&mut state, is_backup)?;
         if is_backup {
             state.fall_behind(Rescan::SinceCopied);
         }
-        let file = match is_backup || spare_is_due || clock.is_none() {
-            true => save(&self.files, &mut state)?,
-            false => file,
+        let (file, room) = match steps {
+            _ if is_backup || spare_is_due || clock.is_none() => {
+                (save(&self.files, &mut state)?, limits::STEP_BYTES)
+            }
+            Some((bytes, End::Whole)) if version == VERSION && is_tidy => {
+                (file, limits::STEP_BYTES.saturating_sub(bytes))
+            }
+            _ => (file, 0),
         };
-        self.remember(cached, state, file)
+        self.remember(cached, state, file, room)
     }
 
     /// Returns whether the spare must be written again. It has kept what that would destroy.
@@ -300,6 +371,8 @@ impl StateFile {
                 state.saves = state.saves.max(spare.saves) + 1;
                 keep(Name::Spare, "the spare state gives way to the one put back")
             }
+            // No step can follow one that the spare has lost.
+            Ok(spare) if !state.slots.is_blank() => Ok(spare.saves != state.saves),
             Ok(spare) => Ok(spare.lanes.progress() < state.lanes.progress()),
             Err(Error::Damaged { .. }) => keep(Name::Spare, "the spare state was damaged"),
             Err(Error::Foreign(_)) => keep(Name::Spare, "the spare state was another wallet's"),
@@ -312,22 +385,16 @@ impl StateFile {
         cached: &mut Option<Cached>,
         state: State,
         file: File,
+        room: usize,
     ) -> Result<Arc<State>> {
         let found = file.metadata().map_err(failed("read", &self.files.path(Name::State)))?;
-        let kept = Cached { state: Arc::new(state), version: Version::of(&found), _file: file };
-        Ok(cached.insert(kept).state.clone())
+        let kept =
+            Cached { state: Arc::new(state), version: Version::of(&found), room, _file: file };
+        Ok(self.publish(cached.insert(kept)))
     }
-}
 
-/// The error of one failed save, for each change that was in it.
-fn again(error: &Error) -> Error {
-    match error {
-        Error::File { action, path, cause } => {
-            failed(action, path)(std::io::Error::new(cause.kind(), cause.to_string()))
-        }
-        Error::Damaged { path, cause, remedy } => {
-            Error::Damaged { path: path.clone(), cause: cause.clone(), remedy }
-        }
-        other => Error::Input(other.to_string()),
+    fn publish(&self, Cached { state, version, .. }: &Cached) -> Arc<State> {
+        *self.latest.lock() = Some(Latest { state: state.clone(), version: Some(*version) });
+        state.clone()
     }
 }

@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use parking_lot::Mutex;
 use quietmeter_protocol::api::NOTICES_PATH;
-use quietmeter_protocol::{Generation, Notices, Schedule, SignedHead};
+use quietmeter_protocol::{Epoch, Generation, Notices, Schedule, SignedHead};
 use quietmeter_scheme::{Checker, PublicKeys};
 use quietmeter_wallet_core::error::{Error, Result};
 use quietmeter_wallet_core::stored::State;
@@ -22,6 +22,7 @@ pub(crate) struct Known {
     notices: Mutex<Arc<Notices>>,
     /// The last one used after generation 0, since reading a key takes longer than checking a signature with it.
     refund_key: Mutex<Option<(Generation, Checker)>>,
+    note_keys: Mutex<Option<(Generation, Arc<quietmeter_notes::PublicKeys>)>>,
     has_asked: AtomicBool,
 }
 
@@ -84,6 +85,14 @@ impl Home {
         self.halt(cause).await
     }
 
+    /// The first epoch of notes by `schedule`, which is to take the place of the one in `state`.
+    pub async fn notes_since(&self, schedule: &Schedule, state: &State) -> Result<Option<Epoch>> {
+        if schedule.newest() > 0 && *schedule == state.schedule {
+            return Ok(state.notes_since);
+        }
+        Ok(self.notices(schedule.newest()).await?.notes_since(&self.identity.deployment))
+    }
+
     /// Those of a generation that has begun.
     pub async fn keys(&self, generation: Generation) -> Result<PublicKeys> {
         let keys = PublicKeys::of(
@@ -107,6 +116,21 @@ impl Home {
         let key = key.map_err(|cause| Error::ProvingKey(cause.to_string()))?;
         *self.known.refund_key.lock() = Some((generation, key.clone()));
         Ok(key)
+    }
+
+    /// What checks the receipts of a generation of notes.
+    pub async fn note_keys(
+        &self,
+        generation: Generation,
+    ) -> Result<Arc<quietmeter_notes::PublicKeys>> {
+        let last = self.known.note_keys.lock().clone().filter(|(last, _)| *last == generation);
+        if let Some((_, keys)) = last {
+            return Ok(keys);
+        }
+        let keys = self.keys(generation).await?.notes();
+        let keys = Arc::new(keys.map_err(|cause| Error::ProvingKey(cause.to_string()))?);
+        *self.known.note_keys.lock() = Some((generation, keys.clone()));
+        Ok(keys)
     }
 
     /// Joins `shown` with the stored chain, and stores what is new. A damaged file is as good as none,

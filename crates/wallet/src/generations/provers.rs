@@ -6,16 +6,25 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use quietmeter_files::Draft;
+use quietmeter_notes::CrossingProver;
 use quietmeter_protocol::{Generation, Statement};
 use quietmeter_scheme::Prove;
-use quietmeter_wallet_core::error::Result;
+use quietmeter_wallet_core::error::{Error, Result};
 use tokio::sync::OnceCell;
 
 use crate::disk::files::Name;
 use crate::home::{Home, blocking};
 use crate::net::introduce::checked_proving_key;
 
-type Slot = Arc<OnceCell<Arc<dyn Prove>>>;
+type Slot = Arc<OnceCell<Prover>>;
+
+/// What a key file makes, which depends on its generation's scheme and on its statement.
+#[derive(Clone)]
+enum Prover {
+    Groth16(Arc<dyn Prove>),
+    Notes(Arc<quietmeter_notes::Prover>),
+    Crossings(Arc<CrossingProver>),
+}
 
 pub(crate) struct Provers {
     home: Home,
@@ -27,16 +36,39 @@ impl Provers {
         Self { home, loaded: Mutex::default() }
     }
 
-    /// The one for paid calls.
-    pub async fn current(&self) -> Result<Arc<dyn Prove>> {
-        self.get(self.home.state.snapshot().await?.generation(), Statement::Spend).await
+    /// Loads the one for paid calls.
+    pub async fn load_current(&self) -> Result<()> {
+        self.load(self.home.state.snapshot().await?.generation(), Statement::Spend).await.map(drop)
     }
 
+    /// For a generation before notes.
     pub async fn get(
         &self,
         generation: Generation,
         statement: Statement,
     ) -> Result<Arc<dyn Prove>> {
+        let Prover::Groth16(it) = self.load(generation, statement).await? else {
+            return other_scheme();
+        };
+        Ok(it)
+    }
+
+    pub async fn of_notes(&self, generation: Generation) -> Result<Arc<quietmeter_notes::Prover>> {
+        let Prover::Notes(it) = self.load(generation, Statement::Spend).await? else {
+            return other_scheme();
+        };
+        Ok(it)
+    }
+
+    /// For the gates into a generation of notes.
+    pub async fn of_crossings(&self, generation: Generation) -> Result<Arc<CrossingProver>> {
+        let Prover::Crossings(it) = self.load(generation, Statement::Bridge).await? else {
+            return other_scheme();
+        };
+        Ok(it)
+    }
+
+    async fn load(&self, generation: Generation, statement: Statement) -> Result<Prover> {
         let slot = self.loaded.lock().entry((generation, statement)).or_default().clone();
         let load = async || {
             let (files, identity) = (self.home.files.clone(), self.home.identity.clone());
@@ -51,7 +83,16 @@ impl Provers {
             blocking(move || {
                 let bytes = fetched
                     .map_or_else(|| identity.proving_key(&files).map(|it| it.to_vec()), Ok)?;
-                keys.prover(&bytes).map_err(|cause| files.damaged(name, cause))
+                let prover = match (keys.notes().is_ok(), statement) {
+                    (false, _) => keys.prover(&bytes).map(Prover::Groth16),
+                    (true, Statement::Spend) => {
+                        keys.note_prover(&bytes).map(|it| Prover::Notes(it.into()))
+                    }
+                    (true, Statement::Bridge) => {
+                        keys.crossing_prover(&bytes).map(|it| Prover::Crossings(it.into()))
+                    }
+                };
+                prover.map_err(|cause| files.damaged(name, cause))
             })
             .await
         };
@@ -95,4 +136,8 @@ impl Provers {
             let _ = std::fs::remove_file(self.home.files.path(Name::Key(generation, statement)));
         }
     }
+}
+
+fn other_scheme<T>() -> Result<T> {
+    Err(Error::Proof("the provider has changed to a scheme that this money cannot move to".into()))
 }

@@ -17,12 +17,20 @@ use crate::limits;
 pub(crate) struct Codes(Vec<(Commitment, Code)>);
 
 impl Codes {
-    pub async fn of(home: &Home, pass: Pass, deposits: &Deposits) -> (Self, Pass) {
+    pub async fn of(
+        home: &Home,
+        pass: Pass,
+        deposits: &Deposits,
+        notes_since: Option<Epoch>,
+    ) -> (Self, Pass) {
         let (home, deposits) = (home.clone(), deposits.clone());
         blocking(move || {
-            let own = pass.offered.iter().map(|code| (home.identity.commitment(*code), *code));
+            let own = pass
+                .offered
+                .iter()
+                .map(|code| (home.identity.commitment(*code, notes_since), *code));
             let mut codes: Vec<_> = own.collect();
-            for (epoch, commitments) in windows(&home, &pass.windows) {
+            for (epoch, commitments) in windows(&home, &pass.windows, notes_since) {
                 codes.extend(commitments.into_iter().zip((0..).map(|number| (epoch, number))));
             }
             codes.retain(|(_, code)| !deposits.is_funded(*code));
@@ -45,7 +53,7 @@ impl Codes {
 type Cache = BTreeMap<Epoch, Vec<Commitment>>;
 
 /// At least as many commitments of each epoch as `widths` asks for.
-fn windows(home: &Home, widths: &BTreeMap<Epoch, u32>) -> Cache {
+fn windows(home: &Home, widths: &BTreeMap<Epoch, u32>, notes_since: Option<Epoch>) -> Cache {
     if widths.is_empty() {
         return Cache::new();
     }
@@ -60,7 +68,7 @@ fn windows(home: &Home, widths: &BTreeMap<Epoch, u32>) -> Cache {
         let known = cache.entry(epoch).or_default();
         let missing = known.len() as u32..width;
         grew |= !missing.is_empty();
-        let commitment = |number| home.identity.commitment((epoch, number));
+        let commitment = |number| home.identity.commitment((epoch, number), notes_since);
         known.par_extend(missing.into_par_iter().with_min_len(32).map(commitment));
     }
     if grew {

@@ -14,7 +14,6 @@ use quietmeter_wallet_core::deposits::{Deposits, Mark, Pass, Rescan};
 use quietmeter_wallet_core::error::{Error, Result};
 use quietmeter_wallet_core::heads::{Checkpoint, Fallback, Heads, Standing, Window, to_hex};
 use quietmeter_wallet_core::stored::State;
-use quietmeter_wallet_core::stored::history::Event;
 use quietmeter_wallet_core::{after, elapsed};
 use tokio::time::sleep;
 
@@ -256,8 +255,9 @@ impl Ledger {
         let mut blank =
             Deposits::new(&Mark { epoch: created.epoch, frontier: Frontier::default() });
         blank.ask_for(Rescan::Everything);
-        let (codes, _) =
-            Codes::of(&self.home, blank.pass(head, deployment, created.epoch), &blank).await;
+        let pass = blank.pass(head, deployment, created.epoch);
+        let notes_since = self.home.fetch_notices().await?.notes_since(deployment);
+        let (codes, _) = Codes::of(&self.home, pass, &blank, notes_since).await;
         let read = self.update(&blank.tracker, head, &codes.commitments()).await?;
         Ok(read.deposits().next().is_some())
     }
@@ -266,6 +266,7 @@ impl Ledger {
     /// is needed, or `None` if another process moved first.
     async fn advance(&self, before: &State, window: &Window) -> Result<Option<(usize, bool)>> {
         let schedule = self.home.schedule_at(window.newest(), &before.schedule).await?;
+        let notes_since = self.home.notes_since(&schedule, before).await?;
         let before = &before.deposits;
         let (signed, head) = (to_hex(window.newest()), *window.newest().head());
         let pass =
@@ -274,7 +275,7 @@ impl Ledger {
             true => (Some(pass.from.clone()), pass.put_off()),
             false => (None, pass),
         };
-        let (codes, pass) = Codes::of(&self.home, pass, before).await;
+        let (codes, pass) = Codes::of(&self.home, pass, before, notes_since).await;
         // Paths that were given up with a contradicted tree.
         let paths: Vec<_> = before.paths.iter().map(|(commitment, _)| *commitment).collect();
         let awaited = [codes.commitments(), paths.clone()].concat();
@@ -286,7 +287,10 @@ impl Ledger {
             absorb(&mut tracker, self.update(&earlier, &head, &codes.commitments()).await?)?;
             tracker
         };
-        let checkpoint = self.checkpoint(before, window, &tracker).await?;
+        let are_notes = notes_since.is_some_and(|since| since <= head.epoch);
+        let [checkpoint, next] = Checkpoint::heights(&head, are_notes)
+            .map(|height| self.checkpoint(height, before, window, &tracker));
+        let checkpoints = tokio::try_join!(checkpoint, next)?.into();
         let reached = reached.unwrap_or_else(|| mark(&head, &tracker));
 
         let (before, identity) = (before.clone(), self.home.identity.clone());
@@ -297,8 +301,9 @@ impl Ledger {
                 if (present, known, unread) != (&before.tracker, &before.head, &before.unread) {
                     return Ok(None);
                 }
-                (state.head, state.schedule) = (Some(signed), schedule);
-                state.deposits.advance(head, tracker, checkpoint, now());
+                (state.head, state.schedule, state.notes_since) =
+                    (Some(signed), schedule, notes_since);
+                state.deposits.advance(head, tracker, checkpoints, now());
                 let found = take_in(&identity, state, &pass, reached, &codes);
                 Ok(Some((found, state.deposits.needs_rescan())))
             })
@@ -322,7 +327,7 @@ impl Ledger {
         };
         let pass =
             before.pass(&head, &self.home.identity.deployment, self.home.identity.created.epoch);
-        let (codes, pass) = Codes::of(&self.home, pass, before).await;
+        let (codes, pass) = Codes::of(&self.home, pass, before, state.notes_since).await;
         let earlier = Tracker::starting_at(pass.from.frontier.clone());
         let read = self.update(&earlier, &head, &codes.commitments()).await?;
         let (reached, work) = (mark(&head, &read), Arc::new((pass, codes)));
@@ -406,12 +411,14 @@ impl Ledger {
 
     async fn checkpoint(
         &self,
+        height: Option<Height>,
         before: &Deposits,
         window: &Window,
         tracker: &Tracker,
     ) -> Result<Option<(Height, Frontier)>> {
+        let Some(height) = height else { return Ok(None) };
         let is_recent = self.is_scheduled() && self.is_fresh();
-        match Checkpoint::of(window, tracker.frontier(), before, is_recent) {
+        match Checkpoint::of(window, height, tracker.frontier(), before, is_recent) {
             Checkpoint::Known(height, tree) => Ok(Some((height, *tree))),
             Checkpoint::Unchecked(marked) => {
                 let tree = frontier(&self.home.gateways, &marked).await?;
@@ -447,12 +454,12 @@ fn take_in(
     for &((opened, number), leaf) in &found {
         let ticket = identity.secret.deposit_ticket(opened, number);
         state.deposits.paths.push((leaf.commitment, ticket));
-        state.lanes.deposit(ticket, leaf.amount, now());
-        state.history.record(Event::Deposit, leaf.amount.nanos(), &reading());
+        state.deposit(ticket, leaf.amount, &reading());
     }
     let found: Vec<_> = found.iter().map(|(code, _)| *code).collect();
     if state.deposits.passed(pass, reached, &found, &identity.deployment) {
         state.lanes.fall_behind();
+        state.slots.doubt();
     }
     state.reconcile(&reading());
     found.len()

@@ -137,6 +137,15 @@ pub(crate) fn ticket_in(headers: &HeaderMap) -> Option<RefundTicket> {
     headers.get(REFUND_HEADER)?.to_str().ok()?.parse().ok()
 }
 
+/// Puts a refund ticket where others are, if it is one that sends and so is in the `body`.
+pub(crate) fn lift_ticket(headers: &mut HeaderMap, body: &[u8]) {
+    let Ok(body) = serde_json::from_slice::<serde_json::Value>(body) else { return };
+    let text = body["refund_ticket"].as_str().or(body["error"]["refund_ticket"].as_str());
+    if let Some(ticket) = text.and_then(|text| text.parse().ok()) {
+        headers.entry(REFUND_HEADER).or_insert(ticket);
+    }
+}
+
 pub(crate) fn refusal_in(body: &[u8]) -> Option<ErrorDetail> {
     serde_json::from_slice::<ErrorBody>(body).ok().map(|body| body.error)
 }
@@ -430,13 +439,13 @@ impl Gateways {
         }
     }
 
-    /// The page that has been filed under `name` within a lifetime. An error is never "no page".
-    pub async fn read_page(&self, name: PageName) -> Result<Option<Page>> {
-        let target = &name.path(0);
+    /// The page that has been filed under `name` since the epoch `from`. An error is never "no page".
+    pub async fn read_page(&self, name: PageName, from: Epoch) -> Result<Option<FiledPage>> {
+        let target = &name.path(from);
         let ask = |gateway| async move {
             let reply = self.exchange(&gateway, get(target)?, 2 * Page::MAX_BYTES).await?;
             if let Ok(filed) = FiledPage::from_bytes(reply.body()) {
-                return Ok(Some(filed.page));
+                return Ok(Some(filed));
             }
             let refusal = refusal_in(reply.body()).ok_or_else(|| stranger(reply.status()))?;
             let pause = refusal.retryable.then(|| retry_after(reply.headers()));
@@ -453,9 +462,13 @@ impl Gateways {
     async fn find(&self, suspect: Option<&Hop>, target: &str) -> Result<Found> {
         let ask = |gateway| async move {
             let reply = self.exchange(&gateway, get(target)?, limits::REFUSAL_BYTES).await?;
+            if let Ok(RefundReply { refund_ticket, paid_to, .. }) =
+                serde_json::from_slice(reply.body())
+            {
+                return Ok(Found::Settled(refund_ticket, paid_to));
+            }
             if let Some(ticket) = ticket_in(reply.headers()) {
-                let body = serde_json::from_slice::<RefundReply>(reply.body());
-                return Ok(Found::Settled(ticket, body.ok().and_then(|it| it.paid_to)));
+                return Ok(Found::Settled(ticket, None));
             }
             let refusal = refusal_in(reply.body()).ok_or_else(|| stranger(reply.status()))?;
             let pause = match refusal.code {

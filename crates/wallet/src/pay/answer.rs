@@ -15,7 +15,6 @@ use quietmeter_protocol::{Money, RefundTicket};
 use quietmeter_wallet_core::after;
 use quietmeter_wallet_core::answer::{CapWatch, TicketFilter};
 use quietmeter_wallet_core::error::{Error, Result};
-use quietmeter_wallet_core::lanes::Settled;
 use quietmeter_wallet_core::request::conversations::Listener;
 use quietmeter_wallet_core::request::rpc::{Ids, Restorer};
 use quietmeter_wallet_core::stored::history::Remarks;
@@ -23,11 +22,10 @@ use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::clock::now;
-use crate::disk::leases::Lease;
 use crate::limits;
 use crate::net::Body;
 use crate::net::gateways::{Found, ticket_in};
-use crate::pay::deliver::Sent;
+use crate::pay::money::{Decided, Held, Sent};
 use crate::pay::pursuit::Pursuit;
 use crate::pay::settlement;
 use crate::wallet::Wallet;
@@ -70,7 +68,7 @@ pub struct Receipt {
 enum Payment {
     Free,
     Open(Sent),
-    Done(Box<(Receipt, Settled)>),
+    Done(Box<(Receipt, Decided)>),
 }
 
 /// The backend's answer, which goes on by itself when a connection or a relay fails. Dropping it stops
@@ -155,7 +153,7 @@ impl Answer {
     }
 
     /// For a paid call, on a route for models or another.
-    pub(crate) fn holding(mut self, lease: Lease, is_a_models: bool) -> Self {
+    pub(crate) fn holding(mut self, lease: Held, is_a_models: bool) -> Self {
         let is_open = matches!(self.payment, Payment::Open(_));
         // Its call is not settled before all of it has left the gateway, so a document that is not
         // read yet would keep its lane from the app's next call.
@@ -367,7 +365,7 @@ impl Answer {
     }
 
     /// Reads a short answer to its end, and says how its spend was settled.
-    pub(crate) async fn settled(mut self) -> Result<Settled> {
+    pub(crate) async fn settled(mut self) -> Result<Decided> {
         let _ = tokio::time::timeout(limits::READ_TIME, self.bytes()).await;
         Ok(self.finish().await?.1)
     }
@@ -379,7 +377,8 @@ impl Answer {
             self.read_ticket().await;
         }
         self.rest = None;
-        if let Payment::Open(sent) = self.payment {
+        if let Payment::Open(sent) = &self.payment {
+            let sent = sent.clone();
             self.lease.iter().for_each(|lease| lease.set_awaited(true));
             let deadline = after(now(), limits::SETTLE_TIME);
             if let Some(pursuit) = &self.pursuit
@@ -395,7 +394,7 @@ impl Answer {
         Ok(())
     }
 
-    async fn finish(&mut self) -> Result<(Receipt, Settled)> {
+    async fn finish(&mut self) -> Result<(Receipt, Decided)> {
         self.collect_refund().await?;
         match std::mem::replace(&mut self.payment, Payment::Free) {
             Payment::Done(done) => Ok(*done),
@@ -413,22 +412,14 @@ impl Answer {
     }
 
     async fn absorb(&mut self, ticket: RefundTicket) -> Result<()> {
-        let Payment::Open(Sent { ticket: spent, claim, generation }) = self.payment else {
-            return Ok(());
-        };
+        let Payment::Open(sent @ Sent { claim, .. }) = &self.payment else { return Ok(()) };
         let Remarks { mut estimated, mut tokens } = self.remarks;
         if let Some(stream) = &self.filter {
             (estimated, tokens) = (estimated || stream.is_estimate, tokens.or(stream.tokens));
         }
-        let (settled, funds) = settlement::absorb(
-            &self.wallet,
-            (spent, generation),
-            ticket.clone(),
-            Some(claim.salt),
-            Remarks { estimated, tokens },
-        )
-        .await?;
-        if settled.own.as_ref().is_some_and(|(attempt, _)| attempt.purpose.is_call()) {
+        let remarks = Some(Remarks { estimated, tokens });
+        let (settled, funds) = sent.absorb(&self.wallet, ticket.clone(), remarks).await?;
+        if settled.own.is_some_and(|own| own.purpose.is_call()) {
             self.wallet.warnings.about_funds(&self.wallet.home, funds, claim.reserve);
         }
         let charge = claim.reserve.saturating_sub(ticket.refund.amount);
@@ -460,13 +451,13 @@ struct WhileRead {
 }
 
 struct Shared {
-    lease: Option<Lease>,
+    lease: Option<Held>,
     /// `None` while the app is waiting for more.
     unread_since: Option<Instant>,
 }
 
 impl WhileRead {
-    pub fn new(lease: Lease) -> Self {
+    pub fn new(lease: Held) -> Self {
         let shared = Shared { lease: Some(lease), unread_since: Some(Instant::now()) };
         let shared = Arc::new(Mutex::new(shared));
         let timer = tokio::spawn(release_once_unread(Arc::downgrade(&shared)));
@@ -484,7 +475,7 @@ async fn release_once_unread(shared: Weak<Mutex<Shared>>) {
         let Some(shared) = shared.upgrade() else { return };
         let mut shared = shared.lock();
         if shared.unread_since.is_some_and(|since| since.elapsed() >= limits::UNREAD_TIME) {
-            return drop(shared.lease.take());
+            return shared.lease.take().into_iter().for_each(Held::let_go);
         }
     }
 }

@@ -11,6 +11,7 @@ use super::{ahead, jobs};
 use crate::clock::wall;
 use crate::generations::crossing;
 use crate::limits;
+use crate::notes::goals;
 use crate::wallet::Wallet;
 
 /// How long ago the clock's present period began.
@@ -24,12 +25,13 @@ pub(crate) fn until_next_fetch(now: Millis, period: Duration) -> Duration {
 }
 
 pub(crate) async fn run(wallet: &Wallet) -> Infallible {
-    let _scheduled = wallet.ledger.schedule();
+    let (_scheduled, mut complaint) = (wallet.ledger.schedule(), None);
     tokio::select! {
         never = follow_schedule(wallet) => never,
         never = keep_up(wallet) => never,
         never = keep_reading(wallet) => never,
         never = work_ahead(wallet) => never,
+        never = goals::keep_warm(wallet, |outcome| complain(wallet, &mut complaint, outcome)) => never,
         never = crossing::look_ahead(wallet) => never,
     }
 }
@@ -76,7 +78,7 @@ async fn keep_reading(wallet: &Wallet) -> Infallible {
 
 async fn work_ahead(wallet: &Wallet) -> Infallible {
     let (mut changes, mut complaint) = (wallet.home.lane_leases.changes(), None);
-    complain(wallet, &mut complaint, wallet.proofs.provers.current().await.map(drop));
+    complain(wallet, &mut complaint, wallet.proofs.provers.load_current().await);
     loop {
         changes.mark_unchanged();
         let worked = ahead::work(wallet).await;

@@ -7,21 +7,17 @@ use quietmeter_meter::{Kind, PriceTable, Quote};
 use quietmeter_protocol::{Element, Money, Spend};
 use quietmeter_wallet_core::delivery::{Call, Move, Verdict};
 use quietmeter_wallet_core::error::{Error, Result, Shortfall};
-use quietmeter_wallet_core::lanes::{Demand, LaneId, Purpose, Scene, Settled, Step, Totals};
+use quietmeter_wallet_core::lanes::{Purpose, Totals};
 use quietmeter_wallet_core::request::Request;
-use quietmeter_wallet_core::stored::State;
 use tokio::time::sleep;
 
 use super::answer::Answer;
-use super::caps::{decide, tier_for};
-use super::deliver::{IfRunning, Outcome, Signed, spend};
-use super::jobs::{self, Next};
+use super::caps::tier_for;
+use super::deliver::{IfRunning, Outcome, offer};
+use super::money::{self, Decided, Found, Held, Need, Search};
 use super::once::{Caller, Guest, close};
-use super::patience::{Patience, Tally};
+use super::patience::Patience;
 use super::settlement::says_unrun;
-use super::takeover;
-use crate::clock::now;
-use crate::disk::leases::{Lease, Place, Wish};
 use crate::limits;
 use crate::wallet::Wallet;
 
@@ -29,7 +25,7 @@ use crate::wallet::Wallet;
 pub(crate) async fn get_ready(wallet: &Wallet) -> Result<Arc<PriceTable>> {
     let began = Instant::now();
     loop {
-        match tokio::try_join!(biased; wallet.proofs.provers.current(), wallet.up_to_date()) {
+        match tokio::try_join!(biased; wallet.proofs.provers.load_current(), wallet.up_to_date()) {
             Err(Error::Unreachable(_)) if began.elapsed() < limits::RESTART_TIME => {
                 sleep(limits::RETRY_PAUSE).await
             }
@@ -50,13 +46,11 @@ pub(crate) async fn pay(
     let (mut call, mut cause) = (Call::new(payer.digest, is_a_models), Error::NoProgress);
     Box::pin(caller.clear(wallet)).await?;
     let mut held = payer.find_lane().await?;
-    let mut outcome = payer.offer(&held).await;
+    let mut outcome = payer.offer(&mut held).await;
     loop {
         let next = match outcome {
             Outcome::Answered(reply, sent) => {
-                return Ok(Answer::new(wallet, reply, Some(sent))
-                    .await
-                    .holding(held.lease, is_a_models));
+                return Ok(Answer::new(wallet, reply, Some(sent)).await.holding(held, is_a_models));
             }
             Outcome::Settled(settled, delivery) => {
                 if settled.charge_for(payer.digest) == Some(Money::ZERO) {
@@ -65,7 +59,7 @@ pub(crate) async fn pay(
                 delivery.inspect(|delivery| call.ended(delivery));
                 match payer.is_charged_as_unrun(&settled, held.fee).await {
                     true => call.turned_back(),
-                    false => call.decided(&settled),
+                    false => call.charged(settled.charge_for(payer.digest)),
                 }
             }
             Outcome::Overtaken => call.overtaken(),
@@ -88,10 +82,10 @@ pub(crate) async fn pay(
             Move::AnyTicket => {
                 drop(held);
                 held = payer.find_lane().await?;
-                payer.offer(&held).await
+                payer.offer(&mut held).await
             }
-            Move::SameTicket => payer.offer_again(&held).await,
-            Move::Close => close(wallet, held.lane, &mut payer.patience).await,
+            Move::SameTicket => payer.offer_again(&mut held).await,
+            Move::Close => close(wallet, &mut held, &mut payer.patience).await,
             Move::Report(Verdict::NotRun) => return Err(cause),
             Move::Report(Verdict::Ran(charge)) => return Err(Error::AnswerLost(charge)),
             Move::Report(Verdict::Refunded) => return Err(Error::MayHaveRun),
@@ -110,22 +104,14 @@ pub(crate) async fn pay(
 pub(crate) async fn sign(wallet: &Wallet, request: &Request) -> Result<Spend> {
     let mut payer = Payer::new(wallet, request, None, Purpose::Signed);
     loop {
-        let held = payer.find_lane().await?;
-        if let Some(signed) = Signed::new(wallet, payer.step(&held), held.fee, request).await?
+        let mut held = payer.find_lane().await?;
+        if let Some(signed) = held.prove(wallet, request, Purpose::Signed).await?
             && signed.save(None).await?
         {
+            signed.sent.leaves(&wallet.home);
             return Ok(signed.spend);
         }
     }
-}
-
-/// A lane that is leased to one call.
-struct Held {
-    lane: LaneId,
-    reserve: Money,
-    /// The base fee when it was chosen.
-    fee: Money,
-    lease: Lease,
 }
 
 /// What one request keeps from spend to spend.
@@ -160,24 +146,20 @@ impl<'a> Payer<'a> {
         }
     }
 
-    fn step(&self, Held { lane, reserve, .. }: &Held) -> Step {
-        Step::Pay { lane: *lane, reserve: *reserve, purpose: self.purpose }
-    }
-
-    async fn offer(&self, held: &Held) -> Outcome {
-        spend(self.wallet, self.step(held), held.fee, &self.request, self.guest, IfRunning::Wait)
-            .await
+    async fn offer(&self, held: &mut Held) -> Outcome {
+        let signed = held.prove(self.wallet, &self.request, self.purpose).await;
+        offer(signed, held.fee, self.guest, IfRunning::Wait).await
     }
 
     /// Whether the ticket says that the caller had left before any backend was called: the charge is
     /// then just under the base `fee`. After a cut in that fee, a call that ran could cost the same.
-    async fn is_charged_as_unrun(&self, settled: &Settled, fee: Money) -> bool {
+    async fn is_charged_as_unrun(&self, settled: &Decided, fee: Money) -> bool {
         settled.charge_for(self.digest).is_some_and(|charge| says_unrun(charge, fee))
             && self.wallet.prices.get(Duration::ZERO).await.is_ok_and(|it| it.base_fee() == fee)
     }
 
     /// Under newer heads and prices, if the same reserve still covers the price.
-    async fn offer_again(&mut self, held: &Held) -> Outcome {
+    async fn offer_again(&mut self, held: &mut Held) -> Outcome {
         match self.quote().await {
             Ok((cost, _)) if cost.price <= held.reserve => self.offer(held).await,
             Ok(_) => Outcome::Overtaken,
@@ -185,8 +167,8 @@ impl<'a> Payer<'a> {
         }
     }
 
-    /// The request's cost and the base fee, with heads that are new enough to prove under.
-    async fn quote(&mut self) -> Result<(Cost, Money)> {
+    /// The request's cost and the prices, with heads that are new enough to prove under.
+    async fn quote(&mut self) -> Result<(Cost, Arc<PriceTable>)> {
         let prices = self.wallet.up_to_date().await?;
         self.wallet.home.gateways.check_keys()?;
         let cost = match &self.quoted {
@@ -201,99 +183,49 @@ impl<'a> Payer<'a> {
                 Cost::of(&quote)
             }
         };
-        let fee = prices.base_fee();
-        self.quoted = Some((prices, cost));
-        Ok((cost, fee))
+        self.quoted = Some((prices.clone(), cost));
+        Ok((cost, prices))
     }
 
-    /// Calls that are queued behind `place` do not wait for its failures to pass.
-    async fn quote_patiently(&mut self, place: Option<&Place>) -> Result<(Cost, Money)> {
+    /// Calls that are queued behind this one do not wait for its failures to pass.
+    async fn quote_patiently(&mut self, search: &Search) -> Result<(Cost, Arc<PriceTable>)> {
         loop {
             let failure = match self.quote().await {
                 Ok(quoted) => return Ok(quoted),
                 Err(failure) => failure,
             };
-            place.inspect(|place| place.step_aside());
+            search.step_aside();
             self.patience.endure(failure).await?;
         }
     }
 
-    /// Splits, merges, renews and waits until a lane can pay.
+    /// Waits until a lane can pay.
     async fn find_lane(&mut self) -> Result<Held> {
-        let (wallet, digest, home) = (self.wallet, self.digest, &self.wallet.home);
-        let (began, since) = (Instant::now(), now());
-        let cost = self.quote_patiently(None).await?.0;
-        let wish = Wish { price: cost.price, tier: reserve_for(wallet, cost)?, since };
-        let mut place = home.lane_leases.join_queue(wish)?;
-        let mut shares = home.options.parallel || self.purpose == Purpose::Signed;
-        let (mut search, mut tally) = (DepositSearch::NotBegun, Tally::default());
-        while began.elapsed() < limits::QUEUE_TIME {
-            place.turn().await;
-            let (cost, fee) = self.quote_patiently(Some(&place)).await?;
-            let (price, tier, own) = (cost.price, reserve_for(wallet, cost)?, wallet.clone());
-            let plan = move |state: &State, scene: &Scene| {
-                let ((queue, crowd), prepared) =
-                    (own.home.lane_leases.demand(tier), own.proofs.lanes_ready(tier));
-                decide(
-                    &own,
-                    state,
-                    scene,
-                    Demand { price, tier, digest, since, shares, queue, crowd, prepared },
-                )
+        let (wallet, digest, purpose) = (self.wallet, self.digest, self.purpose);
+        let (mut search, mut deposits) = (Search::new(), DepositSearch::NotBegun);
+        while search.began.elapsed() < limits::QUEUE_TIME {
+            search.turn().await;
+            let (cost, prices) = self.quote_patiently(&search).await?;
+            let (request, price, tier) = (&self.request, cost.price, reserve_for(wallet, cost)?);
+            let need = Need { request, digest, purpose, price, tier, prices: &prices };
+            match (search.step(wallet, need, &mut self.patience).await?, deposits) {
+                (Found::Lane(held), _) => return Ok(held),
+                (Found::NotYet, _) => continue,
+                (Found::Short, DepositSearch::NotBegun) => {}
+                (Found::Short, DepositSearch::Awaiting) => sleep(limits::DEPOSIT_MOMENT).await,
+                (Found::Short, DepositSearch::Over) => return Err(shortfall(wallet, cost).await?),
+            }
+            // A slow look tells only of the moment at which it began.
+            let may_yet_come = search.began.elapsed() < limits::DEPOSIT_DELAY;
+            wallet.ledger.find_deposits().await?;
+            // Read before the next plan. After it, another call may have found the deposit,
+            // which is then neither expected nor in that plan.
+            let expected = wallet.home.state.snapshot().await?.deposits.expects_one();
+            deposits = if may_yet_come && expected {
+                DepositSearch::Awaiting
+            } else {
+                DepositSearch::Over
             };
-            let next = jobs::next(wallet, fee, plan).await?;
-            if !matches!(next, Next::Wait) {
-                place.step_aside();
-            }
-            match next {
-                Next::Pay { lane, reserve, lease } => {
-                    return Ok(Held { lane, reserve, fee, lease });
-                }
-                Next::Run(jobs) => {
-                    tally.count(&jobs, wallet);
-                    match jobs::run(wallet, jobs, fee).await {
-                        // The lane is left open, and there may be others.
-                        Err(Error::InProgress) => {}
-                        // The app's own request has not left, so it may be sent again.
-                        Err(Error::Unsettled) => {
-                            let cause = "a built-in call went unanswered".into();
-                            self.patience.endure(Error::Unreachable(cause)).await?;
-                        }
-                        Ok(_) => self.patience.succeeded(),
-                        Err(cause) => drop(self.patience.endure(cause).await?),
-                    }
-                }
-                Next::Wait => {
-                    shares = true;
-                    if began.elapsed() > limits::QUEUE_NEWS && home.lane_leases.is_due_news() {
-                        let queue = home.lane_leases.queue();
-                        home.options
-                            .say(format_args!("calls waiting for money to come free: {queue}"));
-                    }
-                    takeover::consider(wallet, fee, began.elapsed());
-                    place.park().await;
-                }
-                Next::Nothing => {
-                    match search {
-                        DepositSearch::NotBegun => {}
-                        DepositSearch::Awaiting => sleep(limits::DEPOSIT_MOMENT).await,
-                        DepositSearch::Over => {
-                            return Err(shortfall(wallet, &*home.state.snapshot().await?, cost));
-                        }
-                    }
-                    // A slow look tells only of the moment at which it began.
-                    let may_yet_come = began.elapsed() < limits::DEPOSIT_DELAY;
-                    wallet.ledger.find_deposits().await?;
-                    // Read before the next plan. After it, another call may have found the deposit,
-                    // which is then neither expected nor in that plan.
-                    let expected = home.state.snapshot().await?.deposits.expects_one();
-                    search = if may_yet_come && expected {
-                        DepositSearch::Awaiting
-                    } else {
-                        DepositSearch::Over
-                    };
-                }
-            }
         }
         Err(Error::Busy)
     }
@@ -306,13 +238,13 @@ fn reserve_for(wallet: &Wallet, Cost { price, is_mostly_output }: Cost) -> Resul
     Ok(tier_for(wallet, price))
 }
 
-fn shortfall(wallet: &Wallet, state: &State, Cost { price, is_mostly_output }: Cost) -> Error {
-    let lifetime = wallet.home.identity.deployment.lifetime();
+async fn shortfall(wallet: &Wallet, Cost { price, is_mostly_output }: Cost) -> Result<Error> {
+    let (home, lifetime) = (&wallet.home, wallet.home.identity.deployment.lifetime());
     let Totals { balance, pending, expired, out_of_reach, .. } =
-        state.lanes.totals(state.deposits.epoch(), lifetime);
+        money::totals(home, &*home.state.snapshot().await?)?;
     let shortfall =
         Shortfall { price, is_mostly_output, balance, pending, expired, out_of_reach, lifetime };
-    Error::InsufficientFunds(shortfall)
+    Ok(Error::InsufficientFunds(shortfall))
 }
 
 /// The most that a call can cost, and whether a lower output cap would help much.
@@ -329,6 +261,7 @@ impl Cost {
 }
 
 /// How far a call that lacks the money has got in looking for a deposit.
+#[derive(Clone, Copy)]
 enum DepositSearch {
     NotBegun,
     Awaiting,

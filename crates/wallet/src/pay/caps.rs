@@ -21,9 +21,24 @@ fn at_most(most: Money, price: Money, tier: Option<Money>) -> Money {
 }
 
 /// What the day's charges leave of `cap`.
-fn room(cap: Option<Money>, state: &State, now: Millis) -> Money {
+pub(crate) fn room(cap: Option<Money>, state: &State, now: Millis) -> Money {
     let Some(cap) = cap else { return Money::MAX };
     cap.saturating_sub(Money::from_nanos(state.history.charged_today(now)).unwrap_or(Money::MAX))
+}
+
+/// What a call of this price and tier may reserve of the owner's cap for the day.
+pub(crate) fn tier_for_today(
+    wallet: &Wallet,
+    state: &State,
+    (price, tier): (Money, Money),
+    now: Millis,
+) -> Result<Money> {
+    let cap = wallet.home.options.max_day;
+    let room = room(cap, state, now);
+    match cap.filter(|_| price > room) {
+        Some(cap) => Err(Error::DayCap { price, spent: state.history.charged_today(now), cap }),
+        None => Ok(at_most(room, price, Some(tier))),
+    }
 }
 
 /// The lanes' plan, within the owner's cap for the day.
@@ -34,10 +49,8 @@ pub(crate) fn decide(
     demand: Demand,
 ) -> Result<Plan> {
     let (cap, leases) = (wallet.home.options.max_day, &wallet.home.lane_leases);
-    let (price, room) = (demand.price, room(cap, state, scene.now));
-    if let Some(cap) = cap.filter(|_| price > room) {
-        return Err(Error::DayCap { price, spent: state.history.charged_today(scene.now), cap });
-    }
+    let tier = tier_for_today(wallet, state, (demand.price, demand.tier), scene.now)?;
+    let room = room(cap, state, scene.now);
     if let Some(dearer) = leases.longest_waiting_above(demand.tier, demand.since) {
         let reserve = at_most(room, dearer.price, Some(dearer.tier));
         let room = room.nanos().saturating_sub(reserve.nanos() - dearer.price.nanos());
@@ -45,7 +58,6 @@ pub(crate) fn decide(
             return Ok(Plan::Wait);
         }
     }
-    let tier = at_most(room, price, Some(demand.tier));
     if cap.is_some() {
         // This process's calls count from when they have a lane, and others' once they are saved.
         let elsewhere = state.lanes.reserved(|lane| scene.busy.get(&lane) != Some(&Busy::Paying));

@@ -6,52 +6,38 @@ use std::time::Duration;
 
 use http::{HeaderValue, Response, StatusCode};
 use parking_lot::Mutex;
-use quietmeter_credit::TicketId;
 use quietmeter_protocol::api::{
     ANSWER_HEADER, Code, DETOUR_HEADER, ErrorDetail, PAGES_PATH, SLIPS_PATH,
 };
-use quietmeter_protocol::{Claim, Generation, Money, RefundTicket, Spend, quoted};
+use quietmeter_protocol::{Money, RefundTicket, Spend, quoted};
 use quietmeter_wallet_core::delivery::{Delivery, Heard};
 use quietmeter_wallet_core::error::{Error, Result};
-use quietmeter_wallet_core::lanes::{Attempt, Draft, Lanes, Purpose, Settled, Step, lane_of};
+use quietmeter_wallet_core::lanes::Purpose;
 use quietmeter_wallet_core::request::Request;
-use quietmeter_wallet_core::stored::State;
-use quietmeter_wallet_core::stored::history::Remarks;
 use tokio::sync::Notify;
 
-use super::answer::{Reply, is_event_stream};
+use super::answer::{Answer, Reply, is_event_stream};
+use super::money::{Decided, Sent, Signed};
 use super::once::Guest;
 use super::pursuit::{Overdue, Pursuit};
-use super::{caps, jobs, settlement};
+use super::settlement;
 use crate::clock::now;
 use crate::limits;
 use crate::net::Body;
-use crate::net::gateways::{Channel, Found, Sought, refusal_in, retry_after, stranger, ticket_in};
+use crate::net::gateways::{
+    Channel, Found, lift_ticket, refusal_in, retry_after, stranger, ticket_in,
+};
 use crate::net::round::{Miss, persist};
 use crate::net::sealed::Authentic;
 use crate::net::way::Hop;
 use crate::wallet::Wallet;
 
-/// A spend that has been saved and has left.
-#[derive(Clone, Copy)]
-pub(crate) struct Sent {
-    pub ticket: TicketId,
-    pub claim: Claim,
-    /// As a look-up names it.
-    pub generation: Option<Generation>,
-}
-
-impl Sent {
-    pub fn sought(&self) -> Sought {
-        Sought { nullifier: self.claim.nullifier, generation: self.generation }
-    }
-}
-
+#[expect(clippy::large_enum_variant, reason = "it is returned, and never stored")]
 pub(crate) enum Outcome {
     /// The spend was accepted, and this is the start of its answer.
     Answered(Reply, Sent),
     /// The ticket had been spent already, by this spend or another. Its refund is saved.
-    Settled(Settled, Option<Delivery>),
+    Settled(Decided, Option<Delivery>),
     /// The lanes changed first, and nothing was paid.
     Overtaken,
     /// With how far the spend got, if one was made.
@@ -85,34 +71,22 @@ fn awaits_an_upgrade(refusal: &ErrorDetail, request: &Request) -> bool {
     }
 }
 
-/// A step that has been proved for a request.
-pub(crate) struct Signed<'a> {
-    wallet: &'a Wallet,
-    request: &'a Request,
-    /// What it was drafted from.
-    state: Arc<State>,
-    draft: Draft,
-    sent: Sent,
-    pub spend: Spend,
-}
-
-/// Proves, saves and offers a step. The caller holds the lease of its lane.
-pub(crate) async fn spend(
-    wallet: &Wallet,
-    step: Step,
+/// Saves and offers a spend, if one could be made. The caller holds its lane.
+pub(crate) async fn offer(
+    signed: Result<Option<Signed<'_>>>,
     fee: Money,
-    request: &Request,
     guest: Option<&Guest>,
     if_running: IfRunning,
 ) -> Outcome {
-    let signed = match Signed::new(wallet, step, fee, request).await {
+    let signed = match signed {
         Ok(Some(signed)) => signed,
         Ok(None) => return Outcome::Overtaken,
         Err(cause) => return Outcome::Failed(cause, None),
     };
-    let delivery = Mutex::new(Delivery::new(signed.draft.ticket, signed.spend.claim.salt, now()));
-    let (request, (offered_to, rises)) = (Mutex::new(request.clone()), Default::default());
-    let pursuit = Pursuit::paid(wallet, signed.sent, fee, signed.draft.purpose.is_call());
+    let Signed { wallet, request, sent, .. } = &signed;
+    let delivery = Mutex::new(Delivery::new(sent.ticket, sent.claim.salt, now()));
+    let (request, (offered_to, rises)) = (Mutex::new((*request).clone()), Default::default());
+    let pursuit = Pursuit::paid(wallet, sent.clone(), fee, sent.purpose.is_call());
     let courier =
         Courier { signed, guest, if_running, delivery, offered_to, request, rises, pursuit };
     let outcome = Box::pin(courier.run()).await;
@@ -126,49 +100,25 @@ pub(crate) async fn spend(
     }
 }
 
-impl<'a> Signed<'a> {
-    /// `None` if the step is no longer possible.
-    pub async fn new(
-        wallet: &'a Wallet,
-        step: Step,
-        fee: Money,
-        request: &'a Request,
-    ) -> Result<Option<Self>> {
-        let state = wallet.home.state.snapshot().await?;
-        let scene = jobs::scene(wallet, &state, fee);
-        let Some(draft) = state.lanes.draft(step, &scene, TicketId::random_lane(scene.epoch))
-        else {
-            return Ok(None);
-        };
-        if !draft.purpose.is_call() && draft.purpose != Purpose::Payout {
-            let prices = wallet.prices.get(Duration::MAX).await?;
-            wallet.prices.consent.check_fee(&prices, fee, step, &draft).await?;
-        }
-        let digest = request.digest(&wallet.home.identity.id);
-        let spend = wallet.proofs.prove(&state, wallet.ledger.fallback(), &draft, digest).await?;
-        let generation = scene.name_of(draft.generation);
-        let sent = Sent { ticket: draft.ticket, claim: spend.claim, generation };
-        Ok(Some(Self { wallet, request, state, draft, sent, spend }))
+/// Makes one built-in call. `None` if the money changed first, and nothing was paid.
+pub(crate) async fn built_in(
+    wallet: &Wallet,
+    fee: Money,
+    prove: impl Future<Output = Result<Option<Signed<'_>>>>,
+    if_running: IfRunning,
+) -> Result<Option<Decided>> {
+    // The provider names the fee, so the owner's cap holds for it too.
+    if let Some(cap) = wallet.home.options.max_call.filter(|cap| fee > *cap) {
+        return Err(Error::CallCap { price: fee, cap, is_mostly_output: false });
     }
-
-    /// Makes the spend durable (C11). If this returns false, the spend must not leave.
-    pub async fn save(&self, guest: Option<&Guest>) -> Result<bool> {
-        let (home, draft, claim) = (&self.wallet.home, self.draft.clone(), self.spend.claim);
-        let (path, digest) =
-            (self.request.path().to_owned(), self.request.digest(&home.identity.id));
-        let (model, cap) = (self.request.model(), home.options.max_day);
-        let (leases, guest) = (home.lane_leases.clone(), guest.cloned());
-        let begin = move |state: &mut State| {
-            state.check_not_halted()?;
-            let has_begun = !leases.is_taken_over(lane_of(draft.ticket))
-                && caps::allows(cap, state, &draft, now())
-                && state.lanes.begin(&draft, claim, (&path, model, digest), now());
-            if let Some(guest) = guest.filter(|_| has_begun) {
-                guest.spends(&mut state.once, draft.ticket, claim.salt)?;
-            }
-            Ok(has_begun)
-        };
-        home.state.change(begin).await
+    match offer(prove.await, fee, None, if_running).await {
+        Outcome::Answered(reply, sent) => {
+            sent.heard(&reply.start);
+            Answer::new(wallet, reply, Some(sent)).await.settled().await.map(Some)
+        }
+        Outcome::Settled(decided, _) => Ok(Some(decided)),
+        Outcome::Overtaken => Ok(None),
+        Outcome::Failed(cause, _) => Err(cause),
     }
 }
 
@@ -204,9 +154,9 @@ impl Courier<'_> {
         tokio::select! {
             biased;
             outcome = offers => outcome,
-            Some(reply) = late_reply => Ok(Outcome::Answered(reply, self.signed.sent)),
+            Some(reply) = late_reply => Ok(Outcome::Answered(reply, self.signed.sent.clone())),
             reply = self.pursuit.found() => {
-                Ok(Outcome::Answered(Reply::begun(reply), self.signed.sent))
+                Ok(Outcome::Answered(Reply::begun(reply), self.signed.sent.clone()))
             }
         }
     }
@@ -233,7 +183,7 @@ impl Courier<'_> {
         hop: &Hop,
         overdue: &Overdue<'a>,
     ) -> Result<Result<Outcome, Miss>> {
-        let Signed { wallet, request, sent, .. } = self.signed;
+        let Signed { wallet, request, sent, .. } = &self.signed;
         let gateways = &wallet.home.gateways;
         if self.pursuit.is_cut_off() {
             return Ok(Err("no gateway can be reached".into()));
@@ -255,15 +205,14 @@ impl Courier<'_> {
         }
         let ticket = match said {
             Err(miss) => return Ok(Err(miss)),
-            Ok(Said::Reply(reply)) => return Ok(Ok(Outcome::Answered(reply, sent))),
+            Ok(Said::Reply(reply)) => return Ok(Ok(Outcome::Answered(reply, sent.clone()))),
             Ok(Said::Spent(ticket)) => ticket,
             Ok(Said::Refusal(detail, _)) if detail.code == Code::InProgress => {
                 if self.if_running == IfRunning::StepAside && !self.delivery().is_unanswered() {
                     return self.step_aside().await.map(Ok);
                 }
                 self.delivery.lock().heard(Heard::InProgress, now());
-                match settlement::await_decision(gateways, &sent, self.delivery().deadline())
-                    .await?
+                match settlement::await_decision(gateways, sent, self.delivery().deadline()).await?
                 {
                     Found::Settled(ticket, _) => ticket,
                     _ => return Ok(Err(Miss::Refused(detail, None))),
@@ -271,7 +220,7 @@ impl Courier<'_> {
             }
             Ok(Said::Refusal(detail, _)) if detail.code == Code::PaidOut => {
                 let claim = detail.payout.as_deref();
-                let settled = settlement::paid_out(wallet, sent.ticket, claim, None).await?;
+                let settled = sent.paid_out(wallet, claim).await?;
                 let settled = settled.ok_or(Error::Refused(detail))?;
                 self.delivery.lock().heard(Heard::Spent, now());
                 return Ok(Ok(Outcome::Settled(settled, Some(self.delivery()))));
@@ -296,18 +245,8 @@ impl Courier<'_> {
             }
         };
         self.delivery.lock().heard(Heard::Spent, now());
-        let settled = settlement::absorb(
-            wallet,
-            (sent.ticket, sent.generation),
-            ticket.clone(),
-            Some(sent.claim.salt),
-            Remarks::default(),
-        );
-        let mut settled = settled.await?.0;
-        if settled.own.is_none() {
-            settled.own = self.collected_elsewhere(ticket)?;
-        }
-        Ok(Ok(Outcome::Settled(settled, Some(self.delivery()))))
+        let decided = self.signed.was_spent(ticket, self.if_running).await?;
+        Ok(Ok(Outcome::Settled(decided, Some(self.delivery()))))
     }
 
     /// While gateways are being upgraded, another may take the spend. Behind one URL, only a second
@@ -336,23 +275,6 @@ impl Courier<'_> {
         self.pursuit.lost().await
     }
 
-    /// The attempt and the charge, if this spend is what a refund ticket settles that another process
-    /// took in first. It must not pass for another copy's, or the call would be paid for again.
-    fn collected_elsewhere(&self, ticket: RefundTicket) -> Result<Option<(Attempt, Money)>> {
-        let Signed { wallet, request, state, draft, sent: Sent { claim, .. }, .. } = &self.signed;
-        if ticket.refund.salt == claim.salt {
-            let about = (request.path(), request.model(), request.digest(&wallet.home.identity.id));
-            let charge = claim.reserve.saturating_sub(ticket.refund.amount);
-            return Ok(Some((Attempt::of(draft, *claim, about, now()), charge)));
-        }
-        // An earlier spend may be one of this very call, or of the call that this one closes.
-        let is_earlier = state.lanes.has_saved(draft.ticket, ticket.refund.salt);
-        match is_earlier && self.if_running == IfRunning::Wait {
-            true => Err(Error::Unsettled),
-            false => Ok(None),
-        }
-    }
-
     /// Whether the owner's consent covers a gateway's own `rates`, which later offers then name.
     async fn agrees_to(&self, rates: &str) -> Result<bool> {
         let (prices, rates) = (&self.signed.wallet.prices, quoted::read(rates.as_bytes()));
@@ -375,26 +297,13 @@ impl Courier<'_> {
 
     /// An earlier spend of the ticket is running, so the planner should wait for that one.
     async fn step_aside(&self) -> Result<Outcome> {
-        let (delivery, ticket) = (self.delivery(), self.signed.draft.ticket);
-        let note = move |lanes: &mut Lanes| {
-            delivery.give_up(lanes, now());
-            lanes.in_progress(ticket, now());
-        };
-        self.signed.wallet.home.state.note(note).await.map(|()| Outcome::Overtaken)
+        let Signed { wallet, sent, .. } = &self.signed;
+        sent.give_up(&wallet.home, self.delivery(), None).await.map(|()| Outcome::Overtaken)
     }
 
     async fn give_up(&self, cause: Error) -> Outcome {
-        let (wallet, delivery, ticket) =
-            (self.signed.wallet, self.delivery(), self.signed.draft.ticket);
-        let is_unreachable =
-            cause.code() == Some(Code::ShardUnavailable) || matches!(cause, Error::Unsettled);
-        let note = move |lanes: &mut Lanes| {
-            delivery.give_up(lanes, now());
-            if is_unreachable {
-                lanes.unreachable(ticket, now());
-            }
-        };
-        let cause = wallet.home.state.note(note).await.err().unwrap_or(cause);
+        let (Signed { wallet, sent, .. }, delivery) = (&self.signed, self.delivery());
+        let cause = sent.give_up(&wallet.home, delivery, Some(&cause)).await.err().unwrap_or(cause);
         if let Some(refusal) = cause.code() {
             wallet.heed(refusal).await;
         }
@@ -428,9 +337,9 @@ impl Courier<'_> {
             request.headers_mut().insert(DETOUR_HEADER, HeaderValue::from_static("1"));
         }
         // A gateway may refuse a payout that the store has recorded all the same.
-        let is_payout = self.signed.draft.purpose == Purpose::Payout;
+        let is_payout = self.signed.sent.purpose == Purpose::Payout;
         self.delivery.lock().leaves(line.hop.relay.is_some() || is_payout);
-        wallet.home.lane_leases.left(lane_of(sent.ticket));
+        sent.leaves(&wallet.home);
         self.understand(&line.hop, self.pursuit.offer(channel, request, &overdue).await?).await
     }
 
@@ -447,11 +356,21 @@ impl Courier<'_> {
         let (mut head, body) = reply.into_parts();
         let is_sealed = head.extensions.get::<Authentic>().is_some();
         // A voucher comes without a ticket, and has a signature of its own.
-        let is_authentic = is_sealed || self.signed.draft.purpose == Purpose::Payout;
+        let is_authentic = is_sealed || self.signed.sent.purpose == Purpose::Payout;
         let ticket = ticket_in(&head.headers);
         let ticket_follows =
             head.headers.contains_key(http::header::TRAILER) || is_event_stream(&head.headers);
         let may_be_a_replay = head.status == StatusCode::CONFLICT;
+        // The ticket of a spend that sends is too long for a header.
+        let is_short = self.signed.spend.lanes() > 0 || self.signed.request.path() == PAGES_PATH;
+        if is_short && head.status.is_success() {
+            let body = body.whole(&mut head, limits::REFUSAL_BYTES, limits::DEAD_TIME).await?;
+            lift_ticket(&mut head.headers, &body);
+            return match ticket_in(&head.headers) {
+                Some(_) => Ok(Said::Reply(Reply::whole(head, body))),
+                None => Err(stranger(head.status)),
+            };
+        }
         if head.headers.contains_key(ANSWER_HEADER)
             || ticket_follows
             || ticket.is_some() && !may_be_a_replay
@@ -460,13 +379,16 @@ impl Courier<'_> {
             return Ok(Said::Reply(Reply::begun(Response::from_parts(head, body))));
         }
         let start = body.whole(&mut head, limits::DOCUMENT_BYTES, limits::DEAD_TIME).await?;
+        if may_be_a_replay && ticket.is_none() {
+            lift_ticket(&mut head.headers, &start);
+        }
         match (ticket_in(&head.headers), refusal_in(&start)) {
             (Some(ticket), Some(detail)) if detail.code == Code::AlreadySpent => {
                 Ok(Said::Spent(ticket))
             }
             (Some(_), _) => Ok(Said::Reply(Reply::whole(head, start))),
             (None, Some(detail)) => Ok(Said::Refusal(detail, retry_after(&head.headers))),
-            (None, None) if is_sealed && self.signed.draft.purpose.is_call() => {
+            (None, None) if is_sealed && self.signed.sent.purpose.is_call() => {
                 Ok(Said::Reply(Reply::whole(head, start)))
             }
             (None, None) => Err(stranger(head.status)),
@@ -476,7 +398,7 @@ impl Courier<'_> {
     /// A 200 without a ticket is a captive portal's, unless a balancer took the ticket out. Then the
     /// store has the spend, which no earlier offer can have put there.
     async fn was_accepted_at(&self, hop: &Hop) -> bool {
-        let (Signed { wallet, sent, .. }, epoch) = (&self.signed, self.signed.draft.epoch);
+        let (Signed { wallet, sent, .. }, epoch) = (&self.signed, self.signed.sent.claim.epoch);
         let found = wallet.home.gateways.look_up_besides(Some(hop), sent.sought(), (epoch, epoch));
         !self.delivery().is_unanswered()
             && matches!(found.await, Ok(Found::InProgress | Found::Settled(..)))

@@ -8,7 +8,7 @@ use futures_util::future::join_all;
 use quietmeter_protocol::{Epoch, Money};
 use quietmeter_wallet_core::error::{Error, Result};
 use quietmeter_wallet_core::lanes::{
-    Busy, Filed, Job, LaneId, Lanes, Plan, Purpose, Scene, Settled, Start, Step, Traced, lane_of,
+    Busy, Filed, Job, LaneId, Lanes, Plan, Purpose, Scene, Start, Step, Traced, lane_of,
 };
 use quietmeter_wallet_core::request::Request;
 use quietmeter_wallet_core::stored::State;
@@ -16,11 +16,11 @@ use quietmeter_wallet_core::stored::history::{Event, Remarks};
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 
-use super::answer::Answer;
-use super::deliver::{IfRunning, Outcome, spend};
+use super::deliver::{self, IfRunning};
+use super::money::Decided;
 use super::patience::{Patience, Tally};
 use super::settlement::{self, absorb};
-use super::takeover;
+use super::{lanes, takeover};
 use crate::clock::{now, reading};
 use crate::disk::leases::Lease;
 use crate::generations::crossing;
@@ -209,7 +209,7 @@ async fn run_one(wallet: &Wallet, job: Job, fee: Money) -> Result<Vec<Purpose>> 
         let Some(settled) = built_in(wallet, step, fee, IfRunning::StepAside).await? else {
             return Ok(paid);
         };
-        let purpose = settled.own.map(|(attempt, _)| attempt.purpose);
+        let purpose = settled.own.map(|own| own.purpose);
         paid.extend(purpose.filter(|purpose| !purpose.is_call()));
         match settled.hold {
             Some(hold) => step = job.finish(hold),
@@ -224,20 +224,9 @@ pub(crate) async fn built_in(
     step: Step,
     fee: Money,
     if_running: IfRunning,
-) -> Result<Option<Settled>> {
-    // The provider names the fee, so the owner's cap holds for it too.
-    if let Some(cap) = wallet.home.options.max_call.filter(|cap| fee > *cap) {
-        return Err(Error::CallCap { price: fee, cap, is_mostly_output: false });
-    }
+) -> Result<Option<Decided>> {
     let request = Request::built_in(wallet.home.state.snapshot().await?.lanes.spends_a_gate(step));
-    match spend(wallet, step, fee, &request, None, if_running).await {
-        Outcome::Answered(reply, sent) => {
-            Answer::new(wallet, reply, Some(sent)).await.settled().await.map(Some)
-        }
-        Outcome::Settled(settled, _) => Ok(Some(settled)),
-        Outcome::Overtaken => Ok(None),
-        Outcome::Failed(cause, _) => Err(cause),
-    }
+    deliver::built_in(wallet, fee, lanes::prove(wallet, step, fee, &request), if_running).await
 }
 
 /// The first and the last epoch to search.

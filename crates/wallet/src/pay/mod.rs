@@ -8,6 +8,8 @@ pub mod caps;
 pub mod deliver;
 pub mod free;
 pub mod jobs;
+mod lanes;
+pub mod money;
 pub mod once;
 pub mod patience;
 pub mod proofs;

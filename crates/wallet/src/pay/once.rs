@@ -10,13 +10,12 @@ use quietmeter_credit::TicketId;
 use quietmeter_protocol::api::Code;
 use quietmeter_protocol::{Element, Salt};
 use quietmeter_wallet_core::error::{Error, Result};
-use quietmeter_wallet_core::lanes::{Job, LaneId, Plan, Purpose, Scene, Step, lane_of};
 use quietmeter_wallet_core::once::{Asker, Effect, Input, Loss, Once, Spends, Visit};
 use quietmeter_wallet_core::stored::State;
 use tokio::time::sleep;
 
-use super::deliver::{IfRunning, Outcome};
-use super::jobs::{self, Next};
+use super::deliver::Outcome;
+use super::money::{self, Held};
 use super::patience::Patience;
 use crate::clock::now;
 use crate::disk::old_calls;
@@ -182,6 +181,10 @@ impl Caller {
     /// decided first. It asks no gateway, and only a refusal writes anything.
     pub async fn ask(&self, wallet: &Wallet) -> Result<Option<TicketId>> {
         let (state, own) = (&wallet.home.state, self.clone());
+        // Most requests repeat nothing, and need not wait for a write that is under way.
+        if !state.snapshot().await?.once.knows(&self.asker()) {
+            return Ok(None);
+        }
         let mut effect = state.look(move |state| own.judge(&mut state.once.clone())).await?;
         if let Effect::Refuse(_) = effect {
             let own = self.clone();
@@ -210,10 +213,10 @@ impl Caller {
 
     /// Whether the app may be told to try again, though a relay could still deliver `spends`.
     pub async fn may_retry(&self, wallet: &Wallet, spends: Spends) -> bool {
-        let asker = self.asker();
+        let (asker, home) = (self.asker(), wallet.home.clone());
         let note = move |state: &mut State| {
             // Another process may have taken the lane over, and the decision with it.
-            let is_open = state.lanes.is_next(spends.ticket);
+            let is_open = money::is_next(&home, state, spends.ticket)?;
             is_open.then(|| state.once.handle(now(), Input::Refused(asker, spends)));
             Ok(is_open)
         };
@@ -228,23 +231,18 @@ fn still_open() -> Error {
 /// Takes one step towards a decision on `ticket`.
 async fn decide(wallet: &Wallet, ticket: TicketId, patience: &mut Patience) -> Result<()> {
     // Not every ticket leaves the lanes with a refund: it may have expired, or been paid out.
-    let has_gone = move |State { lanes, once, .. }: &mut State| {
-        let has_gone = !lanes.is_next(ticket);
-        has_gone.then(|| once.handle(now(), Input::Decided(ticket, None)));
+    let home = wallet.home.clone();
+    let has_gone = move |state: &mut State| {
+        let has_gone = !money::is_next(&home, state, ticket)?;
+        has_gone.then(|| state.once.handle(now(), Input::Decided(ticket, None)));
         Ok(has_gone)
     };
     if wallet.home.state.change(has_gone).await? {
         return Ok(());
     }
-    let lane = lane_of(ticket);
-    let plan = move |state: &State, scene: &Scene| {
-        let is_free = state.lanes.is_next(ticket) && !scene.busy.contains_key(&lane);
-        Ok(if is_free { Job::Turn { lane, purpose: Purpose::Cancel }.into() } else { Plan::Wait })
-    };
-    let fee = wallet.up_to_date().await?.base_fee();
-    let outcome = match jobs::next(wallet, fee, plan).await? {
-        Next::Run(leased) if !leased.is_empty() => close(wallet, lane, patience).await,
-        _ => Outcome::Overtaken,
+    let outcome = match Held::of_ticket(wallet, ticket).await? {
+        Some(mut held) => close(wallet, &mut held, patience).await,
+        None => Outcome::Overtaken,
     };
     match outcome {
         Outcome::Failed(Error::Unsettled, _) => return Err(still_open()),
@@ -255,17 +253,12 @@ async fn decide(wallet: &Wallet, ticket: TicketId, patience: &mut Patience) -> R
     Ok(())
 }
 
-/// Spends the ticket of `lane` on a built-in call, unless some other spend of it gets there first.
+/// Spends the ticket of a lane on a built-in call, unless some other spend of it gets there first.
 /// It has what is left of the call's `patience`.
-pub(crate) async fn close(wallet: &Wallet, lane: LaneId, patience: &mut Patience) -> Outcome {
-    let cancel = || async {
-        let (step, fee) =
-            (Step::Turn { lane, purpose: Purpose::Cancel }, wallet.up_to_date().await?.base_fee());
-        jobs::built_in(wallet, step, fee, IfRunning::Wait).await
-    };
+pub(crate) async fn close(wallet: &Wallet, held: &mut Held, patience: &mut Patience) -> Outcome {
     let mut rationed = Patience::default();
     loop {
-        let cause = match cancel().await {
+        let cause = match Box::pin(held.close(wallet)).await {
             Ok(settled) => {
                 return settled.map_or(Outcome::Overtaken, |it| Outcome::Settled(it, None));
             }

@@ -21,7 +21,6 @@ use quietmeter_wallet_core::Millis;
 use quietmeter_wallet_core::resume::{
     Action, Ask, Fate, Kind, Resumption, SILENT, Try, Turn, Word,
 };
-use quietmeter_wallet_core::stored::history::Remarks;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use tokio::sync::{Notify, mpsc, watch};
@@ -30,8 +29,8 @@ use tokio_util::task::AbortOnDropHandle;
 use tokio_util::task::task_tracker::TaskTrackerToken;
 
 use super::answer::Reply;
-use super::deliver::Sent;
-use super::settlement::{self, says_unrun};
+use super::money::Sent;
+use super::settlement::says_unrun;
 use crate::clock::now;
 use crate::limits;
 use crate::net::gateways::{Channel, Found, Line, refusal_in, ticket_in};
@@ -197,10 +196,9 @@ impl Drop for Pursuit {
         };
         if call.tell(Resumption::stop) {
             runtime.spawn(async move {
-                let (ticket, (sent, _)) = call.stopped().await.zip(call.payment)?;
-                let spent = (sent.ticket, sent.generation);
+                let (ticket, (sent, _)) = call.stopped().await.zip(call.payment.as_ref())?;
                 // Whoever next needs the lane looks the ticket up if this fails.
-                settlement::absorb(&call.wallet, spent, ticket, None, Remarks::default()).await.ok()
+                sent.absorb(&call.wallet, ticket, None).await.ok()
             });
         }
     }
@@ -264,12 +262,12 @@ impl Call {
     }
 
     fn fate(&self, found: Found) -> Fate {
-        match (found, self.payment) {
+        match (found, &self.payment) {
             (Found::NotSpent, _) => Fate::NotSpent,
             (Found::InProgress, _) => Fate::Running,
             (Found::Settled(RefundTicket { refund, .. }, _), Some((Sent { claim, .. }, fee))) => {
                 let charge = claim.reserve.saturating_sub(refund.amount);
-                let ran = charge != Money::ZERO && !says_unrun(charge, fee);
+                let ran = charge != Money::ZERO && !says_unrun(charge, *fee);
                 if ran && refund.salt == claim.salt { Fate::Paid } else { Fate::Unpaid }
             }
             _ => Fate::Unpaid,
@@ -431,7 +429,7 @@ impl Call {
     }
 
     async fn look_up(self: Arc<Self>) -> Option<Got> {
-        let ((sent, _), suspect) = (self.payment?, self.hop.lock().clone());
+        let ((sent, _), suspect) = (self.payment.as_ref()?, self.hop.lock().clone());
         let (gateways, epoch) = (&self.wallet.home.gateways, sent.claim.epoch);
         let found = gateways.look_up_besides(suspect.as_ref(), sent.sought(), (epoch, epoch));
         let found = found.await.ok();

@@ -16,7 +16,7 @@ use quietmeter_wallet_core::stored::history::{Event, Remarks};
 use quietmeter_wallet_core::{Millis, salts};
 use tokio::time::sleep;
 
-use super::deliver::Sent;
+use super::money::Sent;
 use crate::clock::{now, reading};
 use crate::limits;
 use crate::net::gateways::{Found, Gateways};

@@ -25,9 +25,9 @@ use quietmeter_wallet_core::stored::State;
 use serde::de::DeserializeOwned;
 
 use super::answer::{Answer, Reply};
-use super::deliver::{IfRunning, Outcome, spend};
+use super::deliver::{IfRunning, Outcome, offer};
 use super::jobs::{self, Next};
-use super::{free, settlement};
+use super::{free, lanes, settlement};
 use crate::clock::now;
 use crate::disk::leases::Lease;
 use crate::limits;
@@ -193,10 +193,10 @@ impl Wallet {
     async fn read_slips(&self, payee: &Payee) -> Result<Reading> {
         let read = |number| async move {
             let place = Place::new(&self.home.identity.secret, payee, number);
-            let Some(page) = self.home.gateways.read_page(place.name).await? else {
+            let Some(filed) = self.home.gateways.read_page(place.name, 0).await? else {
                 return Ok(None);
             };
-            place.open(&page).map(Some).ok_or_else(|| used_up(payee))
+            place.open(&filed.page).map(Some).ok_or_else(|| used_up(payee))
         };
         let slips = try_join_all((0..limits::SLIP_PLACES).map(read)).await?;
         Ok(slips.try_into().expect("each place was read"))
@@ -332,7 +332,8 @@ impl Wallet {
 
     async fn prove(&self, ticket: TicketId, request: &Request, fee: Money) -> Outcome {
         let step = Step::PayOut { lane: lane_of(ticket) };
-        let outcome = spend(self, step, fee, request, None, IfRunning::Wait).await;
+        let outcome =
+            offer(lanes::prove(self, step, fee, request).await, fee, None, IfRunning::Wait).await;
         if matches!(outcome, Outcome::Settled(..) | Outcome::Overtaken) {
             // A gateway also says that a ticket was paid out when the root is stale.
             self.forget();

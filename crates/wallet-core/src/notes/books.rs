@@ -1,0 +1,79 @@
+//! What the purses' news means for the history, and for the requests that must not be paid for again.
+
+use quietmeter_credit::TicketId;
+
+use crate::lanes::Purpose as Fee;
+use crate::once::Input;
+use crate::purses::{Own, Purpose, Totals};
+use crate::stored::State;
+use crate::stored::history::{Event, Remarks};
+use crate::stored::reading::Reading;
+
+/// It is entered in the write that saves the purses' own change, so a crash neither loses nor repeats it.
+#[derive(Clone, Debug)]
+pub enum News {
+    /// A spend of this device's is settled. It `is_unrun` if its charge says that no backend had it.
+    Spent { ticket: TicketId, own: Own, remarks: Remarks, is_unrun: bool },
+    /// A lane is gone, with so many nano-dollars.
+    Lost { expired: u64, unresolved: u64, dust: u64 },
+}
+
+impl From<Purpose> for Fee {
+    fn from(purpose: Purpose) -> Self {
+        match purpose {
+            Purpose::Call => Self::Call,
+            Purpose::Signed => Self::Signed,
+            Purpose::Enter | Purpose::Renew => Self::Renew,
+            Purpose::Draw | Purpose::Split => Self::Split,
+            Purpose::Merge | Purpose::Return => Self::Merge,
+            Purpose::Cancel => Self::Cancel,
+            Purpose::Page => Self::Page,
+            Purpose::Cross => Self::Cross,
+            Purpose::Payout => Self::Payout,
+        }
+    }
+}
+
+pub fn enter(state: &mut State, news: &News, now: &Reading) {
+    let State { slots, history, once, .. } = state;
+    match *news {
+        News::Spent { ticket, ref own, remarks, is_unrun } => {
+            let ran = Some((own.salt, own.charge)).filter(|_| !is_unrun);
+            once.handle(now.steady, Input::Decided(ticket, ran));
+            let event = match own.purpose {
+                Purpose::Payout => return,
+                purpose if purpose.is_call() => Event::Call { path: own.label.path.clone() },
+                purpose => Event::Fee { purpose: purpose.into() },
+            };
+            history.record_charge(
+                event,
+                own.charge.nanos(),
+                (own.label.model.clone(), remarks),
+                now,
+            );
+            slots.books.held -= own.charge.nanos() as i64;
+        }
+        News::Lost { expired, unresolved, dust } => {
+            let parts = [(Event::Expired, expired + dust), (Event::Unresolved, unresolved)];
+            for (event, amount) in parts.into_iter().filter(|part| part.1 > 0) {
+                history.record(event, amount, now);
+            }
+            let books = &mut slots.books;
+            books.held -= (expired + dust + unresolved) as i64;
+            books.expired += expired;
+            books.dust += dust;
+            books.unresolved += unresolved;
+        }
+    }
+}
+
+/// Enters what other copies of the wallet have spent, by the `totals` of all slots just after a check.
+pub fn reconcile(state: &mut State, totals: &Totals, now: &Reading) {
+    let books = &mut state.slots.books;
+    let unbooked = totals.expired.saturating_sub(books.expired);
+    let missing = books.held - (totals.balance + totals.pending + unbooked) as i64;
+    if missing > 0 {
+        books.held -= missing;
+        state.history.record(Event::OtherCopy, missing.unsigned_abs(), now);
+    }
+}

@@ -1,0 +1,119 @@
+//! A call's turn at the purses: waiting for a lane, and the drafts that it gets for that lane.
+
+use std::sync::{Arc, Weak};
+
+use quietmeter_credit::TicketId;
+use quietmeter_protocol::Money;
+use quietmeter_wallet_core::Millis;
+use quietmeter_wallet_core::error::{Error, Result};
+use quietmeter_wallet_core::purses::{CallId, Closing, Demand, Draft, Purses, Unpaid};
+use quietmeter_wallet_core::request::Request;
+use tokio::time::timeout;
+
+use super::device::{Asker, Device, Told};
+use super::job::Job;
+use super::{chores, spends};
+use crate::limits;
+use crate::pay::deliver::IfRunning;
+use crate::pay::money::{Decided, Signed};
+
+/// A lane that is one call's until this is dropped.
+pub(crate) struct Booking {
+    /// The draft that came with the lane, until it is proved.
+    first: Option<(Job, Box<Draft>)>,
+    last: Weak<Job>,
+    asker: Asker,
+}
+
+/// What the purses have for a call.
+pub(crate) enum Offer {
+    Lane(Booking, Money),
+    Short,
+    /// The day's cap leaves no room, with what other processes have reserved.
+    OverCap,
+}
+
+impl Device {
+    /// Waits for as long as other calls or the purses' own work may bring a lane.
+    pub async fn book(&self, demand: Demand) -> Result<Offer> {
+        if self.peek(|inner| inner.purses.waiting()) >= limits::QUEUE {
+            return Err(Error::QueueFull);
+        }
+        let (asker, home) = (self.asker(), &self.wallet.home);
+        let id = asker.id;
+        let mut told = std::pin::pin!(asker.ask(move |purses, now| purses.ask(id, demand, now)));
+        let told = loop {
+            match timeout(limits::QUEUE_NEWS, &mut told).await {
+                Ok(told) => break told,
+                Err(_) if home.lane_leases.is_due_news() => {
+                    let queue = self.peek(|inner| inner.purses.waiting());
+                    home.options.say(format_args!("calls waiting for money to come free: {queue}"));
+                }
+                Err(_) => {}
+            }
+        };
+        match told {
+            Told::Pay(job, draft) => {
+                let reserve = draft.reserve;
+                Ok(Offer::Lane(
+                    Booking { first: Some((job, draft)), last: Weak::new(), asker },
+                    reserve,
+                ))
+            }
+            Told::Unpaid(Unpaid::Short) => Ok(Offer::Short),
+            Told::Unpaid(Unpaid::OverCap) => Ok(Offer::OverCap),
+            Told::Unpaid(Unpaid::Stuck) | Told::Done { .. } => Err(self.trouble()),
+        }
+    }
+
+    /// The lane of an earlier call's `ticket`, to close it. `None` while something else has it.
+    pub async fn book_ticket(&self, ticket: TicketId) -> Result<Option<Booking>> {
+        let asker = self.asker();
+        match self.act(|inner, now| inner.purses.close_ticket(asker.id, ticket, now)) {
+            Closing::Draft(draft) => {
+                let first = Some((Job::new(self, draft.job), draft));
+                Ok(Some(Booking { first, last: Weak::new(), asker }))
+            }
+            Closing::Busy => Ok(None),
+            Closing::Gone => self.adopt_free_slots().await.map(|()| None),
+        }
+    }
+}
+
+impl Booking {
+    /// `None` if the lane can no longer pay for the call.
+    pub async fn prove<'a>(&mut self, request: &'a Request) -> Result<Option<Signed<'a>>> {
+        let Some((job, draft)) = self.next(Purses::again).await? else { return Ok(None) };
+        spends::prove(&job, draft, request).await.map(Some)
+    }
+
+    /// Spends the lane's ticket on a built-in call, unless another spend of it gets there first.
+    pub async fn close(&mut self) -> Result<Option<Decided>> {
+        let Some((job, draft)) = self.next(Purses::close).await? else { return Ok(None) };
+        chores::built_in(&job, draft, IfRunning::Wait).await
+    }
+
+    async fn next(
+        &mut self,
+        draft: fn(&mut Purses, CallId, Millis) -> Option<Draft>,
+    ) -> Result<Option<(Arc<Job>, Draft)>> {
+        let Asker { device, id } = &self.asker;
+        let next = match self.first.take() {
+            Some((job, draft)) => Some((job, *draft)),
+            None => {
+                self.let_go();
+                Device::up_to_date(&device.wallet).await?;
+                let draft = device.act(|inner, now| draft(&mut inner.purses, *id, now));
+                draft.map(|draft| (Job::new(device, draft.job), draft))
+            }
+        };
+        let next = next.map(|(job, draft)| (Arc::new(job), draft));
+        self.last = next.as_ref().map_or_else(Weak::new, |(job, _)| Arc::downgrade(job));
+        Ok(next)
+    }
+
+    /// Leaves the call's last spend for the purses to collect.
+    pub fn let_go(&self) {
+        self.last.upgrade().inspect(|job| job.let_go());
+    }
+}

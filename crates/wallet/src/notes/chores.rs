@@ -1,0 +1,104 @@
+//! The work that the purses ask for by themselves: built-in calls, look-ups and reading pages.
+
+use std::sync::Arc;
+
+use http::{HeaderMap, Method};
+use quietmeter_credit::TicketId;
+use quietmeter_protocol::api::PAGES_PATH;
+use quietmeter_protocol::{Epoch, Generation, Nullifier};
+use quietmeter_wallet_core::error::{Error, Result};
+use quietmeter_wallet_core::notes::keeps_credit_alive;
+use quietmeter_wallet_core::purses::{Draft, Effect, Ending, Funds, PageId};
+use quietmeter_wallet_core::request::Request;
+
+use super::device::Device;
+use super::job::Job;
+use super::spends;
+use crate::net::gateways::{Found, Sought};
+use crate::pay::deliver::{self, IfRunning};
+use crate::pay::money::Decided;
+
+pub(super) fn run(device: Device, effect: Effect) -> impl Future<Output = ()> + Send {
+    let id = match &effect {
+        Effect::Spend(draft) => draft.job,
+        Effect::Look { job, .. } | Effect::Read { job, .. } | Effect::WantsMore { job } => *job,
+        _ => unreachable!("the device takes up all other effects itself"),
+    };
+    // It is made here, so that it ends even if the task never runs.
+    let job = Arc::new(Job::new(&device, id));
+    // A chore's end can begin another, so the type of this future must not name itself.
+    let work: futures_util::future::BoxFuture<_> = Box::pin(async move {
+        let done = match effect {
+            Effect::Spend(draft) => built_in(&job, draft, IfRunning::StepAside).await.map(drop),
+            Effect::Look { ticket, nullifier, generation, from, to, .. } => {
+                look(&job, (ticket, nullifier, generation), (from, to)).await
+            }
+            Effect::Read { page, from, .. } => read(&job, page, from).await,
+            _ => device.adopt_free_slots().await.map(|()| job.end(Ending::NotFound)),
+        };
+        if let Err(cause) = done {
+            job.failed(&cause);
+            // The next try must be drafted under the heads and prices that this failure has brought.
+            if cause.code().is_some() {
+                let _ = Device::up_to_date(&device.wallet).await;
+            }
+            device.peek(|inner| inner.trouble = Some(cause));
+        }
+    });
+    work
+}
+
+/// Makes one built-in call. `None` if the purses changed first, and nothing was paid.
+pub(crate) async fn built_in(
+    job: &Arc<Job>,
+    draft: Draft,
+    if_running: IfRunning,
+) -> Result<Option<Decided>> {
+    let Device { wallet, slot } = &job.device;
+    let prices = Device::up_to_date(wallet).await?.1;
+    let fee = job.device.peek(|inner| inner.scene.fee);
+    wallet.prices.consent.check_fee(&prices, fee, keeps_credit_alive(&draft)).await?;
+    let request = match &draft.page {
+        Some(paper) => {
+            let deployment = &wallet.home.identity.deployment;
+            let mut filing = slot.keys.pages.filing(paper);
+            filing.floor = deployment.page_floor(draft.epoch, filing.floor);
+            Request::new(Method::POST, PAGES_PATH, &HeaderMap::new(), filing.to_bytes().into())?
+        }
+        None => Request::built_in(matches!(draft.funds, Funds::Gate { .. } | Funds::Bridge { .. })),
+    };
+    let prove = async { spends::prove(job, draft, &request).await.map(Some) };
+    deliver::built_in(wallet, fee, prove, if_running).await
+}
+
+async fn look(
+    job: &Job,
+    (ticket, nullifier, generation): (TicketId, Option<Nullifier>, Generation),
+    (from, to): (Epoch, Epoch),
+) -> Result<()> {
+    let Device { wallet, slot } = &job.device;
+    let (home, state) = (&wallet.home, wallet.home.state.snapshot().await?);
+    let nullifier = nullifier.unwrap_or_else(|| slot.keys.nullifier_of_entry(ticket));
+    let sought = Sought { nullifier, generation: (state.generation() > 0).then_some(generation) };
+    // A range of its own would tell the ticket's age (P2).
+    let from = if to > from + 1 { home.identity.floor(&state.schedule, from, to) } else { from };
+    match home.gateways.look_up(sought, (from, to)).await? {
+        Found::Settled(found, _) => {
+            drop(job.settle((ticket, nullifier, generation), found, None).await?)
+        }
+        Found::NotSpent => job.end(Ending::NotFound),
+        Found::InProgress => job.end(Ending::Running),
+        Found::PaidOut(_) => return Err(Error::InProgress),
+    }
+    Ok(())
+}
+
+async fn read(job: &Job, id: PageId, from: Epoch) -> Result<()> {
+    let Device { wallet, slot } = &job.device;
+    let (home, epoch) = (&wallet.home, job.device.peek(|inner| inner.scene.epoch));
+    let from = home.identity.deployment.page_floor(epoch, from);
+    let filed = home.gateways.read_page(slot.keys.pages.name(&id), from).await?;
+    let text = filed.map(|it| (it.epoch, slot.keys.pages.open(&id, &it.page).unwrap_or_default()));
+    job.end_by(|inner, job, now| inner.purses.page_read(job, text, now));
+    Ok(())
+}

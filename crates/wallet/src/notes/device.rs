@@ -1,0 +1,319 @@
+//! This process's purses: the slot that they are saved in, and the one place where their effects are taken up.
+
+use std::collections::HashMap;
+use std::fs::File;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use quietmeter_meter::PriceTable;
+use quietmeter_protocol::Money;
+use quietmeter_wallet_core::error::{Error, Result};
+use quietmeter_wallet_core::purses::{
+    CallId, Draft, Effect, Funding, Purpose, Purses, Scene, Setup, Unpaid,
+};
+use quietmeter_wallet_core::stored::State;
+use quietmeter_wallet_core::stored::slots::SlotId;
+use quietmeter_wallet_core::{Millis, elapsed};
+use tokio::runtime::Handle;
+use tokio::sync::oneshot;
+use tokio::time::sleep;
+use tokio_util::task::AbortOnDropHandle;
+
+use super::chores;
+use super::job::Job;
+use super::keys::Keys;
+use super::saving::Unsaved;
+use crate::clock::now;
+use crate::disk::files::Name;
+use crate::home::Home;
+use crate::limits;
+use crate::pay::caps;
+use crate::wallet::Wallet;
+
+/// Clones share everything.
+#[derive(Clone)]
+pub(crate) struct Device {
+    pub wallet: Wallet,
+    pub slot: Arc<Slot>,
+}
+
+/// It is this process's until the wallet is dropped.
+pub(crate) struct Slot {
+    pub id: SlotId,
+    pub keys: Keys,
+    inner: Mutex<Inner>,
+    _lock: File,
+}
+
+pub(super) struct Inner {
+    pub purses: Purses,
+    pub unsaved: Unsaved,
+    /// As the purses last heard it.
+    pub scene: Scene,
+    /// The last failure of work that no call was told of.
+    pub trouble: Option<Error>,
+    pub fees: Fees,
+    /// How many deposits had paths when the purses last heard of them.
+    funded: usize,
+    last_id: CallId,
+    waiting: HashMap<CallId, oneshot::Sender<Told>>,
+    timer: Option<(Millis, AbortOnDropHandle<()>)>,
+}
+
+/// The built-in calls that this process has paid for.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Fees {
+    pub all: usize,
+    pub cancels: usize,
+}
+
+/// What a call or a goal has waited for.
+pub(super) enum Told {
+    Pay(Job, Box<Draft>),
+    Unpaid(Unpaid),
+    Done { is_whole: bool },
+}
+
+/// A call or a goal that the purses know of, until this is dropped.
+pub(crate) struct Asker {
+    pub device: Device,
+    pub id: CallId,
+}
+
+impl Device {
+    /// Takes a slot on first use. The purses hear of the newest heads, of their deposits, and of `prices`.
+    pub async fn of(wallet: &Wallet, prices: &PriceTable) -> Result<Self> {
+        let take = async || {
+            let (own, fees) = (wallet.clone(), (prices.base_fee(), prices.lane_fee()));
+            wallet.home.state.look(move |state| Slot::take(&own, state, fees)).await.map(Arc::new)
+        };
+        let slot = wallet.slot.get_or_try_init(take).await?.clone();
+        let (device, state) =
+            (Self { wallet: wallet.clone(), slot }, wallet.home.state.snapshot().await?);
+        state.check_not_halted()?;
+        device.observe(&state, prices);
+        Ok(device)
+    }
+
+    /// The same, with heads and prices that are new enough to prove under.
+    pub async fn up_to_date(wallet: &Wallet) -> Result<(Self, Arc<PriceTable>)> {
+        let prices = wallet.up_to_date().await?;
+        Ok((Self::of(wallet, &prices).await?, prices))
+    }
+
+    fn observe(&self, state: &State, prices: &PriceTable) {
+        let fees = (prices.base_fee(), prices.lane_fee());
+        let scene = scene(&self.wallet.home, state, Some(self.slot.id), fees);
+        let paths = state.deposits.paths.len();
+        if self.peek(|inner| inner.scene == scene && inner.funded == paths) {
+            return;
+        }
+        self.act(|inner, _| {
+            // Another task may have read a later state.
+            if scene.epoch >= inner.scene.epoch {
+                inner.purses.observe(scene.clone());
+                inner.scene = scene;
+            }
+            if std::mem::replace(&mut inner.funded, paths) != paths {
+                for (deposit, leaf) in state.deposits.leaves() {
+                    if state.is_of_notes(deposit.opened()) {
+                        inner.purses.fund(Funding { deposit, leaf, bridged: None });
+                    }
+                }
+            }
+        });
+    }
+
+    /// For what changes nothing in the purses.
+    pub(super) fn peek<T>(&self, look: impl FnOnce(&mut Inner) -> T) -> T {
+        look(&mut self.slot.inner.lock())
+    }
+
+    /// Tells the purses something, and sets off all that follows from it.
+    pub(super) fn act<T>(&self, work: impl FnOnce(&mut Inner, Millis) -> T) -> T {
+        let (mut inner, now) = (self.slot.inner.lock(), now());
+        let outcome = work(&mut inner, now);
+        // The runtime has ended, and with it all work. What is saved is enough to go on from.
+        let Ok(runtime) = Handle::try_current() else { return outcome };
+        let mut effects = Vec::new();
+        for effect in inner.purses.poll(now) {
+            let waiter = match effect {
+                Effect::Spent(spent) => {
+                    let purpose = spent.own.as_ref().map(|own| own.purpose);
+                    inner.fees.all += usize::from(
+                        purpose.is_some_and(|it| !it.is_call() && it != Purpose::Payout),
+                    );
+                    inner.fees.cancels += usize::from(purpose == Some(Purpose::Cancel));
+                    let fee = inner.scene.fee;
+                    inner.unsaved.spent(spent, fee);
+                    continue;
+                }
+                Effect::Lost { expired, unresolved, dust, .. } => {
+                    inner.unsaved.lost(expired, unresolved, dust);
+                    continue;
+                }
+                Effect::Pay { call: id, .. }
+                | Effect::Unpaid { call: id, .. }
+                | Effect::Done { goal: id, .. } => inner.waiting.remove(&id),
+                _ => None,
+            };
+            effects.push((effect, waiter));
+        }
+        let changes = inner.purses.changes();
+        if inner.unsaved.needs_a_writer(changes) {
+            self.wallet.pursuits.spawn_on(self.clone().write(), &runtime);
+        }
+        self.set_timer(&mut inner, &runtime);
+        // A job that is dropped tells the purses so.
+        drop(inner);
+        for (effect, waiter) in effects {
+            let told = match effect {
+                Effect::Pay { draft, .. } => Told::Pay(Job::new(self, draft.job), draft.into()),
+                Effect::Unpaid { why, .. } => Told::Unpaid(why),
+                Effect::Done { is_whole, .. } => Told::Done { is_whole },
+                chore => {
+                    runtime.spawn(chores::run(self.clone(), chore));
+                    continue;
+                }
+            };
+            waiter.map(|waiter| waiter.send(told));
+        }
+        outcome
+    }
+
+    fn set_timer(&self, inner: &mut Inner, runtime: &Handle) {
+        let is_sooner = |at: &Millis| inner.timer.as_ref().is_none_or(|(set, _)| at < set);
+        let Some(at) = inner.purses.wake_at().filter(is_sooner) else { return };
+        // It must not keep a wallet open that its owner has dropped.
+        let (wallet, slot) = (Arc::downgrade(&self.wallet.0), Arc::downgrade(&self.slot));
+        let ring = async move {
+            sleep(elapsed(now(), at).max(Duration::from_millis(1))).await;
+            if let Some((wallet, slot)) = wallet.upgrade().zip(slot.upgrade()) {
+                Self { wallet: Wallet(wallet), slot }.act(|inner, _| inner.timer = None);
+            }
+        };
+        inner.timer = Some((at, AbortOnDropHandle::new(runtime.spawn(ring))));
+    }
+
+    pub(super) fn asker(&self) -> Asker {
+        let id = self.peek(|inner| {
+            inner.last_id += 1;
+            inner.last_id
+        });
+        Asker { device: self.clone(), id }
+    }
+
+    /// Why the work has failed that a call or a goal was waiting for.
+    pub(super) fn trouble(&self) -> Error {
+        self.peek(|inner| match &inner.trouble {
+            None => Error::InProgress,
+            // No app's request has left, so it may be sent again.
+            Some(Error::Unsettled) => Error::Unreachable("a built-in call went unanswered".into()),
+            Some(cause) => cause.duplicate(),
+        })
+    }
+
+    /// Takes over the slots that no process has, with their purses and their open spends.
+    pub async fn adopt_free_slots(&self) -> Result<()> {
+        let (home, own) = (self.wallet.home.clone(), self.slot.id);
+        let free = move |state: &Arc<State>| {
+            let others = state.slots.ids().filter(|id| *id != own);
+            let locked = others.map(|id| Ok(home.lane_leases.try_slot(id)?.map(|lock| (id, lock))));
+            Ok((state.clone(), locked.filter_map(Result::transpose).collect::<Result<Vec<_>>>()?))
+        };
+        let (state, free) = self.wallet.home.state.look(free).await?;
+        for (id, lock) in free {
+            let adopted = self.act(|inner, _| {
+                let records = state.slots.records(id);
+                inner.purses.adopt(records).map(|()| inner.unsaved.adopted(id, lock))
+            });
+            adopted.map_err(|_| damaged(&self.wallet.home))?;
+        }
+        Ok(())
+    }
+}
+
+impl Slot {
+    /// The first that is free, or else a new one. Call while the state is locked.
+    fn take(wallet: &Wallet, state: &State, fees: (Money, Money)) -> Result<Self> {
+        let home = &wallet.home;
+        let locked = |id| home.lane_leases.try_slot(id).map(|lock| Some((id, lock?))).transpose();
+        let (id, lock) = state.slots.ids().chain(0..).find_map(locked).expect("some is free")?;
+        let (mut records, mut unsaved) =
+            (Vec::from_iter(state.slots.records(id)), Unsaved::default());
+        if let Some(other) = state.slots.ids().next().filter(|_| records.is_empty()) {
+            records = Purses::seed(state.slots.records(other)).map_err(|_| damaged(home))?;
+            unsaved.begin_with(&records);
+        }
+        let (scene, stays) = (
+            scene(home, state, Some(id), fees),
+            home.options.parallel || wallet.ledger.is_scheduled(),
+        );
+        let purses = Purses::open(setup(home, stays), scene.clone(), records, now());
+        let purses = purses.map_err(|_| damaged(home))?;
+        let (trouble, fees, funded, last_id, waiting, timer) = Default::default();
+        let inner =
+            Inner { purses, unsaved, scene, trouble, fees, funded, last_id, waiting, timer };
+        let keys = Keys::of(&home.identity.secret, &home.identity.id);
+        Ok(Self { id, keys, inner: inner.into(), _lock: lock })
+    }
+}
+
+impl Asker {
+    /// What the purses say to a call or a goal that `ask` gives them.
+    pub(super) fn ask<F: FnOnce(&mut Purses, Millis)>(
+        &self,
+        ask: F,
+    ) -> impl Future<Output = Told> + use<F> {
+        let (tell, told) = oneshot::channel();
+        self.device.act(|inner, now| {
+            inner.waiting.insert(self.id, tell);
+            ask(&mut inner.purses, now);
+        });
+        async { told.await.expect("it waits for as long as its asker lives") }
+    }
+}
+
+impl Drop for Asker {
+    fn drop(&mut self) {
+        self.device.act(|inner, now| {
+            inner.waiting.remove(&self.id);
+            inner.purses.release(self.id, now);
+        });
+    }
+}
+
+fn setup(home: &Home, stays: bool) -> Setup {
+    let created = Some(home.identity.created.epoch);
+    Setup { created, stays, patience: limits::RETRY_TIME, seed: rand::random() }
+}
+
+fn scene(
+    home: &Home,
+    state: &State,
+    slot: Option<SlotId>,
+    (fee, lane_fee): (Money, Money),
+) -> Scene {
+    let others = Money::from_nanos(state.slots.reserved_besides(slot)).unwrap_or(Money::MAX);
+    let room = |cap| caps::room(Some(cap), state, now()).saturating_sub(others);
+    Scene {
+        epoch: state.deposits.epoch(),
+        lifetime: home.identity.deployment.lifetime(),
+        schedule: state.schedule.clone(),
+        fee,
+        lane_fee,
+        room: home.options.max_day.map_or(Money::MAX, room),
+    }
+}
+
+fn damaged(home: &Home) -> Error {
+    home.files.damaged(Name::State, "its purses cannot be read")
+}
+
+/// The purses of every slot as `state` has them, to be read and not used.
+pub(crate) fn saved(home: &Home, state: &State) -> Result<Vec<Purses>> {
+    let scene = scene(home, state, None, (Money::ZERO, Money::ZERO));
+    let open = |id| Purses::open(setup(home, false), scene.clone(), state.slots.records(id), now());
+    state.slots.ids().map(|id| open(id).map_err(|_| damaged(home))).collect()
+}

@@ -1,0 +1,119 @@
+//! One piece of the purses' work, which ends exactly once however its task does.
+
+use parking_lot::Mutex;
+use quietmeter_credit::TicketId;
+use quietmeter_protocol::api::Code;
+use quietmeter_protocol::{Claim, FilingReply, Generation, Nullifier, RefundTicket};
+use quietmeter_wallet_core::Millis;
+use quietmeter_wallet_core::error::{Error, Result};
+use quietmeter_wallet_core::purses::{Cause, Ending, JobId, Reach, Spent};
+use quietmeter_wallet_core::stored::history::Remarks;
+
+use super::device::{Device, Inner};
+use super::saving::Leaving;
+use super::spends::compute;
+use crate::pay::once::Guest;
+use crate::warnings::Funds;
+
+pub(crate) struct Job {
+    pub device: Device,
+    id: JobId,
+    /// What the purses hear if this is dropped now. `None` once they have heard.
+    ending: Mutex<Option<Ending>>,
+}
+
+impl Job {
+    pub(super) fn new(device: &Device, id: JobId) -> Self {
+        let ending = Some(Ending::Failed { reach: Reach::NeverLeft, cause: Cause::Passing });
+        Self { device: device.clone(), id, ending: ending.into() }
+    }
+
+    /// Has `end` tell the purses, unless they have heard of the job's end already.
+    pub(super) fn end_by<T>(&self, end: impl FnOnce(&mut Inner, JobId, Millis) -> T) -> Option<T> {
+        self.ending.lock().take()?;
+        Some(self.device.act(|inner, now| end(inner, self.id, now)))
+    }
+
+    pub fn end(&self, ending: Ending) {
+        self.end_by(|inner, id, now| inner.purses.ended(id, ending, now));
+    }
+
+    /// Ends it with what is known so far. The purses collect a spend that is still open.
+    pub fn let_go(&self) {
+        let ending = *self.ending.lock();
+        ending.into_iter().for_each(|ending| self.end(ending));
+    }
+
+    /// Notes how far its spend has got.
+    pub fn reached(&self, now: Reach) {
+        if let Some(Ending::Failed { reach, .. }) = &mut *self.ending.lock() {
+            *reach = now;
+        }
+    }
+
+    /// Notes why it has failed.
+    pub fn failed(&self, error: &Error) {
+        if let Some(Ending::Failed { cause, .. }) = &mut *self.ending.lock() {
+            *cause = match error {
+                Error::Unsettled => Cause::Unreachable,
+                _ if error.code() == Some(Code::ShardUnavailable) => Cause::Unreachable,
+                _ if error.is_worth_retrying() => Cause::Passing,
+                _ => Cause::Lasting,
+            };
+        }
+    }
+
+    /// Makes its spend durable (C11). If this returns false, the spend must not leave.
+    pub async fn save(
+        &self,
+        (ticket, claim): (TicketId, &Claim),
+        is_a_call: bool,
+        guest: Option<&Guest>,
+    ) -> Result<bool> {
+        let spend = Leaving { ticket, salt: claim.salt, is_a_call, guest: guest.cloned() };
+        let saved = self.device.act(|inner, now| {
+            inner.purses.begin(self.id, claim, now).then(|| inner.unsaved.wait(Some(spend)))
+        });
+        match saved {
+            Some(saved) => Ok(saved.await?.may_leave),
+            None => {
+                *self.ending.lock() = None;
+                Ok(false)
+            }
+        }
+    }
+
+    /// Takes in the body of the reply to a built-in call, which may say what became of its page.
+    pub fn heard(&self, body: &[u8]) {
+        if let Ok(FilingReply { outcome, .. }) = serde_json::from_slice(body) {
+            self.device.act(|inner, _| inner.purses.filed(self.id, outcome));
+        }
+    }
+
+    /// Checks the refund ticket of `spent`, and gives its notes to the purses. It does not wait for the disk,
+    /// but the future that it returns does. `remarks` are there if the spend has just been sent.
+    pub async fn settle(
+        &self,
+        (spent, nullifier, generation): (TicketId, Nullifier, Generation),
+        ticket: RefundTicket,
+        remarks: Option<Remarks>,
+    ) -> Result<(Option<Spent>, impl Future<Output = Result<Funds>> + use<>)> {
+        let (wallet, slot) = (&self.device.wallet, self.device.slot.clone());
+        let (keys, refund) = (wallet.home.note_keys(generation).await?, ticket.refund);
+        let notes = compute(move || slot.keys.read(&keys, spent, nullifier, &ticket)).await?;
+        let settle = |inner: &mut Inner, id, now| {
+            inner.unsaved.remarks = remarks.map(|remarks| (spent, remarks));
+            inner.purses.settled(id, &refund, notes, now)
+        };
+        let settled = self.end_by(settle).transpose();
+        let settled = settled.map_err(|_| Error::BadTicket("it does not match the spend"))?;
+        let saved = self.device.act(|inner, _| inner.unsaved.wait(None));
+        Ok((settled.flatten(), async { Ok(saved.await?.funds) }))
+    }
+}
+
+impl Drop for Job {
+    fn drop(&mut self) {
+        self.let_go();
+    }
+}

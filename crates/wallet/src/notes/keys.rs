@@ -1,0 +1,173 @@
+//! The wallet's keys for notes, and the way between the purses' plain values and the cryptography's.
+
+use bytes::Bytes;
+use quietmeter_credit::tree::Path;
+use quietmeter_credit::{TicketId, WalletSecret};
+use quietmeter_notes as crypto;
+use quietmeter_notes::{
+    Account, Address, Crossing, Entry, Homes, Plan, PublicKeys, Unreadable, Use,
+};
+use quietmeter_protocol::{
+    DeploymentId, Epoch, Height, Home, Nullifier, RefundTicket, SchnorrTicket,
+};
+use quietmeter_wallet_core::error::{Error, Result};
+use quietmeter_wallet_core::purses::{
+    Draft, Funds, Lead, Mark, Note, Notes, Opening, PageKeys, Send, Transfer,
+};
+
+const MARKS: [(Mark, Use); 6] = [
+    (Mark::SamePurse, Use::SamePurse),
+    (Mark::NewPurse, Use::NewPurse),
+    (Mark::Grant, Use::Grant),
+    (Mark::Payout, Use::Payout),
+    (Mark::Common, Use::Common),
+    (Mark::Gate, Use::Gate),
+];
+
+pub(crate) struct Keys {
+    secret: WalletSecret,
+    pub account: Account,
+    pub pages: PageKeys,
+}
+
+impl Keys {
+    pub fn of(secret: &WalletSecret, deployment: &DeploymentId) -> Self {
+        let account = Account::of(secret, deployment);
+        Self { secret: secret.clone(), pages: PageKeys::new(account.key()), account }
+    }
+
+    /// That of a deposit's ticket, or of a gate.
+    pub fn nullifier_of_entry(&self, ticket: TicketId) -> Nullifier {
+        Address::of_entry(&self.secret, ticket).nullifier()
+    }
+
+    pub fn plan(&self, draft: &Draft, floor: Epoch, height: Height) -> Result<Plan> {
+        let (secret, &Draft { epoch, named, reserve, .. }) = (&self.secret, draft);
+        let funds = match draft.funds {
+            Funds::Note(ref note) => crypto::Funds::Note(opened(note)?),
+            Funds::Deposit { ticket, amount } => {
+                crypto::Funds::Entry(Entry::deposit(secret, ticket, amount))
+            }
+            Funds::Gate { ticket, .. } => {
+                let sent = draft.incoming.as_ref().ok_or_else(unreadable)?.amount;
+                crypto::Funds::Entry(Entry::gate(secret, ticket, sent))
+            }
+            Funds::Bridge { ticket, amount, .. } => {
+                crypto::Funds::Entry(Entry::bridge(secret, ticket, amount))
+            }
+        };
+        let transfer = |it: &Transfer| open(&it.opening, crypto::Transfer::from_bytes);
+        Ok(Plan {
+            funds,
+            incoming: draft.incoming.as_ref().map(transfer).transpose()?,
+            send: draft.send.as_ref().map(|send| self.send(send)).transpose()?,
+            next_home: home(draft.next_home)?,
+            reserve,
+            payout: None,
+            scene: crypto::Scene { epoch, named, floor, height },
+        })
+    }
+
+    fn send(&self, send: &Send) -> Result<crypto::Send> {
+        let marked = |mark| {
+            let (_, purpose) = MARKS.into_iter().find(|it| it.0 == mark).expect("all are listed");
+            crypto::Lead::Mark { purpose, label: [0; 15] }
+        };
+        let (amount, to, lead) = match *send {
+            Send::Split { count, each, first, home: at, mark } => {
+                return Ok(crypto::Send::Split {
+                    count,
+                    each,
+                    first,
+                    home: home(at)?,
+                    lead: marked(mark),
+                });
+            }
+            Send::Hold { ref source } => {
+                let lead = crypto::Lead::Nullifier(source.nullifier);
+                (<_>::default(), opened(source)?.address().clone(), lead)
+            }
+            Send::Merge { ref target, amount } => {
+                (amount, opened(target)?.address().clone(), marked(Mark::SamePurse))
+            }
+            Send::Gate { gate, amount } => {
+                (amount, Address::of_entry(&self.secret, gate), marked(Mark::Gate))
+            }
+        };
+        Ok(crypto::Send::Transfer { amount, to, lead })
+    }
+
+    /// What the tree proof of a gate's spend shows. `path` leads to the leaf of `deposit_ticket`.
+    pub fn crossing(
+        &self,
+        draft: &Draft,
+        (deposit_ticket, path): (TicketId, Path),
+    ) -> Result<Crossing> {
+        let (sent, old) = match &draft.funds {
+            Funds::Bridge { amount, opening, .. } => {
+                let old: (TicketId, SchnorrTicket) =
+                    serde_json::from_slice(&opening.0).map_err(|_| unreadable())?;
+                (*amount, Some(old))
+            }
+            _ => (draft.incoming.as_ref().ok_or_else(unreadable)?.amount, None),
+        };
+        let (secret, switch, epoch) = (self.secret.clone(), draft.born, draft.named);
+        Ok(Crossing { secret, deposit_ticket, path, switch, epoch, sent, old })
+    }
+
+    /// The notes in the refund ticket of `spent`, once all of its receipts are checked (N12).
+    pub fn read(
+        &self,
+        keys: &PublicKeys,
+        spent: TicketId,
+        nullifier: Nullifier,
+        ticket: &RefundTicket,
+    ) -> Result<Notes> {
+        let settled = self.account.settle(keys, spent, nullifier, ticket, &Homes::default());
+        let crypto::Settled { next, lanes, transfer, lead, .. } = settled.map_err(|flaw| {
+            Error::BadTicket(match flaw {
+                Unreadable::Forged => "it is for another spend, or its signature is wrong",
+                Unreadable::Foreign => "its state is not this wallet's, or has been altered",
+            })
+        })?;
+        let transfer = transfer.map(|it| Transfer {
+            to: it.to(),
+            amount: it.amount(),
+            opening: Opening(Bytes::copy_from_slice(&it.to_bytes())),
+        });
+        let lead = lead.and_then(|lead| match lead {
+            crypto::Lead::Nullifier(nullifier) => Some(Lead::Nullifier(nullifier)),
+            crypto::Lead::Mark { purpose, .. } => {
+                MARKS.into_iter().find(|it| it.1 == purpose).map(|it| Lead::Mark(it.0))
+            }
+        });
+        Ok(Notes { next: plain(&next), lanes: lanes.iter().map(plain).collect(), transfer, lead })
+    }
+}
+
+fn plain(note: &crypto::Note) -> Note {
+    Note {
+        ticket: note.ticket(),
+        nullifier: note.nullifier(),
+        amount: note.amount(),
+        born: note.born(),
+        home: note.home().into(),
+        opening: Opening(Bytes::copy_from_slice(&note.to_bytes())),
+    }
+}
+
+fn opened(note: &Note) -> Result<crypto::Note> {
+    open(&note.opening, crypto::Note::from_bytes)
+}
+
+fn open<T, const N: usize>(opening: &Opening, read: fn(&[u8; N]) -> Option<T>) -> Result<T> {
+    opening.0[..].try_into().ok().and_then(read).ok_or_else(unreadable)
+}
+
+fn home(number: u64) -> Result<Home> {
+    number.try_into().map_err(|_| unreadable())
+}
+
+fn unreadable() -> Error {
+    Error::Proof("a saved note cannot be read".into())
+}

@@ -1,0 +1,178 @@
+//! Tree proofs. One that shows the wallet's owner to have a deposit serves every spend under its root, so it is
+//! made ahead for the next checkpoint (N16), and kept on disk for the next process.
+
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, LazyLock};
+
+use futures_util::FutureExt;
+use futures_util::future::{BoxFuture, Shared};
+use parking_lot::Mutex;
+use quietmeter_credit::tree::Frontier;
+use quietmeter_notes::{Standing, TreeProof};
+use quietmeter_protocol::{Epoch, Generation, Height};
+use quietmeter_wallet_core::elapsed;
+use quietmeter_wallet_core::error::{Error, Result};
+use quietmeter_wallet_core::notes::roots::Roots;
+use quietmeter_wallet_core::purses::{Draft, Funds};
+use quietmeter_wallet_core::stored::State;
+use rayon::{ThreadPool, ThreadPoolBuilder};
+
+use super::device::Device;
+use crate::clock::now;
+use crate::disk::files::Name;
+use crate::home::{Home, blocking, joined};
+use crate::limits;
+use crate::wallet::Wallet;
+
+type Proving = Shared<BoxFuture<'static, Result<Arc<TreeProof>, Arc<Error>>>>;
+
+/// Proofs that no call waits for take one core, so that spends go on beside them. At a low priority they
+/// would not be ready in time on a busy machine.
+static AHEAD: LazyLock<ThreadPool> = LazyLock::new(|| {
+    ThreadPoolBuilder::new().num_threads(1).build().expect("the system has threads")
+});
+
+pub(crate) struct Trees {
+    /// When the last call was proved, or else the wallet was opened.
+    called_at: AtomicU64,
+    roots: Mutex<Roots>,
+    /// The newest come last.
+    proofs: Mutex<Vec<((Generation, Frontier), Proving)>>,
+}
+
+impl Trees {
+    pub fn new() -> Self {
+        Self { called_at: now().into(), roots: Mutex::default(), proofs: Mutex::default() }
+    }
+
+    /// Whether a call is likely enough to be worth a proof for each root.
+    pub fn are_wanted(&self) -> bool {
+        elapsed(self.called_at.load(Relaxed), now()) < limits::CALL_MEMORY
+    }
+
+    /// The height that a spend of `draft` names, and its proof against that tree if it needs one.
+    pub async fn proof_for(
+        &self,
+        Device { wallet, slot }: &Device,
+        state: &Arc<State>,
+        draft: &Draft,
+        floor: Epoch,
+    ) -> Result<(Height, Option<Arc<TreeProof>>)> {
+        let (home, provers) = (&wallet.home, &wallet.proofs.provers);
+        let prover = provers.of_notes(draft.generation).await?;
+        if draft.purpose.is_call() {
+            self.called_at.store(now(), Relaxed);
+        }
+        let leaf = draft.funds.leaf();
+        if leaf.is_none() && !prover.needs_tree_proof() {
+            return Ok((0, None));
+        }
+        let (height, tree) = self.named(wallet, state, leaf.is_none()).ok_or_else(|| lost(home))?;
+        if leaf.is_none() {
+            let proof = self.member(wallet, state, (draft.generation, tree), false).await?;
+            return Ok((height, Some(proof)));
+        }
+        // The gateways may lag behind a deposit for a moment.
+        let (ticket, path) = state.deposits.path(leaf, &tree).ok_or(Error::NoProgress)?;
+        let secret = home.identity.secret.clone();
+        let proved = if let Funds::Deposit { .. } = draft.funds {
+            let standing = Standing::Deposit { secret, ticket, path, epoch: draft.named, floor };
+            blocking(move || prover.prove_tree(&standing)).await
+        } else {
+            let prover = provers.of_crossings(draft.generation).await?;
+            let crossing = slot.keys.crossing(draft, (ticket, path))?;
+            blocking(move || prover.prove_tree(&crossing)).await
+        };
+        Ok((height, Some(Arc::new(proved.map_err(unprovable)?))))
+    }
+
+    /// Proves the root that calls name now, and then the one that they will name next.
+    pub async fn work_ahead(&self, wallet: &Wallet, state: &Arc<State>) -> Result<()> {
+        let generation = state.generation();
+        if !wallet.proofs.provers.of_notes(generation).await?.needs_tree_proof() {
+            return Ok(());
+        }
+        let (named, next) = (self.named(wallet, state, true), &state.deposits.next_checkpoint);
+        for (is_ahead, (_, tree)) in [(false, named), (true, next.clone())]
+            .into_iter()
+            .filter_map(|(is_ahead, root)| Some((is_ahead, root?)))
+            .filter(|(_, (_, tree))| state.deposits.has_a_leaf_in(tree))
+        {
+            self.member(wallet, state, (generation, tree), is_ahead).await?;
+        }
+        Ok(())
+    }
+
+    fn named(&self, wallet: &Wallet, state: &State, is_a_note: bool) -> Option<(Height, Frontier)> {
+        let (fallback, takes_part) = (wallet.ledger.fallback(), wallet.ledger.is_scheduled());
+        let mut roots = self.roots.lock();
+        let named =
+            roots.named(&state.deposits, fallback.as_deref(), takes_part && is_a_note, now());
+        named.map(|(height, tree)| (height, tree.clone()))
+    }
+
+    /// The proof goes on if the caller is dropped, since others are likely to want it.
+    async fn member(
+        &self,
+        wallet: &Wallet,
+        state: &Arc<State>,
+        key: (Generation, Frontier),
+        is_ahead: bool,
+    ) -> Result<Arc<TreeProof>> {
+        let proving = {
+            let mut proofs = self.proofs.lock();
+            proofs.retain(|(_, proving)| !matches!(proving.peek(), Some(Err(_))));
+            let known = proofs.iter().position(|(it, _)| *it == key).map(|at| proofs.remove(at).1);
+            let proving = known.unwrap_or_else(|| {
+                let work = obtain(wallet.clone(), state.clone(), key.clone(), is_ahead);
+                joined(tokio::spawn(work)).map(|it| it.map_err(Arc::new)).boxed().shared()
+            });
+            let excess = (proofs.len() + 1).saturating_sub(limits::TREE_PROOFS);
+            proofs.drain(..excess);
+            proofs.push((key, proving.clone()));
+            proving
+        };
+        proving.await.map_err(|cause| cause.duplicate())
+    }
+}
+
+async fn obtain(
+    wallet: Wallet,
+    state: Arc<State>,
+    (generation, tree): (Generation, Frontier),
+    is_ahead: bool,
+) -> Result<Arc<TreeProof>> {
+    let (prover, home) = (wallet.proofs.provers.of_notes(generation).await?, wallet.home.clone());
+    drop(wallet);
+    let own = home.clone();
+    let (proof, is_new) = blocking(move || {
+        if let Some(kept) = kept(&own, generation).filter(|it| it.root() == tree.root()) {
+            return Ok((kept, false));
+        }
+        let (ticket, path) = state.deposits.path(None, &tree).ok_or_else(|| lost(&own))?;
+        let standing = Standing::Member { secret: own.identity.secret.clone(), ticket, path };
+        let prove = || prover.prove_tree(&standing).map_err(unprovable);
+        if is_ahead { AHEAD.install(prove) } else { prove() }.map(|proof| (proof, true))
+    })
+    .await?;
+    // A command names the newest root, which a checkpoint seldom is for long.
+    if is_new && !is_ahead {
+        let bytes = [&generation.to_le_bytes(), &proof.to_bytes()[..]].concat();
+        // Without the file, the next process only takes longer.
+        tokio::task::spawn_blocking(move || drop(home.files.write(Name::TreeProof, |_| bytes)));
+    }
+    Ok(Arc::new(proof))
+}
+
+fn kept(home: &Home, generation: Generation) -> Option<TreeProof> {
+    let contents = home.files.load(Name::TreeProof).ok()?;
+    TreeProof::from_bytes(contents.body.strip_prefix(&generation.to_le_bytes())?)
+}
+
+fn lost(home: &Home) -> Error {
+    home.files.damaged(Name::State, "it has no path to the deposit tree")
+}
+
+fn unprovable(cause: impl ToString) -> Error {
+    Error::Proof(cause.to_string())
+}
