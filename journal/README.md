@@ -32,6 +32,7 @@ Each was written at the time, so its figures are of that day's build. The [manua
 - [Taking the order of arrival off the disk](arrival-order.md). Records are filed in large batches, in key order.
 - [Consent to relays, and the first contact](relay-consent.md). With an `init` that contacts no gateway.
 - [A prompt cache for each conversation](cache-salts.md). So that a cache confirms no guess at another's prompt.
+- [Keeping a conversation on its server](affinity.md). By its salt and by tags in its ids, with no shared state.
 - [Harms that the defaults did, and how each ended](default-harms.md). Which are gone, which are limits, and which wait for a design.
 
 ## Bills

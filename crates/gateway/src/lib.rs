@@ -114,8 +114,8 @@ pub async fn run(
     given.check(&deployment)?;
     let (store_key, chain) = (store_key(&given.seeds[0]), given.notices.chain().clone());
     let page_key = page_key(&given.seeds[0]);
+    let pools = upstream::Pools::new(config.backends, &given.seeds[0])?;
     drop(given);
-    let pools = upstream::Pools::new(config.backends)?;
     let socket = front::bind(&config.listen).await?;
 
     let rows = rows::Rows::new(credentials.clone(), config.peers);

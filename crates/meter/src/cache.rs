@@ -34,16 +34,52 @@ pub(crate) enum PromptCache {
 pub struct Isolation {
     method: PromptCache,
     api: Api,
-    /// The length of its salt as JSON, if it has one.
-    salt_bytes: Option<u16>,
+    given: Option<Given>,
     /// It has the field, though perhaps an empty one.
     has_field: bool,
+    /// The gateway's salt, which the backend gets in place of any other.
+    imposed: Option<u128>,
+}
+
+/// A request's own salt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct Given {
+    /// Its length as JSON.
+    bytes: u16,
+    /// The number that it spells, as a wallet's does, or else its hash.
+    number: u128,
+    is_spelled: bool,
+}
+
+impl Given {
+    fn of(salt: &str) -> Self {
+        let spelled = u128::from_str_radix(salt, 16).ok().filter(|it| spelling(*it) == salt);
+        let hash = || {
+            u128::from_le_bytes(
+                *blake3::hash(salt.as_bytes()).as_bytes().first_chunk().expect("it has 32"),
+            )
+        };
+        Self {
+            bytes: salt.len() as u16 + 2,
+            number: spelled.unwrap_or_else(hash),
+            is_spelled: spelled.is_some(),
+        }
+    }
+}
+
+fn spelling(salt: u128) -> String {
+    format!("{salt:032x}")
 }
 
 impl Isolation {
     /// For a request that meets no prompt cache.
-    pub(crate) const NONE: Self =
-        Self { method: PromptCache::Shared, api: Api::Free, salt_bytes: None, has_field: false };
+    pub(crate) const NONE: Self = Self {
+        method: PromptCache::Shared,
+        api: Api::Free,
+        given: None,
+        has_field: false,
+        imposed: None,
+    };
 
     pub(crate) fn of(request: &Object, api: Api, method: PromptCache) -> Result<Self, QuoteError> {
         if api == Api::OpenaiEmbeddings {
@@ -51,10 +87,11 @@ impl Isolation {
         }
         // The model would continue the line, and an echo would show it.
         let has_no_room = (api, method) == (Api::OpenaiCompletions, PromptCache::FirstLine);
-        let salt = request.text(CACHE_SALT)?.filter(|salt| !salt.is_empty());
+        let given =
+            request.text(CACHE_SALT)?.filter(|salt| !salt.is_empty()).map(|it| Given::of(&it));
         let method = if has_no_room { PromptCache::Shared } else { method };
         let has_field = request.members().any(|(key, _)| key == CACHE_SALT);
-        Ok(Self { method, api, has_field, salt_bytes: salt.map(|salt| salt.len() as u16 + 2) })
+        Ok(Self { method, api, given, has_field, imposed: None })
     }
 
     /// Whether no salt helps, so that all callers have one cache.
@@ -62,38 +99,57 @@ impl Isolation {
         self.method == PromptCache::Shared && self != Self::NONE
     }
 
-    /// Whether a salt would be heeded, and the request has none.
+    /// Whether it meets a prompt cache, and has no salt. Even a shared cache is on one server, to which a salt leads.
     pub fn lacks_a_salt(self) -> bool {
-        self.method != PromptCache::Shared && !self.has_field
+        self != Self::NONE && !self.has_field
+    }
+
+    /// What stands for the request's own salt.
+    pub fn salt(self) -> Option<u128> {
+        self.given.map(|it| it.number)
+    }
+
+    /// The same under the salt of the turn that it `continues`, or under a `random` one if it has none at all.
+    pub fn under(self, continues: Option<u128>, random: u128) -> Self {
+        let imposed = continues.or(self.given.is_none().then_some(random));
+        Self { imposed: imposed.filter(|_| self.method != PromptCache::Shared), ..self }
+    }
+
+    /// The salt that the next turn needs to find this one's cache. One of a caller's own spelling is left to the caller.
+    pub fn salt_to_carry(self) -> Option<u128> {
+        let given = self.given.filter(|it| it.is_spelled && self.method != PromptCache::Shared);
+        self.imposed.or(given.map(|it| it.number))
     }
 
     /// The bytes that can become tokens, in a request of so many.
     pub(crate) fn prompt_bytes(self, bytes: usize) -> usize {
-        let field = self
-            .salt_bytes
-            .map_or(0, |salt| r#""":,"#.len() + CACHE_SALT.len() + usize::from(salt));
+        let field =
+            self.given.map_or(0, |it| r#""":,"#.len() + CACHE_SALT.len() + usize::from(it.bytes));
         bytes - field + if self.method == PromptCache::FirstLine { LINE_BYTES } else { 0 }
     }
 
     /// What the backend gets in place of `body`, which was quoted or is that quote's edited body.
-    /// A request with no salt gets a `random` one.
-    pub fn apply(self, body: Vec<u8>, random: u128) -> Vec<u8> {
-        let salt = || format!("{random:032x}");
-        if self.method == PromptCache::Shared
-            || self.method == PromptCache::Salt && self.salt_bytes.is_some()
-        {
-            return body;
-        }
-        if self.method == PromptCache::Salt && !self.has_field {
-            return salted(body, random);
+    /// [`Self::under`] must have come first.
+    pub fn apply(self, body: Vec<u8>) -> Vec<u8> {
+        let has_salt = self.imposed.is_some() || self.given.is_some();
+        assert!(has_salt || self.method == PromptCache::Shared, "no call meets a cache unsalted");
+        match (self.method, self.imposed, self.has_field) {
+            (PromptCache::Shared, _, false) | (PromptCache::Salt, None, _) => return body,
+            (PromptCache::Salt, Some(salt), false) => return salted(body, salt),
+            _ => {}
         }
         let request = Object::parse(&body).expect("it has been quoted");
-        if self.method == PromptCache::Salt {
-            return request.edited(&[], &[(CACHE_SALT, format!("\"{}\"", salt()))]).into();
+        let given = || request.text(CACHE_SALT).ok().flatten().unwrap_or_default();
+        let salt = self.imposed.map_or_else(given, |salt| spelling(salt).into());
+        match self.method {
+            PromptCache::Shared => return request.edited(&[CACHE_SALT], &[]).into(),
+            PromptCache::Salt => {
+                return request.edited(&[], &[(CACHE_SALT, format!("\"{salt}\""))]).into();
+            }
+            PromptCache::FirstLine => {}
         }
         // Given a choice of its line, a caller could find another's one token at a time.
-        let given = request.text(CACHE_SALT).ok().flatten().filter(|salt| !salt.is_empty());
-        let hash = blake3::hash(given.unwrap_or_else(|| salt().into()).as_bytes()).to_hex();
+        let hash = blake3::hash(salt.as_bytes()).to_hex();
         let line = format!(r"[ref {}]\n", &hash[..HEX_DIGITS]);
         let in_field = |name| Some((name, after(&line, request.raw(name).ok()?)?));
         let prompt = match self.api {

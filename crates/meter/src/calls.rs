@@ -10,25 +10,57 @@ use crate::{Basis, Charge, Tariff, limits};
 /// The errors of a call that was never run: the standard's first four, and two for a rate limit.
 const TURNED_AWAY: [&[u8]; 6] = [b"-32700", b"-32600", b"-32601", b"-32602", b"-32005", b"429"];
 
+/// What a JSON-RPC call does with state that one server holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum State {
+    /// Nothing.
+    None,
+    /// Its result is the id of a new filter.
+    MakesAFilter,
+    /// Its first parameter is such an id.
+    NamesAFilter,
+    /// It uses state that it names in no known way.
+    Unnamed,
+}
+
 /// What metering needs to remember of a JSON-RPC request.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Calls {
-    is_batch: bool,
-    /// A call with no id, or a null one, may run without an answer or be answered as if refused.
-    has_notifications: bool,
-    /// Each call's id as JSON, and its price. An id that is too long is left empty.
-    priced: Vec<(Box<str>, Money)>,
+    pub(crate) is_batch: bool,
+    /// The most that a backend is sent in one batch.
+    pub(crate) most_at_once: usize,
+    pub(crate) each: Vec<Call>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Call {
+    /// As JSON. One that is too long is left empty.
+    pub id: Box<str>,
+    /// It has an id, if only a null one.
+    pub is_answered: bool,
+    pub price: Money,
+    pub state: State,
 }
 
 impl Calls {
-    pub(crate) fn new(is_batch: bool) -> Self {
-        Self { is_batch, has_notifications: false, priced: Vec::new() }
+    pub(crate) fn new(is_batch: bool, most_at_once: usize) -> Self {
+        Self { is_batch, most_at_once, each: Vec::new() }
     }
 
-    pub(crate) fn push(&mut self, id: Option<&str>, price: Money) {
-        self.has_notifications |= id.is_none_or(|id| id == "null");
-        let id = id.filter(|id| id.len() <= limits::RPC_ID_BYTES).unwrap_or_default();
-        self.priced.push((id.into(), price));
+    pub(crate) fn push(&mut self, id: Option<&str>, price: Money, state: State) {
+        let is_answered = id.is_some();
+        let id = id.filter(|id| id.len() <= limits::RPC_ID_BYTES).unwrap_or_default().into();
+        self.each.push(Call { id, is_answered, price, state });
+    }
+
+    /// Whether a backend must get them in several batches.
+    pub fn are_too_many(&self) -> bool {
+        self.each.len() > self.most_at_once
+    }
+
+    /// Whether any makes or names a filter.
+    pub fn deal_in_filters(&self) -> bool {
+        self.each.iter().any(|it| matches!(it.state, State::MakesAFilter | State::NamesAFilter))
     }
 }
 
@@ -71,7 +103,7 @@ impl CallMeter {
             if inside.is_empty() {
                 // What began before and had no member of an answer was a list, or is of no concern.
                 answers.pop_if(|it| !it.is_one());
-                if answers.len() <= 2 * calls.priced.len() {
+                if answers.len() <= 2 * calls.each.len() {
                     answers.push(Answer { is_in_list: digits > 0, ..Answer::default() });
                 }
             }
@@ -91,14 +123,21 @@ impl CallMeter {
 
     /// A call that ran and failed, as a reverted `eth_call` does, has been served.
     pub fn charge(&self, tariff: &Tariff) -> Charge {
-        let Calls { is_batch, has_notifications, priced } = &self.calls;
+        let served = |worth| Charge::new(tariff.price.saturating_sub(worth), Basis::Fixed);
+        self.turned_away().map_or(tariff.failed(), served)
+    }
+
+    /// The price of the calls that never ran, or `None` if the backend refused the whole request.
+    pub fn turned_away(&self) -> Option<Money> {
+        let Calls { is_batch, each: priced, .. } = &self.calls;
+        // A call with no id, or a null one, may run without an answer or be answered as if refused.
+        let has_notifications = priced.iter().any(|it| !it.is_answered || &*it.id == "null");
         let answers: Vec<_> = self.answers.iter().filter(|it| it.is_one()).collect();
         let turned_away = answers.iter().filter(|it| it.is_turned_away).count();
         let is_refused = match answers[..] {
             [one] if one.has_error && !one.has_result => match (is_batch, one.is_in_list) {
                 (false, _) => {
-                    one.is_turned_away
-                        || (one.id.is_none() && !(*has_notifications && one.has_code))
+                    one.is_turned_away || (one.id.is_none() && !(has_notifications && one.has_code))
                 }
                 // A stream has an event for each answer.
                 (true, false) if self.is_stream && one.id.is_some() => false,
@@ -112,19 +151,15 @@ impl CallMeter {
                     && !self.is_stream
             }
         };
-        if is_refused {
-            return tariff.failed();
-        }
-        let worth = if turned_away == 0 { Money::ZERO } else { worth(priced, &answers) };
-        Charge::new(tariff.price.saturating_sub(worth), Basis::Fixed)
+        (!is_refused).then(|| if turned_away == 0 { Money::ZERO } else { worth(priced, &answers) })
     }
 }
 
 /// The price of the calls that were turned away. Ids may repeat, or come back in another spelling,
 /// so an answer that does not name just one call stands for the cheapest that is left.
-fn worth(priced: &[(Box<str>, Money)], answers: &[&Answer]) -> Money {
+fn worth(priced: &[Call], answers: &[&Answer]) -> Money {
     let mut by_id = HashMap::<_, (Vec<Money>, Vec<bool>)>::new();
-    for (json, price) in priced {
+    for Call { id: json, price, .. } in priced {
         let mut id = None;
         Walker::default().feed(format!("[{json}]").as_bytes(), |_, at, value| {
             if let (b"/0", Value::Scalar(text)) = (at, value) {

@@ -2,8 +2,12 @@
 
 /// Members of a request's top-level object. Checking them for repeats takes quadratic time.
 pub const MEMBERS: usize = 128;
-/// Calls in one JSON-RPC batch, unless the route sets `max_batch`.
+/// Calls in one JSON-RPC batch, unless the route's `max_batch` is higher. It is what viem sends at most.
+pub const BATCH: u32 = 1000;
+/// Calls that a backend is sent at once, unless the route sets `max_batch`.
 pub const DEFAULT_BATCH: u32 = 100;
+/// Ids of stored things in one request.
+pub const NAMED_IDS: usize = 16384;
 /// One event of a stream. The last event of the responses API repeats the whole answer.
 pub const EVENT_BYTES: usize = 16 << 20;
 /// Choices in one reply, whatever a model's `max_choices` says.

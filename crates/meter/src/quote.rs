@@ -129,7 +129,7 @@ pub struct Quote {
     /// The calls of a JSON-RPC request that the backend is sent.
     pub calls: Option<Calls>,
     pub body_type: BodyType,
-    /// It uses state that one backend holds, so every gateway must send it to the same one.
+    /// It uses state that no id leads to, so every gateway must send it to the same server.
     pub is_stateful: bool,
     /// The reply headers that the route lists, in lower case.
     pub reply_headers: Vec<String>,

@@ -325,8 +325,8 @@ impl Wallet {
         if self.home.options.share_cache {
             return Ok((request.salted(self.shared_salt), None));
         }
-        let (own, body) = (self.clone(), request.body.clone());
-        let turn = move || own.conversations.turn(&body, now());
+        let (own, asked) = (self.clone(), request.clone());
+        let turn = move || own.conversations.turn(&asked, now());
         let is_large = request.body.len() > limits::LARGE_UPLOAD;
         let (salt, listener) = if is_large { blocking(turn).await } else { turn() };
         Ok((request.salted(salt), Some(listener)))

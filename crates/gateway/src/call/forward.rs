@@ -7,6 +7,7 @@ use std::task::Poll;
 use std::time::Instant;
 
 use futures_util::future::OptionFuture;
+use quietmeter_meter::ids::MCP_SESSION;
 use quietmeter_meter::{Calls, Charge, HangUp, Kind, StreamMeter, UnlistedCalls};
 use quietmeter_protocol::RefundTicket;
 use quietmeter_protocol::api::{
@@ -15,12 +16,13 @@ use quietmeter_protocol::api::{
 use tokio::time::{sleep_until, timeout_at};
 
 use super::pump::Metered;
+use super::scatter;
 use super::settle::Payment;
-use crate::exchange::{Caller, Ending, Refusal, ReplyHead, Trailers, WHOLE_ANSWER};
+use crate::exchange::{Caller, Ending, JSON, Refusal, ReplyHead, Trailers, WHOLE_ANSWER};
 use crate::http::{Fault, Header, header};
 use crate::load::holder::Holder;
 use crate::rows::FirstLink;
-use crate::upstream::{BackendReply, Kept, Outgoing, Pool, Tried};
+use crate::upstream::{BackendReply, Kept, Outgoing, Pool, Sent, Tried, Wanted};
 use crate::{Gateway, limits};
 
 /// Keeps a proxy in front of the gateway from delivering a stream in one lump.
@@ -52,6 +54,33 @@ pub enum Stop {
     Backend(Fault),
 }
 
+/// Why a request did not get to a backend, or may not have.
+pub enum Unsent {
+    Unreachable,
+    /// The store may have refunded the call by now.
+    HeldUp,
+    /// Its caller left first, and owes this.
+    Left(Charge),
+    Stopped(Stop),
+}
+
+/// The caller cannot fix this, and the backend's own words often quote a part of the key.
+pub const KEY_REFUSED: &str = "the backend refused the gateway's key";
+
+/// What a caller is told if the one server that its request needs cannot be reached, and waiting will not
+/// help. An MCP client begins a new session at a 404, and a session lives in its server's memory.
+fn lost(pool: &Pool, request: &Outgoing) -> Option<&'static str> {
+    let Wanted::Only(server) = request.wanted else { return None };
+    if request.head.listed.iter().any(|(name, _)| name == MCP_SESSION) {
+        return Some(
+            r#"{"jsonrpc":"2.0","id":null,"error":{"code":-32001,"message":"Session not found: its server has gone"}}"#,
+        );
+    }
+    (!pool.has(server)).then_some(
+        r#"{"type":"error","error":{"type":"not_found_error","code":"server_gone","message":"the request names an id whose server is no longer in use"}}"#,
+    )
+}
+
 /// What a call is counted as while it holds so many bytes of `answer`, beyond what every call is.
 pub fn counted(bytes: usize, answer: &BackendReply) -> usize {
     bytes.saturating_sub(limits::UNCOUNTED_BYTES) + answer.decoder_bytes()
@@ -67,9 +96,15 @@ impl<C: Caller> Forward<'_, C> {
         mut self,
         pool: &Pool,
         request: Box<Outgoing>,
-        expected: Expected,
+        mut expected: Expected,
         payment: Payment<'_>,
     ) {
+        if let Some(calls) =
+            expected.calls.take_if(|it| scatter::is_needed(it, &request.body, pool))
+        {
+            let calls = (*calls, expected.unlisted_calls);
+            return Box::pin(self.scatter(pool, request, calls, payment)).await;
+        }
         let is_ticket_last = request.head.wants_its_ticket_last;
         // Boxed, so that an open stream does not carry the state of this phase.
         let Some((mut answer, payment)) = Box::pin(self.ask(pool, request, payment)).await else {
@@ -107,56 +142,84 @@ impl<C: Caller> Forward<'_, C> {
         mut request: Box<Outgoing>,
         payment: Payment<'p>,
     ) -> Option<(BackendReply, Payment<'p>)> {
-        let (started, mut tried, tariff) = (Instant::now(), Tried::default(), payment.tariff);
-        let mut has_written = false;
-        let sent = loop {
-            let Some(link) = self.kept.link(pool, &request, &mut tried).await else {
-                let refusal = Refusal::new(Code::BackendFailed, "no backend could be reached");
-                self.refuse(refusal.worth_a_new_call(), tariff.undelivered(), payment).await;
-                return None;
-            };
-            if !self.gateway.refunds.may_start(&payment).await {
-                let cause = "this gateway was held up for too long to begin the call";
-                let refusal = Refusal::new(Code::BackendFailed, cause);
-                self.refuse(refusal.worth_a_new_call(), tariff.undelivered(), payment).await;
+        let (started, tariff) = (Instant::now(), payment.tariff);
+        let sent = match self.send(pool, &request, &payment, false).await {
+            Ok(sent) => sent,
+            Err(Unsent::Unreachable) if let Some(notice) = lost(pool, &request) => {
+                let headers = vec![JSON, header("x-should-retry", "false")];
+                self.deliver(404, headers, notice.as_bytes(), payment, tariff.undelivered()).await;
                 return None;
             }
-            if self.reads_on_until.is_some() || self.caller.has_left() {
-                drop(payment.settle(if has_written { tariff.failed() } else { tariff.unrun() }));
+            Err(unsent) => {
+                drop(request);
+                self.give_up(unsent, payment).await;
                 return None;
-            }
-            match self.attend(link.send(&request, &mut tried), tariff.on_hang_up()).await {
-                Ok(None) => has_written = true,
-                Ok(Some(sent)) => break Ok(sent),
-                Err(Stop::HungUp) if !tried.is_sent => {
-                    drop(payment.settle(tariff.failed()));
-                    return None;
-                }
-                Err(stop) => break Err(stop),
             }
         };
         let has_body = request.head.method != "HEAD";
-        let wanted = std::mem::take(&mut request.reply_headers);
+        let (wanted, tagging) =
+            (std::mem::take(&mut request.reply_headers), request.tagging.take());
         drop(request);
-        let answer = match sent {
-            Ok(sent) => self.attend(sent.answer(has_body, &wanted), tariff.on_hang_up()).await,
-            Err(stop) => Err(stop),
-        };
+        let answer = self.attend(sent.answer(has_body, &wanted), tariff.on_hang_up()).await;
         match answer {
             Err(stop) => self.stopped(stop, payment).await,
             Ok(answer) if answer.head.status == 401 => {
                 drop(answer);
-                // The caller cannot fix this, and such replies often quote a part of the key.
-                let refusal =
-                    Refusal::new(Code::BackendFailed, "the backend refused the gateway's key");
+                let refusal = Refusal::new(Code::BackendFailed, KEY_REFUSED);
                 self.refuse(refusal, tariff.misconfigured(), payment).await;
             }
-            Ok(answer) => {
+            Ok(mut answer) => {
                 self.gateway.stats.backend.count(1, started.elapsed());
+                if let Some(tagging) = tagging.filter(|_| answer.head.status < 400) {
+                    answer.tag(*tagging);
+                }
                 return Some((answer, payment));
             }
         }
         None
+    }
+
+    /// Gets all of a request to one server. `has_written` says that the call has begun already.
+    pub(super) async fn send(
+        &mut self,
+        pool: &Pool,
+        request: &Outgoing,
+        payment: &Payment<'_>,
+        mut has_written: bool,
+    ) -> Result<Sent, Unsent> {
+        let (mut tried, tariff) = (Tried::default(), payment.tariff);
+        loop {
+            let link =
+                self.kept.link(pool, request, &mut tried).await.ok_or(Unsent::Unreachable)?;
+            if !self.gateway.refunds.may_start(payment).await {
+                return Err(Unsent::HeldUp);
+            }
+            if self.reads_on_until.is_some() || self.caller.has_left() {
+                return Err(Unsent::Left(if has_written {
+                    tariff.failed()
+                } else {
+                    tariff.unrun()
+                }));
+            }
+            match self.attend(link.send(request, &mut tried), tariff.on_hang_up()).await {
+                Ok(None) => has_written = true,
+                Ok(Some(sent)) => return Ok(sent),
+                Err(Stop::HungUp) if !tried.is_sent => return Err(Unsent::Left(tariff.failed())),
+                Err(stop) => return Err(Unsent::Stopped(stop)),
+            }
+        }
+    }
+
+    /// Ends and settles a call whose request did not get through.
+    pub(super) async fn give_up(&mut self, unsent: Unsent, payment: Payment<'_>) {
+        let cause = match unsent {
+            Unsent::Unreachable => "no backend could be reached",
+            Unsent::HeldUp => "this gateway was held up for too long to begin the call",
+            Unsent::Left(charge) => return drop(payment.settle(charge)),
+            Unsent::Stopped(stop) => return self.stopped(stop, payment).await,
+        };
+        let refusal = Refusal::new(Code::BackendFailed, cause).worth_a_new_call();
+        self.refuse(refusal, payment.tariff.undelivered(), payment).await
     }
 
     /// Waits for `work` on the backend, and does as `on_hang_up` says if the caller leaves or has left.
@@ -251,6 +314,7 @@ impl<C: Caller> Forward<'_, C> {
         deadline: Option<tokio::time::Instant>,
     ) {
         let mut memory = self.holder.memory();
+        deadline.inspect(|_| answer.leave_crowd());
         loop {
             memory.set(counted(held.capacity(), &answer));
             let unsure = answer.mask().answer(&mut held);

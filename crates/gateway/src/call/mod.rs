@@ -9,6 +9,7 @@ mod built_in;
 mod forward;
 mod gather;
 pub mod models;
+mod named;
 mod pages;
 mod pay;
 mod payouts;
@@ -18,6 +19,7 @@ mod quote;
 mod refunds;
 mod rounds;
 mod route;
+mod scatter;
 mod settle;
 mod stream;
 mod verify;
@@ -33,6 +35,7 @@ use tokio::runtime::Handle;
 pub use admit::Unfit;
 use admit::{Purpose, admit};
 use forward::{Expected, Forward};
+use named::{Named, Placed};
 pub use pages::Pages;
 pub use payouts::Payouts;
 pub use refunds::Refunds;
@@ -147,7 +150,7 @@ async fn clear<'a>(
             .await
             .map(|()| None);
     }
-    let (mut request, quote, digest) = quote::quote(gateway, request, caller).await?;
+    let (mut request, quote, digest, named) = quote::quote(gateway, request, caller).await?;
     if let (Err(error), None) = (&quote, &tender.spend)
         && let Some(reply) = error.rpc_reply()
     {
@@ -159,6 +162,7 @@ async fn clear<'a>(
     }
     let model = quote.as_ref().ok().and_then(|it| it.model.as_deref());
     let pool = route::pool_of(gateway, &request.head, model);
+    let pool = named.pool(&gateway.pools, pool, &request.head);
     let descriptor = match quote.as_ref().map(|quote| quote.kind) {
         Ok(Kind::Free) => context.kept.reserve(pool, &request.head)?,
         Ok(Kind::Paid(_)) if tender.spend.is_some() => context.kept.reserve(pool, &request.head)?,
@@ -166,22 +170,23 @@ async fn clear<'a>(
     };
     let (quote, claimed) =
         pay::pay(gateway, &mut request.head, tender, quote, digest, caller).await?;
-    Ok(Some(prepare(gateway, request, quote, (pool, descriptor), claimed)))
+    Ok(Some(prepare(gateway, request, (quote, named), (pool, descriptor), claimed)))
 }
 
 /// Turns a request into what its backend is to get.
 fn prepare<'a>(
     gateway: &Gateway,
     request: Request,
-    quote: Quote,
+    (mut quote, named): (Quote, Named),
     (pool, descriptor): (&'a Pool, Option<Descriptor>),
     claimed: Option<(Claimed, Paying)>,
 ) -> Cleared<'a> {
+    let Placed { wanted, tagging } = named.place(&gateway.pools, pool, &mut quote);
     let Quote { kind, model, tariff, price, edited_body, added_cap, unlisted_calls, .. } = quote;
-    let Quote { body_type, is_stateful, mut reply_headers, units_at, calls, .. } = quote;
+    let Quote { body_type, mut reply_headers, units_at, calls, .. } = quote;
     let Request { mut head, body, mut memory, .. } = request;
     let body = edited_body.unwrap_or(body);
-    let body = quote.isolation.apply(body, rand::random());
+    let body = quote.isolation.apply(body);
     memory.set(body.capacity());
     if let BodyType::Form(content_type) = &body_type {
         head.forwarded[0] = content_type.as_bytes().into();
@@ -194,7 +199,7 @@ fn prepare<'a>(
     let is_json = body_type == BodyType::Json;
     let is_paid = claimed.is_some();
     let request =
-        Box::new(Outgoing { head, is_json, body, is_stateful, is_paid, reply_headers, memory });
+        Box::new(Outgoing { head, is_json, body, wanted, tagging, is_paid, reply_headers, memory });
     let till = gateway.stats.takings.of(model.as_deref());
     let (calls, unlisted_calls) = (calls.map(Box::new), unlisted_calls.map(Box::new));
     let expected = Expected { kind, added_cap, calls, unlisted_calls, units_at };

@@ -64,7 +64,7 @@ pub async fn answer_filing(
     }
     // Anyone can cause the wait for the page's shard, so no relay is kept waiting for it.
     let (holder, tender) = (&caller.holder().clone(), Tender { in_line: None, ..{ tender } });
-    let (mut request, quote, digest) = quote(gateway, request, caller).await?;
+    let (mut request, quote, digest, _) = quote(gateway, request, caller).await?;
     let filing = Filing::from_bytes(&std::mem::take(&mut request.body));
     let mut ration = None;
     if let (Ok(_), Ok(filing), Some(Ok(spend))) = (&quote, &filing, &tender.spend) {

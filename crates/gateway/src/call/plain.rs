@@ -66,7 +66,7 @@ impl<C: Caller> Forward<'_, C> {
             (self.caller.takes_trailers(), kind == Kind::Paid(Api::JsonRpc));
         let is_short = length.is_some_and(|it| it <= limits::SHORT_REPLY_BYTES as u64);
         let shape = (answer.head.is_success() && !tariff.counts_tokens()).then(|| Shape {
-            length,
+            length: length.filter(|_| !answer.may_grow()),
             is_short,
             is_json: label == Label::Json || (is_rpc && label != Label::Stream),
             is_events: is_stream,

@@ -3,17 +3,18 @@
 use quietmeter_meter::{Api, Kind, Quote, QuoteError};
 use quietmeter_protocol::{Element, quoted, request_digest_with};
 
+use super::named::Named;
 use crate::exchange::{Caller, Refusal, Request};
 use crate::{Gateway, limits};
 
-/// The request's price and its digest (C7).
+/// The request's price, its digest (C7), and the ids that it names.
 pub async fn quote(
     gateway: &Gateway,
     mut request: Request,
     caller: &mut impl Caller,
-) -> Result<(Request, Result<Quote, QuoteError>, Element), Refusal> {
+) -> Result<(Request, Result<Quote, QuoteError>, Element, Named), Refusal> {
     let (prices, id) = (gateway.prices.borrow().clone(), gateway.id);
-    let needs_model = gateway.pools.depend_on_models();
+    let (needs_model, tags) = (gateway.pools.depend_on_models(), gateway.pools.tags);
     let (holder, length) = (request.memory.holder().clone(), request.body.len());
     // The quote may hold an edited copy of the body.
     if !request.memory.grow_to(request.body.capacity() + length).await {
@@ -23,7 +24,12 @@ pub async fn quote(
         request.head.keep_listed(|method, target| prices.request_headers(method, target));
         let Request { head, body, .. } = &request;
         let (method, target) = (&head.method, &head.target);
-        let mut quote = prices.quote(method, target, body);
+        let headers = head.forwarded.each_ref().map(Vec::as_slice);
+        let listed = head.listed.iter().map(|(name, value)| (&**name, &**value));
+        let digest = request_digest_with(&id, method, target, headers, body, listed);
+        let named = Named::take(&tags, prices.ids(method, target), &mut request);
+        let Request { head, body, .. } = &request;
+        let mut quote = prices.quote(&head.method, &head.target, body);
         if let Ok(Quote {
             kind: Kind::Paid(Api::PerCall | Api::PerUnit), model: model @ None, ..
         }) = &mut quote
@@ -31,10 +37,7 @@ pub async fn quote(
         {
             *model = model_in(body);
         }
-        let headers = head.forwarded.each_ref().map(Vec::as_slice);
-        let listed = head.listed.iter().map(|(name, value)| (&**name, &**value));
-        let digest = request_digest_with(&id, method, target, headers, body, listed);
-        (request, quote, digest)
+        (request, quote, digest, named)
     };
     if length <= limits::SMALL_BODY_BYTES {
         return Ok(work());

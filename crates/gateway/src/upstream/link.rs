@@ -18,7 +18,7 @@ use super::early::{EarlyRoom, refuses_the_rest};
 use super::invitation::{Habit, Heard};
 use super::line::{Line, Shared};
 use super::server::{Running, Server};
-use super::{BackendReply, Pool, Pools};
+use super::{BackendReply, Pool, Pools, Tagging, Wanted};
 use crate::exchange::Refusal;
 use crate::http::{BackendHead, Body, Fault, RequestHead, Wire};
 use crate::limits;
@@ -55,8 +55,8 @@ pub(crate) struct Outgoing {
     /// The body was priced as JSON.
     pub is_json: bool,
     pub body: Vec<u8>,
-    /// Every gateway must send it to the same server.
-    pub is_stateful: bool,
+    pub wanted: Wanted,
+    pub tagging: Option<Box<Tagging>>,
     pub is_paid: bool,
     /// The headers to keep of its reply, beyond those of every route.
     pub reply_headers: Vec<String>,
@@ -151,8 +151,8 @@ impl Kept {
         let company = if request.is_paid { Company::Paid } else { Company::Unpaid };
         let company = may_share(&request.head).then_some(company);
         loop {
-            let (server, has_others) = pool.pick(&tried.servers, request.is_stateful)?;
-            let running = server.run();
+            let (running, has_others) = pool.pick(&tried.servers, request.wanted)?;
+            let server = &running.0.clone();
             if let Some(way) =
                 (!tried.kept_connection).then(|| self.take(server, company, request)).flatten()
             {
@@ -420,7 +420,8 @@ mod tests {
     async fn connected() -> (Link, TcpStream) {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let server = Backend::new(&format!("http://{}", listener.local_addr().unwrap()), None);
-        let pools = Pools::new(vec![BackendPool::new("a", vec![server.unwrap()])]).unwrap();
+        let pools =
+            Pools::new(vec![BackendPool::new("a", vec![server.unwrap()])], &[0; 32]).unwrap();
         let server = pools.servers().next().unwrap();
         let link = Link::new(server.run(), server.backend.connect().await.unwrap());
         (link, listener.accept().await.unwrap().0)
@@ -539,7 +540,7 @@ mod tests {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let backend = Backend::new(&format!("https://{}", listener.local_addr().unwrap()), None);
         let backend = backend.unwrap().trusting(&made.cert.pem()).unwrap();
-        let pools = Pools::new(vec![BackendPool::new("a", vec![backend])]).unwrap();
+        let pools = Pools::new(vec![BackendPool::new("a", vec![backend])], &[0; 32]).unwrap();
         let server = pools.servers().next().unwrap();
         let (connection, _served) = tokio::join!(server.backend.connect(), async {
             tls.unwrap().accept(listener.accept().await.unwrap().0, async { Ok(()) }).await
@@ -550,7 +551,8 @@ mod tests {
             head: RequestHead::new("POST", "/", &[]).unwrap(),
             is_json: false,
             body: Vec::new(),
-            is_stateful: false,
+            wanted: Wanted::Any,
+            tagging: None,
             is_paid: true,
             reply_headers: Vec::new(),
             memory: budget.connection([127, 0, 0, 1].into(), 0).memory(),

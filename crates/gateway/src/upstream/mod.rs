@@ -1,5 +1,6 @@
 //! Where calls go: pools of backends, connections to them, and their replies.
 
+mod affinity;
 mod backend;
 mod early;
 mod invitation;
@@ -10,11 +11,16 @@ mod pool;
 mod reply;
 mod server;
 mod spelling;
+mod tagging;
+mod tags;
 mod unpack;
 mod unsent;
 
+pub(crate) use affinity::Wanted;
 pub use backend::Backend;
-pub(crate) use link::{Descriptor, Kept, Outgoing, Tried};
+pub(crate) use link::{Descriptor, Kept, Outgoing, Sent, Tried};
 pub use pool::BackendPool;
 pub(crate) use pool::{Pool, Pools};
 pub(crate) use reply::BackendReply;
+pub(crate) use tagging::Tagging;
+pub(crate) use tags::{Name, Tag, Tags};

@@ -3,12 +3,13 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
 
-use super::Backend;
-use super::server::Server;
+use super::affinity::{self, Crowds};
+use super::server::{Running, Server};
+use super::{Backend, Name, Tags, Wanted};
 use crate::limits;
 
 /// Backends of which any can take the pool's calls.
@@ -43,7 +44,10 @@ impl BackendPool {
 }
 
 /// A call goes to the first that takes it, and otherwise to the last.
-pub(crate) struct Pools(Vec<Pool>);
+pub(crate) struct Pools {
+    all: Vec<Pool>,
+    pub tags: Tags,
+}
 
 pub(crate) struct Pool {
     models: Vec<String>,
@@ -51,6 +55,8 @@ pub(crate) struct Pool {
     servers: Vec<Arc<Server>>,
     /// Where the next search begins, so that servers with equal loads take turns.
     turn: AtomicUsize,
+    tags: Tags,
+    crowds: Crowds,
 }
 
 fn any_matches(patterns: &[String], name: &str) -> bool {
@@ -58,33 +64,36 @@ fn any_matches(patterns: &[String], name: &str) -> bool {
 }
 
 impl Pools {
-    pub fn new(pools: Vec<BackendPool>) -> anyhow::Result<Self> {
+    pub fn new(pools: Vec<BackendPool>, first_seed: &[u8; 32]) -> anyhow::Result<Self> {
         let is_filled = !pools.is_empty() && pools.iter().all(|pool| !pool.servers.is_empty());
         anyhow::ensure!(is_filled, "a gateway needs a pool of backends, and each pool a server");
-        let mut numbers = 0..;
+        let (mut numbers, tags) = (0.., Tags::new(first_seed));
         let start = |pool: BackendPool| {
             let servers = pool.servers.iter().zip(&mut numbers);
-            let servers = servers.map(|(it, number)| Server::new(it.clone(), number, &pool).into());
+            let servers =
+                servers.map(|(it, number)| Server::new(it.clone(), number, &pool, &tags).into());
             Pool {
                 servers: servers.collect(),
                 models: pool.models,
                 routes: pool.routes,
                 turn: 0.into(),
+                tags,
+                crowds: Crowds::new(),
             }
         };
-        Ok(Self(pools.into_iter().map(start).collect()))
+        Ok(Self { all: pools.into_iter().map(start).collect(), tags })
     }
 
     pub fn all(&self) -> &[Pool] {
-        &self.0
+        &self.all
     }
 
     pub fn servers(&self) -> impl Iterator<Item = &Arc<Server>> {
-        self.0.iter().flat_map(|pool| &pool.servers)
+        self.all.iter().flat_map(|pool| &pool.servers)
     }
 
     pub fn depend_on_models(&self) -> bool {
-        self.0.iter().any(|pool| !pool.models.is_empty())
+        self.all.iter().any(|pool| !pool.models.is_empty())
     }
 
     pub fn choose(&self, model: Option<&str>, path: &str) -> &Pool {
@@ -92,7 +101,20 @@ impl Pools {
             (pool.models.is_empty() || model.is_some_and(|it| any_matches(&pool.models, it)))
                 && (pool.routes.is_empty() || any_matches(&pool.routes, path))
         };
-        self.0.iter().find(takes).or(self.0.last()).expect("there is a pool")
+        self.all.iter().find(takes).or(self.all.last()).expect("there is a pool")
+    }
+
+    pub fn has_one_server(&self) -> bool {
+        self.servers().nth(1).is_none()
+    }
+
+    /// A pool that has this server, and is not kept for other paths than that of `target`.
+    pub fn with(&self, server: Name, target: &str) -> Option<&Pool> {
+        // A pool for `/v1/responses` is also the place to fetch one.
+        let is_below = |route: &String| target.starts_with(route.trim_end_matches('*'));
+        self.all
+            .iter()
+            .find(|it| it.has(server) && (it.routes.is_empty() || it.routes.iter().any(is_below)))
     }
 
     /// Whether some call that names `model` can reach `pool`.
@@ -121,23 +143,54 @@ impl Pool {
         self.servers.iter().all(|server| server.is_multiplexed())
     }
 
-    /// The healthiest and then least loaded server that is not among `tried`, and whether there is
+    pub fn has(&self, name: Name) -> bool {
+        self.servers.iter().any(|server| server.name == name)
+    }
+
+    pub fn has_several(&self) -> bool {
+        self.servers.len() > 1
+    }
+
+    /// Counts a call against the best server for it that is not among `tried`, and says whether there is
     /// another after it. One that is down is still tried last, since the call would fail anyway.
-    ///
-    /// A call that uses a server's state goes by the servers' addresses in place of their loads and
-    /// failures. Every gateway sees those alike, and no caller can change them.
-    pub(super) fn pick(&self, tried: &[usize], is_stateful: bool) -> Option<(&Arc<Server>, bool)> {
-        let (start, count) = match self.servers.len() {
-            1 => (0, 1),
-            count => (self.turn.fetch_add(1, Relaxed) % count, count),
+    pub(super) fn pick(&self, tried: &[usize], wanted: Wanted) -> Option<(Running, bool)> {
+        let untried = self.servers.iter().filter(|server| !tried.contains(&server.number));
+        let health = |server: &Server| (server.rank().0, server.rank().1);
+        let named = |name| untried.clone().find(|server| server.name == name);
+        let mut seat = None;
+        let best = match wanted {
+            Wanted::Only(name) => return Some((named(name)?.run(), false)),
+            _ if !self.has_several() => untried.clone().next(),
+            Wanted::Preferably(name)
+                if let Some(it) = named(name).filter(|it| health(it) == (false, false)) =>
+            {
+                Some(it)
+            }
+            // No caller can move these by causing failures.
+            Wanted::First => untried.min_by_key(|server| server.rank().0),
+            Wanted::Lowest => {
+                untried.min_by_key(|server| (server.rank().0, server.backend.place()))
+            }
+            Wanted::Salt(salt) => {
+                let ranked = Vec::from_iter(untried.map(|server| (server, server.rank())));
+                let best = ranked.iter().map(|(_, rank)| (rank.0, rank.1)).min()?;
+                let well = ranked.iter().filter(|(_, rank)| (rank.0, rank.1) == best);
+                let (servers, loads): (Vec<_>, Vec<_>) =
+                    well.map(|(it, rank)| (*it, (it.name, rank.2))).unzip();
+                let lot = self.tags.lot(salt);
+                let (taken, others) = self.crowds.join(lot, Instant::now());
+                seat = Some(taken);
+                affinity::choose(lot, others, rand::random(), &loads).map(|at| servers[at])
+            }
+            Wanted::Any | Wanted::Preferably(_) => {
+                let (start, count) = (self.turn.fetch_add(1, Relaxed), self.servers.len());
+                let start = self.servers[start % count].number;
+                untried.min_by_key(|server| (server.rank(), server.number < start))
+            }
         };
-        let in_turn = self.servers[start..].iter().chain(&self.servers[..start]);
-        let untried = in_turn.filter(|server| !tried.contains(&server.number));
-        let best = match is_stateful {
-            true => untried.min_by_key(|server| (server.rank().0, server.backend.place())),
-            false => untried.min_by_key(|server| server.rank()),
-        };
-        Some((best?, tried.len() + 1 < count))
+        let mut running = best?.run();
+        running.1 = seat;
+        Some((running, tried.len() + 1 < self.servers.len()))
     }
 }
 
@@ -154,7 +207,7 @@ mod tests {
         };
         let pools =
             [pool(&["a", "b-*"], &["/x"]), pool(&["a"], &[]), pool(&[], &["/y/*"]), pool(&[], &[])];
-        let pools = Pools::new(pools.into()).unwrap();
+        let pools = Pools::new(pools.into(), &[0; 32]).unwrap();
         for (model, path, expected) in [
             (Some("b-1"), "/x", 0),
             (Some("a"), "/y/1", 1),

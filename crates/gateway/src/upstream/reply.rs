@@ -2,12 +2,15 @@
 
 use std::sync::Arc;
 
+use quietmeter_meter::Label;
 use tokio::time::Instant;
 
 use super::line::Line;
 use super::link::Sent;
 use super::mask::Mask;
+use super::tagging::Tagged;
 use super::unpack::{self, Unpacker};
+use super::{Name, Tagging};
 use crate::http::{BackendHead, Body, Fault};
 use crate::limits::{self, READ_BYTES};
 use crate::load::holder::Memory;
@@ -20,6 +23,7 @@ pub(crate) struct BackendReply {
     sent: Sent,
     /// Until the last byte has been unpacked.
     unpacker: Option<Box<Unpacker>>,
+    tagged: Option<Box<Tagged>>,
 }
 
 impl BackendReply {
@@ -33,7 +37,29 @@ impl BackendReply {
         }
         let mask = &sent.server.0.backend.mask;
         head.headers.iter_mut().for_each(|(_, value)| _ = mask.answer(value.to_mut()));
-        Self { head, is_unreadable, sent, unpacker }
+        Self { head, is_unreadable, sent, unpacker, tagged: None }
+    }
+
+    /// From now on its ids say which server made them.
+    pub fn tag(&mut self, tagging: Tagging) {
+        let tagged = tagging.begin(self.server(), &mut self.head.headers);
+        let label = Label::of(self.head.header("content-type").unwrap_or_default());
+        self.tagged = (tagged.reads_bodies() && label != Label::Media && !self.is_unreadable)
+            .then(|| tagged.into());
+    }
+
+    /// Its caller has the whole answer, so the next turn does not overlap it, whenever the backend ends it.
+    pub fn leave_crowd(&mut self) {
+        self.sent.server.1 = None;
+    }
+
+    /// Whether tags may make the body longer than the backend has declared.
+    pub fn may_grow(&self) -> bool {
+        self.tagged.is_some()
+    }
+
+    pub fn server(&self) -> Name {
+        self.sent.server.0.name
     }
 
     pub(super) fn into_parts(self) -> (BackendHead, Sent) {
@@ -73,6 +99,7 @@ impl BackendReply {
         let packed = self.unpacker.as_mut().map_or(&mut data, |unpacker| &mut unpacker.packed);
         self.sent.line.take_body(&mut self.head.body, packed)?;
         self.unpack(&mut data)?;
+        self.tagged.iter_mut().for_each(|it| it.feed(&mut data, 0));
         Ok(data)
     }
 
@@ -151,6 +178,7 @@ impl BackendReply {
             }
             self.unpack(data)?;
         }
+        self.tagged.iter_mut().for_each(|it| it.feed(data, before));
         Ok(())
     }
 

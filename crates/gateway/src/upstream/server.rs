@@ -11,11 +11,12 @@ use rustix::io::Errno;
 use tokio::time::{sleep, timeout};
 use tokio_util::task::TaskTracker;
 
+use super::affinity::Seat;
 use super::backend::Connection;
 use super::early::EarlyRoom;
 use super::invitation::Habit;
 use super::link::{Link, Tried};
-use super::{Backend, BackendPool};
+use super::{Backend, BackendPool, Name, Tags};
 use crate::call::models;
 use crate::http::{Fault, RequestHead};
 use crate::limits;
@@ -24,6 +25,7 @@ pub struct Server {
     pub backend: Backend,
     /// Its place among the servers of all pools.
     pub number: usize,
+    pub name: Name,
     pub(super) habit: Habit,
     /// Those that have outlived their calls.
     pub(super) uploads: TaskTracker,
@@ -47,15 +49,16 @@ pub struct Server {
 }
 
 /// Counts a call against its server until it is dropped.
-pub struct Running(pub Arc<Server>);
+pub struct Running(pub Arc<Server>, pub(super) Option<Seat>);
 
 impl Server {
-    pub fn new(backend: Backend, number: usize, pool: &BackendPool) -> Self {
+    pub fn new(backend: Backend, number: usize, pool: &BackendPool, tags: &Tags) -> Self {
         let labels = [("pool", pool.name.clone()), ("backend", backend.address().to_owned())];
         let up = gauge!("quietmeter_gateway_backend_up", &labels);
         up.set(1);
         Self {
             is_multiplexed: backend.is_h2c.into(),
+            name: tags.name(backend.place()),
             backend,
             number,
             habit: Habit::default(),
@@ -82,7 +85,7 @@ impl Server {
 
     pub fn run(self: &Arc<Self>) -> Running {
         self.running.fetch_add(1, Relaxed);
-        Running(self.clone())
+        Running(self.clone(), None)
     }
 
     pub(super) fn connected(&self, connection: &Connection) {

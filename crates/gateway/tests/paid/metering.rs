@@ -22,6 +22,13 @@ fn estimated(call: &Call, output: u64) -> u64 {
     cost(body["input"].as_str().unwrap().len().div_ceil(5) as u64, output)
 }
 
+/// Without its ticket, and without the tag on each id of a response.
+fn untagged(reply: &Reply) -> String {
+    let body = reply.body_without_ticket();
+    let mut parts = body.split("_qm");
+    parts.next().into_iter().chain(parts.map(|it| &it[60..])).collect()
+}
+
 async fn direct(rig: &Rig, call: &Call) -> Reply {
     call.clone().with("x-api-key", BACKEND_KEY).to(&rig.backend).await
 }
@@ -45,7 +52,7 @@ async fn every_api_gives_the_backends_own_bytes_at_the_reported_price() {
         for te in ["", "trailers"] {
             let paid = rig.pay(call.clone().with("te", te));
             let reply = paid.to(&gateway).await;
-            assert_eq!((reply.status, reply.body_without_ticket()), (200, unpaid.body.clone()));
+            assert_eq!((reply.status, untagged(&reply)), (200, unpaid.body.clone()));
             assert_eq!(reply.headers["content-type"], unpaid.headers["content-type"]);
             assert_eq!(rig.charge(&reply), reported(&call), "{}", call.target);
             assert_eq!(rig.refund(&gateway, &paid).await.ticket(), reply.ticket());
@@ -71,7 +78,7 @@ async fn many_quick_streams_at_once_are_whole_and_billed_as_reported() {
     let check = async |call: Call| {
         let paid = rig.pay(call.clone());
         let (unpaid, reply) = tokio::join!(direct(&rig, &call), paid.to(&gateway));
-        assert!(reply.body_without_ticket() == unpaid.body);
+        assert!(untagged(&reply) == unpaid.body);
         assert_eq!(rig.charge(&reply), reported(&call));
     };
     futures_util::future::join_all((0..100).map(call).map(check)).await;

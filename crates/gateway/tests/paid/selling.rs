@@ -38,6 +38,7 @@ reply_headers = ["location", "link", "content-range"]
 
 [[routes]]
 path = "/node"
+stateful_methods = ["eth_newFilter", "eth_getFilterChanges"]
 api = "json-rpc"
 methods = { "*" = "$0.001" }
 refused_methods = ["admin_*"]

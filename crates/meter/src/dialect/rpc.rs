@@ -11,17 +11,13 @@ use crate::events::without_mark;
 use crate::json::Object;
 use crate::scan::{items, value_len};
 use crate::table::{Route, named_or_any};
-use crate::{Calls, QuoteError, limits};
+use crate::{Calls, QuoteError, State, limits};
 
 /// Ethereum's filters, which live in the memory of the node that made them.
-pub(crate) const STATEFUL: [&str; 6] = [
-    "eth_getFilterChanges",
-    "eth_getFilterLogs",
-    "eth_newBlockFilter",
-    "eth_newFilter",
-    "eth_newPendingTransactionFilter",
-    "eth_uninstallFilter",
-];
+pub(crate) const MAKE_FILTERS: [&str; 3] =
+    ["eth_newBlockFilter", "eth_newFilter", "eth_newPendingTransactionFilter"];
+pub(crate) const NAME_FILTERS: [&str; 3] =
+    ["eth_getFilterChanges", "eth_getFilterLogs", "eth_uninstallFilter"];
 
 /// The calls of a request whose methods the price table refuses or does not list. No backend sees them.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -41,7 +37,8 @@ pub(crate) struct Priced {
 }
 
 pub(crate) fn price(route: &Route, body: &[u8]) -> Result<Priced, QuoteError> {
-    let most = route.max_batch.unwrap_or(limits::DEFAULT_BATCH);
+    let at_once = route.max_batch.unwrap_or(limits::DEFAULT_BATCH);
+    let most = at_once.max(limits::BATCH);
     let is_batch = body.trim_ascii_start().starts_with(b"[");
     let batch = if is_batch {
         let mut parser = serde_json::Deserializer::from_slice(body);
@@ -54,15 +51,13 @@ pub(crate) fn price(route: &Route, body: &[u8]) -> Result<Priced, QuoteError> {
     if batch.is_empty() || batch.len() > most as usize {
         return Err(QuoteError::Batch(most));
     }
-    let mut calls = Calls::new(is_batch);
+    let mut calls = Calls::new(is_batch, at_once as usize);
     let mut unlisted = UnlistedCalls { is_batch, errors: Vec::new() };
     let (mut cost, mut listed, mut answers) = (Money::ZERO, Vec::new(), 0);
-    let mut is_stateful = false;
     for text in batch.iter().map(|call| call.get()) {
         let call = Object::parse(text.as_bytes())?;
         if is_an_answer(&call) {
-            is_stateful = true;
-            calls.push(None, Money::ZERO);
+            calls.push(None, Money::ZERO, State::Unnamed);
             listed.push(text);
             continue;
         }
@@ -71,18 +66,20 @@ pub(crate) fn price(route: &Route, body: &[u8]) -> Result<Priced, QuoteError> {
         let method = call.text("method")?.ok_or(missing)?;
         match named_or_any(&route.methods, &method).filter(|_| !route.refuses(&method)) {
             Some(price) => {
-                is_stateful |= route.holds_state(&method);
                 cost = cost.checked_add(*price).ok_or(QuoteError::TooDear)?;
-                calls.push(id, *price);
+                calls.push(id, *price, route.state_of(&method));
                 listed.push(text);
             }
-            None => unlisted.errors.extend(id.map(|id| (answers, no_such_method(id)))),
+            None => unlisted.errors.extend(id.map(|id| {
+                (answers, error_for(id, -32601, "the price table does not list this method"))
+            })),
         }
         answers += usize::from(id.is_some());
     }
     if listed.is_empty() {
         return Err(QuoteError::UnknownMethod(unlisted.answer(b"")));
     }
+    let is_stateful = calls.each.iter().any(|it| it.state == State::Unnamed);
     let without = || (unlisted, format!("[{}]", listed.join(",")).into_bytes());
     Ok(Priced { calls, cost, is_stateful, unlisted: (listed.len() < batch.len()).then(without) })
 }
@@ -94,11 +91,11 @@ fn is_an_answer(message: &Object) -> bool {
     matches!((rest.next(), rest.next()), (Some("result" | "error"), None))
 }
 
-fn no_such_method(id: &str) -> String {
+/// An answer of the gateway's own. `message` needs no escapes.
+pub(crate) fn error_for(id: &str, code: i32, message: &str) -> String {
     // An unpaid caller must not make the gateway repeat megabytes.
     let id = if id.len() <= limits::RPC_ID_BYTES { id } else { "null" };
-    let error = r#"{"code":-32601,"message":"the price table does not list this method"}"#;
-    format!(r#"{{"jsonrpc":"2.0","id":{id},"error":{error}}}"#)
+    format!(r#"{{"jsonrpc":"2.0","id":{id},"error":{{"code":{code},"message":"{message}"}}}}"#)
 }
 
 impl UnlistedCalls {

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 pub use self::charged::Line;
 pub(crate) use self::model::{ChoiceCounts, Model, OnHangUp, StreamUsage, Unreported};
 pub(crate) use self::route::{Route, UnreportedStream};
+use crate::ids::Ids;
 use crate::{Api, QuoteError};
 
 /// Stands for every model or JSON-RPC method that has no entry of its own.
@@ -97,6 +98,11 @@ impl PriceTable {
     /// The request headers that this request's route lists, in lower case and sorted.
     pub fn request_headers(&self, method: &str, target: &str) -> &[String] {
         self.route(method, path_of(target)).map_or(&[], |route| &route.request_headers)
+    }
+
+    /// Which ids this request and its reply may hold.
+    pub fn ids(&self, method: &str, target: &str) -> Option<Ids> {
+        Ids::of(self.route(method, path_of(target))?, path_of(target))
     }
 
     /// Whether a request may name this model.

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::matches;
 use crate::dialect::{CAPS, headers, rpc};
-use crate::{Api, limits, walk};
+use crate::{Api, State, limits, walk};
 
 /// `A` is how amounts are spelled.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -59,6 +59,9 @@ pub(crate) struct Route<A = Money> {
     pub request_text: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub unreported_stream: Option<UnreportedStream>,
+    /// Where replies hold ids that only their own server knows: JSON pointers, and names of headers.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub ids: Option<Vec<String>>,
     /// Headers to let through beyond those of every route: in lower case and sorted, once checked.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub request_headers: Vec<String>,
@@ -99,10 +102,12 @@ impl Route {
         self.refused_methods.iter().any(matches)
     }
 
-    pub fn holds_state(&self, method: &str) -> bool {
+    pub fn state_of(&self, method: &str) -> State {
         match &self.stateful_methods {
-            Some(listed) => listed.iter().any(|pattern| matches(pattern, method)),
-            None => rpc::STATEFUL.contains(&method),
+            Some(listed) if listed.iter().any(|pattern| matches(pattern, method)) => State::Unnamed,
+            None if rpc::MAKE_FILTERS.contains(&method) => State::MakesAFilter,
+            None if rpc::NAME_FILTERS.contains(&method) => State::NamesAFilter,
+            _ => State::None,
         }
     }
 
@@ -139,7 +144,7 @@ impl Route {
         let steps = pointers.chain([&self.path]).flat_map(|pointer| pointer.split('/'));
         let settings = self.variants.iter().flat_map(|it| &it.when).flat_map(<[_; 2]>::from);
         let lists = [&self.query, &self.allow, &self.refused_methods].into_iter();
-        let listed = lists.chain(&self.stateful_methods).flatten();
+        let listed = lists.chain(&self.stateful_methods).chain(&self.ids).flatten();
         listed.chain(self.methods.keys()).chain(settings).map(String::as_str).chain(steps)
     }
 
@@ -216,6 +221,12 @@ impl Route {
             (
                 self.methods.keys().any(|method| method != "*" && self.refuses(method)),
                 "a method that has a price is also among `refused_methods`",
+            ),
+            (
+                self.ids.iter().flatten().any(|it| {
+                    !it.starts_with('/') && !self.reply_headers.contains(&it.to_ascii_lowercase())
+                }),
+                "`ids` has JSON pointers, such as /job/id, and names from `reply_headers`",
             ),
             (
                 self.cap_field.as_deref().is_some_and(|field| !CAPS.contains(&field)),

@@ -20,7 +20,7 @@ fn sent(
     salt.inspect(|salt| request["cache_salt"] = (*salt).into());
     let body = request.to_string().into_bytes();
     let quote = table.quote("POST", path, &body).unwrap();
-    let sent = quote.isolation.apply(quote.edited_body.clone().unwrap_or(body), random);
+    let sent = quote.isolation.under(None, random).apply(quote.edited_body.clone().unwrap_or(body));
     (quote, serde_json::from_slice(&sent).unwrap())
 }
 

@@ -265,10 +265,11 @@ fn json_rpc_is_priced_by_each_calls_method() {
     assert_eq!(quote("/rpc", ping).unwrap().price.nanos(), BASE_FEE + 10_000);
     let batch = format!(" [{ping},{work},{work}]");
     assert_eq!(quote("/rpc", &batch).unwrap().price.nanos(), BASE_FEE + 2_010_000);
-    assert!(quote("/rpc", &format!("[{}]", [ping; 100].join(","))).is_ok());
+    let calls = |count| quote("/rpc", &format!("[{}]", vec![ping; count].join(","))).unwrap().calls;
+    assert_eq!([100, 101, 1000].map(|it| calls(it).unwrap().are_too_many()), [false, true, true]);
     for body in [
         "[]",
-        &format!("[{}]", [ping; 150].join(",")),
+        &format!("[{}]", [ping; 1001].join(",")),
         &format!("[[{work}]]"),
         &format!("{ping}{work}"),
         &format!("[{ping}][{work}]"),

@@ -215,8 +215,8 @@ fn a_refused_method_is_not_covered_by_the_price_of_all_others() {
     for method in ["admin_peers", "Admin_peers", "eth_sign", "eth_sign "] {
         assert!(quote(method).unwrap_err().rpc_reply().is_some(), "{method}");
     }
-    assert!(!quote("eth_signTransaction").unwrap().is_stateful);
-    assert!(quote("eth_getFilterChanges").unwrap().is_stateful);
+    assert!(!quote("eth_signTransaction").unwrap().calls.unwrap().deal_in_filters());
+    assert!(quote("eth_getFilterChanges").unwrap().calls.unwrap().deal_in_filters());
 }
 
 #[test]

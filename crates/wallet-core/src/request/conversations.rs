@@ -2,8 +2,9 @@
 //!
 //! A salt links the calls that have it. So it is used again only for a request that repeats an earlier
 //! prompt and its answer, which the provider can link anyway. A common prompt alone would not do.
+//! An app that leaves the answer out must repeat a whole request, and ask for its cache by the same key.
 
-use std::collections::VecDeque;
+use std::collections::{HashSet, VecDeque};
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
@@ -12,6 +13,7 @@ use parking_lot::Mutex;
 use quietmeter_meter::events::{Event, Splitter};
 use serde_json::Value;
 
+use super::Request;
 use crate::limits;
 use crate::{Millis, elapsed};
 
@@ -23,6 +25,7 @@ struct Turn {
     at: Millis,
     salt: u128,
     prompt: Hash,
+    cache_key: Option<Hash>,
     /// One for each choice.
     answers: Mutex<Vec<Said>>,
 }
@@ -75,17 +78,23 @@ fn is_the_models(item: &Value) -> bool {
 
 impl Conversations {
     /// The salt for a model request, and what must be shown its answer.
-    pub fn turn(&self, body: &[u8], now: Millis) -> (u128, Listener) {
+    pub fn turn(&self, Request { body, cache_key, .. }: &Request, now: Millis) -> (u128, Listener) {
         let request: Value = serde_json::from_slice(body).unwrap_or_default();
         let items = request.get("messages").unwrap_or(&request["input"]);
         let items = items.as_array().map_or(std::slice::from_ref(items), Vec::as_slice);
         // Only the last answer counts. An earlier one may be a greeting that others have had too.
         let (mut prompt, mut asked, mut answer) = (Hasher::new(), None, &items[..0]);
+        // The prompts that it lengthens with no answer between.
+        let mut starts = HashSet::new();
         for run in items.chunk_by(|one, next| is_the_models(one) == is_the_models(next)) {
             if is_the_models(&run[0]) {
                 (asked, answer) = (Some(prompt.finalize()), run);
+                starts.clear();
             }
             for Said { words, call } in run.iter().map(Said::of) {
+                if cache_key.is_some() && !is_the_models(&run[0]) {
+                    starts.insert(prompt.finalize());
+                }
                 prompt.update(words.finalize().as_bytes());
                 call.inspect(|call| _ = prompt.update(call.as_bytes()));
             }
@@ -98,7 +107,14 @@ impl Conversations {
         };
         let mut turns = self.0.lock();
         turns.retain(|turn| elapsed(turn.at, now) < limits::TURN_MEMORY);
-        let found = Vec::from_iter(turns.iter().filter(is_continued).map(|turn| turn.salt));
+        let is_lengthened =
+            |turn: &&Arc<Turn>| turn.cache_key == *cache_key && starts.contains(&turn.prompt);
+        let lengthened = turns.iter().find(is_lengthened).map(|turn| turn.prompt);
+        let found = turns.iter().filter(|turn| match lengthened {
+            Some(start) => turn.prompt == start,
+            None => is_continued(turn),
+        });
+        let (found, asked) = (Vec::from_iter(found.map(|turn| turn.salt)), lengthened.or(asked));
         // Of two conversations that have gone alike so far, this could be either.
         let is_sole = |salt: &u128| found.iter().all(|it| it == salt);
         // A request that has gone on in another way may have been another conversation's.
@@ -108,7 +124,13 @@ impl Conversations {
         };
         let salt = found.first().copied().filter(is_sole).filter(has_not_parted);
         let salt = salt.unwrap_or_else(rand::random);
-        let turn = Arc::new(Turn { at: now, salt, prompt, answers: Mutex::default() });
+        let turn = Arc::new(Turn {
+            at: now,
+            salt,
+            prompt,
+            cache_key: *cache_key,
+            answers: Mutex::default(),
+        });
         turns.truncate(limits::TURNS - 1);
         turns.push_front(turn.clone());
         (salt, Listener { turn, held: Vec::new(), events: Splitter::default() })
@@ -180,7 +202,9 @@ mod tests {
 
     /// A `reply` that is a list stands for a stream's events.
     fn salt(all: &Conversations, request: Value, reply: &Value, now: Millis) -> u128 {
-        let (salt, mut listener) = all.turn(request.to_string().as_bytes(), now);
+        let request = Request::post("/", request.to_string()).unwrap();
+        let request = request.without_identifying_fields(&Default::default(), |_| false).unwrap().0;
+        let (salt, mut listener) = all.turn(&request, now);
         let event = |data| format!("event: e\r\ndata: {data}\r\n\r\n");
         let text =
             reply.as_array().map_or(format!("{reply:#}\n"), |all| all.iter().map(event).collect());
@@ -261,6 +285,26 @@ mod tests {
         let anns = chat(&all, &["hi"]);
         assert_ne!(anns, chat(&all, &["hi", "A secret", "More of it"]));
         assert_eq!(anns, chat(&all, &["hi", "I am Ann"]));
+    }
+
+    #[test]
+    fn a_prompt_that_grows_without_its_answers_keeps_its_salt_only_under_the_apps_own_key() {
+        let all = Conversations::default();
+        let ask = |key: Option<&str>, texts: &[&str]| {
+            let messages =
+                Vec::from_iter(texts.iter().map(|it| json!({"role": "user", "content": it})));
+            salt(&all, json!({"messages": messages, "prompt_cache_key": key}), &Value::Null, 0)
+        };
+        assert_ne!(ask(None, &["a"]), ask(None, &["a", "b"]));
+        assert_ne!(ask(Some("k"), &["c"]), ask(Some("l"), &["c", "d"]));
+        assert_ne!(ask(Some("k"), &["e"]), ask(Some("k"), &["e"]));
+        assert_ne!(ask(Some("k"), &["f", "g"]), ask(Some("k"), &["f", "h"]));
+        let first = ask(Some("k"), &["i"]);
+        assert_eq!(
+            [first; 2],
+            [ask(Some("k"), &["i", "j"]), ask(Some("k"), &["i", "j", "k", "l"])]
+        );
+        assert_ne!(first, ask(Some("k"), &["i", "m"]), "only one branch keeps it");
     }
 
     #[test]

@@ -46,6 +46,8 @@ pub struct Request {
     /// Those that its route lists, in the order of their names.
     listed: Vec<(HeaderName, HeaderValue)>,
     pub body: Bytes,
+    /// A hash of the `prompt_cache_key` that was taken out of it.
+    cache_key: Option<blake3::Hash>,
     /// The value of [`quoted::HEADER`], once it has been priced.
     rates: Option<HeaderValue>,
     /// A body may be megabytes long, and a waiting call is planned many times.
@@ -92,6 +94,7 @@ impl Request {
             others,
             listed,
             body,
+            cache_key: None,
             rates: None,
             digest: Arc::default(),
         })
@@ -335,8 +338,10 @@ impl Request {
         } else {
             let mut fields: canonical::Object = serde_json::from_slice(&self.body)
                 .map_err(|cause| Error::Input(format!("the body is not a JSON object: {cause}")))?;
+            let key = fields.get("prompt_cache_key").filter(|it| it.get().starts_with('"'));
+            let cache_key = key.map(|it| blake3::hash(it.get().as_bytes()));
             fields.retain(|name, value| stays(name, value.get().as_bytes()));
-            self.with_body(JSON, canonical::body(fields))
+            Self { cache_key, ..self.with_body(JSON, canonical::body(fields)) }
         };
         match &Vec::from_iter(unknown)[..] {
             [] => Ok((request, dropped.into_iter().collect())),
