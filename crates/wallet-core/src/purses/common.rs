@@ -194,8 +194,15 @@ impl Purses {
         self.jobs.is_filing(|page| matches!(page, PageId::Common { .. }))
     }
 
-    /// Takes in the end of a search for the newest page, which began then, in that epoch.
-    pub(super) fn common_found(&mut self, found: Option<Found>, began: Tick, epoch: Epoch) {
+    /// Takes in the end of a search for the newest page, which began then, in that epoch. One that
+    /// `is_whole` has read the signposts.
+    pub(super) fn common_found(
+        &mut self,
+        found: Option<Found>,
+        began: Tick,
+        epoch: Epoch,
+        is_whole: bool,
+    ) {
         if let Some(Found { id: PageId::Common { lineage, number }, epoch, text }) = found {
             let last = self.common.last;
             let is_newer = |number| last.is_none_or(|last| last.0 != lineage || last.1 < number);
@@ -209,10 +216,12 @@ impl Purses {
             }
         }
         // With no page to go on from, the numbers begin again, from whatever this device still knows.
-        if self.common.last.is_none() || !self.can_go_on() {
-            (self.common.last, self.common.floor) = (None, Some(epoch.saturating_sub(1)));
+        // That holds only for a period: this device's head may be old, and later signposts beyond its search.
+        if is_whole && self.common.floor.is_none_or(|it| epoch > it + self.scene.lifetime) {
+            let floor = (epoch + self.scene.period_length()).saturating_sub(self.scene.lifetime);
+            (self.common.last, self.common.floor) = (None, Some(floor));
         }
-        self.edit_common().is_behind = self.common.live.fell_behind > began;
+        self.edit_common().is_behind = self.common.live.fell_behind > began || !self.can_go_on();
     }
 
     fn adopt_sheet(&mut self, Sheet { tips, listing, .. }: Sheet) {
@@ -262,7 +271,7 @@ impl Purses {
 
     /// Moves on all the money that is on its way to the common purse, or to this generation.
     pub(super) fn tend_common(&mut self) -> Progress {
-        let moving = Progress::of([self.enter(), self.cross(), self.advance_closings()]);
+        let moving = Progress::of([self.advance_closings(), self.enter(), self.cross()]);
         let is_worth_a_page = |(deposit, leaf): (TicketId, Money)| {
             let mut lanes = self.lanes.at(Place::Arriving(deposit, leaf));
             lanes.any(|(_, it)| it.value() > self.common_page_cost() && self.may_be_listed(it))

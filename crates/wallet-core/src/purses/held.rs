@@ -160,11 +160,12 @@ impl Purses {
         Progress::Working
     }
 
-    /// A lane with a call out is renewed by that call.
+    /// A lane that has just begun to pay for a call is renewed by that call.
     fn oldest_in(&self, place: Place) -> Epoch {
-        let unblocked =
-            self.lanes.at(place).filter(|it| self.progress_of(it.1) != Progress::Blocked);
-        self.oldest_of(unblocked.map(|it| &it.1.tip))
+        let is_excused = |lane: &Lane| {
+            self.progress_of(lane) == Progress::Blocked && lane.tip.born() + 2 >= self.scene.epoch
+        };
+        self.oldest_of(self.lanes.at(place).filter(|it| !is_excused(it.1)).map(|it| &it.1.tip))
     }
 
     fn refill_head(&mut self, purse: PurseId, head: Key, cost: u64) -> Progress {
@@ -216,11 +217,8 @@ impl Purses {
                 continue;
             }
             let renewing = self.renew(place, before);
-            progress = progress.max(if renewing == Progress::Working {
-                renewing
-            } else {
-                self.file_purse(purse)
-            });
+            let is_renewed = renewing != Progress::Working && self.oldest_in(place) >= before;
+            progress = progress.max(if is_renewed { self.file_purse(purse) } else { renewing });
         }
         progress
     }

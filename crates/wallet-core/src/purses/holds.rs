@@ -110,6 +110,11 @@ impl Purses {
         if born > scene.epoch || !scene.is_alive(born) {
             return;
         }
+        if planted!(self, SpendsAHeldLane)
+            && self.source_in(place, source).is_some_and(|it| self.lanes[it].is_unchecked)
+        {
+            return self.release_hold(key, None);
+        }
         let Some(from) = self.source_in(place, source) else { return self.trace(key, source) };
         let from_lane = &self.lanes[from];
         if !self.may_pay() || !from_lane.is_free(scene) {

@@ -172,6 +172,9 @@ impl Purses {
             && self.scene.is_alive(born);
         let epochs = || lane.attempts.iter().map(|attempt| attempt.epoch).filter(|_| is_own);
         let (from, to) = epochs().min().zip(epochs().max()).unwrap_or((born, now.max(born)));
+        if lane.attempts.is_empty() && !lane.is_shown && !planted!(self, ReusesALookedUpTicket) {
+            self.lanes.edit(key, |lane| lane.is_shown = true);
+        }
         let (job, generation) = (self.start(Task::Look(key)), self.scene.schedule.of(born));
         self.effects.push(Effect::Look { job, ticket, nullifier, generation, from, to });
     }

@@ -316,14 +316,25 @@ impl Lanes {
     }
 
     pub fn observe(&mut self, scene: Scene) {
+        let is_later = scene.epoch > self.scene.epoch;
         self.scene = scene;
         for key in Vec::from_iter(self.all.keys().copied()) {
-            self.touch(key, |_| ());
+            let is_late = self.is_too_late(&self[key]);
+            self.touch(key, |live| {
+                live.is_abandoned |= is_late;
+                live.is_running &= !is_later;
+            });
         }
     }
 
+    /// Whether gateways would refuse its open calls by now.
+    fn is_too_late(&self, lane: &Lane) -> bool {
+        let last = lane.open_calls().map(|attempt| attempt.epoch).max();
+        last.is_some_and(|epoch| self.scene.epoch > epoch.saturating_add(1))
+    }
+
     pub fn insert(&mut self, key: Key, mut lane: Lane) {
-        lane.live.entry = None;
+        (lane.live.entry, lane.live.is_abandoned) = (None, self.is_too_late(&lane));
         assert!(self.all.insert(key, lane).is_none(), "keys are not used twice");
         self.edit(key, |_| ());
     }

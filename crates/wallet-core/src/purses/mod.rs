@@ -204,11 +204,11 @@ impl Purses {
     /// What to do now. Call it after every input, and at [`Self::wake_at`].
     pub fn poll(&mut self, now: Millis) -> Vec<Effect> {
         self.now = now;
-        self.ring();
         // A step may allow another without waiting for a job. Each one ticks, and they are few.
         for _ in 0..100 {
             let before = self.ticks;
             self.step();
+            self.ring();
             if self.ticks == before {
                 self.report_trouble();
                 return std::mem::take(&mut self.effects);
@@ -219,6 +219,7 @@ impl Purses {
     }
 
     fn step(&mut self) {
+        self.ring();
         // A merge's source must not go to a call between its halves.
         self.attend(|lane| lane.tip.hold.is_some() && !lane.is_unchecked);
         self.serve();
@@ -289,6 +290,7 @@ impl Purses {
                 false => live.is_abandoned = true,
             });
             self.is_stirred = true;
+            self.tick();
         }
     }
 

@@ -35,6 +35,7 @@ pub(super) struct Found {
 pub(super) struct Search {
     began: Tick,
     epoch: Epoch,
+    is_whole: bool,
     /// The pages to ask for now, and how many answers are out.
     todo: Vec<PageId>,
     out: usize,
@@ -122,9 +123,12 @@ impl Purses {
             ),
             _ => (vec![PageId::FIRST], None),
         };
+        let is_whole = !self.can_go_on();
         let (epoch, began, pause) = (scene.epoch, self.tick(), Backoff::default());
-        self.searches
-            .insert(subject, Search { began, epoch, todo, out: 0, pause, start, climb: None });
+        self.searches.insert(
+            subject,
+            Search { began, epoch, is_whole, todo, out: 0, pause, start, climb: None },
+        );
     }
 
     /// Takes each search one step on.
@@ -171,11 +175,11 @@ impl Purses {
     }
 
     fn end_search(&mut self, subject: Subject) {
-        let Search { began, epoch, start, climb, .. } =
+        let Search { began, epoch, is_whole, start, climb, .. } =
             self.searches.remove(&subject).expect("it is there");
         let found = start.map(|it| Found { id: it.id.plus(climb.map_or(0, |it| it.filled)), ..it });
         match subject {
-            Subject::Common => self.common_found(found, began, epoch),
+            Subject::Common => self.common_found(found, began, epoch, is_whole),
             Subject::Purse(purse) => self.purse_found(purse, found.and_then(|it| it.text), began),
         }
         self.is_stirred = true;

@@ -3,7 +3,7 @@
 use quietmeter_credit::TicketId;
 use quietmeter_protocol::{Money, Refund};
 
-use super::jobs::Task;
+use super::jobs::{Cause, Task};
 use super::lanes::{Lane, Live, Place};
 use super::note::{Address, Tip, lane_of};
 use super::pages::{Gate, Listed, Start};
@@ -123,7 +123,8 @@ impl Purses {
         let is_foreign = purpose.is_none();
         let goes_on = match place {
             Place::Loose => false,
-            Place::Held(purse) if is_foreign && !planted!(self, IgnoresASurprise) => {
+            // A slot that was adopted may have been closing it.
+            Place::Held(purse) if is_foreign || notes.mark() == Some(Mark::Common) => {
                 self.lose(purse);
                 false
             }
@@ -136,6 +137,9 @@ impl Purses {
                 if is_listed || !self.knows_the_gate_of(&notes) {
                     let now = self.now;
                     self.lanes.touch(key, |live| live.pause.fail(now));
+                    if self.lanes[key].live.pause.setbacks > 2 {
+                        self.fail(Cause::Passing, true);
+                    }
                     self.doubt(key);
                     return spent;
                 }
@@ -190,9 +194,7 @@ impl Purses {
         };
         let opened_in = match (mark, place) {
             (Some(Mark::SamePurse), _) => Some(place),
-            (Some(Mark::Common), Place::Closing(purse) | Place::Held(purse)) => {
-                Some(Place::Returning(purse))
-            }
+            (Some(Mark::Common), Place::Closing(purse)) => Some(Place::Returning(purse)),
             _ => None,
         };
         if let Some(place) = opened_in {

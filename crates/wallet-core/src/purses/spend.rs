@@ -165,10 +165,7 @@ impl Purses {
         let (lane, scene) = (&self.lanes[key], &self.scene);
         let left = lane.value().checked_sub(reserve + send.as_ref().map_or(0, Send::total));
         assert!(left.is_some_and(|left| left + reserve <= MOST), "a spend fits its lane (N5)");
-        assert!(
-            lane.tip.hold.is_none() || planted!(self, SpendsAHeldLane),
-            "a held ticket waits for its source (C12)"
-        );
+        assert!(lane.tip.hold.is_none(), "a held ticket waits for its source (C12)");
         let (born, epoch) = (lane.tip.born(), scene.epoch);
         let generation = scene.schedule.of(born);
         let named = scene.schedule.named(generation, epoch);

@@ -74,6 +74,12 @@ impl Purses {
             return Err(Damaged::Unreadable);
         }
         purses.lanes.dirty.clear();
+        purses.edit_common();
+        // Nobody is waiting for these spends now, and they may have been accepted.
+        let is_open = |lane: &Lane| lane.open_attempts().any(|it| it.purpose != Purpose::Signed);
+        for key in Vec::from_iter(purses.lanes.iter().filter(|it| is_open(it.1)).map(|it| it.0)) {
+            purses.doubt(key);
+        }
         let is_filing = |lane: &Lane| {
             !lane.is_head() && lane.open_attempts().any(|it| it.purpose == Purpose::Page)
         };
@@ -92,9 +98,6 @@ impl Purses {
                 if self.lanes.find(lane.ticket()).is_none() && self.lanes.get(key).is_none() =>
             {
                 let mut lane = lane.into_owned();
-                // Nobody is waiting for its spend now, and that may have been accepted.
-                let is_open = lane.open_attempts().any(|it| it.purpose != Purpose::Signed);
-                lane.is_unchecked |= is_open;
                 lane.attempts.iter_mut().for_each(|attempt| attempt.at = attempt.at.min(now));
                 lane.live.used_at = now;
                 self.lanes.insert(key, lane);

@@ -230,7 +230,9 @@ impl Purses {
         let wanted = classes.iter().map(for_class).fold(0, u64::saturating_add).min(MOST);
         let each = classes.iter().map(|it| least(it.0)).fold(for_head, u64::max);
         let share = self.lanes.sum(Place::Common).value / limits::DRAW_SHARE;
-        let amount = share.max(wanted + wanted / 7 + for_head).max(2 * each).min(spare);
+        // A split's count is a power of two, so up to half of a lane is left over.
+        let ample = (2 * wanted).min(spare - spare / 3).max(wanted + wanted / 7);
+        let amount = share.max(ample + for_head).max(2 * each).min(spare);
         let split = match [8, 4, 2].into_iter().find(|count| amount / count >= each) {
             Some(count) => (count as usize, amount / count),
             None if need == 0 => return false,

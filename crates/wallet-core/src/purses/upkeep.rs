@@ -8,7 +8,7 @@ use super::lanes::{Lane, Place};
 use super::pace::{Backoff, Progress};
 use super::pages::{Sheet, TEXT_BYTES, Text};
 use super::stored::encode;
-use super::{CallId, Effect, PageId, Paper, Purses, Tick, limits};
+use super::{CallId, Effect, PageId, Paper, PurseId, Purses, Tick, limits};
 use crate::{Millis, after};
 
 /// What the owner can ask for.
@@ -29,12 +29,14 @@ pub enum Goal {
     Gather,
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub(super) struct Wish {
     goal: Goal,
     tick: Tick,
     since: Millis,
     epoch: Epoch,
+    /// The purses that it is to close. Calls may draw others meanwhile.
+    purses: Option<Vec<PurseId>>,
 }
 
 impl Wish {
@@ -47,7 +49,8 @@ impl Purses {
     /// Works towards a goal until [`Effect::Done`], or until it is released.
     pub fn want(&mut self, id: CallId, goal: Goal, now: Millis) {
         self.now = now;
-        let wish = Wish { goal, tick: self.tick(), since: now, epoch: self.scene.epoch };
+        let wish =
+            Wish { goal, tick: self.tick(), since: now, epoch: self.scene.epoch, purses: None };
         self.wishes.insert(id, wish);
     }
 
@@ -56,9 +59,9 @@ impl Purses {
             return;
         }
         self.hurry();
-        for (id, wish) in Vec::from_iter(self.wishes.iter().map(|(id, wish)| (*id, *wish))) {
+        for (id, wish) in Vec::from_iter(self.wishes.iter().map(|(id, wish)| (*id, wish.clone()))) {
             let before = self.ticks;
-            let progress = self.pursue(wish);
+            let progress = self.pursue(id, &wish);
             let waits =
                 progress == Progress::Blocked && matches!(wish.goal, Goal::Renew | Goal::Gather);
             if progress != Progress::Working && !waits && self.ticks == before {
@@ -72,7 +75,7 @@ impl Purses {
         self.effects.push(Effect::Done { goal, is_whole });
     }
 
-    fn pursue(&mut self, Wish { goal, tick, since, epoch }: Wish) -> Progress {
+    fn pursue(&mut self, id: CallId, &Wish { goal, tick, since, epoch, .. }: &Wish) -> Progress {
         match goal {
             Goal::Upkeep => {
                 let length = self.scene.period_length();
@@ -96,7 +99,7 @@ impl Purses {
                 _ => self.take_back(|lane| lane.open_calls().all(|it| it.at <= since)),
             },
             Goal::Renew => self.renew_all(tick, epoch),
-            Goal::Gather => self.gather(tick),
+            Goal::Gather => self.gather(id, tick),
         }
     }
 
@@ -107,7 +110,7 @@ impl Purses {
         if holds_up_calls {
             self.give_up_calls(since, is_lasting);
         }
-        for (id, wish) in Vec::from_iter(self.wishes.iter().map(|(id, wish)| (*id, *wish))) {
+        for (id, wish) in Vec::from_iter(self.wishes.iter().map(|(id, wish)| (*id, wish.clone()))) {
             if is_lasting
                 || wish.goal == Goal::Upkeep
                 || self.now >= after(since.max(wish.since), self.patience)
@@ -168,13 +171,6 @@ impl Purses {
         let is_due = move |lane: &Lane| {
             matches!(lane.place, Place::Held(_)) && (is_thorough || lane.is_head())
         };
-        let unseen = self.lanes.iter().filter(|(_, it)| {
-            is_due(it) && !it.is_shown && !it.is_busy() && it.live.doubted < since
-        });
-        for key in Vec::from_iter(unseen.map(|it| it.0)) {
-            let is_shown = !planted!(self, ReusesALookedUpTicket);
-            self.lanes.edit(key, |lane| lane.is_shown = is_shown);
-        }
         let own = self.look_once(since, |lane| {
             is_due(lane) || matches!(lane.place, Place::Arriving(..)) && !lane.tip.is_entry()
         });
@@ -219,12 +215,7 @@ impl Purses {
             self.merge_common();
         }
         let period = self.scene.period();
-        let has_money = !self.common.listing.purses.is_empty()
-            || self.lanes.at(Place::Common).any(|it| it.1.value() > self.scene.merge_cost());
-        if self.common.signposted >= Some(period)
-            || !has_money
-            || own.max(common) == Progress::Working
-        {
+        if self.common.signposted >= Some(period) || own.max(common) == Progress::Working {
             return own.max(common);
         }
         let signpost = match self.common.live.upkeep.filter(|it| it.0 == period) {
@@ -362,9 +353,6 @@ impl Purses {
         self.review_held(false);
         match (self.renew_held(epoch), self.tend_common()) {
             (Progress::Working, _) | (_, Progress::Working) => Progress::Working,
-            _ if self.lanes.sum(Place::Common).lanes + self.common.listing.purses.len() == 0 => {
-                Progress::Done
-            }
             (_, common) => self.keep(since, epoch, epoch).max(if self.has_old_money() {
                 common
             } else {
@@ -373,19 +361,21 @@ impl Purses {
         }
     }
 
-    fn gather(&mut self, since: Tick) -> Progress {
+    fn gather(&mut self, id: CallId, since: Tick) -> Progress {
         if self.catch_up(since) == Progress::Working
-            || !self.has_adopted() && self.others().next().is_some()
+            || self.others().next().is_some() && !self.has_adopted()
         {
             return Progress::Working;
         }
-        Vec::from_iter(self.held.keys().copied())
-            .into_iter()
-            .for_each(|purse| self.close_own(purse));
-        let others = self.others().filter(|(_, it)| self.may_hold_money(it));
-        Vec::from_iter(others.map(|(id, _)| id))
-            .into_iter()
-            .for_each(|purse| self.close_other(purse));
+        let (wish, listed) = (self.wishes.get_mut(&id), &self.common.listing.purses);
+        let purses = &mut wish.expect("it is being pursued").purses;
+        for purse in purses.get_or_insert_with(|| listed.keys().copied().collect()).clone() {
+            if self.held.contains_key(&purse) {
+                self.close_own(purse);
+            } else if self.others().any(|(id, it)| id == purse && self.may_hold_money(it)) {
+                self.close_other(purse);
+            }
+        }
         let moving = self.tend_common();
         moving.max(self.merge_common())
     }

@@ -1,0 +1,80 @@
+//! Drives the real rules against a model provider, in an order that a seed decides.
+//!
+//! The cryptography is left out: the model store knows what every ticket holds, and panics at a spend that
+//! no proof could be made for. `QUIETMETER_SEEDS=100000` runs more seeds, and `QUIETMETER_SEED=N` one, with a trace.
+
+mod device;
+mod scenarios;
+mod store;
+mod storm;
+mod world;
+
+use rayon::prelude::*;
+
+/// A rule that is left out on purpose.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Mistake {
+    AnyLanePaysForAPursePage,
+    CrossesBeforeAllIsGathered,
+    DropsABusyLane,
+    FilesWithoutAFloor,
+    ForgetsOpenSpends,
+    ReadsARestsOldPages,
+    ReusesALookedUpTicket,
+    ReusesAShownTicket,
+    SendsToAGateWithoutAPage,
+    SignpostsFirst,
+    SpendsAHeldLane,
+    TakesAnUnknownSourceForDust,
+    TakesAnyPageForFiled,
+    TrustsAnOldCopy,
+}
+
+fn number(name: &str) -> Option<u64> {
+    std::env::var(name).ok().map(|text| text.parse().expect("it is a number"))
+}
+
+#[test]
+fn no_storm_loses_money_pays_twice_or_links_calls() {
+    let seeds = number("QUIETMETER_SEED")
+        .map_or(0..number("QUIETMETER_SEEDS").unwrap_or(300), |it| it..it + 1);
+    let run = |seed| match std::panic::catch_unwind(|| storm::run(seed, None)) {
+        Ok(Ok(seen)) => (seen, Vec::new()),
+        Ok(Err(fault)) => (Default::default(), vec![format!("{seed}: {fault}")]),
+        Err(_) => (Default::default(), vec![format!("{seed}: panicked")]),
+    };
+    let (seen, faults) = seeds.into_par_iter().map(run).reduce(Default::default, |mut all, one| {
+        one.0.into_iter().for_each(|(what, count)| *all.0.entry(what).or_default() += count);
+        (all.0, [all.1, one.1].concat())
+    });
+    println!("{seen:?}");
+    assert!(faults.is_empty(), "{} seeds: {:#?}", faults.len(), &faults[..faults.len().min(20)]);
+}
+
+#[test]
+fn the_storms_catch_each_planted_mistake() {
+    use Mistake::*;
+    let mistakes = [
+        CrossesBeforeAllIsGathered,
+        DropsABusyLane,
+        ForgetsOpenSpends,
+        ReadsARestsOldPages,
+        ReusesALookedUpTicket,
+        ReusesAShownTicket,
+        SignpostsFirst,
+        SpendsAHeldLane,
+        TakesAnUnknownSourceForDust,
+        TakesAnyPageForFiled,
+    ];
+    let missed = mistakes.into_iter().filter(|mistake| {
+        let caught = |seed| Some((seed, storm::run(seed, Some(*mistake)).err()?));
+        let first = (0..number("QUIETMETER_SEEDS").unwrap_or(3000) as usize)
+            .into_par_iter()
+            .map(|seed| seed as u64)
+            .by_exponential_blocks()
+            .find_map_first(caught);
+        println!("{mistake:?}: {first:?}");
+        first.is_none()
+    });
+    assert_eq!(Vec::from_iter(missed), []);
+}

@@ -1,0 +1,398 @@
+//! What the rules cost with no faults, in round trips and fees, and the cases that no storm reaches.
+
+use std::collections::BTreeSet;
+
+use quietmeter_credit::TicketId;
+use quietmeter_protocol::Money;
+
+use super::device::Records;
+use super::storm::demand;
+use super::world::World;
+use crate::purses::note::{MOST, money};
+use crate::purses::*;
+
+const FEE: u64 = 1000;
+const CENT: u64 = 10_000_000;
+const DOLLAR: u64 = 100 * CENT;
+
+/// One device that knows of one deposit, and has done nothing yet.
+fn funded(amount: u64, stays: bool) -> World {
+    let mut world = World::new(1, 365, FEE, None);
+    world.deposit(amount, 0);
+    world.start(0, Records::new(), None, (false, stays));
+    world.fund(0);
+    world
+}
+
+impl World {
+    /// Asks for calls of these tiers at once, and gives the round trips that each waited for its lane.
+    fn waits(&mut self, at: usize, tiers: &[u64]) -> Vec<usize> {
+        for tier in tiers {
+            let digest = self.number();
+            self.call(at, demand(*tier, *tier, digest), FEE);
+        }
+        self.poll(at);
+        let mut waits = Vec::new();
+        for round in 0..100 {
+            waits.resize(tiers.len() - self.devices[at].purses.waiting(), round);
+            if waits.len() == tiers.len() {
+                assert_eq!(self.devices[at].unpaid, []);
+                return waits;
+            }
+            self.round();
+        }
+        panic!("calls are still waiting");
+    }
+
+    fn finish(&mut self) {
+        assert!(self.run_until(|it| {
+            it.devices.iter().all(|it| it.calls.is_empty() && it.purses.is_quiet())
+        }));
+        assert_eq!(self.store.fault, None);
+    }
+
+    fn pay(&mut self, at: usize, tier: u64) -> usize {
+        let wait = self.waits(at, &[tier])[0];
+        self.finish();
+        wait
+    }
+
+    fn sleep(&mut self, epochs: u32) {
+        (0..epochs).for_each(|_| self.store.next_epoch());
+        self.now += u64::from(epochs) * 86_400_000;
+        (0..self.devices.len()).for_each(|at| self.refresh(at));
+    }
+
+    fn restart(&mut self, at: usize) {
+        self.devices[at].sync_all();
+        let device = &self.devices[at];
+        self.start(at, device.synced.clone(), Some(device.history), (false, device.purses.stays));
+    }
+
+    fn spends(&self, purpose: Purpose) -> u64 {
+        self.store.spends.get(&purpose).copied().unwrap_or(0)
+    }
+
+    fn left(&self) -> u64 {
+        self.store.leaves.values().sum::<u64>() - self.store.charged
+    }
+
+    /// What the secret alone finds, less what was lost.
+    fn restore(&mut self) -> u64 {
+        let at = self.devices.len();
+        self.devices.iter_mut().for_each(|it| it.speed = 0);
+        self.start(at, Records::new(), None, (true, false));
+        self.fund(at);
+        assert!(self.reach(at, Goal::Gather));
+        assert_eq!((self.lost_to(at, 3 * FEE), &self.store.fault), (0, &None));
+        self.devices[at].purses.totals().balance
+    }
+}
+
+#[test]
+fn the_first_call_waits_for_the_entry_and_the_draw_and_later_ones_for_nothing() {
+    let mut world = funded(20 * DOLLAR, false);
+    assert_eq!(world.pay(0, CENT), 2);
+    for _ in 0..100 {
+        world.sleep(1);
+        world.restart(0);
+        assert_eq!(world.pay(0, CENT), 0);
+        assert!(world.reach(0, Goal::Upkeep));
+    }
+    world.sleep(2);
+    assert_eq!(world.pay(0, CENT), 1);
+    assert_eq!(world.devices[0].purses.totals().balance, world.left());
+    assert_eq!((world.spends(Purpose::Draw), world.spends(Purpose::Merge)), (1, 0));
+}
+
+#[test]
+fn a_burst_of_300_on_a_new_deposit_waits_for_three_spends_or_four() {
+    for tier in [CENT / 10, CENT, 3 * CENT] {
+        let mut world = funded(20 * DOLLAR, true);
+        world.calls_are_short = false;
+        let waits = world.waits(0, &[tier; 300]);
+        assert!(waits[240] <= 3 && waits[299] <= 4, "{tier}: {waits:?}");
+        world.finish();
+        assert_eq!(world.waits(0, &[tier; 300]).iter().max(), Some(&0));
+        world.finish();
+        assert_eq!(world.restore(), world.left());
+    }
+}
+
+#[test]
+fn calls_with_very_uneven_reserves_wait_for_few_spends() {
+    let mut world = funded(100 * DOLLAR, true);
+    world.calls_are_short = false;
+    let tiers = [
+        CENT / 10,
+        CENT / 10,
+        CENT / 10,
+        CENT,
+        CENT,
+        10 * CENT,
+        CENT / 10,
+        30 * CENT,
+        CENT,
+        3 * DOLLAR,
+    ];
+    let mut longest = Vec::<usize>::new();
+    for calls in [1, 60, 7, 100, 30, 100] {
+        let burst = Vec::from_iter(tiers.iter().cycle().skip(calls).take(calls).copied());
+        longest.extend(world.waits(0, &burst).last());
+        world.finish();
+    }
+    println!("{longest:?} {:?}", world.store.spends);
+    assert!(longest.iter().all(|wait| *wait <= 4) && longest[5] == 0, "{longest:?}");
+}
+
+#[test]
+fn a_call_that_reserves_most_of_the_balance_waits_once() {
+    let mut world = funded(20 * DOLLAR, true);
+    world.pay(0, CENT);
+    let first = world.pay(0, 19 * DOLLAR);
+    assert!(first <= 14, "{first}");
+    assert_eq!(world.pay(0, 19 * DOLLAR), 0);
+    assert!(world.pay(0, CENT) <= 2);
+}
+
+#[test]
+fn the_last_of_the_money_is_reserved_in_a_round_amount_and_then_calls_are_short() {
+    let mut world = funded(DOLLAR, false);
+    world.pay(0, CENT);
+    world.call(0, demand(812_345_678, 3 * DOLLAR, 1), 812_345_678);
+    world.poll(0);
+    world.finish();
+    let reserves = world.store.records.values().map(|it| it.packet.draft.reserve.nanos());
+    assert_eq!(reserves.max(), Some(90 * CENT));
+    let fees = world.store.charged;
+    world.call(0, demand(20 * CENT, 30 * CENT, 2), FEE);
+    world.poll(0);
+    world.finish();
+    assert_eq!((&world.devices[0].unpaid[..], world.store.charged), (&[Unpaid::Short][..], fees));
+}
+
+#[test]
+fn more_calls_than_the_money_goes_round_all_run_in_turn() {
+    let mut world = funded(DOLLAR, true);
+    world.calls_are_short = false;
+    for digest in 0..500 {
+        world.call(0, demand(CENT, 10 * CENT, digest), CENT / 10);
+    }
+    world.poll(0);
+    world.finish();
+    assert_eq!(world.store.paid.len(), 500);
+    let built_in = world.store.spends.values().sum::<u64>() - 500;
+    assert!(built_in < 150, "{:?}", world.store.spends);
+}
+
+#[test]
+fn a_call_writes_small_records_however_many_lanes_there_are() {
+    let mut world = funded(20 * DOLLAR, true);
+    world.calls_are_short = false;
+    world.waits(0, &[CENT / 10; 600]);
+    world.finish();
+    world.devices[0].sync_all();
+    let before = world.devices[0].synced.clone();
+    world.waits(0, &[CENT / 10]);
+    world.round();
+    let written =
+        world.devices[0].synced.iter().filter(|(key, record)| before.get(key) != Some(record));
+    let sizes = Vec::from_iter(written.map(|(_, record)| record.len()));
+    assert!(
+        before.len() > 600 && sizes.len() == 2 && sizes.iter().sum::<usize>() < 400,
+        "{sizes:?}"
+    );
+}
+
+#[test]
+fn a_closing_looks_up_few_of_a_busy_devices_calls() {
+    let mut world = funded(20 * DOLLAR, true);
+    for _ in 0..1000 {
+        world.waits(0, &[CENT; 5]);
+        world.round();
+    }
+    world.finish();
+    let (lanes, looks) = (world.devices[0].purses.totals().lanes, world.looks);
+    assert_eq!(world.restore(), world.left());
+    assert!(world.looks - looks < 50 * lanes.max(2), "{} for {lanes}", world.looks - looks);
+    assert!(world.spends(Purpose::Page) <= 1 + 5000 / 256);
+}
+
+#[test]
+fn eight_devices_pay_at_once_and_close_none_of_each_others_purses() {
+    let mut world = funded(20 * DOLLAR, true);
+    (1..8).for_each(|at| world.start(at, Records::new(), None, (true, true)));
+    (1..8).for_each(|at| world.fund(at));
+    for round in 0..200 {
+        for at in 0..8 {
+            if world.devices[at].calls.is_empty() {
+                world.call(at, demand(CENT, CENT, round * 8 + at as u64), FEE);
+                world.poll(at);
+            }
+        }
+        world.round();
+    }
+    world.finish();
+    assert!(world.store.paid.len() > 8 * 170, "{}", world.store.paid.len());
+    assert_eq!(world.spends(Purpose::Return), 0);
+}
+
+#[test]
+fn a_renewal_gives_all_the_money_a_lifetime_and_a_longer_sleep_loses_it() {
+    let mut world = funded(20 * DOLLAR, false);
+    world.pay(0, CENT);
+    for sleep in [10, 364, 365] {
+        world.sleep(sleep);
+        world.restart(0);
+        assert!(world.reach(0, Goal::Renew));
+        let totals = world.devices[0].purses.totals();
+        assert_eq!(
+            (totals.last_epoch, totals.balance),
+            (Some(world.store.scene.epoch + 365), world.left())
+        );
+    }
+    world.sleep(367);
+    let left = world.left();
+    for _ in 0..2 {
+        let totals = world.devices[0].purses.totals();
+        assert_eq!((totals.balance, totals.expired), (0, left));
+        assert!(world.reach(0, Goal::Check { is_thorough: false }));
+    }
+    world.deposit(DOLLAR, 0);
+    world.fund(0);
+    world.pay(0, CENT);
+    assert!(world.reach(0, Goal::Upkeep));
+    let totals = world.devices[0].purses.totals();
+    assert_eq!((totals.balance, totals.expired), (world.left() - left, left));
+}
+
+#[test]
+fn a_fee_that_is_only_named_drops_no_lane() {
+    let mut world = funded(DOLLAR, false);
+    world.pay(0, CENT);
+    let before = world.devices[0].purses.totals().balance;
+    world.devices[0].purses.observe(Scene { fee: money(DOLLAR), ..world.store.scene.clone() });
+    assert!(world.reach(0, Goal::Check { is_thorough: true }) && world.reach(0, Goal::Upkeep));
+    world.refresh(0);
+    assert_eq!(world.devices[0].purses.totals().balance, before);
+}
+
+#[test]
+fn the_days_cap_delays_calls_for_open_reserves_and_refuses_them_for_charges() {
+    let mut world = funded(DOLLAR, true);
+    world.calls_are_short = false;
+    world.devices[0].purses.observe(Scene { room: money(3 * CENT), ..world.store.scene.clone() });
+    (0..8).for_each(|digest| _ = world.call(0, demand(CENT / 2, CENT, digest), CENT / 2));
+    world.poll(0);
+    while !world.devices[0].calls.is_empty() {
+        let purses = &world.devices[0].purses;
+        assert!(purses.reserved() <= purses.scene.room.nanos());
+        world.round();
+        world.end_calls();
+    }
+    assert_eq!(
+        (world.store.paid.len(), &world.devices[0].unpaid[..]),
+        (6, &[Unpaid::OverCap; 2][..])
+    );
+}
+
+#[test]
+fn old_money_of_more_than_a_lane_holds_enters_by_a_split() {
+    let mut world = World::new(1, 365, FEE, None);
+    world.store.scene.schedule =
+        world.store.scene.schedule.clone().then(world.store.scene.epoch).unwrap();
+    world.bridge(5 * MOST);
+    world.start(0, Records::new(), None, (false, false));
+    world.fund(0);
+    world.pay(0, DOLLAR);
+    assert_eq!(world.restore(), world.left());
+}
+
+#[test]
+fn the_money_of_many_deposits_crosses_with_few_pages() {
+    let mut world = funded(DOLLAR, false);
+    (1..100).for_each(|cents| world.deposit(cents * CENT, 0));
+    world.fund(0);
+    world.pay(0, CENT);
+    let (scene, pages) = (world.store.scene.clone(), world.spends(Purpose::Page));
+    world.store.scene.schedule = scene.schedule.then(scene.epoch + 1).unwrap();
+    world.sleep(1);
+    world.pay(0, CENT);
+    assert!(world.reach(0, Goal::Upkeep));
+    assert!(world.spends(Purpose::Page) - pages < 30, "{:?}", world.store.spends);
+    assert_eq!(world.restore(), world.left());
+}
+
+#[test]
+fn a_page_that_does_not_decrypt_is_passed_over_and_one_of_a_later_release_is_not() {
+    for (text, is_whole) in [(Vec::new(), true), (vec![2; 100], false)] {
+        let mut world = funded(DOLLAR, false);
+        world.pay(0, CENT);
+        let (lineage, number) = world.devices[0].purses.common.last.unwrap();
+        world.store.pages.insert(
+            PageId::Common { lineage, number: number + 1 },
+            (world.store.scene.epoch, text),
+        );
+        world.deposit(DOLLAR, 0);
+        world.fund(0);
+        assert_eq!(world.reach(0, Goal::Upkeep), is_whole);
+        assert_eq!(world.devices[0].purses.leaves().count(), 1 + usize::from(is_whole));
+        if is_whole {
+            assert_eq!(world.restore(), world.left());
+        }
+    }
+}
+
+#[test]
+fn a_process_takes_over_a_free_slots_purse_and_open_call() {
+    let mut world = funded(DOLLAR, false);
+    world.pay(0, CENT);
+    world.calls_are_short = false;
+    world.waits(0, &[CENT]);
+    world.round();
+    world.devices[0].sync_all();
+    let records = world.devices[0].synced.clone();
+    world.start(
+        0,
+        Purses::seed(records.clone()).unwrap().into_iter().collect(),
+        None,
+        (false, false),
+    );
+    assert!(world.devices[0].purses.totals().elsewhere > 0);
+    world.devices[0].purses.adopt(records).unwrap();
+    world.end_calls();
+    assert!(world.reach(0, Goal::Collect));
+    let totals = world.devices[0].purses.totals();
+    assert_eq!(
+        (totals.balance, totals.elsewhere, world.devices[0].decided.len()),
+        (world.left(), 0, 1)
+    );
+    assert_eq!(world.pay(0, CENT), 0);
+}
+
+#[test]
+fn each_page_has_a_name_and_a_key_of_its_own() {
+    let purse = TicketId::first(7, 9);
+    let ids = [
+        PageId::FIRST,
+        PageId::Common { lineage: 1, number: 1 },
+        PageId::Signpost { period: 0 },
+        PageId::Purse { purse, period: 0, count: 0 },
+        PageId::Purse { purse, period: 0, count: 1 },
+    ];
+    let (keys, others) = (PageKeys::new(&[1; 32]), PageKeys::new(&[2; 32]));
+    assert_eq!(
+        BTreeSet::from_iter(ids.iter().flat_map(|id| [keys.name(id), others.name(id)])).len(),
+        10
+    );
+    for length in [1, 484, 485, pages::TEXT_BYTES] {
+        let paper = Paper { id: ids[0], floor: 3, text: vec![7; length] };
+        let page = keys.filing(&paper).page;
+        assert_eq!(
+            page.price(Money::from_nanos(1).unwrap()).unwrap().nanos(),
+            pages::fees_for(length)
+        );
+        assert!(keys.open(&ids[0], &page).unwrap().starts_with(&paper.text));
+        assert_eq!((keys.open(&ids[1], &page), others.open(&ids[0], &page)), (None, None));
+    }
+}
