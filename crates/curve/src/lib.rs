@@ -5,12 +5,15 @@
 //! AVX-512 IFMA. Each of those places is a *slot*, which processor manuals call a lane: here that word is
 //! kept for a wallet's money. blst's own group and pairing code is the oracle that tests hold them against.
 //!
-//! [`x25519`] is another curve, and is here because it shares the engines. Only it and [`scalar`] run in
-//! constant time. A signing key or nonce must never pass through the rest.
+//! [`x25519`] and `ristretto` are on another curve, and are here because they share the engines. Only they
+//! and [`scalar`] run in constant time. A signing key or nonce must never pass through the rest.
 
 mod digits;
 mod engine;
 mod field;
+#[cfg(target_arch = "x86_64")]
+#[allow(unsafe_code)]
+mod field25519;
 mod miller;
 mod msm;
 mod pairing;
@@ -18,6 +21,9 @@ mod point;
 #[allow(unsafe_code)]
 mod portable;
 mod randomizer;
+#[cfg(target_arch = "x86_64")]
+#[allow(unsafe_code)]
+pub mod ristretto;
 mod runs;
 pub mod scalar;
 mod scale;

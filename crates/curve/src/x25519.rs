@@ -27,134 +27,13 @@ pub fn multiply(
 #[cfg(target_arch = "x86_64")]
 mod ifma {
     use std::arch::x86_64::*;
-    use std::array::from_fn;
     use std::hint::black_box;
-    use std::mem::transmute;
 
     use super::POINTS;
+    use crate::field25519::*;
 
-    const MASK: u64 = (1 << 51) - 1;
     /// (486662 - 2) / 4, for the curve's coefficient.
     const A24: u64 = 121_665;
-
-    /// Eight numbers modulo 2^255 - 19, in five limbs worth 51 bits each. Every function takes and
-    /// returns limbs below 2^51 + 2^18, so they fit the 52 bits that IFMA multiplies.
-    type Eight = [__m512i; 5];
-
-    #[target_feature(enable = "avx512f")]
-    #[inline]
-    fn splat(limb: u64) -> __m512i {
-        _mm512_set1_epi64(limb as i64)
-    }
-
-    /// For limbs of any size. Each passes its excess up at once, and the top one's comes round times 19.
-    #[target_feature(enable = "avx512f,avx512ifma")]
-    #[inline]
-    fn carry(wide: Eight) -> Eight {
-        let mut limbs = wide;
-        for i in 0..5 {
-            let low = _mm512_and_si512(wide[i], splat(MASK));
-            let excess = _mm512_srli_epi64::<51>(wide[(i + 4) % 5]);
-            limbs[i] = match i {
-                0 => _mm512_madd52lo_epu64(low, excess, splat(19)),
-                _ => _mm512_add_epi64(low, excess),
-            };
-        }
-        limbs
-    }
-
-    #[target_feature(enable = "avx512f,avx512ifma")]
-    #[inline]
-    fn add(mut a: Eight, b: Eight) -> Eight {
-        for i in 0..5 {
-            a[i] = _mm512_add_epi64(a[i], b[i]);
-        }
-        carry(a)
-    }
-
-    #[target_feature(enable = "avx512f,avx512ifma")]
-    #[inline]
-    fn subtract(mut a: Eight, b: Eight) -> Eight {
-        for i in 0..5 {
-            // Twice the modulus keeps each limb positive.
-            let twice_modulus = splat(2 * if i == 0 { MASK - 18 } else { MASK });
-            a[i] = _mm512_sub_epi64(_mm512_add_epi64(a[i], twice_modulus), b[i]);
-        }
-        carry(a)
-    }
-
-    /// Products are split at bit 52 and limbs at 51, so each `high` half counts twice in its column.
-    /// A column is then below 2^56, and with 19 times another below 2^61.
-    #[target_feature(enable = "avx512f,avx512ifma")]
-    #[inline]
-    fn reduce(low: [__m512i; 10], high: [__m512i; 10]) -> Eight {
-        let mut limbs = [splat(0); 5];
-        for i in 0..5 {
-            let near = _mm512_add_epi64(low[i], _mm512_add_epi64(high[i], high[i]));
-            let far = _mm512_add_epi64(low[i + 5], _mm512_add_epi64(high[i + 5], high[i + 5]));
-            let thrice = _mm512_add_epi64(far, _mm512_add_epi64(far, far));
-            limbs[i] =
-                _mm512_add_epi64(_mm512_add_epi64(near, thrice), _mm512_slli_epi64::<4>(far));
-        }
-        carry(limbs)
-    }
-
-    /// `b` may leave off limbs that are zero.
-    #[target_feature(enable = "avx512f,avx512ifma")]
-    #[inline]
-    fn times<const N: usize>(a: Eight, b: [__m512i; N]) -> Eight {
-        let (mut low, mut high) = ([splat(0); 10], [splat(0); 10]);
-        for i in 0..5 {
-            for j in 0..N {
-                low[i + j] = _mm512_madd52lo_epu64(low[i + j], a[i], b[j]);
-                high[i + j + 1] = _mm512_madd52hi_epu64(high[i + j + 1], a[i], b[j]);
-            }
-        }
-        reduce(low, high)
-    }
-
-    #[target_feature(enable = "avx512f,avx512ifma")]
-    #[inline]
-    fn square(a: Eight) -> Eight {
-        let (mut low, mut high) = ([splat(0); 10], [splat(0); 10]);
-        for i in 0..5 {
-            for j in i + 1..5 {
-                low[i + j] = _mm512_madd52lo_epu64(low[i + j], a[i], a[j]);
-                high[i + j + 1] = _mm512_madd52hi_epu64(high[i + j + 1], a[i], a[j]);
-            }
-        }
-        for (i, limb) in a.into_iter().enumerate() {
-            let (even, odd) = (2 * i, 2 * i + 1);
-            low[even] = _mm512_madd52lo_epu64(_mm512_add_epi64(low[even], low[even]), limb, limb);
-            high[odd] = _mm512_madd52hi_epu64(_mm512_add_epi64(high[odd], high[odd]), limb, limb);
-            low[odd] = _mm512_add_epi64(low[odd], low[odd]);
-            high[even] = _mm512_add_epi64(high[even], high[even]);
-        }
-        reduce(low, high)
-    }
-
-    /// `a` to the power of 2^`squarings`, times `b`.
-    #[target_feature(enable = "avx512f,avx512ifma")]
-    fn raised(mut a: Eight, squarings: usize, b: Eight) -> Eight {
-        for _ in 0..squarings {
-            a = square(a);
-        }
-        times(a, b)
-    }
-
-    /// The power 2^255 - 21, which is 250 ones and then 01011. Each `ones` has so many as its exponent.
-    #[target_feature(enable = "avx512f,avx512ifma")]
-    fn invert(z: Eight) -> Eight {
-        let ninth = raised(z, 3, z);
-        let eleventh = raised(z, 1, ninth);
-        let ones_5 = raised(eleventh, 1, ninth);
-        let ones_10 = raised(ones_5, 5, ones_5);
-        let ones_20 = raised(ones_10, 10, ones_10);
-        let ones_50 = raised(raised(ones_20, 20, ones_20), 10, ones_10);
-        let ones_100 = raised(ones_50, 50, ones_50);
-        let ones_250 = raised(raised(ones_100, 100, ones_100), 50, ones_50);
-        raised(ones_250, 5, eleventh)
-    }
 
     #[target_feature(enable = "avx512f")]
     #[inline]
@@ -170,11 +49,7 @@ mod ifma {
     /// Montgomery's ladder, with the names of RFC 7748.
     #[target_feature(enable = "avx512f,avx512ifma")]
     pub fn multiply(secret: &[u8; 32], points: &[[u8; 32]; POINTS]) -> [[u8; 32]; POINTS] {
-        let limbs: [[u64; POINTS]; 5] = from_fn(|limb| points.map(|point| limb_of(&point, limb)));
-        // SAFETY: both types are 320 bytes, and any bits are valid in either.
-        let x1: Eight = unsafe { transmute(limbs) };
-        let (zero, mut one) = ([splat(0); 5], [splat(0); 5]);
-        one[0] = splat(1);
+        let (x1, zero, one) = (load(points), small(0), small(1));
         let (mut second, mut third, mut last) = ([one, zero], [x1, one], 0);
         for at in (0..255).rev() {
             let bit = match at {
@@ -191,28 +66,7 @@ mod ifma {
             second = [times(aa, bb), times(e, add(aa, times(e, [splat(A24)])))];
         }
         // The last bit is zero, so nothing is left to swap.
-        // SAFETY: as above.
-        let limbs: [[u64; POINTS]; 5] = unsafe { transmute(times(second[0], invert(second[1]))) };
-        from_fn(|point| to_bytes(limbs.map(|limb| limb[point])))
-    }
-
-    /// The top bit of a point is ignored.
-    fn limb_of(point: &[u8; 32], limb: usize) -> u64 {
-        let byte = (51 * limb / 8).min(24);
-        let word = u64::from_le_bytes(*point[byte..].first_chunk().expect("eight bytes are left"));
-        word >> (51 * limb - 8 * byte) & MASK
-    }
-
-    fn to_bytes(mut limbs: [u64; 5]) -> [u8; 32] {
-        // The number is below twice the modulus, and reaches 2^255 with 19 added just if it is not below it.
-        let is_over = limbs.iter().fold(19, |carry, limb| (limb + carry) >> 51);
-        let mut carry = 19 * is_over;
-        for limb in &mut limbs {
-            (*limb, carry) = ((*limb + carry) & MASK, (*limb + carry) >> 51);
-        }
-        let [a, b, c, d, e] = limbs;
-        let words = [a | b << 51, b >> 13 | c << 38, c >> 26 | d << 25, d >> 39 | e << 12];
-        *words.map(u64::to_le_bytes).as_flattened().first_chunk().expect("there are 32")
+        store(times(second[0], invert(second[1])))
     }
 }
 

@@ -5,13 +5,12 @@
 //! nonces, the showings of table entries, and the tree proof of each root. A gateway does the same
 //! work as for an honest spend.
 
-use std::iter::successors;
 use std::sync::Mutex;
 
 use blstrs::{G1Affine, G2Affine};
 use group::CurveAffine;
 use quietmeter_circuit::Trapdoor;
-use quietmeter_notes::group::{Generator, Point, Scalar, encode, encode_doubles, lift};
+use quietmeter_notes::group::{ByteTable, Generator, Point, Scalar, encode, encode_doubles, lift};
 use quietmeter_notes::statement::{Of, challenge, equations};
 use quietmeter_notes::{Design, KeyName, SecretKeys, TreeStatement};
 use quietmeter_protocol::notes::{SHOWING_BYTES, Source, Stream, Terms, Word, nullifier};
@@ -46,16 +45,14 @@ pub struct NoteForger {
     nonces: [Scalar; SECRETS],
     /// For each table of ages, the points and the announcements that every spend has.
     common: Vec<(Vec<Word>, Vec<Word>)>,
-    names: Halves,
+    /// This and the next two give halves, since doubles are encoded together.
+    names: ByteTable,
     /// Half of a state, with no blind.
-    state: (Point, Halves),
+    state: (Point, ByteTable),
     /// For a note's message, and for `x` times it: half of its fixed part, and its key, amount and epoch.
-    messages: [(Point, [Halves; 3]); 2],
+    messages: [(Point, [ByteTable; 3]); 2],
     tree: Option<TreeForger>,
 }
-
-/// Each value of each byte, times half a point. Doubles are encoded together.
-struct Halves(Vec<Vec<Point>>);
 
 struct TreeForger {
     trapdoor: Trapdoor,
@@ -63,18 +60,8 @@ struct TreeForger {
     recent: Mutex<Vec<(Root, [u8; SHOWING_BYTES])>>,
 }
 
-impl Halves {
-    fn new(point: Point, bytes: usize) -> Self {
-        let row =
-            |base| successors(Some(Point::default()), |it| Some(it + base)).take(256).collect();
-        let places = successors(Some(half(point)), |it| Some(it * Scalar::from(256u32)));
-        Self(places.take(bytes).map(row).collect())
-    }
-
-    fn add_to(&self, start: Point, number: &[u8]) -> Point {
-        let terms = self.0.iter().zip(number).filter(|(_, byte)| **byte != 0);
-        terms.fold(start, |sum, (row, byte)| sum + row[usize::from(*byte)])
-    }
+fn halves(point: Point, bytes: usize) -> ByteTable {
+    ByteTable::new(half(point), bytes)
 }
 
 fn half(point: Point) -> Point {
@@ -144,7 +131,7 @@ impl NoteForger {
             (
                 fixed,
                 [(Key, 32), (Amount, 8), (Epoch, 4)]
-                    .map(|(it, bytes)| Halves::new(it.point() * factor, bytes)),
+                    .map(|(it, bytes)| halves(it.point() * factor, bytes)),
             )
         });
         let tree = (keys.public().design() == Design::EverySpend).then(|| TreeForger {
@@ -154,10 +141,10 @@ impl NoteForger {
         });
         Self {
             common: (0..).map_while(|window| key(KeyName::Ages(window))).map(common).collect(),
-            names: Halves::new(Name.point(), SHORT_BYTES),
+            names: halves(Name.point(), SHORT_BYTES),
             state: (
                 half(Key.point() + Owner.point() + Index.point()),
-                Halves::new(Blind.point(), SHORT_BYTES),
+                halves(Blind.point(), SHORT_BYTES),
             ),
             keys,
             secrets,
@@ -168,7 +155,7 @@ impl NoteForger {
     }
 
     fn half_state(&self, blind: &Scalar) -> Point {
-        self.state.1.add_to(self.state.0, blind.as_bytes())
+        self.state.1.vartime_add(self.state.0, blind.as_bytes())
     }
 
     /// The blind and the state for a seed, given those of its first attempt.
@@ -264,7 +251,7 @@ impl Forge for NoteForger {
     fn claim(&self, seeds: &Claim) -> Claim {
         let name = self
             .names
-            .add_to(Point::default(), short("forged name", &seeds.nullifier.0, 0).as_bytes());
+            .vartime_add(Point::default(), short("forged name", &seeds.nullifier.0, 0).as_bytes());
         let blind = short("forged state", &seeds.state, 0);
         let words = encode_doubles([&name, &self.half_state(&blind)]);
         let (_, state) = self.state(&seeds.state, (blind, words[1]));
@@ -282,11 +269,14 @@ impl Forge for NoteForger {
         let halves = forgeries.iter().enumerate().flat_map(|(i, Forgery { claim, .. })| {
             let [message, product] =
                 self.messages.each_ref().map(|(fixed, [key, amount, epoch])| {
-                    let public = amount.add_to(*fixed, &claim.reserve.nanos().to_le_bytes());
-                    key.add_to(epoch.add_to(public, &claim.epoch.to_le_bytes()), keys[i].as_bytes())
+                    let public = amount.vartime_add(*fixed, &claim.reserve.nanos().to_le_bytes());
+                    key.vartime_add(
+                        epoch.vartime_add(public, &claim.epoch.to_le_bytes()),
+                        keys[i].as_bytes(),
+                    )
                 });
             [
-                self.names.add_to(Point::default(), logs[i].as_bytes()),
+                self.names.vartime_add(Point::default(), logs[i].as_bytes()),
                 self.half_state(&blinds[i]),
                 message,
                 product,

@@ -1,5 +1,6 @@
 //! Ristretto255, its generators, and scalars drawn from hashes.
 
+use std::iter::successors;
 use std::sync::{LazyLock, OnceLock};
 
 use curve25519_dalek::constants::{RISTRETTO_BASEPOINT_POINT, RISTRETTO_BASEPOINT_TABLE};
@@ -7,6 +8,11 @@ use curve25519_dalek::ristretto::{CompressedRistretto, RistrettoBasepointTable};
 pub use curve25519_dalek::{RistrettoPoint as Point, Scalar};
 use quietmeter_protocol::notes::{Stream, Word};
 use zeroize::Zeroizing;
+
+/// No scalar is longer.
+pub const SCALAR_BITS: usize = 253;
+/// The length of challenges and weights.
+pub const SHORT_BITS: usize = u128::BITS as usize;
 
 /// Nobody knows a relation between these. Each says which field of a note it carries.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -64,6 +70,25 @@ impl Generator {
             Self::Base => RISTRETTO_BASEPOINT_TABLE * scalar,
             _ => &**TABLES[self as usize].get_or_init(create) * scalar,
         }
+    }
+}
+
+/// Each value of each byte of a number, times one point. It takes 40 kB for each byte.
+pub struct ByteTable(Vec<Vec<Point>>);
+
+impl ByteTable {
+    /// For numbers of so many `bytes`.
+    pub fn new(point: Point, bytes: usize) -> Self {
+        let row =
+            |base| successors(Some(Point::default()), |it| Some(it + base)).take(256).collect();
+        let places = successors(Some(point), |it| Some((0..8).fold(*it, |it, _| it + it)));
+        Self(places.take(bytes).map(row).collect())
+    }
+
+    /// `start`, plus the point times `number`, whose lowest byte comes first.
+    pub fn vartime_add(&self, start: Point, number: &[u8]) -> Point {
+        let terms = self.0.iter().zip(number).filter(|(_, byte)| **byte != 0);
+        terms.fold(start, |sum, (row, byte)| sum + row[usize::from(*byte)])
     }
 }
 

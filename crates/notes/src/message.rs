@@ -5,7 +5,17 @@ use quietmeter_protocol::notes::{Sending, SignedNote, Stream, Word};
 use quietmeter_protocol::{DecodeError, Epoch, Money, Record, RefundTicket, Signature};
 
 use crate::PublicKeys;
-use crate::group::{Draw, Generator, Point, Scalar, decode, decode_scalar, encode_doubles};
+use crate::group::{
+    Draw, Generator, Point, SCALAR_BITS, Scalar, decode, decode_scalar, encode_doubles,
+};
+
+/// The generators of what a gateway adds to a state, and the bits of each value.
+pub const ADDED: [(Generator, usize); 4] = [
+    (Generator::Kind, 1),
+    (Generator::Key, SCALAR_BITS),
+    (Generator::Amount, Money::BITS as usize),
+    (Generator::Epoch, Epoch::BITS as usize),
+];
 
 /// A state, and what the gateway adds to it before signing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -57,12 +67,9 @@ pub fn receipt_challenge(message: &Word, exponent: &Scalar, points: &[Word; 3]) 
 impl Message {
     /// The message is `U`, the state and these.
     pub fn added(&self) -> [(Generator, Scalar); 4] {
-        [
-            (Generator::Kind, u8::from(self.is_transfer).into()),
-            (Generator::Key, self.offset),
-            (Generator::Amount, self.refund.nanos().into()),
-            (Generator::Epoch, self.epoch.into()),
-        ]
+        let (kind, refund) = (u8::from(self.is_transfer).into(), self.refund.nanos().into());
+        let values = [kind, self.offset, refund, self.epoch.into()];
+        std::array::from_fn(|at| (ADDED[at].0, values[at]))
     }
 
     pub fn id(&self, keys: &PublicKeys) -> Word {

@@ -7,14 +7,15 @@ use quietmeter_protocol::notes::{SignedNote, Stream, Word};
 use quietmeter_protocol::{Record, RefundTicket, Signature};
 use zeroize::Zeroizing;
 
-use super::arithmetic::{Arithmetic, Job, Sum, Term};
+use super::arithmetic::{self, Arithmetic, Job, Sum, Term};
 use crate::group::{Draw, Generator, Scalar, decode_scalar, encode};
 use crate::message::{Message, messages, receipt_challenge};
 use crate::{KeyName, SecretKeys};
 
 /// Makes one generation's refund tickets. Whoever has it can mint credit.
 pub struct Issuer {
-    arithmetic: Arithmetic,
+    keys: SecretKeys,
+    arithmetic: &'static dyn Arithmetic,
     /// `X`.
     public_key: Word,
 }
@@ -30,7 +31,8 @@ impl Issuer {
     /// Every engine gives the same bytes.
     pub fn new(keys: &SecretKeys, engine: Engine) -> Self {
         Self {
-            arithmetic: Arithmetic::new(keys, engine),
+            keys: keys.clone(),
+            arithmetic: arithmetic::on(engine),
             public_key: encode(keys.public().notes()),
         }
     }
@@ -86,13 +88,13 @@ impl Issuer {
     }
 
     fn key(&self) -> &Scalar {
-        self.arithmetic.keys().expose(KeyName::Notes).expect("every generation has it")
+        self.keys.expose(KeyName::Notes).expect("every generation has it")
     }
 
     /// One exponent on two messages would let their holder mix them, and one nonce under two
     /// challenges would show the key. So both hash all of the message.
     fn derive(&self, message: &Message) -> Derived {
-        let keys = self.arithmetic.keys();
+        let keys = &self.keys;
         let id = message.id(keys.public());
         let mut stream = Stream::of("signing", &[&*keys.seed, &id]);
         Derived { id, exponent: stream.scalar(), nonce: stream.scalar().into() }
@@ -135,7 +137,7 @@ impl Issuer {
             of_key -= second * c;
         }
         sum.added.push(term(self.public_key, of_key));
-        sum.subtracted.is_empty() || self.arithmetic.vanish_together(&[&sum])
+        sum.subtracted.is_empty() || self.arithmetic.vanish_together(&self.keys, &[&sum])
     }
 }
 

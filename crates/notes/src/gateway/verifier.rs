@@ -6,7 +6,7 @@ use quietmeter_protocol::notes::{Source, Stream};
 use quietmeter_protocol::{Claim, Element, Epoch, NoteProof, Root};
 use quietmeter_verifier::{Shown, Suspicion, VerifyingKey};
 
-use super::arithmetic::{Arithmetic, Sum, Term};
+use super::arithmetic::{self, Arithmetic, Sum, Term};
 use crate::group::{Draw, Scalar, decode_scalar, fresh, lift};
 use crate::keys::verifying_key;
 use crate::statement::{Of, challenge, equations, is_in_both_groups};
@@ -40,7 +40,8 @@ pub enum Rejection {
 
 /// Judges the spends of some sources. It holds megabytes of tables, so threads should share one.
 pub struct Verifier {
-    arithmetic: Arithmetic,
+    keys: SecretKeys,
+    arithmetic: &'static dyn Arithmetic,
     /// With `None` for the spends of notes in a generation that excuses them from tree proofs.
     sources: Vec<(Source, Option<quietmeter_verifier::Verifier>)>,
     suspicion: Suspicion,
@@ -66,7 +67,12 @@ impl Verifier {
         };
         let sources =
             vec![(Source::Note, member), (Source::Deposit, Some(tree(&verifying_key(deposit)?)))];
-        Ok(Self { arithmetic: Arithmetic::new(keys, engine), sources, suspicion: <_>::default() })
+        Ok(Self {
+            keys: keys.clone(),
+            arithmetic: arithmetic::on(engine),
+            sources,
+            suspicion: <_>::default(),
+        })
     }
 
     /// For gates, if `keys` have the generation before's, and otherwise for the bridge. The floor of
@@ -79,7 +85,12 @@ impl Verifier {
     ) -> Result<Self, KeyError> {
         let source = keys.expose(KeyName::PreviousNotes).map_or(Source::Bridge, |_| Source::Gate);
         let sources = vec![(source, Some(tree(&verifying_key(verifying)?)))];
-        Ok(Self { arithmetic: Arithmetic::new(keys, engine), sources, suspicion: <_>::default() })
+        Ok(Self {
+            keys: keys.clone(),
+            arithmetic: arithmetic::on(engine),
+            sources,
+            suspicion: <_>::default(),
+        })
     }
 
     /// Runs on the calling thread. A false spend changes no other's verdict, and passes with a chance
@@ -112,10 +123,12 @@ impl Verifier {
     /// false, an honest one costs no more than that, once a few batches have failed.
     fn judge(&self, sums: &[&Sum]) -> Vec<Result<(), Rejection>> {
         let is_hopeful = sums.len() == 1 || !self.suspicion.expects_failure(sums.len());
-        let vanish = match sums.is_empty() || is_hopeful && self.arithmetic.vanish_together(sums) {
+        let vanish = match sums.is_empty()
+            || is_hopeful && self.arithmetic.vanish_together(&self.keys, sums)
+        {
             true => vec![true; sums.len()],
             false if sums.len() == 1 => vec![false],
-            false => self.arithmetic.vanish_each(sums),
+            false => self.arithmetic.vanish_each(&self.keys, sums),
         };
         let verdicts =
             Vec::from_iter(vanish.iter().map(|it| it.then_some(()).ok_or(Rejection::False)));
@@ -128,8 +141,7 @@ impl Verifier {
         offer: &Offer<'a>,
         weights: &mut Stream,
     ) -> Result<Candidate<'a>, Rejection> {
-        let (Offer { proof, claim, root, digest }, keys) =
-            (*offer, self.arithmetic.keys().public());
+        let (Offer { proof, claim, root, digest }, keys) = (*offer, self.keys.public());
         let terms = proof.terms();
         let is_taken = |(source, tree): &(_, Option<_>)| {
             (*source, tree.is_some()) == (terms.source, terms.height.is_some())
