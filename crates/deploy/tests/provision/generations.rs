@@ -6,7 +6,8 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use quietmeter_deploy::{Bundle, Cluster, Offline, files};
-use quietmeter_protocol::{Notices, Statement};
+use quietmeter_protocol::{Notices, Scheme, Statement};
+use quietmeter_scheme::{Design, PublicKeys};
 use quietmeter_transport::{Authority, Role};
 
 use crate::{cause, directory, sample};
@@ -127,4 +128,41 @@ fn a_certificate_is_replaced_once_it_is_old_or_revoked_or_its_billing_address_mo
     renewed.retain(|path| path.ends_with("identity.pem"));
     let expected = ["gateway-west", "ledger-east", "store-east"];
     assert_eq!(renewed, expected.map(|name| format!("nodes/{name}/identity.pem")));
+}
+
+#[test]
+fn only_a_rotation_announces_another_scheme_and_none_leads_back() {
+    let directory = directory(&sample());
+    let set = |credit: &str| {
+        let topology = format!("{}\n[credit]\n{credit}", sample());
+        fs::write(Cluster::topology_path(directory.path()), topology).unwrap();
+        Cluster::provision(directory.path(), None)
+    };
+    let held = || {
+        Bundle::open(&directory.path().join("nodes/gateway-east")).unwrap().generations().unwrap()
+    };
+    assert!(cause(set("scheme = 'note'")).contains("`groth16` or `notes`"));
+    assert!(cause(set("proves_entries_only = true")).contains("needs `credit.scheme"));
+    set("").unwrap();
+    let first = held().notices;
+    // A copy of the directory that has lost the notices must sign the same ones.
+    for home in ["", "secrets", "nodes/gateway-east", "nodes/gateway-west"] {
+        fs::remove_file(directory.path().join(home).join("notices.signed")).unwrap();
+    }
+    let cluster = set("scheme = 'notes'\nproves_entries_only = true").unwrap();
+    assert!(held().notices == first);
+
+    let (offline, operator) =
+        (Offline::open(directory.path()).unwrap(), cluster.credentials(Role::Operator).unwrap());
+    let notices = cluster.release(&offline, 1, &first, operator.revoked()).unwrap();
+    let keys = PublicKeys::of(&cluster.deployment, &notices, 2).unwrap();
+    assert_eq!((keys.scheme, keys.design()), (Scheme::Notes, Design::EntriesOnly));
+    let before = held().proving_keys;
+    fs::remove_dir_all(directory.path().join("nodes")).unwrap();
+    let back = set("").unwrap();
+    assert!(held().proving_keys == before);
+    assert!(
+        cause(back.release(&offline, 2, &notices, operator.revoked()))
+            .contains("no credit can cross")
+    );
 }

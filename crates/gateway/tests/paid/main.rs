@@ -9,6 +9,7 @@ mod late;
 mod links;
 mod metering;
 mod multiplexed;
+mod notes;
 mod outcomes;
 mod pages;
 mod pools;

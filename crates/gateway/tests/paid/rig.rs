@@ -82,7 +82,7 @@ pub struct Rig {
     host: String,
     next_port: AtomicU16,
     pub authority: Authority,
-    peers: Vec<Peer>,
+    pub peers: Vec<Peer>,
     _files: tempfile::TempDir,
 }
 
