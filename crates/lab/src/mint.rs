@@ -8,12 +8,12 @@ use parking_lot::RwLock;
 use quietmeter_circuit::Trapdoor;
 use quietmeter_credit::{to_element, to_scalar};
 use quietmeter_deploy::{Bundle, Cluster, NodeRole, Offline, files};
-use quietmeter_forge::Forger;
+use quietmeter_forge::forger;
 use quietmeter_protocol::{
     Claim, Deployment, DeploymentId, Element, Generation, Head, Notices, Refund, RefundTicket,
-    Schedule, Spend, Statement, request_digest,
+    Schedule, Scheme, Spend, Statement, request_digest,
 };
-use quietmeter_scheme::{Checker, Forge, Issue, PublicKeys, SecretKeys, Subject};
+use quietmeter_scheme::{Checker, Forge, Forgery, Issue, PublicKeys, SecretKeys};
 
 pub struct Mint {
     pub deployment: DeploymentId,
@@ -26,30 +26,24 @@ pub struct Mint {
 
 /// Those of one generation.
 struct Keys {
-    forger: Option<Box<dyn Forge>>,
+    forger: Box<dyn Forge>,
     issuer: Box<dyn Issue>,
     checker: Checker,
+    has_notes: bool,
 }
 
 impl Keys {
     fn new(trapdoor: &Trapdoor, public: PublicKeys, seed: &[u8; 32]) -> Result<Self> {
-        Ok(Self {
-            checker: public.checker()?,
-            forger: match public.scheme {
-                quietmeter_protocol::Scheme::Notes => None,
-                _ => Some(Box::new(Forger::of_spends(trapdoor, &public)?)),
-            },
-            issuer: SecretKeys::new(public, seed)?.issuer(),
-        })
+        let (checker, has_notes) = (public.checker()?, public.scheme == Scheme::Notes);
+        let keys = SecretKeys::new(public, seed)?;
+        Ok(Self { forger: forger(&keys, trapdoor)?, issuer: keys.issuer(), checker, has_notes })
     }
 }
 
 /// A spend that lacks only its proof.
 pub(crate) struct Unproved {
-    head: Head,
-    claim: Claim,
     generation: Generation,
-    subject: Subject,
+    forgery: Forgery,
 }
 
 /// What a ticket with the right signature says.
@@ -57,6 +51,8 @@ pub(crate) struct Signed {
     pub refund: Refund,
     /// Its epoch is its generation's last, and so stands for any later one too (K3).
     pub is_last: bool,
+    /// If it returns a payout, it may name a later epoch than the spend did (W12).
+    pub has_notes: bool,
 }
 
 impl Mint {
@@ -131,7 +127,7 @@ impl Mint {
         let (schedule, mut checked) = (self.schedule(), Vec::with_capacity(tickets.len()));
         let generation = |ticket: &RefundTicket| schedule.of(ticket.refund.epoch);
         for run in tickets.chunk_by(|one, other| generation(one) == generation(other)) {
-            let (Keys { issuer, checker, .. }, last) =
+            let (Keys { issuer, checker, has_notes, .. }, last) =
                 (self.keys(generation(&run[0])), schedule.last_epoch(generation(&run[0])));
             let records: Vec<_> = run.iter().map(RefundTicket::record).collect();
             let check = |(ticket, expected): (&RefundTicket, Option<RefundTicket>)| {
@@ -142,14 +138,21 @@ impl Mint {
                 if rand::random_ratio(1, 64) {
                     checker.check(ticket)?;
                 }
-                Ok(Signed { refund: ticket.refund, is_last: last == Some(ticket.refund.epoch) })
+                let is_last = last == Some(ticket.refund.epoch);
+                Ok(Signed { refund: ticket.refund, is_last, has_notes: *has_notes })
             };
             checked.extend(run.iter().zip(issuer.issue_batch(&records)).map(check));
         }
         checked
     }
 
-    /// Proves any claim at all, true or not, for a `POST` of JSON.
+    /// The claim that a spend of `seeds` will have. With notes, a nullifier and a state cannot be chosen, so
+    /// those of `seeds` only pick them. With Groth16 they are the same.
+    pub(crate) fn claim(&self, seeds: &Claim) -> Claim {
+        self.keys(self.schedule().of(seeds.floor)).forger.claim(seeds)
+    }
+
+    /// Proves any claim at all, true or not, for a `POST` of JSON. With notes its nullifier and state are seeds.
     pub fn spend(&self, claim: Claim, head: &Head, target: &str, body: &[u8]) -> Spend {
         self.prove_all(&[self.bind(claim, head, target, body)]).remove(0)
     }
@@ -158,27 +161,17 @@ impl Mint {
         let headers: [&[u8]; 3] = [b"application/json", b"", b""];
         let digest = request_digest(&self.deployment, "POST", target, headers, body);
         let schedule = self.schedule();
-        let subject = Subject { claim: schedule.as_proved(&claim), root: head.root, digest };
-        Unproved { subject, head: *head, claim, generation: schedule.of(claim.floor) }
+        let named = schedule.as_proved(&claim).epoch;
+        let forgery = Forgery { claim, named, height: head.height, root: head.root, digest };
+        Unproved { forgery, generation: schedule.of(claim.floor) }
     }
 
     pub(crate) fn prove_all(&self, spends: &[Unproved]) -> Vec<Spend> {
         let forge = |run: &[Unproved]| {
-            let subjects: Vec<_> = run.iter().map(|spend| spend.subject).collect();
-            self.keys(run[0].generation)
-                .forger
-                .as_ref()
-                .expect("notes have no forger")
-                .forge_all(&subjects)
+            let forgeries: Vec<_> = run.iter().map(|spend| spend.forgery).collect();
+            self.keys(run[0].generation).forger.spend_all(&forgeries)
         };
-        let proofs =
-            spends.chunk_by(|one, other| one.generation == other.generation).flat_map(forge);
-        let finish = |(Unproved { head, claim, .. }, proof): (&Unproved, _)| Spend {
-            height: head.height,
-            claim: *claim,
-            proof,
-        };
-        spends.iter().zip(proofs).map(finish).collect()
+        spends.chunk_by(|one, other| one.generation == other.generation).flat_map(forge).collect()
     }
 }
 

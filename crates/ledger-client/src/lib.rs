@@ -20,7 +20,6 @@ pub use keeper::{KeeperAnswer, KeeperConfig, KeeperQuestion, News};
 pub use payouts::{
     Closure, IfExpired, PayoutAnswer, PayoutQuestion, PayoutStatus, Redemptions, verdict_as_json,
 };
-pub use quietmeter_ledger_core::Calendar;
 pub use quietmeter_ledger_core::deposit::{CodeState, Deposit, DepositRefusal, Receipt, Totals};
 pub use quietmeter_ledger_core::keeping::{Vouch, Vouching, Wait};
 pub use quietmeter_ledger_core::payouts::{
@@ -28,5 +27,6 @@ pub use quietmeter_ledger_core::payouts::{
     VoucherRefusal,
 };
 pub use quietmeter_ledger_core::state::Routine;
+pub use quietmeter_ledger_core::{Calendar, NOTES_SINCE};
 pub use status::{Phase, Status};
 pub use watch::{HELD_HEADS_PATH, Window};

@@ -68,9 +68,8 @@ impl Call<'_> {
         let split = worker.wants_lane(self.wallet, self.lane.balance(), reserve);
         let (mint, terms) = (&worker.shared.mint, Terms { head, reserve, split });
         let hashes = worker.hashes.run(self.lane.unhashed()).await;
-        let sector = self.lane.nullifier().sector();
-        let mut aim = worker.shared.balancer.aim(sector);
         if self.conduct == Conduct::Invalid {
+            let aim = worker.shared.balancer.aim(self.lane.nullifier().sector());
             // The proof is for another request, so it fails nothing but the pairing.
             let claim = self.lane.clone().offer(mint, terms, hashes);
             let spend = worker.proofs.run(mint.bind(claim, &head, target, b"")).await;
@@ -87,6 +86,8 @@ impl Call<'_> {
         let was_offered = self.lane.offered().is_some();
         let unproved =
             mint.bind(self.lane.offer(mint, terms, hashes), &head, target, &self.order.body);
+        let sector = self.lane.nullifier().sector();
+        let mut aim = worker.shared.balancer.aim(sector);
         let spend: HeaderValue = worker.proofs.run(unproved).await.to_authorization().try_into()?;
         let (first, twin) = match self.conduct {
             Conduct::Duplicate => self.race(aim, &spend).await?,

@@ -35,7 +35,8 @@ use anyhow::{Result, ensure};
 use quietmeter::local::{LocalCluster, Program, Server, Shape};
 use quietmeter::operator::Operator;
 use quietmeter::process;
-use quietmeter_deploy::{NodeRole, Tls, Topology, files};
+use quietmeter_deploy::{Credit, NodeRole, Tls, Topology, files, parse_scheme};
+use quietmeter_protocol::Scheme;
 
 use crate::{Mint, Testbed, eventually};
 use client::Sockets;
@@ -119,6 +120,12 @@ pub struct Args {
     stores: usize,
     #[arg(long, value_name = "N", default_value_t = 3)]
     regions: usize,
+    /// How spends are proved: groth16 or notes
+    #[arg(long, value_name = "NAME", value_parser = parse_scheme, default_value = "groth16", conflicts_with = "cluster")]
+    scheme: Scheme,
+    /// With notes, only a deposit's first spend proves anything against the tree
+    #[arg(long, conflicts_with = "cluster")]
+    proves_entries_only: bool,
     /// Threads of each gateway [default: half of the cores, shared among the gateways]
     #[arg(long, value_name = "N")]
     threads: Option<NonZeroUsize>,
@@ -188,6 +195,11 @@ impl Args {
             gateways,
             stores: self.stores,
             regions: self.regions,
+            credit: Credit {
+                scheme: self.scheme,
+                proves_entries_only: self.proves_entries_only,
+                ..Credit::default()
+            },
             simulate_http2: workload.backend_http2,
             // Without running counts, which most servers do not keep.
             server: Server::Other,

@@ -14,7 +14,7 @@ use quietmeter_deploy::Bundle;
 use quietmeter_meter::PriceTable;
 use quietmeter_protocol::api::{BUILT_IN_PATH, ErrorBody, REFUND_COMMENT, REFUNDS_PATH};
 use quietmeter_protocol::{
-    Chain, Claim, Epoch, Head, Height, Money, Nullifier, ROOT_WINDOW, RefundTicket, SignedHead,
+    Chain, Epoch, Head, Height, Money, Nullifier, ROOT_WINDOW, RefundTicket, SignedHead,
 };
 use quietmeter_simulated_backend::Behaviour;
 use serde_json::{Value, json};
@@ -132,8 +132,8 @@ impl Client {
             false => (BUILT_IN_PATH, Bytes::new(), String::new(), self.base_fee),
         };
         let terms = Terms { head, reserve: "0.01".parse()?, split: false };
-        let claim = Claim { floor, ..lane.spend(&self.mint, terms, target, &body).claim };
-        let authorization = self.mint.spend(claim, &head, target, &body).to_authorization();
+        let spend = lane.spend_from(&self.mint, (terms, floor), target, &body);
+        let (claim, authorization) = (spend.claim, spend.to_authorization());
         let (height, price) = (head.height, price.nanos());
         let asks_to_fail = wish.directive.starts_with("fail");
         let offer = Offer { mark, claim, height, price, for_backend, asks_to_fail, last_epoch };

@@ -24,7 +24,8 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, Result, ensure};
 use quietmeter::local::{LocalCluster, Program, Shape};
 use quietmeter::operator::Operator;
-use quietmeter_deploy::{Cluster, Credit, Store, Topology};
+use quietmeter_deploy::{Cluster, Credit, Store, Topology, parse_scheme};
+use quietmeter_protocol::Scheme;
 use quietmeter_wallet::{Entry, Error as WalletError, Event as WalletEvent};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
@@ -73,6 +74,9 @@ pub struct Args {
     /// Put the forged wallets this far from the relays and gateways, as a round trip
     #[arg(long, value_name = "D", value_parser = humantime::parse_duration, default_value = "0s")]
     client_distance: Duration,
+    /// How spends are proved: groth16 or notes
+    #[arg(long, value_name = "NAME", value_parser = parse_scheme, default_value = "groth16", conflicts_with = "cluster")]
+    scheme: Scheme,
     /// What is struck
     #[arg(long, value_enum, default_value_t = Scope::All, conflicts_with = "cluster")]
     faults: Scope,
@@ -271,7 +275,13 @@ async fn launch(args: &Args, program: Program, directory: &Path) -> Result<Fault
         simulate_http2: args.backend_http2,
         stores: args.stores.unwrap_or(usize::from(args.replicas) + 1),
         regions: usize::from(args.replicas) + 1,
-        credit: Credit { epoch, lifetime: 30, root_interval, ..Credit::default() },
+        credit: Credit {
+            epoch,
+            lifetime: 30,
+            root_interval,
+            scheme: args.scheme,
+            ..Credit::default()
+        },
         store: Store {
             replicas: args.replicas,
             shards: NonZeroU32::new(8).filter(|_| args.stores.is_none()),

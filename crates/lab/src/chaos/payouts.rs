@@ -62,7 +62,7 @@ impl Payouts {
                     operator.ledger.set_payouts(PayoutSetting::Resume { redemptions }).await;
                 if matches!(&resumed, Err(Error::Refused(why)) if why.contains("quietmeter rotate"))
                 {
-                    operator.rotate(false).await?;
+                    operator.rotate_servers(false).await?;
                 }
                 anyhow::Ok(resumed?)
             };
@@ -75,15 +75,14 @@ impl Payouts {
     /// Offers ticket after ticket as a payout, and follows each to its refund ticket.
     pub async fn withdraw(self: Arc<Self>, mut lane: Lane, stop: CancellationToken) -> Result<()> {
         while !stop.is_cancelled() {
-            let (nullifier, mut vouchers) = (lane.nullifier(), Vec::new());
-            let mut ticket = None;
+            let (mut vouchers, mut ticket) = (Vec::new(), None);
             while vouchers.is_empty() && ticket.is_none() {
                 let Some((claim, head)) = self.offer(&mut lane)? else { return Ok(()) };
                 // The very same claim, for a second payee or for a call.
                 let rival = if rand::random() { PAYOUT_PATH } else { BUILT_IN_PATH };
                 let heard = tokio::join!(
-                    self.send(claim, head, PAYOUT_PATH),
-                    self.send(claim, head, rival)
+                    self.send(&lane, claim, head, PAYOUT_PATH),
+                    self.send(&lane, claim, head, rival)
                 );
                 for heard in [heard.0?, heard.1?] {
                     vouchers.extend(heard.voucher);
@@ -99,7 +98,10 @@ impl Payouts {
                 let heard = self.look_up(&lane).await?;
                 if heard.code == Some(Code::NotSpent) {
                     // A long pause can outlast the record. The checker sees whether this one did.
-                    self.note(Cashing::Forgotten { nullifier, at: self.client.history.now() });
+                    self.note(Cashing::Forgotten {
+                        nullifier: lane.nullifier(),
+                        at: self.client.history.now(),
+                    });
                     return Ok(());
                 }
                 ticket = heard.ticket;
@@ -115,14 +117,14 @@ impl Payouts {
         let head = self.client.newest();
         let Some((floor, ..)) = self.client.floor_for(lane, &head) else { return Ok(None) };
         let terms = Terms { head, reserve: "0.05".parse()?, split: false };
-        let claim = Claim { floor, ..lane.spend(&self.client.mint, terms, PAYOUT_PATH, b"").claim };
+        let claim = lane.spend_from(&self.client.mint, (terms, floor), PAYOUT_PATH, b"").claim;
         self.note(Cashing::Offered(claim));
         Ok(Some((claim, head)))
     }
 
-    async fn send(&self, claim: Claim, head: Head, target: &str) -> Result<Heard> {
+    async fn send(&self, lane: &Lane, claim: Claim, head: Head, target: &str) -> Result<Heard> {
         let body = json!({ "payee": format!("{:x}", rand::random::<u64>()) }).to_string();
-        let spend = self.client.mint.spend(claim, &head, target, body.as_bytes());
+        let spend = lane.spend_again(&self.client.mint, claim, &head, target, body.as_bytes());
         let request = Request::post(target)
             .header(header::CONTENT_TYPE, "application/json")
             .header(header::AUTHORIZATION, spend.to_authorization());

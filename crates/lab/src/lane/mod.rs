@@ -1,16 +1,18 @@
-//! A lane with real nullifiers, states and balances. Only its proofs are forged.
+//! A lane with real nullifiers, states and balances. Only its proofs are forged. With notes, the forger
+//! makes the nullifiers and states too, from these as seeds.
 
 mod hashes;
 
+use std::cmp::Ordering;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use quietmeter::operator::Operator;
 use quietmeter_credit::{State, TicketId, WalletSecret, to_element};
 use quietmeter_ledger_client::Deposit;
+use quietmeter_protocol::api::PAYOUT_PATH;
 use quietmeter_protocol::{
-    Claim, DeploymentId, DepositCode, Element, Epoch, Head, Money, Nullifier, RefundTicket, Salt,
-    Spend,
+    Claim, DeploymentId, DepositCode, Element, Epoch, Head, Money, Nullifier, RefundTicket, Spend,
 };
 use serde::{Deserialize, Serialize};
 
@@ -30,11 +32,12 @@ pub struct Lane {
 
 #[derive(Clone)]
 struct Offer {
-    salt: Salt,
+    /// As it was sent.
+    claim: Claim,
+    /// The seed of its state.
     sealed: Element,
     state: State,
-    reserve: Money,
-    epoch: Epoch,
+    is_payout: bool,
     next: Nullifier,
 }
 
@@ -102,13 +105,14 @@ impl Lane {
         self.balance
     }
 
+    /// That of its ticket. With notes it is known only once the ticket has been offered.
     pub fn nullifier(&self) -> Nullifier {
-        self.nullifier
+        self.offers.last().map_or(self.nullifier, |offer| offer.claim.nullifier)
     }
 
     /// The first and last epoch in which this ticket was offered, if it has been.
     pub fn offered(&self) -> Option<(Epoch, Epoch)> {
-        let epochs = self.offers.iter().map(|offer| offer.epoch);
+        let epochs = self.offers.iter().map(|offer| offer.claim.epoch);
         epochs.clone().min().zip(epochs.max())
     }
 
@@ -127,13 +131,47 @@ impl Lane {
         mint.spend(self.offer(mint, terms, hashes), &terms.head, target, body)
     }
 
+    /// The same under another `floor`.
+    pub(crate) fn spend_from(
+        &mut self,
+        mint: &Mint,
+        (terms, floor): (Terms, Epoch),
+        target: &str,
+        body: &[u8],
+    ) -> Spend {
+        let hashes = Hashes::of_all(&[self.unhashed()]).remove(0);
+        let seeds = self.offer_from(mint, terms, floor, hashes);
+        self.offers.last_mut().expect("it has just been made").is_payout = target == PAYOUT_PATH;
+        mint.spend(seeds, &terms.head, target, body)
+    }
+
+    /// Proves the `claim` of one of this ticket's offers again, perhaps with another salt, epoch or floor.
+    pub(crate) fn spend_again(
+        &self,
+        mint: &Mint,
+        claim: Claim,
+        head: &Head,
+        target: &str,
+        body: &[u8],
+    ) -> Spend {
+        let offer = self.offers.iter().find(|offer| offer.claim.state == claim.state);
+        let state = offer.expect("the lane has made that offer").sealed;
+        mint.spend(Claim { nullifier: self.nullifier, state, ..claim }, head, target, body)
+    }
+
     pub(crate) fn unhashed(&self) -> Unhashed {
         Unhashed::new(&self.secret, self.ticket)
     }
 
-    /// The claim of such a spend, from the hashes of [`Self::unhashed`]. It is in the generation of its
+    /// What the mint is to prove for such a spend, from the hashes of [`Self::unhashed`]. It is in the generation of its
     /// epoch: with forged proofs, a lane needs no bridge.
     pub(crate) fn offer(&mut self, mint: &Mint, terms: Terms, hashes: Hashes) -> Claim {
+        let (schedule, epoch) = (mint.schedule(), terms.head.epoch);
+        let first = schedule.first_epoch(schedule.of(epoch)).expect("it has begun");
+        self.offer_from(mint, terms, epoch.saturating_sub(1).max(first), hashes)
+    }
+
+    fn offer_from(&mut self, mint: &Mint, terms: Terms, floor: Epoch, hashes: Hashes) -> Claim {
         let Terms { head, reserve, split } = terms;
         let rest = self.balance.checked_sub(reserve).expect("the lane covers the reserve");
         let sent =
@@ -142,11 +180,15 @@ impl Lane {
         let state = State { left: rest.saturating_sub(sent), sent, to };
         let (salt, epoch) = (hashes.salt, head.epoch);
         let sealed = hashes.seal(&state);
-        self.offers.push(Offer { salt, sealed, state, reserve, epoch, next: hashes.next });
-        let schedule = mint.schedule();
-        let first = schedule.first_epoch(schedule.of(epoch)).expect("it has begun");
-        let (nullifier, floor) = (self.nullifier, epoch.saturating_sub(1).max(first));
-        Claim { nullifier, salt, state: sealed, reserve, epoch, floor }
+        let seeds = Claim { nullifier: self.nullifier, salt, state: sealed, reserve, epoch, floor };
+        self.offers.push(Offer {
+            claim: mint.claim(&seeds),
+            sealed,
+            state,
+            is_payout: false,
+            next: hashes.next,
+        });
+        seeds
     }
 
     /// Checks a refund ticket as a wallet does (C11), and moves on to the next ticket.
@@ -155,13 +197,18 @@ impl Lane {
     }
 
     pub(crate) fn redeem_signed(&mut self, ticket: Signed) -> Result<Redeemed> {
-        let Signed { refund, is_last } = ticket;
-        ensure!(refund.nullifier == self.nullifier, "the ticket is for another nullifier");
-        let offer = self.offers.iter().find(|offer| {
-            (offer.salt, offer.sealed) == (refund.salt, refund.state)
-                && (offer.epoch == refund.epoch || is_last && offer.epoch > refund.epoch)
+        let Signed { refund, is_last, has_notes } = ticket;
+        ensure!(refund.nullifier == self.nullifier(), "the ticket is for another nullifier");
+        let offer = self.offers.iter().find(|Offer { claim, is_payout, .. }| {
+            let may_be_returned = has_notes && *is_payout && refund.amount == claim.reserve;
+            (claim.salt, claim.state) == (refund.salt, refund.state)
+                && match refund.epoch.cmp(&claim.epoch) {
+                    Ordering::Less => is_last,
+                    Ordering::Equal => true,
+                    Ordering::Greater => may_be_returned,
+                }
         });
-        let &Offer { state, reserve, next, .. } =
+        let &Offer { state, claim: Claim { reserve, .. }, next, .. } =
             offer.context("the ticket matches no spend that was sent")?;
         let charge =
             reserve.checked_sub(refund.amount).context("the refund is above the reserve")?;

@@ -31,6 +31,8 @@ impl fmt::Display for Replayed {
 }
 
 struct Witness {
+    /// As it was before it had the ticket.
+    lane: Lane,
     spend: Spend,
     ticket: RefundTicket,
 }
@@ -65,8 +67,9 @@ impl<'a> Replays<'a> {
         let testbed = self.testbed;
         let spend = testbed.spend(&mut self.lane, &self.body).await?;
         let ticket = testbed.settle(&testbed.gateways()[0], &spend, &self.body).await?;
+        let lane = self.lane.clone();
         self.charged += u128::from(self.lane.redeem(&testbed.mint, &ticket)?.charge.nanos());
-        self.witnesses.push(Witness { spend, ticket });
+        self.witnesses.push(Witness { lane, spend, ticket });
         // Replaying them all each time would make the load itself grow.
         self.replay_last((self.lifetime() + FILLING) as usize).await
     }
@@ -122,7 +125,13 @@ impl<'a> Replays<'a> {
             for floor in floors.chain([first.epoch]) {
                 let claim = Claim { salt: rand::random(), epoch: head.epoch, floor, ..first };
                 for (target, body) in [(CHAT, self.body.as_str()), (BUILT_IN_PATH, "")] {
-                    let spend = self.testbed.mint.spend(claim, &head, target, body.as_bytes());
+                    let spend = witness.lane.spend_again(
+                        &self.testbed.mint,
+                        claim,
+                        &head,
+                        target,
+                        body.as_bytes(),
+                    );
                     spends.push((target, body, spend));
                 }
             }

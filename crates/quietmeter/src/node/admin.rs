@@ -65,6 +65,7 @@ pub async fn start(
     let version = env!("CARGO_PKG_VERSION");
     metrics::gauge!("quietmeter_info", "role" => role, "region" => region, "version" => version)
         .set(1);
+    metrics::gauge!("quietmeter_knows_notes").set(1);
     let admin = Arc::new(Admin { metrics, readiness, stop });
     tokio::spawn(admin.clone().keep_up());
     tokio::spawn(admin.accept(listener));

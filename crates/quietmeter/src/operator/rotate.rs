@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use quietmeter_deploy::{NodeRole, Offline};
+use quietmeter_ledger_client::NOTES_SINCE;
 use quietmeter_protocol::{Chain, Epoch, Generation, Notices, Schedule, Scheme};
 use quietmeter_shardmap::Concern;
 use quietmeter_transport::Role;
@@ -66,6 +67,11 @@ impl Operator {
         let offline = offline.context("the next generation's seed comes from secrets/")?;
         let known = self.checked(self.ledger.offer_notices(&Chain::default()).await?)?;
         let current = known.schedule().of(self.ledger.head().await?.epoch);
+        if self.cluster.topology.credit.scheme == Scheme::Notes
+            && known.scheme(&self.cluster.deployment, known.announced()) != Some(Scheme::Notes)
+        {
+            self.check_all_know_notes().await?;
+        }
         let mut generation = current + 1;
         if at_once {
             let pages = self.gateway_pages().await;
@@ -123,6 +129,21 @@ impl Operator {
         let map = self.ledger.clone().with_patience(PATIENCE).status().await.ok().map(|it| it.map);
         let unaware = self.unaware_stores(map.as_ref()).await;
         Ok(Rotation { generation, first_epoch, has_begun: true, roll, unaware })
+    }
+
+    /// A notice cannot be taken back, and an older node would stop serving at its switch.
+    async fn check_all_know_notes(&self) -> Result<()> {
+        let nodes = self.cluster.topology.nodes.iter().filter(|it| it.role != NodeRole::Backend);
+        let pages = Page::of(nodes).await;
+        let is_old = |page: &&Page| {
+            let has_old_format =
+                page.figure("quietmeter_ledger_format").is_some_and(|it| it < NOTES_SINCE.into());
+            has_old_format
+                || !page.text.is_empty() && page.figure("quietmeter_knows_notes").is_none()
+        };
+        let old: Vec<_> = pages.iter().filter(is_old).map(|page| &*page.node.name).collect();
+        ensure!(old.is_empty(), "notes need every node upgraded, and {} is not yet", some_of(&old));
+        Ok(())
     }
 
     /// What `status` says of gateways that are behind `schedule` in `epoch`.

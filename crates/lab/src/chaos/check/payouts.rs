@@ -83,7 +83,9 @@ pub(super) fn check(index: &Index<'_>, findings: &mut Findings) -> Sums {
 /// Whether its refund ticket came when the payout was old enough for a gateway to void it (W6).
 fn was_voided(tale: &Tale<'_>, index: &Index<'_>) -> bool {
     let is_old = |(ticket, at): &(&RefundTicket, Micros)| {
-        let from = ticket.refund.epoch + void_ages(index.lifetime).start;
+        // With notes, its ticket can name a later epoch than its own (W12).
+        let own = tale.offers.iter().find(|claim| claim.salt == ticket.refund.salt);
+        let from = own.map_or(ticket.refund.epoch, |it| it.epoch) + void_ages(index.lifetime).start;
         index.ledger_after(*at).is_some_and(|head| head.epoch >= from)
     };
     tale.tickets.first().is_some_and(is_old)

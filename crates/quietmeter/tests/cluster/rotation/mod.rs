@@ -1,6 +1,7 @@
 //! Generations of the refund key on a cluster of real processes (K1 to K6).
 
 use crate::common;
+mod notes;
 mod operator;
 mod spender;
 mod store_thief;
