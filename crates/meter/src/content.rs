@@ -118,7 +118,7 @@ impl<'a> Survey<'a> {
 
     fn take_text(&mut self, text: &str) {
         self.text_bytes += text.len() as u64;
-        self.sure_weight += guess::weight(text.bytes());
+        self.sure_weight += guess::text_weight(text.as_bytes());
     }
 
     fn take_likely(&mut self, json: Option<&RawValue>) {
@@ -229,7 +229,7 @@ impl<'de> Visitor<'de> for Walk<'_, 'de> {
     fn visit_str<E>(self, text: &str) -> Result<(), E> {
         match self.reading {
             Reading::Sure => self.survey.take_text(text),
-            Reading::Likely => self.survey.likely_weight += guess::weight(text.bytes()),
+            Reading::Likely => self.survey.likely_weight += guess::text_weight(text.as_bytes()),
             Reading::No => {}
         }
         Ok(())

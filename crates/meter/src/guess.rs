@@ -39,6 +39,34 @@ pub(crate) fn weight(text: impl IntoIterator<Item = u8>) -> u64 {
     text.into_iter().fold((0, 0, 0), weigh).0
 }
 
+/// The same as [`weight`], for a prompt. Most blocks of one are ASCII with no long run, which a few
+/// vector instructions show.
+pub(crate) fn text_weight(text: &[u8]) -> u64 {
+    const BLOCK: usize = 64;
+    /// A byte's weight depends on so many before it.
+    const BEFORE: usize = SHORT_RUN as usize;
+    let slowly = |bytes: &[u8]| weight(bytes.iter().copied());
+    let mut at = text.len().min(BEFORE);
+    let mut sum = slowly(&text[..at]);
+    while at < text.len() {
+        let window = &text[at - BEFORE..text.len().min(at + BLOCK)];
+        let is_plain = |window: &[u8; BEFORE + BLOCK]| {
+            let may_be_odd = |first: usize| {
+                let last = window[first + BEFORE];
+                let differs = |step| window[first + step] ^ last;
+                !last.is_ascii() | (differs(0) | differs(3) | differs(5) | differs(7) == 0)
+            };
+            !(0..BLOCK).fold(false, |any, first| any | may_be_odd(first))
+        };
+        sum += match window.try_into().is_ok_and(is_plain) {
+            true => BLOCK as u64 * BYTE_WEIGHT,
+            false => slowly(window) - slowly(&window[..BEFORE]),
+        };
+        at += BLOCK;
+    }
+    sum
+}
+
 /// Of JSON, or of what stands between a string's quotes.
 pub(crate) fn escaped_weight(json: &[u8]) -> u64 {
     weight(unescaped(json))
@@ -102,6 +130,23 @@ impl Span {
         {
             true => Self::ONE,
             false => Self { least: span.least.max(1), most: span.most.max(span.least).max(1) },
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+    use proptest::test_runner::RngSeed;
+
+    use super::*;
+
+    proptest! {
+        #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..Default::default() })]
+
+        #[test]
+        fn a_text_weighs_the_same_by_the_block(text in "([a-z ]{0,150}( {7,12}|-{9,80}|é|語)?){0,5}") {
+            prop_assert_eq!(text_weight(text.as_bytes()), weight(text.bytes()));
         }
     }
 }
