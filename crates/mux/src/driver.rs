@@ -12,7 +12,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::time::{Instant, Sleep, sleep, timeout};
 
 use crate::frame::{self, Code};
-use crate::limits::{LINGER, READ_BYTES, ROOM_POLL};
+use crate::limits::{BUSY_STREAMS, LINGER, READ_BYTES, ROOM_POLL, UNBLOCKING_GAP};
 use crate::splice::{self, Shared};
 use crate::state::{COUNTED, Connection, Phase};
 use crate::{Error, Fields, Settings, Stream, hpack};
@@ -271,7 +271,11 @@ impl<S: AsyncRead + AsyncWrite + Unpin, A: FnMut(Fields, Stream), R: Room> Drive
         }
         while self.poll_write(cx).map_err(|_| None)?.is_ready() && self.take_frames(cx)? {}
         let own = self.partial.capacity() + self.writing.0.capacity();
-        let held = own + self.connection.lock().held();
+        let held = {
+            let mut connection = self.connection.lock();
+            (!self.is_flushed).then(|| connection.lateness.held_up(Instant::now()));
+            own + connection.held()
+        };
         if !self.room.may_hold(cx, held) {
             return Err(None);
         }
@@ -346,7 +350,8 @@ impl<S: AsyncRead + AsyncWrite + Unpin, A: FnMut(Fields, Stream), R: Room> Drive
         }
         if !self.is_flushed {
             ready!(Pin::new(&mut self.socket).poll_flush(cx))?;
-            (self.writing, self.is_flushed) = (Default::default(), true);
+            self.writing.0.clear();
+            (self.writing.1, self.is_flushed) = (0, true);
         }
         Poll::Ready(Ok(()))
     }
@@ -357,11 +362,27 @@ impl<S: AsyncRead + AsyncWrite + Unpin, A: FnMut(Fields, Stream), R: Room> Drive
         if connection.is_finished() && connection.out.is_empty() {
             return Err(Some(Code::NoError));
         }
+        connection.lateness.ended(Instant::now());
+        // Growing a busy connection's queue afresh for each write would copy all that it sends.
+        if connection.streams.len() < BUSY_STREAMS {
+            self.writing.0 = Vec::new();
+        }
         let mut is_due = std::mem::take(&mut connection.is_urgent) || connection.is_finished();
         if std::mem::take(&mut connection.needs_flush) {
             is_due = true;
         } else if connection.out.is_empty() {
             is_due = false;
+            // Those that were let on may have nothing to send after all.
+            while connection.can_unblock() {
+                if !std::mem::replace(&mut self.is_gathering, true) {
+                    self.gathered.set(sleep(UNBLOCKING_GAP));
+                }
+                if self.gathered.as_mut().poll(cx).is_pending() {
+                    break;
+                }
+                self.is_gathering = false;
+                connection.unblock();
+            }
         } else if !is_due {
             if !std::mem::replace(&mut self.is_gathering, true) {
                 self.gathered.set(sleep(connection.settings.gather));
@@ -370,7 +391,9 @@ impl<S: AsyncRead + AsyncWrite + Unpin, A: FnMut(Fields, Stream), R: Room> Drive
                 connection.settings.gather.is_zero() || self.gathered.as_mut().poll(cx).is_ready();
         }
         if is_due {
-            self.writing = (std::mem::take(&mut connection.out), 0);
+            std::mem::swap(&mut self.writing.0, &mut connection.out);
+            let waiting = connection.blocked.count();
+            connection.lateness.begun(waiting);
             (self.is_flushed, self.is_gathering) = (false, false);
             connection.unwritten_answers = 0;
             connection.speaks(Instant::now());

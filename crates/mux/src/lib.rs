@@ -9,13 +9,16 @@
 //! | `frame`, `fields`, `hpack` | The formats |
 //! | `state`, `receive` | A connection's rules, with no socket or clock |
 //! | `driver` | Moves the bytes and keeps the time |
+//! | `blocked`, `lateness` | Who waits for the line, and whether the line keeps up |
 //! | `stream` | What a request's task holds |
 //! | `splice` | A relay's short cut from one connection to another |
 
+mod blocked;
 mod driver;
 mod fields;
 mod frame;
 mod hpack;
+mod lateness;
 mod limits;
 mod receive;
 mod splice;

@@ -23,6 +23,19 @@ pub const FIRST_STREAMS: u32 = 100;
 pub const BULK_QUEUE_BYTES: usize = 64 << 10;
 /// so that the others, which wait only from here, do not queue behind it.
 pub const QUEUE_BYTES: usize = 256 << 10;
+/// That much more is let in for each open stream. It is some 12 ms of a chat, so the pieces that a
+/// server's threads make at one moment fit, however many streams share the connection.
+pub const QUEUE_BYTES_PER_STREAM: usize = 128;
+/// Streams that wait for the queue are woken a queueful at a time, and so often if those send nothing.
+pub const UNBLOCKING_GAP: Duration = Duration::from_millis(1);
+/// Of those with more than a frame to send, so many are woken at a time.
+pub const BULK_STREAMS_AT_ONCE: usize = 2 * BULK_QUEUE_BYTES / FRAME_BYTES;
+/// A queue that the socket takes longer than this to accept is late.
+pub const PROMPT_WRITE: Duration = Duration::from_millis(6);
+/// So many streams that wait for the queue are too many for the line, whatever they send.
+pub const CROWD_STREAMS: usize = 32;
+/// A connection with so many streams keeps its buffer between writes.
+pub const BUSY_STREAMS: usize = 512;
 /// Only a peer that asks for answers and reads none can get this far. It is cut off.
 pub const OVERFLOW_BYTES: usize = 8 << 20;
 /// Anyone can connect to a server, so there it is the queue, and room for a head on each open stream.

@@ -227,8 +227,11 @@ impl Connection {
             self.answer(frame::PING, frame.payload);
         } else if frame.payload == COUNTED {
             self.pongs += 1;
-            if self.pongs <= self.roll_calls {
-                self.streams.values_mut().for_each(Open::wake);
+            for id in self.hearing.drain(..) {
+                if let Some(stream) = self.streams.get_mut(&id) {
+                    stream.is_hearing = false;
+                    stream.wake();
+                }
             }
         } else if frame.payload == AFTER_WARNING && self.phase == Phase::Warned {
             self.drain();

@@ -70,6 +70,7 @@ impl Connection {
             self.hurry();
         } else {
             self.unblock();
+            self.can_unblock().then(|| self.wake_driver());
         }
     }
 }

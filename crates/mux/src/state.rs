@@ -1,5 +1,6 @@
 //! A connection's state, and what its own end does to it. No socket or clock is involved.
 
+use std::num::NonZeroU64;
 use std::sync::Arc;
 use std::task::{Poll, Waker};
 use std::time::Duration;
@@ -8,11 +9,14 @@ use foldhash::HashMap;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
+use crate::blocked::Blocked;
 use crate::frame::{self, Code, Frame, LAST_ID};
 use crate::hpack::Decoder;
+use crate::lateness::Lateness;
 use crate::limits::{
     BULK_QUEUE_BYTES, FIELDS_BYTES, FIRST_STREAMS, FIRST_WINDOW, FRAME_BYTES, LONG_SILENCE,
-    QUEUE_BYTES, RECALLED_BYTES, WIDEST_WINDOW, WINDOW_CHANGES, WORTH_WRITING,
+    QUEUE_BYTES, QUEUE_BYTES_PER_STREAM, RECALLED_BYTES, WIDEST_WINDOW, WINDOW_CHANGES,
+    WORTH_WRITING,
 };
 use crate::splice::{Outlet, Splice};
 use crate::{Error, Fields, Settings};
@@ -56,7 +60,8 @@ pub struct Connection {
     /// The connections that data has been spliced to, and that have yet to write it.
     pub spliced: Vec<Arc<Mutex<Connection>>>,
     /// Streams that wait for room in `out` or in `window`.
-    blocked: Vec<u32>,
+    pub blocked: Blocked,
+    pub lateness: Lateness,
     /// What the peer still takes on the whole connection.
     pub window: i64,
     /// The peer's settings.
@@ -93,6 +98,8 @@ pub struct Connection {
     was_silent: bool,
     /// The pings that a server has sent after such silences.
     pub roll_calls: u64,
+    /// The streams that wait for the answer to one. All others sleep on.
+    pub hearing: Vec<u32>,
 }
 
 /// One stream.
@@ -112,7 +119,9 @@ pub struct Open {
     /// What the peer still takes.
     pub window: i64,
     pub error: Option<Error>,
-    pub is_blocked: bool,
+    /// Its place among those that wait for the connection. It keeps that until its piece has left.
+    pub place: Option<NonZeroU64>,
+    pub is_hearing: bool,
     /// Whether its task waits for data, and not only for the stream to be reset.
     pub is_reading: bool,
     /// Whether its task also wants to hear when `data` takes more memory.
@@ -148,10 +157,6 @@ impl Open {
     }
 }
 
-fn queue_for(bytes: usize) -> usize {
-    if bytes > FRAME_BYTES { BULK_QUEUE_BYTES } else { QUEUE_BYTES }
-}
-
 impl Connection {
     pub fn new(settings: Settings, is_client: bool) -> Self {
         assert!(i64::from(settings.window) >= FIRST_WINDOW, "a peer may use this much at once");
@@ -171,7 +176,8 @@ impl Connection {
             outlet: None,
             needs_flush: false,
             spliced: Vec::new(),
-            blocked: Vec::new(),
+            blocked: Blocked::default(),
+            lateness: Lateness::default(),
             window: FIRST_WINDOW,
             first_window: FIRST_WINDOW,
             most_streams: FIRST_STREAMS,
@@ -192,6 +198,7 @@ impl Connection {
             spoke: None,
             was_silent: false,
             roll_calls: 0,
+            hearing: Vec::new(),
         };
         let own: &[_] = match is_client {
             true => &[(frame::ENABLE_PUSH, 0)],
@@ -216,12 +223,20 @@ impl Connection {
         self.streams.get_mut(&id).expect("a stream is kept until its handle is dropped")
     }
 
+    /// How full `out` may be for a stream that has so many bytes to send.
+    pub fn queue_for(&self, bytes: usize) -> usize {
+        match bytes {
+            ..=FRAME_BYTES => QUEUE_BYTES + QUEUE_BYTES_PER_STREAM * self.streams.len(),
+            _ => BULK_QUEUE_BYTES,
+        }
+    }
+
     /// The memory that its buffers take.
     pub fn held(&self) -> usize {
         let unfinished = self.unfinished.as_ref().map_or(0, |(.., block)| block.capacity());
         let table = self.streams.capacity() * size_of::<(u32, Open)>();
         // The driver of a stalled connection does not see its queue fill.
-        let stalled = if self.is_writing { QUEUE_BYTES } else { 0 };
+        let stalled = if self.is_writing { self.queue_for(0) } else { 0 };
         self.unread + self.out.capacity() + stalled + unfinished + table
     }
 
@@ -268,6 +283,14 @@ impl Connection {
         self.roll_calls
     }
 
+    /// Has the next pong wake this stream. A peer that never answers must not make the list grow.
+    pub fn await_pong(&mut self, id: u32) {
+        if self.hearing.len() > 2 * self.streams.len() {
+            self.hearing.retain(|id| self.streams.contains_key(id));
+        }
+        self.hearing.push(id);
+    }
+
     pub fn has_room(&self) -> bool {
         self.phase == Phase::Open
             && self.streams.len() < self.most_streams.min(self.settings.streams) as usize
@@ -312,10 +335,12 @@ impl Connection {
         if !may_wait {
             self.hurry();
         }
+        let (is_bulk, queue) = (data.len() > FRAME_BYTES, self.queue_for(data.len()));
         let stream = self.streams.get_mut(&id).ok_or(Error::Reset)?;
         assert!(!stream.has_sent_end, "nothing follows the end of a stream");
         stream.error.map_or(Ok(()), Err)?;
-        let (was_empty, queue) = (self.out.is_empty(), queue_for(data.len()));
+        let was_empty = self.out.is_empty();
+        self.lateness.offered(is_bulk, self.out.len() >= queue);
         while !data.is_empty() || (ends && !stream.has_sent_end) {
             let window = stream.window.min(self.window).clamp(0, FRAME_BYTES as i64) as usize;
             if !data.is_empty() && (window == 0 || self.out.len() >= queue) {
@@ -329,6 +354,9 @@ impl Connection {
             let flags = if stream.has_sent_end { frame::END_STREAM } else { 0 };
             Frame { kind: frame::DATA, flags, stream: id, payload }.put(&mut self.out);
         }
+        if data.is_empty() {
+            self.blocked.leave(stream.place.take());
+        }
         if self.out.len() >= WORTH_WRITING || !data.is_empty() {
             self.hurry();
         } else if was_empty {
@@ -339,25 +367,26 @@ impl Connection {
 
     /// Ready once sending so many bytes would get further, or fail.
     pub fn poll_room(&mut self, id: u32, bytes: usize, task: &Waker) -> Poll<()> {
-        let is_shut = self.window <= 0 || self.out.len() >= queue_for(bytes);
+        let is_shut = self.window <= 0 || self.out.len() >= self.queue_for(bytes);
         let stream = self.streams.get_mut(&id).expect("its handle is waiting");
         if stream.error.is_some() || (stream.window > 0 && !is_shut) {
             return Poll::Ready(());
         }
-        if is_shut && !std::mem::replace(&mut stream.is_blocked, true) {
-            self.blocked.push(id);
+        if is_shut {
+            self.blocked.add(id, bytes, &mut stream.place);
         }
         stream.wait(task)
     }
 
-    /// Lets the streams that waited for the connection try again, in the order in which they came.
+    /// Lets as many of the streams that waited for the connection try again as it has room for.
     pub fn unblock(&mut self) {
-        for id in self.blocked.drain(..) {
-            if let Some(stream) = self.streams.get_mut(&id) {
-                stream.is_blocked = false;
-                stream.wake();
-            }
-        }
+        let room = self.queue_for(0);
+        self.blocked.release(room, |id| self.streams.get_mut(&id).into_iter().for_each(Open::wake));
+    }
+
+    /// Whether [`Self::unblock`] has more streams to let on.
+    pub fn can_unblock(&self) -> bool {
+        self.window > 0 && self.blocked.count() > 0
     }
 
     /// Moves what has arrived to the end of `data`. True if that was the last of it.
@@ -392,6 +421,7 @@ impl Connection {
     pub fn forget(&mut self, id: u32) {
         let stream = self.streams.remove(&id).expect("a stream has one handle");
         self.unread -= stream.data.capacity() + stream.trailer_bytes;
+        self.blocked.leave(stream.place);
         if stream.error.is_none() && !(stream.has_sent_end && stream.has_received_end) {
             // A server that has answered in full needs no more of the request.
             let code =
@@ -445,6 +475,29 @@ impl Connection {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_write_wakes_only_the_streams_that_can_follow_it_and_a_pong_only_those_that_asked() {
+        let (idle, silence, gather) = Default::default();
+        let settings = Settings { streams: 9999, window: 1 << 16, idle, silence, gather };
+        let mut server = Connection::new(settings, false);
+        (server.preface, server.has_settings) = (&[], true);
+        let open = |id| (id, Open { window: FIRST_WINDOW, ..Open::default() });
+        server.streams.extend((0..4096).map(open));
+        server.out.resize(server.queue_for(0), 0);
+        assert!((0..4096).all(|id| server.poll_room(id, 1024, Waker::noop()).is_pending()));
+        let woken = |it: &Connection| it.streams.values().filter(|it| it.task.is_none()).count();
+        server.out.clear();
+        server.unblock();
+        assert!(woken(&server) == server.queue_for(0) / 1024 && server.can_unblock());
+
+        let (mut pong, before) = (Vec::new(), woken(&server));
+        server.call_roll(Instant::now(), true);
+        server.hearing.push(4095);
+        Frame { kind: frame::PING, flags: frame::ACK, stream: 0, payload: &COUNTED }.put(&mut pong);
+        server.receive(&mut &pong[..], &mut Vec::new()).unwrap();
+        assert_eq!(woken(&server), before + 1);
+    }
 
     #[test]
     fn no_goaway_names_a_later_stream_than_the_one_before() {

@@ -3,6 +3,7 @@
 use std::future::poll_fn;
 use std::sync::Arc;
 use std::task::{Context, Poll};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -82,6 +83,12 @@ impl Stream {
         let mut connection = self.connection.lock();
         let is_open = connection.window.min(connection.stream(self.id).window) > 0;
         connection.spoke.filter(|_| is_open)
+    }
+
+    /// For how long, in all, its connection has kept short pieces waiting. A long reply that fills the
+    /// line does not count, unless they found no room beside it.
+    pub fn lateness(&self) -> Duration {
+        self.connection.lock().lateness.total(Instant::now())
     }
 
     /// The memory of what has arrived and is unread. The task is woken when that grows.
@@ -168,10 +175,13 @@ impl Stream {
             let mut connection = self.connection.lock();
             let (is_heard, stream) = (connection.pongs >= pongs, connection.stream(self.id));
             if is_heard || stream.error.is_some() {
-                Poll::Ready(())
-            } else {
-                stream.wait(cx.waker())
+                return Poll::Ready(());
             }
+            _ = stream.wait::<()>(cx.waker());
+            if !std::mem::replace(&mut stream.is_hearing, true) {
+                connection.await_pong(self.id);
+            }
+            Poll::Pending
         })
         .await
     }
