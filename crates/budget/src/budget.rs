@@ -72,6 +72,8 @@ pub struct Budget<S> {
     all_memory: usize,
     pub(crate) memory: Stock,
     pub(crate) connections: Stock,
+    /// The requests that have come as far as a claim.
+    pub(crate) paying: AtomicUsize,
     pub(crate) accounts: Mutex<Slab<Arc<Account<S>>>>,
     pub(crate) waiters: Waiters,
     pub(crate) started: Instant,
@@ -99,6 +101,7 @@ impl<S: Source> Budget<S> {
             all_memory: memory,
             memory: stock(0),
             connections: stock(connections),
+            paying: 0.into(),
             accounts: Mutex::default(),
             waiters: Waiters::new(),
             started: Instant::now(),
@@ -177,6 +180,16 @@ impl<S: Source> Budget<S> {
     /// Nothing is while no room can be made for them.
     pub(crate) fn kept_for_waiters(&self) -> usize {
         if self.is_hopeless.load(Relaxed) { 0 } else { 2 * self.memory.margin() }
+    }
+
+    /// How many requests have come as far as a claim, and not ended.
+    pub fn paying(&self) -> usize {
+        self.paying.load(Relaxed)
+    }
+
+    /// How many holders of so many `bytes` fit before any room has to be taken back.
+    pub fn room_for(&self, bytes: usize) -> usize {
+        (self.memory.high() - self.memory.margin()) / bytes
     }
 
     /// How much more memory callers may hold.

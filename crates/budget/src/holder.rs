@@ -234,6 +234,11 @@ impl<S: Source> Holder<S> {
         self.0.account.paying_streams.load(Relaxed) > 0 && !self.is_mostly_unpaid()
     }
 
+    /// How many requests on this stream's connection have come as far as a claim, and not ended.
+    pub fn paying_beside(&self) -> usize {
+        self.0.parent.as_ref().map_or(0, |it| it.0.account.paying_streams.load(Relaxed))
+    }
+
     /// Whether this connection must not be read, since its streams have paid little and memory is gone.
     pub fn must_wait_for_room(&self) -> bool {
         let memory = &self.0.budget.memory;
@@ -329,6 +334,7 @@ impl<S: Source> Holder<S> {
     /// Comes before a claim. An eviction that has not been carried out yet is called off.
     pub fn paying(&self) -> Paying<S> {
         self.stand(Standing::Claiming);
+        self.0.budget.paying.fetch_add(1, Relaxed);
         self.0.parent.iter().for_each(|it| _ = it.0.account.paying_streams.fetch_add(1, Relaxed));
         Paying(self.clone())
     }
@@ -415,7 +421,8 @@ impl<S: Source> Paying<S> {
 
 impl<S: Source> Drop for Paying<S> {
     fn drop(&mut self) {
-        let Entry { account, parent, .. } = &*self.0.0;
+        let Entry { budget, account, parent, .. } = &*self.0.0;
+        budget.paying.fetch_sub(1, Relaxed);
         self.0.end_overdraft();
         let has_paid = account.standing() != Standing::Claiming;
         if account.standing() != Standing::Evicted {

@@ -16,12 +16,6 @@ pub const OPENED_TOGETHER: usize = 8;
 pub const OPENED_AHEAD: Duration = Duration::from_millis(1);
 /// Sealed requests that wait to be opened, on each thread. More are refused outside their seals.
 pub const QUEUED_SEALS: usize = 4096;
-/// While so many wait, and the oldest has waited this long,
-pub const CROWDED_SEALS: usize = 256;
-pub const SEAL_QUEUE_TIME: Duration = Duration::from_millis(500);
-/// so many of the oldest are opened only to be refused, for each [`OPENED_TOGETHER`] of the newest
-/// that are served.
-pub const REFUSED_TOGETHER: usize = 3 * OPENED_TOGETHER;
 /// How long a large request waits for a thread to open or price it.
 pub const HEAVY_WAIT: Duration = Duration::from_secs(20);
 /// The most of one reply that waits, sealed, for its relay to take it.
@@ -200,14 +194,32 @@ pub const CLAIMED_WITHIN: Duration = Duration::from_millis(16);
 /// The least and the most of that budget that a round of calls takes, from this many calls a second on.
 pub const ROUND: Range<Duration> = Duration::from_millis(3)..Duration::from_millis(12);
 pub const CROWDED_RATE: u32 = 400;
+/// Its length while no round at all would keep the budget. Shorter ones would only add to the strain.
+pub const STRAINED_ROUND: Duration = Duration::from_millis(8);
 /// How long a round's proofs wait for those of a thread that is still opening requests.
 pub const OPENING_TIME: Duration = Duration::from_millis(4);
 /// The most processor time that a batch should take, when the budget has room.
 pub const VERIFYING_TIME: Duration = Duration::from_millis(8);
 /// Proofs that wait to be verified, for each verifier thread.
 pub const QUEUED_PROOFS: usize = 8 * BATCH;
-/// Once the oldest of them has waited this long, a new one is better off at another gateway.
-pub const QUEUE_TIME: Duration = Duration::from_millis(250);
+
+/// A queue of seals or proofs is late while its oldest has waited this long, and so many wait.
+pub const LINE_TIME: Duration = Duration::from_millis(16);
+pub const LINE_CALLS: usize = 16;
+/// It sheds calls once it has been late for this long without a break, and so many wait.
+pub const STANDING_TIME: Duration = Duration::from_millis(400);
+pub const CROWD_CALLS: usize = 256;
+/// It stops once it has shed fewer than one call in so many, for as long.
+pub const SHED_SHARE: usize = 32;
+/// How often the limit on open calls is reviewed.
+pub const ADMISSION_PERIOD: Duration = Duration::from_millis(100);
+/// There is no limit until streams have been late for so many of those periods in a row.
+pub const LATE_PERIODS: u32 = 4;
+/// It rises slowly for so many after streams were late, and ever faster for as many again. Then it goes.
+pub const PROBING_PERIODS: u32 = 40;
+/// The limit is never lower than this, for a gateway and for one of its connections.
+pub const LEAST_OPEN_CALLS: usize = 256;
+pub const LEAST_CALLS_ON_A_LINK: usize = 64;
 
 /// That a caller was there longer ago than this is no ground for a claim.
 pub const PRESENCE_TIME: Duration = Duration::from_millis(500);

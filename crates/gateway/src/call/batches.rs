@@ -8,7 +8,8 @@ use std::collections::VecDeque;
 use std::time::Instant;
 
 use super::rounds::{Round, Rounds};
-use crate::limits::{BATCH, QUEUE_TIME};
+use crate::limits::BATCH;
+use crate::load::line::Line;
 
 /// Without this, a machine that is short of time would pick smaller batches and fall further behind.
 const LEAST_FROM_A_BACKLOG: usize = 32;
@@ -23,19 +24,20 @@ pub struct Batches<T> {
     jobs: VecDeque<(T, Round)>,
     capacity: usize,
     size: f32,
+    line: Line,
 }
 
 impl<T> Batches<T> {
     pub fn new(capacity: usize) -> Self {
-        Self { jobs: VecDeque::new(), capacity, size: LEAST_FROM_A_BACKLOG as f32 }
+        let (jobs, line) = Default::default();
+        Self { jobs, capacity, size: LEAST_FROM_A_BACKLOG as f32, line }
     }
 
     /// Whether a sleeping verifier should look again, or `None` if there is no room.
     pub fn push(&mut self, job: T, round: Round, now: Instant) -> Option<bool> {
-        // A short queue is never refused, or one pause of the process would count as overload.
-        let is_late = self.jobs.len() >= self.capacity / 4
-            && self.jobs.front().is_some_and(|(_, oldest)| now > oldest.began + QUEUE_TIME);
-        (self.jobs.len() < self.capacity && !is_late).then(|| {
+        let oldest = self.jobs.front().map_or(now, |(_, round)| round.began);
+        let is_shed = self.line.sheds(self.jobs.len(), now.saturating_duration_since(oldest), now);
+        (self.jobs.len() < self.capacity && !is_shed).then(|| {
             self.jobs.push_back((job, round));
             self.jobs.len() == 1 || self.is_overfull()
         })
@@ -84,7 +86,7 @@ mod tests {
     use std::time::Duration;
 
     use super::*;
-    use crate::limits::VERIFYING_TIME;
+    use crate::limits::{CROWD_CALLS, STANDING_TIME, VERIFYING_TIME};
 
     const MICROSECOND: Duration = Duration::from_micros(1);
 
@@ -140,8 +142,11 @@ mod tests {
     #[test]
     fn a_long_queue_that_has_fallen_behind_refuses_before_it_is_full() {
         let (mut queue, round) = queue(MICROSECOND, 1);
-        let late = round.began + QUEUE_TIME * 2;
-        assert_eq!((0..2000).filter_map(|_| queue.push((), round, late)).count(), 249);
+        let late = |jobs| round.began + STANDING_TIME * jobs;
+        let taken = (0..2000)
+            .filter_map(|jobs| queue.push((), round, late(jobs / 16) + STANDING_TIME))
+            .count();
+        assert_eq!(taken + 1, CROWD_CALLS);
     }
 
     #[test]

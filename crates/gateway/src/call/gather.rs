@@ -198,6 +198,7 @@ impl Clock {
                 booked.pop_front()
             };
             let (now, longest) = (Instant::now(), longest());
+            io_thread::count_tick((self.started + since).into_std(), now.into_std());
             for (count, stream) in (1..).zip(due.into_iter().flatten()) {
                 stream.run(&mut buffers, now, longest);
                 if count % PUMPED_IN_A_ROW == 0 {

@@ -6,13 +6,16 @@
 //!
 //! A call has one budget, [`CLAIMED_WITHIN`], for the round and all that follows up to its claim.
 //! Rounds grow while claims come in time and shrink when one is late, so a slow processor, false
-//! proofs and a busy store need no setting of their own.
+//! proofs and a busy store need no setting of their own. But a claim that no round would have saved
+//! shows a machine that is short of time, and smaller batches would take still more of it.
 
 use std::time::{Duration, Instant};
 
 use quietmeter_transport::Load;
 
-use crate::limits::{CLAIMED_WITHIN, CROWDED_RATE, OPENING_TIME, ROUND, VERIFYING_TIME};
+use crate::limits::{
+    CLAIMED_WITHIN, CROWDED_RATE, OPENING_TIME, ROUND, STRAINED_ROUND, VERIFYING_TIME,
+};
 
 /// What a batch that was claimed in time adds to the rounds' length.
 const STEP: Duration = Duration::from_micros(20);
@@ -67,9 +70,12 @@ impl Rounds {
 
     /// A batch had its claims this long after its round began, not counting the way to the store and back.
     pub fn claimed(&mut self, waited: Duration) {
-        self.length = match waited <= CLAIMED_WITHIN {
-            true => ROUND.end.min(self.length + STEP),
-            false => ROUND.start.max(self.length - STEP * LATE_STEPS),
+        let (length, leap) = (self.length, STEP * LATE_STEPS);
+        self.length = match waited.checked_sub(CLAIMED_WITHIN) {
+            None => ROUND.end.min(length + STEP),
+            // A shorter round has a smaller batch too, so it saves up to twice what it gives up.
+            Some(late) if late <= 2 * (length - ROUND.start) => ROUND.start.max(length - leap),
+            Some(_) => STRAINED_ROUND.clamp(length - leap, length + leap),
         };
     }
 
@@ -142,10 +148,10 @@ mod tests {
     }
 
     #[test]
-    fn a_gateway_that_is_late_in_any_case_still_gathers_calls() {
-        let (rounds, last) = steady(3000, |_| CLAIMED_WITHIN);
-        assert_eq!(length(last), ROUND.start);
-        assert!(rounds.verifying_time() < VERIFYING_TIME);
+    fn rounds_and_batches_do_not_shrink_at_a_gateway_that_is_late_in_any_case() {
+        let (rounds, last) = steady(3000, |_| CLAIMED_WITHIN + MILLISECOND * 4);
+        assert_eq!(length(last), STRAINED_ROUND);
+        assert_eq!(rounds.verifying_time(), VERIFYING_TIME);
     }
 
     #[test]

@@ -1,6 +1,7 @@
 //! The HTTP/2 front: a relay's connection, which carries many requests at once.
 
 use std::future::poll_fn;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::FutureExt;
@@ -8,6 +9,7 @@ use quietmeter_mux::{Fields, Room, Stream};
 use quietmeter_protocol::api::REFUND_HEADER;
 use tokio::time::{Instant, timeout, timeout_at};
 
+use super::door::LinkDoor;
 use super::{Context, Upload};
 use crate::exchange::{Caller, Ending, Outlet, Refusal, ReplyHead, Trailers};
 use crate::http::{Fault, RequestHead, Wire, as_headers, declared_length, takes_trailers};
@@ -43,7 +45,13 @@ pub fn stream_bytes(head: &Fields) -> usize {
 }
 
 /// Reads one stream's request and answers it.
-pub async fn serve(context: &Context, holder: Holder, fields: Fields, stream: Stream) {
+pub async fn serve(
+    context: &Context,
+    door: Arc<LinkDoor>,
+    holder: Holder,
+    fields: Fields,
+    stream: Stream,
+) {
     let text = |name| fields.text(name).unwrap_or_default();
     let (method, headers) = (text(":method"), as_headers(&fields));
     let length = declared_length(&headers);
@@ -56,6 +64,7 @@ pub async fn serve(context: &Context, holder: Holder, fields: Fields, stream: St
         pieces: 0,
         unsent: Vec::new(),
         on_its_way: holder.memory(),
+        door,
         holder,
         stream,
     };
@@ -69,6 +78,7 @@ pub async fn serve(context: &Context, holder: Holder, fields: Fields, stream: St
 
 /// One request and its reply. Dropping it before the reply has ended resets the stream.
 struct Exchange {
+    door: Arc<LinkDoor>,
     holder: Holder,
     /// What the caller may send before the next read, and later what is `unsent`.
     on_its_way: Memory,
@@ -130,6 +140,10 @@ impl Upload for Exchange {
 
     fn is_read(&self) -> bool {
         self.stream.is_read()
+    }
+
+    fn has_room_on_its_line(&self) -> bool {
+        self.door.admits(self.holder.paying_beside(), || self.stream.lateness())
     }
 
     async fn read(&mut self, body: &mut Vec<u8>, deadline: Instant) -> Result<(), Fault> {
@@ -216,7 +230,9 @@ mod tests {
     /// The allocator rounds up by as much as a quarter, and a stream has a buffer beside its task.
     #[test]
     fn a_stream_is_counted_as_no_less_than_it_takes() {
-        fn task_bytes<'a, F>(_: impl Fn(&'a Context, Holder, Fields, Stream) -> F) -> usize {
+        fn task_bytes<'a, F>(
+            _: impl Fn(&'a Context, Arc<LinkDoor>, Holder, Fields, Stream) -> F,
+        ) -> usize {
             size_of::<F>()
         }
         let takes = task_bytes(serve) * 5 / 4 + limits::UNCOUNTED_BYTES;

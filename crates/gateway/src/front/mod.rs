@@ -3,6 +3,7 @@
 //! A front parses a [`RequestHead`] and offers a [`Caller`]. Everything behind it is the same for
 //! every front, and knows nothing of sockets or framing.
 
+mod door;
 mod http1;
 mod http2;
 mod idle;
@@ -19,6 +20,7 @@ use quietmeter_seal::sealed_limit;
 use tokio::runtime::Handle;
 use tokio::time::Instant;
 
+use door::Door;
 pub use listen::{Listener, bind, connection_limit};
 use opener::Opener;
 pub use tls::PublicTls;
@@ -33,12 +35,13 @@ const TOO_LARGE: Fault = Fault::TooLarge { what: "the body, in bytes,", limit: l
 struct Context {
     calls: call::Context,
     opener: Opener,
+    door: Arc<Door>,
 }
 
 impl Context {
-    fn start(gateway: &Arc<Gateway>, runtime: &Handle) -> Self {
+    fn start(gateway: &Arc<Gateway>, door: Arc<Door>, runtime: &Handle) -> Self {
         let opener = Opener::start(gateway.clone(), runtime);
-        Self { calls: call::Context::start(gateway, runtime), opener }
+        Self { calls: call::Context::start(gateway, runtime), opener, door }
     }
 }
 
@@ -48,6 +51,11 @@ trait Upload: Caller {
     fn declared_length(&self) -> Option<u64>;
 
     fn is_read(&self) -> bool;
+
+    /// Whether its connection, if that is shared, can carry another paid call.
+    fn has_room_on_its_line(&self) -> bool {
+        true
+    }
 
     /// Appends at least one more byte to `body`, unless the body ends first.
     fn read(
@@ -70,7 +78,8 @@ async fn serve(context: &Context, head: RequestHead, caller: &mut impl Upload) {
         true => sealed_limit(limits::HEAD_BYTES + limits::BODY_BYTES),
         false => limits::BODY_BYTES,
     };
-    match read(head, limit, caller).await {
+    let request = read(head, limit, caller).await;
+    match request.and_then(|it| context.door.admit(gateway, &it.head, caller).map(|()| it)) {
         Ok(request) if is_sealed => sealed::serve(context, request, caller).await,
         Ok(request) => call::serve(&context.calls, request, caller).await,
         Err(refusal) => refusal.send(gateway, caller).await,

@@ -16,10 +16,9 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::Gateway;
 use crate::call::Verifiers;
-use crate::limits::{
-    CROWDED_SEALS, OPENED_AHEAD, OPENED_TOGETHER, QUEUED_SEALS, REFUSED_TOGETHER, SEAL_QUEUE_TIME,
-};
+use crate::limits::{OPENED_AHEAD, OPENED_TOGETHER, QUEUED_SEALS};
 use crate::load::holder::Memory;
+use crate::load::line::Line;
 
 struct Order {
     key: Arc<OpeningKey>,
@@ -33,8 +32,6 @@ struct Order {
 pub struct Unsealed {
     pub opened: Opened,
     pub memory: Memory,
-    /// There is no time to serve it. Only a refusal inside its seal tells a wallet that nothing was claimed.
-    pub is_excess: bool,
 }
 
 pub struct Opener(Arc<Queue>);
@@ -54,7 +51,7 @@ impl Opener {
         opener
     }
 
-    /// `None` if the queue is full. Dropping the future spares the opening.
+    /// `None` if there is no time for it. Dropping the future spares the opening.
     pub async fn open(
         &self,
         key: Arc<OpeningKey>,
@@ -82,22 +79,23 @@ impl Queue {
         }
     }
 
-    /// The next to be served, and the next to be refused. A queue that has fallen behind serves its
-    /// newest, or every call that it served would have waited for all the refusals ahead of it.
-    fn take(&self) -> [Vec<Order>; 2] {
-        let mut orders = self.orders.lock();
-        let waiting = orders.len();
-        // A short queue is never refused, or one pause of the process would count as overload.
-        if waiting > CROWDED_SEALS && orders[0].queued.elapsed() > SEAL_QUEUE_TIME {
-            let newest = orders.drain(waiting - OPENED_TOGETHER..).collect();
-            [newest, orders.drain(..REFUSED_TOGETHER).collect()]
-        } else {
-            [orders.drain(..waiting.min(OPENED_TOGETHER)).collect(), Vec::new()]
+    /// The next to be opened. A queue that stands drops its oldest unopened. Opening a request only to
+    /// refuse it costs half as much as serving it, and a thread that did so would soon serve none.
+    fn take(&self, line: &mut Line) -> Vec<Order> {
+        let (mut orders, mut next, now) = (self.orders.lock(), Vec::new(), Instant::now());
+        while next.len() < OPENED_TOGETHER
+            && let Some(order) = orders.pop_front()
+        {
+            if !line.sheds(orders.len(), now - order.queued, now.into_std()) {
+                next.push(order);
+            }
         }
+        next
     }
 }
 
 async fn open_orders(verifiers: &Verifiers, queue: &Queue) {
+    let mut line = Line::default();
     loop {
         queue.until_it_has(1).await;
         let held = verifiers.hold_round();
@@ -110,22 +108,20 @@ async fn open_orders(verifiers: &Verifiers, queue: &Queue) {
                     () = queue.until_it_has(OPENED_TOGETHER) => true,
                     () = &mut end => false,
                 };
-            let [served, refused] = queue.take();
-            open_all(served, false);
-            open_all(refused, true);
+            open_all(queue.take(&mut line));
             after_woken_tasks().await;
         }
     }
 }
 
-fn open_all(mut orders: Vec<Order>, is_excess: bool) {
+fn open_all(mut orders: Vec<Order>) {
     orders.retain(|order| !order.caller.is_closed());
     while let Some(key) = orders.first().map(|order| order.key.clone()) {
         let same = orders.extract_if(.., |order| Arc::ptr_eq(&order.key, &key));
         let (sealed, callers): (_, Vec<_>) =
             same.map(|it| (it.sealed, (it.caller, it.memory))).unzip();
         for (opened, (caller, memory)) in key.open_all(sealed).into_iter().zip(callers) {
-            _ = caller.send(Unsealed { opened, memory, is_excess });
+            _ = caller.send(Unsealed { opened, memory });
         }
     }
 }
@@ -143,51 +139,47 @@ async fn after_woken_tasks() {
 
 #[cfg(test)]
 mod tests {
-    use futures_util::future::join_all;
+    use std::time::Duration;
+
     use quietmeter_protocol::{DeploymentId, HeadKey};
     use quietmeter_seal::KeySecret;
 
     use super::*;
+    use crate::limits::{CROWD_CALLS, LINE_CALLS, LINE_TIME, STANDING_TIME};
     use crate::load::budget::Budget;
-    use crate::stats::Stats;
 
-    /// Whether each of so many requests is refused inside its seal, if the thread gets to them only
-    /// after `wait`. `None` for one that is refused outside.
-    async fn verdicts(requests: usize, wait: std::time::Duration) -> Vec<Option<bool>> {
+    /// The waits of the requests that are opened, and how many more found the queue full, if so many
+    /// come at once and then before each row. The thread takes this long for a row.
+    async fn waits(at_once: usize, each: usize, row: Duration) -> (Vec<Duration>, usize) {
         let (head_key, id) = (HeadKey::from_seed(&[1; 32]), DeploymentId([2; 32]));
         let secret = KeySecret::generate(1, 99, &head_key, &id);
         let key = Arc::new(OpeningKey::new(&secret, &id, &head_key.public()).unwrap());
         let holder = Budget::new(1 << 30, 9, 1).connection([127, 0, 0, 1].into(), 0);
-        let verifiers = Verifiers::start(0, &Arc::default(), &Stats::new().into()).unwrap();
-        let opener = Opener(Arc::default());
-        let asking =
-            join_all((0..requests).map(|_| opener.open(key.clone(), vec![], holder.memory())));
-        let opening = async {
-            tokio::time::sleep(wait).await;
-            open_orders(&verifiers, &opener.0).await
-        };
-        let all = tokio::select! { all = asking => all, () = opening => unreachable!() };
-        all.into_iter().map(|it| it.map(|it| it.is_excess)).collect()
-    }
-
-    /// How many are served, refused inside their seals, and refused outside.
-    async fn outcomes(requests: usize, wait: std::time::Duration) -> [usize; 3] {
-        let all = verdicts(requests, wait).await;
-        [Some(false), Some(true), None].map(|kind| all.iter().filter(|it| **it == kind).count())
+        let (queue, mut line, mut waits, mut full) = (Queue::default(), Line::default(), vec![], 0);
+        for count in [at_once].into_iter().chain([each; 1000]) {
+            for _ in 0..count {
+                let (key, memory, caller) = (key.clone(), holder.memory(), oneshot::channel().0);
+                let order = Order { key, sealed: vec![], memory, queued: Instant::now(), caller };
+                full += usize::from(queue.push(order).is_none());
+            }
+            tokio::time::advance(row).await;
+            waits.extend(queue.take(&mut line).iter().map(|order| order.queued.elapsed()));
+        }
+        (waits, full)
     }
 
     #[tokio::test(start_paused = true)]
     async fn a_queue_that_has_fallen_behind_serves_its_newest_requests() {
-        let all = verdicts(QUEUED_SEALS, 2 * SEAL_QUEUE_TIME).await;
-        assert!(all.is_sorted_by_key(|is_excess| *is_excess == Some(false)));
+        let (waits, _) = waits(0, 3 * OPENED_TOGETHER, LINE_TIME / 16).await;
+        assert_eq!(waits.len(), 1000 * OPENED_TOGETHER);
+        assert!(waits[waits.len() / 2..].iter().all(|wait| *wait <= LINE_TIME));
     }
 
     #[tokio::test(start_paused = true)]
     async fn a_queue_that_is_long_and_late_sheds_requests_and_still_serves_some() {
-        assert_eq!(outcomes(CROWDED_SEALS, 99 * SEAL_QUEUE_TIME).await, [CROWDED_SEALS, 0, 0]);
-        assert_eq!(outcomes(QUEUED_SEALS, SEAL_QUEUE_TIME / 9).await, [QUEUED_SEALS, 0, 0]);
-        let [served, inside, outside] = outcomes(QUEUED_SEALS + 7, 2 * SEAL_QUEUE_TIME).await;
-        assert!(served >= QUEUED_SEALS / 4 && inside > QUEUED_SEALS / 2, "{served} {inside}");
-        assert_eq!(outside, 7);
+        assert_eq!(waits(CROWD_CALLS, 0, 99 * STANDING_TIME).await.0.len(), CROWD_CALLS);
+        assert_eq!(waits(QUEUED_SEALS, 0, STANDING_TIME / 999).await.0.len(), QUEUED_SEALS);
+        let (served, full) = waits(QUEUED_SEALS + 7, 0, STANDING_TIME).await;
+        assert!((LINE_CALLS..CROWD_CALLS).contains(&served.len()) && full == 7);
     }
 }

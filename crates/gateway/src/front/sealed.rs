@@ -6,7 +6,7 @@ use quietmeter_protocol::api::{Code, REFUND_HEADER, SEALED_REPLY_TYPE};
 use quietmeter_seal::{Error, ReplyWriter, key_id};
 
 use super::opener::Unsealed;
-use super::{Context, TOO_LARGE};
+use super::{Context, TOO_LARGE, Upload};
 use crate::exchange::{Caller, Ending, NO_STORE, Outlet, Refusal, ReplyHead, Request, Trailers};
 use crate::http::{Fault, Header, RequestHead, header, takes_trailers};
 use crate::load::holder::{Holder, Memory};
@@ -23,14 +23,14 @@ const OUTER_HEADERS: [Header; 4] = [
 const OUTER: ReplyHead = ReplyHead { status: 200, headers: &OUTER_HEADERS, ticket: None };
 
 /// Opens a request and answers it.
-pub async fn serve(context: &Context, outer: Request, caller: &mut impl Caller) {
+pub async fn serve(context: &Context, outer: Request, caller: &mut impl Upload) {
     let (gateway, Request { body, memory, .. }) = (&context.calls.gateway, outer);
     // A large one waits in a queue of its own, which holds up no small one.
     let is_small = body.len() <= limits::SMALL_BODY_BYTES;
     let in_line = is_small.then(|| caller.holder().source().unjudged.enter());
     // Boxed, so that an open stream does not carry the state of this phase.
     let opened = Box::pin(open(context, body, memory, caller)).await;
-    let ((inner, writer), memory, is_excess) = match opened {
+    let ((inner, writer), memory) = match opened {
         Ok(opened) => opened,
         Err(refusal) => {
             drop(in_line);
@@ -48,11 +48,13 @@ pub async fn serve(context: &Context, outer: Request, caller: &mut impl Caller) 
     if !head.as_ref().is_ok_and(|head| head.spend.is_some()) {
         caller.holder().source().wasted();
     }
+    let head = head.map_err(Refusal::from).and_then(|head| match body.len() {
+        ..=limits::BODY_BYTES => context.door.admit(gateway, &head, caller).map(|()| head),
+        _ => Err(TOO_LARGE.into()),
+    });
     let mut sealed = Sealed { outer: caller, writer: Some(writer), takes_trailers, takes_body };
     let refusal = match head {
-        Err(fault) => fault.into(),
-        Ok(_) if body.len() > limits::BODY_BYTES => TOO_LARGE.into(),
-        Ok(_) if is_excess => Refusal::overloaded("time"),
+        Err(refusal) => refusal,
         Ok(head) => {
             return call::serve(
                 &context.calls,
@@ -62,17 +64,16 @@ pub async fn serve(context: &Context, outer: Request, caller: &mut impl Caller) 
             .await;
         }
     };
-    drop(in_line);
+    drop((in_line, body, memory));
     refusal.send(gateway, &mut sealed).await
 }
 
-/// Also says whether the request is one [too many](Unsealed::is_excess).
 async fn open(
-    Context { calls: call::Context { gateway, .. }, opener }: &Context,
+    Context { calls: call::Context { gateway, .. }, opener, .. }: &Context,
     sealed: Vec<u8>,
     memory: Memory,
     caller: &mut impl Caller,
-) -> Result<((quietmeter_seal::Request, ReplyWriter), Memory, bool), Refusal> {
+) -> Result<((quietmeter_seal::Request, ReplyWriter), Memory), Refusal> {
     // Only opening it shows whether it pays.
     let holder = memory.holder().clone();
     if holder.source().is_suspect() {
@@ -82,8 +83,8 @@ async fn open(
         return Err(Refusal::overloaded("time"));
     }
     let key = key_id(&sealed).and_then(|id| gateway.keys.with_id(id).ok_or(Error::Altered));
-    let at_once = |opened, memory| Unsealed { opened, memory, is_excess: false };
-    let Unsealed { opened, memory, is_excess } = match key {
+    let at_once = |opened, memory| Unsealed { opened, memory };
+    let Unsealed { opened, memory } = match key {
         Ok(key) if sealed.len() <= limits::SMALL_BODY_BYTES => tokio::select! {
             biased;
             () = caller.hung_up() => return Err(Refusal::caller_left()),
@@ -97,7 +98,7 @@ async fn open(
         }
         Err(error) => at_once(Err(error), memory),
     };
-    Ok((opened.inspect_err(|_| holder.source().wasted())?, memory, is_excess))
+    Ok((opened.inspect_err(|_| holder.source().wasted())?, memory))
 }
 
 impl From<Error> for Refusal {

@@ -18,11 +18,13 @@ use tokio::time::{Instant, sleep, timeout_at};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
+use super::door::{Door, LinkDoor};
 use super::http1::Connection;
 use super::{Context, http2, idle};
 use crate::exchange::Refusal;
 use crate::http::{Following, Socket, Wire};
 use crate::load::holder::Holder;
+use crate::load::io_thread::Lateness;
 use crate::load::spread::Spread;
 use crate::load::{io_thread, turns};
 use crate::rows::KNOCK;
@@ -46,6 +48,7 @@ struct Worker {
     draining: CancellationToken,
     /// Each running call holds a clone.
     calls: Arc<()>,
+    lateness: Arc<Lateness>,
 }
 
 /// A connection's place among those that are open.
@@ -64,23 +67,25 @@ impl Workers {
         gateway: &Arc<Gateway>,
         stop: &CancellationToken,
     ) -> io::Result<Self> {
-        let draining = CancellationToken::new();
-        let start_one = |_| {
+        let (draining, door) = (CancellationToken::new(), Arc::new(Door::new(threads)));
+        let start_one = |lateness: &Arc<Lateness>| {
             let runtime = io_thread::runtime()?;
             let worker = Worker {
-                context: Context::start(gateway, runtime.handle()).into(),
+                context: Context::start(gateway, door.clone(), runtime.handle()).into(),
                 runtime: runtime.handle().clone(),
                 draining: draining.child_token(),
                 calls: Arc::default(),
+                lateness: lateness.clone(),
             };
-            let stopped = stop.clone().cancelled_owned();
-            std::thread::Builder::new()
-                .name("io".into())
-                .spawn(move || runtime.block_on(stopped))?;
+            let (stopped, lateness) = (stop.clone().cancelled_owned(), lateness.clone());
+            std::thread::Builder::new().name("io".into()).spawn(move || {
+                lateness.follow_this_thread();
+                runtime.block_on(stopped)
+            })?;
             Ok(worker)
         };
         Ok(Self {
-            all: (0..threads).map(start_one).collect::<io::Result<_>>()?,
+            all: door.threads.iter().map(start_one).collect::<io::Result<_>>()?,
             gateway: gateway.clone(),
             tls,
             draining,
@@ -116,12 +121,18 @@ impl Workers {
         self.notice_strain(own);
         let other = &self.all[self.spread.thread_of(number / limits::STREAMS_IN_A_ROW)];
         let [ours, theirs] = [own, other].map(|worker| Arc::strong_count(&worker.calls));
-        if ours > theirs + theirs / 4 + limits::STREAMS_IN_A_ROW { other } else { own }
+        match [own, other].map(|worker| worker.lateness.is_late()) {
+            [true, false] => other,
+            [false, true] => own,
+            _ if ours > theirs + theirs / 4 + limits::STREAMS_IN_A_ROW => other,
+            _ => own,
+        }
     }
 
     /// Called on the thread of `worker`.
     fn notice_strain(&self, worker: &Worker) {
         if io_thread::time_without_pause() > limits::STRAINED_AFTER
+            || self.all.iter().any(|worker| worker.lateness.is_late())
             || Arc::strong_count(&worker.calls) > limits::STRAINING_CALLS
         {
             self.spread.widen();
@@ -244,15 +255,16 @@ impl Place {
         let (workers, holder) = (self.workers.clone(), self.holder.clone());
         let (stop, mut buffers) = (workers.draining.clone().cancelled_owned(), holder.memory());
         buffers.set(limits::MULTIPLEXED_BYTES);
-        let mut dealt = self.number * limits::STREAMS_IN_A_ROW;
+        let (mut dealt, door) = (self.number * limits::STREAMS_IN_A_ROW, LinkDoor::new());
         let accept = move |fields, stream| {
             let Some(holder) = holder.stream(http2::stream_bytes(&fields)) else { return };
             dealt += 1;
             let worker = workers.for_stream(dealt);
             let (context, running) = (worker.context.clone(), worker.calls.clone());
+            let door = door.clone();
             let call = holder.clone().unless_evicted(async move {
                 let _running = running;
-                http2::serve(&context, holder, fields, stream).await
+                http2::serve(&context, door, holder, fields, stream).await
             });
             workers.tasks.spawn_on(call, &worker.runtime);
         };

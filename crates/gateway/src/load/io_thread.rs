@@ -3,8 +3,11 @@
 //! Waking a thread for a packet costs more than handling the packet. One that is pausing is not
 //! woken, and finds all the packets in one poll afterwards.
 
-use std::cell::Cell;
+use std::cell::{Cell, OnceCell};
 use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -13,7 +16,8 @@ use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::{Builder, Runtime};
 
 use crate::limits::{
-    BACKLOG, BUSY_READS, CATCHING_UP_TIME, GATHER_TIME, POLL_GAP, READS_IN_A_ROW, SWAMPING_CALLS,
+    BACKLOG, BUSY_READS, CATCHING_UP_TIME, GATHER_TICK, GATHER_TIME, POLL_GAP, READS_IN_A_ROW,
+    SWAMPING_CALLS,
 };
 
 thread_local! {
@@ -27,6 +31,48 @@ thread_local! {
     static PAID: Cell<usize> = const { Cell::new(0) };
     /// When the thread last stopped waiting for its sockets.
     static POLLED: Cell<Instant> = Cell::new(Instant::now());
+    static LATENESS: OnceCell<Arc<Lateness>> = const { OnceCell::new() };
+    /// When its streams last ran, and [`UNPAID`] then.
+    static TICKED: Cell<(Instant, Duration)> = Cell::new((Instant::now(), Duration::ZERO));
+}
+
+/// Whether one thread keeps up with its streams, as the other threads see it.
+#[derive(Default)]
+pub struct Lateness {
+    micros: AtomicU64,
+    is_late: AtomicBool,
+}
+
+impl Lateness {
+    pub fn follow_this_thread(self: Arc<Self>) {
+        LATENESS.with(|own| _ = own.set(self));
+    }
+
+    /// For how long it has been late, in all.
+    pub fn total(&self) -> Duration {
+        Duration::from_micros(self.micros.load(Relaxed))
+    }
+
+    /// Whether it is now, and has been for some ticks.
+    pub fn is_late(&self) -> bool {
+        self.is_late.load(Relaxed)
+    }
+}
+
+/// The streams that were `due` then begin to run. They are late only behind the thread's own paid work:
+/// refusing calls would not help one that overslept, and a flood must not cost paying callers their room.
+pub fn count_tick(due: Instant, now: Instant) {
+    let (last, unpaid) = TICKED.replace((now, UNPAID.get()));
+    let (behind, since) = (now.saturating_duration_since(due.max(POLLED.get())), now - last);
+    let is_late = behind > GATHER_TICK && UNPAID.get() - unpaid < since / 2;
+    with_lateness(|own| {
+        own.micros.fetch_add(u64::from(is_late) * since.min(behind).as_micros() as u64, Relaxed);
+        own.is_late.store(behind > 2 * GATHER_TICK, Relaxed);
+    });
+}
+
+fn with_lateness(change: impl FnOnce(&Lateness)) {
+    LATENESS.with(|own| own.get().map(|own| change(own)));
 }
 
 pub fn count_read() {
@@ -82,6 +128,7 @@ pub fn runtime() -> io::Result<Runtime> {
     let before_waiting = move || {
         let (mut load, now) = (load.lock(), Instant::now());
         load.count(now, READS.take());
+        with_lateness(|own| own.is_late.store(false, Relaxed));
         GATHER.set(load.scale(GATHER_TIME));
         let pause = (POLLED.get() + load.scale(POLL_GAP)).saturating_duration_since(now);
         // A shorter pause gathers nothing, and is itself a wake-up.

@@ -1,5 +1,6 @@
 //! Gateways with a real ledger and store in one process. Proofs come from a throwaway setup.
 
+mod admission;
 mod affinity;
 mod cheats;
 mod client;

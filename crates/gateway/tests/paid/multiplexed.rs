@@ -1,4 +1,4 @@
-//! A backend that speaks HTTP/2, on hyper's server.
+//! A backend that speaks HTTP/2.
 
 use futures_util::future::join_all;
 use quietmeter_gateway::Backend;

@@ -300,7 +300,7 @@ async fn only_a_gateway_may_ask_another_about_its_rows() {
 }
 
 /// Callers may hold half of `memory`.
-async fn small_gateway(rig: &Rig, memory: usize) -> Node {
+pub async fn small_gateway(rig: &Rig, memory: usize) -> Node {
     let backend =
         Backend::new(&format!("h2c://{}/v1", rig.backend.address), Some(BACKEND_KEY.into()));
     let pool = BackendPool::new("default", vec![backend.unwrap()]);

@@ -11,6 +11,7 @@ use http_body_util::{BodyExt, Full};
 use quietmeter_protocol::api::{self, SEALED_PATH, SEALED_REPLY_TYPE};
 use quietmeter_seal::{Field, Part, ReplyReader, SealingKey, verify_prices};
 use quietmeter_testkit::{eventually, until};
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 
 use crate::client::{CHAT, Call, Reply};
@@ -29,8 +30,15 @@ impl Link {
     /// Takes so many bytes of each reply that is not being read.
     pub async fn with_window(gateway: &Node, window: u32) -> Self {
         let socket = TcpStream::connect(&gateway.address).await.unwrap();
-        let mut settings = h2::client::Builder::new();
         socket.set_nodelay(true).unwrap();
+        Self::over(socket, window).await
+    }
+
+    pub async fn over(
+        socket: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
+        window: u32,
+    ) -> Self {
+        let mut settings = h2::client::Builder::new();
         settings.initial_window_size(window);
         let handshake = settings.initial_connection_window_size(1 << 30).handshake(socket);
         let (sender, connection) = handshake.await.unwrap();

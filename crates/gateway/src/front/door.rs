@@ -1,0 +1,72 @@
+//! Refuses a new paid call, before any work on its proof, when there is no room for its stream.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use metrics::{Gauge, gauge};
+use parking_lot::Mutex;
+use quietmeter_protocol::api::OWN_PATHS;
+
+use super::Upload;
+use crate::Gateway;
+use crate::exchange::Refusal;
+use crate::http::RequestHead;
+use crate::limits::{LEAST_CALLS_ON_A_LINK, LEAST_OPEN_CALLS, STREAM_BYTES};
+use crate::load::admission::Admission;
+use crate::load::io_thread::Lateness;
+
+/// The limit that the I/O threads' time sets.
+pub struct Door {
+    admission: Mutex<Admission>,
+    pub threads: Vec<Arc<Lateness>>,
+    limit: Gauge,
+}
+
+/// The limit that one connection's line sets. A slow relay then costs no other relay's callers anything.
+pub struct LinkDoor(Mutex<Admission>);
+
+impl Door {
+    pub fn new(threads: usize) -> Self {
+        Self {
+            admission: Admission::new(LEAST_OPEN_CALLS, Instant::now()).into(),
+            threads: (0..threads).map(|_| Arc::default()).collect(),
+            limit: gauge!("quietmeter_gateway_open_calls_limit"),
+        }
+    }
+
+    /// The gateway's own routes always pass, since running calls need them to resume and to stop.
+    pub(super) fn admit(
+        &self,
+        gateway: &Gateway,
+        head: &RequestHead,
+        caller: &impl Upload,
+    ) -> Result<(), Refusal> {
+        if head.spend.is_none() || head.target.starts_with(OWN_PATHS) {
+            return Ok(());
+        }
+        let (open, room) = (gateway.budget.paying(), gateway.budget.room_for(STREAM_BYTES));
+        if open >= room {
+            return Err(Refusal::overloaded("memory"));
+        } else if !caller.has_room_on_its_line() {
+            return Err(Refusal::overloaded("room on this connection"));
+        }
+        let lateness = || {
+            let all: Duration = self.threads.iter().map(|thread| thread.total()).sum();
+            all / self.threads.len() as u32
+        };
+        let mut admission = self.admission.lock();
+        let is_admitted = admission.admits(open, Instant::now(), lateness);
+        self.limit.set(admission.limit().unwrap_or(f64::MAX).min(room as f64).round());
+        is_admitted.then_some(()).ok_or_else(|| Refusal::overloaded("time for streams"))
+    }
+}
+
+impl LinkDoor {
+    pub fn new() -> Arc<Self> {
+        Self(Admission::new(LEAST_CALLS_ON_A_LINK, Instant::now()).into()).into()
+    }
+
+    pub fn admits(&self, open: usize, lateness: impl FnOnce() -> Duration) -> bool {
+        self.0.lock().admits(open, Instant::now(), lateness)
+    }
+}

@@ -1,0 +1,84 @@
+//! When a queue of calls that have yet to be claimed sheds some. No clock is involved.
+//!
+//! A burst, or what a stall leaves behind, is better served late than refused. So a queue is patient
+//! until it has stood for a while. From then on it is kept as short as the wait that calls are promised,
+//! since a long one would serve no more of them and only make each later.
+
+use std::time::{Duration, Instant};
+
+use crate::limits::{CROWD_CALLS, LINE_CALLS, LINE_TIME, SHED_SHARE, STANDING_TIME};
+
+#[derive(Default)]
+pub enum Line {
+    #[default]
+    Moving,
+    LateSince(Instant),
+    /// With the calls that it has judged and shed since then.
+    Shedding(Instant, usize, usize),
+}
+
+impl Line {
+    /// Whether to shed a call, while so many are `waiting` and the oldest has `waited` this long.
+    pub fn sheds(&mut self, waiting: usize, waited: Duration, now: Instant) -> bool {
+        let is_late = waiting >= LINE_CALLS && waited > LINE_TIME;
+        *self = match *self {
+            Self::Shedding(since, judged, shed) if now < since + STANDING_TIME => {
+                Self::Shedding(since, judged + 1, shed + usize::from(is_late))
+            }
+            Self::Shedding(since, judged, shed)
+                if shed * SHED_SHARE > judged && (is_late || now < since + 2 * STANDING_TIME) =>
+            {
+                Self::Shedding(now, 1, is_late.into())
+            }
+            _ if !is_late => Self::Moving,
+            Self::LateSince(since) if now > since + STANDING_TIME && waiting >= CROWD_CALLS => {
+                Self::Shedding(now, 1, is_late.into())
+            }
+            Self::LateSince(since) => Self::LateSince(since),
+            Self::Moving | Self::Shedding(..) => Self::LateSince(now),
+        };
+        is_late && matches!(self, Self::Shedding(..))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::VecDeque;
+
+    use super::*;
+
+    /// A server that takes four calls each millisecond is offered so many in each of 6,000. Returns the
+    /// calls that it served and shed in the last three seconds, and the longest wait in them.
+    fn run(offered: impl Fn(u64) -> usize) -> (usize, usize, Duration) {
+        let (mut line, mut queue, start) = (Line::default(), VecDeque::new(), Instant::now());
+        let mut counts = Default::default();
+        for millis in 0..6000 {
+            let now = start + Duration::from_millis(millis);
+            (millis == 3000).then(|| counts = Default::default());
+            let (served, shed, longest): &mut (usize, usize, Duration) = &mut counts;
+            for _ in 0..offered(millis) {
+                match line.sheds(queue.len(), now - *queue.front().unwrap_or(&now), now) {
+                    true => *shed += 1,
+                    false => queue.push_back(now),
+                }
+            }
+            for queued in queue.drain(..queue.len().min(4)) {
+                (*served, *longest) = (*served + 1, (now - queued).max(*longest));
+            }
+        }
+        counts
+    }
+
+    #[test]
+    fn at_twice_its_capacity_it_stays_full_and_short() {
+        let (served, _, longest) = run(|_| 8);
+        assert!(served == 12_000 && longest <= 2 * LINE_TIME + LINE_TIME / 8, "{longest:?}");
+    }
+
+    #[test]
+    fn a_burst_is_served_late_also_after_an_overload() {
+        let burst = |millis| if millis == 4000 { 700 } else { 2 };
+        assert_eq!(run(burst).1, 0);
+        assert_eq!(run(|millis| if millis < 2000 { 8 } else { burst(millis) }).1, 0);
+    }
+}
