@@ -19,6 +19,9 @@ const PIECE_ROOM: usize = 96;
 /// For pieces of under about 30 bytes, which have too few bytes to carry more padding.
 const SMALL_PIECES: [usize; 2] = [64, 16];
 
+/// The length of a single byte, in the most room that a length can take. Most padding is this.
+pub const WIDEST_ONE: [u8; 8] = [0xc0, 0, 0, 0, 0, 0, 0, 1];
+
 pub fn request_size(bytes: usize) -> usize {
     match bytes {
         ..=REQUEST_STEP => bytes.next_power_of_two().max(LEAST_REQUEST),
@@ -67,10 +70,15 @@ fn put_exactly(piece: &[u8], size: usize, out: &mut Vec<u8>) -> bool {
         return false;
     };
     out.reserve(size);
-    let odd_widths = [4, 2, 1].into_iter().filter(|bytes| odd & bytes != 0);
-    for (byte, bytes) in singles.iter().zip(odd_widths.chain(std::iter::repeat(WIDEST))) {
+    let (odd_ones, wide_ones) = singles.split_at(singles.len() - wide);
+    for (byte, bytes) in odd_ones.iter().zip([4, 2, 1].into_iter().filter(|it| odd & it != 0)) {
         put_wide(out, 1, bytes);
         out.push(*byte);
+    }
+    for byte in wide_ones {
+        let mut part = [*byte; WIDEST + 1];
+        part[..WIDEST].copy_from_slice(&WIDEST_ONE);
+        out.extend_from_slice(&part);
     }
     put_wide(out, rest.len(), WIDEST);
     out.extend_from_slice(rest);

@@ -2,7 +2,7 @@
 
 use crate::binary::{Cursor, Field, check_padding, put_fields, put_number, put_string};
 use crate::hpke::{Cipher, REPLY_NONCE_BYTES, ReplySecret};
-use crate::padding::{Pieces, reply_size};
+use crate::padding::{Pieces, WIDEST_ONE, reply_size};
 use crate::{Error, chunks};
 
 const OPEN_LENGTH: u64 = 3;
@@ -163,6 +163,14 @@ impl ReplyReader {
     fn parse(&mut self) -> Result<Vec<Part>, Error> {
         let (mut parts, mut body, mut rest) = (Vec::new(), Vec::new(), &self.text[..]);
         while !rest.is_empty() {
+            if let (Next::Length, Some([byte, more @ ..])) =
+                (&self.next, rest.strip_prefix(&WIDEST_ONE))
+            {
+                body.reserve(rest.len());
+                body.push(*byte);
+                rest = more;
+                continue;
+            }
             let mut cursor = Cursor(rest);
             match self.next.read(&mut cursor, &mut parts, &mut body) {
                 Ok(()) => rest = cursor.0,
