@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use http::{HeaderValue, Request, Uri, header};
-use quietmeter_protocol::api::{Code, REFUNDS_PATH, RESUME_HEADER};
+use quietmeter_protocol::api::{Code, LAST, REFUNDS_PATH, RESUME_HEADER, TICKET_HEADER};
 use quietmeter_protocol::{Money, RefundTicket, Resume, Token};
 use quietmeter_transport::Backoff;
 
@@ -274,6 +274,7 @@ impl Call<'_> {
         let request = Request::post(Uri::from_static(self.order.target))
             .header(header::CONTENT_TYPE, HeaderValue::from_static("application/json"))
             .header(header::AUTHORIZATION, spend);
+        let request = request.header(TICKET_HEADER, HeaderValue::from_static(LAST));
         // A wallet's call has a row, which is part of its cost. One that is to be hung up on has none,
         // since the load sends no stops.
         let request = match self.conduct {

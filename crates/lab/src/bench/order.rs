@@ -171,7 +171,8 @@ enum End {
 
 impl<'a> Stream<'a> {
     fn read(body: &'a str, reply: &Reply, timeline: &mut Timeline) -> Result<Self> {
-        ensure!(body.ends_with("\n\n"), "the stream has no end");
+        let last = body.rsplit_once("\n\n").context("the stream has no end")?.1;
+        ensure!(last.is_empty() || last.starts_with(REFUND_COMMENT), "the stream has no end");
         let (mut stream, mut read, mut pattern) = (Self::default(), 0, None::<Pattern>);
         while read < body.len() {
             let rest = &body[read..];
