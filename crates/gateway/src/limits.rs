@@ -108,6 +108,14 @@ pub const ROW_SHARDS: usize = 64;
 pub const FREE_ROWS_SHARE: usize = 16;
 /// Paid bytes that have been sent keep one part in so many, whatever unsent ones take.
 pub const SENT_BYTES_SHARE: usize = 4;
+/// When they are short of it, paid rows take these steps in turn: the longest tails are cut, down to so
+/// many bytes, and then answers that have left whole go, oldest first, down to this age. A wallet asks
+/// within 11 s if its call falls silent, and within 4 s if its relay does. Two blocks hold 90 events.
+pub const ROW_SAVINGS: [(usize, Duration); 3] = [
+    (16 << 10, Duration::from_secs(12)),
+    (2 * EVENT_BLOCK_BYTES.start + 256, Duration::from_secs(5)),
+    (0, Duration::from_secs(5)),
+];
 /// A resumed answer is read in such pieces,
 pub const RESUMED_PIECE_BYTES: usize = 32 << 10;
 /// at most this far ahead of its caller, and its call writes at most as far ahead of that.
@@ -167,6 +175,9 @@ pub const GATHERING_STREAMS: usize = 200;
 pub const GATHER_TICK: Duration = Duration::from_millis(4);
 /// After so many streams the clock lets their connections write, before a queue there is full.
 pub const PUMPED_IN_A_ROW: usize = 128;
+/// A stream's memory is asked for so many streams ahead, and looked for anew after so many pieces.
+pub const PREFETCHED_AHEAD: usize = 2;
+pub const FOOTPRINT_PIECES: u8 = 6;
 /// So much of a stream is worth a write of its own.
 pub const GATHERED_BYTES: usize = 16 << 10;
 /// TLS handshakes that an I/O thread begins before it turns to its running calls again.

@@ -59,7 +59,7 @@ impl Splitter {
 }
 
 /// Where the first blank line at or after `from` ends. A line ends in LF, CR LF or CR.
-fn event_end(bytes: &[u8], mut from: usize) -> Option<usize> {
+pub fn event_end(bytes: &[u8], mut from: usize) -> Option<usize> {
     // A keep-alive between events must not wait for the next one, so such a line stands alone.
     if matches!(bytes.first()?, b':' | b'\n' | b'\r') {
         return Some(from + memchr2(b'\n', b'\r', &bytes[from..])? + 1);

@@ -11,9 +11,11 @@
 //! | `driver` | Moves the bytes and keeps the time |
 //! | `blocked`, `lateness` | Who waits for the line, and whether the line keeps up |
 //! | `stream` | What a request's task holds |
+//! | `cache` | Fetching a stream's memory ahead |
 //! | `splice` | A relay's short cut from one connection to another |
 
 mod blocked;
+mod cache;
 mod driver;
 mod fields;
 mod frame;
@@ -27,6 +29,7 @@ mod stream;
 
 use std::time::Duration;
 
+pub use cache::Span;
 pub use driver::{Client, Room, connect, serve, serve_within};
 pub use fields::Fields;
 pub use stream::{Spout, Stream};

@@ -36,6 +36,10 @@ pub const PROMPT_WRITE: Duration = Duration::from_millis(6);
 pub const CROWD_STREAMS: usize = 32;
 /// A connection with so many streams keeps its buffer between writes.
 pub const BUSY_STREAMS: usize = 512;
+/// A stream that is read in small pieces keeps a buffer of this size, which holds a few events.
+pub const KEPT_DATA_BYTES: usize = 1 << 10;
+/// With so many, a connection's streams have left the cache between their frames.
+pub const PREFETCHED_STREAMS: usize = 32;
 /// Only a peer that asks for answers and reads none can get this far. It is cut off.
 pub const OVERFLOW_BYTES: usize = 8 << 20;
 /// Anyone can connect to a server, so there it is the queue, and room for a head on each open stream.

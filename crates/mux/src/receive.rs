@@ -4,11 +4,11 @@ use std::task::Waker;
 
 use crate::frame::{self, Code, Frame, LAST_ID};
 use crate::limits::{
-    FIELDS_BYTES, HEAD_ROOM_BYTES, OVERFLOW_BYTES, SERVER_OVERFLOW_BYTES, UNWRITTEN_ANSWERS,
-    WIDEST_WINDOW,
+    FIELDS_BYTES, HEAD_ROOM_BYTES, KEPT_DATA_BYTES, OVERFLOW_BYTES, PREFETCHED_STREAMS,
+    SERVER_OVERFLOW_BYTES, UNWRITTEN_ANSWERS, WIDEST_WINDOW,
 };
 use crate::state::{AFTER_WARNING, COUNTED, Connection, Open, Phase};
-use crate::{Error, Fields};
+use crate::{Error, Fields, Span};
 
 /// Requests that have begun, by the ids of their streams.
 pub type Begun = Vec<(u32, Fields)>;
@@ -20,6 +20,9 @@ impl Connection {
         if expected != bytes.split_off(..expected.map_or(0, <[u8]>::len)) {
             return Err(Code::Protocol);
         }
+        if self.streams.len() >= PREFETCHED_STREAMS {
+            self.prefetch(bytes);
+        }
         while let Some(frame) = Frame::take(bytes)? {
             self.on_frame(&frame, begun)?;
         }
@@ -29,6 +32,19 @@ impl Connection {
         };
         let is_excess = self.out.len() > most || self.unwritten_answers > UNWRITTEN_ANSWERS;
         if is_excess { Err(Code::Excess) } else { Ok(()) }
+    }
+
+    /// Asks for what each frame will touch. Nothing here waits for the frame before.
+    fn prefetch(&self, mut bytes: &[u8]) {
+        while let Ok(Some(frame)) = Frame::take(&mut bytes) {
+            if let Some(stream @ Open { data, task, .. }) = self.streams.get(&frame.stream) {
+                Span::of(stream).prefetch();
+                let room = frame.payload.len().min(data.capacity() - data.len());
+                Span::at(data.as_ptr_range().end, room.min(KEPT_DATA_BYTES)).prefetch();
+                task.iter()
+                    .for_each(|task| Span::at(task.data().wrapping_byte_sub(16), 64).prefetch());
+            }
+        }
     }
 
     fn on_frame(&mut self, frame: &Frame, begun: &mut Begun) -> Result<(), Code> {

@@ -14,9 +14,9 @@ use crate::frame::{self, Code, Frame, LAST_ID};
 use crate::hpack::Decoder;
 use crate::lateness::Lateness;
 use crate::limits::{
-    BULK_QUEUE_BYTES, FIELDS_BYTES, FIRST_STREAMS, FIRST_WINDOW, FRAME_BYTES, LONG_SILENCE,
-    QUEUE_BYTES, QUEUE_BYTES_PER_STREAM, RECALLED_BYTES, WIDEST_WINDOW, WINDOW_CHANGES,
-    WORTH_WRITING,
+    BULK_QUEUE_BYTES, FIELDS_BYTES, FIRST_STREAMS, FIRST_WINDOW, FRAME_BYTES, KEPT_DATA_BYTES,
+    LONG_SILENCE, QUEUE_BYTES, QUEUE_BYTES_PER_STREAM, RECALLED_BYTES, WIDEST_WINDOW,
+    WINDOW_CHANGES, WORTH_WRITING,
 };
 use crate::splice::{Outlet, Splice};
 use crate::{Error, Fields, Settings};
@@ -122,6 +122,8 @@ pub struct Open {
     /// Its place among those that wait for the connection. It keeps that until its piece has left.
     pub place: Option<NonZeroU64>,
     pub is_hearing: bool,
+    /// Whether `data` stays where it is when it has been read, unless it has grown.
+    pub keeps_buffer: bool,
     /// Whether its task waits for data, and not only for the stream to be reset.
     pub is_reading: bool,
     /// Whether its task also wants to hear when `data` takes more memory.
@@ -397,13 +399,13 @@ impl Connection {
         task: &Waker,
     ) -> Poll<Result<bool, Error>> {
         let stream = self.streams.get_mut(&id).expect("its handle is reading");
-        let mut arrived = std::mem::take(&mut stream.data);
-        self.unread -= arrived.capacity();
-        let has_data = !arrived.is_empty();
-        if data.capacity() == 0 {
-            *data = arrived
+        let (has_data, held) = (!stream.data.is_empty(), stream.data.capacity());
+        if stream.keeps_buffer && held <= 2 * KEPT_DATA_BYTES {
+            data.append(&mut stream.data);
         } else {
-            data.append(&mut arrived)
+            let mut arrived = std::mem::take(&mut stream.data);
+            self.unread -= held;
+            if data.capacity() == 0 { *data = arrived } else { data.append(&mut arrived) }
         }
         let outcome = match stream.error {
             _ if has_data || stream.has_received_end => Poll::Ready(Ok(stream.has_received_end)),

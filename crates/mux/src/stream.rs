@@ -9,9 +9,10 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::frame::Code;
+use crate::limits::KEPT_DATA_BYTES;
 use crate::splice::Splice;
 use crate::state::Connection;
-use crate::{Error, Fields, hpack};
+use crate::{Error, Fields, Span, hpack};
 
 /// Dropping it resets the stream, unless that has ended both ways. Dropping the future of a read loses
 /// nothing. After dropping that of a send, drop the stream too.
@@ -30,6 +31,11 @@ impl Spout {
     /// As [`Stream::try_send`], with no end. It fails once the stream has been dropped.
     pub fn try_send(&mut self, data: &mut &[u8], may_wait: bool) -> Result<bool, Error> {
         self.connection.lock().send(self.id, data, false, may_wait)
+    }
+
+    /// The memory that sending touches.
+    pub fn span(&self) -> Span {
+        self.connection.lock().streams.get(&self.id).map(Span::of).unwrap_or_default()
     }
 }
 
@@ -98,6 +104,19 @@ impl Stream {
         stream.is_counted = true;
         _ = stream.wait::<()>(cx.waker());
         stream.data.capacity()
+    }
+
+    /// For a reader that comes back often, with a buffer of its own: the memory that reading touches.
+    /// From now on, small pieces arrive in one place.
+    pub fn settle_in(&mut self) -> [Span; 2] {
+        let mut connection = self.connection.lock();
+        let stream = connection.stream(self.id);
+        let before = stream.data.capacity();
+        stream.data.reserve_exact(KEPT_DATA_BYTES.saturating_sub(stream.data.len()));
+        stream.keeps_buffer = true;
+        let spans = [Span::of(stream), Span::at(stream.data.as_ptr(), KEPT_DATA_BYTES * 5 / 8)];
+        connection.unread += stream.data.capacity() - before;
+        spans
     }
 
     /// Resets it now, unless this end has finished sending.

@@ -15,11 +15,14 @@ use std::task::{Context, Poll, Wake, Waker};
 use std::time::{Duration, UNIX_EPOCH};
 
 use parking_lot::Mutex;
+use quietmeter_mux::Span;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until};
 
 use super::pump::{Buffers, Piece, Pump};
-use crate::limits::{GATHER_TICK, GATHER_TIME, GATHERED_BYTES, GATHERING_STREAMS, PUMPED_IN_A_ROW};
+use crate::limits::{
+    GATHER_TICK, GATHER_TIME, GATHERED_BYTES, GATHERING_STREAMS, PREFETCHED_AHEAD, PUMPED_IN_A_ROW,
+};
 use crate::load::io_thread;
 
 /// How many streams of this process have a [`Gather`].
@@ -33,12 +36,14 @@ thread_local! {
 pub struct Gather(Arc<Booking>);
 
 /// A stream's place in its clock's table. It stands in for the waker of the stream's task.
+/// An event touches only its first fields.
+#[repr(C)]
 struct Booking {
-    task: Waker,
     clock: Arc<Clock>,
-    began: Instant,
     /// On which of the coming ticks the stream is to run.
     ticks: AtomicU32,
+    task: Waker,
+    began: Instant,
     /// Its pump, if the task has lent it, and why that has halted.
     lent: Mutex<Option<(Pump, Option<Piece>)>>,
 }
@@ -87,6 +92,10 @@ impl Drop for Gather {
 }
 
 impl Booking {
+    fn prefetch(&self) {
+        self.lent.lock().iter().for_each(|(pump, _)| pump.prefetch());
+    }
+
     fn run(self: &Arc<Self>, buffers: &mut Buffers, now: Instant, longest: Duration) {
         let Some((pump, halt @ None)) = &mut *self.lent.lock() else {
             return self.task.wake_by_ref();
@@ -97,7 +106,7 @@ impl Booking {
             let Poll::Ready(passed) =
                 pump.poll(&mut Context::from_waker(&waker), buffers, may_wait)
             else {
-                return;
+                return pump.note_footprint();
             };
             let ticks = ticks(now - self.began, pump.stream.meter.events(), 0, longest);
             self.ticks.store(ticks, Relaxed);
@@ -199,7 +208,11 @@ impl Clock {
             };
             let (now, longest) = (Instant::now(), longest());
             io_thread::count_tick((self.started + since).into_std(), now.into_std());
-            for (count, stream) in (1..).zip(due.into_iter().flatten()) {
+            let due = due.unwrap_or_default();
+            for (count, stream) in (1..).zip(&due) {
+                // A booking says where the rest lies, so it has to come first.
+                due.get(count + 2 * PREFETCHED_AHEAD).inspect(|it| Span::of(&***it).prefetch());
+                due.get(count + PREFETCHED_AHEAD - 1).inspect(|it| it.prefetch());
                 stream.run(&mut buffers, now, longest);
                 if count % PUMPED_IN_A_ROW == 0 {
                     tokio::task::yield_now().await;

@@ -8,10 +8,11 @@ use std::pin::pin;
 use std::task::{Context, Poll, ready};
 
 use quietmeter_meter::{Flow, StreamMeter};
+use quietmeter_mux::Span;
 
 use crate::exchange::Outlet;
 use crate::http::Fault;
-use crate::limits::{GATHERED_BYTES, UNCOUNTED_BYTES};
+use crate::limits::{FOOTPRINT_PIECES, GATHERED_BYTES, UNCOUNTED_BYTES};
 use crate::rows::FirstLink;
 use crate::upstream::BackendReply;
 
@@ -35,6 +36,8 @@ pub struct Pump {
     pub stream: Box<Metered>,
     pub row: Option<FirstLink>,
     pub outlet: Outlet,
+    /// Where the rest of that lay so many pieces ago.
+    footprint: ([Span; 8], u8),
 }
 
 /// A piece at each of its steps. Each is empty between two pieces.
@@ -58,6 +61,28 @@ impl Piece {
 }
 
 impl Pump {
+    pub fn new(stream: Box<Metered>, row: Option<FirstLink>, outlet: Outlet) -> Self {
+        Self { stream, row, outlet, footprint: Default::default() }
+    }
+
+    /// Has the processor fetch what the next piece will touch.
+    pub fn prefetch(&self) {
+        Span::of(&*self.stream).prefetch();
+        self.footprint.0.iter().for_each(|span| span.prefetch());
+    }
+
+    /// Call it after a piece, while all is at hand.
+    pub fn note_footprint(&mut self) {
+        let (spans, pieces) = &mut self.footprint;
+        if *pieces == 0 {
+            spans[..3].copy_from_slice(&self.stream.answer.spans());
+            spans[3..7]
+                .copy_from_slice(&self.row.as_ref().map(FirstLink::spans).unwrap_or_default());
+            spans[7] = self.outlet.spout.span();
+        }
+        *pieces = (*pieces + 1) % FOOTPRINT_PIECES;
+    }
+
     /// Passes on what has arrived, if anything has. An error is what the task has to go on with.
     pub fn poll(
         &mut self,
@@ -75,7 +100,7 @@ impl Pump {
     }
 
     fn pass_on(&mut self, buffers: &mut Buffers, may_wait: bool) -> Result<(), Piece> {
-        let (Self { stream, row, outlet }, Buffers { data, events, padded, sealed }) =
+        let (Self { stream, row, outlet, .. }, Buffers { data, events, padded, sealed }) =
             (self, buffers);
         if data.len() >= GATHERED_BYTES || stream.answer.is_done() {
             return Err(Piece::Read(Ok(data.clone())));

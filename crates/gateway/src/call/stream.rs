@@ -236,7 +236,7 @@ impl<C: Caller> Forward<'_, C> {
                 gather.filter(|_| later.is_some() && counted(meter.held_bytes(), answer) == 0)
                 && let Some(outlet) = self.caller.lend()
             {
-                gather.lend(Pump { stream, row: self.row.clone(), outlet });
+                gather.lend(Pump::new(stream, self.row.clone(), outlet));
                 (stream, piece) = self.await_pump(gather).await;
                 continue;
             }

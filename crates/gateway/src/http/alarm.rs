@@ -3,6 +3,7 @@
 use std::pin::Pin;
 use std::task::{Context, Poll};
 
+use quietmeter_mux::Span;
 use tokio::time::{Instant, Sleep, sleep, sleep_until};
 
 use super::Fault;
@@ -19,6 +20,10 @@ impl Alarm {
     /// Has the current runtime keep its time from now on.
     pub fn move_here(&mut self) {
         self.0.set(sleep_until(self.0.deadline()));
+    }
+
+    pub fn span(&self) -> Span {
+        Span::of(&*self.0)
     }
 
     /// Ready, with an error, once `deadline` has passed.

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::FutureExt;
+use quietmeter_mux::Span;
 use quietmeter_protocol::{RESUME_TIME, RefundTicket, Resume, STALL_TIME};
 
 use super::Rows;
@@ -40,7 +41,7 @@ pub struct Receipt(Arc<Entry>);
 
 impl Receipt {
     pub fn give(self, ticket: RefundTicket) {
-        self.0.write(|row| row.ticket = Some(Some(ticket)));
+        self.0.write(|row| row.ticket = Some(Some(ticket.into())));
     }
 }
 
@@ -55,6 +56,12 @@ impl FirstLink {
     pub fn keep(&self, piece: &[u8]) -> bool {
         let keep = |row: &mut Row| row.push(piece, self.entry.allowance(row));
         self.entry.write(|row| row.has_sent_all(self.turn).then(|| keep(row)).is_some())
+    }
+
+    /// The memory that keeping a piece touches.
+    pub fn spans(&self) -> [Span; 4] {
+        let [block, pattern, end] = self.entry.write(|row| row.spans());
+        [Span::of(&*self.entry), block, pattern, end]
     }
 
     fn is_lost(&self) -> impl Future<Output = ()> {

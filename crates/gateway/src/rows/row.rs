@@ -90,7 +90,7 @@ pub struct Row {
     /// Nobody will get any more of it, so its call must stop.
     is_closed: bool,
     /// Once the call is settled: its ticket, unless the store was out of reach.
-    pub ticket: Option<Option<RefundTicket>>,
+    pub ticket: Option<Option<Box<RefundTicket>>>,
 }
 
 impl Row {
@@ -124,6 +124,10 @@ impl Row {
     /// The part of that which holds only bytes that have been sent.
     pub fn sent_memory(&self) -> usize {
         self.tail.memory_before(self.sent)
+    }
+
+    pub fn spans(&self) -> [quietmeter_mux::Span; 3] {
+        self.tail.spans()
     }
 
     pub fn is_closed(&self) -> bool {

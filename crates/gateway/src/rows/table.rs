@@ -10,11 +10,12 @@ use std::task::{Poll, Waker};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use quietmeter_protocol::Token;
+use quietmeter_protocol::{RESUME_TIME, Token};
 
 use super::row::{Part, Row};
 use crate::limits::{
-    FREE_ROWS_SHARE, FREE_TAIL_BYTES, ROW_SHARDS, SENT_BYTES_SHARE, TAIL_BLOCK_BYTES, TAIL_BYTES,
+    FREE_ROWS_SHARE, FREE_TAIL_BYTES, ROW_SAVINGS, ROW_SHARDS, SENT_BYTES_SHARE, TAIL_BLOCK_BYTES,
+    TAIL_BYTES,
 };
 
 pub struct Table {
@@ -116,11 +117,16 @@ impl Table {
 
     /// Closes and drops the rows whose time is up.
     pub fn expire(&self, now: Instant) {
-        let mut gone = Vec::new();
+        self.expire_those(now, |_| true);
+    }
+
+    /// Closes and drops those of the rows whose time is up by `then` that `may_go`.
+    fn expire_those(&self, then: Instant, may_go: impl Fn(&Row) -> bool) {
+        let (mut gone, mut later) = (Vec::new(), Vec::new());
         for shard in &self.shards {
             let mut locked = shard.lock();
             let Shard { entries, reviews } = &mut *locked;
-            while let Some(&Reverse((at, token))) = reviews.peek().filter(|it| it.0.0 <= now) {
+            while let Some(&Reverse((at, token))) = reviews.peek().filter(|it| it.0.0 <= then) {
                 reviews.pop();
                 let Some(entry) = entries.get(&Token(token)) else { continue };
                 let mut shared = entry.shared.lock();
@@ -130,7 +136,9 @@ impl Table {
                 let goes_at = shared.row.goes_at();
                 shared.review = goes_at;
                 match goes_at {
-                    Some(later) if later > now => reviews.push(Reverse((later, token))),
+                    Some(at) if at > then || !may_go(&shared.row) => {
+                        later.push(Reverse((at, token)))
+                    }
                     Some(_) => {
                         entry.change_locked(&mut shared, Row::close);
                         drop(shared);
@@ -139,6 +147,7 @@ impl Table {
                     None => {}
                 }
             }
+            reviews.extend(later.drain(..));
             drop(locked);
             gone.clear();
         }
@@ -168,20 +177,36 @@ impl Table {
         }
     }
 
-    /// The longest tails lose their oldest bytes, and only sent ones.
+    /// Takes the steps of [`ROW_SAVINGS`] until the rest fits. Only bytes that have been sent are lost.
     fn trim_paid_rows(&self) {
         let Room { used, limit, level } = &*self.rooms[1];
-        let [used, limit] = [used, limit].map(|it| it.load(Relaxed));
-        if used < limit / 8 * 7 {
-            level.store(TAIL_BYTES.min(2 * level.load(Relaxed) + 1024), Relaxed);
-        } else if used > limit {
-            let mut sizes = Vec::new();
-            self.retain(true, |row| (sizes.push(row.sent_memory()), true).1);
-            // Otherwise a few long answers that nobody fetches would cost every other its tail.
-            let spare = sizes.iter().sum::<usize>().saturating_sub(limit / SENT_BYTES_SHARE);
-            let most = level_for(sizes, spare.min(used - limit / 16 * 15));
-            level.store(most, Relaxed);
-            self.retain(true, |row| (row.trim(most), most > 0 || !row.is_useless()).1);
+        let limit = limit.load(Relaxed);
+        if used.load(Relaxed) < limit / 8 * 7 {
+            return level.store(TAIL_BYTES.min(2 * level.load(Relaxed) + 1024), Relaxed);
+        } else if used.load(Relaxed) <= limit {
+            return;
+        }
+        let excess = || used.load(Relaxed).saturating_sub(limit - limit / 32);
+        let mut age = RESUME_TIME;
+        for (least, youngest) in ROW_SAVINGS {
+            // Looking at every row is slow, and tails keep to the level by themselves.
+            if excess() > 0 && (level.load(Relaxed) > least || least == 0) {
+                let mut sizes = Vec::new();
+                self.retain(true, |row| (sizes.push(row.sent_memory()), true).1);
+                // Otherwise a few long answers that nobody fetches would cost every other its tail.
+                let spare = sizes.iter().sum::<usize>().saturating_sub(limit / SENT_BYTES_SHARE);
+                let most = level_for(sizes, spare.min(excess())).max(least);
+                level.store(most, Relaxed);
+                self.retain(true, |row| (row.trim(most), most > 0 || !row.is_useless()).1);
+                if most > least {
+                    return;
+                }
+            }
+            while excess() > 0 && age > youngest {
+                age -= Duration::from_secs(1);
+                let may_go = |row: &Row| row.is_paid && row.is_delivered();
+                self.expire_those(now() + RESUME_TIME - age, may_go);
+            }
         }
     }
 
@@ -313,7 +338,7 @@ impl Entry {
             row.ticket.clone().map_or_else(|| wait(reader, cx.waker()), Poll::Ready)
         });
         match tokio::time::timeout(patience, ticket).await {
-            Ok(ticket) => ticket.map_or(Part::Gone, |it| Part::Stopped(it.into())),
+            Ok(ticket) => ticket.map_or(Part::Gone, Part::Stopped),
             Err(_) => Part::Running { is_due: false },
         }
     }
@@ -332,7 +357,7 @@ impl Drop for Entry {
 
 #[cfg(test)]
 mod tests {
-    use quietmeter_protocol::{RESUME_TIME, STALL_TIME};
+    use quietmeter_protocol::STALL_TIME;
 
     use super::*;
     use crate::exchange::{Ending, Trailers};
@@ -367,6 +392,33 @@ mod tests {
         assert!(short.iter().all(|it| can_resume(it, 2, 0)));
         assert!(!can_resume(&long, 2, 0) && can_resume(&long, 3, (4 << 20) - 100_000));
         assert!(!can_resume(&behind, 2, 0) && can_resume(&behind, 3, 1 << 20));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn answers_that_left_long_ago_go_before_any_chat_loses_its_newest_events() {
+        let (table, event) = (Table::new(), |at| format!("data: {at:>99}\n\n"));
+        let mut rows = Vec::new();
+        for number in 0..120 {
+            let entry = table.open(Token([number; 16]), 1, true).unwrap();
+            entry.write(|row| {
+                let headers = vec![crate::http::header("content-type", "text/event-stream")];
+                row.begin(
+                    Head { status: 200, headers, ticket: None, ending: Ending::Plain }.into(),
+                );
+                (0..500).for_each(|at| row.push(event(at).as_bytes(), TAIL_BYTES));
+                row.has_sent_all(1);
+                (number % 4 > 0).then(|| row.end(Some(Trailers::default()), now()));
+            });
+            (number % 4 > 0).then(|| table.leave(&entry, 1, RESUME_TIME));
+            rows.push(Arc::downgrade(&entry));
+            tokio::time::advance(RESUME_TIME / 120).await;
+        }
+        (0..9).for_each(|_| table.fit(300 << 10));
+        let resumes = |at: usize| {
+            rows[at].upgrade().is_some_and(|it| can_resume(&it, 2, 450 * event(0).len()))
+        };
+        assert!(table.memory() <= 300 << 10 && !resumes(1));
+        assert!((0..120).filter(|at| at % 4 == 0 || *at > 100).all(resumes));
     }
 
     #[test]

@@ -6,7 +6,8 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use memchr::memchr_iter;
+use quietmeter_meter::events::event_end;
+use quietmeter_mux::Span;
 
 use crate::limits::{EVENT_BLOCK_BYTES, TAIL_BLOCK_BYTES};
 
@@ -53,14 +54,16 @@ impl Tail {
             let room = self.blocks.back().map_or(0, Block::room);
             let most = &piece[..piece.len().min(TAIL_BLOCK_BYTES - NUMBER_BYTES)];
             let length = match room {
-                _ if is_events => event_length(most),
+                _ if is_events => event_end(most, 0).unwrap_or(most.len()),
                 0 => most.len(),
                 _ => most.len().min(room),
             };
             if length > room {
                 let Range { start, end } =
                     if is_events { EVENT_BLOCK_BYTES } else { 0..TAIL_BLOCK_BYTES };
-                let usual = (self.memory / 2).next_power_of_two().clamp(start, end);
+                let usual = (self.memory / if is_events { 4 } else { 2 })
+                    .next_power_of_two()
+                    .clamp(start, end);
                 let code = Vec::with_capacity(usual.max(length + NUMBER_BYTES));
                 let block = Block { code, length: 0, pattern: 0..0 };
                 self.memory += block.memory();
@@ -75,6 +78,15 @@ impl Tail {
             };
             piece = &piece[length..];
         }
+    }
+
+    /// The memory that the next few events will touch.
+    pub fn spans(&self) -> [Span; 3] {
+        let Some(block @ Block { code, pattern, .. }) = self.blocks.back() else {
+            return Default::default();
+        };
+        let end = Span::at(code.as_ptr_range().end, block.room().min(256));
+        [Span::of(block), Span::of(&code[pattern.clone()][..pattern.len().min(512)]), end]
     }
 
     /// What those of its blocks take that have no byte from `needed` on.
@@ -193,16 +205,6 @@ impl Drop for Block {
 fn take_number(code: &mut &[u8]) -> Option<usize> {
     let bytes = code.split_off(..=code.iter().position(|byte| *byte < 0x80)?)?;
     Some(bytes.iter().rfold(0, |number, byte| number << 7 | usize::from(byte & 0x7f)))
-}
-
-/// Up to the end of the first blank line, or all of it.
-fn event_length(bytes: &[u8]) -> usize {
-    let ends_one = |at: usize| match bytes[at + 1..] {
-        [b'\n', ..] => Some(at + 2),
-        [b'\r', b'\n', ..] => Some(at + 3),
-        _ => None,
-    };
-    memchr_iter(b'\n', bytes).find_map(ends_one).unwrap_or(bytes.len())
 }
 
 fn common_length(one: &[u8], other: &[u8]) -> usize {

@@ -4,7 +4,7 @@ use std::future::poll_fn;
 use std::pin::pin;
 use std::task::{Context, Poll, Waker, ready};
 
-use quietmeter_mux::{Client, Error, Fields, Stream};
+use quietmeter_mux::{Client, Error, Fields, Span, Stream};
 use quietmeter_protocol::api::UNITS_HEADER;
 use tokio::time::{Instant, timeout};
 use tokio_util::task::TaskTracker;
@@ -241,6 +241,13 @@ impl Line {
         let end = timeout(limits::BACKEND_TIME, stream.read(&mut extra));
         end.await.map_err(|_| Fault::TimedOut)??;
         Ok(units_in(stream.trailers()))
+    }
+
+    /// The memory that reading a piece touches, if it is known.
+    pub fn spans(&mut self) -> [Span; 3] {
+        let Self::Shared(Shared { stream, alarm, .. }) = self else { return Default::default() };
+        let [state, data] = stream.settle_in();
+        [state, data, alarm.span()]
     }
 
     /// The memory of what has come and is unread. In HTTP/1.1 that stays in the kernel.

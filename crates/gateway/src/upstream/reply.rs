@@ -93,6 +93,11 @@ impl BackendReply {
         self.sent.line.watch_unread(cx)
     }
 
+    /// The memory that reading a piece touches, beside its own.
+    pub fn spans(&mut self) -> [quietmeter_mux::Span; 3] {
+        self.sent.line.spans()
+    }
+
     /// The part of the body that has been read from the socket, without waiting.
     pub fn arrived(&mut self) -> Result<Vec<u8>, Fault> {
         let mut data = Vec::new();
