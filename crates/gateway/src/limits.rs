@@ -280,7 +280,7 @@ pub const LINK_HANDSHAKE_BYTES: usize = HANDSHAKE_BYTES + (80 << 10);
 pub const BACKEND_TLS_BYTES: usize = 16 << 10;
 /// What HTTP/2 adds, and what each of its streams is counted as.
 pub const MULTIPLEXED_BYTES: usize = 768 << 10;
-pub const STREAM_BYTES: usize = 18 << 10;
+pub const STREAM_BYTES: usize = 14 << 10;
 /// What the proving key of an old generation is counted as, until it has been read.
 pub const PROVING_KEY_BYTES: usize = 16 << 20;
 /// What unpacking a reply adds.

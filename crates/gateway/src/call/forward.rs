@@ -107,9 +107,22 @@ impl<C: Caller> Forward<'_, C> {
         }
         let is_ticket_last = request.head.wants_its_ticket_last;
         // Boxed, so that an open stream does not carry the state of this phase.
-        let Some((mut answer, payment)) = Box::pin(self.ask(pool, request, payment)).await else {
+        let Some((stream, payment)) = Box::pin(self.begin(pool, request, expected, payment)).await
+        else {
             return;
         };
+        self.metered_stream(stream, payment, is_ticket_last).await
+    }
+
+    /// Runs the call to its end, unless its reply is a model's stream.
+    async fn begin<'p>(
+        &mut self,
+        pool: &Pool,
+        request: Box<Outgoing>,
+        expected: Expected,
+        payment: Payment<'p>,
+    ) -> Option<(Box<Metered>, Box<Payment<'p>>)> {
+        let (mut answer, payment) = self.ask(pool, request, payment).await?;
         let tariff = payment.tariff;
         let is_metered =
             tariff.counts_tokens() || tariff.counts_units() || expected.calls.is_some();
@@ -117,7 +130,8 @@ impl<C: Caller> Forward<'_, C> {
             drop(answer);
             let cause = "the backend's reply has an unknown Content-Encoding";
             let refusal = Refusal::new(Code::BackendFailed, cause);
-            return Box::pin(self.refuse(refusal, tariff.misconfigured(), payment)).await;
+            self.refuse(refusal, tariff.misconfigured(), payment).await;
+            return None;
         }
         let head = &mut answer.head;
         let cap = expected.added_cap.filter(|_| head.is_success());
@@ -128,10 +142,8 @@ impl<C: Caller> Forward<'_, C> {
             && head.status != 204
             && tariff.is_stream(head.header("content-type").unwrap_or_default());
         match StreamMeter::new(tariff) {
-            Some(meter) if is_stream => {
-                self.metered_stream(Metered { answer, meter }.into(), payment, is_ticket_last).await
-            }
-            _ => Box::pin(self.plain(answer, is_stream, expected, payment)).await,
+            Some(meter) if is_stream => Some((Metered { answer, meter }.into(), payment.into())),
+            _ => (Box::pin(self.plain(answer, is_stream, expected, payment)).await, None).1,
         }
     }
 

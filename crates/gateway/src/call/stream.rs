@@ -90,7 +90,7 @@ impl<C: Caller> Forward<'_, C> {
     pub(super) async fn metered_stream(
         &mut self,
         mut stream: Box<Metered>,
-        payment: Payment<'_>,
+        payment: Box<Payment<'_>>,
         is_ticket_last: bool,
     ) {
         let answer = &mut stream.answer;
@@ -106,7 +106,7 @@ impl<C: Caller> Forward<'_, C> {
         self.begin_open(answer, None, Ending::Plain);
         let (stream, end) = self.pass_events(stream).await;
         // Boxed, so that an open stream does not carry the state of this phase.
-        Box::pin(self.close_stream(stream, end, payment, is_ticket_last)).await
+        Box::pin(self.close_stream(stream, end, *payment, is_ticket_last)).await
     }
 
     /// Settles, and sends the refund ticket and the last event.
@@ -240,7 +240,12 @@ impl<C: Caller> Forward<'_, C> {
                 (stream, piece) = self.await_pump(gather).await;
                 continue;
             }
-            let next = match self.attend(gather::waking(later, answer.next()), on_hang_up).await {
+            let next = {
+                // Pinned here, or each function that it passes through would have room for it.
+                let read = pin!(answer.next());
+                self.attend(gather::waking(later, read), on_hang_up).await
+            };
+            let next = match next {
                 Err(Stop::HungUp) if !had_left => Ok(Vec::new()),
                 Err(Stop::HungUp) => Box::pin(backlog.next(answer.next())).await,
                 next => next,

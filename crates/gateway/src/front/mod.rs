@@ -78,10 +78,11 @@ async fn serve(context: &Context, head: RequestHead, caller: &mut impl Upload) {
         true => sealed_limit(limits::HEAD_BYTES + limits::BODY_BYTES),
         false => limits::BODY_BYTES,
     };
-    let request = read(head, limit, caller).await;
+    // Boxed, so that an open stream has no room for it.
+    let request = read(head, limit, caller).await.map(Box::new);
     match request.and_then(|it| context.door.admit(gateway, &it.head, caller).map(|()| it)) {
         Ok(request) if is_sealed => sealed::serve(context, request, caller).await,
-        Ok(request) => call::serve(&context.calls, request, caller).await,
+        Ok(request) => call::serve(&context.calls, *request, caller).await,
         Err(refusal) => refusal.send(gateway, caller).await,
     }
 }

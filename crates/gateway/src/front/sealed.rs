@@ -23,18 +23,30 @@ const OUTER_HEADERS: [Header; 4] = [
 const OUTER: ReplyHead = ReplyHead { status: 200, headers: &OUTER_HEADERS, ticket: None };
 
 /// Opens a request and answers it.
-pub async fn serve(context: &Context, outer: Request, caller: &mut impl Upload) {
-    let (gateway, Request { body, memory, .. }) = (&context.calls.gateway, outer);
+pub async fn serve(context: &Context, outer: Box<Request>, caller: &mut impl Upload) {
+    // Boxed, so that an open stream does not carry the state of this phase.
+    let Some((request, mut sealed)) = Box::pin(unseal(context, outer, caller)).await else {
+        return;
+    };
+    call::serve(&context.calls, *request, &mut sealed).await
+}
+
+/// The request inside, and the way back for its answer. `None` means that it has been refused.
+async fn unseal<'a, C: Upload>(
+    context: &Context,
+    outer: Box<Request>,
+    caller: &'a mut C,
+) -> Option<(Box<Request>, Sealed<'a, C>)> {
+    let (gateway, Request { body, memory, .. }) = (&context.calls.gateway, *outer);
     // A large one waits in a queue of its own, which holds up no small one.
     let is_small = body.len() <= limits::SMALL_BODY_BYTES;
     let in_line = is_small.then(|| caller.holder().source().unjudged.enter());
-    // Boxed, so that an open stream does not carry the state of this phase.
-    let opened = Box::pin(open(context, body, memory, caller)).await;
-    let ((inner, writer), memory) = match opened {
+    let ((inner, writer), memory) = match open(context, body, memory, caller).await {
         Ok(opened) => opened,
         Err(refusal) => {
             drop(in_line);
-            return refusal.send(gateway, caller).await;
+            refusal.send(gateway, caller).await;
+            return None;
         }
     };
     let quietmeter_seal::Request { method, target, headers, body } = inner;
@@ -53,19 +65,14 @@ pub async fn serve(context: &Context, outer: Request, caller: &mut impl Upload) 
         _ => Err(TOO_LARGE.into()),
     });
     let mut sealed = Sealed { outer: caller, writer: Some(writer), takes_trailers, takes_body };
-    let refusal = match head {
-        Err(refusal) => refusal,
-        Ok(head) => {
-            return call::serve(
-                &context.calls,
-                Request { head, body, memory, in_line },
-                &mut sealed,
-            )
-            .await;
+    match head {
+        Ok(head) => Some((Request { head, body, memory, in_line }.into(), sealed)),
+        Err(refusal) => {
+            drop((in_line, body, memory));
+            refusal.send(gateway, &mut sealed).await;
+            None
         }
-    };
-    drop((in_line, body, memory));
-    refusal.send(gateway, &mut sealed).await
+    }
 }
 
 async fn open(

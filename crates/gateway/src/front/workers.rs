@@ -22,7 +22,7 @@ use super::door::{Door, LinkDoor};
 use super::http1::Connection;
 use super::{Context, http2, idle};
 use crate::exchange::Refusal;
-use crate::http::{Following, Socket, Wire};
+use crate::http::{Following, Socket, Wire, tcp_of};
 use crate::load::holder::Holder;
 use crate::load::io_thread::Lateness;
 use crate::load::spread::Spread;
@@ -268,7 +268,9 @@ impl Place {
             });
             workers.tasks.spawn_on(call, &worker.runtime);
         };
-        let (socket, unread) = wire.into_parts();
+        let (mut socket, unread) = wire.into_parts();
+        // It works without.
+        _ = quietmeter_dial::prefer_latency(tcp_of(&mut socket));
         let life = quietmeter_mux::serve_within(
             Following::new(socket),
             unread,

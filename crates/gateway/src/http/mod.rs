@@ -14,7 +14,7 @@ mod wire;
 pub use alarm::Alarm;
 pub use body::Body;
 pub use head::{BackendHead, Header, RequestHead, declared_length, header, takes_trailers};
-pub use socket::{Following, Socket};
+pub use socket::{Following, Socket, tcp_of};
 pub use wire::Wire;
 
 /// Why a message could not be read or written. It never quotes the message.

@@ -15,12 +15,16 @@ use crate::load::source::Source;
 
 pub type Socket = Either<TcpStream, Box<Tls<Source>>>;
 
-/// Has the current runtime watch `socket` from now on. An error changes nothing.
-pub(super) fn move_here(socket: &mut Socket) -> io::Result<()> {
-    let socket = match socket {
+pub fn tcp_of(socket: &mut Socket) -> &mut TcpStream {
+    match socket {
         Either::Left(socket) => socket,
         Either::Right(tls) => tls.tcp_mut(),
-    };
+    }
+}
+
+/// Has the current runtime watch `socket` from now on. An error changes nothing.
+pub(super) fn move_here(socket: &mut Socket) -> io::Result<()> {
+    let socket = tcp_of(socket);
     // TLS lends its socket but does not give it up, so this takes a second descriptor.
     *socket = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
     Ok(())

@@ -25,10 +25,10 @@ impl Budget {
         self.shared.connection(self.sources.of(from), bytes)
     }
 
-    /// What the rows of a gateway with this `memory` may take: an eighth of it, and half of what callers
+    /// What the rows of a gateway with this `memory` may take: three sixteenths of it, and half of what callers
     /// leave unused of theirs. So rows never cost a caller any room.
     pub fn for_rows(&self, memory: usize) -> usize {
-        memory / 8 + self.shared.unused() / 2
+        memory / 16 * 3 + self.shared.unused() / 2
     }
 
     /// Takes room back whenever it runs short, and forgets sources that have left. It never returns.
