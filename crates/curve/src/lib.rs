@@ -5,9 +5,10 @@
 //! AVX-512 IFMA. Each of those places is a *slot*, which processor manuals call a lane: here that word is
 //! kept for a wallet's money. blst's own group and pairing code is the oracle that tests hold them against.
 //!
-//! [`x25519`] and `ristretto` are on another curve, and are here because they share the engines. Only they
-//! and [`scalar`] run in constant time. A signing key or nonce must never pass through the rest.
+//! [`x25519`] and `ristretto` are on another curve, and are here because they share the engines. Only they,
+//! [`Comb`] and [`scalar`] run in constant time. A signing key or nonce must never pass through the rest.
 
+mod comb;
 mod digits;
 mod engine;
 mod field;
@@ -35,6 +36,7 @@ mod table;
 #[allow(unsafe_code)]
 pub mod x25519;
 
+pub use comb::Comb;
 pub use engine::Engine;
 pub use miller::{FixedPair, Prepared};
 pub use msm::{FixedBases, ShiftedBases};

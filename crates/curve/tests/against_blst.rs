@@ -4,7 +4,7 @@ use blst::blst_fp12;
 use blstrs::{G1Affine, G2Affine, Scalar};
 use ff::Field;
 use group::{Curve, CurveAffine, Group};
-use quietmeter_curve::{Base, Engine, FixedBases, Gt, Prepared, Randomizer, Table};
+use quietmeter_curve::{Base, Comb, Engine, FixedBases, Gt, Prepared, Randomizer, Table};
 use quietmeter_forge::outsiders;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -218,4 +218,23 @@ fn tables_agree<G: Base>() {
 fn tables_agree_in_both_groups() {
     tables_agree::<G1Affine>();
     tables_agree::<G2Affine>();
+}
+
+#[test]
+fn combs_and_scaled_points_are_blsts_multiples() {
+    let mut rng = rand::rng();
+    let mut scalars: Vec<_> = (0..9).map(|_| Scalar::random(&mut rng)).collect();
+    scalars.extend([0, 1, 16, 17, 31, 32, 0x8421_0842_1084_2108, u64::MAX].map(Scalar::from));
+    scalars.extend(scalars.clone().iter().map(|it| -it));
+    let g1 = [scalars[0], scalars[1]].map(|it| G1Affine::from(G1Affine::generator() * it));
+    let g2 = G2Affine::from(G2Affine::generator() * scalars[2]);
+    for engine in Engine::available() {
+        let ([_, in_g1], [in_g2]) = (Comb::of_each(engine, g1), Comb::of_each(engine, [g2]));
+        assert!(
+            scalars.iter().all(|it| in_g1.times(it) == g1[1] * it && in_g2.times(it) == g2 * it)
+        );
+        let terms: Vec<_> = g1.into_iter().cycle().zip(scalars.iter().copied()).collect();
+        let expected = terms.iter().map(|(point, scalar)| G1Affine::from(point * scalar));
+        assert_eq!(engine.vartime_scale(&terms), Vec::from_iter(expected));
+    }
 }

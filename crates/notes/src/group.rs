@@ -7,6 +7,7 @@ use curve25519_dalek::constants::{RISTRETTO_BASEPOINT_POINT, RISTRETTO_BASEPOINT
 use curve25519_dalek::ristretto::{CompressedRistretto, RistrettoBasepointTable};
 pub use curve25519_dalek::{RistrettoPoint as Point, Scalar};
 use quietmeter_protocol::notes::{Stream, Word};
+use subtle::ConditionallySelectable;
 use zeroize::Zeroizing;
 
 /// No scalar is longer.
@@ -90,6 +91,14 @@ impl ByteTable {
         let terms = self.0.iter().zip(number).filter(|(_, byte)| **byte != 0);
         terms.fold(start, |sum, (row, byte)| sum + row[usize::from(*byte)])
     }
+}
+
+/// `point` times a `number` of so many `bits`, in a time that depends only on those.
+pub fn short_multiple(point: &Point, number: u64, bits: u32) -> Point {
+    (0..bits).rev().fold(Point::default(), |sum, bit| {
+        let (double, is_set) = (sum + sum, (number >> bit & 1) as u8);
+        Point::conditional_select(&double, &(double + point), is_set.into())
+    })
 }
 
 /// A point's one encoding.

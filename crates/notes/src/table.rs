@@ -1,11 +1,15 @@
 //! Tables of signed numbers. Showing an entry shows that a hidden number is in the table's range.
 
+use std::sync::LazyLock;
+
 use curve25519_dalek::traits::VartimeMultiscalarMul;
 use quietmeter_protocol::notes::{Stream, Word};
 use rayon::prelude::*;
 use zeroize::Zeroizing;
 
-use crate::group::{Draw, Generator, Point, Scalar, decode, decode_scalar, encode, encode_doubles};
+use crate::group::{
+    ByteTable, Draw, Generator, Point, Scalar, decode, decode_scalar, encode, encode_doubles,
+};
 
 /// The entries that one thread takes at a time.
 const PIECE: usize = 4096;
@@ -22,13 +26,13 @@ pub fn sign_numbers(secret: &Scalar, count: usize) -> Vec<Word> {
     vouch_for(secret, &logs)
 }
 
-/// The entries with these logarithms, and their proof.
+/// The entries with these logarithms, and their proof. Like the rest of a setup, its timing depends
+/// on secrets, so it belongs on a machine that runs nobody else's code.
 pub fn vouch_for(secret: &Scalar, logs: &[Scalar]) -> Vec<Word> {
-    let piece = |logs: &[Scalar]| {
-        encode_doubles(&Vec::from_iter(
-            logs.iter().map(|log| Generator::Base.times(&log.div_by_2())),
-        ))
-    };
+    static HALVES: LazyLock<ByteTable> =
+        LazyLock::new(|| ByteTable::new(Generator::Base.times(&Scalar::ONE.div_by_2()), 32));
+    let half = |log: &Scalar| HALVES.vartime_add(Point::default(), log.as_bytes());
+    let piece = |logs: &[Scalar]| encode_doubles(&Vec::from_iter(logs.iter().map(half)));
     let mut words: Vec<_> = logs.par_chunks(PIECE).flat_map_iter(piece).collect();
 
     let id = id(&encode(&Generator::Base.times(secret)), &words);

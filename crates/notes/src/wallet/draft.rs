@@ -12,7 +12,9 @@ use super::note::Signed;
 use super::tree_proof::Blinded;
 use super::{Account, Funds, Plan, Send, TreeProof};
 use crate::PublicKeys;
-use crate::group::{Draw, Generator, Point, Scalar, decode, encode, encode_doubles, fresh};
+use crate::group::{
+    Draw, Generator, Point, Scalar, decode, encode, encode_doubles, fresh, short_multiple,
+};
 use crate::statement::{DIGIT_BITS, Of, challenge, equations, is_in_both_groups};
 use crate::table::Table;
 
@@ -30,6 +32,8 @@ pub struct Draft {
     pub(crate) points: Vec<Point>,
     pub(crate) secrets: Zeroizing<Vec<Scalar>>,
     pub(crate) tree: Option<Blinded>,
+    /// The terms and the points, encoded.
+    start: Vec<u8>,
 }
 
 /// The states that a spend writes.
@@ -86,8 +90,16 @@ impl Draft {
         let mut secrets = Zeroizing::new(Vec::with_capacity(MOST_SECRETS));
         secrets.extend([account.owner().into(), Scalar::from(funds.credit().nanos())]);
         let tree = tree.map(|tree| tree.blind(random));
-        let mut draft =
-            Self { keys: keys.clone(), terms, window, name: point, points, secrets, tree };
+        let mut draft = Self {
+            keys: keys.clone(),
+            terms,
+            window,
+            name: point,
+            points,
+            secrets,
+            tree,
+            start: Vec::new(),
+        };
 
         let of_address = |amount: u64, index, signed: &Signed| Contents {
             amount: Scalar::from(amount).into(),
@@ -119,6 +131,7 @@ impl Draft {
         draft.hold(&contents[0]);
         // A reserve that no gateway would read must not reach `finish`, which cannot fail.
         draft.terms.check().map_err(|_| ProveError::Plan("the reserve is out of range"))?;
+        draft.start = draft.encoded();
         Ok(draft)
     }
 
@@ -136,17 +149,27 @@ impl Draft {
 
     /// The same with the caller's randomness, which only test vectors should fix.
     pub fn finish_with(self, digest: Element, random: &mut Stream) -> Spend {
-        NoteProof::from_bytes(&self.prove(digest, random)).expect("a draft is well formed").into()
+        NoteProof::from_bytes(&self.prove_from(&self.start, digest, random))
+            .expect("a draft is well formed")
+            .into()
     }
 
+    /// For a draft that a test may have changed.
+    #[cfg(test)]
     pub(crate) fn prove(&self, digest: Element, random: &mut Stream) -> Vec<u8> {
-        let mut start = self.terms.to_bytes();
-        start.extend(self.points.iter().flat_map(encode));
+        self.prove_from(&self.encoded(), digest, random)
+    }
+
+    fn encoded(&self) -> Vec<u8> {
+        self.terms.to_bytes().into_iter().chain(self.points.iter().flat_map(encode)).collect()
+    }
+
+    fn prove_from(&self, start: &[u8], digest: Element, random: &mut Stream) -> Vec<u8> {
         let of = self.tree.as_ref().map(Blinded::of);
         let (root, proof) = (of.map(TreeProof::root), of.map_or(&[0; 32], TreeProof::id));
 
         // Two challenges for one nonce would show every secret, and a restored snapshot repeats `random`.
-        let subject = challenge(&self.keys, root, digest, &start);
+        let subject = challenge(&self.keys, root, digest, start);
         let secrets = Zeroizing::new(Vec::from_iter(self.secrets.iter().map(Scalar::to_bytes)));
         let seed: Zeroizing<Word> = random.bytes().into();
         let random =
@@ -155,7 +178,7 @@ impl Draft {
         loop {
             let nonce = |at| if at < shared { below_both_orders(random) } else { random.scalar() };
             let nonces = Zeroizing::new(Vec::from_iter((0..self.secrets.len()).map(nonce)));
-            let mut bytes = [&start, self.announcements(&nonces).as_flattened()].concat();
+            let mut bytes = [start, self.announcements(&nonces).as_flattened()].concat();
             let shown =
                 self.tree.as_ref().map(|tree| (tree, tree.announce(&nonces[..shared], random)));
             bytes.extend(shown.iter().flat_map(|(_, (showing, _))| showing));
@@ -214,12 +237,14 @@ impl Draft {
     }
 
     fn list(&mut self, table: &Table, number: i128, random: &mut Stream) -> Result<(), ProveError> {
-        let entry = &table.entries()[number.rem_euclid(table.entries().len() as i128) as usize];
-        let u = Zeroizing::new(random.scalar());
-        let shown = decode(entry).ok_or(ProveError::Plan("the key file is damaged"))? * *u;
-        let product =
-            Point::multiscalar_mul([*u, -signed(number)], [Generator::Base.point(), shown]);
-        self.points.extend([shown, product]);
+        let entries = table.entries();
+        let (number, u) =
+            (number.rem_euclid(entries.len() as i128) as u64, Zeroizing::new(random.scalar()));
+        let entry = decode(&entries[number as usize]);
+        let shown = entry.ok_or(ProveError::Plan("the key file is damaged"))? * *u;
+        let bits = usize::BITS - (entries.len() - 1).leading_zeros();
+        self.points
+            .extend([shown, Generator::Base.times(&u) - short_multiple(&shown, number, bits)]);
         self.secrets.push(*u);
         Ok(())
     }

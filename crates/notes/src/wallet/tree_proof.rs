@@ -5,6 +5,7 @@ use std::sync::Arc;
 use blstrs::{G1Affine, G1Projective, G2Affine, Scalar};
 use ff::Field;
 use quietmeter_circuit::tree::{Inputs, Unblinded};
+use quietmeter_curve::{Comb, Engine};
 use quietmeter_protocol::notes::{SHOWING_BYTES, Source, Stream, Word};
 use quietmeter_protocol::{Element, Epoch, Money, Root};
 use quietmeter_verifier::{Proof, Showing};
@@ -29,6 +30,46 @@ struct Held {
     committed: G1Projective,
     /// A hash of all that a showing is made from.
     id: Word,
+    combs: Option<Combs>,
+}
+
+/// They halve the time of a showing, and take as long to make as about ten.
+struct Combs {
+    /// By [`InG1`].
+    in_g1: [Comb<G1Affine>; 4],
+    b: Comb<G2Affine>,
+    delta: Comb<G2Affine>,
+}
+
+/// The points of G1 that every showing has multiples of.
+#[derive(Clone, Copy)]
+enum InG1 {
+    A,
+    Unblinder,
+    OwnerRow,
+    BlindRow,
+}
+
+impl InG1 {
+    fn all(unblinded: &Unblinded) -> [G1Affine; 4] {
+        [unblinded.proof.a, unblinded.unblinder, unblinded.rows[0], unblinded.rows[2]]
+    }
+}
+
+impl Held {
+    fn new(source: Source, unblinded: Unblinded) -> Self {
+        let [.., owner, credit] = unblinded.inputs.to_scalars();
+        let committed = unblinded.rows[0] * owner + unblinded.rows[1] * credit;
+        let id = checksum(&content(source, &unblinded));
+        Self { source, unblinded, committed, id, combs: None }
+    }
+
+    fn times(&self, point: InG1, scalar: &Scalar) -> G1Projective {
+        match &self.combs {
+            Some(combs) => combs.in_g1[point as usize].times(scalar),
+            None => InG1::all(&self.unblinded)[point as usize] * scalar,
+        }
+    }
 }
 
 /// One showing, which lacks only its announcement.
@@ -41,10 +82,13 @@ pub struct Blinded {
 
 impl TreeProof {
     pub(crate) fn new(source: Source, unblinded: Unblinded) -> Self {
-        let [.., owner, credit] = unblinded.inputs.to_scalars();
-        let committed = unblinded.rows[0] * owner + unblinded.rows[1] * credit;
-        let id = checksum(&content(source, &unblinded));
-        Self(Arc::new(Held { source, unblinded, committed, id }))
+        // An entry's proof is shown once or twice.
+        let combs = (source == Source::Note).then(|| {
+            let engine = Engine::detect();
+            let [b, delta] = Comb::of_each(engine, [unblinded.proof.b, unblinded.delta]);
+            Combs { in_g1: Comb::of_each(engine, InG1::all(&unblinded)), b, delta }
+        });
+        Self(Arc::new(Held { combs, ..Held::new(source, unblinded) }))
     }
 
     /// The one that its deposit is under.
@@ -59,7 +103,8 @@ impl TreeProof {
         bytes
     }
 
-    /// For bytes that this wallet has saved. `None` if they are damaged.
+    /// For bytes that this wallet has saved. `None` if they are damaged. It makes no tables, so it is
+    /// quick to read and slower to show.
     pub fn from_bytes(bytes: &[u8]) -> Option<Self> {
         let (mut rest, _) = bytes
             .split_last_chunk()
@@ -80,7 +125,7 @@ impl TreeProof {
         let (proof, delta) = (Proof { a, b: g2()?, c }, g2()?);
         let sources = [Source::Note, Source::Deposit, Source::Gate, Source::Bridge];
         let unblinded = Unblinded { inputs, proof, rows, unblinder, delta };
-        Some(Self::new(*sources.get(usize::from(source))?, unblinded))
+        Some(Self(Arc::new(Held::new(*sources.get(usize::from(source))?, unblinded))))
     }
 
     pub(crate) fn source(&self) -> Source {
@@ -97,15 +142,19 @@ impl TreeProof {
 
     /// `A / r`, `r (B + v delta)` and `C + v A` are uniform among the proofs of the same inputs.
     pub(crate) fn blind(&self, random: &mut Stream) -> Blinded {
-        let Unblinded { proof: Proof { a, b, c }, rows, unblinder, delta, .. } = self.0.unblinded;
-        let drawn = Zeroizing::new([(); 3].map(|()| draw(random)));
-        let [r, v, blind] = &*drawn;
-        let proof = Proof {
-            a: (a * r.invert().expect("it is not zero")).into(),
-            b: ((delta * v + b) * r).into(),
-            c: (a * v - unblinder * blind + c).into(),
+        let (held, drawn) = (&self.0, Zeroizing::new([(); 3].map(|()| draw(random))));
+        let (Unblinded { proof: Proof { b, c, .. }, delta, .. }, [r, v, blind]) =
+            (&held.unblinded, &*drawn);
+        let b = match &held.combs {
+            Some(combs) => combs.b.times(r) + combs.delta.times(&(r * v)),
+            None => (delta * v + b) * r,
         };
-        let commitment = (self.0.committed + rows[2] * blind).into();
+        let proof = Proof {
+            a: held.times(InG1::A, &r.invert().expect("it is not zero")).into(),
+            b: b.into(),
+            c: (held.times(InG1::A, v) - held.times(InG1::Unblinder, blind) + c).into(),
+        };
+        let commitment = (held.committed + held.times(InG1::BlindRow, blind)).into();
         Blinded { of: self.clone(), proof, commitment, blind: (*blind).into() }
     }
 }
@@ -122,9 +171,11 @@ impl Blinded {
         nonces: &[group::Scalar],
         random: &mut Stream,
     ) -> ([u8; SHOWING_BYTES], Zeroizing<Scalar>) {
-        let (rows, nonce) = (&self.of.0.unblinded.rows, Zeroizing::new(draw(random)));
-        let shared: G1Projective = rows.iter().zip(nonces).map(|(row, it)| row * lift(it)).sum();
-        let announcement = (shared + rows[2] * *nonce).into();
+        let (held, nonce) = (&self.of.0, Zeroizing::new(draw(random)));
+        let credit: G1Projective =
+            nonces[1..].iter().map(|it| held.unblinded.rows[1] * lift(it)).sum();
+        let owner = held.times(InG1::OwnerRow, &lift(&nonces[0]));
+        let announcement = (owner + credit + held.times(InG1::BlindRow, &nonce)).into();
         (Showing { proof: self.proof, announcement, commitment: self.commitment }.to_bytes(), nonce)
     }
 

@@ -1,4 +1,4 @@
-//! A gateway's arithmetic in the eight slots of AVX-512 IFMA, all of it in constant time.
+//! A gateway's arithmetic in the eight slots of AVX-512 IFMA.
 
 use std::array::from_fn;
 use std::sync::OnceLock;
@@ -8,10 +8,14 @@ use quietmeter_curve::ristretto::{Comb, Multiples, SLOTS, Slots, Sums};
 use quietmeter_protocol::notes::Word;
 use zeroize::Zeroizing;
 
+use super::library::Library;
 use super::{Arithmetic, Job, Sum, Term, fixed_total};
 use crate::SecretKeys;
 use crate::group::{Generator, SCALAR_BITS, SHORT_BITS, Scalar, encode};
 use crate::message::ADDED;
+
+/// A shorter sum leaves so many slots idle that the library is faster.
+const FEWEST_TERMS: usize = 4;
 
 pub struct InSlots {
     slots: Slots,
@@ -106,6 +110,9 @@ impl InSlots {
 
 impl Arithmetic for InSlots {
     fn vanish_together(&self, keys: &SecretKeys, own: &[&Sum]) -> bool {
+        if own.iter().map(|sum| sum.added.len()).sum::<usize>() < FEWEST_TERMS {
+            return Library.vanish_together(keys, own);
+        }
         let mut sums = self.slots.sums();
         let added: Vec<_> = own.iter().flat_map(|sum| &sum.added).collect();
         let subtracted: Vec<_> = own.iter().flat_map(|sum| &sum.subtracted).collect();
@@ -132,7 +139,10 @@ impl Arithmetic for InSlots {
     }
 
     fn sign(&self, jobs: &[Job]) -> Vec<Option<[Word; 3]>> {
-        jobs.chunks(SLOTS).flat_map(|jobs| self.sign_row(jobs)).collect()
+        let (rows, rest) = jobs.split_at(jobs.len() - usize::from(jobs.len() % SLOTS == 1));
+        let signed = rows.chunks(SLOTS).flat_map(|jobs| self.sign_row(jobs));
+        // A row costs as much as two signatures by the library.
+        signed.chain(rest.chunks(1).flat_map(|job| Library.sign(job))).collect()
     }
 }
 
