@@ -55,53 +55,69 @@ pub fn subtract(mut a: Eight, b: Eight) -> Eight {
     carry(a)
 }
 
-/// Products are split at bit 52 and limbs at 51, so each `high` half counts twice in its column.
-/// A column is then below 2^56, and with 19 times another below 2^61.
+/// A column is below 2^56, and with 19 times another below 2^61.
 #[target_feature(enable = "avx512f,avx512ifma")]
 #[inline]
-fn reduce(low: [__m512i; 10], high: [__m512i; 10]) -> Eight {
+fn reduce(columns: [__m512i; 10]) -> Eight {
     let mut limbs = [splat(0); 5];
     for i in 0..5 {
-        let near = _mm512_add_epi64(low[i], _mm512_add_epi64(high[i], high[i]));
-        let far = _mm512_add_epi64(low[i + 5], _mm512_add_epi64(high[i + 5], high[i + 5]));
+        let (near, far) = (columns[i], columns[i + 5]);
         let thrice = _mm512_add_epi64(far, _mm512_add_epi64(far, far));
         limbs[i] = _mm512_add_epi64(_mm512_add_epi64(near, thrice), _mm512_slli_epi64::<4>(far));
     }
     carry(limbs)
 }
 
-/// `b` may leave off limbs that are zero.
+#[target_feature(enable = "avx512f,avx512ifma")]
+#[inline]
+fn double_each(columns: &mut [__m512i; 10]) {
+    for column in columns {
+        *column = _mm512_add_epi64(*column, *column);
+    }
+}
+
+/// `b` may leave off limbs that are zero. Products are split at bit 52 and limbs at 51, so each high
+/// half counts twice in its column.
 #[target_feature(enable = "avx512f,avx512ifma")]
 #[inline]
 pub fn times<const N: usize>(a: Eight, b: [__m512i; N]) -> Eight {
-    let (mut low, mut high) = ([splat(0); 10], [splat(0); 10]);
+    let mut columns = [splat(0); 10];
     for i in 0..5 {
         for j in 0..N {
-            low[i + j] = _mm512_madd52lo_epu64(low[i + j], a[i], b[j]);
-            high[i + j + 1] = _mm512_madd52hi_epu64(high[i + j + 1], a[i], b[j]);
+            columns[i + j + 1] = _mm512_madd52hi_epu64(columns[i + j + 1], a[i], b[j]);
         }
     }
-    reduce(low, high)
+    double_each(&mut columns);
+    for i in 0..5 {
+        for j in 0..N {
+            columns[i + j] = _mm512_madd52lo_epu64(columns[i + j], a[i], b[j]);
+        }
+    }
+    reduce(columns)
 }
 
+/// The halves that count four times come first, then those that count twice, and then the rest.
 #[target_feature(enable = "avx512f,avx512ifma")]
 #[inline]
 pub fn square(a: Eight) -> Eight {
-    let (mut low, mut high) = ([splat(0); 10], [splat(0); 10]);
+    let mut columns = [splat(0); 10];
     for i in 0..5 {
         for j in i + 1..5 {
-            low[i + j] = _mm512_madd52lo_epu64(low[i + j], a[i], a[j]);
-            high[i + j + 1] = _mm512_madd52hi_epu64(high[i + j + 1], a[i], a[j]);
+            columns[i + j + 1] = _mm512_madd52hi_epu64(columns[i + j + 1], a[i], a[j]);
         }
     }
-    for (i, limb) in a.into_iter().enumerate() {
-        let (even, odd) = (2 * i, 2 * i + 1);
-        low[even] = _mm512_madd52lo_epu64(_mm512_add_epi64(low[even], low[even]), limb, limb);
-        high[odd] = _mm512_madd52hi_epu64(_mm512_add_epi64(high[odd], high[odd]), limb, limb);
-        low[odd] = _mm512_add_epi64(low[odd], low[odd]);
-        high[even] = _mm512_add_epi64(high[even], high[even]);
+    double_each(&mut columns);
+    for i in 0..5 {
+        columns[2 * i + 1] = _mm512_madd52hi_epu64(columns[2 * i + 1], a[i], a[i]);
+        for j in i + 1..5 {
+            columns[i + j] = _mm512_madd52lo_epu64(columns[i + j], a[i], a[j]);
+        }
     }
-    reduce(low, high)
+    double_each(&mut columns);
+    for (i, limb) in a.into_iter().enumerate() {
+        columns[2 * i] = _mm512_madd52lo_epu64(columns[2 * i], limb, limb);
+    }
+    reduce(columns)
 }
 
 /// `a` to the power of 2^`squarings`, times `b`.
