@@ -47,7 +47,8 @@ class Stack(ExitStack):
         self.wallet = ["wallet", "--dir", str(directory / "wallet")]
         self.entries_seen = 0
 
-        gateways = self.serve("dev", "--dir", self.cluster[1])
+        scheme = ["--scheme", os.environ["QUIETMETER_SCHEME"]] if "QUIETMETER_SCHEME" in os.environ else []
+        gateways = self.serve("dev", "--dir", self.cluster[1], *scheme)
         self.set_cached_rate(directory / "cluster", gateways)
         self.run(*self.wallet, "init", *gateways)
         self.run("deposit", *self.cluster, self.run(*self.wallet, "deposit-code"), "20")
@@ -107,7 +108,9 @@ class Stack(ExitStack):
 
         fees = [entry["amount"] for entry in history if entry["kind"] == "fee"]
         calls = [entry["amount"] for entry in history if entry["kind"] == "call"]
-        total = sum(calls) + len(fees) * BASE_FEE
+        # With notes, a page or a split costs more than the base fee.
+        assert "QUIETMETER_SCHEME" in os.environ or set(fees) <= {BASE_FEE}, f"fees of {fees}"
+        total = sum(calls) + sum(fees)
         assert balance == DEPOSIT - total, f"a balance of {balance} after charges of {total}"
         books = [audit[name] for name in ("deposited", "charged", "spends", "open_claims")]
         assert books == [DEPOSIT, total, len(calls) + len(fees), 0], f"{audit} after charges of {total}"

@@ -5,6 +5,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use futures_util::future::try_join_all;
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
 use tokio::time::sleep;
 
 use super::stage::{HALF_A_CENT, Stage, TEN_DOLLARS, request};
@@ -27,6 +29,14 @@ pub enum Scene {
     Crowd,
     /// Eight apps that make short calls without a pause
     Stream,
+    /// 64 such apps for 20 s
+    Busy,
+    /// 25 bursts of 1 to 60 calls, at uneven times and with reserves from $0.003 to $0.30
+    Uneven,
+    /// The CPU of a proxy that has a call every 8 s, for three minutes after its first
+    Sparse,
+    /// Commands that each make one call, two seconds apart
+    Cold,
     /// A first call from 70 ms away, as a command and through the proxy
     Far,
     /// 190 calls of $0.005 one after another, from $1 and from $20
@@ -47,6 +57,10 @@ impl Scene {
             Self::Burst => burst(&wallet.serve().await?).await?,
             Self::Crowd => crowd(&wallet.serve().await?).await?,
             Self::Stream => stream(&wallet.serve().await?).await?,
+            Self::Busy => busy(&wallet.serve().await?).await?,
+            Self::Uneven => uneven(&wallet.serve().await?).await?,
+            Self::Sparse => sparse(&wallet.serve().await?).await?,
+            Self::Cold => cold(&wallet).await?,
             Self::Idle => idle(&wallet.serve().await?).await?,
             Self::Far => far(stage, &wallet, &funded("20").await?).await?,
             Self::Dollar => {
@@ -68,7 +82,8 @@ impl Scene {
 
 fn summary(mut waits: Vec<Duration>) -> String {
     waits.sort();
-    format!("median wait {:.1?}, longest {:.1?}", waits[waits.len() / 2], waits[waits.len() - 1])
+    let [median, p99, longest] = [50, 99, 100].map(|it| waits[(waits.len() - 1) * it / 100]);
+    format!("median wait {median:.1?}, p99 {p99:.1?}, longest {longest:.1?}")
 }
 
 async fn in_turn(
@@ -117,6 +132,68 @@ async fn stream(proxy: &Proxy<'_>) -> Result<String> {
     let calls = flow(40).await?.concat().len() as u32;
     let (rate, cpu) = (f64::from(calls) / start.elapsed().as_secs_f64(), proxy.cpu()? - before);
     Ok(format!("{rate:.1} calls a second, {:.0?} of CPU each", cpu / calls))
+}
+
+async fn busy(proxy: &Proxy<'_>) -> Result<String> {
+    let flow = async |seconds| {
+        let end = Instant::now() + Duration::from_secs(seconds);
+        let app = |_| async move {
+            let mut waits = Vec::new();
+            while Instant::now() < end {
+                waits.push(proxy.call(CHAT, AT_ONCE).await?);
+            }
+            anyhow::Ok(waits)
+        };
+        anyhow::Ok(try_join_all((0..64).map(app)).await?.concat())
+    };
+    flow(2).await?;
+    let (start, before) = (Instant::now(), proxy.cpu()?);
+    let waits = flow(20).await?;
+    let (calls, cpu) = (waits.len() as u32, proxy.cpu()? - before);
+    let rate = f64::from(calls) / start.elapsed().as_secs_f64();
+    Ok(format!("{rate:.1} calls a second, {:.1?} of CPU each, {}", cpu / calls, summary(waits)))
+}
+
+async fn uneven(proxy: &Proxy<'_>) -> Result<String> {
+    proxy.call(CHAT, AT_ONCE).await?;
+    let (mut random, mut at, mut calls) = (StdRng::seed_from_u64(1), Duration::ZERO, Vec::new());
+    for _ in 0..25 {
+        at += Duration::from_secs(2).mul_f64(random.random());
+        for _ in 0..(2.0 / random.random_range(1.0 / 30.0..2.0)) as usize {
+            let tokens = [100, 100, 100, 100, 1000, 1000, 8000, 60_000][random.random_range(0..8)];
+            let takes = SLOWLY.mul_f64(2.0 * random.random::<f64>());
+            calls.push(async move {
+                sleep(at).await;
+                proxy.call_for(tokens, CHAT, takes).await
+            });
+        }
+    }
+    Ok(format!("{} calls, {}", calls.len(), summary(try_join_all(calls).await?)))
+}
+
+async fn sparse(proxy: &Proxy<'_>) -> Result<String> {
+    let calls = async |count| {
+        let call = |number| async move {
+            sleep(Duration::from_secs(8) * number).await;
+            proxy.call(CHAT, AT_ONCE).await
+        };
+        try_join_all((1..=count).map(call)).await
+    };
+    calls(8).await?;
+    let before = proxy.cpu()?;
+    let waits = calls(15).await?;
+    Ok(format!("{:.0?} of CPU a call, {}", (proxy.cpu()? - before) / 15, summary(waits)))
+}
+
+async fn cold(wallet: &Subject<'_>) -> Result<String> {
+    let mut times = Vec::new();
+    for _ in 0..8 {
+        sleep(Duration::from_secs(2)).await;
+        let start = Instant::now();
+        wallet.run(&["call", CHAT, "--data", &request(0, AT_ONCE)]).await?;
+        times.push(start.elapsed());
+    }
+    Ok(format!("first {:.0?}, then {}", times.remove(0), summary(times)))
 }
 
 async fn idle(proxy: &Proxy<'_>) -> Result<String> {

@@ -53,6 +53,8 @@ impl<'a> Subject<'a> {
 
     fn command(&self, arguments: &[&str]) -> Command {
         let mut command = Command::new("taskset");
+        // So that only the wallet does without.
+        command.envs(std::env::var_os("WALLET_NO_IFMA").map(|it| ("QUIETMETER_NO_IFMA", it)));
         command.args(["-c", &self.stage.cpus]).arg(self.binary).args(["wallet", "--dir"]);
         command.arg(&self.directory).args(arguments).kill_on_drop(true);
         command
@@ -86,10 +88,17 @@ impl<'a> Subject<'a> {
 impl Proxy<'_> {
     /// Makes a call that the backend `takes` this long over, and returns its wait for payment.
     pub async fn call(&self, path: &str, takes: Duration) -> Result<Duration> {
+        self.call_for(1000, path, takes).await
+    }
+
+    /// The same with room for so many tokens of output, which sets its reserve.
+    pub async fn call_for(&self, tokens: u32, path: &str, takes: Duration) -> Result<Duration> {
         let (call, start) = (rand::random(), Instant::now());
+        let mut body: serde_json::Value = serde_json::from_str(&request(call, takes))?;
+        body["max_tokens"] = tokens.into();
         let post = http::Request::post(format!("{}{path}", self.url));
         let post = post.header("content-type", "application/json");
-        let reply = fetch::send(post.body(request(call, takes).into())?).await?;
+        let reply = fetch::send(post.body(body.to_string().into())?).await?;
         ensure!(reply.status().is_success(), "{}", String::from_utf8_lossy(reply.body()));
         Ok(self.stage.departure(call)? - start)
     }

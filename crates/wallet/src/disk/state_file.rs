@@ -362,7 +362,14 @@ impl StateFile {
             }
             Ok(true)
         };
-        match self.peek(Name::Spare) {
+        let spare = self.files.load(Name::Spare).and_then(|it| self.parse(Name::Spare, it));
+        let has_steps = spare.as_ref().is_ok_and(|it| it.steps.is_some_and(|(bytes, _)| bytes > 0));
+        match spare.map(|it| it.state) {
+            // A step reaches the spare only once the state has synced it, so no crash does this.
+            Ok(spare) if !is_backup && has_steps && spare.saves > state.saves => {
+                *state = spare;
+                keep(Name::State, "the state lacks its last changes, and gives way to its spare")
+            }
             Ok(spare) if is_backup && copies::best(&[state, &spare], self.lifetime) == Some(1) => {
                 *state = State { saves: state.saves.max(spare.saves) + 1, ..spare };
                 keep(Name::State, "the state that was put back gives way to its spare")

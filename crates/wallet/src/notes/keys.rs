@@ -38,7 +38,7 @@ impl Keys {
 
     /// That of a deposit's ticket, or of a gate.
     pub fn nullifier_of_entry(&self, ticket: TicketId) -> Nullifier {
-        Address::of_entry(&self.secret, ticket).nullifier()
+        Entry::deposit(&self.secret, ticket, <_>::default()).nullifier()
     }
 
     pub fn plan(&self, draft: &Draft, floor: Epoch, height: Height) -> Result<Plan> {
