@@ -1,7 +1,10 @@
 //! A deployment that begins with notes. With `QUIETMETER_SCHEME=notes` the other modules run on one too.
 
+use std::time::Duration;
+
 use futures_util::future::try_join_all;
 use quietmeter::local::Shape;
+use quietmeter_deploy::Credit;
 use quietmeter_protocol::Scheme;
 
 use super::*;
@@ -10,6 +13,16 @@ async fn start() -> Testbed {
     let mut shape = Shape::default();
     shape.credit.scheme = Scheme::Notes;
     common::start(shape).await
+}
+
+/// Credit lasts for 32 s.
+async fn start_with_short_epochs() -> Testbed {
+    let (epoch, scheme) = (Duration::from_secs(2), Scheme::Notes);
+    common::start(Shape {
+        credit: Credit { epoch, lifetime: 16, scheme, ..Credit::default() },
+        ..Shape::default()
+    })
+    .await
 }
 
 async fn calls(wallet: &Wallet) -> Result<usize> {
@@ -62,4 +75,17 @@ async fn the_secret_alone_finds_the_money_of_a_proxy_that_was_killed() -> Result
     wallet.gather().await?;
     pay(&wallet, "again").await?;
     assert_books_balance(&testbed, &wallet).await
+}
+
+#[tokio::test]
+async fn a_program_that_only_calls_keeps_all_of_its_credit_alive() -> Result<()> {
+    let testbed = start_with_short_epochs().await;
+    let wallet = testbed.wallet("w", "1").await?;
+    let end = wallet.balance().await?.last_epoch.context("it has no credit")? + 3;
+    while testbed.head().await?.epoch < end {
+        pay(&wallet, "still here").await?;
+        tokio::time::sleep(Duration::from_millis(500)).await;
+    }
+    assert!(wallet.balance().await?.balance > DOLLAR * 9 / 10);
+    Ok(())
 }

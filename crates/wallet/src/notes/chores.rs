@@ -42,7 +42,7 @@ pub(super) fn run(device: Device, effect: Effect) -> impl Future<Output = ()> + 
             if cause.code().is_some() {
                 let _ = Device::up_to_date(&device.wallet).await;
             }
-            device.peek(|inner| inner.trouble = Some(cause));
+            device.peek(|inner| (inner.trouble, inner.is_trouble_news) = (Some(cause), true));
         }
     });
     work

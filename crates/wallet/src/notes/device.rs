@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use quietmeter_meter::PriceTable;
-use quietmeter_protocol::Money;
+use quietmeter_protocol::{Epoch, Money};
 use quietmeter_wallet_core::error::{Error, Result};
 use quietmeter_wallet_core::purses::{
     CallId, Draft, Effect, Funding, Purpose, Purses, Scene, Setup, Unpaid,
@@ -31,6 +31,9 @@ use crate::limits;
 use crate::pay::caps;
 use crate::wallet::Wallet;
 
+/// The goal that calls set off, and that nobody waits for.
+pub(super) const UPKEEP: CallId = 0;
+
 /// Clones share everything.
 #[derive(Clone)]
 pub(crate) struct Device {
@@ -53,7 +56,15 @@ pub(super) struct Inner {
     pub scene: Scene,
     /// The last failure of work that no call was told of.
     pub trouble: Option<Error>,
+    /// Whether a wallet that stays running has yet to tell its owner of that.
+    pub is_trouble_news: bool,
     pub fees: Fees,
+    /// Counts the refund tickets that have been taken in.
+    pub settled: u64,
+    /// The last epoch in which a call has seen to ageing credit.
+    pub rescued_in: Option<Epoch>,
+    /// See [`Setup::stays`].
+    pub stays: bool,
     /// How many deposits had paths when the purses last heard of them.
     funded: usize,
     last_id: CallId,
@@ -252,9 +263,21 @@ impl Slot {
         );
         let purses = Purses::open(setup(home, stays), scene.clone(), records, now());
         let purses = purses.map_err(|_| damaged(home))?;
-        let (trouble, fees, funded, last_id, waiting, timer) = Default::default();
-        let inner =
-            Inner { purses, unsaved, scene, trouble, fees, funded, last_id, waiting, timer };
+        let inner = Inner {
+            purses,
+            unsaved,
+            scene,
+            trouble: None,
+            is_trouble_news: false,
+            fees: Fees::default(),
+            settled: 0,
+            rescued_in: None,
+            stays,
+            funded: 0,
+            last_id: UPKEEP,
+            waiting: HashMap::new(),
+            timer: None,
+        };
         let keys = Keys::of(&home.identity.secret, &home.identity.id);
         Ok(Self { id, keys, inner: inner.into(), _lock: lock })
     }

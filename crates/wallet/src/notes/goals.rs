@@ -4,13 +4,14 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use quietmeter_credit::TicketId;
-use quietmeter_wallet_core::error::Result;
+use quietmeter_protocol::Epoch;
+use quietmeter_wallet_core::error::{Error, Result};
 use quietmeter_wallet_core::notes::books;
 use quietmeter_wallet_core::purses::{Goal, Totals};
 use quietmeter_wallet_core::stored::State;
 use tokio::time::timeout;
 
-use super::device::{self, Device, Fees, Told};
+use super::device::{self, Device, Fees, Inner, Told};
 use crate::clock::reading;
 use crate::home::Home;
 use crate::limits;
@@ -28,15 +29,51 @@ pub(crate) async fn pursue(wallet: &Wallet, goal: Goal) -> Result<Fees> {
     if goal != Goal::Upkeep {
         device.adopt_free_slots().await?;
     }
-    let (before, asker) = (device.peek(|inner| inner.fees), device.asker());
-    let id = asker.id;
-    let told = asker.ask(move |purses, now| purses.want(id, goal, now)).await;
-    device.save().await?;
-    if !matches!(told, Told::Done { is_whole: true }) {
-        return Err(device.trouble());
+    device.pursue(goal).await
+}
+
+impl Device {
+    async fn pursue(&self, goal: Goal) -> Result<Fees> {
+        let (before, asker) = (self.peek(|inner| inner.fees), self.asker());
+        let told = asker.ask(|purses, now| purses.want(asker.id, goal, now));
+        let told = self.while_it_moves(told).await;
+        self.save().await?;
+        match told {
+            Some(Told::Done { is_whole: true }) => {}
+            Some(_) => return Err(self.trouble()),
+            None if goal != Goal::Renew => return Err(Error::InProgress),
+            None => return Err(Error::NotRenewed(self.peek(|it| it.purses.totals().balance))),
+        }
+        let after = self.peek(|inner| inner.fees);
+        Ok(Fees { all: after.all - before.all, cancels: after.cancels - before.cancels })
     }
-    let after = device.peek(|inner| inner.fees);
-    Ok(Fees { all: after.all - before.all, cancels: after.cancels - before.cancels })
+
+    /// `None` once no spend has been settled for [`limits::SETTLE_TIME`], as when a long call is in the way.
+    pub(super) async fn while_it_moves<T>(&self, work: impl Future<Output = T>) -> Option<T> {
+        let mut work = std::pin::pin!(work);
+        loop {
+            let before = self.peek(|inner| inner.settled);
+            match timeout(limits::SETTLE_TIME, &mut work).await {
+                Ok(done) => return Some(done),
+                Err(_) if self.peek(|inner| inner.settled) == before => return None,
+                Err(_) => {}
+            }
+        }
+    }
+
+    /// Does the upkeep before a call, if some credit is past half of its lifetime. What runs beside a call is cut
+    /// off when a short program ends.
+    pub async fn rescue(&self) {
+        let is_due = self.peek(|Inner { purses, scene, rescued_in, stays, .. }| {
+            let is_ageing = |last: Epoch| last.saturating_sub(scene.epoch) <= scene.lifetime / 2;
+            rescued_in.replace(scene.epoch) != Some(scene.epoch)
+                && !*stays
+                && purses.totals().last_epoch.is_some_and(is_ageing)
+        });
+        if is_due && let Err(cause) = self.pursue(Goal::Upkeep).await {
+            self.wallet.home.options.say(format_args!("ageing credit was not renewed: {cause}"));
+        }
+    }
 }
 
 /// Collects refunds, asks whether another copy has spent, and enters in the history what it has.
@@ -72,9 +109,12 @@ pub(crate) async fn keep_warm(wallet: &Wallet, mut report: impl FnMut(Result<()>
             let state = wallet.home.state.snapshot().await?;
             // While the schedule is failing, this would add fetches of its own.
             if state.pays_by_notes() && wallet.ledger.is_fresh() {
-                Device::up_to_date(wallet).await?;
+                let device = Device::up_to_date(wallet).await?.0;
                 if wallet.trees.are_wanted() {
                     wallet.trees.work_ahead(wallet, &state).await?;
+                }
+                if device.peek(|inner| std::mem::take(&mut inner.is_trouble_news)) {
+                    wallet.home.mention(device.trouble().to_string());
                 }
             }
             Ok(())

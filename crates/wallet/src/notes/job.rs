@@ -102,6 +102,7 @@ impl Job {
         let (keys, refund) = (wallet.home.note_keys(generation).await?, ticket.refund);
         let notes = compute(move || slot.keys.read(&keys, spent, nullifier, &ticket)).await?;
         let settle = |inner: &mut Inner, id, now| {
+            inner.settled += 1;
             inner.unsaved.remarks = remarks.map(|remarks| (spent, remarks));
             inner.purses.settled(id, &refund, notes, now)
         };

@@ -153,6 +153,7 @@ impl Search {
         let label = Label { path: request.path().into(), model: request.model() };
         let demand = Demand { price, tier, digest, is_signed: purpose == Purpose::Signed, label };
         let device = Device::of(wallet, prices).await?;
+        device.rescue().await;
         let time = limits::QUEUE_TIME.saturating_sub(self.began.elapsed());
         Ok(match timeout(time, device.book(demand)).await.map_err(|_| Error::Busy)?? {
             Offer::Lane(booking, reserve) => {
@@ -293,6 +294,7 @@ impl Sent {
             return absorbed.await.map(|(settled, funds)| (settled.into(), funds));
         };
         let spent = (spent, claim.nullifier, generation.unwrap_or(0));
+        let remarks = remarks.filter(|_| ticket.refund.salt == claim.salt);
         let (spent, saved) = job.settle(spent, ticket, remarks).await?;
         Ok((spent.map(Decided::from).unwrap_or_default(), saved.await?))
     }
