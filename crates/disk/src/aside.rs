@@ -111,14 +111,17 @@ impl Aside {
         !self.busy && self.waiting.is_empty()
     }
 
-    /// The logs too, which hold the epoch's newest settlements and say where its sections are.
+    /// The logs and their catalogues too, which hold the epoch's newest settlements and say where its sections are.
     pub fn keep(&mut self, shard: ShardId, epoch: Epoch, records: &EpochRecords) -> io::Result<()> {
         if !self.epochs.insert((shard, epoch)) {
             return Ok(());
         }
         let (directory, mut kept) = (&*self.site.directory, self.kept.lock());
         (self.holding, kept.occasions) = (true, kept.occasions + 1);
-        let logs = directory.list()?.into_iter().filter(|name| name.kind == FileKind::Log);
+        let logs = directory
+            .list()?
+            .into_iter()
+            .filter(|name| matches!(name.kind, FileKind::Log | FileKind::Catalogue));
         kept.add(directory, logs.chain(records.extents().map(|(label, _)| label.file)))
     }
 

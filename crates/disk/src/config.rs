@@ -15,6 +15,8 @@ pub struct Config {
     pub log_age: Duration,
     /// O2: a batch closes at a random size from this many records to twice as many.
     pub batch_records: u64,
+    /// A catalogue is written once the shards that have changed since the last have so many epochs.
+    pub catalogue_lag: usize,
     /// The limit on the writing of merges and sealing together.
     pub background_bytes_per_second: u64,
     pub scrub_bytes_per_second: u64,
@@ -30,6 +32,7 @@ impl Config {
             log_bytes: 64 << 20,
             log_age: Duration::from_secs(20),
             batch_records: 65_536,
+            catalogue_lag: 4096,
             background_bytes_per_second: 64 << 20,
             scrub_bytes_per_second: 16 << 20,
             scrub_interval: Duration::from_secs(24 * 60 * 60),

@@ -24,7 +24,7 @@ use crate::limits::{BLOCK_BYTES, MAX_UNSYNCED_BYTES};
 use crate::recover::{Recovered, recover, start_afresh};
 use crate::sealed::Sealed;
 use crate::search::{Findings, Hits, SealedReads};
-use crate::state::Change;
+use crate::state::{Change, State};
 use crate::syncer::Syncer;
 use crate::upkeep::Upkeep;
 use crate::{Config, Fatal, OpenError, Room, Seq, Wake};
@@ -42,7 +42,7 @@ pub struct Disk {
     hits: Hits,
 }
 
-/// Figures for metrics. Gathering them walks every shard and epoch.
+/// Figures for metrics. Gathering them walks every shard and live epoch.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Usage {
     pub open_records: u64,
@@ -204,8 +204,7 @@ impl Disk {
     /// A [`find`](Storage::find) costs one read for each sealed epoch in its range, and blocks for
     /// them all. This returns those reads, to be made on another thread.
     pub fn search(&self, slot: Slot, epochs: RangeInclusive<Epoch>) -> SealedReads {
-        let files =
-            self.by_epoch(slot.shard, epochs).filter_map(|records| records.sealed).collect();
+        let files = self.sealed_files(slot.shard, epochs).copied().collect();
         SealedReads { directory: self.upkeep.site.directory.clone(), key: slot.key, files }
     }
 
@@ -220,14 +219,16 @@ impl Disk {
         let bytes = |blocks: Range<u64>| (blocks.end - blocks.start) * BLOCK_BYTES as u64;
         for shard in self.journal.state().shards.values() {
             usage.open_records += shard.open.len() as u64;
-            let mut tables = 0;
+            let (mut tables, sealed) = (0, shard.past.totals());
+            usage.sealed_records += sealed.count;
+            usage.sealed_bytes += bytes(0..shard.past.blocks());
+            usage.pages += sealed.pages;
+            usage.long_bytes += sealed.long_bytes;
             for records in shard.by_epoch.values() {
-                let Filed { all, sealed } = records.filed();
-                usage.live_records += all.count - sealed.count;
-                usage.pages += all.pages;
-                usage.long_bytes += all.long_bytes;
-                usage.sealed_records += sealed.count;
-                usage.sealed_bytes += records.sealed.map_or(0, |sealed| bytes(0..sealed.blocks));
+                let live = records.all.without(records.filed().sealed);
+                usage.live_records += live.count;
+                usage.pages += live.pages;
+                usage.long_bytes += live.long_bytes;
                 for section in &records.sections {
                     usage.table_bytes += bytes(section.blocks());
                     usage.index_bytes += section.index_bytes() as u64;
@@ -243,11 +244,22 @@ impl Disk {
         &*self.upkeep.site.directory
     }
 
-    fn records(&self, shard: ShardId, epoch: Epoch) -> Option<&EpochRecords> {
-        self.journal.state().records(shard, epoch)
+    fn state(&self) -> &State {
+        self.journal.state()
     }
 
     /// Newest first.
+    fn sealed_files(
+        &self,
+        shard: ShardId,
+        epochs: RangeInclusive<Epoch>,
+    ) -> impl Iterator<Item = &Sealed> {
+        let shard = self.state().shards.get(&shard).filter(|_| !epochs.is_empty());
+        let files = shard.map(|shard| shard.past.files().range(epochs).rev());
+        files.into_iter().flatten().map(|(_, sealed)| sealed)
+    }
+
+    /// The live ones, newest first.
     fn by_epoch(
         &self,
         shard: ShardId,
@@ -260,13 +272,12 @@ impl Disk {
             .flatten()
     }
 
-    fn find_sealed<'a>(
+    fn find_sealed(
         &self,
-        by_epoch: impl Iterator<Item = &'a EpochRecords>,
         slot: Slot,
         epochs: &RangeInclusive<Epoch>,
     ) -> Result<Option<Settlement>, Damage> {
-        let mut files = by_epoch.filter_map(|records| records.sealed.as_ref()).peekable();
+        let mut files = self.sealed_files(slot.shard, epochs.clone()).peekable();
         if let Some(settlement) = files.peek().and_then(|_| self.recall(slot, epochs)) {
             return Ok(Some(settlement));
         }
@@ -295,7 +306,7 @@ impl Disk {
         let state = self.journal.state();
         self.upkeep
             .unreported
-            .retain(|damaged| state.records(damaged.shard, damaged.epoch).is_some());
+            .retain(|damaged| state.records(damaged.shard, damaged.epoch, |_| ()).is_some());
     }
 
     fn abandon_import(&mut self, shard: ShardId) {
@@ -347,7 +358,10 @@ impl Storage for Disk {
     fn load(&mut self) -> BTreeMap<ShardId, Saved> {
         let shards = self.journal.state().shards.iter().map(|(&id, shard)| {
             let open = shard.open.iter().map(|(&key, record)| (key, record.clone())).collect();
-            (id, Saved { progress: shard.progress.clone(), pruned: shard.pruned.clone(), open })
+            (
+                id,
+                Saved { progress: shard.progress.clone(), pruned: shard.past.pruned.clone(), open },
+            )
         });
         shards.collect()
     }
@@ -381,9 +395,8 @@ impl Storage for Disk {
     }
 
     fn discard(&mut self, shard: ShardId, epoch: Epoch) {
-        if let Some(records) = self.journal.state().records(shard, epoch)
-            && let Err(error) = self.aside.keep(shard, epoch, records)
-        {
+        let keep = |records: &EpochRecords| self.aside.keep(shard, epoch, records);
+        if let Some(Err(error)) = self.journal.state().records(shard, epoch, keep) {
             // Failing first keeps the discard from reaching the disk.
             self.journal.syncer.fail(Fatal::new("setting damaged files aside", error));
         }
@@ -400,13 +413,9 @@ impl Storage for Disk {
         slot: Slot,
         epochs: RangeInclusive<Epoch>,
     ) -> Result<Option<Settlement>, Damaged> {
-        let by_epoch = self.by_epoch(slot.shard, epochs.clone());
-        let found = match find_live(by_epoch.clone(), slot.key) {
-            Ok(None) => self.find_sealed(by_epoch, slot, &epochs),
-            found => {
-                drop(by_epoch);
-                found
-            }
+        let found = match find_live(self.by_epoch(slot.shard, epochs.clone()), slot.key) {
+            Ok(None) => self.find_sealed(slot, &epochs),
+            found => found,
         };
         self.noting(found)
     }
@@ -418,7 +427,7 @@ impl Storage for Disk {
         {
             return 0;
         }
-        let files = self.by_epoch(slot.shard, epochs).filter_map(|records| records.sealed.as_ref());
+        let files = self.sealed_files(slot.shard, epochs);
         let known = files.map(|sealed| self.findings.as_ref()?.of(sealed, slot.key));
         known.take_while(|known| !matches!(known, Some(Some(_)))).filter(Option::is_none).count()
             as u64
@@ -434,13 +443,27 @@ impl Storage for Disk {
     }
 
     fn filed(&self, shard: ShardId) -> Vec<(Epoch, Filed)> {
-        let by_epoch =
-            self.journal.state().shards.get(&shard).into_iter().flat_map(|shard| &shard.by_epoch);
+        let sealed = self.sealed_files(shard, 0..=Epoch::MAX);
+        let at_rest =
+            sealed.map(|it| (it.label.epoch, Filed { all: it.totals, sealed: it.totals }));
+        BTreeMap::from_iter(at_rest.chain(self.unsealed(shard))).into_iter().collect()
+    }
+
+    fn filed_under(&self, shard: ShardId, epoch: Epoch) -> Filed {
+        self.state().records(shard, epoch, EpochRecords::filed).unwrap_or_default()
+    }
+
+    fn unsealed(&self, shard: ShardId) -> Vec<(Epoch, Filed)> {
+        let by_epoch = self.state().shards.get(&shard).into_iter().flat_map(|it| &it.by_epoch);
         by_epoch.map(|(&epoch, records)| (epoch, records.filed())).collect()
     }
 
+    fn sealed(&self, shard: ShardId) -> Totals {
+        self.state().shards.get(&shard).map(|shard| shard.past.totals()).unwrap_or_default()
+    }
+
     fn batches(&self, shard: ShardId, epoch: Epoch) -> Batches {
-        self.records(shard, epoch).map(EpochRecords::batches).unwrap_or_default()
+        self.state().records(shard, epoch, EpochRecords::batches).unwrap_or_default()
     }
 
     fn read(
@@ -451,8 +474,8 @@ impl Storage for Disk {
         after: Option<Key>,
         limit: usize,
     ) -> Result<Portion, Damaged> {
-        let records = self.records(shard, epoch);
-        let scan = records.map(|records| records.scan(self.directory(), arrivals, after, limit));
+        let scan = |records: &EpochRecords| records.scan(self.directory(), arrivals, after, limit);
+        let scan = self.state().records(shard, epoch, scan);
         let (settlements, next) = self.noting(scan.transpose())?.unwrap_or_default();
         Ok(Portion { settlements, next })
     }
@@ -464,7 +487,7 @@ impl Storage for Disk {
         offset: u64,
         limit: usize,
     ) -> Result<Vec<u8>, Damaged> {
-        let sealed = self.records(shard, epoch).and_then(|records| records.sealed);
+        let sealed = self.state().sealed(shard, epoch);
         let bytes = sealed.map(|sealed| sealed.export(self.directory(), offset, limit));
         self.noting(bytes.transpose()).map(Option::unwrap_or_default)
     }
@@ -476,7 +499,7 @@ impl Storage for Disk {
     }
 
     fn finish_import(&mut self, shard: ShardId, epoch: Epoch, totals: Totals) -> bool {
-        let vacant = self.records(shard, epoch).is_none();
+        let vacant = self.state().records(shard, epoch, |_| ()).is_none();
         let is_wanted = |it: &Sealed| vacant && it.label.epoch == epoch && it.totals == totals;
         let import = self.imports.get(&shard);
         let Some((import, sealed)) = import.zip(import.and_then(Import::whole).filter(is_wanted))

@@ -40,7 +40,18 @@ pub(crate) struct EpochRecords {
 /// Records in key order, and where to go on if there may be more.
 pub(crate) type Scan = (Vec<(Key, Settlement)>, Option<Key>);
 
+impl From<Sealed> for EpochRecords {
+    fn from(sealed: Sealed) -> Self {
+        Self { all: sealed.totals, closed: sealed.totals, sealed: Some(sealed), ..Self::default() }
+    }
+}
+
 impl EpochRecords {
+    /// Whether its sealed file says all that there is to say.
+    pub fn is_at_rest(&self) -> bool {
+        self.sections.is_empty() && self.sealed.is_some_and(|sealed| sealed.totals == self.all)
+    }
+
     pub fn push(&mut self, key: Key, settlement: Settlement) {
         let arrival = self.all.count;
         self.all.add(key, &settlement);

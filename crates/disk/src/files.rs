@@ -15,16 +15,19 @@ pub enum FileKind {
     Log,
     Table,
     Sealed,
-    /// A log whose first frame is not yet synced.
+    /// A log or a catalogue whose first frame is not yet synced.
     Temporary,
     /// Second names, which keep a file from being deleted while a repair is under way.
     LogAside,
     TableAside,
     SealedAside,
+    /// The sealed files and pruned epochs that logs need not repeat.
+    Catalogue,
+    CatalogueAside,
 }
 
 impl FileKind {
-    const ALL: [Self; 7] = [
+    const ALL: [Self; 9] = [
         Self::Log,
         Self::Table,
         Self::Sealed,
@@ -32,6 +35,8 @@ impl FileKind {
         Self::LogAside,
         Self::TableAside,
         Self::SealedAside,
+        Self::Catalogue,
+        Self::CatalogueAside,
     ];
 
     /// What a file of this kind is called when it is set aside, if it ever is.
@@ -40,12 +45,13 @@ impl FileKind {
             Self::Log => Some(Self::LogAside),
             Self::Table => Some(Self::TableAside),
             Self::Sealed => Some(Self::SealedAside),
+            Self::Catalogue => Some(Self::CatalogueAside),
             _ => None,
         }
     }
 
     pub fn is_aside(self) -> bool {
-        matches!(self, Self::LogAside | Self::TableAside | Self::SealedAside)
+        matches!(self, Self::LogAside | Self::TableAside | Self::SealedAside | Self::CatalogueAside)
     }
 
     fn extension(self) -> &'static str {
@@ -57,6 +63,8 @@ impl FileKind {
             Self::LogAside => "log.aside",
             Self::TableAside => "table.aside",
             Self::SealedAside => "sealed.aside",
+            Self::Catalogue => "catalogue",
+            Self::CatalogueAside => "catalogue.aside",
         }
     }
 }

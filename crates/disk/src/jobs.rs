@@ -17,6 +17,7 @@ use crate::files::{Directory, FileKind, FileName};
 use crate::limits::{BLOCK_BYTES, BLOCKS_PER_CHUNK, OPEN_LEVEL, RECORDS_FETCHED_TOGETHER};
 use crate::memtable::Entry;
 use crate::merge::{Stream, Union, flatten};
+use crate::past::{Catalogue, Pasts};
 use crate::sealed::Sealed;
 use crate::state::Garbage;
 use crate::table::Section;
@@ -62,6 +63,10 @@ pub(crate) fn flush(
         writer.finish()?;
     }
     Ok(sections)
+}
+
+pub(crate) fn catalogue(site: &Site, pasts: Pasts) -> io::Result<Catalogue> {
+    Catalogue::write(&*site.directory, site.new_name(FileKind::Catalogue), pasts)
 }
 
 /// Joins sections of one epoch and level into one table, with one section for each shard.

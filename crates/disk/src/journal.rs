@@ -7,6 +7,7 @@ use quietmeter_protocol::Epoch;
 
 use crate::files::FileName;
 use crate::limits::MAX_UNCOMMITTED_BYTES;
+use crate::past::Catalogue;
 use crate::state::{Change, Garbage, State};
 use crate::syncer::Syncer;
 use crate::{Fatal, Seq};
@@ -15,6 +16,8 @@ pub(crate) struct Journal {
     state: State,
     pub syncer: Syncer,
     log: FileName,
+    /// The one that the log names, if a newer one has been written since.
+    old_catalogue: Option<FileName>,
     /// Not counting the snapshot.
     log_bytes: u64,
     /// When the log first held something that the next one need not.
@@ -37,6 +40,7 @@ impl Journal {
             state,
             syncer,
             log,
+            old_catalogue: None,
             log_bytes,
             changed_at,
             unbatched,
@@ -113,14 +117,24 @@ impl Journal {
         self.committed
     }
 
-    /// Freezes the fresh settlements and starts `next`. Returns the log that holds the frozen ones.
-    pub fn rotate(&mut self, next: FileName) -> FileName {
+    /// Has the next log name `catalogue`. Call it at most once for each log.
+    pub fn take_catalogue(&mut self, catalogue: Catalogue) {
+        assert!(self.old_catalogue.is_none(), "a catalogue is written only when a log begins");
+        self.old_catalogue = std::mem::replace(&mut self.state.catalogue, catalogue).name;
+    }
+
+    /// Freezes the fresh settlements and starts `next`. Returns the log that holds the frozen ones, and
+    /// any catalogue that only this names.
+    pub fn rotate(&mut self, next: FileName) -> Vec<FileName> {
         self.record(Change::Freeze);
         self.commit();
         self.committed += 1;
-        self.syncer.rotate(next.number, self.state.snapshot(), self.committed);
+        self.syncer.rotate(next, self.state.snapshot(), self.committed);
         (self.log_bytes, self.changed_at) = (0, None);
-        std::mem::replace(&mut self.log, next)
+        [std::mem::replace(&mut self.log, next)]
+            .into_iter()
+            .chain(self.old_catalogue.take())
+            .collect()
     }
 
     /// Waits until all is durable, and gives up the state. Nothing more is written.

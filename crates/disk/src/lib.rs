@@ -28,6 +28,7 @@ mod long;
 mod memtable;
 mod merge;
 mod orphans;
+mod past;
 mod plan;
 mod recover;
 mod room;

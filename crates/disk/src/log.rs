@@ -39,8 +39,8 @@ pub(crate) struct LogWriter {
 
 impl LogWriter {
     /// The log gets its name only once `snapshot` is durable, so a bad first frame is never torn.
-    pub fn create(directory: &dyn Directory, number: u64, snapshot: &[u8]) -> io::Result<Self> {
-        let temporary = FileName { number, kind: FileKind::Temporary };
+    pub fn create(directory: &dyn Directory, name: FileName, snapshot: &[u8]) -> io::Result<Self> {
+        let temporary = FileName { kind: FileKind::Temporary, ..name };
         let file = directory.create(temporary)?;
         let salt = getrandom::u64().map_err(io::Error::other)?;
         let mut header = [&MAGIC[..], &[LOG_FORMAT], &salt.to_le_bytes()].concat();
@@ -49,7 +49,7 @@ impl LogWriter {
         let mut log =
             Self { file, salt, end: header.len() as u64, synced_size: 0, frame: Vec::new() };
         log.append(snapshot)?;
-        directory.rename(temporary, FileName { number, kind: FileKind::Log })?;
+        directory.rename(temporary, name)?;
         directory.sync()?;
         Ok(log)
     }

@@ -3,6 +3,7 @@
 //! Nearly all are what a crash left of a job. But a log can also lose its last frames, which looks
 //! the same, and the file that they named may by then be the only copy of its records.
 
+use std::collections::BTreeSet;
 use std::io;
 
 use quietmeter_store_core::Totals;
@@ -18,8 +19,7 @@ use crate::state::{Change, Garbage, State};
 
 /// The files that `state` needs and that are not among `names`.
 pub(crate) fn missing(state: &State, names: &[FileName]) -> Vec<Label> {
-    let labels =
-        state.by_epoch().flat_map(|(_, _, records)| records.extents()).map(|(label, _)| label);
+    let labels = state.extents().map(|(label, _)| label);
     labels.filter(|label| names.binary_search(&label.file).is_err()).collect()
 }
 
@@ -31,14 +31,14 @@ pub(crate) fn adopt_sealed(
 ) -> io::Result<()> {
     let in_use = state.files();
     let orphans = names.iter().filter(|it| it.kind == FileKind::Sealed && !in_use.contains(it));
-    let mut by_epoch: Vec<_> =
-        missing(state, names).iter().map(|it| (it.shard, it.epoch)).collect();
-    by_epoch.dedup();
+    let by_epoch = BTreeSet::from_iter(missing(state, names).iter().map(|it| (it.shard, it.epoch)));
     for (shard, epoch) in by_epoch {
-        let records = state.records(shard, epoch).expect("its files were just listed");
-        let inputs = records.closed_sections().map(|section| section.label.file).collect();
+        let found = state.records(shard, epoch, |records| {
+            (records.closed_sections().map(|section| section.label.file).collect(), records.closed)
+        });
+        let (inputs, closed) = found.expect("its files were just listed");
         let holds_the_same = |&file: &FileName| {
-            read_if_it_has(directory, Label { shard, epoch, file }, records.closed).transpose()
+            read_if_it_has(directory, Label { shard, epoch, file }, closed).transpose()
         };
         if let Some(output) = orphans.clone().find_map(holds_the_same).transpose()? {
             tracing::warn!(file = %output.label.file, "the log had lost sight of a sealed file");

@@ -14,6 +14,7 @@ use crate::files::{Directory, FileKind, FileName};
 use crate::jobs::{self, Site};
 use crate::limits::REREADS;
 use crate::log::{self, LogWriter};
+use crate::past::Catalogue;
 use crate::state::{Change, Garbage, State};
 use crate::throttle::Throttle;
 use crate::{Config, OpenError, orphans};
@@ -67,21 +68,54 @@ impl Log {
     }
 
     /// Goes on from `before`, or else from the log's own snapshot, which lacks frozen settlements.
-    fn replay(&self, before: Option<State>) -> Result<Result<Replay, String>, OpenError> {
+    fn replay(
+        &self,
+        directory: &dyn Directory,
+        before: Option<State>,
+    ) -> Result<Result<Replay, String>, OpenError> {
         let frames = log::parse(self.name, &self.bytes)?;
         let damage = frames.damage.map(|why| format!("{}: {why}", self.name));
         let Some((snapshot, payloads)) = frames.payloads.split_first() else {
             return Ok(Err(damage.unwrap_or_default()));
         };
         let unintelligible = |_| OpenError::Unintelligible { file: self.name };
-        let from_snapshot = || State::from_snapshot(frames.format, snapshot);
-        let mut state = before.map_or_else(from_snapshot, Ok).map_err(unintelligible)?;
+        let mut state = match before {
+            Some(state) => state,
+            None => {
+                let (mut state, appendix) =
+                    State::from_snapshot(frames.format, snapshot).map_err(unintelligible)?;
+                let catalogue = appendix.catalogue.map(|name| read_catalogue(directory, name));
+                let Some(catalogue) = catalogue.transpose()?.unwrap_or(Some(Catalogue::default()))
+                else {
+                    return Ok(Err(format!(
+                        "the catalogue of {} is damaged or missing",
+                        self.name
+                    )));
+                };
+                state.complete(appendix, catalogue);
+                state
+            }
+        };
         let (mut reached_end, mut garbage) = (false, Garbage::default());
         for changes in payloads.iter().filter(|changes| !changes.is_empty()) {
             reached_end = state.replay(changes, &mut garbage).map_err(unintelligible)?;
         }
         Ok(Ok(Replay { state, reached_end, released: garbage.files, damage }))
     }
+}
+
+/// `None` if it is damaged or missing.
+fn read_catalogue(
+    directory: &dyn Directory,
+    name: FileName,
+) -> Result<Option<Catalogue>, OpenError> {
+    if !directory.list()?.contains(&name) {
+        return Ok(None);
+    }
+    let file = Log::read(directory, name)?;
+    let content = log::parse(name, &file.bytes)?.payloads.first().copied();
+    let catalogue = content.map(|content| Catalogue::from_content(name, content));
+    catalogue.transpose().map_err(|_| OpenError::Unintelligible { file: name })
 }
 
 /// The last state that the logs can prove, and why it may lack synced writes, if it may.
@@ -92,7 +126,7 @@ fn replay(directory: &dyn Directory, names: &[FileName]) -> Result<Replay, OpenE
     let mut skipped = None;
     while let Some(&name) = logs.next() {
         let log = Log::read(directory, name)?;
-        let mut replay = match log.replay(None)? {
+        let mut replay = match log.replay(directory, None)? {
             Ok(replay) => replay,
             Err(damage) => {
                 skipped.get_or_insert(damage);
@@ -102,9 +136,9 @@ fn replay(directory: &dyn Directory, names: &[FileName]) -> Result<Replay, OpenE
         let adds_up = |state: &State| state.by_epoch().all(|(_, _, records)| records.adds_up());
         if !adds_up(&replay.state)
             && let Some(&previous) = logs.next()
-            && let Ok(before) = Log::read(directory, previous)?.replay(None)?
+            && let Ok(before) = Log::read(directory, previous)?.replay(directory, None)?
             && before.reached_end
-            && let Ok(both) = log.replay(Some(before.state))?
+            && let Ok(both) = log.replay(directory, Some(before.state))?
         {
             replay = both;
         }
@@ -121,7 +155,10 @@ fn distrust(state: &mut State) {
     state.notes.clear();
     for shard in state.shards.values_mut() {
         shard.progress = Progress::default();
-        shard.by_epoch.retain(|_, records| records.adds_up());
+        let short = shard.by_epoch.iter().filter(|(_, records)| !records.adds_up());
+        for epoch in Vec::from_iter(short.map(|(epoch, _)| *epoch)) {
+            shard.discard(epoch, &mut Garbage::default());
+        }
     }
 }
 
@@ -176,7 +213,9 @@ pub(crate) fn recover(
 
     // Any file that the log names stays for now, since the change that let it go may be unsynced.
     let is_named = |name: &FileName| {
-        name.kind == FileKind::Log || in_use.contains(name) || released.contains(name)
+        matches!(name.kind, FileKind::Log | FileKind::Catalogue)
+            || in_use.contains(name)
+            || released.contains(name)
     };
     let unnamed =
         names.iter().filter(|it| salvaged.is_none() && !it.kind.is_aside() && !is_named(it));
@@ -217,8 +256,11 @@ pub(crate) fn start_afresh(
     let throttle = Throttle::new(Arc::default(), Throttle::UNLIMITED);
     let sections = jobs::flush(site, &throttle, &batches).map_err(io::Error::other)?;
     state.apply(Change::Flushed(sections), &mut Garbage::default());
+    if state.catalogue.lag(&state.pasts()) >= config.catalogue_lag {
+        state.catalogue = jobs::catalogue(site, state.pasts())?;
+    }
     let name = site.new_name(FileKind::Log);
-    let log = LogWriter::create(&*site.directory, name.number, &state.snapshot())?;
+    let log = LogWriter::create(&*site.directory, name, &state.snapshot())?;
 
     // Only now is it certain that no crash brings back a log that needs these.
     let in_use = state.files();

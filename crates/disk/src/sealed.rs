@@ -22,7 +22,7 @@ use crate::sealed_block::{Block, BlockBuilder};
 use crate::throttle::Throttle;
 
 /// All that a node keeps in memory about a sealed file.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Sealed {
     pub label: Label,
     homes: u32,

@@ -1,10 +1,11 @@
 //! All that a node has stored, and the changes that the log records.
 //!
-//! The log is also the list of files. Serving and replay both go through [`State::apply`], so what
+//! With its catalogue, the log is also the list of files. Serving and replay both go through [`State::apply`], so what
 //! comes back after a crash is what was there before it.
 
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 
 use quietmeter_protocol::Epoch;
@@ -17,6 +18,7 @@ use crate::blocks::Label;
 use crate::epoch_records::EpochRecords;
 use crate::files::FileName;
 use crate::limits::LONG_STATES_SINCE;
+use crate::past::{Catalogue, Difference, Past, Pasts};
 use crate::sealed::Sealed;
 use crate::table::Section;
 
@@ -55,9 +57,45 @@ pub(crate) enum Change {
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Shard {
     pub progress: Progress,
-    pub pruned: Pruned,
+    /// Only in the snapshots of earlier releases. It is in `past` now.
+    pruned: Pruned,
     pub open: FxHashMap<Key, Record>,
+    /// The epochs that are not wholly sealed.
     pub by_epoch: BTreeMap<Epoch, EpochRecords>,
+    /// It has the sealed files of those too.
+    #[serde(skip)]
+    pub past: Arc<Past>,
+}
+
+impl Shard {
+    /// Makes it live.
+    fn records_mut(&mut self, epoch: Epoch) -> &mut EpochRecords {
+        let at_rest = || self.past.files().get(&epoch).map(|&it| it.into()).unwrap_or_default();
+        self.by_epoch.entry(epoch).or_insert_with(at_rest)
+    }
+
+    fn set_sealed(&mut self, sealed: Sealed) -> Option<Sealed> {
+        let epoch = sealed.label.epoch;
+        self.records_mut(epoch).sealed = Some(sealed);
+        self.by_epoch.retain(|_, records| !records.is_at_rest());
+        Arc::make_mut(&mut self.past).set(epoch, Some(sealed))
+    }
+
+    pub fn discard(&mut self, epoch: Epoch, garbage: &mut Garbage) {
+        if let Some(records) = self.by_epoch.remove(&epoch) {
+            garbage.files.extend(records.sections.iter().map(|section| section.label.file));
+            garbage.memory.push(Box::new(records));
+        }
+        garbage
+            .files
+            .extend(Arc::make_mut(&mut self.past).set(epoch, None).map(|it| it.label.file));
+    }
+
+    fn discard_below(&mut self, end: Epoch, garbage: &mut Garbage) {
+        let live = self.by_epoch.range(..end).map(|(epoch, _)| *epoch);
+        let epochs = live.chain(self.past.files().range(..end).map(|(epoch, _)| *epoch));
+        Vec::from_iter(epochs).into_iter().for_each(|epoch| self.discard(epoch, garbage));
+    }
 }
 
 /// What changes have let go of. It may be destroyed only once they are durable.
@@ -70,13 +108,6 @@ pub(crate) struct Garbage {
 }
 
 impl Garbage {
-    fn take_epochs(&mut self, by_epoch: impl IntoIterator<Item = EpochRecords>) {
-        for records in by_epoch {
-            self.files.extend(records.extents().map(|(label, _)| label.file));
-            self.memory.push(Box::new(records));
-        }
-    }
-
     fn take_sections(&mut self, records: &mut EpochRecords, files: &[FileName]) {
         for section in
             records.sections.extract_if(.., |section| files.contains(&section.label.file))
@@ -95,20 +126,61 @@ pub(crate) struct State {
     /// See [`Disk::is_being_upgraded`](crate::Disk::is_being_upgraded).
     #[serde(skip)]
     pub is_being_upgraded: bool,
+    /// The one that the next snapshot names.
+    #[serde(skip)]
+    pub catalogue: Catalogue,
+}
+
+/// The catalogue that a snapshot names, and how the shards' pasts differ from that.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Appendix {
+    pub catalogue: Option<FileName>,
+    differences: Vec<(ShardId, Difference)>,
 }
 
 impl State {
     /// What starts each log: this value as format 1 had it, and then the fields that it lacked.
     pub fn snapshot(&self) -> Vec<u8> {
-        postcard::to_stdvec(&(self, &self.notes, self.is_being_upgraded))
+        let differences = self.catalogue.differences(&self.pasts());
+        let appendix = Appendix { catalogue: self.catalogue.name, differences };
+        postcard::to_stdvec(&(self, &self.notes, self.is_being_upgraded, appendix))
             .expect("every field has a known length")
     }
 
-    pub fn from_snapshot(format: u8, snapshot: &[u8]) -> postcard::Result<Self> {
+    /// The state is of no use until it has been [completed](Self::complete).
+    pub fn from_snapshot(format: u8, snapshot: &[u8]) -> postcard::Result<(Self, Appendix)> {
         let (state, rest) = postcard::take_from_bytes(snapshot)?;
-        let (notes, flag) =
-            if format == 1 { Default::default() } else { postcard::from_bytes(rest)? };
-        Ok(Self { notes, is_being_upgraded: flag || format < LONG_STATES_SINCE, ..state })
+        let ((notes, flag), rest) =
+            if format == 1 { Default::default() } else { postcard::take_from_bytes(rest)? };
+        let appendix =
+            if rest.is_empty() { Appendix::default() } else { postcard::from_bytes(rest)? };
+        Ok((
+            Self { notes, is_being_upgraded: flag || format < LONG_STATES_SINCE, ..state },
+            appendix,
+        ))
+    }
+
+    /// `catalogue` is the one that `appendix` names.
+    pub fn complete(&mut self, appendix: Appendix, catalogue: Catalogue) {
+        for (id, shard) in &mut self.shards {
+            shard.past = catalogue.pasts.get(id).cloned().unwrap_or_default();
+            // Earlier releases had all of it in the snapshot.
+            if shard.pruned != Pruned::default() {
+                Arc::make_mut(&mut shard.past).pruned = std::mem::take(&mut shard.pruned);
+            }
+            for sealed in shard.by_epoch.values().filter_map(|records| records.sealed) {
+                Arc::make_mut(&mut shard.past).set(sealed.label.epoch, Some(sealed));
+            }
+            shard.by_epoch.retain(|_, records| !records.is_at_rest());
+        }
+        for (id, difference) in appendix.differences {
+            Arc::make_mut(&mut self.shard_mut(id).past).apply(difference);
+        }
+        self.catalogue = catalogue;
+    }
+
+    pub fn pasts(&self) -> Pasts {
+        self.shards.iter().map(|(&id, shard)| (id, shard.past.clone())).collect()
     }
 
     /// Applies a run of changes, and returns whether the last one ended a log.
@@ -124,10 +196,29 @@ impl State {
         Ok(ends_log)
     }
 
-    pub fn records(&self, shard: ShardId, epoch: Epoch) -> Option<&EpochRecords> {
+    /// `None` for an epoch that is wholly sealed.
+    pub fn live(&self, shard: ShardId, epoch: Epoch) -> Option<&EpochRecords> {
         self.shards.get(&shard)?.by_epoch.get(&epoch)
     }
 
+    pub fn sealed(&self, shard: ShardId, epoch: Epoch) -> Option<Sealed> {
+        self.shards.get(&shard)?.past.files().get(&epoch).copied()
+    }
+
+    /// Looks at an epoch's records, live or not, if it has any.
+    pub fn records<T>(
+        &self,
+        shard: ShardId,
+        epoch: Epoch,
+        look: impl FnOnce(&EpochRecords) -> T,
+    ) -> Option<T> {
+        match self.live(shard, epoch) {
+            Some(records) => Some(look(records)),
+            None => self.sealed(shard, epoch).map(|sealed| look(&sealed.into())),
+        }
+    }
+
+    /// Those that are not wholly sealed.
     pub fn by_epoch(&self) -> impl Iterator<Item = (ShardId, Epoch, &EpochRecords)> {
         self.shards.iter().flat_map(|(&id, shard)| {
             shard.by_epoch.iter().map(move |(&epoch, records)| (id, epoch, records))
@@ -138,10 +229,16 @@ impl State {
         self.shards.values_mut().flat_map(|shard| shard.by_epoch.values_mut())
     }
 
-    /// The tables and sealed files in use.
+    /// Every section and sealed file, with its blocks.
+    pub fn extents(&self) -> impl Iterator<Item = (Label, Range<u64>)> {
+        let sealed = self.shards.values().flat_map(|shard| shard.past.files().values());
+        let sections = self.sections().map(|section| (section.label, section.blocks()));
+        sections.chain(sealed.map(|sealed| (sealed.label, 0..sealed.blocks)))
+    }
+
+    /// The tables, the sealed files and the catalogue in use.
     pub fn files(&self) -> BTreeSet<FileName> {
-        let extents = self.by_epoch().flat_map(|(_, _, records)| records.extents());
-        extents.map(|(label, _)| label.file).collect()
+        self.extents().map(|(label, _)| label.file).chain(self.catalogue.name).collect()
     }
 
     /// For each epoch, the weight of the settlements that are in no closed batch yet.
@@ -164,8 +261,8 @@ impl State {
 
     /// False once the file was merged, sealed or dropped, as far as that shard is concerned.
     pub fn holds(&self, label: Label) -> bool {
-        self.records(label.shard, label.epoch)
-            .is_some_and(|records| records.extents().any(|(held, _)| held == label))
+        let has_it = |records: &EpochRecords| records.extents().any(|(held, _)| held == label);
+        self.records(label.shard, label.epoch, has_it) == Some(true)
     }
 
     fn shard_mut(&mut self, shard: ShardId) -> &mut Shard {
@@ -173,7 +270,7 @@ impl State {
     }
 
     fn records_mut(&mut self, shard: ShardId, epoch: Epoch) -> &mut EpochRecords {
-        self.shard_mut(shard).by_epoch.entry(epoch).or_default()
+        self.shard_mut(shard).records_mut(epoch)
     }
 
     pub fn apply(&mut self, change: Change, garbage: &mut Garbage) {
@@ -191,24 +288,21 @@ impl State {
                 {
                     open.remove();
                 }
-                shard.by_epoch.entry(settlement.epoch).or_default().push(slot.key, settlement);
+                shard.records_mut(settlement.epoch).push(slot.key, settlement);
             }
             Change::PutProgress(shard, progress) => self.shard_mut(shard).progress = progress,
             Change::Prune(shard, pruned) => {
                 let shard = self.shard_mut(shard);
-                let expired = shard.by_epoch.extract_if(..pruned.below, |_, _| true);
-                garbage.take_epochs(expired.map(|(_, records)| records));
-                shard.pruned = pruned;
+                shard.discard_below(pruned.below, garbage);
+                Arc::make_mut(&mut shard.past).pruned = pruned;
             }
             Change::Discard(shard, epoch) => {
-                garbage.take_epochs(
-                    self.shards.get_mut(&shard).and_then(|shard| shard.by_epoch.remove(&epoch)),
-                );
+                self.shards.entry(shard).and_modify(|shard| shard.discard(epoch, garbage));
             }
             Change::DropShard(shard) => {
-                garbage.take_epochs(
-                    self.shards.remove(&shard).unwrap_or_default().by_epoch.into_values(),
-                );
+                let mut shard = self.shards.remove(&shard).unwrap_or_default();
+                shard.discard_below(Epoch::MAX, garbage);
+                shard.discard(Epoch::MAX, garbage);
             }
             Change::PutNote(topic, Some(note)) => drop(self.notes.insert(topic, note)),
             Change::PutNote(topic, None) => drop(self.notes.remove(&topic)),
@@ -238,14 +332,12 @@ impl State {
                 let records = self.records_mut(output.label.shard, output.label.epoch);
                 garbage.take_sections(records, &inputs);
                 garbage.memory.push(Box::new(std::mem::take(&mut records.last)));
-                garbage
-                    .files
-                    .extend(records.sealed.replace(output).map(|earlier| earlier.label.file));
+                let earlier = self.shard_mut(output.label.shard).set_sealed(output);
+                garbage.files.extend(earlier.map(|earlier| earlier.label.file));
             }
             Change::Imported(sealed) => {
-                let records = self.records_mut(sealed.label.shard, sealed.label.epoch);
-                (records.all, records.closed) = (sealed.totals, sealed.totals);
-                records.sealed = Some(sealed);
+                let past = &mut self.shard_mut(sealed.label.shard).past;
+                Arc::make_mut(past).set(sealed.label.epoch, Some(sealed));
             }
             Change::KeepOrder(_) => {}
             Change::Upgraded => self.is_being_upgraded = false,

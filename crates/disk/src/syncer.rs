@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
 
-use crate::files::{Directory, File};
+use crate::files::{Directory, File, FileName};
 use crate::log::LogWriter;
 use crate::{Fatal, Seq, Wake};
 
@@ -29,7 +29,7 @@ struct Batch {
 struct Rotation {
     /// What remains to be written to the log before it.
     tail: Vec<u8>,
-    number: u64,
+    name: FileName,
     snapshot: Vec<u8>,
 }
 
@@ -44,9 +44,9 @@ impl Batch {
             file.sync()?;
             directory.sync()?;
         }
-        for Rotation { tail, number, snapshot } in self.rotations.drain(..) {
+        for Rotation { tail, name, snapshot } in self.rotations.drain(..) {
             log.append(&tail)?;
-            *log = LogWriter::create(directory, number, &snapshot)?;
+            *log = LogWriter::create(directory, name, &snapshot)?;
         }
         log.append(&self.bytes)?;
         self.bytes.clear();
@@ -144,11 +144,11 @@ impl Syncer {
         queue.note_synced(through);
     }
 
-    pub fn rotate(&self, number: u64, snapshot: Vec<u8>, through: Seq) {
+    pub fn rotate(&self, name: FileName, snapshot: Vec<u8>, through: Seq) {
         self.enqueue(through, |batch| {
             batch.rotations.push(Rotation {
                 tail: std::mem::take(&mut batch.bytes),
-                number,
+                name,
                 snapshot,
             });
         });

@@ -22,6 +22,7 @@ use crate::journal::Journal;
 use crate::limits::{
     FIRST_SCRUB_DELAY, FULL_BACKOFF, MEASURE_BYTES, MEASURE_INTERVAL, TABLE_BYTES_PER_RECORD,
 };
+use crate::past::Catalogue;
 use crate::room::{Budget, Room, is_lack_of_room};
 use crate::sealed::Sealed;
 use crate::state::{Change, State};
@@ -31,9 +32,22 @@ use crate::worker::Worker;
 use crate::{Config, Fatal, Seq, Wake, plan};
 
 enum Done {
-    Flush { log: FileName, seal_below: Epoch, result: Result<Vec<Section>, Halt> },
-    Merge { inputs: Vec<Section>, file: FileName, result: Result<Vec<Section>, Halt> },
-    Seal { inputs: Vec<Section>, file: FileName, result: Result<Sealed, Halt> },
+    /// `old` are the files that only the last log needed.
+    Flush {
+        old: Vec<FileName>,
+        seal_below: Epoch,
+        result: Result<(Vec<Section>, Option<Catalogue>), Halt>,
+    },
+    Merge {
+        inputs: Vec<Section>,
+        file: FileName,
+        result: Result<Vec<Section>, Halt>,
+    },
+    Seal {
+        inputs: Vec<Section>,
+        file: FileName,
+        result: Result<Sealed, Halt>,
+    },
     Removal(io::Result<()>),
     ImportSync(io::Result<()>),
     Scrub(Result<(), Halt>),
@@ -181,15 +195,19 @@ impl Upkeep {
             || journal.unbatched().iter().any(|(&epoch, &count)| self.sizes.is_full(epoch, count));
         if due {
             (self.flushing, self.seal_started) = (true, self.seal_asked);
-            let log = journal.rotate(self.site.new_name(FileKind::Log));
+            let old = journal.rotate(self.site.new_name(FileKind::Log));
             let seal_below = self.seal_started;
             // Settlements that come too late for one round share a batch until the next.
             let closing = if begins_sealing { seal_below } else { 0 };
             let batches = self.sizes.take_due(journal.state(), closing);
-            self.flusher.run(move |site, throttle| Done::Flush {
-                log,
-                seal_below,
-                result: jobs::flush(site, throttle, &batches),
+            let pasts = Some(journal.state().pasts());
+            let pasts =
+                pasts.filter(|it| journal.state().catalogue.lag(it) >= self.config.catalogue_lag);
+            self.flusher.run(move |site, throttle| {
+                let result = jobs::flush(site, throttle, &batches).and_then(|sections| {
+                    Ok((sections, pasts.map(|pasts| jobs::catalogue(site, pasts)).transpose()?))
+                });
+                Done::Flush { old, seal_below, result }
             });
         }
     }
@@ -233,18 +251,19 @@ impl Upkeep {
 
     fn take_in(&mut self, journal: &mut Journal, done: Done) -> Result<(), Halt> {
         match done {
-            Done::Flush { log, seal_below, result } => {
-                let mut sections = result?;
+            Done::Flush { old, seal_below, result } => {
+                let (mut sections, catalogue) = result?;
+                catalogue.into_iter().for_each(|catalogue| journal.take_catalogue(catalogue));
                 self.flushing = false;
                 let files = plan::files_of(&sections);
                 let state = journal.state();
                 sections.retain(|Section { label, .. }| {
                     state
-                        .records(label.shard, label.epoch)
+                        .live(label.shard, label.epoch)
                         .is_some_and(|records| records.frozen.is_some() || !records.open.is_empty())
                 });
                 journal.record(Change::Flushed(sections));
-                files.into_iter().chain([log]).for_each(|file| journal.release(file));
+                files.into_iter().chain(old).for_each(|file| journal.release(file));
                 if seal_below > self.seal_queued {
                     let due = journal.state().by_epoch().filter(|&(_, epoch, records)| {
                         epoch < seal_below && records.closed_sections().next().is_some()
@@ -298,11 +317,7 @@ impl Upkeep {
                 result?;
             }
             Done::ScrubDue => {
-                self.to_scrub = journal
-                    .state()
-                    .by_epoch()
-                    .flat_map(|(_, _, records)| records.extents())
-                    .collect();
+                self.to_scrub = journal.state().extents().collect();
                 // A pass can take days. Starting anywhere gives every file its turn despite restarts.
                 let start = getrandom::u32().map_err(io::Error::other)? as usize
                     % self.to_scrub.len().max(1);
@@ -365,7 +380,7 @@ impl Upkeep {
 
     fn start_seal(&mut self, state: &State) -> bool {
         while let Some((shard, epoch)) = self.to_seal.pop() {
-            let Some(records) = state.records(shard, epoch) else { continue };
+            let Some(records) = state.live(shard, epoch) else { continue };
             let inputs: Vec<_> = records.closed_sections().cloned().collect();
             if inputs.is_empty()
                 || records.extents().any(|(label, _)| self.damaged.contains(&label))

@@ -179,6 +179,24 @@ pub trait Storage {
     /// Each epoch that holds a settlement, ascending, without reading the disk.
     fn filed(&self, shard: ShardId) -> Vec<(Epoch, Filed)>;
 
+    /// One epoch of those. This and the next two are asked in every round, so an engine should answer
+    /// them without walking its sealed files.
+    fn filed_under(&self, shard: ShardId, epoch: Epoch) -> Filed {
+        self.filed(shard).into_iter().find(|(of, _)| *of == epoch).unwrap_or_default().1
+    }
+
+    /// Those that are not wholly sealed.
+    fn unsealed(&self, shard: ShardId) -> Vec<(Epoch, Filed)> {
+        self.filed(shard).into_iter().filter(|(_, filed)| filed.all != filed.sealed).collect()
+    }
+
+    /// The sum over the sealed parts of all.
+    fn sealed(&self, shard: ShardId) -> Totals {
+        let mut sum = Totals::default();
+        self.filed(shard).into_iter().for_each(|(_, filed)| sum.join(filed.sealed));
+        sum
+    }
+
     /// As it stands now, without reading the disk.
     fn batches(&self, shard: ShardId, epoch: Epoch) -> Batches;
 

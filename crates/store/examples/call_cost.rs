@@ -49,6 +49,8 @@ struct Options {
     /// Of each shard: 3 or 5.
     #[arg(long, default_value_t = 3)]
     replicas: u8,
+    #[arg(long, default_value_t = 12)]
+    shards: u32,
     #[arg(long, default_value_t = 2)]
     gateways: usize,
     /// Calls a second, over all gateways.
@@ -171,7 +173,7 @@ async fn main() {
     let plan = Plan {
         stores: options.stores,
         replicas: options.replicas,
-        shards: None,
+        shards: Some(options.shards),
         scrub_interval,
         round_trips,
         ..Plan::default()

@@ -10,7 +10,7 @@ use super::replica::Replica;
 use crate::{Filed, Storage};
 
 fn filed<S: Storage>(io: &Io<S>, replica: &Replica, epoch: Epoch) -> Option<Filed> {
-    io.storage.filed(replica.id).into_iter().find(|(of, _)| *of == epoch).map(|(_, filed)| filed)
+    Some(io.storage.filed_under(replica.id, epoch)).filter(|filed| filed.all.count > 0)
 }
 
 impl Replica {

@@ -34,10 +34,10 @@ impl Replica {
     /// fork's view for the last. The holders may then lack spends, so these stay until they expire.
     pub fn is_set_aside<S: Storage>(&self, io: &Io<S>, map: &ShardMap) -> bool {
         self.left(io.me, map).is_some_and(|listed| {
-            let filed = io.storage.filed(self.id).pop().map(|(epoch, _)| epoch);
-            let mut epochs = self.open.values().map(|open| open.record.terms.epoch).chain(filed);
+            let filed = || io.storage.filed(self.id).pop().map(|(epoch, _)| epoch);
+            let open = self.open.values().map(|open| open.record.terms.epoch);
             map.was_restored_since(io.last_view(self.id).map_or(0, |view| view.number))
-                && epochs.any(|epoch| epoch >= listed.horizon)
+                && open.chain(filed()).any(|epoch| epoch >= listed.horizon)
         })
     }
 

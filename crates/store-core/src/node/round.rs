@@ -255,10 +255,8 @@ impl Round {
 
     /// Passes over the epochs that need nothing, and starts on the first that does.
     fn next_epoch<S: Storage>(&mut self, replica: &mut Replica, io: &mut Io<S>) -> Step {
-        let filed = io.storage.filed(replica.id);
         while let Some(&(epoch, theirs, batches)) = self.epochs.last() {
-            let found = filed.binary_search_by_key(&epoch, |(epoch, _)| *epoch);
-            let mine = found.map_or(Filed::default(), |at| filed[at].1);
+            let mine = io.storage.filed_under(replica.id, epoch);
             let (place, is_kept) = ((self.source, epoch), epoch >= replica.pruned.below);
             let span = replica.cursors(place).next_span(mine, theirs, batches);
             let Some(span) = span.filter(|_| is_kept) else {

@@ -50,13 +50,12 @@ impl Replica {
                 Fetched::Open { trust: self.trust(), records, more }
             }
             Fetch::Summary { thorough, pruned_below, .. } => {
-                let mut filed = io.storage.filed(self.id);
-                let sealed = filed.iter().map(|(_, filed)| filed.sealed.fingerprint);
+                let filed =
+                    if thorough { io.storage.filed(self.id) } else { io.storage.unsealed(self.id) };
                 let left_out = LeftOut {
-                    sealed: sealed.fold(0, u128::wrapping_add),
+                    sealed: io.storage.sealed(self.id).fingerprint,
                     has_overdue: self.open.values().any(|open| open.is_overdue(io.now)),
                 };
-                filed.retain(|(_, filed)| thorough || filed.all != filed.sealed);
                 // A reader may inherit only cursors into epochs that it has compared.
                 let is_listed =
                     |epoch: &Epoch| filed.binary_search_by_key(epoch, |(of, _)| *of).is_ok();
