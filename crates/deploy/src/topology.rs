@@ -12,6 +12,7 @@ use quietmeter_ledger_client::Peer;
 use quietmeter_protocol::{Checkout, Epoch, Money, Relay, RelayList, Scheme};
 use quietmeter_scheme::{Design, Recipe};
 use quietmeter_shardmap::NodeSpec;
+use quietmeter_shardmap::shards_to_grow;
 use serde::{Deserialize, Serialize};
 
 use crate::{Address, Backend, Deposits, Memory, Name, Pool, Urls, field, files};
@@ -115,6 +116,7 @@ impl Credit {
 pub struct Store {
     #[serde(deserialize_with = "field::replicas")]
     pub replicas: u8,
+    /// Fixed at founding. [`Topology::placement`] has the default.
     pub shards: Option<NonZeroU32>,
     /// How long a store node is silent before its shards move to other nodes.
     #[serde(serialize_with = "humantime_serde::serialize", deserialize_with = "field::interval")]
@@ -363,10 +365,13 @@ impl Topology {
             between: trip.between.each_ref().map(Name::to_string),
             millis: trip.time.as_millis().try_into().unwrap_or(u32::MAX),
         });
+        let nodes = Vec::from_iter(self.with_role(NodeRole::Store).map(Node::spec));
+        let for_now = quietmeter_shardmap::least_shards(nodes.len(), self.store.replicas);
+        let by_default = for_now.max(shards_to_grow(self.credit.epoch, self.credit.lifetime));
         quietmeter_shardmap::Topology {
-            nodes: self.with_role(NodeRole::Store).map(Node::spec).collect(),
+            nodes,
             replicas: self.store.replicas,
-            shards: self.store.shards.map(NonZeroU32::get),
+            shards: Some(self.store.shards.map_or(by_default, NonZeroU32::get)),
             round_trips: round_trips.collect(),
         }
     }

@@ -107,6 +107,10 @@ impl Aside {
         self.kept.lock().names.len()
     }
 
+    pub fn is_holding(&self) -> bool {
+        self.holding
+    }
+
     pub fn is_idle(&self) -> bool {
         !self.busy && self.waiting.is_empty()
     }

@@ -176,6 +176,11 @@ impl Disk {
         std::mem::take(&mut self.upkeep.unreported)
     }
 
+    /// Whether files are set aside until [`repaired`](Self::repaired).
+    pub fn awaits_repair(&self) -> bool {
+        self.aside.is_holding()
+    }
+
     /// Deletes the files that were set aside, once all writes so far are durable. Call it only when
     /// every shard has caught up since the last damage. It is free if there are none.
     pub fn repaired(&mut self) {

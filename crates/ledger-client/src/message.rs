@@ -9,7 +9,7 @@ pub use quietmeter_ledger_core::{FORMAT, Format, OLDEST_SPOKEN};
 use quietmeter_protocol::{Chain, DepositCode, Extent, Generation, Head};
 use quietmeter_seal::{RingRequest, WrappedRing};
 use quietmeter_shardmap::{
-    Command, Delta, DiskMark, Lineage, MarkReport, ShardMap, Topology, Version,
+    Command, Delta, DiskMark, Heirs, Lineage, MarkReport, ShardMap, Topology, Version,
 };
 use quietmeter_transport::Protocol;
 use serde::{Deserialize, Serialize};
@@ -121,8 +121,8 @@ pub enum Success {
     Milestone(Bytes),
     Keeper(KeeperAnswer),
     /// These two are `Map` and `MapDelta`, with the map's lineage and its signed milestone.
-    AttestedMap(Box<ShardMap>, Lineage, Bytes),
-    AttestedDelta(Delta, Lineage, Bytes),
+    AttestedMap(Box<ShardMap>, Lineage, Heirs, Bytes),
+    AttestedDelta(Delta, Lineage, Heirs, Bytes),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, thiserror::Error)]

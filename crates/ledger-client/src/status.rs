@@ -3,7 +3,7 @@
 use std::fmt;
 
 use quietmeter_protocol::Head;
-use quietmeter_shardmap::{Concern, Liveness, Severity, ShardMap};
+use quietmeter_shardmap::{Concern, Liveness, ShardMap};
 use serde::{Deserialize, Serialize};
 
 use crate::{Peer, Totals};
@@ -21,26 +21,20 @@ pub struct Status {
 
 impl Status {
     pub fn store_is_healthy(&self) -> bool {
-        quietmeter_shardmap::is_healthy(&self.map, &self.liveness) && self.next_moves() == 0
+        quietmeter_shardmap::is_healthy(&self.map, &self.liveness) && self.moves().is_none()
     }
 
     pub fn concerns(&self) -> Vec<Concern> {
         let mut concerns = quietmeter_shardmap::concerns(&self.map, &self.liveness);
-        if let moves @ 1.. = self.next_moves() {
-            concerns.push(Concern {
-                severity: Severity::Degraded,
-                problem: format!("seats about to move: {moves}"),
-                advice: "wait before emptying a disk or restarting a node".into(),
-            });
-            concerns.sort_by_key(|concern| concern.severity);
-        }
+        concerns.extend(self.moves());
+        concerns.sort_by_key(|concern| concern.severity);
         concerns
     }
 
     /// A move uses up its shard's fault budget. If `status` were healthy just before one, an operator
     /// who then emptied another disk of that shard would shut it for good.
-    fn next_moves(&self) -> usize {
-        quietmeter_shardmap::plan(&self.map, &self.liveness).len()
+    fn moves(&self) -> Option<Concern> {
+        quietmeter_shardmap::progress(&self.map, &self.liveness)
     }
 }
 

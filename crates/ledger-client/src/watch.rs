@@ -169,11 +169,11 @@ impl LedgerClient {
             match answer {
                 Success::Map(map) => Ok(*map),
                 Success::MapDelta(delta) => patched(delta),
-                Success::AttestedMap(map, lineage, signed) => {
-                    Ok(map.attested(lineage, (*signed).into()))
+                Success::AttestedMap(map, lineage, heirs, signed) => {
+                    Ok(map.with_heirs(heirs).attested(lineage, (*signed).into()))
                 }
-                Success::AttestedDelta(delta, lineage, signed) => {
-                    Ok(patched(delta)?.attested(lineage, (*signed).into()))
+                Success::AttestedDelta(delta, lineage, heirs, signed) => {
+                    Ok(patched(delta)?.with_heirs(heirs).attested(lineage, (*signed).into()))
                 }
                 _ => Err(Error::Mismatch),
             }

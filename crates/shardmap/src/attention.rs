@@ -4,7 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Serialize;
 
+use crate::limits::USED_PER_FREE_TO_TAKE;
+use crate::moves::Moves;
 use crate::muster::Wait;
+use crate::plan::{plan, seats_to_move};
 use crate::{Bench, Duty, Liveness, NodeId, Seat, Shard, ShardMap, Standing};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -62,7 +65,69 @@ pub fn concerns(map: &ShardMap, liveness: &Liveness) -> Vec<Concern> {
         let shards = format!("{shards} of {} shards", map.shard_count());
         kind.describe(&shards, &list(map, nodes), outage, liveness)
     };
-    found.into_iter().map(describe).collect()
+    found.into_iter().map(describe).chain(holds(map)).collect()
+}
+
+/// What the operator holds back, and the disks that are too full for another seat.
+fn holds(map: &ShardMap) -> Vec<Concern> {
+    let note = |problem: String, advice: &str| Concern {
+        severity: Severity::Note,
+        problem,
+        advice: advice.into(),
+    };
+    let Moves { is_paused, in_maintenance, rooms, .. } = &map.moves;
+    let full = rooms.iter().filter(|(node, room)| {
+        room.free <= room.used / USED_PER_FREE_TO_TAKE
+            && map.nodes[node.0 as usize].duty == Duty::Serving
+    });
+    let full = BTreeSet::from_iter(full.map(|(node, _)| *node));
+    let notes = [
+        is_paused
+            .then(|| note("moves of seats are paused".into(), "run `quietmeter moves resume`")),
+        (!in_maintenance.is_empty()).then(|| {
+            note(
+                format!(
+                    "in maintenance, and not replaced however long they are down: {}",
+                    list(map, in_maintenance.clone())
+                ),
+                "run `quietmeter node maintain NAME --off` afterwards",
+            )
+        }),
+        (!full.is_empty()).then(|| {
+            note(
+                format!("too full to take a seat: {}", list(map, full)),
+                "add nodes in their regions, or give them more disk",
+            )
+        }),
+    ];
+    notes.into_iter().flatten().collect()
+}
+
+/// How far the present moves have come, if there are any.
+pub fn progress(map: &ShardMap, liveness: &Liveness) -> Option<Concern> {
+    let next = plan(map, liveness).len().max(map.heirs().len());
+    let (left, run) = (seats_to_move(map, liveness).max(next), map.moves.run);
+    let mut problem = format!("seats about to move: {left}");
+    if let gigabytes @ 1.. = map.seat_bytes().saturating_mul(left as u64) / 1_000_000_000 {
+        problem += &format!(", with about {gigabytes} GB");
+    }
+    if let Some(time) = run.time_for(left) {
+        let time = match time.as_secs() {
+            seconds @ ..120 => format!("{seconds} s"),
+            seconds @ ..7200 => format!("{} min", seconds / 60),
+            seconds => format!("{} h", seconds / 3600),
+        };
+        problem += &format!("; {} have moved, and at that rate it takes {time} more", run.moved);
+    }
+    let advice =
+        "wait before emptying a disk or restarting a node, or run `quietmeter moves pause`".into();
+    let is_copying =
+        |(_, shard): (_, &Shard)| shard.seats.iter().any(|it| it.standing == Standing::Copying);
+    (next > 0 || left > 0 && map.shards().any(is_copying)).then_some(Concern {
+        severity: Severity::Degraded,
+        problem,
+        advice,
+    })
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]

@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 use crate::keeping::Admission;
 use crate::limits::{MAX_NODES, MAX_REGIONS, VERSION_BITS};
 use crate::{
-    Duty, Incarnation, Member, Node, NodeId, NodeSpec, Outlook, RoundTrip, Seat, ShardId, ShardMap,
-    Showing, Standing, Version, ViewNumber,
+    Duty, Incarnation, Member, Move, Node, NodeId, NodeSpec, Outlook, Room, RoundTrip, Seat,
+    ShardId, ShardMap, Showing, Standing, Version, ViewNumber,
 };
 
 /// Any command may be repeated or arrive late. A report that has been overtaken is ignored, so a
@@ -93,6 +93,28 @@ pub enum Command {
     /// From a ledger whose every node has restarted: skips the versions that a rollback may have lost,
     /// and goes on from this one at the least (M3).
     Resume(Version),
+    /// From the ledger: a round of the planner's steps, at a date in seconds.
+    Move {
+        moves: Vec<Move>,
+        date: u64,
+    },
+    /// From an heir that has copied these shards (S25).
+    Ready {
+        member: Member,
+        shards: Vec<ShardId>,
+    },
+    /// From a node, about its own disk.
+    Measured {
+        node: NodeId,
+        room: Room,
+    },
+    /// From the operator: while set, no move begins but from a dead node.
+    Pause(bool),
+    /// From the operator: while `is_on`, the node keeps its seats however long it is down, and gets no others.
+    Maintain {
+        node: NodeId,
+        is_on: bool,
+    },
 }
 
 impl Command {
@@ -105,7 +127,8 @@ impl Command {
     /// The first of the ledger's formats that has this command.
     pub fn format(&self) -> u16 {
         match self {
-            Self::Keep(_) | Self::Resume(_) => 4,
+            Self::Keep(_) | Self::Resume(_) | Self::Move { .. } | Self::Ready { .. } => 4,
+            Self::Measured { .. } | Self::Pause(_) | Self::Maintain { .. } => 4,
             Self::Vacate { .. } | Self::SetRoundTrips(_) | Self::Unbench { .. } => 3,
             Self::Show { .. } | Self::WriteOff(_) | Self::Observe { .. } | Self::Reopen { .. } => 2,
             _ => 1,
@@ -154,6 +177,21 @@ impl ShardMap {
             }
             Command::Replace { shard, from, to } => self.replace(*shard, *from, *to, next)?,
             Command::Vacate { shard, from, to } => self.vacate(*shard, *from, *to, next)?,
+            Command::Move { moves, date } => self.take_steps(moves, *date, next),
+            Command::Ready { member, shards } => {
+                self.check_current(*member)?;
+                self.note_ready(*member, shards)
+            }
+            Command::Measured { node, room } => {
+                self.known(*node)?;
+                self.moves.rooms.insert(*node, *room) != Some(*room)
+            }
+            Command::Pause(is_on) => std::mem::replace(&mut self.moves.is_paused, *is_on) != *is_on,
+            Command::Maintain { node, is_on } => {
+                self.known(*node)?;
+                let nodes = &mut self.moves.in_maintenance;
+                if *is_on { nodes.insert(*node) } else { nodes.remove(node) }
+            }
             Command::Add(spec) => {
                 let changed = self.add(spec, next)?;
                 self.heed_operator(self.node_named(&spec.name).expect("it was added"), changed)
@@ -206,7 +244,7 @@ impl ShardMap {
         Ok(())
     }
 
-    fn known(&self, node: NodeId) -> Result<&Node, Refusal> {
+    pub(crate) fn known(&self, node: NodeId) -> Result<&Node, Refusal> {
         self.node(node).ok_or(Refusal::UnknownNode(node))
     }
 
@@ -312,6 +350,7 @@ impl ShardMap {
         let seat = shard.seat_mut(from).expect("the view is the announcement's");
         *seat = Seat::new(Member { node: to, incarnation }, next, standing, seat.bench);
         shard.change_view(next);
+        self.note_move(id, from, to);
     }
 
     fn add(&mut self, spec: &NodeSpec, next: Version) -> Result<bool, Refusal> {

@@ -20,20 +20,24 @@ use crate::{Bench, Duty, Lineage, Member, Node, NodeSpec, Seat, ShardMap, Standi
 const HAS_MUSTER: u64 = 1 << 63;
 /// The ages of disks follow the muster.
 const HAS_AGES: u64 = 1 << 62;
-/// The lineage and the announcements come last.
+/// The lineage and the announcements come next.
 const HAS_LINEAGE: u64 = 1 << 61;
-const FLAGS: u64 = HAS_MUSTER | HAS_AGES | HAS_LINEAGE;
-const FIELDS: usize = 8;
+/// What the planner goes by comes last.
+const HAS_MOVES: u64 = 1 << 60;
+const FLAGS: u64 = HAS_MUSTER | HAS_AGES | HAS_LINEAGE | HAS_MOVES;
+const FIELDS: usize = 9;
 
 impl Serialize for ShardMap {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
         let Self { version, header, round_trips, nodes, shards, muster, lineage, .. } = self;
         let lineage = (*lineage != Lineage::default()).then_some((lineage, &self.announcements));
+        let moves = Some(&self.moves).filter(|moves| **moves != Default::default());
         let packed = u64::from(header.cells.ilog2()) << Epoch::BITS | u64::from(header.announced);
         let ages = muster.as_ref().and_then(|muster| muster.ages.as_ref());
         let flags = muster.as_ref().map_or(0, |_| HAS_MUSTER)
             | ages.map_or(0, |_| HAS_AGES)
-            | lineage.map_or(0, |_| HAS_LINEAGE);
+            | lineage.map_or(0, |_| HAS_LINEAGE)
+            | moves.map_or(0, |_| HAS_MOVES);
         let absent = (FLAGS & !flags).count_ones() as usize;
         let mut fields = to.serialize_tuple(FIELDS - absent)?;
         fields.serialize_element(version)?;
@@ -44,6 +48,7 @@ impl Serialize for ShardMap {
         muster.iter().try_for_each(|muster| fields.serialize_element(muster))?;
         ages.iter().try_for_each(|ages| fields.serialize_element(ages))?;
         lineage.iter().try_for_each(|lineage| fields.serialize_element(lineage))?;
+        moves.iter().try_for_each(|moves| fields.serialize_element(moves))?;
         fields.end()
     }
 }
@@ -78,6 +83,7 @@ impl<'de> Visitor<'de> for Fields {
             muster: (packed & HAS_MUSTER != 0).then(|| next(&mut fields)).transpose()?,
             lineage: Lineage::default(),
             announcements: Default::default(),
+            moves: Default::default(),
             milestone: None,
         };
         if let Some(muster) = map.muster.as_mut().filter(|_| packed & HAS_AGES != 0) {
@@ -85,6 +91,9 @@ impl<'de> Visitor<'de> for Fields {
         }
         if packed & HAS_LINEAGE != 0 {
             (map.lineage, map.announcements) = next(&mut fields)?;
+        }
+        if packed & HAS_MOVES != 0 {
+            map.moves = next(&mut fields)?;
         }
         Ok(map)
     }

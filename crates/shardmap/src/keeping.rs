@@ -66,7 +66,8 @@ impl ShardMap {
 
     /// The map as 0.3.1 reads it.
     pub fn without_lineage(self) -> Self {
-        Self { lineage: Lineage::default(), announcements: Announcements::new(), ..self }
+        let (lineage, announcements, moves) = Default::default();
+        Self { lineage, announcements, moves, ..self }
     }
 
     /// Whether no rollback can undo the change that made `version` and go unnoticed.

@@ -13,6 +13,7 @@ pub mod limits;
 mod liveness;
 mod map;
 mod marks;
+mod moves;
 mod muster;
 mod placement;
 mod plan;
@@ -21,7 +22,7 @@ mod showing;
 mod topology;
 mod vacate;
 
-pub use attention::{Concern, Severity, concerns, is_healthy};
+pub use attention::{Concern, Severity, concerns, is_healthy, progress};
 pub use bench::{Bench, Outlook};
 pub use command::{Command, Refusal};
 pub use hash::{Layout, StoreKey};
@@ -29,11 +30,12 @@ pub use keeping::Lineage;
 pub use liveness::Liveness;
 pub use map::{Delta, Duty, Node, NodeId, ShardMap};
 pub use marks::{DiskMark, MarkReport, Marks};
+pub use moves::{Heir, Heirs, Move, Room, Step};
 pub use muster::Restoration;
 pub use plan::plan;
 pub use shard::{Member, Seat, Shard, ShardId, Standing, View};
 pub use showing::{Holding, NamedSeat, NamedView, Roster, Showing};
-pub use topology::{NodeSpec, RoundTrip, Topology};
+pub use topology::{NodeSpec, RoundTrip, Topology, least_shards, shards_to_grow};
 pub use vacate::Mover;
 
 /// Counts the changes to a map. It never repeats or falls, even when a ledger is restored.

@@ -19,15 +19,30 @@ pub const MAX_NAME_BYTES: usize = 255;
 /// Seats on each node when the topology gives no shard count. A restart changes this many views and
 /// reads from up to twice as many peers, and one moved seat shifts this fraction of a node's load.
 pub const SEATS_PER_NODE: u32 = 12;
+/// A cluster is founded with so many shards, unless a node that held them all would have more sealed files
+/// than this, or less than this long to seal each.
+pub const SHARDS_TO_GROW: u32 = 1024;
+pub const SEALED_FILES_PER_NODE: u32 = 400_000;
+pub const EPOCH_PER_SHARD: Duration = Duration::from_secs(10);
 /// The fewest shards that a caller can aim at by choosing nullifiers, in a cluster that has as many.
 pub const SHARDS_PER_CELL: u32 = 12;
 
 /// A node that the ledger has not heard from for this long is down.
 pub const SILENCE: Duration = Duration::from_secs(4);
-/// Seats that one node copies at once. More would slow the calls that it and its sources serve.
+/// A node copies two seats at once, or one in so many of its share if that is more. More would slow the
+/// calls that it and its sources serve.
 pub const COPIES_PER_NODE: usize = 2;
-/// Commands in one plan.
-pub const MOVES_PER_PLAN: usize = 64;
+pub const SHARE_PER_COPY: usize = 6;
+/// Steps in one plan.
+pub const MOVES_PER_PLAN: usize = 1024;
+/// Seats of this mean size or more are copied before they are benched (S25). Smaller ones take less time
+/// to copy than to ask for.
+pub const HEIR_FROM_BYTES: u64 = 1 << 20;
+/// A node takes a seat only if that leaves it a fifth of its room. It gives seats up once a tenth is left.
+pub const USED_PER_FREE_TO_TAKE: u64 = 4;
+pub const USED_PER_FREE_TO_SHED: u64 = 9;
+/// After a rest of this length, the rate of moves is counted anew.
+pub const MOVES_END_AFTER: Duration = Duration::from_secs(120);
 /// With more than one node down, and more than one in this many of a region or of the cluster, the
 /// cause is more likely the network than the nodes, and nothing is moved.
 pub const OUTAGE_OF_REGION: usize = 2;

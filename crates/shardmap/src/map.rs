@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::encoding::PackedNode;
 use crate::keeping::{Announcements, Lineage};
+use crate::moves::Moves;
 use crate::muster::Muster;
 use crate::{
     Bench, Command, Incarnation, Layout, Member, NodeSpec, Refusal, RoundTrip, Seat, Shard,
@@ -58,6 +59,8 @@ pub struct ShardMap {
     pub(crate) lineage: Lineage,
     /// Only the ledger's own map has these.
     pub(crate) announcements: Announcements,
+    /// A watcher's copy has only the heirs.
+    pub(crate) moves: Moves,
     /// Only a watcher's copy has this, and it is not encoded.
     pub(crate) milestone: Option<Arc<[u8]>>,
 }
@@ -91,6 +94,7 @@ impl ShardMap {
             muster: None,
             lineage: Lineage::default(),
             announcements: Announcements::new(),
+            moves: Moves::default(),
             milestone: None,
         };
         for spec in &topology.nodes {

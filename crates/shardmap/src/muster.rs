@@ -231,6 +231,7 @@ impl ShardMap {
             shard.list(&Place::all_of(shard), version);
         }
         self.announcements.clear();
+        self.moves = Default::default();
         let lineage = self.lineage.restored(version);
         Ok(Self { version, muster: Some(Box::new(muster)), lineage, ..self })
     }

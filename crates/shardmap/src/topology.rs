@@ -1,9 +1,15 @@
 //! What the operator says about the store nodes.
 
+use std::time::Duration;
+
+use quietmeter_protocol::Epoch;
 use serde::{Deserialize, Serialize};
 
 use crate::Refusal;
-use crate::limits::{MAX_NAME_BYTES, MAX_SHARDS, SEATS_PER_NODE};
+use crate::limits::{
+    EPOCH_PER_SHARD, MAX_NAME_BYTES, MAX_SHARDS, SEALED_FILES_PER_NODE, SEATS_PER_NODE,
+    SHARDS_TO_GROW,
+};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct NodeSpec {
@@ -39,10 +45,21 @@ pub struct Topology {
     pub nodes: Vec<NodeSpec>,
     /// 3 or 5.
     pub replicas: u8,
-    /// Fixed for the life of the cluster. The default suits up to about four times as many nodes.
+    /// Fixed for the life of the cluster. Without it there are [`least_shards`].
     pub shards: Option<u32>,
     /// A pair that is left out counts as the farthest apart.
     pub round_trips: Vec<RoundTrip>,
+}
+
+/// Enough shards for about four times as many nodes.
+pub fn least_shards(nodes: usize, replicas: u8) -> u32 {
+    (nodes as u32 * SEATS_PER_NODE).div_ceil(replicas.max(1).into())
+}
+
+/// Enough shards for a thousand nodes, or as many as three nodes can keep files for.
+pub fn shards_to_grow(epoch: Duration, lifetime: Epoch) -> u32 {
+    let by_epoch = (epoch.as_secs() / EPOCH_PER_SHARD.as_secs()).try_into().unwrap_or(u32::MAX);
+    SHARDS_TO_GROW.min(SEALED_FILES_PER_NODE / lifetime.max(1)).min(by_epoch)
 }
 
 impl Topology {
@@ -56,7 +73,7 @@ impl Topology {
                 "{replicas} replicas need at least {replicas} store nodes, and there are {nodes}"
             )));
         }
-        let shards = self.shards.unwrap_or((nodes * SEATS_PER_NODE).div_ceil(replicas));
+        let shards = self.shards.unwrap_or(least_shards(self.nodes.len(), self.replicas));
         if !(1..=MAX_SHARDS).contains(&shards) {
             return Err(Refusal::Invalid(format!("shards must be 1 to {MAX_SHARDS}")));
         }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use crate::limits::{BENCHINGS_PER_MOVE, MOVE_PAUSE};
 use crate::plan::plan_without;
-use crate::{Bench, Command, Liveness, NodeId, Refusal, Shard, ShardId, ShardMap, Version};
+use crate::{Bench, Liveness, Move, NodeId, Refusal, Shard, ShardId, ShardMap, Step, Version};
 
 impl Shard {
     /// Whether the others could serve without `node` and cover it: a majority of them votes and is
@@ -64,13 +64,13 @@ pub struct Mover {
 
 impl Mover {
     /// As [`plan`](crate::plan). `now` counts from any fixed moment.
-    pub fn plan(&mut self, map: &ShardMap, liveness: &Liveness, now: Duration) -> Vec<Command> {
+    pub fn plan(&mut self, map: &ShardMap, liveness: &Liveness, now: Duration) -> Vec<Move> {
         self.benchings.retain(|_, (_, latest)| now < *latest + MOVE_PAUSE);
         let is_paused =
             |id| self.benchings.get(&id).is_some_and(|(count, _)| *count >= BENCHINGS_PER_MOVE);
         let steps = plan_without(map, liveness, &is_paused);
         for step in &steps {
-            let Command::Vacate { shard, from, .. } = *step else { continue };
+            let Move { step: Step::Vacate, shard, from, .. } = *step else { continue };
             match map.shard(shard).and_then(|it| it.seat_of(from)).map(|seat| seat.bench) {
                 Some(Bench::Active) => {
                     let (count, latest) = self.benchings.entry(shard).or_default();

@@ -6,9 +6,9 @@ use std::time::Duration;
 use proptest::prelude::*;
 use quietmeter_protocol::{Element, Nullifier, Sector};
 use quietmeter_shardmap::{
-    Command, Layout, Liveness, Member, NodeId, NodeSpec, Outlook, Refusal, Restoration, RoundTrip,
-    Severity, Shard, ShardId, ShardMap, Standing, StoreKey, Topology, concerns, is_healthy,
-    majority, plan,
+    Command, Layout, Liveness, Member, Move, NodeId, NodeSpec, Outlook, Refusal, Restoration, Room,
+    RoundTrip, Severity, Shard, ShardId, ShardMap, Standing, Step, StoreKey, Topology, concerns,
+    is_healthy, majority, plan, progress,
 };
 
 const FIRST: ShardId = ShardId(0);
@@ -86,9 +86,11 @@ fn settle(map: &mut ShardMap, liveness: &Liveness) -> usize {
         if moves.is_empty() {
             return moved;
         }
-        moves.iter().for_each(|step| map.apply(step).unwrap());
+        moves.iter().for_each(|step| map.apply(&step.command()).unwrap());
         for step in &moves {
-            let Command::Replace { to, .. } = step else { panic!("{step:?} is not a move") };
+            let Move { step: Step::Replace, to, .. } = step else {
+                panic!("{step:?} is not a move")
+            };
             catch_up(map, *to);
         }
         moved += moves.len();
@@ -436,4 +438,55 @@ proptest! {
             }
         }
     }
+}
+
+fn measure(map: &mut ShardMap, node: u32, free: u64) {
+    let used = map.loads()[node as usize] as u64 * 100;
+    map.apply(&Command::Measured { node: NodeId(node), room: Room { used, free } }).unwrap();
+}
+
+#[test]
+fn a_full_disk_takes_no_seat_and_gives_some_up() {
+    let mut map = running(&Topology { shards: Some(12), ..topology(6, 1, 3) });
+    (0..6).for_each(|node| measure(&mut map, node, if node == 0 { 120 } else { 10_000 }));
+    settle(&mut map, &dead([1]));
+    assert_eq!(map.loads()[..2], [6, 0]);
+
+    measure(&mut map, 0, 0);
+    let shed = plan(&map, &dead([1]));
+    assert!(shed.len() == 1 && shed[0].from == NodeId(0), "{shed:?}");
+    assert!(concerns(&map, &dead([1])).iter().any(|it| it.problem.starts_with("too full")));
+}
+
+#[test]
+fn a_node_in_maintenance_keeps_its_seats_and_a_pause_holds_back_all_but_a_dead_nodes() {
+    let (mut map, node) = (running(&Topology { shards: Some(12), ..topology(6, 1, 3) }), NodeId(1));
+    map.apply(&Command::Maintain { node, is_on: true }).unwrap();
+    assert_eq!(settle(&mut map, &dead([1])), 0);
+    for command in
+        [Command::Maintain { node, is_on: false }, Command::Pause(true), Command::Drain(NodeId(2))]
+    {
+        map.apply(&command).unwrap();
+    }
+    settle(&mut map, &dead([1]));
+    assert_eq!(map.loads()[1..3], [0, 6]);
+    map.apply(&Command::Pause(false)).unwrap();
+    settle(&mut map, &dead([1]));
+    assert_eq!(map.loads()[2], 0);
+}
+
+#[test]
+fn one_slow_copy_holds_up_no_other_move() {
+    let mut map = running(&Topology { shards: Some(24), ..topology(6, 1, 3) });
+    settle(&mut map, &dead([0]));
+    let first = plan(&map, &Liveness::default())[0];
+    map.apply(&Command::Move { moves: vec![first], date: 1_000 }).unwrap();
+    map.apply(&Command::Move { moves: plan(&map, &Liveness::default()), date: 1_060 }).unwrap();
+    let progress = progress(&map, &Liveness::default());
+    assert_eq!(map.loads()[0], 2);
+    let problem = progress.unwrap().problem;
+    assert!(
+        problem.ends_with("10; 2 have moved, and at that rate it takes 5 min more"),
+        "{problem}"
+    );
 }

@@ -44,6 +44,8 @@ pub struct Counts {
     /// Restores that took a keeper's list, and waits that the operator's word ended.
     pub adoptions: u64,
     pub vouchings: u64,
+    /// Heirs that had copied their shard when one of its seats was to move.
+    pub heirs: u64,
     pub waits_ended_by_roll: u64,
     pub faults: BTreeMap<Fault, u64>,
 }
@@ -87,6 +89,7 @@ impl Report {
         sum.forks += more.forks;
         sum.adoptions += more.adoptions;
         sum.vouchings += more.vouchings;
+        sum.heirs += more.heirs;
         sum.waits_ended_by_roll += more.waits_ended_by_roll;
         sum.covers += more.covers;
         sum.searches += more.searches;

@@ -14,7 +14,7 @@ fn a_slice_of_seeds_meets_every_fault_and_breaks_no_promise() {
     assert!(reached.iter().all(|count| *count >= 100), "{counts:?}");
     assert!(counts.pages >= 100, "{counts:?}");
     assert!(counts.payouts >= 100, "{counts:?}");
-    assert!(counts.planned_moves >= 10, "{counts:?}");
+    assert!(counts.planned_moves >= 10 && counts.heirs >= 30, "{counts:?}");
     assert!(counts.waivers >= 10, "{counts:?}");
     assert!(counts.remembered >= 10, "{counts:?}");
     assert!(counts.searches >= 100, "{counts:?}");

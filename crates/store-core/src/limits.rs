@@ -47,6 +47,8 @@ pub const MAX_RUNNING_PER_MESSAGE: usize = 8_192;
 pub const SWEEP_INTERVAL: Tick = 250;
 /// For each so many shards that it holds, a node waits a tick between two looks at them all.
 pub const REPLICAS_PER_TICK: Tick = 32;
+/// The same, up to a sweep's interval, while nothing is due but routine rounds.
+pub const ROUTINE_REPLICAS_PER_TICK: Tick = 4;
 /// Each seat sweeps this much later than the one before, so that they seldom compete.
 pub const SWEEP_STAGGER: Tick = 500;
 /// By then an orphan has its refund (S5).
@@ -122,6 +124,10 @@ pub const PORTION_ANNEX_BYTES: usize = 256 << 10;
 /// By weight.
 pub const PORTION_SETTLEMENTS: usize = 4_096;
 pub const PORTION_BYTES: usize = 768 << 10;
+/// Portions of sealed files that a node awaits from one source. They fit the queue of its link.
+pub const PORTIONS_UNDER_WAY: usize = 10;
+/// A smaller file is fetched beside those.
+pub const SMALL_FILE_BYTES: u64 = 4 << 10;
 pub const MAX_SHARED_CURSORS: usize = 256;
 pub const MAX_SHARED_BATCHES: usize = 256;
 /// A summary lists every epoch that has settlements, so this bounds the credit lifetime.
@@ -135,8 +141,10 @@ pub const PULL_IDLE: Tick = 16_000;
 pub const PULL_RELAYED: Tick = 6_000;
 /// After a round that failed, doubling up to `PULL_BUSY`.
 pub const PULL_RETRY: Tick = 50;
-/// Between rounds that compare the sealed epochs too.
-pub const PULL_THOROUGH: Tick = 120_000;
+/// But it is read directly this often.
+pub const PULL_DIRECT: Tick = 120_000;
+/// Between rounds that compare the sealed epochs one by one, though their sum has not changed.
+pub const PULL_THOROUGH: Tick = 3_600_000;
 /// The longest wait before a fetch is sent again.
 pub const MAX_FETCH_RESEND: Tick = 4_000;
 

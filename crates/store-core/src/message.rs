@@ -227,7 +227,7 @@ pub enum Fetched {
     Retired2(Retired),
     Settled(Portion),
     /// Empty at the end of the file.
-    Sealed(Vec<u8>),
+    Sealed(#[serde(with = "as_bytes")] Vec<u8>),
     Retired5(Retired),
     Summary(Box<Summary>, Box<Order>, LeftOut),
 }
@@ -308,4 +308,17 @@ pub struct Summary {
     pub closable: Epoch,
     /// The horizon that the source has begun to close for in this view, if it awaits copies (S10).
     pub closing: Option<Epoch>,
+}
+
+/// The same encoding as that of a list of bytes, which postcard would write one at a time.
+mod as_bytes {
+    use serde::{Deserialize, Deserializer, Serializer};
+
+    pub fn serialize<S: Serializer>(bytes: &[u8], to: S) -> Result<S::Ok, S::Error> {
+        to.serialize_bytes(bytes)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<u8>, D::Error> {
+        <&[u8]>::deserialize(from).map(<[u8]>::to_vec)
+    }
 }

@@ -83,6 +83,7 @@ pub enum Topic {
     Rejoined(ShardId),
     Waiver(ShardId),
     Milestone,
+    Heir(ShardId),
 }
 
 /// The few bytes that a node keeps beside its records, for its next start (S14, S18, S21) and for a restored ledger (S15).

@@ -37,6 +37,15 @@ struct Arguments {
     /// They are hard-linked, so this must be on the file system of the temporary directory.
     #[arg(long, conflicts_with = "stores")]
     records: Option<PathBuf>,
+    /// Gives each shard of three stores a sealed file for so many epochs.
+    #[arg(long, default_value_t = 0, conflicts_with_all = ["stores", "records"])]
+    sealed_epochs: u32,
+    /// The records in each of those files.
+    #[arg(long, default_value_t = 1)]
+    sealed_records: u64,
+    /// Adds a store as the calls begin, and times the move of its seats.
+    #[arg(long)]
+    grow: bool,
     /// Spreads the stores over regions that are this many milliseconds away, such as `0,60,80`.
     #[arg(long, value_delimiter = ',')]
     round_trips: Vec<u64>,
@@ -163,11 +172,22 @@ async fn preload(cluster: &mut Cluster, records: &Path) {
     print!("ready {:.1?} after a restart; ", begun.elapsed());
 }
 
+/// The bytes that a new store has taken once nothing moves any more, and how long that took.
+async fn add_store(cluster: &mut Cluster) -> (u64, Duration) {
+    let (begun, index) = (Instant::now(), cluster.add_store().await);
+    while cluster.seats(index) == 0 || !cluster.ledger.status().await.unwrap().store_is_healthy() {
+        sleep(Duration::from_millis(200)).await;
+    }
+    let files = fs::read_dir(cluster.data_dir(index)).unwrap();
+    (files.filter_map(|file| Some(file.ok()?.metadata().ok()?.len())).sum(), begun.elapsed())
+}
+
 #[tokio::main(flavor = "current_thread")]
 async fn main() {
     // As the shipped binary does.
     rustix::thread::disable_transparent_huge_pages(true).unwrap();
-    let Arguments { options, records, round_trips } = Arguments::parse();
+    let Arguments { options, records, round_trips, sealed_epochs, sealed_records, grow } =
+        Arguments::parse();
     let round_trips = round_trips.into_iter().map(Duration::from_millis).collect();
     let scrub_interval = Duration::from_hours(24);
     let plan = Plan {
@@ -176,11 +196,18 @@ async fn main() {
         shards: Some(options.shards),
         scrub_interval,
         round_trips,
+        devices: sealed_epochs > 2,
+        epochs_ahead: sealed_epochs.max(1),
         ..Plan::default()
     };
     let mut cluster = Cluster::start(plan).await;
     if let Some(records) = records {
         preload(&mut cluster, &records).await;
+    }
+    if sealed_epochs > 0 {
+        cluster.give_sealed_files(sealed_epochs, sealed_records).await;
+        // The first rounds compare every file.
+        sleep(Duration::from_secs(20)).await;
     }
     let mut gateways = Vec::new();
     for _ in 0..options.gateways {
@@ -197,6 +224,10 @@ async fn main() {
         }
         None => gateways.iter().map(|gateway| offer(gateway.clone(), options)).collect(),
     };
+    if grow {
+        let (bytes, took) = add_store(&mut cluster).await;
+        print!("{} MB moved in {took:.1?}; ", bytes / 1_000_000);
+    }
     let offered = offers.join_all().await.concat();
     let (after, seconds) = (cpu_by_thread(), begun.elapsed().as_secs_f64());
 
@@ -221,5 +252,6 @@ async fn main() {
             print!(" {name} {:.1} µs in {sleeps:.2} wake-ups,", nanos / 1e3);
         }
     }
-    println!(" together {total:.1} µs a call");
+    let cores = total * rate / 1e6;
+    println!(" together {total:.1} µs a call, or {cores:.3} cores");
 }

@@ -1,11 +1,12 @@
 //! Links that others opened to this node, and what each role may say on one.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 
 use quietmeter_protocol::Epoch;
 use quietmeter_shardmap::limits::MAX_SHARDS;
 use quietmeter_shardmap::{NodeId, ShardId, ShardMap};
+use quietmeter_store_core::limits::PORTIONS_UNDER_WAY;
 use quietmeter_store_core::{Caller, PeerMessage, ReplicaAnswer, Reply, Request, Tag};
 use quietmeter_store_link::wire::{Frame, PROTOCOL};
 use quietmeter_store_link::{Inbox, Post};
@@ -43,6 +44,8 @@ impl Latest {
     }
 }
 
+type Fetch = (Tag, Option<Instant>);
+
 /// Dropping it ends every link.
 pub struct Callers {
     inbox: Inbox<News>,
@@ -50,8 +53,8 @@ pub struct Callers {
     senders: HashMap<Caller, Sender>,
     /// Each store node's newest link.
     peers: HashMap<NodeId, Caller>,
-    /// The last fetch of each shard on each peer's link, and when a portion went back for it.
-    fetches: HashMap<(Caller, ShardId), (Tag, Option<Instant>)>,
+    /// The last few fetches of each shard on each peer's link, and when a portion went back for each.
+    fetches: HashMap<(Caller, ShardId), VecDeque<Fetch>>,
     _accepting: AbortOnDropHandle<()>,
 }
 
@@ -129,11 +132,17 @@ impl Callers {
         else {
             return true;
         };
-        let is_under_way = self.fetches.get(&(caller, shard)).is_some_and(|(last, sent)| {
-            *last == tag && sent.is_some_and(|at| now < at + PORTION_UNDER_WAY)
+        if shard.0 >= MAX_SHARDS {
+            return true;
+        }
+        let fetches = self.fetches.entry((caller, shard)).or_default();
+        let is_under_way = fetches.iter().any(|(asked, sent)| {
+            *asked == tag && sent.is_some_and(|at| now < at + PORTION_UNDER_WAY)
         });
-        if !is_under_way && shard.0 < MAX_SHARDS {
-            self.fetches.insert((caller, shard), (tag, None));
+        if !is_under_way {
+            fetches.retain(|(asked, _)| *asked != tag);
+            fetches.push_front((tag, None));
+            fetches.truncate(PORTIONS_UNDER_WAY);
         }
         !is_under_way
     }
@@ -147,8 +156,8 @@ impl Callers {
             && fetched.is_portion()
             && let Some(caller) = self.peers.get(&node)
             && let Some(sender) = self.senders.get(caller)
-            && let Some((asked, sent @ None)) = self.fetches.get_mut(&(*caller, *shard))
-            && asked == tag
+            && let Some(fetches) = self.fetches.get_mut(&(*caller, *shard))
+            && let Some((_, sent @ None)) = fetches.iter_mut().find(|(asked, _)| asked == tag)
         {
             *sent = sender.send(&Frame::Message(message)).ok().map(|()| now);
             return true;

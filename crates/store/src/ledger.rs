@@ -5,12 +5,12 @@ use std::sync::Arc;
 use bytes::Bytes;
 use quietmeter_ledger_client::LedgerClient;
 use quietmeter_protocol::{Chain, Epoch, Schedule};
-use quietmeter_shardmap::{Command, DiskMark, MarkReport, Member, NodeId, ShardMap};
+use quietmeter_shardmap::{Command, DiskMark, MarkReport, Member, NodeId, Room, ShardMap};
 use tokio::sync::{mpsc, watch};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::Config;
-use crate::limits::{LEDGER_RETRY, REPORTS};
+use crate::limits::{LEAST_ROOM_STEP, LEDGER_RETRY, REPORTS, ROOM_STEP};
 use crate::milestone::{self, Milestones};
 
 /// The ledger counts the node as up for as long as this lives.
@@ -24,7 +24,8 @@ pub struct Ledger {
     pub marks: mpsc::Receiver<(Member, Option<DiskMark>)>,
     mark_reports: mpsc::Sender<MarkReport>,
     reports: mpsc::Sender<Command>,
-    _tasks: [AbortOnDropHandle<()>; 6],
+    room: watch::Sender<Room>,
+    _tasks: [AbortOnDropHandle<()>; 7],
 }
 
 impl Ledger {
@@ -65,7 +66,9 @@ impl Ledger {
         let (reports, unsent) = mpsc::channel(REPORTS);
         let (epoch, epochs) = watch::channel(0);
         let ((mark_reports, unsent_marks), (answers, marks)) = (mpsc::channel(1), mpsc::channel(1));
+        let (room, rooms) = watch::channel(Room::default());
         let tasks = [
+            tokio::spawn(send_rooms(client.clone(), id, rooms)),
             tokio::spawn(milestone::keep(data_dir.clone(), milestones)),
             tokio::spawn(follow_milestone(maps.clone(), map_milestone)),
             tokio::spawn(send_marks(client.clone(), unsent_marks, answers)),
@@ -81,6 +84,7 @@ impl Ledger {
                 marks,
                 mark_reports,
                 reports,
+                room,
                 _tasks: tasks.map(AbortOnDropHandle::new),
             },
             id,
@@ -90,6 +94,11 @@ impl Ledger {
     /// May drop the report. The node repeats each until the map shows it.
     pub fn report(&self, command: Command) {
         let _ = self.reports.try_send(command);
+    }
+
+    /// The ledger hears of it if it differs much from what it last heard.
+    pub fn report_room(&self, used: u64, free: u64) {
+        self.room.send_replace(Room { used, free });
     }
 
     /// May drop the report. The node repeats it until it is answered.
@@ -119,6 +128,21 @@ async fn send_marks(
         match client.report_mark(report).await {
             Ok(latest) => _ = answers.send((report.member, latest)).await,
             Err(error) => tracing::warn!(%error, "the ledger did not answer about the disk's mark"),
+        }
+    }
+}
+
+async fn send_rooms(client: LedgerClient, node: NodeId, mut rooms: watch::Receiver<Room>) {
+    let differs =
+        |told: u64, now: u64| told.abs_diff(now) > (told.max(now) / ROOM_STEP).max(LEAST_ROOM_STEP);
+    let mut told: Option<Room> = None;
+    while rooms.changed().await.is_ok() {
+        let room = *rooms.borrow_and_update();
+        let is_news = |it: Room| differs(it.used, room.used) || differs(it.free, room.free);
+        if told.is_none_or(is_news)
+            && client.change_map(Command::Measured { node, room }).await.is_ok()
+        {
+            told = Some(room);
         }
     }
 }

@@ -45,6 +45,9 @@ pub const SEARCHES_IN_A_ROW: usize = 32;
 
 /// How often the disk's gauges are brought up to date.
 pub const USAGE_INTERVAL: Duration = Duration::from_secs(2);
+/// The ledger is told when the used or the free bytes change by one part in so many, and by no less than this.
+pub const ROOM_STEP: u64 = 8;
+pub const LEAST_ROOM_STEP: u64 = 1 << 20;
 /// How long a stopping node waits for a sync that replies depend on.
 pub const DRAIN: Duration = Duration::from_secs(2);
 /// A stop that takes this long is stuck in the disk, and ends as a crash would.

@@ -58,6 +58,8 @@ pub struct Serving {
     from_peers: VecDeque<(NodeId, PeerMessage)>,
     /// How many former shards' holders are among `peers` (M6).
     leaving: usize,
+    /// The node's readiness, as of its [`Node::attended`].
+    readiness: (u64, bool),
     commits: Commits,
     outputs: Vec<Output>,
     metrics: Metrics,
@@ -93,6 +95,7 @@ impl Serving {
             searches: Searches::new(),
             from_peers: VecDeque::new(),
             leaving: 0,
+            readiness: (0, false),
             commits: Commits::new(),
             outputs: Vec::new(),
             metrics: Metrics::register(),
@@ -182,13 +185,14 @@ impl Serving {
                 continue;
             }
 
-            let is_ready = self.node.is_ready() && stop_by.is_none();
+            let is_ready = self.readiness.1 && stop_by.is_none();
             if is_ready != ready_since.is_some() {
                 tracing::info!(ready = is_ready, "the node's readiness changed");
                 ready_since = is_ready.then_some(now);
                 ready.send_replace(is_ready);
             }
-            if is_ready {
+            // Damage may have been found since the readiness was worked out.
+            if is_ready && self.node.storage().awaits_repair() && self.node.is_ready() {
                 self.node.storage().repaired();
             }
             if ready_since.is_some_and(|since| now >= since + STABLE) {
@@ -226,6 +230,8 @@ impl Serving {
         self.leaving = leaving.len();
         self.metrics.shards_leaving.set(self.leaving as f64);
         let shards = map.shards_of(self.id).map(|(_, shard)| shard).chain(leaving);
+        let inherited = map.heirs().iter().filter(|(_, heir)| heir.to == self.id);
+        let shards = shards.chain(inherited.filter_map(|(id, _)| map.shard(*id)));
         let seats = shards.flat_map(|shard| &shard.seats);
         let others = seats.map(|seat| seat.member.node).filter(|&node| node != self.id);
         self.peers.follow(map, &others.collect());
@@ -348,12 +354,18 @@ impl Serving {
         self.carry_out(now)?;
         if now >= self.next_usage {
             self.next_usage = now + USAGE_INTERVAL;
-            record_usage(self.node.storage().usage());
+            let usage = self.node.storage().usage();
+            let free = if usage.room == Room::Ample { usage.space.free } else { 0 };
+            self.ledger.report_room(usage.sealed_bytes + usage.table_bytes, free);
+            record_usage(usage);
             self.metrics.shards_aside.set(self.node.shards_set_aside().count() as f64);
         }
-        if self.leaving > 0 && self.leaving != self.node.shards_leaving().count() {
-            let map = self.ledger.maps.borrow().clone();
-            self.follow(&map);
+        if self.readiness.0 != self.node.attended() {
+            self.readiness = (self.node.attended(), self.node.is_ready());
+            if self.leaving > 0 && self.leaving != self.node.shards_leaving().count() {
+                let map = self.ledger.maps.borrow().clone();
+                self.follow(&map);
+            }
         }
         let next = self.peers.flush(now).min(self.clock.instant_of(self.node.next_tick()));
         let disk = self.node.storage().next_poll().map(Instant::from_std);
@@ -363,6 +375,7 @@ impl Serving {
             .into_iter()
             .chain(self.commits.hangs_at())
             .chain(disk)
+            .chain([self.next_usage])
             .fold(next, Instant::min))
     }
 
@@ -422,6 +435,7 @@ impl Serving {
                      ledger as docs/restore.md says"
                 ),
                 Output::Damaged(damaged) => {
+                    self.readiness.1 = false;
                     self.metrics.damage.increment(1);
                     tracing::error!("{damaged}: copying them from the other replicas");
                 }

@@ -37,6 +37,8 @@ def guarded(main):
 
 
 class Site(Cluster):
+    is_small = True  # It has 12 seats for each store node, and not the default for a cluster that may grow.
+
     def __init__(self, top="", ledgers="abc", stores="abc", gateways="ab", relay=True, program=None):
         super().__init__(program=program)
         self.top, self.layout = (
@@ -99,6 +101,9 @@ class Site(Cluster):
 
     def write_topology(self):
         text = f'version = 1\nprices = "prices.toml"\n[backend]\nurl = "{self.backend.url}"\n{self.top}\n'
+        if self.is_small and "shards" not in text:
+            shards = f"[store]\nshards = {4 * len(dict(self.layout)['store'])}\n"
+            text = text.replace("[store]\n", shards) if "[store]\n" in text else text + shards
         for n in self.nodes:
             text += f'[[nodes]]\nname = "{n["name"]}"\nrole = "{n["role"]}"\nregion = "{n["region"]}"\naddress = "127.0.0.1:{n["port"]}"\nadmin = "127.0.0.1:{n["admin"]}"\n'
             text += (

@@ -199,8 +199,8 @@ fn what_founding_fixed_cannot_change() {
     };
     provision("shards = 7").unwrap();
     provision("").unwrap().mark_founded().unwrap();
-    assert!(cause(provision("shards = 64")).contains("`store.shards` was fixed at 12"));
-    let cluster = provision("shards = 12").unwrap();
+    assert!(cause(provision("shards = 64")).contains("`store.shards` was fixed at 1024"));
+    let cluster = provision("shards = 1024").unwrap();
 
     // 0.2.0 recorded the id alone.
     for copy in ["operator/founded", "secrets/founded"] {

@@ -8,6 +8,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use rustix::io::Errno;
 
+use crate::catalogue::cataloguing;
 use crate::long::with_long_states;
 use crate::memory::{Device, Image, Memory, Step};
 use crate::model::{Model, Operation, Summary, summary_of, workload};
@@ -38,7 +39,7 @@ impl Run {
     fn perform(&self, memory: &Memory) -> anyhow::Result<()> {
         let mut done = 0;
         for life in self.operations.chunks(400) {
-            let mut rig = Rig::try_open(Arc::new(memory.clone()), small())?;
+            let mut rig = Rig::try_open(Arc::new(memory.clone()), cataloguing())?;
             for group in life.chunks(7) {
                 group.iter().for_each(|operation| operation.run(&mut rig.disk));
                 rig.sync()?;
@@ -58,7 +59,7 @@ impl Run {
 
     /// A crash must leave a prefix of the operations, no shorter than `confirmed`, and no damage.
     fn check(&self, image: Image, confirmed: usize) -> Result<(), String> {
-        let mut rig = Rig::open(&Memory::holding(image), small());
+        let mut rig = Rig::open(&Memory::holding(image), cataloguing());
         if let Some(why) = rig.disk.salvaged() {
             return Err(format!("a crash was taken for corruption: {why}"));
         }

@@ -1,6 +1,7 @@
 //! The engine against a plain model, through power cuts, failed writes and damaged files.
 
 mod aside;
+mod catalogue;
 mod crashes;
 mod damage;
 mod errors;

@@ -21,7 +21,6 @@ pub fn small() -> Config {
         log_age,
         log_bytes: 1500,
         batch_records: 12,
-        catalogue_lag: 2,
         ..Config::new("")
     }
 }

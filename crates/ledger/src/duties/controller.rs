@@ -7,10 +7,14 @@ use futures_util::StreamExt;
 use futures_util::future::join_all;
 use metrics::{counter, gauge};
 use parking_lot::Mutex;
-use quietmeter_ledger_core::state::{Change, Outcome};
+use quietmeter_ledger_core::keeping::KEPT_SINCE;
+use quietmeter_ledger_core::state::Change;
 use quietmeter_shardmap::limits::{MAX_NODES, SILENCE};
-use quietmeter_shardmap::{Command, Liveness, Mover, Severity, ShardMap, concerns};
+use quietmeter_shardmap::{Command, Liveness, Move, Mover, Severity, ShardMap, concerns};
+use tokio::task::spawn_blocking;
 
+use crate::disk::Applied;
+use crate::duties::calendar::date;
 use crate::limits::{CONTROL_EVERY, PEER_POLL};
 use crate::node::Node;
 use crate::raft::peers::{PeerAnswer, PeerRequest};
@@ -86,30 +90,37 @@ pub async fn control(node: &Node, replica: &Replica) {
             let state = |(id, _)| (liveness.is_up(id), liveness.is_dead(id));
             let facts = Some((map.version(), map.nodes().map(state).collect::<Vec<_>>()));
             if facts != at_rest_with {
-                let steps = mover.plan(&map, &liveness, began.elapsed());
-                at_rest_with = facts.filter(|_| steps.is_empty() && mover.is_idle());
                 report(Some((&map, &liveness)));
+                // For a thousand nodes it takes long enough to hold a root up.
+                let (planned, now) = (map.clone(), began.elapsed());
+                let plan = move || (mover.plan(&planned, &liveness, now), mover);
+                let steps;
+                (steps, mover) = spawn_blocking(plan).await.expect("planning does not panic");
+                at_rest_with = facts.filter(|_| steps.is_empty() && mover.is_idle());
                 if !steps.is_empty() && replica.check_map_is_open().await.is_ok() {
-                    join_all(steps.into_iter().map(|step| take(replica, &map, step))).await;
+                    take(replica, &map, steps).await;
                 }
             }
         }
     }
 }
 
-async fn take(replica: &Replica, map: &ShardMap, step: Command) {
-    let (Command::Replace { shard, from, to } | Command::Vacate { shard, from, to }) = step else {
-        return;
+async fn take(replica: &Replica, before: &ShardMap, moves: Vec<Move>) {
+    let commands = match replica.applied().state.format < KEPT_SINCE {
+        true => moves.iter().map(|step| step.command()).collect(),
+        false => vec![Command::Move { moves: moves.clone(), date: date().as_secs() }],
     };
-    let outcome = replica.commit(Change::Map(step)).await;
-    let has_moved =
-        || replica.applied().state.map.shard(shard).is_some_and(|it| it.seat_of(to).is_some());
-    // It is only announced at first (M4).
-    replica.applied_when(CONTROL_EVERY, |it| !it.state.map.is_announced(shard)).await;
-    if matches!(outcome, Ok(Outcome::Map(Ok(_)))) && has_moved() {
-        let name = |id| map.node(id).map(|store| store.spec.name.as_str());
-        tracing::info!(%shard, from = name(from), to = name(to), "moved a seat");
-        counter!("quietmeter_ledger_seats_moved_total").increment(1);
+    join_all(commands.into_iter().map(|command| replica.commit(Change::Map(command)))).await;
+    // They are only announced at first (M4).
+    let are_made = |it: &Applied| moves.iter().all(|step| !it.state.map.is_announced(step.shard));
+    replica.applied_when(CONTROL_EVERY, are_made).await;
+    let map = &replica.applied().state.map;
+    for Move { shard, from, to, .. } in moves {
+        if map.shard(shard).is_some_and(|it| it.seat_of(to).is_some()) {
+            let name = |id| before.node(id).map(|store| store.spec.name.as_str());
+            tracing::info!(%shard, from = name(from), to = name(to), "moved a seat");
+            counter!("quietmeter_ledger_seats_moved_total").increment(1);
+        }
     }
 }
 

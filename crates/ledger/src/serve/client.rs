@@ -46,19 +46,26 @@ fn is_allowed(role: Role, request: &Request) -> bool {
             Command::Start { .. } | Command::CaughtUp { .. } | Command::Closed { .. } => {
                 role == Role::Store
             }
-            Command::Show { .. } | Command::Observe { .. } | Command::Unbench { .. } => {
-                role == Role::Store
-            }
-            Command::WriteOff(_) | Command::Reopen { .. } | Command::SetRoundTrips(_) => {
-                role == Role::Operator
-            }
+            Command::Show { .. }
+            | Command::Observe { .. }
+            | Command::Unbench { .. }
+            | Command::Ready { .. }
+            | Command::Measured { .. } => role == Role::Store,
+            Command::WriteOff(_)
+            | Command::Reopen { .. }
+            | Command::SetRoundTrips(_)
+            | Command::Pause(_)
+            | Command::Maintain { .. } => role == Role::Operator,
             Command::Add(_) | Command::Drain(_) | Command::Replace { .. } | Command::Vouch(_) => {
                 role == Role::Operator
             }
             // A horizon deletes records for good, so only the ledger's own time may raise it.
             Command::AnnounceHorizon(_) => false,
             // Only the ledger's controller knows which nodes are up.
-            Command::Vacate { .. } | Command::Keep(_) | Command::Resume(_) => false,
+            Command::Vacate { .. }
+            | Command::Move { .. }
+            | Command::Keep(_)
+            | Command::Resume(_) => false,
         },
         Request::Found(_)
         | Request::Status

@@ -40,6 +40,8 @@ pub async fn change(node: &Node, caller: &Identity, command: Command) -> Result<
         Command::Show { node, showing, .. } => (Some(*node), showing.holdings.len()),
         Command::CaughtUp { member, shards } => (Some(member.node), shards.len()),
         Command::Closed { member, shards } => (Some(member.node), shards.len()),
+        Command::Ready { member, shards } => (Some(member.node), shards.len()),
+        Command::Measured { node, .. } => (Some(*node), 0),
         Command::Add(spec) => spec.check().map(|()| (None, 0)).map_err(refused)?,
         _ => (None, 0),
     };
@@ -53,6 +55,10 @@ pub async fn change(node: &Node, caller: &Identity, command: Command) -> Result<
     }
     if let Command::Show { showing, .. } = &command {
         screen(replica, showing).await?;
+    }
+    // Disks are reported unasked, so that must not try to raise the format.
+    if matches!(command, Command::Measured { .. }) && replica.applied().state.format < KEPT_SINCE {
+        return Err(refused("the ledger takes reports of disks once it is upgraded"));
     }
     if !command.only_describes() {
         replica.check_map_is_open().await?;
@@ -121,9 +127,11 @@ pub async fn watch(
     let (map, lineage) = (&state.map, state.map.lineage().clone());
     Ok(match (known.filter(is_own), signed) {
         (Some(known), Some(signed)) => {
-            Success::AttestedDelta(map.delta_since(known), lineage, signed)
+            Success::AttestedDelta(map.delta_since(known), lineage, map.heirs().clone(), signed)
         }
-        (None, Some(signed)) => Success::AttestedMap(map.for_watchers().into(), lineage, signed),
+        (None, Some(signed)) => {
+            Success::AttestedMap(map.for_watchers().into(), lineage, map.heirs().clone(), signed)
+        }
         (Some(known), None) => Success::MapDelta(map.delta_since(known)),
         (None, None) => Success::Map(map.for_watchers().into()),
     })

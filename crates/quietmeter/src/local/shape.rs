@@ -1,6 +1,7 @@
 //! The topology of a cluster on one machine.
 
 use std::collections::HashSet;
+use std::num::NonZeroU32;
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 
@@ -10,6 +11,7 @@ use quietmeter_deploy::{
     files,
 };
 use quietmeter_protocol::Provider;
+use quietmeter_shardmap::least_shards;
 
 use super::{Server, ports};
 use crate::process;
@@ -155,7 +157,14 @@ impl Shape {
             },
             pools: Vec::new(),
             credit: self.credit.clone(),
-            store: self.store.clone(),
+            // A cluster on one machine will not grow far.
+            store: Store {
+                shards: self
+                    .store
+                    .shards
+                    .or(NonZeroU32::new(least_shards(self.stores, self.store.replicas))),
+                ..self.store.clone()
+            },
             deposits: Default::default(),
             nodes,
             round_trips: Vec::new(),

@@ -3,12 +3,14 @@
 use std::fmt::Display;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Subcommand};
 use quietmeter_deploy::{Cluster, NodeRole};
-use quietmeter_ledger_client::{CodeState, Deposit, LedgerClient, Pause, Routine, Vouch, Vouching};
+use quietmeter_ledger_client::{
+    CodeState, Deposit, LedgerClient, Pause, Routine, Status, Vouch, Vouching,
+};
 use quietmeter_protocol::{DepositCode, Money};
-use quietmeter_shardmap::{Command as Change, Concern, Member};
+use quietmeter_shardmap::{Command as Change, Concern, Duty, Member};
 use quietmeter_transport::Role;
 use serde::Serialize;
 
@@ -120,9 +122,20 @@ pub enum Command {
     /// Change which store and ledger nodes serve
     #[command(subcommand)]
     Node(NodeCommand),
+    /// Hold back or go on with the moves of seats between store nodes
+    #[command(subcommand)]
+    Moves(MovesCommand),
     /// End the ledger's wait for shard 0's store nodes, which keep its record
     #[command(subcommand)]
     Keepers(KeepersCommand),
+}
+
+#[derive(Subcommand)]
+pub enum MovesCommand {
+    /// Begin no move but from a dead node. Those under way finish
+    Pause(At),
+    /// Go on with drains and with evening out the loads
+    Resume(At),
 }
 
 #[derive(Subcommand)]
@@ -154,6 +167,14 @@ pub enum NodeCommand {
     Vouch(NamedNode),
     /// Tell a restored ledger not to wait for a store node. Its disk then counts as lost
     WriteOff(NamedNode),
+    /// Let a store node keep its seats however long it is down, and give it no others
+    Maintain {
+        #[command(flatten)]
+        node: NamedNode,
+        /// End its maintenance
+        #[arg(long)]
+        off: bool,
+    },
 }
 
 impl Command {
@@ -256,6 +277,14 @@ impl Command {
                 rotation.check()
             }
             Self::Node(command) => command.run().await,
+            Self::Moves(MovesCommand::Pause(at)) => {
+                at.operator()?.ledger.change_map(Change::Pause(true)).await?;
+                print("moves are paused. Those under way finish, and a dead node is still replaced")
+            }
+            Self::Moves(MovesCommand::Resume(at)) => {
+                at.operator()?.ledger.change_map(Change::Pause(false)).await?;
+                print("moves go on; `quietmeter status` follows them")
+            }
             Self::Keepers(KeepersCommand::Vouch { at, accept_loss, without }) => {
                 let Operator { cluster, ledger, .. } = at.operator()?;
                 let listed = cluster.topology.placement().nodes.into_iter().map(|it| it.name);
@@ -301,10 +330,27 @@ async fn send_round_trips(cluster: &Cluster, ledger: &LedgerClient) -> Result<()
     Ok(())
 }
 
+/// Refuses a store node for which no seat is left. One more is let in where none could be drained without it.
+fn check_seat_for(name: &str, Status { map, liveness, .. }: &Status) -> Result<()> {
+    let serving = Vec::from_iter(map.nodes().filter(|(_, node)| node.duty == Duty::Serving));
+    let (shards, replicas) = (map.shard_count() as usize, map.replicas());
+    let up = serving.iter().filter(|(id, _)| liveness.is_up(*id)).count();
+    ensure!(
+        up < (shards * replicas).max(replicas + 1)
+            || serving.iter().any(|(_, it)| it.spec.name == name),
+        "{name} would get no seat: this cluster was founded with {shards} shards of {replicas} seats, and \
+         {up} nodes hold them. Give those nodes larger disks, or drain one of them first"
+    );
+    Ok(())
+}
+
 impl NodeCommand {
     async fn run(self) -> Result<()> {
-        let (Self::Add(named) | Self::Drain(named) | Self::Vouch(named) | Self::WriteOff(named)) =
-            &self;
+        let (Self::Add(named)
+        | Self::Drain(named)
+        | Self::Vouch(named)
+        | Self::WriteOff(named)
+        | Self::Maintain { node: named, .. }) = &self;
         let Operator { cluster, ledger, .. } = named.at.operator()?;
         let name = &named.name;
         // A node that has been deleted from the topology can still be taken out of service.
@@ -323,6 +369,7 @@ impl NodeCommand {
         let change = async |change| ledger.change_map(change).await.map(drop);
         match (role, &self) {
             (NodeRole::Store, Self::Add(_)) => {
+                check_seat_for(name, &ledger.status().await?)?;
                 send_round_trips(&cluster, &ledger).await?;
                 change(Change::Add(listed()?.spec())).await?
             }
@@ -333,6 +380,12 @@ impl NodeCommand {
             (NodeRole::Store, Self::Vouch(_)) => change(Change::Vouch(member().await?)).await?,
             (NodeRole::Store, Self::WriteOff(_)) => {
                 change(Change::WriteOff(member().await?.node)).await?
+            }
+            (NodeRole::Store, &Self::Maintain { off, .. }) => {
+                change(Change::Maintain { node: member().await?.node, is_on: !off }).await?
+            }
+            (NodeRole::Ledger, Self::Maintain { .. }) => {
+                bail!("no ledger node is replaced unasked: just stop it")
             }
             (NodeRole::Ledger, Self::WriteOff(_)) => bail!("drain a ledger node that is gone"),
             (NodeRole::Ledger, Self::Add(_)) => ledger.add_member(listed()?.peer()).await?,

@@ -210,7 +210,14 @@ impl World {
         let shard = ShardId(self.dice.below(self.profile.shards as usize) as u32);
         let seat = self.dice.below(self.profile.replicas);
         let from = self.map.shard(shard).expect("it exists").seats[seat].member.node;
-        self.move_seat(shard, from, to)
+        let heir = self.map.heirs().get(&shard).copied();
+        self.counts.heirs += u64::from(heir.is_some_and(|heir| heir.is_ready));
+        let to = heir.filter(|_| self.dice.percent(70)).map_or(to, |heir| heir.to);
+        let moved = self.move_seat(shard, from, to);
+        let next = NodeId(self.dice.below(self.profile.nodes) as u32);
+        let seats = &self.map.shard(shard).expect("it exists").seats;
+        self.invite(shard, seats[seat].member.node, next);
+        moved
     }
 
     fn strand_newcomer(&mut self, node: NodeId, outage: Tick) -> bool {

@@ -43,6 +43,12 @@ impl World {
             return self.reopen();
         }
         self.wait_for("every node to catch up", Self::is_healthy)?;
+        self.wait_for("every heir to copy", |world| {
+            world.map.heirs().values().all(|it| it.is_ready)
+        })?;
+        for (shard, heir) in self.map.heirs().clone() {
+            self.invite(shard, heir.from, heir.to);
+        }
         self.wait_for("every claim to be decided, though nobody asks", Self::is_at_rest)?;
         self.check_outcomes()?;
 

@@ -76,7 +76,10 @@ impl LedgerDisk {
         let (map, milestone) = (&self.state.map, MapMilestone::of(&self.state));
         let milestone =
             postcard::to_stdvec(&milestone.expect("it keeps")).expect("it is plain data");
-        map.for_watchers().attested(map.lineage().clone(), milestone.into()).into()
+        map.for_watchers()
+            .with_heirs(map.heirs().clone())
+            .attested(map.lineage().clone(), milestone.into())
+            .into()
     }
 }
 

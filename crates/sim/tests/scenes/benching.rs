@@ -190,7 +190,7 @@ fn a_shard_serves_again_by_itself_whenever_nodes_die_during_a_drain() {
         for _ in 0..rounds {
             let now = Duration::from_millis(stage.now);
             for step in mover.plan(&stage.map, &Liveness::default(), now) {
-                stage.map.apply(&step).unwrap();
+                stage.map.apply(&step.command()).unwrap();
             }
             stage.talk(&old, 500);
         }
@@ -214,7 +214,7 @@ impl Stage {
         for _ in 0..time / 500 {
             for step in mover.plan(&self.map, &Liveness::default(), Duration::from_millis(self.now))
             {
-                self.map.apply(&step).unwrap();
+                self.map.apply(&step.command()).unwrap();
             }
             self.talk(pids, 500);
         }
@@ -254,7 +254,7 @@ fn a_drain_whose_cover_never_finishes_leaves_the_seat_its_vote_and_tries_again_l
         let now = Duration::from_millis(stage.now);
         for step in mover.plan(&stage.map, &Liveness::default(), now) {
             benchings += u32::from(stage.bench_of(X) == Bench::Active);
-            stage.map.apply(&step).unwrap();
+            stage.map.apply(&step.command()).unwrap();
         }
         stage.talk(&[X, Y, Z, 3], 500);
         if stage.now > 200_000 && stage.deaf.take().is_some() {

@@ -1,12 +1,13 @@
 //! What all of a node's replicas share: the disk, and the messages that wait for it.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use quietmeter_shardmap::{NodeId, Roster};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha12Rng;
 
 use super::Barrier;
+use super::download::Place;
 use crate::{Caller, Output, PeerMessage, Reply, Storage, Tag, Tick};
 
 /// Who asked a question.
@@ -28,6 +29,8 @@ pub(super) struct Io<S> {
     pub outputs: Vec<Output>,
     /// What the node's replicas and its own coordinator send to each other.
     pub loopback: VecDeque<PeerMessage>,
+    /// For each source, what counts the portions of sealed files that are awaited from it.
+    pub places: BTreeMap<NodeId, Place>,
     held: VecDeque<(Barrier, Output)>,
     written: Barrier,
     /// Writes up to here are to be synced, though no reply may wait for them.
@@ -47,6 +50,7 @@ impl<S: Storage> Io<S> {
             is_start_kept: false,
             outputs: Vec::new(),
             loopback: VecDeque::new(),
+            places: BTreeMap::new(),
             held: VecDeque::new(),
             // What was loaded may be only in the page cache, if the last process was killed.
             written: Barrier(1),

@@ -24,10 +24,10 @@ pub(super) struct Leaving {
 }
 
 impl Replica {
-    /// The map's view of the shard, if neither that nor a later one has a seat for this node.
+    /// The map's view of the shard, if neither that nor a later one has a seat for this node, and it is no heir.
     fn left<'a>(&self, me: NodeId, map: &'a ShardMap) -> Option<&'a Shard> {
         let listed = map.shard(self.id).filter(|it| it.has_view() && it.seat_of(me).is_none());
-        listed.filter(|_| self.view.seat_of(me).is_none())
+        listed.filter(|_| self.view.seat_of(me).is_none() && !map.is_heir(self.id, me))
     }
 
     /// Whether the seat was lost by a restore, which may not have heard this disk or may have taken a
@@ -36,7 +36,7 @@ impl Replica {
         self.left(io.me, map).is_some_and(|listed| {
             let filed = || io.storage.filed(self.id).pop().map(|(epoch, _)| epoch);
             let open = self.open.values().map(|open| open.record.terms.epoch);
-            map.was_restored_since(io.last_view(self.id).map_or(0, |view| view.number))
+            map.was_restored_since(io.held_until(self.id))
                 && open.chain(filed()).any(|epoch| epoch >= listed.horizon)
         })
     }

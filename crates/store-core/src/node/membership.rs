@@ -2,6 +2,7 @@
 
 mod notes;
 
+use std::collections::btree_map::Entry;
 use std::sync::Arc;
 
 use quietmeter_shardmap::{Command, Member, Outlook, ShardMap, Standing};
@@ -90,9 +91,22 @@ impl<S: Storage> Node<S> {
             let blank = || Replica::new(now, shard, view.clone(), Saved::default());
             self.replicas.entry(shard).or_insert_with(blank);
         }
+        for (&shard, _) in self.map.heirs().iter().filter(|(_, it)| it.to == id && me.is_some()) {
+            if let (Some(view), Entry::Vacant(entry)) =
+                (self.map.shard(shard), self.replicas.entry(shard))
+            {
+                self.io.note_heir(shard, self.map.version());
+                entry.insert(Replica::new(now, shard, view.clone(), Saved::default()));
+            }
+        }
         for (&shard, replica) in &mut self.replicas {
             let Some(view) = self.map.shard(shard) else { continue };
             replica.adopt(&mut self.io, me, view);
+            let is_heir = me.is_some() && self.map.is_heir(shard, id);
+            if std::mem::replace(&mut replica.is_heir, is_heir) != is_heir && replica.seat.is_none()
+            {
+                replica.follow_members(&mut self.io);
+            }
             replica.is_outdated &= !me.is_some_and(|me| view.is_reopened_from(me));
             if let Some(seat) = view.seat_of(id) {
                 replica.heed_vouch(seat);
@@ -191,7 +205,11 @@ impl<S: Storage> Node<S> {
         let caught_up =
             (!caught_up.is_empty()).then_some(Command::CaughtUp { member, shards: caught_up });
         let closed = (!closed.is_empty()).then_some(Command::Closed { member, shards: closed });
-        caught_up.into_iter().chain(closed).collect()
+        let awaited = self.map.heirs().iter().filter(|(_, heir)| heir.to == node && !heir.is_ready);
+        let has_inherited = |id: &_| self.replicas.get(id).is_some_and(Replica::has_inherited);
+        let shards = Vec::from_iter(awaited.map(|(id, _)| *id).filter(has_inherited));
+        let ready = (!shards.is_empty()).then_some(Command::Ready { member, shards });
+        caught_up.into_iter().chain(closed).chain(ready).collect()
     }
 
     /// The node votes in all its shards, and the ledger knows.

@@ -3,6 +3,7 @@
 mod admission;
 mod audit;
 mod benching;
+mod download;
 mod holes;
 mod horizon;
 mod io;
@@ -24,7 +25,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use quietmeter_protocol::Schedule;
-use quietmeter_shardmap::{Command, Incarnation, MarkReport, NodeId, ShardId, ShardMap};
+use quietmeter_shardmap::{Command, Incarnation, MarkReport, NodeId, Shard, ShardId, ShardMap};
 
 use self::admission::Admission;
 use self::io::{Asker, Io};
@@ -33,7 +34,9 @@ pub use self::membership::noted_milestone;
 use self::membership::{Identity, Stop};
 use self::replica::{Replica, Role};
 pub use self::tenancy::Tenancy;
-use crate::limits::{PULL_BUSY, PULL_IDLE, REASK, REPLICAS_PER_TICK, SWEEP_INTERVAL};
+use crate::limits::{
+    PULL_BUSY, PULL_IDLE, REASK, REPLICAS_PER_TICK, ROUTINE_REPLICAS_PER_TICK, SWEEP_INTERVAL,
+};
 use crate::reopening::Inspection;
 use crate::wide::{Searches, WideSearch};
 use crate::{
@@ -90,6 +93,8 @@ pub struct Node<S> {
     /// When the replicas next need attention, and when they were last swept.
     due: Tick,
     swept: Tick,
+    /// Counts the times that they have had it.
+    attended: u64,
     /// In all replicas.
     named_calls: usize,
     reported: Vec<Command>,
@@ -133,6 +138,7 @@ impl<S: Storage> Node<S> {
             searches: Searches::new(),
             due: now,
             swept: now,
+            attended: 0,
             named_calls: 0,
             reported: Vec::new(),
             reported_at: now,
@@ -213,6 +219,11 @@ impl<S: Storage> Node<S> {
 
     pub fn outputs(&mut self) -> std::vec::Drain<'_, Output> {
         self.io.outputs.drain(..)
+    }
+
+    /// Rises soon after anything changes that takes a walk over all shards to tell, such as readiness.
+    pub fn attended(&self) -> u64 {
+        self.attended
     }
 
     /// For the node that follows this one in the same process.
@@ -363,8 +374,12 @@ impl<S: Storage> Node<S> {
         shard: ShardId,
         fetch: Fetch,
     ) -> Result<(), Damaged> {
-        if matches!(fetch, Fetch::Open { .. } | Fetch::Summary { .. }) {
-            self.attend_within(REASK);
+        if let Fetch::Open { view, .. } | Fetch::Summary { view, .. } = &fetch {
+            self.attend_within(if self.is_routine(shard, Some(view)) {
+                self.routine_gap().max(REASK)
+            } else {
+                REASK
+            });
         }
         let (me, io) = (self.member(), &mut self.io);
         let mut fetched = Fetched::OtherView(None);
@@ -392,15 +407,28 @@ impl<S: Storage> Node<S> {
         shard: ShardId,
         fetched: Fetched,
     ) -> Result<(), Damaged> {
-        self.attend_within(0);
+        let view = match &fetched {
+            Fetched::OtherView(view) => view.as_ref(),
+            fetched => fetched.summary().map(|summary| &summary.view),
+        };
+        self.attend_within(if self.is_routine(shard, view) { self.routine_gap() } else { 0 });
         let (me, io) = (self.member(), &mut self.io);
         let Some(replica) = self.replicas.get_mut(&shard) else { return Ok(()) };
-        if let Fetched::OtherView(Some(view)) = &fetched {
-            replica.adopt(io, me, view);
-        } else if let Some(summary) = fetched.summary() {
-            replica.adopt(io, me, &summary.view);
-        }
+        view.into_iter().for_each(|view| replica.adopt(io, me, view));
         replica.on_fetched(io, from, tag, fetched)
+    }
+
+    /// Whether a round of this shard, which has brought `view`, only keeps it up to date.
+    fn is_routine(&self, shard: ShardId, view: Option<&Shard>) -> bool {
+        self.replicas.get(&shard).is_some_and(|replica| {
+            let is_known = |it: &Shard| it.view_number <= replica.view.view_number;
+            replica.is_routine() && view.is_none_or(is_known)
+        })
+    }
+
+    /// With many shards, their routine rounds go in a few bursts a second, and share packets and syncs.
+    fn routine_gap(&self) -> Tick {
+        (self.replicas.len() as Tick / ROUTINE_REPLICAS_PER_TICK).min(SWEEP_INTERVAL)
     }
 
     /// Attending walks every replica. Done for each answer, it would make a rejoin cost their square.
@@ -433,6 +461,8 @@ impl<S: Storage> Node<S> {
 
     fn attend(&mut self) -> Result<(), Damaged> {
         let (now, announced) = (self.io.now, self.map.announced_horizon());
+        let next_routine = now + self.routine_gap();
+        self.attended += 1;
         let sweeps = now >= self.swept + SWEEP_INTERVAL;
         if sweeps {
             self.swept = now;
@@ -459,7 +489,12 @@ impl<S: Storage> Node<S> {
             if !replica.audits.is_empty() {
                 due = due.min(now + REASK);
             }
-            due = due.min(replica.pull(&mut self.io, announced));
+            let next_round = replica.pull(&mut self.io, announced);
+            due = due.min(if replica.is_routine() {
+                next_round.max(next_routine)
+            } else {
+                next_round
+            });
             // A ledger that keeps no marks is too old to be told of a waiver.
             if self.marking.is_kept_by_ledger() {
                 due = due.min(replica.seek_waiver(&mut self.io, &self.coordinator));

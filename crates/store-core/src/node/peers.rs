@@ -39,6 +39,12 @@ impl<S: Storage> Node<S> {
         };
         let Some(replica) = self.replicas.get(&shard) else { return true };
         let mut known = [Some(&replica.view), self.map.shard(shard)].into_iter().flatten();
+        // An heir only reads (S25), and has no view to pass on that the ledger will not bring.
+        if matches!(message, PeerMessage::Fetch { .. }) && self.map.is_heir(shard, from) {
+            return view.is_none_or(|view| {
+                view.view_number <= replica.view.view_number && view.horizon <= replica.horizon()
+            });
+        }
         let is_seated = known.any(|view| view.seat_of(from).is_some());
         // A higher horizon is never lowered to fit: its view may rely on it (S10).
         let highest = self.map.announced_horizon().max(replica.horizon());

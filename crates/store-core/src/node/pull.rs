@@ -1,7 +1,7 @@
 //! When a replica reads its peers, and what it concludes from having read them.
 //!
-//! One mechanism serves five ends. A rejoin is a full round with enough sources (S8). So are an audit, a
-//! cover (S12), and the last look before pruning. In between, light rounds fetch the settlements that this replica
+//! One mechanism serves six ends. A rejoin is a full round with enough sources (S8). So are an audit, a
+//! cover (S12), an heir's copy (S25), and the last look before pruning. In between, light rounds fetch the settlements that this replica
 //! was not asked about, and keep its cursors fresh, so that the next rejoin costs what was missed.
 //!
 //! While settlements flow, light rounds go only to the next seat, which passes on its own cursors into
@@ -13,7 +13,7 @@ use quietmeter_shardmap::{NodeId, ViewNumber};
 use super::io::Io;
 use super::replica::{Replica, Role};
 use super::round::{Round, Step};
-use crate::limits::{PULL_BUSY, PULL_IDLE, PULL_RELAYED, PULL_RETRY, PULL_THOROUGH};
+use crate::limits::{PULL_BUSY, PULL_DIRECT, PULL_IDLE, PULL_RELAYED, PULL_RETRY, PULL_THOROUGH};
 use crate::{
     Damaged, Fetched, Key, Output, PeerMessage, Record, Storage, Tag, Tick, Totals, Trust,
 };
@@ -52,6 +52,7 @@ pub(super) struct Pull {
     due: Tick,
     pause: Tick,
     thorough_due: Tick,
+    direct_due: Tick,
     /// How many of this peer's settlements the next peer last said that it had read.
     relayed: u64,
     /// No light round begins before this.
@@ -64,7 +65,7 @@ impl Replica {
     pub fn follow_members<S: Storage>(&mut self, io: &mut Io<S>) {
         let peers = self.view.seats.iter().map(|seat| seat.member.node);
         let peers: Vec<NodeId> =
-            peers.filter(|node| *node != io.me && self.seat.is_some()).collect();
+            peers.filter(|node| *node != io.me && (self.seat.is_some() || self.is_heir)).collect();
         self.pulls.retain(|node, _| peers.contains(node));
         for node in peers {
             let pull = self.pulls.entry(node).or_default();
@@ -127,11 +128,30 @@ impl Replica {
         (self.role == Role::Voting && is_majority).then_some(voters)
     }
 
+    /// S25: whether an heir holds all that one voter did. The rejoin still reads its sources.
+    pub fn has_inherited(&self) -> bool {
+        let mut readings = self.pulls.values().filter_map(|pull| pull.reading.as_ref());
+        readings.any(|reading| reading.trust == Trust::Voting)
+    }
+
+    /// Whether nothing waits for its rounds, which only keep it up to date.
+    pub fn is_routine(&self) -> bool {
+        self.votes()
+            && self.audits.is_empty()
+            && self.closing.is_none()
+            && self.tidied == self.horizon()
+            && !self.view.has_benched()
+    }
+
     /// Whether something waits for a better reading than this pull has.
     fn is_behind(&self, node: NodeId, pull: &Pull) -> bool {
         let covers = self.owes_copy() && self.view.is_active(node);
-        let waits =
-            self.role == Role::Rejoining || !self.audits.is_empty() || self.tidied < self.horizon();
+        let waits = match self.role {
+            Role::Outside => !self.has_inherited(),
+            role => {
+                role == Role::Rejoining || !self.audits.is_empty() || self.tidied < self.horizon()
+            }
+        };
         let current = |reading: &Reading| {
             reading.demand == self.demand
                 && reading.horizon == self.horizon()
@@ -153,10 +173,11 @@ impl Replica {
                 let full = self.is_behind(node, &pull)
                     || announced > self.horizon()
                     || io.now >= pull.thorough_due;
-                let is_needed = full || io.now >= pull.spared_until;
+                let is_needed = full || io.now >= pull.spared_until.min(pull.direct_due);
                 pull.round = is_needed.then(|| Round::new(self, io, node, full));
             }
-            pull.due = pull.round.as_ref().map_or(pull.spared_until, |round| round.send(self, io));
+            pull.due =
+                pull.round.as_mut().map_or(pull.spared_until, |round| round.send(self, io, true));
             self.pulls.insert(node, pull);
         }
         self.pulls.values().map(|pull| pull.due).min().unwrap_or(Tick::MAX)
@@ -169,22 +190,23 @@ impl Replica {
         tag: Tag,
         fetched: Fetched,
     ) -> Result<(), Damaged> {
-        let asked = self.pulls.get_mut(&from).and_then(|p| p.round.take_if(|r| r.tag == tag));
+        let asked = self.pulls.get_mut(&from).and_then(|p| p.round.take_if(|r| r.awaits(tag)));
         let Some(mut round) = asked else { return Ok(()) };
         let mut rounds = self.pulls.values().filter_map(|pull| pull.round.as_ref());
         let crowded = rounds.any(|other| other.is_in_bulk(io.now));
-        let step = round.advance(self, io, fetched, crowded)?;
+        let step = round.advance(self, io, (tag, fetched), crowded)?;
         let mut pull = self.pulls.remove(&from).expect("it had a round");
         let longer = |limit: Tick| (2 * pull.pause).clamp(PULL_RETRY, limit);
         match step {
             Step::Continue => {
-                pull.due = round.send(self, io);
+                pull.due = round.send(self, io, false);
                 pull.round = Some(round);
                 self.pulls.insert(from, pull);
                 return Ok(());
             }
             Step::Failed => pull.pause = longer(PULL_BUSY),
             Step::Finished => {
+                pull.direct_due = io.now + PULL_DIRECT;
                 let has_sealed = !round.account(&mut pull.copied);
                 let (news, closing) = (round.news || has_sealed, round.closing);
                 let pause = if news { PULL_BUSY } else { longer(PULL_IDLE).max(PULL_BUSY) };

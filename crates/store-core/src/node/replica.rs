@@ -64,6 +64,8 @@ pub(super) struct Replica {
     pub benching: Benching,
     pub debut: Debut,
     pub leaving: Option<Leaving>,
+    /// The map has this node copy the shard before it gets a seat (S25).
+    pub is_heir: bool,
 }
 
 impl Replica {
@@ -92,6 +94,7 @@ impl Replica {
             benching: Benching::default(),
             debut: Debut::default(),
             leaving: None,
+            is_heir: false,
         }
     }
 

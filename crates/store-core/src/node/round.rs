@@ -8,10 +8,11 @@ use std::collections::BTreeMap;
 use quietmeter_protocol::Epoch;
 use quietmeter_shardmap::NodeId;
 
+use super::download::Download;
 use super::io::Io;
 use super::pull::{Copied, Reading};
 use super::replica::{Replica, Role};
-use crate::limits::{LEASE, MAX_FETCH_RESEND, PORTION_SETTLEMENTS, RESEND};
+use crate::limits::{LEASE, MAX_FETCH_RESEND, PORTION_SETTLEMENTS, PULL_RETRY, RESEND};
 use crate::rules::{Cursors, Span};
 use crate::{
     Batches, Damaged, Fetch, Fetched, Filed, Key, LeftOut, Order, Output, PeerMessage, Portion,
@@ -35,13 +36,11 @@ enum Stage {
         after: Option<Key>,
         read: Totals,
     },
-    Sealed {
-        offset: u64,
-    },
+    Sealed(Download),
 }
 
 pub(super) struct Round {
-    pub tag: Tag,
+    tag: Tag,
     /// Whether the source had settlements that it did not have last time.
     pub news: bool,
     pub closing: Option<Epoch>,
@@ -90,8 +89,15 @@ impl Round {
         }
     }
 
+    pub fn awaits(&self, tag: Tag) -> bool {
+        match &self.stage {
+            Stage::Sealed(download) => download.awaits(tag),
+            _ => self.tag == tag,
+        }
+    }
+
     pub fn is_transferring(&self) -> bool {
-        matches!(self.stage, Stage::Settled { .. } | Stage::Sealed { .. })
+        matches!(self.stage, Stage::Settled { .. } | Stage::Sealed(_))
     }
 
     /// Whether a long transfer is making progress. A second one would only fetch the same again.
@@ -100,7 +106,7 @@ impl Round {
             Stage::Settled { ref span, .. } => {
                 span.to.without(span.from).weight() > PORTION_SETTLEMENTS as u64
             }
-            Stage::Sealed { .. } => true,
+            Stage::Sealed(_) => true,
             _ => false,
         };
         long && now < self.heard + MAX_FETCH_RESEND
@@ -129,8 +135,10 @@ impl Round {
         *self.epochs.last().expect("a transfer has its epoch")
     }
 
-    /// Sends the current fetch, and returns when to send it again.
-    pub fn send<S: Storage>(&self, replica: &Replica, io: &mut Io<S>) -> Tick {
+    /// Sends the current fetch, and returns when to send it again. Unless it `repeats`, it leaves out any
+    /// portion that it has asked for before.
+    pub fn send<S: Storage>(&mut self, replica: &Replica, io: &mut Io<S>, repeats: bool) -> Tick {
+        let again = io.now + (io.now - self.heard).clamp(RESEND, MAX_FETCH_RESEND);
         let fetch = match self.stage {
             Stage::Open { after } => Fetch::Open { view: replica.view.clone(), after },
             Stage::Summary => Fetch::Summary {
@@ -142,11 +150,19 @@ impl Round {
                 let arrivals = span.from.count..span.to.count;
                 Fetch::Settled { epoch: self.current().0, arrivals, after }
             }
-            Stage::Sealed { offset } => Fetch::Sealed { epoch: self.current().0, offset },
+            Stage::Sealed(ref mut download) => {
+                download.ask(io, replica.id, self.source, repeats);
+                if !download.is_queued() {
+                    return again;
+                }
+                // It has not stalled, so no other source should begin the same file.
+                self.heard = io.now;
+                return io.now + PULL_RETRY;
+            }
         };
         let (tag, shard) = (self.tag, replica.id);
         io.send(Output::Peer(self.source, PeerMessage::Fetch { tag, shard, fetch }));
-        io.now + (io.now - self.heard).clamp(RESEND, MAX_FETCH_RESEND)
+        again
     }
 
     /// `crowded` says that another peer's round is in a long transfer.
@@ -154,11 +170,11 @@ impl Round {
         &mut self,
         replica: &mut Replica,
         io: &mut Io<S>,
-        fetched: Fetched,
+        (tag, fetched): (Tag, Fetched),
         crowded: bool,
     ) -> Result<Step, Damaged> {
         (self.tag, self.heard) = (io.draw(), io.now);
-        match (&self.stage, fetched) {
+        match (&mut self.stage, fetched) {
             (Stage::Open { .. }, Fetched::Open { trust, records, more }) => {
                 // A source that was blank at the first portion may copy records behind it afterwards.
                 self.reading.trust = self.reading.trust.min(trust);
@@ -187,13 +203,11 @@ impl Round {
                     return Ok(step);
                 }
             }
-            (&Stage::Sealed { offset }, Fetched::Sealed(bytes)) => {
-                let (epoch, theirs, _) = self.current();
-                if !bytes.is_empty() {
-                    io.storage.import(replica.id, epoch, offset, &bytes);
-                    self.stage = Stage::Sealed { offset: offset + bytes.len() as u64 };
+            (Stage::Sealed(download), Fetched::Sealed(bytes)) => {
+                if !download.take(io, replica.id, tag, bytes) {
                     return Ok(Step::Continue);
                 }
+                let (epoch, theirs, _) = self.current();
                 if epoch >= replica.pruned.below
                     && io.write().finish_import(replica.id, epoch, theirs.sealed)
                 {
@@ -270,7 +284,7 @@ impl Round {
             self.news = true;
             let whole_file = mine.all.count == 0 && theirs.sealed.count > 0;
             self.stage = if whole_file && self.imported.replace(epoch) != Some(epoch) {
-                Stage::Sealed { offset: 0 }
+                Stage::Sealed(Download::of(epoch, theirs.sealed))
             } else {
                 Stage::Settled { span: span.into(), after: None, read: span.from }
             };
@@ -284,7 +298,7 @@ impl Round {
     /// That spares a new node from reading the same settlements from its second source, and a voter
     /// from reading any peer but the next.
     fn inherit<S: Storage>(&self, replica: &mut Replica, io: &mut Io<S>) {
-        let is_new = self.full && replica.role == Role::Rejoining;
+        let is_new = self.full && matches!(replica.role, Role::Rejoining | Role::Outside);
         // Cursors go one way round the seats, so one that a wipe has spoilt cannot come back.
         let relays = replica.role == Role::Voting && replica.next_peer(io.me) == Some(self.source);
         let wanted = |offered: &[(NodeId, Epoch, Totals)], own: &BTreeMap<_, Totals>| {

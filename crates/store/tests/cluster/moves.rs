@@ -79,3 +79,35 @@ async fn a_dead_node_is_replaced_unasked_and_may_return() {
     assert_eq!(history.refusals, 0);
     history.check(&cluster).await;
 }
+
+#[tokio::test]
+async fn large_seats_are_copied_before_they_are_benched_and_not_while_moves_are_paused() {
+    let mut cluster = Cluster::start(Plan { shards: Some(2), ..Plan::default() }).await;
+    // Each file takes five portions.
+    cluster.give_sealed_files(1, 60_000).await;
+    let status = async |cluster: &Cluster| cluster.ledger.status().await.unwrap();
+    cluster.ledger.change_map(Command::Pause(true)).await.unwrap();
+    let (gateway, new) = (cluster.gateway().await, cluster.add_store().await);
+    until("the disks are reported", async || {
+        let map = status(&cluster).await.map;
+        (0..4).all(|node| map.room(NodeId(node)).is_some_and(|room| room.used > 0 || node == 3))
+    })
+    .await;
+    cluster.ledger.change_map(Command::Drain(NodeId(0))).await.unwrap();
+    let load = Load::start(&gateway);
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    assert!(status(&cluster).await.map.heirs().is_empty() && cluster.seats(new) == 0);
+
+    cluster.ledger.change_map(Command::Pause(false)).await.unwrap();
+    let mut maps = cluster.maps.clone();
+    maps.wait_for(|map| map.shards().any(|(_, shard)| shard.has_benched())).await.unwrap();
+    let files = std::fs::read_dir(cluster.data_dir(new)).unwrap().map(Result::unwrap);
+    let sealed = files.filter(|file| file.path().extension().is_some_and(|it| it == "sealed"));
+    assert!(sealed.map(|file| file.metadata().unwrap().len()).any(|bytes| bytes > 3_000_000));
+
+    until("the node is drained", async || cluster.seats(0) == 0).await;
+    cluster.until_caught_up().await;
+    cluster.stop_store(0).await;
+    assert_eq!(load.finish().await.refusals, 0);
+    assert_eq!(cluster.audit().await.epochs[&0].calls, 120_000);
+}

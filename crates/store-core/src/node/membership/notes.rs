@@ -86,6 +86,17 @@ impl<S: Storage> Io<S> {
         self.put_note(Topic::Rejoined(shard), incarnation);
     }
 
+    /// The last version of the map by which this disk is known to have been meant to hold the shard.
+    pub fn held_until(&self, shard: ShardId) -> Version {
+        let view = self.last_view(shard).map(|view| view.number);
+        view.or_else(|| self.note(Topic::Heir(shard))).unwrap_or(0)
+    }
+
+    /// Only for a disk that has nothing of the shard.
+    pub fn note_heir(&mut self, shard: ShardId, version: Version) {
+        self.put_note(Topic::Heir(shard), version);
+    }
+
     pub fn waiver(&self, shard: ShardId) -> Option<Waiver> {
         self.note(Topic::Waiver(shard))
     }
@@ -129,6 +140,7 @@ impl<S: Storage> Io<S> {
     pub fn drop_shard(&mut self, shard: ShardId) {
         self.write().put_note(Topic::View(shard), None);
         self.write().put_note(Topic::Rejoined(shard), None);
+        self.write().put_note(Topic::Heir(shard), None);
         self.note_waiver(shard, None);
         self.write().drop_shard(shard);
     }

@@ -3,6 +3,7 @@
 pub mod calls;
 pub mod device;
 mod distance;
+mod sealed;
 pub mod thin;
 
 use std::path::PathBuf;
