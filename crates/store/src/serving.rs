@@ -300,7 +300,7 @@ impl Serving {
             }
         }
         self.metrics.requests.increment(requests.into());
-        self.commits.note_load(now, requests, has_claims, self.node.open_records());
+        self.commits.note_load(now, requests, has_claims, self.node.open_records_lately());
     }
 
     fn hear_peer(&mut self, tick: Tick, node: NodeId, mut message: PeerMessage) {

@@ -95,6 +95,8 @@ pub struct Node<S> {
     swept: Tick,
     /// Counts the times that they have had it.
     attended: u64,
+    /// [`Self::open_records`] as of the last.
+    open_lately: usize,
     /// In all replicas.
     named_calls: usize,
     reported: Vec<Command>,
@@ -139,6 +141,7 @@ impl<S: Storage> Node<S> {
             due: now,
             swept: now,
             attended: 0,
+            open_lately: 0,
             named_calls: 0,
             reported: Vec::new(),
             reported_at: now,
@@ -240,6 +243,11 @@ impl<S: Storage> Node<S> {
     pub fn open_records(&self) -> usize {
         let in_use = self.replicas.values().filter(|it| !it.is_set_aside(&self.io, &self.map));
         in_use.map(|replica| replica.open.len()).sum()
+    }
+
+    /// The same without a walk over all shards, and so up to a sweep's interval old.
+    pub fn open_records_lately(&self) -> usize {
+        self.open_lately
     }
 
     /// S16: what this process holds of a shard, if it has a seat there.
@@ -500,7 +508,8 @@ impl<S: Storage> Node<S> {
                 due = due.min(replica.seek_waiver(&mut self.io, &self.coordinator));
             }
         }
-        self.admission.open_records = self.open_records();
+        self.open_lately = self.open_records();
+        self.admission.open_records = self.open_lately;
         self.named_calls = self.replicas.values().map(|replica| replica.named.len()).sum();
         self.due = due
             .min(self.report())
