@@ -241,8 +241,12 @@ async fn pass_back(
         } else {
             drop(paying);
             let mut piling_up = holder.memory();
-            piling_up.set(bytes + limits::GATEWAYS.window as usize);
-            sending.await?;
+            // A whole window for each would make a slow line look like a want of memory, and cut calls.
+            let counted = poll_fn(|cx| {
+                piling_up.set(bytes + stream.watch_unread(cx));
+                sending.poll_unpin(cx)
+            });
+            counted.await?;
             paying = getting_on(holder);
         }
         if is_last {

@@ -46,6 +46,10 @@ pub const PAGE_BYTES: usize = 16 << 10;
 #[cfg(target_os = "linux")]
 pub const UNSENT_BYTES: u32 = 64 << 10;
 
+/// From so many reads and pieces a second, a thread polls its sockets only this often.
+pub const BUSY_WORK: u32 = 4000;
+pub const POLL_GAP: Duration = Duration::from_millis(1);
+
 /// The relay is strained once a thread has used this much CPU time while none has paused.
 pub const STRAINED_AFTER: Duration = Duration::from_millis(100);
 /// That is looked for only after so many reads and connections without a pause.

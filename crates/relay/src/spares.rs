@@ -12,9 +12,11 @@ use rand::seq::IteratorRandom;
 use crate::limits::{NEAR_MARGIN, REFUSAL_WEIGHT};
 
 /// The whole of a gateway's [`Standing::share`].
-const ALL: u32 = 1024;
+const ALL: u32 = 1 << 20;
 /// So many go on reaching one that refuses them all, and show when it has room again.
 const LEAST: u32 = ALL / 64;
+/// An answer adds one part in so many to a share.
+const STEPS: u32 = 512;
 
 /// What the relay has learnt of one gateway. None of it comes from who is calling (R2).
 pub struct Standing {
@@ -40,9 +42,10 @@ impl Standing {
 
     /// The share settles where about one call in [`REFUSAL_WEIGHT`] is refused.
     pub fn answered(&self, is_overloaded: bool) {
+        // Steps of a fixed size would swing a small share by much of itself.
         let next = |share: u32| match is_overloaded {
-            true => Some(share.saturating_sub(REFUSAL_WEIGHT).max(LEAST)),
-            false => (share < ALL).then_some(share + 1),
+            true => Some(LEAST.max(share - share / STEPS * REFUSAL_WEIGHT)),
+            false => (share < ALL).then_some(ALL.min(share + share / STEPS)),
         };
         let _ = self.share.fetch_update(Relaxed, Relaxed, next);
     }
@@ -107,7 +110,7 @@ mod tests {
     #[test]
     fn what_the_nearest_has_no_room_for_goes_to_the_next() {
         let ([near, next, far], refused) = served([(25, 20), (80, 100), (200, 100)]);
-        assert!(near > 1_400 && far == 0 && refused < 200, "{near}, {next}, {far}, {refused}");
+        assert!(near > 1_100 && far == 0 && refused < 200, "{near}, {next}, {far}, {refused}");
     }
 
     #[test]

@@ -7,8 +7,10 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
+use quietmeter_transport::Load;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::{Builder, Runtime};
 
@@ -19,6 +21,8 @@ thread_local! {
     static WORK: Cell<u32> = const { Cell::new(0) };
     /// The last spell that this thread has noticed, and its CPU time then.
     static NOTICED: Cell<Option<(Spell, Duration)>> = const { Cell::new(None) };
+    /// When this thread last stopped waiting.
+    static POLLED: Cell<Instant> = Cell::new(Instant::now());
 }
 
 /// Names a stretch of time in which no thread pauses.
@@ -53,7 +57,17 @@ impl Strain {
         builder.worker_threads(threads).thread_name("relay").enable_all();
         // Tokio panics if it has no thread left to check tiles on and cannot start one.
         builder.thread_keep_alive(Duration::MAX);
-        builder.on_thread_park(move || pausing.pause()).on_thread_unpark(move || resuming.resume());
+        let load = Mutex::new(Load::new(limits::BUSY_WORK));
+        let before_waiting = move || {
+            pausing.pause();
+            let load = {
+                let mut load = load.lock();
+                load.count(Instant::now(), WORK.get());
+                *load
+            };
+            load.pause(POLLED.get(), limits::POLL_GAP);
+        };
+        builder.on_thread_park(before_waiting).on_thread_unpark(move || resuming.resume());
         builder.build()
     }
 
@@ -63,6 +77,7 @@ impl Strain {
 
     fn resume(&self) {
         WORK.set(0);
+        POLLED.set(Instant::now());
         self.pauses.fetch_add(1, Relaxed);
         self.pausing.fetch_sub(1, Relaxed);
     }

@@ -42,6 +42,17 @@ impl Load {
         let share = self.rate() / self.full_rate;
         longest.mul_f64(share.min(1.0).powi(2))
     }
+
+    /// For a thread that has run out of work: sleeps until its share of `gap` has passed since it `polled`.
+    /// Waking a thread for a packet costs more than handling the packet. One that sleeps is not woken,
+    /// and finds all the packets in one poll afterwards.
+    pub fn pause(self, polled: Instant, gap: Duration) {
+        let pause = (polled + self.scale(gap)).saturating_duration_since(self.at);
+        // A shorter pause gathers nothing, and is itself a wake-up.
+        if pause > gap / 4 {
+            std::thread::sleep(pause);
+        }
+    }
 }
 
 /// Tells a runtime to ignore its sockets and timers for a while, once it has run out of work.

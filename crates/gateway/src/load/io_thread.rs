@@ -1,7 +1,4 @@
 //! An I/O thread that pauses between polls when it is busy, and knows when it has fallen behind.
-//!
-//! Waking a thread for a packet costs more than handling the packet. One that is pausing is not
-//! woken, and finds all the packets in one poll afterwards.
 
 use std::cell::{Cell, OnceCell};
 use std::io;
@@ -130,11 +127,7 @@ pub fn runtime() -> io::Result<Runtime> {
         load.count(now, READS.take());
         with_lateness(|own| own.is_late.store(false, Relaxed));
         GATHER.set(load.scale(GATHER_TIME));
-        let pause = (POLLED.get() + load.scale(POLL_GAP)).saturating_duration_since(now);
-        // A shorter pause gathers nothing, and is itself a wake-up.
-        if pause > POLL_GAP / 4 {
-            std::thread::sleep(pause);
-        }
+        load.pause(POLLED.get(), POLL_GAP);
     };
     let mut builder = Builder::new_current_thread();
     // Verdicts, claims and settlements come from other threads. By default they would get one turn in

@@ -85,3 +85,29 @@ async fn idle_connections_give_way_to_a_new_call() {
     })
     .await
 }
+
+#[tokio::test]
+async fn readers_that_are_a_little_behind_count_as_little_and_are_not_cut() {
+    const WINDOW: usize = 65_535;
+    let mut rig = Rig::with(1, |config| config.memory = MEMORY).await;
+    let (wallet, mut calls) = (rig.wallet(1).await, Vec::new());
+    // If each counted as its window at the gateway, they would be twice too many.
+    for _ in 0..MEMORY / (128 << 10) - 8 {
+        let reply = wallet.call("", "read late");
+        let mut sent = rig.arrival().await.begin_reply();
+        sent.send_data(vec![1; WINDOW].into(), false).unwrap();
+        let mut body = soon(reply).await.unwrap().into_body();
+        let mut taken = 0;
+        while taken < WINDOW {
+            taken += soon(body.data()).await.unwrap().unwrap().len();
+        }
+        sent.send_data("behind".into(), false).unwrap();
+        calls.push((sent, body));
+    }
+    tokio::time::sleep(std::time::Duration::from_millis(500)).await;
+    for (mut sent, mut body) in calls {
+        sent.send_data(" but whole".into(), true).unwrap();
+        body.flow_control().release_capacity(WINDOW).unwrap();
+        assert_eq!(soon(read(&mut body)).await.unwrap(), b"behind but whole");
+    }
+}
