@@ -11,29 +11,40 @@ I = pow(2, (P - 1) // 4, P)  # noqa: E741
 IV = [0x6A09E667, 0xBB67AE85, 0x3C6EF372, 0xA54FF53A, 0x510E527F, 0x9B05688C, 0x1F83D9AB, 0x5BE0CD19]
 SHUFFLE = [2, 6, 3, 10, 7, 0, 4, 13, 1, 11, 12, 5, 9, 14, 15, 8]
 QUARTERS = [(i, 4 + (i + k) % 4, 8 + (i + 2 * k) % 4, 12 + (i + 3 * k) % 4) for k in (0, 1) for i in range(4)]
+FIRST, LAST, PARENT, ROOT = 1, 2, 4, 8
 BASE, UNIT, KIND, AMOUNT, KEY, EPOCH = 0, 1, 2, 3, 4, 8
 number = functools.partial(int.from_bytes, byteorder="little")
 
 
-def blake3(data):
-    """64 bytes of the hash of at most one chunk."""
-    assert 0 < len(data) <= 1024
-    chain = IV
+def compress(chain, block, counter, flags):
+    m = struct.unpack("<16I", block.ljust(64, b"\0"))
+    v = [*struct.unpack("<8I", chain[:32]), *IV[:4], counter, 0, len(block), flags]
+    for _ in range(7):
+        for i, (a, b, c, d) in enumerate(QUARTERS):
+            for word, first, second in (m[2 * i], 16, 12), (m[2 * i + 1], 8, 7):
+                v[a] = (v[a] + v[b] + word) % 2**32
+                v[d] = ((v[d] ^ v[a]) * (2**32 + 1) >> first) % 2**32
+                v[c] = (v[c] + v[d]) % 2**32
+                v[b] = ((v[b] ^ v[c]) * (2**32 + 1) >> second) % 2**32
+        m = [m[i] for i in SHUFFLE]
+    others = [*v[8:], *struct.unpack("<8I", chain[:32])]
+    return struct.pack("<16I", *(x ^ y for x, y in zip(v, others, strict=True)))
+
+
+def blake3(data, chunk=0, root=ROOT):
+    """64 bytes of the hash of some bytes, or of a subtree that begins with that chunk."""
+    chain = struct.pack("<8I", *IV)
+    if len(data) > 1024:
+        half = 1 << (len(data) - 1).bit_length() - 1
+        children = blake3(data[:half], chunk, 0)[:32] + blake3(data[half:], chunk + half // 1024, 0)[:32]
+        return compress(chain, children, 0, PARENT | root)
     for at in range(0, len(data), 64):
-        block, flags = data[at : at + 64], (at == 0) | 10 * (at + 64 >= len(data))
-        m, v = struct.unpack("<16I", block.ljust(64, b"\0")), [*chain, *IV[:4], 0, 0, len(block), flags]
-        for _ in range(7):
-            for i, (a, b, c, d) in enumerate(QUARTERS):
-                for word, first, second in (m[2 * i], 16, 12), (m[2 * i + 1], 8, 7):
-                    v[a] = (v[a] + v[b] + word) % 2**32
-                    v[d] = ((v[d] ^ v[a]) * (2**32 + 1) >> first) % 2**32
-                    v[c] = (v[c] + v[d]) % 2**32
-                    v[b] = ((v[b] ^ v[c]) * (2**32 + 1) >> second) % 2**32
-            m = [m[i] for i in SHUFFLE]
-        chain, rest = [v[i] ^ v[i + 8] for i in range(8)], [v[i + 8] ^ chain[i] for i in range(8)]
-    return struct.pack("<16I", *chain, *rest)
+        flags = FIRST * (at == 0) | (LAST | root) * (at + 64 >= len(data))
+        chain = compress(chain, data[at : at + 64], chunk, flags)
+    return chain
 
 
+@functools.cache
 def h(purpose, *parts):
     parts = b"quietmeter notes 1", purpose.encode(), *parts
     return blake3(b"".join(struct.pack("<Q", len(part)) + part for part in parts))
