@@ -24,6 +24,10 @@ from lib.promises_world import (
 ALWAYS, CAP = -1e9, 2 * DOLLAR
 # The charge that says that no backend was called. A wallet then pays again, with so many spends at most.
 UNRUN, SPENDS_PER_CALL = BASE_FEE - 1, 4
+# With notes a built-in call also pays for each note that it sends, and for each 62 bytes of a page.
+LANE_FEE = BASE_FEE // 4
+NOTE_FEES = {BASE_FEE + LANE_FEE * lanes for lanes in (0, 1, 2, 4, 8, 16, 32, 64)}
+PAGE_FEES = {fee + BASE_FEE * -(-(512 << size) // 62) for fee in NOTE_FEES for size in range(8)}
 RETRYABLE = {"shard_unavailable", "root_unknown", "overloaded", "in_progress", "rate_limited"}
 UNSPENT = {"not_spent", "stale_root", "generation_ended", "payment_required"}
 
@@ -52,6 +56,11 @@ def is_on_the_way(fault):
     return bool(re.search(r"^relay|(from|to) relays|to wallets|silent: (wallets|relays)", kind))
 
 
+def has_caught_up(copy, true):
+    """The true wallet has gathered its purses, so a copy has nothing to count as being elsewhere."""
+    return all(copy.get(part) == true.get(part) for part in ("balance", "pending", "elsewhere"))
+
+
 class Check:
     def __init__(self, record):
         self.r, self.breaches, self.count = record, [], collections.Counter()
@@ -66,6 +75,7 @@ class Check:
             grouped(record["runs"], lambda run: run["tag"]),
             {run["number"]: run for run in record["runs"]},
         )
+        self.has_notes = record.get("has_notes", False)
         self.is_aging = record["options"]["epoch"] != "1d"
         self.times, self.epochs = (
             [seen["at"] for seen in record["seen"]],
@@ -305,7 +315,7 @@ class Check:
             for entry in history:
                 amount = entry["amount"]
                 if entry["kind"] == "fee":
-                    self.require("59 a built-in call costs one base fee", amount in (0, BASE_FEE), entry)
+                    self.require("59 a built-in call costs its fee", amount in self.fees(entry), entry)
                 elif entry["kind"] == "call" and amount not in (0, UNRUN):
                     tokens, number = divmod(amount - BASE_FEE, TOKEN)
                     if number < 1000:  # a base fee, or an estimate with no count from the backend
@@ -333,6 +343,12 @@ class Check:
             self.unrun_charges(name, history)
         for _tag, charges in list(self.paid.items()):
             self.require("49 a request is charged once", len(charges) <= 1, charges)
+
+    def fees(self, entry):
+        if not self.has_notes:
+            return {0, BASE_FEE}
+        may_file = entry.get("purpose") in ("page", "enter")
+        return {0} | NOTE_FEES | (PAGE_FEES if may_file else set())
 
     def unrun_charges(self, name, history):
         """Such a charge names no run, and its call may run on the next spend. So the wallet's other
@@ -590,7 +606,7 @@ class Check:
             )
 
     def books(self):
-        r, gone = self.r, 0
+        r, gone, unit = self.r, 0, LANE_FEE if self.has_notes else BASE_FEE
         for name, balance in r["balances"].items():
             is_asleep = name in ("sleeper", "fresh", "poor") and self.is_aging
             self.require(
@@ -614,7 +630,7 @@ class Check:
                 missing == spent
                 or name == "twin"
                 and self.ticket_charges[name] <= missing
-                and (self.is_aging or (missing - self.ticket_charges[name]) % BASE_FEE == 0),
+                and (self.is_aging or (missing - self.ticket_charges[name]) % unit == 0),
                 f"{name} deposited {self.deposited[name]}, was charged {spent}, is off by {missing - spent}, and shows {balance}",
             )
             self.require(
@@ -633,7 +649,7 @@ class Check:
             if name in r["copies"] and not self.is_aging:
                 self.require(
                     "61 a backup catches up",
-                    r["copies"][name].get("balance") == balance["balance"],
+                    has_caught_up(r["copies"][name], balance),
                     f"{r['copies'][name]} against {balance}",
                 )
         books = dict(
@@ -664,7 +680,7 @@ class Check:
             true = r["balances"][it["wallet"]]
             self.require(
                 "61 a backup catches up",
-                all((it["balance"] or {}).get(part) == true.get(part) for part in ("balance", "pending")),
+                has_caught_up(it["balance"] or {}, true),
                 f"{it} against {true}",
             )
         for it in r["calls"]:
@@ -947,7 +963,10 @@ def plants(r):
         ("43 no wallet goes round its relays", {"bypasses": 1}),
         ("47 a wallet adds up", wallet(balance=1)),
         ("48 nothing stays pending", wallet(pending=1)),
-        ("59 a built-in call costs one base fee", history("signer", dict(kind="fee", amount=2000))),
+        (
+            "59 a built-in call costs its fee",
+            history("signer", dict(kind="fee", amount=2250 - 250 * (not base.has_notes))),
+        ),
         ("82 no process exits by itself", more("deaths", "planted")),
         ("82 no process panics", {"files": {"logs/ann.log": b"panicked"}}),
         ("85 withdrawn is what was redeemed", wallet(withdrawn=1)),
