@@ -88,7 +88,7 @@ impl Script {
         Ok(Self {
             dialect,
             model: model.ok_or("`model` must be a string")?.to_string(),
-            seed: seed_of(prompt.as_bytes()),
+            seed: seed_of(without_salt(&prompt).as_bytes()),
             streams: request["stream"] == true && dialect != Dialect::Embeddings,
             include_usage: request["stream_options"]["include_usage"] == true,
             continuous_usage: request["stream_options"]["continuous_usage_stats"] == true,
@@ -174,6 +174,11 @@ pub(crate) enum Part {
     /// The event that begins with this token.
     Token(u64),
     Closing,
+}
+
+/// A gateway may begin a prompt with a line of salt. Callers must still be able to foresee the answer.
+fn without_salt(prompt: &str) -> &str {
+    prompt.strip_prefix("[ref ").and_then(|it| it.split_once("]\n")).map_or(prompt, |it| it.1)
 }
 
 fn seed_of(prompt: &[u8]) -> u64 {
