@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use quietmeter_credit::TicketId;
 use quietmeter_protocol::{Element, Money, Salt};
 
-use super::lanes::Shelf;
+use super::lanes::{Place, Shelf};
 use super::{CallId, Draft, Effect, Key, Label, Purpose, Purses, Tick};
 use crate::{Millis, after, elapsed, limits};
 
@@ -31,6 +31,8 @@ pub enum Unpaid {
     OverCap,
     /// The jobs that it waits for keep failing.
     Stuck,
+    /// The money is in a purse whose closing would link many calls. [`Goal::Gather`](super::Goal) goes on.
+    Withheld,
 }
 
 /// What can be done about an earlier call's ticket.
@@ -180,6 +182,9 @@ impl Purses {
         call.lane = Some(key);
         let paying = Some((call.reserve, now));
         self.lanes.touch(key, |live| (live.call, live.paying) = (Some(id), paying));
+        if let Place::Held(purse) = self.lanes[key].place {
+            self.count_call(purse);
+        }
         let draft = self.draft_call(id, key);
         self.effects.push(Effect::Pay { call: id, draft });
     }

@@ -3,12 +3,14 @@
 use quietmeter_protocol::Epoch;
 use serde::{Deserialize, Serialize};
 
+use super::held::calls_per_page;
 use super::jobs::{Cause, Task};
 use super::lanes::{Lane, Place};
 use super::note::Tip;
 use super::pace::{Backoff, Progress};
 use super::pages::{Listed, Start, Text};
 use super::search::Subject;
+use super::upkeep::Wish;
 use super::{Effect, Key, Mark, Notes, Purpose, PurseId, Purses, Tick, limits};
 use crate::elapsed;
 
@@ -22,6 +24,9 @@ pub(super) struct Closure {
     /// It began from what this device knew as the holder.
     pub is_own: bool,
     stage: Stage,
+    /// The calls of other copies that it has looked up, and the most lanes that it has had.
+    walked: u32,
+    lanes: u32,
     #[serde(skip)]
     pub key: Key,
     /// All that can be moved has been, and a page can say so.
@@ -49,9 +54,9 @@ enum Stage {
 }
 
 impl Closure {
-    /// Whether its lanes are known.
-    pub fn has_lanes(&self) -> bool {
-        !matches!(self.stage, Stage::Find | Stage::Seed)
+    /// Until then a page may replace its lanes.
+    pub fn is_sweeping(&self) -> bool {
+        self.stage == Stage::Sweep
     }
 }
 
@@ -79,6 +84,8 @@ impl Purses {
             epoch,
             is_own,
             stage,
+            walked: 0,
+            lanes: 0,
             key,
             is_finished: false,
             is_under_way: true,
@@ -106,6 +113,21 @@ impl Purses {
             self.lanes.edit(key, |lane| lane.place = Place::Closing(purse));
         }
         self.begin_closing(purse, None, true, Stage::Sweep);
+    }
+
+    /// For an own closing with an expired lane. This copy may be old, and the store may have forgotten how the
+    /// money moved on. So its lanes count only if the purse turns out to have no page.
+    pub(super) fn distrust(&mut self, purse: PurseId) {
+        let closure = self.closings.get_mut(&purse).expect("it is being closed");
+        (closure.is_own, closure.epoch) = (false, self.scene.epoch);
+        self.set_stage(purse, Stage::Find);
+    }
+
+    /// Whether the lanes of a closing are known.
+    pub(super) fn has_lanes(&self, purse: PurseId) -> bool {
+        let is_open = |it: &Closure| !matches!(it.stage, Stage::Find | Stage::Seed);
+        self.closings.get(&purse).is_some_and(is_open)
+            || self.lanes.sum(Place::Closing(purse)).lanes > 0
     }
 
     pub(super) fn close_other(&mut self, purse: PurseId) {
@@ -164,7 +186,7 @@ impl Purses {
     pub(super) fn purse_found(&mut self, purse: PurseId, text: Option<Text>, began: Tick) {
         let tips = if let Some(Text::Purse(tips)) = text { Some(tips) } else { None };
         self.surveyed.insert(purse, began);
-        let scene = self.scene.clone();
+        let (scene, has_lanes) = (self.scene.clone(), self.has_lanes(purse));
         let Some(listed) = self.edit_common().listing.purses.get_mut(&purse) else {
             return self.discard(purse);
         };
@@ -172,11 +194,15 @@ impl Purses {
             let worthy = tips.iter().filter(|tip| tip.value() > scene.merge_cost());
             listed.most = listed.most.min(tips.iter().map(Tip::value).sum());
             listed.fresh = worthy.map(Tip::born).min().unwrap_or(0).max(listed.fresh);
-        } else if listed.basis().is_none() && scene.is_beyond_recall(listed.born) {
+        } else if listed.basis().is_none() && scene.is_beyond_recall(listed.born) && !has_lanes {
             let expired = std::mem::take(&mut listed.most);
             self.report_loss(purse, expired, 0, 0);
         }
         match (self.closings.get(&purse).map(|it| it.stage), tips) {
+            (Some(Stage::Find), None) if has_lanes => {
+                self.doubt_all(Place::Closing(purse));
+                self.set_stage(purse, Stage::Stop(0));
+            }
             (Some(Stage::Find), None) => self.set_stage(purse, Stage::Seed),
             (Some(Stage::FindAgain), None) => self.set_stage(purse, Stage::Sweep),
             (Some(stage @ (Stage::Find | Stage::FindAgain)), Some(tips)) => {
@@ -221,7 +247,27 @@ impl Purses {
         let Place::Closing(purse) = lane.place else { return true };
         match self.closings[&purse].stage {
             Stage::Stop(_) => lane.is_head() && self.may_pay(),
-            stage => stage == Stage::Sweep && (self.may_pay() || !lane.attempts.is_empty()),
+            Stage::Sweep => self.may_pay() && !self.is_withheld(purse) || !lane.attempts.is_empty(),
+            _ => false,
+        }
+    }
+
+    /// Whether a closing has met far more calls than a last page should lack. Each look-up links one, and a
+    /// provider can deny a page to bring that about. So it goes on only at the owner's word, or to keep the
+    /// money from expiring.
+    pub(super) fn is_withheld(&self, purse: PurseId) -> bool {
+        let (Closure { walked, lanes, .. }, scene) = (self.closings[&purse], &self.scene);
+        let is_young = |it: &Listed| scene.epoch < it.fresh + 2 * scene.period_length();
+        walked > 2 * calls_per_page(lanes)
+            && self.common.listing.purses.get(&purse).is_some_and(is_young)
+            && !self.wishes.values().any(Wish::insists)
+    }
+
+    pub(super) fn count_walk(&mut self, purse: PurseId) {
+        let lanes = self.lanes.sum(Place::Closing(purse)).lanes as u32;
+        if let Some(closure) = self.closings.get_mut(&purse) {
+            (closure.walked, closure.lanes) = (closure.walked + 1, closure.lanes.max(lanes));
+            self.dirty.insert(closure.key, Some(purse));
         }
     }
 
@@ -284,13 +330,16 @@ impl Purses {
         let is_old = self.scene.epoch > epoch.saturating_add(2 * self.scene.period_length());
         let listed = self.common.listing.purses.get(&purse);
         let is_listed = listed.map(Listed::basis) == Some(basis);
-        let is_stale =
-            if is_own { has_expired } else { is_old } && !planted!(self, TrustsAnOldCopy);
-        if is_stale || !is_listed && self.is_caught_up() {
+        if is_own && has_expired && !planted!(self, TrustsAnOldCopy) {
+            self.distrust(purse);
+            return (Progress::Working, false);
+        }
+        if !is_own && is_old || !is_listed && self.is_caught_up() {
             self.discard(purse);
             return (Progress::Working, false);
         }
         match (stage, listed.map(|it| (it.born, &it.start))) {
+            (Stage::Sweep, _) if self.is_withheld(purse) => return (Progress::Done, false),
             (Stage::Sweep, _) => {
                 let (progress, is_finished) = self.sweep(purse);
                 return (progress.max(Progress::working_if(!is_listed)), is_finished && is_listed);
@@ -336,8 +385,13 @@ impl Purses {
         }
         // A page that would only list the same lanes as a rest is not worth its price.
         let left = self.progress_at(place);
-        let is_finished =
-            left == Progress::Done || self.lanes.sum(Place::Returning(purse)).lanes > 0;
+        let is_outdated = |it: &Listed| it.basis().is_none() || it.fresh < self.oldest_in(place);
+        let is_finished = match left {
+            _ if self.lanes.sum(Place::Returning(purse)).lanes > 0 => true,
+            Progress::Done => true,
+            Progress::Blocked => self.common.listing.purses.get(&purse).is_some_and(is_outdated),
+            Progress::Working => false,
+        };
         (left, is_finished)
     }
 
@@ -357,7 +411,7 @@ impl Purses {
         Some(Listed {
             born: purse.opened(),
             most,
-            fresh: self.oldest_of(&tips),
+            fresh: self.oldest_in(Place::Closing(purse)),
             start: Start::Rest(page, tips),
         })
     }

@@ -4,7 +4,7 @@
 //! changes nothing that another device would not find too. All else, such as taking in a deposit or
 //! striking out a purse, counts only once it is on the next page, and that is filed once.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use quietmeter_credit::TicketId;
 use quietmeter_protocol::{Epoch, FilingOutcome, Money};
@@ -16,6 +16,7 @@ use super::lanes::{Lane, Place};
 use super::note::{MOST, Tip, lane_of};
 use super::pace::{Backoff, Progress};
 use super::pages::{Gate, Listed, Listing, Sheet, TEXT_BYTES, Text};
+use super::payouts::{Heard, Reference};
 use super::search::{Found, Subject};
 use super::spend::{Filing, Own};
 use super::stored::{COMMON, encode};
@@ -61,6 +62,7 @@ pub(super) struct Common {
     pub expired: u64,
     /// The base fee that this device last paid.
     pub paid_fee: Money,
+    pub heard: BTreeMap<PurseId, Heard>,
     #[serde(skip)]
     pub live: Live,
 }
@@ -69,6 +71,8 @@ pub(super) struct Common {
 pub(super) struct Live {
     /// Before the next filing, or the next reading of a signpost.
     pub pause: Backoff,
+    /// Before a call begins upkeep again.
+    pub unasked: Backoff,
     /// When it last began to catch up, and when it last fell behind.
     pub caught_up: Tick,
     pub fell_behind: Tick,
@@ -98,6 +102,24 @@ pub(super) struct Amendment {
     lanes: Vec<(Place, Tip)>,
     /// Gates, each with the lane that gets it.
     gifts: Vec<(TicketId, TicketId)>,
+    binding: Option<([u8; 16], Reference)>,
+}
+
+impl Amendment {
+    pub fn giving(gifts: Vec<(TicketId, TicketId)>) -> Self {
+        Self { gifts, ..Self::default() }
+    }
+
+    pub fn binding(name: [u8; 16], reference: Reference) -> Self {
+        Self { binding: Some((name, reference)), ..Self::default() }
+    }
+
+    fn is_empty(&self) -> bool {
+        self.closed.is_empty()
+            && self.deposits.is_empty()
+            && self.gifts.is_empty()
+            && self.binding.is_none()
+    }
 }
 
 impl Purses {
@@ -246,6 +268,7 @@ impl Purses {
             }
         }
         tips.into_iter().for_each(|tip| _ = self.put(Place::Common, tip, false));
+        self.review_payouts();
     }
 
     /// The birth of the oldest of these that is worth renewing.
@@ -258,11 +281,9 @@ impl Purses {
 
     /// About what the next common page costs.
     pub(super) fn common_page_cost(&self) -> u64 {
-        let Listing { purses, leaves, gates, .. } = &self.common.listing;
-        let lanes = self.lanes.sum(Place::Common).lanes + 2;
-        self.scene.page_cost(
-            lanes * limits::TIP_BYTES + 80 * purses.len() + 24 * (leaves.len() + gates.len()),
-        )
+        let (listing, lanes) = (&self.common.listing, self.lanes.sum(Place::Common).lanes + 2);
+        self.scene
+            .page_cost(lanes * limits::TIP_BYTES + 80 * listing.purses.len() + listing.bytes())
     }
 
     pub(super) fn kept_in_common(&self) -> u64 {
@@ -271,7 +292,8 @@ impl Purses {
 
     /// Moves on all the money that is on its way to the common purse, or to this generation.
     pub(super) fn tend_common(&mut self) -> Progress {
-        let moving = Progress::of([self.advance_closings(), self.enter(), self.cross()]);
+        let moving =
+            Progress::of([self.advance_closings(), self.enter(), self.reclaim(), self.cross()]);
         let is_worth_a_page = |(deposit, leaf): (TicketId, Money)| {
             let mut lanes = self.lanes.at(Place::Arriving(deposit, leaf));
             lanes.any(|(_, it)| it.value() > self.common_page_cost() && self.may_be_listed(it))
@@ -283,7 +305,7 @@ impl Purses {
             && self.calls.waiting() == 0
             && self.is_caught_up();
         match has_closed || is_due || self.arrivals().into_iter().any(is_worth_a_page) {
-            true => moving.max(self.file_common(Vec::new()).unwrap_or(Progress::Done)),
+            true => moving.max(self.file_common(Amendment::default()).unwrap_or(Progress::Done)),
             false => moving.max(Progress::working_if(self.is_filing_common())),
         }
     }
@@ -330,6 +352,24 @@ impl Purses {
         for (gate, lane) in &amendment.gifts {
             listing.gates.entry(*gate).or_insert(Gate::GivenTo(*lane));
         }
+        // Its payout may have ended while the page was on its way, and then so has the binding.
+        let binding = amendment.binding.filter(|it| {
+            listing.payouts.contains_key(&it.1.payout)
+                || listing.references.values().any(|other| other.payout == it.1.payout)
+        });
+        if let Some((name, reference)) = binding {
+            let closed_in =
+                (!listing.payouts.contains_key(&reference.payout)).then_some(self.scene.epoch);
+            listing.references.entry(name).or_insert(Reference { closed_in, ..reference });
+        }
+        listing.references.retain(|_, it| it.closed_in.is_none_or(|it| self.scene.is_alive(it)));
+        let closed =
+            listing.references.iter().filter_map(|(name, it)| Some((it.closed_in?, *name)));
+        if let Some((_, oldest)) =
+            closed.min().filter(|_| listing.references.len() > limits::REFERENCES)
+        {
+            listing.references.remove(&oldest);
+        }
         listing.gates.retain(|gate, _| !self.scene.is_beyond_recall(gate.opened()));
         // An expired deposit matters only for its gates, of which the largest do most.
         while listing.leaves.len() > limits::LEAVES {
@@ -346,10 +386,9 @@ impl Purses {
         let lineage =
             self.common.last.map_or_else(|| self.random.random::<u64>().max(1), |it| it.0);
         let mut amendment = Amendment { lineage, ..Amendment::default() };
-        let Listing { purses, leaves, gates, .. } = &self.common.listing;
-        let rests = purses.values().map(Listed::lanes).sum::<usize>();
-        let lanes = rests + self.lanes.sum(Place::Common).lanes;
-        let mut bytes = lanes * limits::TIP_BYTES + 24 * (leaves.len() + gates.len());
+        let purses = &self.common.listing.purses;
+        let mut bytes =
+            self.lanes.sum(Place::Common).lanes * limits::TIP_BYTES + self.common.listing.bytes();
         let mut take = |place: Place, rest: usize, freed: usize| {
             let more = (self.lanes.sum(place).lanes + rest) * limits::TIP_BYTES + 24;
             let fits = bytes + more <= limits::SHEET_BYTES + freed * limits::TIP_BYTES;
@@ -376,9 +415,12 @@ impl Purses {
         Amendment { deposits, closed, ..amendment }
     }
 
-    /// Files the next page, with these gifts of gates. `None` if no lane can pay for it, or it would
+    /// Files the next page, with these gifts of gates or this binding. `None` if no lane can pay for it, or it would
     /// change nothing that it was wanted for.
-    pub(super) fn file_common(&mut self, gifts: Vec<(TicketId, TicketId)>) -> Option<Progress> {
+    pub(super) fn file_common(
+        &mut self,
+        Amendment { gifts, binding, .. }: Amendment,
+    ) -> Option<Progress> {
         if !self.can_go_on() && !self.common.is_behind && !planted!(self, FilesWithoutAFloor) {
             self.fall_behind();
         }
@@ -391,11 +433,11 @@ impl Purses {
             return Some(Progress::Blocked);
         }
         let number = self.common.last.map_or(0, |(_, number)| number + 1);
-        let amendment = Amendment { gifts, ..self.amendment(number) };
-        let is_idle = amendment.closed.is_empty()
-            && amendment.deposits.is_empty()
-            && amendment.gifts.is_empty();
-        if is_idle && self.common.spends < limits::COMMON_SPENDS && !self.is_page_stale() {
+        let amendment = Amendment { gifts, binding, ..self.amendment(number) };
+        if amendment.is_empty()
+            && self.common.spends < limits::COMMON_SPENDS
+            && !self.is_page_stale()
+        {
             return None;
         }
         let (lineage, mut listing) = (amendment.lineage, self.common.listing.clone());
@@ -425,7 +467,7 @@ impl Purses {
             Place::Returning(_) => Some(2),
             Place::Common => Some(1),
             Place::Held(_) => lane.is_head().then_some(0),
-            Place::Closing(_) | Place::Loose => None,
+            Place::Closing(_) | Place::Payout | Place::Loose => None,
         };
         let able = self.lanes.iter().filter(|(_, it)| it.value() >= cost && self.may_be_listed(it));
         let able = Vec::from_iter(able.filter_map(|(key, it)| Some((rank(it)?, it.value(), key))));

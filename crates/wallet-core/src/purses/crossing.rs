@@ -9,6 +9,7 @@ use std::collections::BTreeSet;
 use quietmeter_credit::TicketId;
 use quietmeter_protocol::Generation;
 
+use super::common::Amendment;
 use super::lanes::{Lane, Place};
 use super::note::{MOST, Tip, lane_of, money};
 use super::pace::Progress;
@@ -34,7 +35,10 @@ impl Purses {
         let lanes = self.lanes.at(Place::Common).map(|it| it.1);
         let lanes = lanes.filter(|it| it.tip.hold.is_some() || self.scene.is_worth_moving(&it.tip));
         let purses = self.common.listing.purses.values().filter(|it| self.may_hold_money(it));
-        let births = lanes.map(|it| it.tip.born()).chain(purses.map(|it| it.born));
+        let births = lanes
+            .map(|it| it.tip.born())
+            .chain(purses.map(|it| it.born))
+            .chain(self.common.listing.payouts.keys().map(|it| it.opened()));
         births
             .filter(|born| !self.scene.is_current(*born))
             .map(|born| self.scene.schedule.of(born))
@@ -88,7 +92,8 @@ impl Purses {
             return Progress::Working;
         }
         // They say themselves how they stand.
-        let is_closing = self.closings.keys().any(|purse| is_of_it(purse.opened()));
+        let payouts = self.common.listing.payouts.keys();
+        let is_closing = self.closings.keys().chain(payouts).any(|purse| is_of_it(purse.opened()));
         if is_closing && !planted!(self, CrossesBeforeAllIsGathered) {
             return Progress::Blocked;
         }
@@ -129,10 +134,9 @@ impl Purses {
         while let Some((room, gate)) = choose(&mut free, lacking).filter(|_| lacking > 0) {
             gifts.push((gate, name));
             lacking = lacking.saturating_sub(room);
-            given.extend(planted!(self, SendsToAGateWithoutAPage).then_some((room, gate)));
         }
-        if !gifts.is_empty() && !planted!(self, SendsToAGateWithoutAPage) {
-            return self.file_common(gifts).unwrap_or(Progress::Done);
+        if !gifts.is_empty() {
+            return self.file_common(Amendment::giving(gifts)).unwrap_or(Progress::Done);
         }
         let Some((room, gate)) = choose(&mut given, amount) else { return Progress::Done };
         self.built_in(

@@ -39,6 +39,11 @@ struct Live {
     pause: Backoff,
 }
 
+/// The calls after which the page of a purse with so many lanes is due.
+pub(super) fn calls_per_page(lanes: u32) -> u32 {
+    limits::LEAST_CALLS.max(limits::CALLS_PER_LANE * lanes)
+}
+
 impl Purses {
     pub(super) fn edit_held(&mut self, purse: PurseId) -> Option<&mut Held> {
         let held = self.held.get_mut(&purse)?;
@@ -93,17 +98,21 @@ impl Purses {
         }
     }
 
+    pub(super) fn is_page_due(&self, purse: PurseId) -> bool {
+        let Held { calls, paged_at, used_at, .. } = self.held[&purse];
+        calls >= calls_per_page(self.lanes.sum(Place::Held(purse)).lanes as u32)
+            || calls > 0 && elapsed(paged_at, used_at) >= limits::PAGE_AGE
+    }
+
     /// Files the pages that calls have made due. A device that `stays` picks a random moment for each.
     pub(super) fn file_due_pages(&mut self, stays: bool) -> Progress {
         let mut progress = Progress::Done;
         for purse in Vec::from_iter(self.held.keys().copied()) {
-            let lanes = self.lanes.sum(Place::Held(purse)).lanes as u32;
-            let most = limits::LEAST_CALLS.max(limits::CALLS_PER_LANE * lanes);
-            let (Held { calls, paged_at, used_at, live, .. }, now) = (&self.held[&purse], self.now);
-            let is_old = *calls > 0 && elapsed(*paged_at, *used_at) >= limits::PAGE_AGE;
-            if *calls < most && !is_old {
+            if !self.is_page_due(purse) {
                 continue;
             }
+            let most = calls_per_page(self.lanes.sum(Place::Held(purse)).lanes as u32);
+            let (Held { calls, live, .. }, now) = (&self.held[&purse], self.now);
             if stays && *calls < most + most / 2 {
                 let spread = limits::PAGE_SPREAD.as_millis() as Millis;
                 let moment =
@@ -161,7 +170,7 @@ impl Purses {
     }
 
     /// A lane that has just begun to pay for a call is renewed by that call.
-    fn oldest_in(&self, place: Place) -> Epoch {
+    pub(super) fn oldest_in(&self, place: Place) -> Epoch {
         let is_excused = |lane: &Lane| {
             self.progress_of(lane) == Progress::Blocked && lane.tip.born() + 2 >= self.scene.epoch
         };

@@ -176,14 +176,31 @@ impl Purses {
             self.lanes.edit(key, |lane| lane.is_shown = true);
         }
         let (job, generation) = (self.start(Task::Look(key)), self.scene.schedule.of(born));
-        self.effects.push(Effect::Look { job, ticket, nullifier, generation, from, to });
+        let counterfoil = self.counterfoil_to_show(ticket);
+        self.effects.push(Effect::Look {
+            job,
+            ticket,
+            nullifier,
+            generation,
+            from,
+            to,
+            counterfoil,
+        });
     }
 
     /// The same for a ticket that is on no known lane.
     pub(super) fn look_up(&mut self, task: Task, address: Address, (from, to): (Epoch, Epoch)) {
         let (job, generation) = (self.start(task), self.scene.schedule.of(address.ticket.opened()));
         let (ticket, nullifier) = (address.ticket, Some(address.nullifier));
-        self.effects.push(Effect::Look { job, ticket, nullifier, generation, from, to });
+        self.effects.push(Effect::Look {
+            job,
+            ticket,
+            nullifier,
+            generation,
+            from,
+            to,
+            counterfoil: None,
+        });
     }
 
     /// Has a lane looked up before it is used.
@@ -280,7 +297,7 @@ impl Purses {
     }
 
     /// Look-ups of one spend thin out as it ages, since a run of them shows whose spend it is.
-    fn is_running(&mut self, key: Key) {
+    pub(super) fn is_running(&mut self, key: Key) {
         let now = self.now;
         self.lanes.edit(key, |lane| {
             (lane.is_unchecked, lane.live.is_running) = (true, true);
@@ -299,6 +316,9 @@ impl Purses {
                 lane.live.pause = Backoff::default();
             }
         });
+        if self.lanes[key].place == Place::Payout {
+            return self.payout_not_found(self.lanes[key].ticket(), epoch);
+        }
         let last_chance = self.lanes[key].tip.born().saturating_add(self.scene.lifetime + 1);
         if epoch > last_chance {
             self.expire(key);

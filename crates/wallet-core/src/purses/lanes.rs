@@ -22,6 +22,8 @@ pub(super) enum Place {
     /// A purse that this device pays calls from.
     Held(PurseId),
     Closing(PurseId),
+    /// It is a payout's, which the common purse lists.
+    Payout,
     /// Its money is followed elsewhere. It is kept until this device's spends of it are decided (D6).
     Loose,
 }
@@ -170,7 +172,7 @@ impl Lane {
         let has_a_call_out = self.open_calls().next().is_some();
         let needs_attention = self.is_unchecked
             || self.tip.hold.is_some()
-            || scene.is_beyond_recall(self.tip.born())
+            || scene.is_beyond_recall(self.tip.born()) && self.place != Place::Payout
             || if has_a_call_out { self.live.is_abandoned } else { self.place == Place::Loose };
         let shelf = match pays_calls {
             true if self.attempts.is_empty() && self.is_plain(scene) => Some(Shelf::Ready),

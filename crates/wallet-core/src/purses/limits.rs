@@ -10,6 +10,9 @@ pub const DEVICE_LANES: usize = 2048;
 pub const PURSES: usize = 192;
 /// The deposits that it lists, unless more than these are still alive.
 pub const LEAVES: usize = 1024;
+/// The open payouts that it lists, and the references, unless more than these have open payouts.
+pub const PAYOUTS: usize = 32;
+pub const REFERENCES: usize = 256;
 /// What it may hold besides drawn purses, so that no draw can overfill it.
 pub const SHEET_BYTES: usize = 48 << 10;
 /// The most bytes that a page takes for a lane.

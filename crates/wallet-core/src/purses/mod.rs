@@ -33,6 +33,7 @@ mod model;
 mod note;
 mod pace;
 mod pages;
+mod payouts;
 mod scene;
 mod search;
 mod settle;
@@ -42,12 +43,13 @@ mod stored;
 mod supply;
 mod totals;
 mod upkeep;
+mod withdrawing;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use quietmeter_credit::TicketId;
-use quietmeter_protocol::{Epoch, Generation, Money, Nullifier};
+use quietmeter_protocol::{Counterfoil, Epoch, Generation, Money, Nullifier, Payee};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
@@ -63,6 +65,7 @@ use self::lanes::{Lanes, Place};
 pub use self::note::{Funds, Lead, Mark, Note, Notes, Opening, Transfer};
 use self::pace::Backoff;
 pub use self::pages::{PageId, PageKeys, Paper, PurseId};
+pub use self::payouts::PaidOut;
 pub use self::scene::Scene;
 use self::search::{Search, Subject};
 pub use self::settle::Mismatch;
@@ -71,13 +74,15 @@ pub use self::stored::Damaged;
 pub use self::totals::Totals;
 pub use self::upkeep::Goal;
 use self::upkeep::Wish;
+pub use self::withdrawing::Withdrawn;
 use crate::Millis;
+use crate::lanes::PayoutNews;
 
 /// Names a saved record.
 pub type Key = u64;
 /// Names a piece of work that is out with the driver. Each ends exactly once.
 pub type JobId = u64;
-/// The driver's name for a call or a goal.
+/// The driver's name for a call or a goal. The largest is taken.
 pub type CallId = u64;
 /// Counts a device's steps. Unlike a time, it tells which of any two came first.
 type Tick = u64;
@@ -112,6 +117,8 @@ pub enum Effect {
         generation: Generation,
         from: Epoch,
         to: Epoch,
+        /// To show with it, for a payout that the store may have forgotten (W8).
+        counterfoil: Option<Counterfoil>,
     },
     /// Read a page. None was filed before `from`.
     Read { job: JobId, page: PageId, from: Epoch },
@@ -123,6 +130,12 @@ pub enum Effect {
     /// Others' purses are about to be closed. [Adopt](Purses::adopt) the wallet's free slots, and then end
     /// the job as not found.
     WantsMore { job: JobId },
+    /// Prove this as a payout, and ask for the payee's voucher. That ends with [`Purses::paid_out`].
+    PayOut { draft: Draft, payee: Payee },
+    /// A change in what has been paid out.
+    Payout(PayoutNews),
+    /// A withdrawal is over.
+    Withdrawn { goal: CallId, result: Withdrawn },
     /// A goal is over. It is not whole if some of its jobs kept failing.
     Done { goal: CallId, is_whole: bool },
 }

@@ -9,7 +9,9 @@ use quietmeter_protocol::{Epoch, Filing, Money, Page, PageName};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
+use super::limits::TIP_BYTES;
 use super::note::{Address, Tip};
+use super::payouts::{Payout, Reference};
 use super::stored::encode;
 
 const NONCE_BYTES: usize = 12;
@@ -89,6 +91,22 @@ pub(super) struct Listing {
     /// Expired deposits that were opened before this epoch may have been left out, for room.
     pub whole_from: Epoch,
     pub gates: BTreeMap<TicketId, Gate>,
+    pub payouts: BTreeMap<PurseId, Payout>,
+    pub references: BTreeMap<[u8; 16], Reference>,
+    /// The payouts that are closed and have not come back, in nano-dollars.
+    pub withdrawn: u64,
+    /// The part of those whose fate was never learnt.
+    pub in_doubt: u64,
+}
+
+impl Listing {
+    /// The most that it takes of a page, but for the purses that have been drawn.
+    pub fn bytes(&self) -> usize {
+        let rests = self.purses.values().map(Listed::lanes).sum::<usize>();
+        (rests + 2 * self.payouts.len()) * TIP_BYTES
+            + 24 * (self.leaves.len() + self.gates.len())
+            + 44 * self.references.len()
+    }
 }
 
 /// A purse, as the common purse knows it.

@@ -113,7 +113,9 @@ impl Purses {
         let purpose = own.as_ref().map(|own| own.purpose);
         let spent = Spent { ticket, own };
         if was_tried {
-            self.effects.push(Effect::Spent(spent.clone()));
+            // A payout is news of its own.
+            let is_news = purpose != Some(Purpose::Payout);
+            self.effects.extend(is_news.then(|| Effect::Spent(spent.clone())));
             self.lanes.edit(key, |lane| lane.attempts.clear());
         }
         self.lanes.touch(key, |live| (live.call, live.paying) = (None, None));
@@ -123,13 +125,23 @@ impl Purses {
         let is_foreign = purpose.is_none();
         let goes_on = match place {
             Place::Loose => false,
+            Place::Payout => {
+                self.lanes.remove(key);
+                self.payout_settled(ticket, notes.next);
+                return spent;
+            }
             // A slot that was adopted may have been closing it.
             Place::Held(purse) if is_foreign || notes.mark() == Some(Mark::Common) => {
                 self.lose(purse);
                 false
             }
             Place::Held(_) => true,
-            Place::Closing(purse) => self.closing_met(purse, is_head, is_foreign, has_won),
+            Place::Closing(purse) => {
+                if is_foreign && notes.lead.is_none() {
+                    self.count_walk(purse);
+                }
+                self.closing_met(purse, is_head, is_foreign, has_won)
+            }
             Place::Common | Place::Arriving(..) | Place::Returning(_) => {
                 self.common_met(place == Place::Common, is_foreign);
                 // All else shows that a page lists the lane by now, and only that page knows the rest.
@@ -167,7 +179,7 @@ impl Purses {
     fn count_charge(&mut self, own: &Own) {
         if own.purpose.is_call() {
             self.scene.room = self.scene.room.saturating_sub(own.charge);
-        } else if own.charge > Money::ZERO {
+        } else if own.charge > Money::ZERO && own.purpose != Purpose::Payout {
             self.paid_a_fee(own);
         }
         if own.purpose != Purpose::Page {
@@ -253,6 +265,9 @@ impl Purses {
 
     /// Notes the purse that the spend of `draw` has opened, if any.
     fn list_purse(&mut self, draw: Address, notes: &Notes) {
+        if let (Some(note), Some(Mark::Payout)) = (notes.lanes.first(), notes.mark()) {
+            return self.list_payout(note);
+        }
         let (Some(Note { ticket, born, .. }), Some(Mark::NewPurse)) =
             (notes.lanes.first(), notes.mark())
         else {
@@ -316,8 +331,13 @@ impl Purses {
         match self.lanes[key].place {
             Place::Loose => drop(self.lanes.remove(key)),
             // This copy may be old, and the store may have forgotten how the money moved on.
-            Place::Held(purse) if !planted!(self, TrustsAnOldCopy) => self.lose(purse),
-            Place::Closing(purse) if self.closings[&purse].is_own => self.discard(purse),
+            Place::Held(purse) if !planted!(self, TrustsAnOldCopy) => self.close_own(purse),
+            Place::Closing(purse)
+                if self.closings[&purse].is_own && !planted!(self, TrustsAnOldCopy) =>
+            {
+                self.distrust(purse)
+            }
+            Place::Closing(purse) if !self.closings[&purse].is_sweeping() => {}
             Place::Arriving(deposit, _) => {
                 self.edit_common().lapsed.insert(deposit);
                 self.write_off(key, true);

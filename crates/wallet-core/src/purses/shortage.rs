@@ -171,6 +171,9 @@ impl Purses {
         if self.catch_up(tick) == Progress::Working {
             return Progress::Working;
         }
+        if self.cancel_payouts() == Progress::Working {
+            return Progress::Working;
+        }
         let others = self.others().map(|(id, it)| (it.born, id, it.most.saturating_sub(toll)));
         let mut others = Vec::from_iter(others.filter(|it| it.2 > 0 || !has_room));
         others.sort();
@@ -206,11 +209,49 @@ impl Purses {
         if later > 0 && (within_reach + later).saturating_sub(pages).max(most) >= price {
             return self.wait_for_calls(tick, since, price);
         }
-        if tending != Progress::Blocked || !self.has_old_money() {
-            let (id, _) = self.calls.oldest(need).expect("it is still there");
+        let (id, _) = self.calls.oldest(need).expect("it is still there");
+        if self.closings.keys().any(|purse| self.is_withheld(*purse)) {
+            self.turn_away(id, Unpaid::Withheld);
+        } else if tending != Progress::Blocked || !self.has_old_money() {
             self.turn_away(id, Unpaid::Short);
         }
         Progress::Done
+    }
+
+    /// What merges would make of the common purse's lanes.
+    pub(super) fn in_common(&self) -> u64 {
+        self.stock(Place::Common).soon
+    }
+
+    /// Closes purses until the common one will have `amount`: this device's first, and then the oldest.
+    /// It closes none if all would be too little.
+    pub(super) fn close_for(&mut self, amount: u64) -> Progress {
+        let own = self.held.keys().map(|id| (0, *id, self.lanes.sum(Place::Held(*id)).value));
+        let others = self.others().filter(|it| self.may_hold_money(it.1));
+        let mut purses = Vec::from_iter(own.chain(others.map(|(id, it)| (it.born, id, it.most))));
+        purses.sort();
+        let closing = self.closings.keys().map(|id| self.lanes.sum(Place::Closing(*id)).value);
+        let mut sum = self.in_common();
+        if sum + purses.iter().map(|it| it.2).chain(closing).sum::<u64>() < amount {
+            return Progress::Done;
+        }
+        if purses.is_empty() {
+            return Progress::of(
+                self.closings.keys().map(|id| self.progress_at(Place::Closing(*id))),
+            );
+        }
+        for (_, purse, most) in purses {
+            if self.held.contains_key(&purse) {
+                self.close_own(purse);
+            } else if self.has_adopted() {
+                self.close_other(purse);
+            }
+            sum += most;
+            if sum >= amount {
+                break;
+            }
+        }
+        Progress::Working
     }
 
     /// The last of the money. A round reserve says less about the wallet than its balance would.

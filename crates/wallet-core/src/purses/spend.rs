@@ -286,7 +286,6 @@ impl Purses {
             at: now,
             is_refused: false,
         };
-        let (place, is_first) = (lane.place, lane.attempts.is_empty());
         self.lanes.edit(key, |lane| {
             // One that is forgotten and then accepted looks like another copy's, which costs only fees.
             // A call is never forgotten, or it could be paid for again.
@@ -298,9 +297,6 @@ impl Purses {
             lane.live.is_abandoned &= !purpose.is_call();
         });
         self.spending(job).expect("it was just there").salt = Some(salt);
-        if let (Place::Held(purse), true) = (place, purpose.is_call() && is_first) {
-            self.count_call(purse);
-        }
         true
     }
 

@@ -4,6 +4,7 @@
 //! change to a type in it needs a new version, and a reader for the old one.
 
 use std::borrow::Cow;
+use std::collections::BTreeSet;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -29,7 +30,6 @@ pub enum Damaged {
 }
 
 #[derive(Serialize, Deserialize)]
-#[expect(clippy::large_enum_variant, reason = "each lives only while it is read or written")]
 enum Record<'a> {
     Common(Cow<'a, Common>),
     Lane(Cow<'a, Lane>),
@@ -68,9 +68,12 @@ impl Purses {
         let has_its_purse = |(place, _)| match place {
             Place::Held(purse) => purses.held.contains_key(&purse),
             Place::Closing(purse) | Place::Returning(purse) => purses.closings.contains_key(&purse),
-            Place::Common | Place::Arriving(..) | Place::Loose => true,
+            Place::Common | Place::Arriving(..) | Place::Payout | Place::Loose => true,
         };
-        if !purses.lanes.places().all(has_its_purse) {
+        let payouts = BTreeSet::from_iter(purses.lanes.at(Place::Payout).map(|it| it.1.ticket()));
+        if !purses.lanes.places().all(has_its_purse)
+            || !payouts.iter().eq(purses.common.listing.payouts.keys())
+        {
             return Err(Damaged::Unreadable);
         }
         purses.lanes.dirty.clear();
@@ -159,7 +162,7 @@ impl Purses {
         for (key, bytes) in records {
             match decode::<Record>(&bytes)? {
                 Record::Common(_) => kept.push((key, bytes)),
-                Record::Lane(mut lane) if lane.place == Place::Common => {
+                Record::Lane(mut lane) if matches!(lane.place, Place::Common | Place::Payout) => {
                     // Its spends are the other slot's, and so is any purse that they draw.
                     let had_some = !std::mem::take(&mut lane.to_mut().attempts).is_empty();
                     lane.to_mut().is_unchecked |= had_some;

@@ -44,8 +44,10 @@ impl Purses {
                 self.tick();
             }
         }
-        if let Some(need) = self.calls.just_served.take().filter(|_| self.stays) {
-            self.work_ahead(need);
+        match self.calls.just_served.take() {
+            Some(need) if self.stays => self.work_ahead(need),
+            Some(_) => self.start_upkeep(),
+            None => {}
         }
     }
 

@@ -11,11 +11,17 @@ use super::{Purses, Scene};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Totals {
     pub balance: u64,
-    /// The reserves of open spends.
+    /// The reserves of open spends, and the payouts that are begun and not known to be made.
     pub pending: u64,
     /// The part of the balance that is in purses which others hold. They may have spent some of it.
     pub elsewhere: u64,
     pub expired: u64,
+    /// Every payout that has not come back.
+    pub withdrawn: u64,
+    /// The part of that which may have lapsed or been voided, and which nobody can be asked about.
+    pub withdrawn_in_doubt: u64,
+    /// The part that a look-up would have brought back by now, had the ledger answered.
+    pub unreclaimed: u64,
     pub lanes: usize,
     /// The last epoch in which all of the balance can be spent.
     pub last_epoch: Option<Epoch>,
@@ -39,6 +45,20 @@ impl Totals {
             (Self { expired: view.common.expired, ..Self::default() }, &view.scene);
         view.lanes.at(Place::Common).for_each(|it| totals.add(it.1, scene));
 
+        let listing = &view.common.listing;
+        (totals.withdrawn, totals.withdrawn_in_doubt) = (listing.withdrawn, listing.in_doubt);
+        for (ticket, payout) in &listing.payouts {
+            let amount = payout.note.amount.nanos();
+            let known = slots.iter().filter_map(|it| it.common.listing.payouts.get(ticket));
+            match known.into_iter().find(|it| it.paid.is_some()) {
+                Some(paid) => {
+                    totals.withdrawn += amount;
+                    totals.unreclaimed += if view.is_voidable(paid) { amount } else { 0 };
+                }
+                None => totals.pending += amount,
+            }
+        }
+
         let mut deposits = BTreeSet::new();
         for slot in [view].into_iter().chain(slots) {
             for (place, _) in slot.lanes.places() {
@@ -49,11 +69,8 @@ impl Totals {
             }
         }
         for (purse, listed) in &view.common.listing.purses {
-            let is_closing = |it: &&&Purses| {
-                it.closings
-                    .get(purse)
-                    .is_some_and(|it| it.has_lanes() && it.basis == listed.basis())
-            };
+            let is_closing =
+                |it: &&&Purses| it.has_lanes(*purse) && it.closings[purse].basis == listed.basis();
             let is_holding =
                 |it: &&&Purses| it.held.contains_key(purse) && listed.basis().is_none();
             match slots.iter().find(is_closing).or_else(|| slots.iter().find(is_holding)) {

@@ -8,8 +8,12 @@ use super::lanes::{Lane, Place};
 use super::pace::{Backoff, Progress};
 use super::pages::{Sheet, TEXT_BYTES, Text};
 use super::stored::encode;
+use super::withdrawing::{Withdrawal, Withdrawn};
 use super::{CallId, Effect, PageId, Paper, PurseId, Purses, Tick, limits};
 use crate::{Millis, after};
+
+/// Names the upkeep that a call has begun.
+const UNASKED: CallId = CallId::MAX;
 
 /// What the owner can ask for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -30,27 +34,58 @@ pub enum Goal {
 }
 
 #[derive(Clone, Debug)]
+pub(super) enum Aim {
+    /// With the purses that it is to close, once it has chosen them. Calls may draw others meanwhile.
+    Goal(Goal, Option<Vec<PurseId>>),
+    Withdraw(Box<Withdrawal>),
+}
+
+#[derive(Clone, Debug)]
 pub(super) struct Wish {
-    goal: Goal,
+    pub aim: Aim,
     tick: Tick,
     since: Millis,
     epoch: Epoch,
-    /// The purses that it is to close. Calls may draw others meanwhile.
-    purses: Option<Vec<PurseId>>,
 }
 
 impl Wish {
     pub fn may_pay(&self) -> bool {
-        !matches!(self.goal, Goal::Collect | Goal::Check { .. })
+        !matches!(self.aim, Aim::Goal(Goal::Collect | Goal::Check { .. }, _))
+    }
+
+    /// Whether it needs all of the money, whatever has to be looked up for that.
+    pub fn insists(&self) -> bool {
+        self.is(Goal::Gather) || self.is(Goal::Renew) || matches!(self.aim, Aim::Withdraw(_))
+    }
+
+    fn is(&self, goal: Goal) -> bool {
+        matches!(self.aim, Aim::Goal(it, _) if it == goal)
     }
 }
 
 impl Purses {
     /// Works towards a goal until [`Effect::Done`], or until it is released.
     pub fn want(&mut self, id: CallId, goal: Goal, now: Millis) {
+        self.wish(id, Aim::Goal(goal, None), now);
+    }
+
+    /// Begins the upkeep that is due, beside a call. Otherwise a program that only ever calls would file no
+    /// page, and let most of its money expire.
+    pub(super) fn start_upkeep(&mut self) {
+        let start = self.scene.period_start();
+        let is_due = self.common.signposted < Some(self.scene.period())
+            || self.held.iter().any(|(id, it)| it.paged_oldest < start || self.is_page_due(*id));
+        if is_due
+            && !self.wishes.contains_key(&UNASKED)
+            && self.common.live.unasked.until() <= Some(self.now)
+        {
+            self.want(UNASKED, Goal::Upkeep, self.now);
+        }
+    }
+
+    pub(super) fn wish(&mut self, id: CallId, aim: Aim, now: Millis) {
         self.now = now;
-        let wish =
-            Wish { goal, tick: self.tick(), since: now, epoch: self.scene.epoch, purses: None };
+        let wish = Wish { aim, tick: self.tick(), since: now, epoch: self.scene.epoch };
         self.wishes.insert(id, wish);
     }
 
@@ -59,23 +94,45 @@ impl Purses {
             return;
         }
         self.hurry();
-        for (id, wish) in Vec::from_iter(self.wishes.iter().map(|(id, wish)| (*id, wish.clone()))) {
-            let before = self.ticks;
-            let progress = self.pursue(id, &wish);
-            let waits =
-                progress == Progress::Blocked && matches!(wish.goal, Goal::Renew | Goal::Gather);
-            if progress != Progress::Working && !waits && self.ticks == before {
-                self.end_goal(id, true);
+        for (goal, mut wish) in self.wishes.clone() {
+            let (before, Wish { tick, since, epoch, .. }) = (self.ticks, &wish);
+            let began = (*tick, *since, *epoch);
+            let end = match &mut wish.aim {
+                Aim::Goal(aim, purses) => {
+                    let progress = self.pursue(*aim, purses, began);
+                    let waits =
+                        progress == Progress::Blocked && matches!(aim, Goal::Renew | Goal::Gather);
+                    (progress != Progress::Working && !waits)
+                        .then_some(Effect::Done { goal, is_whole: true })
+                }
+                Aim::Withdraw(run) => {
+                    let result = self.advance_withdrawal(run, began.0, began.1);
+                    result.map(|result| Effect::Withdrawn { goal, result })
+                }
+            };
+            // A step that has changed something may have left more to do.
+            match end.filter(|_| self.ticks == before) {
+                Some(end) => self.end_wish(goal, end),
+                None => _ = self.wishes.insert(goal, wish),
             }
         }
     }
 
-    fn end_goal(&mut self, goal: CallId, is_whole: bool) {
-        self.wishes.remove(&goal);
-        self.effects.push(Effect::Done { goal, is_whole });
+    fn end_wish(&mut self, id: CallId, end: Effect) {
+        self.wishes.remove(&id);
+        match end {
+            _ if id != UNASKED => self.effects.push(end),
+            Effect::Done { is_whole: true, .. } => self.common.live.unasked = Backoff::default(),
+            _ => self.common.live.unasked.fail(self.now),
+        }
     }
 
-    fn pursue(&mut self, id: CallId, &Wish { goal, tick, since, epoch, .. }: &Wish) -> Progress {
+    fn pursue(
+        &mut self,
+        goal: Goal,
+        purses: &mut Option<Vec<PurseId>>,
+        (tick, since, epoch): (Tick, Millis, Epoch),
+    ) -> Progress {
         match goal {
             Goal::Upkeep => {
                 let length = self.scene.period_length();
@@ -96,10 +153,12 @@ impl Purses {
             Goal::Check { is_thorough } => self.collect(tick).max(self.check(tick, is_thorough)),
             Goal::Cancel => match self.collect(tick) {
                 Progress::Working => Progress::Working,
-                _ => self.take_back(|lane| lane.open_calls().all(|it| it.at <= since)),
+                _ => self
+                    .take_back(|lane| lane.open_calls().all(|it| it.at <= since))
+                    .max(self.cancel_payouts()),
             },
             Goal::Renew => self.renew_all(tick, epoch),
-            Goal::Gather => self.gather(id, tick),
+            Goal::Gather => self.gather(purses, tick),
         }
     }
 
@@ -110,12 +169,22 @@ impl Purses {
         if holds_up_calls {
             self.give_up_calls(since, is_lasting);
         }
-        for (id, wish) in Vec::from_iter(self.wishes.iter().map(|(id, wish)| (*id, wish.clone()))) {
-            if is_lasting
-                || wish.goal == Goal::Upkeep
-                || self.now >= after(since.max(wish.since), self.patience)
-            {
-                self.end_goal(id, false);
+        for (goal, wish) in self.wishes.clone() {
+            // A voucher does not wait for the page that keeps its counterfoil.
+            let (end, is_hasty) = match &wish.aim {
+                Aim::Goal(aim, _) => (Effect::Done { goal, is_whole: false }, *aim == Goal::Upkeep),
+                Aim::Withdraw(run) => {
+                    match self.voucher(&run.order.payee).filter(|_| run.has_drawn()) {
+                        Some(it) => (
+                            Effect::Withdrawn { goal, result: Withdrawn::Voucher(it.clone()) },
+                            true,
+                        ),
+                        None => (Effect::Withdrawn { goal, result: Withdrawn::Failed }, false),
+                    }
+                }
+            };
+            if is_lasting || is_hasty || self.now >= after(since.max(wish.since), self.patience) {
+                self.end_wish(goal, end);
             }
         }
     }
@@ -178,15 +247,22 @@ impl Purses {
             return Progress::Working;
         }
         self.review_held(false);
+        let payouts =
+            Vec::from_iter(self.common.listing.payouts.keys().copied().filter(|_| is_thorough));
+        let payouts = Progress::of(payouts.into_iter().map(|it| self.check_payout(it, since)))
+            .max(self.reclaim());
         let others = Vec::from_iter(self.others().map(|(id, _)| id));
         let is_expiring = |lane: &Lane| {
-            lane.place != Place::Loose
+            !matches!(lane.place, Place::Loose | Place::Payout)
                 && self.may_follow(lane)
                 && self.scene.is_beyond_recall(lane.tip.born())
         };
         let expiring = Progress::working_if(self.lanes.iter().any(|it| is_expiring(it.1)));
         Progress::of(
-            others.into_iter().map(|purse| self.survey(purse, since)).chain([own, expiring]),
+            others
+                .into_iter()
+                .map(|purse| self.survey(purse, since))
+                .chain([own, expiring, payouts]),
         )
     }
 
@@ -214,6 +290,11 @@ impl Purses {
         if self.lanes.sum(Place::Common).lanes > limits::COMMON_LANES && self.calls.waiting() == 0 {
             self.merge_common();
         }
+        // This waits for no reading, so that it is done even by a process that never lives long.
+        self.renew(
+            Place::Common,
+            (self.scene.epoch + 1).saturating_sub(self.scene.lifetime.div_ceil(2)),
+        );
         let period = self.scene.period();
         if self.common.signposted >= Some(period) || own.max(common) == Progress::Working {
             return own.max(common);
@@ -228,7 +309,7 @@ impl Purses {
         Progress::of([own, common, signpost])
     }
 
-    fn merge_common(&mut self) -> Progress {
+    pub(super) fn merge_common(&mut self) -> Progress {
         let scene = self.scene.clone();
         self.merge_all(Place::Common, |lane| scene.is_current(lane.tip.born()));
         self.progress_at(Place::Common)
@@ -260,7 +341,7 @@ impl Purses {
 
     /// The epoch before which a renewal that is under way leaves no note, if one is.
     fn renewing_from(&self) -> Option<Epoch> {
-        self.wishes.values().filter(|it| it.goal == Goal::Renew).map(|it| it.epoch).max()
+        self.wishes.values().filter(|it| it.is(Goal::Renew)).map(|it| it.epoch).max()
     }
 
     /// Whether the last common page, or a note in it, is older than this period or a renewal allows.
@@ -304,7 +385,7 @@ impl Purses {
         let is_stale = self.common.last.is_none()
             || self.common.floor.unwrap_or(0).min(self.common.paged_oldest) < before;
         let filing = match is_stale {
-            true => self.file_common(Vec::new()),
+            true => self.file_common(Amendment::default()),
             false if self.common.signposted >= Some(self.scene.period()) => Some(Progress::Done),
             false => self.file_signpost(),
         };
@@ -331,7 +412,7 @@ impl Purses {
     }
 
     /// For when no lane at hand can pay for a page.
-    fn close_for_fees(&mut self) -> Progress {
+    pub(super) fn close_for_fees(&mut self) -> Progress {
         let enough = 2 * self.kept_in_common();
         let own =
             self.held.keys().find(|id| self.lanes.sum(Place::Held(**id)).value > enough).copied();
@@ -361,14 +442,13 @@ impl Purses {
         }
     }
 
-    fn gather(&mut self, id: CallId, since: Tick) -> Progress {
+    pub(super) fn gather(&mut self, purses: &mut Option<Vec<PurseId>>, since: Tick) -> Progress {
         if self.catch_up(since) == Progress::Working
             || self.others().next().is_some() && !self.has_adopted()
         {
             return Progress::Working;
         }
-        let (wish, listed) = (self.wishes.get_mut(&id), &self.common.listing.purses);
-        let purses = &mut wish.expect("it is being pursued").purses;
+        let listed = &self.common.listing.purses;
         for purse in purses.get_or_insert_with(|| listed.keys().copied().collect()).clone() {
             if self.held.contains_key(&purse) {
                 self.close_own(purse);
@@ -376,7 +456,7 @@ impl Purses {
                 self.close_other(purse);
             }
         }
-        let moving = self.tend_common();
+        let moving = self.tend_common().max(self.cancel_payouts());
         moving.max(self.merge_common())
     }
 }

@@ -68,6 +68,12 @@ impl Device {
             }
             Told::Unpaid(Unpaid::Short) => Ok(Offer::Short),
             Told::Unpaid(Unpaid::OverCap) => Ok(Offer::OverCap),
+            Told::Unpaid(Unpaid::Withheld) => Err(Error::Input(
+                "the money is in another device's purse, whose last page lacks many of its calls. Taking \
+                 it shows the provider that those calls belong together. To take it all the same, run \
+                 `quietmeter wallet gather`"
+                    .into(),
+            )),
             Told::Unpaid(Unpaid::Stuck) | Told::Done { .. } => Err(self.trouble()),
         }
     }

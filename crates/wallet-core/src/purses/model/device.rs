@@ -33,6 +33,7 @@ pub struct Device {
     pub calls: BTreeMap<CallId, Call>,
     pub goals: BTreeMap<CallId, Option<bool>>,
     pub unpaid: Vec<Unpaid>,
+    pub withdrawn: Vec<Withdrawn>,
     /// The tickets of its calls that were left in doubt, with their epochs. It must decide each.
     pub in_doubt: BTreeMap<TicketId, Epoch>,
     pub decided: BTreeSet<TicketId>,
@@ -67,6 +68,7 @@ impl Device {
             calls,
             goals,
             unpaid,
+            withdrawn: Vec::new(),
             in_doubt,
             decided,
             speed: 4,

@@ -4,6 +4,7 @@
 //! no proof could be made for. `QUIETMETER_SEEDS=100000` runs more seeds, and `QUIETMETER_SEED=N` one, with a trace.
 
 mod device;
+mod payouts;
 mod scenarios;
 mod store;
 mod storm;
@@ -19,10 +20,10 @@ pub enum Mistake {
     DropsABusyLane,
     FilesWithoutAFloor,
     ForgetsOpenSpends,
+    PaysOutBeforeThePage,
     ReadsARestsOldPages,
     ReusesALookedUpTicket,
     ReusesAShownTicket,
-    SendsToAGateWithoutAPage,
     SignpostsFirst,
     SpendsAHeldLane,
     TakesAnUnknownSourceForDust,
@@ -58,6 +59,7 @@ fn the_storms_catch_each_planted_mistake() {
         CrossesBeforeAllIsGathered,
         DropsABusyLane,
         ForgetsOpenSpends,
+        PaysOutBeforeThePage,
         ReadsARestsOldPages,
         ReusesALookedUpTicket,
         ReusesAShownTicket,

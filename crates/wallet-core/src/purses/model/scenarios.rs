@@ -3,11 +3,13 @@
 use std::collections::BTreeSet;
 
 use quietmeter_credit::TicketId;
-use quietmeter_protocol::Money;
+use quietmeter_protocol::{Money, Voucher};
 
+use super::Mistake;
 use super::device::Records;
 use super::storm::demand;
 use super::world::World;
+use crate::lanes::Refusal;
 use crate::purses::note::{MOST, money};
 use crate::purses::*;
 
@@ -74,7 +76,41 @@ impl World {
     }
 
     fn left(&self) -> u64 {
-        self.store.leaves.values().sum::<u64>() - self.store.charged
+        self.store.leaves.values().sum::<u64>() - self.store.charged - self.store.paid_out()
+    }
+
+    fn snapshot(&mut self, at: usize) -> Records {
+        self.devices[at].sync_all();
+        self.devices[at].synced.clone()
+    }
+
+    /// Upkeep every month, for over a lifetime.
+    fn live_on(&mut self, at: usize) {
+        for _ in 0..14 {
+            self.sleep(30);
+            assert!(self.reach(at, Goal::Upkeep));
+        }
+    }
+
+    fn order(&mut self, amount: Option<u64>, payee: &str, instead_of: Option<&str>) -> Withdrawn {
+        let id = self.withdraw(0, amount, payee, instead_of);
+        self.poll(0);
+        assert!(self.run_until(|it| it.devices[0].goals[&id].is_some()));
+        assert_eq!(self.store.fault, None);
+        self.devices[0].withdrawn.pop().unwrap()
+    }
+
+    fn voucher(&mut self, amount: Option<u64>, payee: &str, instead_of: Option<&str>) -> Voucher {
+        match self.order(amount, payee, instead_of) {
+            Withdrawn::Voucher(voucher) => voucher,
+            other => panic!("{other:?}"),
+        }
+    }
+
+    fn bill(&mut self, voids: bool) {
+        Vec::from_iter(self.store.payouts.keys().copied())
+            .into_iter()
+            .for_each(|it| self.store.bill(it, voids));
     }
 
     /// What the secret alone finds, less what was lost.
@@ -395,4 +431,188 @@ fn each_page_has_a_name_and_a_key_of_its_own() {
         assert!(keys.open(&ids[0], &page).unwrap().starts_with(&paper.text));
         assert_eq!((keys.open(&ids[1], &page), others.open(&ids[0], &page)), (None, None));
     }
+}
+
+#[test]
+fn a_closing_stops_when_a_page_is_denied_and_goes_on_at_the_owners_word() {
+    let mut world = funded(DOLLAR, true);
+    (0..2000).for_each(|_| _ = world.pay(0, CENT));
+    world.store.pages.retain(|id, _| !matches!(id, PageId::Purse { .. }));
+    world.start(0, Records::new(), None, (true, false));
+    let looks = world.looks;
+    world.call(0, demand(95 * CENT, 95 * CENT, 0), FEE);
+    world.poll(0);
+    world.finish();
+    assert_eq!(world.devices[0].unpaid.pop(), Some(Unpaid::Withheld));
+    assert!(world.looks - looks < 600, "{}", world.looks - looks);
+    assert!(world.reach(0, Goal::Gather));
+    world.pay(0, 95 * CENT);
+}
+
+/// Requires that a story ends well, and that it does not with the `mistake`.
+fn catches(mistake: Mistake, story: fn(World)) {
+    let run = |mistake| {
+        let mut world = funded(DOLLAR, false);
+        (world.mistake, world.devices[0].purses.mistake) = (mistake, mistake);
+        story(world);
+    };
+    run(None);
+    assert!(std::panic::catch_unwind(|| run(Some(mistake))).is_err(), "{mistake:?} does no harm");
+}
+
+#[test]
+fn a_copy_from_over_a_lifetime_ago_drops_no_purse() {
+    catches(Mistake::TrustsAnOldCopy, |mut world| {
+        world.pay(0, CENT);
+        let old = world.snapshot(0);
+        world.live_on(0);
+        world.start(0, old, None, (false, false));
+        assert!(world.reach(0, Goal::Check { is_thorough: true }) && world.reach(0, Goal::Gather));
+        assert_eq!(world.restore(), world.left());
+    });
+}
+
+#[test]
+fn a_copy_from_before_the_first_page_begins_no_second_series() {
+    catches(Mistake::FilesWithoutAFloor, |mut world| {
+        world.pay(0, CENT);
+        world.live_on(0);
+        world.deposit(DOLLAR, 0);
+        world.start(0, Records::new(), None, (false, false));
+        world.devices[0].purses.fund(world.deposits[1].clone());
+        world.pay(0, CENT);
+        assert_eq!(world.restore(), world.left());
+    });
+}
+
+#[test]
+fn a_copy_that_has_missed_a_page_files_none_that_would_link_calls() {
+    catches(Mistake::AnyLanePaysForAPursePage, |mut world| {
+        world.devices[0].purses.mistake = None;
+        world.pay(0, CENT);
+        world.now += 4_000_000;
+        world.store.refuses_pages = true;
+        world.pay(0, CENT);
+        let old = world.snapshot(0);
+        world.pay(0, CENT);
+        world.store.refuses_pages = false;
+        for _ in 0..400 {
+            world.pay(0, CENT);
+            assert!(world.reach(0, Goal::Upkeep));
+        }
+        world.start(0, old, None, (false, false));
+        assert!(world.reach(0, Goal::Upkeep));
+        let looks = world.looks;
+        world.restore();
+        assert!(world.looks - looks < 256);
+    });
+}
+
+#[test]
+fn a_reference_has_one_payout_whichever_copy_asks() {
+    let mut world = funded(20 * DOLLAR, false);
+    world.pay(0, CENT);
+    let (old, payee) = (world.snapshot(0), |text: &str| text.parse().unwrap());
+    let first = world.voucher(Some(5 * DOLLAR), "a", None);
+    assert_eq!((first.amount(), world.spends(Purpose::Return)), (money(5 * DOLLAR), 0));
+    for records in [world.snapshot(0), old, Records::new()] {
+        world.start(0, records, None, (true, false));
+        assert_eq!(world.voucher(None, "a", None), first);
+        let other = Refusal::OtherAmount(payee("a"), first.amount());
+        assert_eq!(world.order(Some(DOLLAR), "a", None), Withdrawn::Refused(other));
+        assert_eq!(world.voucher(None, "b", Some("a")).id(), first.id());
+        assert_eq!(
+            world.order(None, "c", Some("d")),
+            Withdrawn::Refused(Refusal::NoPayout(payee("d")))
+        );
+    }
+    world.bill(false);
+    assert_eq!(world.voucher(None, "a", None), first);
+    world.start(0, Records::new(), None, (true, false));
+    assert_eq!(world.order(None, "a", None), Withdrawn::Refused(Refusal::Closed(payee("a"))));
+    let fees = world.store.charged;
+    assert_eq!(
+        world.order(Some(16 * DOLLAR), "e", None),
+        Withdrawn::Refused(Refusal::Short(money(16 * DOLLAR)))
+    );
+    assert_eq!((world.store.payouts.len(), world.store.charged), (1, fees));
+    assert_eq!(world.devices[0].purses.totals().withdrawn, 5 * DOLLAR);
+}
+
+#[test]
+fn all_of_the_balance_leaves_under_a_cent_and_the_fees_for_another_reference() {
+    let mut world = funded(20 * DOLLAR, false);
+    world.pay(0, CENT);
+    assert_eq!(world.voucher(None, "a", None).amount(), money(1999 * CENT));
+    world.voucher(None, "b", Some("a"));
+    assert_eq!(world.devices[0].purses.totals().balance, world.left());
+}
+
+#[test]
+fn a_payout_that_nobody_redeems_comes_back_and_frees_its_reference() {
+    type Ending = fn(&mut World);
+    let endings: [(Ending, Goal); 4] = [
+        (|world| world.bill(true), Goal::Check { is_thorough: true }),
+        (|world| world.sleep(183), Goal::Upkeep),
+        (|world| world.sleep(800), Goal::Upkeep),
+        (
+            |world| {
+                let scene = &mut world.store.scene;
+                scene.schedule = scene.schedule.clone().then(scene.epoch + 1).unwrap();
+                world.sleep(1);
+            },
+            Goal::Upkeep,
+        ),
+    ];
+    for (end, goal) in endings {
+        let mut world = funded(20 * DOLLAR, false);
+        let first = world.voucher(Some(19 * DOLLAR), "a", None);
+        let looks = world.looks;
+        assert!(world.reach(0, Goal::Upkeep) && world.looks == looks);
+        end(&mut world);
+        world.restart(0);
+        assert!(world.reach(0, goal));
+        let totals = world.devices[0].purses.totals();
+        assert!(totals.withdrawn == 0 && totals.balance > 18 * DOLLAR, "{totals:?}");
+        assert_ne!(world.voucher(Some(18 * DOLLAR), "a", None).id(), first.id());
+    }
+}
+
+#[test]
+fn a_program_that_only_calls_keeps_its_money_alive() {
+    let mut world = funded(DOLLAR, false);
+    for _ in 0..80 {
+        world.pay(0, CENT);
+        world.sleep(10);
+    }
+    assert_eq!(world.restore(), world.left());
+}
+
+#[test]
+fn a_lane_that_is_alive_outlasts_its_purses_other_lanes_and_pages() {
+    let mut world = funded(DOLLAR, false);
+    world.pay(0, CENT);
+    world.sleep(4);
+    world.pay(0, CENT);
+    world.sleep(364);
+    assert!(world.reach(0, Goal::Renew));
+    let totals = world.devices[0].purses.totals();
+    assert!(totals.balance > CENT && totals.balance + totals.expired == world.left(), "{totals:?}");
+}
+
+#[test]
+fn a_renewal_does_not_wait_for_another_devices_call() {
+    let mut world = funded(DOLLAR, false);
+    world.pay(0, CENT);
+    world.sleep(1);
+    world.calls_are_short = false;
+    world.waits(0, &[CENT]);
+    world.round();
+    world.start(1, Records::new(), None, (true, false));
+    let goal = world.want(1, Goal::Renew);
+    world.poll(1);
+    (0..60).for_each(|_| _ = world.round());
+    assert_eq!((world.devices[1].goals[&goal], world.store.running.len()), (Some(true), 1));
+    world.finish();
+    assert_eq!(world.restore(), world.left());
 }

@@ -4,9 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use quietmeter_credit::TicketId;
 use quietmeter_protocol::{
-    Claim, Element, Epoch, FilingOutcome, Money, Nullifier, Refund, Schedule,
+    Claim, Element, Epoch, FilingOutcome, Money, Nullifier, Payee, Refund, Schedule,
 };
 
+use super::payouts::Payout;
 use crate::purses::note::{MOST, money};
 use crate::purses::*;
 
@@ -17,6 +18,7 @@ pub struct Packet {
     pub claim: Claim,
     /// The app's call that it pays for.
     pub call: Option<u64>,
+    pub payee: Option<Payee>,
 }
 
 #[derive(Clone, Debug)]
@@ -32,6 +34,7 @@ pub enum Answer {
     /// The spend is accepted, and its call has begun.
     Started,
     Running,
+    PaidOut(Box<PaidOut>),
     NotFound,
     Refused(Cause),
     Page(Option<(Epoch, Vec<u8>)>),
@@ -48,12 +51,14 @@ pub struct Store {
     pub pruned: BTreeSet<TicketId>,
     pub running: BTreeSet<TicketId>,
     pub pages: BTreeMap<PageId, (Epoch, Vec<u8>)>,
+    pub payouts: BTreeMap<TicketId, Payout>,
     pub charged: u64,
     /// The calls that have been charged for.
     pub paid: BTreeSet<u64>,
     pub spends: BTreeMap<Purpose, u64>,
     /// The shard that is down. Pages have the last.
     pub down: Option<u64>,
+    pub refuses_pages: bool,
     pub fault: Option<String>,
 }
 
@@ -77,10 +82,12 @@ impl Store {
             pruned: BTreeSet::new(),
             running: BTreeSet::new(),
             pages: BTreeMap::new(),
+            payouts: BTreeMap::new(),
             charged: 0,
             paid: BTreeSet::new(),
             spends: BTreeMap::new(),
             down: None,
+            refuses_pages: false,
             fault: None,
         }
     }
@@ -109,10 +116,18 @@ impl Store {
         self.down == Some(u64::from(nullifier(ticket).0.as_bytes()[7]) % (SHARDS - 1))
     }
 
-    pub fn look(&self, ticket: TicketId, from: Epoch, to: Epoch) -> Answer {
+    pub fn look(
+        &mut self,
+        ticket: TicketId,
+        (from, to): (Epoch, Epoch),
+        has_counterfoil: bool,
+    ) -> Answer {
         let from = from.max(self.scene.epoch.saturating_sub(self.scene.lifetime + 1));
         match self.records.get(&ticket).filter(|it| (from..=to).contains(&it.packet.draft.epoch)) {
             _ if self.is_down(ticket) => Answer::Refused(Cause::Unreachable),
+            found if self.payouts.contains_key(&ticket) && (found.is_some() || has_counterfoil) => {
+                self.ask_about_payout(ticket, has_counterfoil)
+            }
             Some(record) => self.answer(record, None),
             None => Answer::NotFound,
         }
@@ -149,8 +164,13 @@ impl Store {
     pub fn offer(&mut self, packet: Packet, (is_lost, is_filed): (bool, bool)) -> Answer {
         let (draft, scene) = (&packet.draft, &self.scene);
         let ticket = draft.funds.ticket();
-        if self.is_down(ticket) || draft.page.is_some() && self.down == Some(SHARDS - 1) {
+        if self.is_down(ticket)
+            || draft.page.is_some() && (self.refuses_pages || self.down == Some(SHARDS - 1))
+        {
             return Answer::Refused(Cause::Unreachable);
+        }
+        if self.payouts.contains_key(&ticket) && self.records.contains_key(&ticket) {
+            return self.voucher(ticket, packet.payee);
         }
         if let Some(record) = self.records.get(&ticket) {
             return self.answer(record, None);
@@ -161,7 +181,7 @@ impl Store {
         let is_call = draft.purpose.is_call();
         let is_stale = !(scene.epoch - 1..=scene.epoch).contains(&draft.epoch)
             || draft.named != scene.schedule.named(scene.schedule.of(draft.born), draft.epoch)
-            || is_call && draft.generation != scene.generation();
+            || (is_call || packet.payee.is_some()) && draft.generation != scene.generation();
         if is_stale || draft.reserve.nanos() < price {
             return Answer::Refused(Cause::Passing);
         }
@@ -169,7 +189,11 @@ impl Store {
         *self.spends.entry(draft.purpose).or_default() += 1;
         let outcome =
             draft.page.as_ref().map(|paper| self.file(paper, draft.epoch, is_lost, is_filed));
-        self.records.insert(ticket, Record { packet, charge: None });
+        self.records.insert(ticket, Record { packet: packet.clone(), charge: None });
+        if packet.payee.is_some() {
+            self.payouts.insert(ticket, Payout::new(&packet));
+            return self.voucher(ticket, packet.payee);
+        }
         self.running.insert(ticket);
         if is_call {
             return Answer::Started;
@@ -233,7 +257,10 @@ impl Store {
         }
         let is_plain =
             draft.funds.note().is_some() && draft.incoming.is_none() && draft.send.is_none();
-        assert!(is_plain || !draft.purpose.is_call(), "{draft:?}");
+        assert!(
+            is_plain || !draft.purpose.is_call() && draft.purpose != Purpose::Payout,
+            "{draft:?}"
+        );
         assert!(
             draft.page.is_none() || matches!(draft.funds, Funds::Note(_) | Funds::Deposit { .. })
         );

@@ -24,6 +24,7 @@ struct Storm {
     world: World,
     snapshots: Vec<Records>,
     has_snapshots: bool,
+    has_payouts: bool,
     visited: Epoch,
     switches: usize,
 }
@@ -46,7 +47,7 @@ pub fn run(seed: u64, mistake: Option<Mistake>) -> Result<BTreeMap<String, u64>,
             world.store.scene.schedule.clone().then(world.store.scene.epoch).unwrap();
         world.bridge(400_000);
     } else {
-        let amount = world.pick(&[20_000, 400_000, 4_000_000]);
+        let amount = world.pick(&[20_000, 400_000, 4_000_000, 25_000_000]);
         world.deposit(amount, 0);
     }
     for at in 0..world.pick(&[1, 2, 3, 4]) {
@@ -56,8 +57,9 @@ pub fn run(seed: u64, mistake: Option<Mistake>) -> Result<BTreeMap<String, u64>,
         world.poll(at);
     }
     let (has_snapshots, pace) = (world.one_in(2), world.pick(&[2, 10, 25, 50]));
-    let visited = world.store.scene.epoch;
-    let mut storm = Storm { world, snapshots: Vec::new(), has_snapshots, visited, switches: 0 };
+    let (visited, has_payouts) = (world.store.scene.epoch, world.one_in(2));
+    let mut storm =
+        Storm { world, snapshots: Vec::new(), has_snapshots, has_payouts, visited, switches: 0 };
     for _ in 0..4000 {
         storm.step(pace);
         storm.world.store.fault.clone().map_or(Ok(()), Err)?;
@@ -99,6 +101,12 @@ impl Storm {
             }
             102..132 if world.luck > 0 => {
                 world.store.down = Some(world.random.random_range(0..3 * SHARDS));
+            }
+            1400..1410 if !world.store.payouts.is_empty() => {
+                let (tickets, voids) =
+                    (Vec::from_iter(world.store.payouts.keys().copied()), world.one_in(2));
+                let ticket = world.pick(&tickets);
+                world.store.bill(ticket, voids);
             }
             132..190 => world.devices[at].speed = world.pick(&[0, 1, 4, 4, 4]),
             190..300 => {
@@ -142,6 +150,12 @@ impl Storm {
                 let room = world.pick(&[Money::MAX, Money::MAX, Money::MAX, money(2000)]);
                 let scene = Scene { room, ..world.devices[at].purses.scene.clone() };
                 world.devices[at].purses.observe(scene);
+            }
+            42..56 if !is_busy && self.has_payouts => {
+                let amount = world.pick(&[Some(5000), Some(5000), Some(100_000), None]);
+                let (payee, other) = (world.pick(&["a", "a", "b", "c"]), world.pick(&["a", "b"]));
+                let instead_of = Some(other).filter(|it| *it != payee && world.one_in(3));
+                world.withdraw(at, amount, payee, instead_of);
             }
             26..42 if !is_busy => {
                 let check = Goal::Check { is_thorough: world.one_in(2) };
@@ -283,7 +297,8 @@ impl Storm {
             world.devices[at].speed = 0;
         }
         self.alone(None, |world, at| {
-            if !world.reach(at, Goal::Gather) {
+            if !world.reach(at, Goal::Check { is_thorough: true }) || !world.reach(at, Goal::Gather)
+            {
                 return false;
             }
             // Money that cannot pay for its own page stays where it is.
@@ -299,7 +314,10 @@ impl Storm {
                 .map(|it| it.0)
                 .chain(world.store.sent.iter().map(|it| it.1))
                 .sum();
-            assert_eq!(held + world.store.charged, world.store.leaves.values().sum::<u64>());
+            assert_eq!(
+                held + world.store.charged + world.store.paid_out(),
+                world.store.leaves.values().sum::<u64>()
+            );
             if balance > held {
                 world.store.blame("the balance is too high");
             }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use quietmeter_credit::TicketId;
-use quietmeter_protocol::{Claim, Element, Epoch};
+use quietmeter_protocol::{Claim, Element, Epoch, Payee};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
@@ -11,6 +11,7 @@ use super::device::{Call, Device, Records};
 use super::store::{Answer, Packet, Store, nullifier};
 use super::{Mistake, number};
 use crate::Millis;
+use crate::lanes::Order;
 use crate::purses::note::money;
 use crate::purses::*;
 
@@ -21,7 +22,7 @@ enum Leg {
     Out(Box<Packet>),
     /// Its call runs.
     Open(TicketId),
-    Look(TicketId, Epoch, Epoch),
+    Look(TicketId, (Epoch, Epoch), bool),
     Read(PageId, Epoch),
     Back(Answer),
     Over(Ending),
@@ -35,6 +36,7 @@ struct Flight {
     call: Option<CallId>,
     /// The ticket of its spend.
     ticket: Option<TicketId>,
+    payee: Option<Payee>,
     leg: Leg,
 }
 
@@ -56,7 +58,7 @@ pub struct World {
     pub calls_are_short: bool,
     pub looks: usize,
     pub seen: BTreeMap<String, u64>,
-    mistake: Option<Mistake>,
+    pub mistake: Option<Mistake>,
     numbers: u64,
     is_traced: bool,
 }
@@ -195,6 +197,26 @@ impl World {
         id
     }
 
+    pub fn withdraw(
+        &mut self,
+        at: usize,
+        amount: Option<u64>,
+        payee: &str,
+        instead_of: Option<&str>,
+    ) -> CallId {
+        let (id, instead_of) = (self.number(), instead_of.map(|it| it.parse().unwrap()));
+        let order = Order {
+            amount: amount.map(money),
+            payee: payee.parse().unwrap(),
+            instead_of,
+            since: self.now,
+        };
+        self.trace(|| format!("d{at} wants {id} {order:?}"));
+        self.devices[at].goals.insert(id, None);
+        self.devices[at].purses.withdraw(id, order, Some(money(note::MOST)), self.now);
+        id
+    }
+
     pub fn hang_up(&mut self, at: usize, call: CallId) {
         self.devices[at].calls.remove(&call);
         self.devices[at].purses.release(call, self.now);
@@ -202,7 +224,15 @@ impl World {
 
     fn fly(&mut self, device: usize, job: JobId, call: Option<CallId>, leg: Leg) {
         let ticket = if let Leg::Proving(draft) = &leg { Some(draft.funds.ticket()) } else { None };
-        self.flights.push(Flight { device, run: self.devices[device].run, job, call, ticket, leg });
+        self.flights.push(Flight {
+            device,
+            run: self.devices[device].run,
+            job,
+            call,
+            ticket,
+            payee: None,
+            leg,
+        });
     }
 
     fn prove(&mut self, at: usize, call: Option<CallId>, draft: Draft) {
@@ -241,16 +271,16 @@ impl World {
 
     fn carry_out(&mut self, at: usize) {
         for effect in self.devices[at].purses.poll(self.now) {
-            if !matches!(effect, Effect::Pay { .. } | Effect::Spend(_)) {
+            if !matches!(effect, Effect::Pay { .. } | Effect::Spend(_) | Effect::PayOut { .. }) {
                 self.trace(|| format!("d{at} {effect:?}"));
             }
             let device = &mut self.devices[at];
             match effect {
                 Effect::Pay { call, draft } => self.prove(at, Some(call), draft),
                 Effect::Spend(draft) => self.prove(at, None, draft),
-                Effect::Look { job, ticket, nullifier: named, from, to, .. } => {
+                Effect::Look { job, ticket, nullifier: named, from, to, counterfoil, .. } => {
                     assert!(named.is_none_or(|it| it == nullifier(ticket)));
-                    self.fly(at, job, None, Leg::Look(ticket, from, to));
+                    self.fly(at, job, None, Leg::Look(ticket, (from, to), counterfoil.is_some()));
                 }
                 Effect::Read { job, page, from } => self.fly(at, job, None, Leg::Read(page, from)),
                 Effect::WantsMore { job } => self.fly(at, job, None, Leg::Over(Ending::NotFound)),
@@ -264,7 +294,15 @@ impl World {
                     device.in_doubt.remove(&ticket);
                     device.decided.insert(ticket);
                 }
-                Effect::Lost { .. } => {}
+                Effect::PayOut { draft, payee } => {
+                    self.prove(at, None, draft);
+                    self.flights.last_mut().unwrap().payee = Some(payee);
+                }
+                Effect::Withdrawn { goal, result } => {
+                    device.goals.insert(goal, Some(matches!(result, Withdrawn::Voucher(_))));
+                    device.withdrawn.push(result);
+                }
+                Effect::Lost { .. } | Effect::Payout(_) => {}
             }
         }
         let device = &mut self.devices[at];
@@ -390,14 +428,14 @@ impl World {
             Leg::Look(..) | Leg::Read(..) | Leg::Back(_) if goes_wrong => {
                 failed(Reach::InDoubt, Cause::Passing)
             }
-            Leg::Look(ticket, from, to) => {
+            Leg::Look(ticket, epochs, has_counterfoil) => {
                 self.looks += 1;
                 // A spend that has been saved may have left, in this history or the one before.
                 let lanes = &self.devices[at].purses.lanes;
                 let saved = lanes.find(ticket).and_then(|key| lanes[key].attempts.first());
                 let with = saved.filter(|it| it.purpose.is_call()).map(|it| it.digest);
                 self.shown.entry((self.devices[at].history, ticket)).or_insert(with);
-                Leg::Back(self.store.look(ticket, from, to))
+                Leg::Back(self.store.look(ticket, epochs, has_counterfoil))
             }
             Leg::Read(page, from) => Leg::Back(self.store.read(page, from)),
             Leg::Back(Answer::Settled(refund, notes, outcome)) => {
@@ -408,6 +446,11 @@ impl World {
                 outcome.inspect(|outcome| purses.filed(flight.job, *outcome));
                 let spent = purses.settled(flight.job, &refund, *notes, self.now).unwrap();
                 return self.go_on(&flight, spent, None);
+            }
+            Leg::Back(Answer::PaidOut(paid)) => {
+                self.trace(|| format!("d{at} j{} paid out", flight.job));
+                self.devices[at].purses.paid_out(flight.job, *paid, self.now);
+                return self.poll(at);
             }
             Leg::Back(Answer::Page(page)) => {
                 self.trace(|| format!("d{at} j{} page {}", flight.job, page.is_some()));
@@ -445,7 +488,7 @@ impl World {
         let request = call.map(|_| lane.attempts.last().unwrap().digest);
         self.trace(|| format!("d{at} j{} leaves with salt {salt}", flight.job));
         self.show(at, ticket, request);
-        let packet = Packet { draft, claim, call };
+        let packet = Packet { draft, claim, call, payee: flight.payee.clone() };
         if packet.draft.purpose == Purpose::Signed {
             self.held_back.push(packet);
             return Some(Leg::Over(Ending::Failed {
@@ -554,6 +597,8 @@ impl World {
         let transfers = store.sent.iter().filter(|it| !is_taken(it.0, it.1)).map(|it| (it.0, it.1));
         let lost =
             notes.map(|(ticket, it)| (*ticket, it.0)).chain(transfers).filter(|it| it.1 > dust);
+        let lost =
+            lost.chain(store.unpaid_payouts().filter(|it| tip(it.0).filter(is_usable).is_none()));
         lost.inspect(|it| self.trace(|| format!("lost {it:?}"))).map(|it| it.1).sum()
     }
 }

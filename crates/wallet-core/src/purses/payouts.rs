@@ -1,0 +1,309 @@
+//! What becomes of a payout: whether it was made, when to ask about it, and how it ends (W1, W6, W8, D10).
+//!
+//! A payout is a purse of one ticket, which holds exactly its amount. It has no refund ticket while its
+//! voucher may be redeemed. It is looked up only when that could bring its money back, since the provider
+//! knows whose it is.
+
+use quietmeter_protocol::{Counterfoil, Epoch, Money, Payee, Voucher, void_ages};
+use serde::{Deserialize, Serialize};
+
+use super::jobs::Task;
+use super::lanes::Place;
+use super::pace::{Backoff, Progress};
+use super::pages::{Listed, Start};
+use super::{Effect, JobId, Key, Note, Purpose, PurseId, Purses, Tick, limits};
+use crate::Millis;
+use crate::lanes::PayoutNews;
+
+/// In place of the page that listed a rest, for the money of a payout that has come back.
+const RETURNED: u64 = u64::MAX;
+
+/// A gateway's word that a ticket was paid out, with a claim that this account has made.
+#[derive(Clone, Debug)]
+pub struct PaidOut {
+    /// That of the claim.
+    pub epoch: Epoch,
+    pub counterfoil: Option<Counterfoil>,
+    /// Checked, if one came with it.
+    pub voucher: Option<Voucher>,
+}
+
+/// A payout whose ticket has no refund ticket yet.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Payout {
+    pub note: Note,
+    /// `None` unless it is known to have been made.
+    pub paid: Option<Paid>,
+    /// The epoch in which a gateway last answered about it.
+    pub asked_in: Epoch,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Paid {
+    pub epoch: Epoch,
+    pub counterfoil: Option<Counterfoil>,
+}
+
+/// A payee's reference, which a page has bound to one payout.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Reference {
+    pub payout: PurseId,
+    pub amount: Money,
+    /// When the payout was found to be redeemed, or beyond asking about.
+    pub closed_in: Option<Epoch>,
+}
+
+/// What this device has itself heard of a payout. A page that it takes over may know less.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Heard {
+    amount: Money,
+    paid: Option<Paid>,
+    pub vouchers: Vec<Voucher>,
+}
+
+/// How pages name a reference.
+pub(super) fn name_of(payee: &Payee) -> [u8; 16] {
+    let hash = blake3::derive_key("quietmeter reference 1", payee.as_str().as_bytes());
+    *hash.first_chunk().expect("it is longer")
+}
+
+impl Purses {
+    /// Notes a payout's ticket that a spend of the common purse has issued.
+    pub(super) fn list_payout(&mut self, note: &Note) {
+        let payout = Payout { note: note.clone(), paid: None, asked_in: 0 };
+        self.edit_common().listing.payouts.insert(note.ticket, payout);
+        self.put(Place::Payout, note.clone().into(), true);
+    }
+
+    /// Fits what this device knows of payouts to a listing that has changed.
+    pub(super) fn review_payouts(&mut self) {
+        self.abandon(Place::Payout);
+        for note in Vec::from_iter(self.common.listing.payouts.values().map(|it| it.note.clone())) {
+            self.put(Place::Payout, note.into(), true);
+        }
+        let common = &mut self.common;
+        for (ticket, heard) in std::mem::take(&mut common.heard) {
+            let is_bound = common.listing.references.values().any(|it| it.payout == ticket);
+            if let Some(payout) = common.listing.payouts.get_mut(&ticket) {
+                payout.paid = payout
+                    .paid
+                    .filter(|it| it.counterfoil.is_some())
+                    .or(heard.paid)
+                    .or(payout.paid);
+            } else if !is_bound {
+                // With no `paid` it was closed, and its references have since been forgotten.
+                let news =
+                    heard.paid.map(|_| PayoutNews::Lapsed(heard.payee(), heard.amount.nanos()));
+                self.effects.extend(news.map(Effect::Payout));
+                continue;
+            }
+            let paid = heard.paid.filter(|_| common.listing.payouts.contains_key(&ticket));
+            common.heard.insert(ticket, Heard { paid, ..heard });
+        }
+        self.edit_common();
+    }
+
+    pub(super) fn payout_lane(&self, ticket: PurseId) -> Key {
+        self.lanes.find(ticket).expect("each listed payout has a lane")
+    }
+
+    /// Ends a spend or a look-up whose ticket a gateway says was paid out.
+    pub fn paid_out(
+        &mut self,
+        id: JobId,
+        PaidOut { epoch, counterfoil, voucher }: PaidOut,
+        now: Millis,
+    ) {
+        self.now = now;
+        let Some(job) = self.take(id) else { return };
+        let key = match job.task {
+            Task::Spend(key, _) | Task::Look(key)
+                if matches!(self.lanes[key].place, Place::Payout | Place::Loose) =>
+            {
+                key
+            }
+            // Only a payout's lane is ever proved as one.
+            _ => return self.refuse(job),
+        };
+        let (ticket, scene) = (self.lanes[key].ticket(), self.scene.clone());
+        self.lanes.edit(key, |lane| {
+            (lane.attempts, lane.is_unchecked, lane.live.is_running) = (Vec::new(), false, false);
+        });
+        let common = self.edit_common();
+        let Some(payout) = common.listing.payouts.get_mut(&ticket) else { return };
+        let (amount, born, known) = (payout.note.amount, payout.note.born, payout.paid);
+        // Only gateways can check one, so a later one never takes the place of the first.
+        let shown = counterfoil.filter(|it| it.payout().amount == amount);
+        let counterfoil = known.and_then(|it| it.counterfoil).or(shown);
+        let paid = Some(Paid { epoch: epoch.clamp(born, scene.epoch.max(born) + 1), counterfoil });
+        (payout.paid, payout.asked_in) = (paid, scene.epoch);
+        if known.map(|it| it.counterfoil) != Some(counterfoil) {
+            common.spends = common.spends.max(limits::COMMON_SPENDS);
+        }
+        self.hear_of(ticket, amount, voucher).paid = paid;
+        self.trouble.since = None;
+        match scene.is_current(born) {
+            true => self.lanes.touch(key, |live| live.pause = Backoff::default()),
+            // The ledger has yet to close it, and the crossing waits for that.
+            false => self.is_running(key),
+        }
+    }
+
+    fn hear_of(&mut self, ticket: PurseId, amount: Money, voucher: Option<Voucher>) -> &mut Heard {
+        if !self.common.heard.contains_key(&ticket) {
+            let payee = voucher.as_ref().map(|it| it.payee().clone());
+            self.effects.push(Effect::Payout(PayoutNews::Made(payee, amount.nanos())));
+        }
+        let heard = self.edit_common().heard.entry(ticket);
+        let heard = heard.or_insert(Heard { amount, paid: None, vouchers: Vec::new() });
+        heard.vouchers.extend(voucher.filter(|it| !heard.vouchers.contains(it)));
+        heard
+    }
+
+    /// Takes in a payout's refund ticket, whose `next` note has nothing if the voucher was redeemed. Like
+    /// any spend that is followed, it tells each device the same.
+    pub(super) fn payout_settled(&mut self, ticket: PurseId, next: Note) {
+        if next.amount == Money::ZERO {
+            return self.close_payout(ticket, false);
+        }
+        let listing = &mut self.edit_common().listing;
+        listing.payouts.remove(&ticket);
+        listing.references.retain(|_, it| it.payout != ticket);
+        let (born, most, fresh) = (ticket.opened(), next.amount.nanos(), next.born);
+        let start = Start::Rest(RETURNED, vec![next.into()]);
+        listing.purses.insert(ticket, Listed { born, most, fresh, start });
+        self.review_payouts();
+        self.close_other(ticket);
+    }
+
+    fn close_payout(&mut self, ticket: PurseId, is_in_doubt: bool) {
+        let (epoch, listing) = (self.scene.epoch, &mut self.edit_common().listing);
+        let amount = listing.payouts.remove(&ticket).expect("it has a lane").note.amount;
+        listing.withdrawn += amount.nanos();
+        listing.in_doubt += if is_in_doubt { amount.nanos() } else { 0 };
+        let bound = listing.references.values_mut().filter(|it| it.payout == ticket);
+        bound.for_each(|it| it.closed_in = Some(epoch));
+        self.hear_of(ticket, amount, None).paid = None;
+        self.review_payouts();
+    }
+
+    /// For a look-up that began in `epoch`. After a lifetime it is as it should be that none is found.
+    /// Before, the word that it was paid out counts for nothing unless a voucher came with it.
+    pub(super) fn payout_not_found(&mut self, ticket: PurseId, epoch: Epoch) {
+        let (lifetime, common) = (self.scene.lifetime, self.edit_common());
+        let has_voucher = common.heard.get(&ticket).is_some_and(|it| !it.vouchers.is_empty());
+        let is_bound = common.listing.references.values().any(|it| it.payout == ticket);
+        let payout = common.listing.payouts.get_mut(&ticket).expect("it has a lane");
+        let (born, amount) = (payout.note.born, payout.note.amount.nanos());
+        payout.asked_in = epoch;
+        if epoch <= born.saturating_add(lifetime) {
+            if !has_voucher && payout.paid.take_if(|it| it.epoch <= epoch).is_some() {
+                let heard = common.heard.remove(&ticket);
+                self.effects
+                    .extend(heard.map(|it| Effect::Payout(PayoutNews::Lapsed(it.payee(), amount))));
+            }
+        } else if epoch > payout.paid.map_or(born, |it| it.epoch).saturating_add(lifetime + 1) {
+            if is_bound {
+                return self.close_payout(ticket, true);
+            }
+            common.listing.payouts.remove(&ticket);
+            self.review_payouts();
+            self.report_loss(ticket, amount, 0, 0);
+        }
+    }
+
+    /// For a look-up, once a refund of the payout's own epoch would come too late (W8).
+    pub(super) fn counterfoil_to_show(&self, ticket: PurseId) -> Option<Counterfoil> {
+        let paid = self.common.listing.payouts.get(&ticket)?.paid?;
+        paid.counterfoil
+            .filter(|_| self.scene.epoch.saturating_sub(paid.epoch) >= self.scene.lifetime)
+    }
+
+    /// Whether a look-up would void it (W6), or would have by now.
+    pub(super) fn is_voidable(&self, payout: &Payout) -> bool {
+        let age = |paid: Paid| self.scene.epoch.saturating_sub(paid.epoch);
+        payout.paid.is_some_and(|paid| age(paid) >= void_ages(self.scene.lifetime).start)
+    }
+
+    /// Asks, once in each epoch, about the payouts whose money may come back, and takes back those that
+    /// were begun long ago and never made. A device that stays asks in an epoch of chance.
+    pub(super) fn reclaim(&mut self) -> Progress {
+        let mut progress = Progress::Done;
+        for (ticket, payout) in self.common.listing.payouts.clone() {
+            let (scene, key, born) = (&self.scene, self.payout_lane(ticket), payout.note.born);
+            let is_hurried = self.calls.waiting() > 0 || !self.wishes.is_empty();
+            let slack =
+                if is_hurried { 0 } else { (ticket.lane() >> 6) as Epoch % scene.period_length() };
+            let is_due = match payout.paid {
+                _ if born > scene.epoch => false,
+                _ if !scene.is_current(born) => true,
+                Some(paid) => self.is_voidable(&Payout {
+                    paid: Some(Paid { epoch: paid.epoch + slack, ..paid }),
+                    ..payout
+                }),
+                None => scene.epoch >= born + 2 * scene.period_length(),
+            };
+            if is_due && payout.asked_in < scene.epoch && self.lanes[key].is_still() {
+                self.doubt(key);
+            } else if is_due {
+                self.cancel_payout(ticket);
+            }
+            progress = progress.max(self.payout_progress(key));
+        }
+        progress
+    }
+
+    pub(super) fn payout_progress(&self, key: Key) -> Progress {
+        let lane = &self.lanes[key];
+        if lane.is_still() { Progress::Done } else { lane.progress(&self.scene) }
+    }
+
+    /// Spends the ticket of a payout that is not known to have been made. Whether it could.
+    pub(super) fn cancel_payout(&mut self, ticket: PurseId) -> bool {
+        let (key, is_paid) =
+            (self.payout_lane(ticket), self.common.listing.payouts[&ticket].paid.is_some());
+        let can = !is_paid && self.may_pay() && self.can_turn(&self.lanes[key]);
+        if can {
+            self.built_in(key, Purpose::Cancel, None);
+        }
+        can
+    }
+
+    /// Takes back all payouts that were begun and not made, unless this device is withdrawing.
+    pub(super) fn cancel_payouts(&mut self) -> Progress {
+        let mut progress = Progress::Done;
+        let unpaid = self
+            .common
+            .listing
+            .payouts
+            .iter()
+            .filter(|it| it.1.paid.is_none() && !self.is_withdrawing());
+        for ticket in Vec::from_iter(unpaid.map(|it| *it.0)) {
+            self.cancel_payout(ticket);
+            progress = progress.max(self.payout_progress(self.payout_lane(ticket)));
+        }
+        progress
+    }
+
+    /// Asks once, from `since` on, whether a payout has ended.
+    pub(super) fn check_payout(&mut self, ticket: PurseId, since: Tick) -> Progress {
+        let key = self.payout_lane(ticket);
+        if self.lanes[key].live.doubted < since && !self.lanes[key].is_busy() {
+            self.doubt(key);
+        }
+        self.payout_progress(key)
+    }
+
+    /// The voucher that this device has for `payee`, unless its payout is known to have come back.
+    pub fn voucher(&self, payee: &Payee) -> Option<&Voucher> {
+        let reference = self.common.listing.references.get(&name_of(payee))?;
+        self.common.heard.get(&reference.payout)?.vouchers.iter().find(|it| it.payee() == payee)
+    }
+}
+
+impl Heard {
+    /// The latest of its references.
+    fn payee(&self) -> Option<Payee> {
+        self.vouchers.last().map(|it| it.payee().clone())
+    }
+}
