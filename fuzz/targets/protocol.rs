@@ -24,6 +24,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     if let Ok(ticket) = RefundTicket::from_bytes(input) {
         assert_eq!(ticket.to_bytes(), input);
     }
+    assert!(Annex::from_bytes(input).is_none_or(|annex| annex.as_bytes() == input));
     if let Ok(filing) = Filing::from_bytes(input) {
         assert_eq!(filing.to_bytes(), input);
     }

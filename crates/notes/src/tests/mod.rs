@@ -8,4 +8,5 @@ mod forgeries;
 mod likeness;
 mod provider;
 mod showings;
+mod vectors;
 pub mod world;
