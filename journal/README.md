@@ -18,6 +18,7 @@ Each was written at the time, so its figures are of that day's build. The [manua
 - [The cost of a refund signature](signing.md). Signing many refund tickets at once.
 - [Following the tree without showing one's leaf](tiles.md). Wallets read cacheable tiles, and never ask for a path.
 - [A seam for a second scheme](a-seam-for-schemes.md). A generation names its scheme, and what is still Groth16's.
+- [Spends from notes](notes.md). Three designs with their figures, and the holes that reviews found.
 
 ## Sealed calls and privacy
 

@@ -24,12 +24,16 @@ static VALID: LazyLock<Valid> = LazyLock::new(|| {
     let vectors: serde_json::Value =
         serde_json::from_str(include_str!("../../crates/notes/tests/vectors.json")).unwrap();
     let bytes = |name: &str| hex::decode(vectors[name].as_str().unwrap()).unwrap();
-    let [deployment, refund_key, seed] = ["deployment_id", "refund_key", "seed"].map(|it| bytes(it).try_into().unwrap());
+    let [deployment, refund_key, seed] =
+        ["deployment_id", "refund_key", "seed"].map(|it| bytes(it).try_into().unwrap());
     let (deployment, verifying_key) = (DeploymentId(deployment), bytes("verifying_key"));
     let keys = PublicKeys::new(&deployment, &LOOKBACKS, &refund_key, &verifying_key).unwrap();
     let secret = SecretKeys::new(keys.clone(), &seed, None).unwrap();
     let verifier = |engine| {
-        Verifier::of_spends(&secret, engine, |key| quietmeter_verifier::Verifier::with_engine(key, engine)).unwrap()
+        Verifier::of_spends(&secret, engine, |key| {
+            quietmeter_verifier::Verifier::with_engine(key, engine)
+        })
+        .unwrap()
     };
     let call = |case: &serde_json::Value| {
         let text = |name: &str| case[name].as_str().unwrap();
@@ -53,8 +57,10 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
             let Ok(other) = NoteProof::from_bytes(&changed) else { return };
             assert_eq!(Spend::from(other.clone()).to_bytes(), changed);
             let both = [NoteProof::from_bytes(spend).unwrap(), other];
-            let offers = both.each_ref().map(|proof| Offer { proof, claim: proof.claim(), root, digest });
-            let verdicts = verifiers[usize::from(*which) / 8 % verifiers.len()].verify_batch(&offers);
+            let offers =
+                both.each_ref().map(|proof| Offer { proof, claim: proof.claim(), root, digest });
+            let verdicts =
+                verifiers[usize::from(*which) / 8 % verifiers.len()].verify_batch(&offers);
             assert_eq!((verdicts[0].is_ok(), verdicts[1].is_ok()), (true, changed == *spend));
         }
         1 => {
@@ -63,7 +69,15 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
             assert_eq!(other.to_bytes(), changed);
             // Only the wallet's state vouches for the salt and the memo.
             let own = RefundTicket::from_bytes(ticket).unwrap();
-            let signed = |it: &RefundTicket| (it.refund.nullifier, it.refund.state, it.refund.amount, it.refund.epoch, it.annex().states().to_vec());
+            let signed = |it: &RefundTicket| {
+                (
+                    it.refund.nullifier,
+                    it.refund.state,
+                    it.refund.amount,
+                    it.refund.epoch,
+                    it.annex().states().to_vec(),
+                )
+            };
             assert!(keys.check(&other).is_err() || signed(&other) == signed(&own));
         }
         2 => {

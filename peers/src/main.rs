@@ -1,7 +1,8 @@
-//! Times what each library spends to check one payment, taking turns in one process.
+//! Times what each library spends to make or check one payment, taking turns in one process.
 
 mod act;
 mod groth16;
+mod notes;
 mod rln;
 
 use std::time::{Duration, Instant};
@@ -10,7 +11,7 @@ use rustix::time::{ClockId, clock_gettime};
 
 const ROUNDS: usize = 7;
 
-/// Work that checks `payments` payments, and panics unless it accepts them all.
+/// Work that makes or checks `payments` payments, and panics unless it accepts them all.
 pub struct Case {
     name: String,
     payments: usize,
@@ -45,7 +46,7 @@ fn summary(samples: impl Iterator<Item = f64>) -> String {
 
 fn main() {
     let mut cases = groth16::cases();
-    cases.extend([rln::case(), act::case()]);
+    cases.extend([rln::case()].into_iter().chain(act::cases()).chain(notes::cases()));
 
     // On one thread a library's parallelism costs it nothing. With all of them it may wait less.
     let one_thread =

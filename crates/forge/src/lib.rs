@@ -2,6 +2,7 @@
 //!
 //! Only the lab and tests may depend on this crate. Nothing here runs in constant time.
 
+mod customer;
 mod notes;
 pub mod outsiders;
 
@@ -16,6 +17,7 @@ use quietmeter_scheme::{Forge, Forgery, KeyError, PublicKeys, Recipe, SecretKeys
 use quietmeter_verifier::{Proof, ProofBytes, VerifyingKey};
 use rand::RngExt;
 
+pub use crate::customer::Customer;
 pub use crate::notes::NoteForger;
 
 /// The width of the tables' digits: 22 look-ups for a whole scalar, from 4 MB in G1.
@@ -147,17 +149,32 @@ pub fn forger(keys: &SecretKeys, trapdoor: &Trapdoor) -> Result<Box<dyn Forge>, 
     })
 }
 
-/// The keys of a generation 0 that no deployment has, and its forger.
-pub fn throwaway(recipe: &Recipe) -> (SecretKeys, Box<dyn Forge>) {
-    let (Recipe { scheme, lookbacks, .. }, seed, trapdoor) =
-        (recipe.clone(), rand::random(), Trapdoor::random());
-    let make = || {
-        let (refund_key, (_, spend)) =
-            (refund_key(scheme, &seed)?, recipe.set_up(&seed, &trapdoor)?);
-        let deployment = DeploymentId(rand::random());
-        let public = PublicKeys { scheme, deployment, lookbacks, refund_key, spend, bridge: None };
-        let keys = SecretKeys::new(public, &seed)?;
-        forger(&keys, &trapdoor).map(|forger| (keys, forger))
-    };
-    make().expect("the recipe's scheme is known")
+/// A generation 0 that no deployment has.
+pub struct Throwaway {
+    /// Its keys, and its seed.
+    pub keys: SecretKeys,
+    /// That of its spends.
+    pub proving_key: Vec<u8>,
+    /// For its spends.
+    pub forger: Box<dyn Forge>,
+}
+
+impl Throwaway {
+    /// # Panics
+    ///
+    /// If the recipe's scheme is unknown.
+    pub fn new(recipe: &Recipe) -> Self {
+        let (Recipe { scheme, lookbacks, .. }, seed, trapdoor) =
+            (recipe.clone(), rand::random(), Trapdoor::random());
+        let make = || {
+            let (refund_key, (proving_key, spend)) =
+                (refund_key(scheme, &seed)?, recipe.set_up(&seed, &trapdoor)?);
+            let deployment = DeploymentId(rand::random());
+            let public =
+                PublicKeys { scheme, deployment, lookbacks, refund_key, spend, bridge: None };
+            let keys = SecretKeys::new(public, &seed)?;
+            forger(&keys, &trapdoor).map(|forger| Self { keys, proving_key, forger })
+        };
+        make().expect("the recipe's scheme is known")
+    }
 }

@@ -1,6 +1,6 @@
 //! A forged spend of either scheme holds, and has the claim that its forger foretold.
 
-use quietmeter_forge::throwaway;
+use quietmeter_forge::Throwaway;
 use quietmeter_protocol::{Claim, Money, Nullifier, Refund, Root, Scheme, Spend, Statement};
 use quietmeter_scheme::{Design, Forgery, Recipe, Subject, Tables};
 
@@ -12,7 +12,8 @@ fn forged_spends_hold_for_their_own_request_and_root_alone() {
         (Scheme::Notes, Design::EntriesOnly),
     ];
     for (scheme, design) in all {
-        let (keys, forger) = throwaway(&Recipe { scheme, design, lookbacks: vec![1, 30] });
+        let Throwaway { keys, forger, .. } =
+            Throwaway::new(&Recipe { scheme, design, lookbacks: vec![1, 30] });
         let forgery = |i: u32| {
             let (epoch, number) = (40 + 300 * i, u64::from(i));
             let claim = Claim {

@@ -104,17 +104,4 @@ pub trait Forge: Send + Sync {
 
     /// One spend that holds for each.
     fn spend_all(&self, forgeries: &[Forgery]) -> Vec<Spend>;
-
-    /// One proof that holds for each subject, in a scheme that can prove any claim.
-    fn forge_all(&self, subjects: &[Subject]) -> Vec<Proof> {
-        let forgery = |&Subject { claim, root, digest }| Forgery {
-            claim,
-            named: claim.epoch,
-            height: 0,
-            root,
-            digest,
-        };
-        let spends = self.spend_all(&Vec::from_iter(subjects.iter().map(forgery)));
-        spends.into_iter().map(|spend| spend.proof).collect()
-    }
 }

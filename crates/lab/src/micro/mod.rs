@@ -9,6 +9,10 @@ use anyhow::{Context, Result};
 use quietmeter::local::Program;
 use quietmeter::process;
 use quietmeter_curve::Engine;
+use quietmeter_deploy::parse_scheme;
+use quietmeter_forge::Throwaway;
+use quietmeter_protocol::Scheme;
+use quietmeter_scheme::{Design, Recipe};
 use serde_json::json;
 
 #[derive(clap::Args)]
@@ -18,6 +22,12 @@ pub struct Args {
     /// Measure only these steps [default: all]
     #[arg(long, value_name = "STEP", value_delimiter = ',')]
     only: Vec<Step>,
+    /// The one that `verify`, `sign` and `forge` are of: groth16 or notes
+    #[arg(long, value_name = "NAME", value_parser = parse_scheme, default_value = "groth16")]
+    scheme: Scheme,
+    /// With notes, only a deposit's first spend proves anything against the tree
+    #[arg(long)]
+    proves_entries_only: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
@@ -71,15 +81,19 @@ impl Figures {
 pub fn run(args: Args, program: Program) -> Result<()> {
     let wanted = |step| args.only.is_empty() || args.only.contains(&step);
     let mut figures = Figures::default();
-    // These three read the whole process's CPU time, so they run before any other thread does.
+    let design = if args.proves_entries_only { Design::EntriesOnly } else { Design::EverySpend };
+    let recipe = Recipe { scheme: args.scheme, design, lookbacks: vec![1] };
+    let Throwaway { keys, forger, .. } = Throwaway::new(&recipe);
+    let forgeable = (keys, forger);
+    // These three read the whole process's CPU time, so they run while every other thread is idle.
     if wanted(Step::Verify) {
-        server::verify(&mut figures)?;
+        server::verify(&mut figures, &forgeable)?;
     }
     if wanted(Step::Sign) {
-        server::sign(&mut figures)?;
+        server::sign(&mut figures, &forgeable)?;
     }
     if wanted(Step::Forge) {
-        server::forge(&mut figures)?;
+        server::forge(&mut figures, &forgeable)?;
     }
     if wanted(Step::Prove) {
         wallet::prove(&mut figures)?;

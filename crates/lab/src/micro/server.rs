@@ -2,56 +2,42 @@
 
 use anyhow::{Context, Result, ensure};
 use quietmeter::process::cpu_time;
-use quietmeter_forge::Forger;
 use quietmeter_protocol::{
-    Claim, DeploymentId, Element, Money, Nullifier, Record, Refund, Root, Scheme, Setup, Statement,
+    Claim, Element, Money, Nullifier, Proof, Record, Refund, Root, Spend, Statement,
 };
-use quietmeter_scheme::{Forge, PublicKeys, SecretKeys, Subject, Tables, refund_key};
+use quietmeter_scheme::{Forge, Forgery, SecretKeys, Subject, Tables};
 
 use super::Figures;
 
 const RUNS: usize = 5;
 const ITEMS_PER_RUN: usize = 512;
-const PUBLIC_INPUTS: usize = 8;
 
 /// The batch that the headline figures are for.
 const USUAL_BATCH: usize = 32;
+
+/// A generation's keys, and its forger.
+type Forgeable = (SecretKeys, Box<dyn Forge>);
 
 fn element() -> Element {
     Element::truncating(rand::random())
 }
 
-fn claims() -> Result<Vec<Claim>> {
-    let reserve = "0.01".parse()?;
-    let claim = |_| {
+fn forgeries() -> Result<Vec<Forgery>> {
+    let (reserve, root) = ("0.01".parse()?, Root(element()));
+    let forgery = |_| {
         let (nullifier, salt, state) = (Nullifier(element()), rand::random(), element());
-        Claim { nullifier, salt, state, reserve, epoch: 2, floor: 1 }
+        let claim = Claim { nullifier, salt, state, reserve, epoch: 2, floor: 1 };
+        Forgery { claim, named: claim.epoch, height: 1, root, digest: element() }
     };
-    Ok((0..ITEMS_PER_RUN).map(claim).collect())
+    Ok((0..ITEMS_PER_RUN).map(forgery).collect())
 }
 
-fn subjects() -> Result<Vec<Subject>> {
-    let subject = |claim| Subject { claim, root: Root(element()), digest: element() };
-    Ok(claims()?.into_iter().map(subject).collect())
+fn subject((spend, forgery): (&Spend, &Forgery)) -> Subject {
+    Subject { claim: spend.claim, root: forgery.root, digest: forgery.digest }
 }
 
-/// The keys of a generation that no deployment has. `set_up` is given its refund key, and returns its
-/// verifying key.
-pub fn throwaway_keys(set_up: impl FnOnce(&[u8; 32]) -> Result<Vec<u8>>) -> Result<SecretKeys> {
-    let (scheme, deployment, seed) =
-        (Scheme::Groth16, DeploymentId(rand::random()), rand::random());
-    let refund_key = refund_key(scheme, &seed)?;
-    let spend = Setup { verifying_key: set_up(&refund_key)?, proving_key_sha256: [0; 32] };
-    Ok(SecretKeys::new(
-        PublicKeys { scheme, deployment, lookbacks: vec![1], refund_key, spend, bridge: None },
-        &seed,
-    )?)
-}
-
-fn forgeable_keys() -> Result<(impl Forge, SecretKeys)> {
-    let forger = Forger::random(PUBLIC_INPUTS);
-    let keys = throwaway_keys(|_| Ok(forger.verifying_key().to_bytes()))?;
-    Ok((forger, keys))
+fn proofs(spends: &[Spend]) -> impl Iterator<Item = &Proof> {
+    spends.iter().map(|spend| &spend.proof)
 }
 
 fn micros_per_item<T>(work: impl FnOnce() -> Vec<T>) -> (Vec<T>, f64) {
@@ -84,8 +70,7 @@ fn name(figure: &str, size: usize, percent_false: u32) -> String {
     }
 }
 
-pub fn verify(figures: &mut Figures) -> Result<()> {
-    let (forger, keys) = forgeable_keys()?;
+pub fn verify(figures: &mut Figures, (keys, forger): &Forgeable) -> Result<()> {
     let calm = [USUAL_BATCH, 1, 4, 8, 16, 64, 128].map(|size| (size, 0));
     let floods = [(32, 1), (16, 10), (32, 10), (64, 10), (128, 10), (32, 100)];
     // A verifier adapts to the share of false proofs, so each case keeps its own.
@@ -95,14 +80,14 @@ pub fn verify(figures: &mut Figures) -> Result<()> {
     };
     let cases: Vec<_> = calm.into_iter().chain(floods).map(case).collect::<Result<_>>()?;
     measure(figures, &cases, |&(size, percent_false, ref verifier)| {
-        let subjects = subjects()?;
-        let mut proofs = forger.forge_all(&subjects);
+        let forgeries = forgeries()?;
+        let spends = forger.spend_all(&forgeries);
         let valid: Vec<_> =
-            proofs.iter().map(|_| !rand::random_ratio(percent_false, 100)).collect();
-        for (proof, _) in proofs.iter_mut().zip(&valid).filter(|(_, valid)| !**valid) {
-            *proof = forger.forge_all(&[Subject { digest: element(), ..subjects[0] }]).remove(0);
-        }
-        let all: Vec<_> = proofs.iter().zip(subjects).collect();
+            spends.iter().map(|_| !rand::random_ratio(percent_false, 100)).collect();
+        let subjects = spends.iter().zip(&forgeries).map(subject).zip(&valid);
+        let subjects = subjects
+            .map(|(it, valid)| if *valid { it } else { Subject { digest: element(), ..it } });
+        let all: Vec<_> = proofs(&spends).zip(subjects).collect();
         let (verdicts, micros) = micros_per_item(|| {
             all.chunks(size).flat_map(|batch| verifier.verify_batch(batch)).collect()
         });
@@ -111,33 +96,33 @@ pub fn verify(figures: &mut Figures) -> Result<()> {
     })
 }
 
-pub fn sign(figures: &mut Figures) -> Result<()> {
-    let keys = throwaway_keys(|_| Ok(Vec::new()))?;
+pub fn sign(figures: &mut Figures, (keys, forger): &Forgeable) -> Result<()> {
     let (issuer, checker) = (keys.issuer(), keys.public().checker()?);
     let cases = [USUAL_BATCH, 1, 8].map(|size| (name("sign_us_per_ticket", size, 0), size));
     measure(figures, &cases, |&size| {
-        let refunds: Option<Vec<_>> =
-            claims()?.iter().map(|claim| Refund::after(claim, Money::ZERO)).collect();
+        let refund = |it: &Forgery| Refund::after(&forger.claim(&it.claim), Money::ZERO);
+        let refunds: Option<Vec<_>> = forgeries()?.iter().map(refund).collect();
         let refunds = refunds.context("nothing is charged")?;
         let records: Vec<_> = refunds.into_iter().map(Record::from).collect();
         let (tickets, micros) = micros_per_item(|| {
             records.chunks(size).flat_map(|batch| issuer.issue_batch(batch)).flatten().collect()
         });
+        ensure!(tickets.len() == records.len(), "a record was not signed");
         tickets.iter().try_for_each(|ticket| checker.check(ticket))?;
         Ok(micros)
     })
 }
 
-pub fn forge(figures: &mut Figures) -> Result<()> {
-    let (forger, keys) = forgeable_keys()?;
+pub fn forge(figures: &mut Figures, (keys, forger): &Forgeable) -> Result<()> {
     let verifier = keys.verifier(Statement::Spend, Tables::Full)?;
     let cases = [USUAL_BATCH, 1, 256].map(|size| (name("forge_us_per_proof", size, 0), size));
     measure(figures, &cases, |&size| {
-        let subjects = subjects()?;
-        let (proofs, micros) = micros_per_item(|| {
-            subjects.chunks(size).flat_map(|batch| forger.forge_all(batch)).collect()
+        let forgeries = forgeries()?;
+        let (spends, micros) = micros_per_item(|| {
+            forgeries.chunks(size).flat_map(|batch| forger.spend_all(batch)).collect()
         });
-        let verdicts = verifier.verify_batch(&proofs.iter().zip(subjects).collect::<Vec<_>>());
+        let subjects = spends.iter().zip(&forgeries).map(subject);
+        let verdicts = verifier.verify_batch(&Vec::from_iter(proofs(&spends).zip(subjects)));
         ensure!(!verdicts.contains(&false), "a forged proof was refused");
         Ok(micros)
     })

@@ -4,11 +4,11 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use quietmeter::local::{Program, Shape};
-use quietmeter_circuit::{Trapdoor, setup};
+use quietmeter_credit::WalletSecret;
 use quietmeter_credit::tree::{Leaf, MemoryTree};
-use quietmeter_credit::{RefundPublicKey, WalletSecret};
-use quietmeter_protocol::{Element, Money, Refund, Statement};
-use quietmeter_scheme::{Subject, Tables, Witness};
+use quietmeter_forge::Throwaway;
+use quietmeter_protocol::{Element, Money, Refund, Scheme, Statement};
+use quietmeter_scheme::{Design, Recipe, Subject, Tables, Witness};
 use quietmeter_wallet::{Options, Request, Setup, Wallet};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, copy_bidirectional};
 use tokio::net::{TcpListener, TcpStream};
@@ -16,7 +16,6 @@ use tokio::sync::watch;
 use tokio::time::sleep;
 
 use super::Figures;
-use super::server::throwaway_keys;
 use crate::{CHAT, Testbed, chat, eventually};
 
 const PROOFS: usize = 7;
@@ -31,13 +30,8 @@ fn millis_since(start: Instant, end: Instant) -> f64 {
 
 /// Each proof has a newly loaded prover, and spends a refund ticket as most calls do.
 pub fn prove(figures: &mut Figures) -> Result<()> {
-    let mut bytes = Vec::new();
-    let keys = throwaway_keys(|refund_key| {
-        let (proving, verifying) =
-            setup(&Trapdoor::random(), &RefundPublicKey::from_bytes(refund_key)?);
-        bytes = proving.to_bytes();
-        Ok(verifying.to_bytes())
-    })?;
+    let recipe = Recipe { scheme: Scheme::Groth16, design: Design::default(), lookbacks: vec![1] };
+    let Throwaway { keys, proving_key: bytes, .. } = Throwaway::new(&recipe);
     let (issuer, verifier) = (keys.issuer(), keys.verifier(Statement::Spend, Tables::Full)?);
     let (secret, mut tree) = (WalletSecret::random(), MemoryTree::default());
     let ticket = secret.deposit_ticket(1, 0);

@@ -1,0 +1,85 @@
+# Spends from notes
+
+## The problem
+
+Over 99% of a short call's CPU was the wallet's Groth16 proof. Four cores made 19 calls a second, 300 calls at once took 16 s, and a browser needed 2 s for each call.
+[A faster prover](prover.md) and [another proof system](proof-system.md) had each given a small factor. Most of the circuit checks two Schnorr signatures and a path, and the path changes only with the root.
+So the aim was to take the signatures out of the circuit, and to prove the path once for many spends.
+
+## Three designs
+
+| | What a spend shows |
+|---|---|
+| A, the first scheme | One Groth16 proof of everything |
+| C, the default | A keyed signature by a sigma proof, and a re-randomized Groth16 proof that its owner has a deposit under a recent root |
+| B, a switch | The same, but only a deposit's first spend proves anything against the tree |
+
+The [prototype](../experiments/notes/README.md) gave these, on one core of a busy Xeon, in CPU time, as medians of three runs. The server verifies and signs.
+
+| | A | C | B |
+|---|---:|---:|---:|
+| Wallet, ms a spend, with the refund's check | 163, or 332 on AVX2 | 4.1 | 2.2 |
+| More for a new root, with IFMA and AVX2 | 82, 252 | 151, 379 | 0 |
+| Server µs with IFMA, in batches of 1, 8 and 32 | 1,289, 231, 148 | 2,248, 505, 348 | 724, 198, 172 |
+| The same with AVX2 | 2,496, 884, 677 | 4,049, 1,718, 1,362 | 1,091, 775, 656 |
+| Bytes of a spend and of its refund ticket | 481, 149 | 1,893, 214 | 1,277, 214 |
+
+C is the default because the product promises that every spend proves a funded commitment under a recent root. B breaks that promise for less than half of the server's time.
+A thief of the key mints in both, but in C he needs some deposit.
+
+## Where it departs from the published forms
+
+| Here | Why |
+|---|---|
+| The gateway signs a commitment plus terms of its own | So do Anonymous Credit Tokens (ACT). Orrù blinds by a factor |
+| `e` and `n` are hashes | Every gateway must give the same bytes. Orrù allows it for `e` |
+| `A"` is sent, as in the BBS draft | Batches. Orrù and ACT have the server work it out |
+| The offset, and a name where ACT shows `k` | The store forgets old spends, and lanes share a state |
+| A spend's challenge has 128 bits | The owner's response must fit both groups |
+| No Pedersen commitment of their own to `owner` and `credit` | `shown` and `holds` bind them |
+| A tree proof is first made unblinded | Its showings are the same, unless `A` is the identity, which the wallet checks |
+| One proof for a whole table | There is no pairing to check entries with |
+
+The design read parts of Orrù (ePrint 2024/1552), the drafts of ACT and BBS, and the source of ePrint 2023/002. It knew Tessaro and Zhu, Camenisch, Chaabouni and shelat, LegoSNARK, ePrint 2022/1593, Dodis and Yampolskiy, and Cheon only through those.
+By its sums, Cheon's attack leaves 119 bits, since the largest divisor below 2^59 of the group's order plus or minus one is 7,210. The generic floor is 118 bits for `y`, and 104 for `x` after 10^13 notes.
+
+## Holes that reviews found
+
+The reviewers were models. Each hole has a test in `crates/notes` or `crates/circuit`.
+
+| Hole | What closed it |
+|---|---|
+| **Anyone could mint.** The first draft folded the BBS showing into `(px + q)A' + M = 0`, which passes any contents with `p = 0`. A review made $250,000 from one nano-dollar | The published forms, at 19% more server time in C and 34% in B |
+| The tables' keys were not pinned. A provider could give one wallet a table under a key of its own, and know it in every spend | N12 |
+| Restored snapshots repeated blinding factors, which linked their spends | N13 |
+| A holder of the member key could find all of its owner's deposits, in 2^48 work for each epoch | The stub of N17 |
+| A granted lane could steal the lanes that shared its state | No equation stops that, so a grant is a split into one (N18) |
+| All showings of a false tree proof miss by the same value, which links them | A wallet checks each proof, and refuses to draft a spend that its proof is not about |
+| A gate passes one transfer, which is below 2^48, so a larger deposit could not cross whole | The ledger refuses such deposits |
+
+Other traps: the identity passes `shown` and `listed` for anything. One `e` on two messages lets their holder mix them. Without `kind` a note counts twice. One key for two tables joins their ranges.
+With one tag for both forms of commitment, a deposit could enter twice. An ended generation must refuse later epochs, or a transfer to a gate counts in both generations.
+
+## From the prototype to the product
+
+| Choice | Why | The other way |
+|---|---|---|
+| The wallet draws its salt's nonce until the state is below the modulus of BLS12-381's scalars, and the nullifier has 248 bits | Claims, refunds, counterfoils and the store's short records stay as they are. One draw in eleven is repeated | A new type for the state, in 45 files, and a wider record on disk |
+| The age counts from the epoch that a spend is filed under | In an ended generation, a ticket names an earlier epoch. An age from that one would let a note pass that was born before the floor, and so spend it twice | The prototype had no ended generations |
+| Tables and two proving keys in one file, and the gate or the bridge in another | Notices, routes, relays and caches keep their two statements. No deployment id or notice changed | A list of named files, with a new form of notice |
+| The design and the tables' keys stand in the `verifying_key` | The deployment id and every challenge already cover it | A field in both the deployment and the notice |
+| A gateway compares the lookbacks in the keys with the deployment's | A longer table of ages would outlive the store's memory | Trusting the setup |
+| The first scheme's verifier takes committed inputs | One search of a failed batch, one setup and one check of keys serve both schemes | The prototype's copies of all three, with no search |
+| A failed sum is redone with one spend in each slot | An honest spend then costs at most 1.5 times its sigma check, however many are false | Halving, which costs a logarithm's worth of sums under a flood |
+| Nonces are drawn only once the request is known | Two requests under one set of nonces show every secret, and a restored snapshot could send them | Drawing them ahead would take `finish` off each call's wait. A short, late change to each nonce does not help: the owner falls out of two responses by rounding |
+
+The product's spends are 5 bytes longer than the prototype's, since a home has 7 and is no part of the nullifier.
+
+## Rejected
+
+| Option | Why |
+|---|---|
+| The folded `shown` with a nonzero `p`, no products and no `S` | It departs from the papers. In turn at 32 with IFMA it took 317 µs against 376 in C, and 135 against 181 in B |
+| Bulletproofs, or ACT's proof for each bit | 2.2 or 3.5 ms on the server |
+| The name `Z / (s + t)` | A quantum computer would link all of a wallet's calls |
+| The newest root by lot, as cover for slow wallets | A browser's lag would show |
