@@ -89,6 +89,8 @@ struct Gateway {
     heavy: Heavy,
     readiness: ready::Readiness,
     free_calls: Rate,
+    /// Cancelled once it has begun to drain.
+    stopping: CancellationToken,
     stats: Arc<stats::Stats>,
 }
 
@@ -176,6 +178,7 @@ pub async fn run(
         budget: Budget::new(memory, connections, threads),
         heavy: Heavy::new(threads.div_ceil(2)),
         readiness: ready::Readiness::default(),
+        stopping: shutdown.clone(),
         free_calls: Rate::per_second(2 * limits::FREE_CALLS),
         stats,
     });

@@ -4,6 +4,7 @@ use std::collections::HashMap;
 
 use quietmeter_protocol::Money;
 
+use crate::dialect::mcp;
 use crate::walk::{Value, Walker};
 use crate::{Basis, Charge, Tariff, limits};
 
@@ -24,12 +25,16 @@ pub enum State {
 }
 
 /// What metering needs to remember of a JSON-RPC request.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Calls {
     pub(crate) is_batch: bool,
     /// The most that a backend is sent in one batch.
     pub(crate) most_at_once: usize,
     pub(crate) each: Vec<Call>,
+    pub(crate) is_mcp: bool,
+    /// In MCP: the method and the tool of a request that is one call.
+    pub(crate) sole: Option<(String, Option<String>)>,
+    pub(crate) only_listens: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -43,8 +48,21 @@ pub(crate) struct Call {
 }
 
 impl Calls {
-    pub(crate) fn new(is_batch: bool, most_at_once: usize) -> Self {
-        Self { is_batch, most_at_once, each: Vec::new() }
+    /// Whether it asks for a stream of an MCP server's news, which has one price and no end.
+    pub fn only_listens(&self) -> bool {
+        self.only_listens
+    }
+
+    /// Makes a header that repeats the request say what was priced, since a balancer may route by it.
+    /// False if it must be left out.
+    pub fn mirror(&self, name: &str, value: &mut Vec<u8>) -> bool {
+        let priced = match (name, &self.sole) {
+            (mcp::METHOD, Some((priced, _))) | (mcp::NAME, Some((_, Some(priced)))) => priced,
+            (mcp::METHOD | mcp::NAME, None) => return !self.is_mcp,
+            _ => return true,
+        };
+        *value = priced.as_bytes().into();
+        priced.bytes().all(|byte| byte.is_ascii_graphic())
     }
 
     pub(crate) fn push(&mut self, id: Option<&str>, price: Money, state: State) {
@@ -112,6 +130,9 @@ impl CallMeter {
                 (b"/id", Value::Scalar(id)) => answer.id = Some(id.to_vec()),
                 (b"/method", _) => answer.has_method = true,
                 (b"/result", _) => answer.has_result = true,
+                (b"/result/resultType", Value::Scalar(mcp::ASKS_BACK)) => {
+                    answer.is_turned_away = calls.is_mcp
+                }
                 (b"/error", _) => answer.has_error = true,
                 (b"/error/code", Value::Scalar(code)) => {
                     (answer.has_code, answer.is_turned_away) = (true, TURNED_AWAY.contains(&code));
@@ -119,6 +140,25 @@ impl CallMeter {
                 _ => {}
             }
         });
+    }
+
+    /// Takes all of a reply, and reads it only if it could lower the charge.
+    pub fn feed_whole(&mut self, reply: &[u8]) {
+        let has = |word| memchr::memmem::find(reply, word).is_some();
+        if has(b"\"error\"") || (self.calls.is_mcp && has(mcp::ASKS_BACK)) {
+            self.feed(reply);
+        }
+    }
+
+    /// The charge if the backend has broken off here. A tool that gave no result has not been served.
+    pub fn broken(&self, tariff: &Tariff) -> Charge {
+        let has_result =
+            self.answers.iter().any(|it| it.has_result || it.has_error) && !self.walker.is_inside();
+        if self.calls.is_mcp && !self.calls.is_batch && !has_result {
+            tariff.failed()
+        } else {
+            self.charge(tariff)
+        }
     }
 
     /// A call that ran and failed, as a reverted `eth_call` does, has been served.

@@ -6,6 +6,7 @@ use std::ops::Range;
 
 use memchr::memchr;
 
+use crate::dialect::mcp;
 use crate::table::Route;
 use crate::walk::{Value, Walker};
 use crate::{Api, limits, scan};
@@ -37,8 +38,6 @@ const OF_OTHERS: [&str; 6] = [
     "/response/conversation/id",
 ];
 const OF_MCP: [&str; 3] = ["/result/requestState", "/result/task/taskId", "/result/taskId"];
-/// The header that names an MCP session, in both directions.
-pub const MCP_SESSION: &str = "mcp-session-id";
 
 /// Which ids the calls of a route deal in.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -89,7 +88,7 @@ impl Ids {
         });
         match &route.ids {
             Some(listed) => Some(Self::Listed(listed.clone())),
-            None if route.reply_headers.iter().any(|name| name == MCP_SESSION) => Some(Self::Mcp),
+            None if route.reply_headers.iter().any(|name| name == mcp::SESSION) => Some(Self::Mcp),
             None if route.api == Api::JsonRpc => None,
             None if is_stored && DOWNLOADS.iter().any(|it| path.ends_with(it)) => {
                 Some(Self::Download)
@@ -107,7 +106,7 @@ impl Ids {
     /// Whether this reply header holds one.
     pub fn are_in_header(&self, name: &str) -> bool {
         match self {
-            Self::Mcp => name == MCP_SESSION,
+            Self::Mcp => name == mcp::SESSION,
             Self::Listed(places) => places.iter().any(|it| it.eq_ignore_ascii_case(name)),
             _ => false,
         }

@@ -125,10 +125,11 @@ impl Parts {
             return self.unanswered(part, Unanswered::Failed);
         }
         let price = sum(calls.iter().map(|call| call.price));
-        let mut meter = CallMeter::new(Calls { each: calls, ..self.calls }, false);
-        if memchr::memmem::find(reply, b"\"error\"").is_some() {
-            meter.feed(reply);
-        }
+        let mut meter = CallMeter::new(
+            Calls { each: calls, is_batch: self.calls.is_batch, ..Calls::default() },
+            false,
+        );
+        meter.feed_whole(reply);
         if let Some(turned_away) = meter.turned_away() {
             self.served =
                 Some(sum([price.saturating_sub(turned_away)].into_iter().chain(self.served)));

@@ -30,7 +30,7 @@ pub enum QuoteError {
     Query(String),
     #[error("the body is not UTF-8, as JSON must be, from its byte {0} on. Save it as UTF-8")]
     Encoding(usize),
-    #[error("a GET on this route takes no body")]
+    #[error("a GET or DELETE on this route takes no body")]
     Body,
     #[error("the body is not JSON that can be priced: {0}")]
     Json(#[from] serde_json::Error),
@@ -176,6 +176,9 @@ impl PriceTable {
         if let Some(name) = unlisted_parameter(route, query).filter(|_| route.reads_body()) {
             return Err(QuoteError::Query(name.chars().take(limits::KEY_BYTES).collect()));
         }
+        if route.api == Api::Mcp && method != "POST" {
+            return self.quote_beside_calls(route, method, body);
+        }
         let mut quote = self.quote_on(route, body).or_else(|refusal| {
             let is_of_json = matches!(refusal, QuoteError::Json(_) | QuoteError::Setting { .. });
             if !is_of_json || Form::is_one(body) {
@@ -187,6 +190,21 @@ impl PriceTable {
         })?;
         quote.reply_headers.clone_from(&route.reply_headers);
         Ok(quote)
+    }
+
+    /// In MCP, a `GET` listens to a session and a `DELETE` ends it. Each costs the base fee.
+    fn quote_beside_calls(
+        &self,
+        route: &Route,
+        method: &str,
+        body: &[u8],
+    ) -> Result<Quote, QuoteError> {
+        let quote =
+            Quote::new(Kind::Paid(Api::JsonRpc), Tariff::fixed(self.base_fee(), Money::ZERO))?;
+        let calls = Calls { is_mcp: true, only_listens: method == "GET", ..Calls::default() };
+        let quote =
+            Quote { calls: Some(calls), reply_headers: route.reply_headers.clone(), ..quote };
+        body.is_empty().then_some(quote).ok_or(QuoteError::Body)
     }
 
     fn quote_on(&self, route: &Route, body: &[u8]) -> Result<Quote, QuoteError> {
@@ -207,7 +225,8 @@ impl PriceTable {
             }
             (_, None) => {
                 let rpc::Priced { calls, cost, is_stateful, unlisted } = rpc::price(route, body)?;
-                let quote = Quote::new(kind, fixed.and_then(|fixed| fixed.with_calls(cost)))?;
+                let tariff = fixed.and_then(|fixed| fixed.with_calls(cost));
+                let quote = Quote::new(Kind::Paid(Api::JsonRpc), tariff)?;
                 let (unlisted_calls, edited_body) = unlisted.unzip();
                 let body_type = BodyType::Json;
                 Ok(Quote {

@@ -105,9 +105,7 @@ impl ReplyMeter {
             }
             Reader::Outline(_) => Ok(self.tariff.whole(body)),
             Reader::Calls(meter) => {
-                if memchr::memmem::find(body, b"\"error\"").is_some() {
-                    meter.feed(body);
-                }
+                meter.feed_whole(body);
                 Ok(meter.charge(&self.tariff))
             }
             Reader::Units(meter) => {
@@ -166,6 +164,7 @@ impl ReplyMeter {
     pub fn broken(self) -> Charge {
         match self.reader {
             Reader::Units(meter) => meter.broken(),
+            Reader::Calls(meter) => meter.broken(&self.tariff),
             _ => self.stopped(),
         }
     }

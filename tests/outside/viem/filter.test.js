@@ -93,13 +93,23 @@ test("a refused method gets its own error", patience, async () => {
   await assert.rejects(client.request({ method: "anvil_setBalance", params: [account.address, "0x0"] }), { code: -32601 });
 });
 
-test("fifty reads in a batch are one paid call", patience, async () => {
+test("one batch polls filters on both nodes", patience, async () => {
+  const batching = createPublicClient({ transport: http(url, { batch: true, retryCount: 0, timeout: 60_000 }) });
+  const filters = [];
+  while (filters.length < 8) filters.push(await batching.createBlockFilter());
+  await Promise.all(nodes.map((node) => node.request({ method: "evm_mine" })));
+  const changes = await Promise.all(filters.map((filter) => batching.getFilterChanges({ filter })));
+  const newest = await Promise.all(nodes.map(async (node) => (await node.getBlock()).hash));
+  assert.ok(changes.every((hashes) => newest.includes(hashes.at(-1))), `${changes}`);
+});
+
+test("the longest batch that viem sends by default is one paid call", patience, async () => {
   const batching = createPublicClient({ transport: http(url, { batch: true, timeout: 60_000 }) });
   const calls = () => JSON.parse(run(...wallet, "history", "--json")).filter((entry) => entry.kind === "call");
   const count = calls().length;
-  const addresses = Array.from({ length: 50 }, (_, index) => `0x${String(1000 + index).padStart(40, "0")}`);
-  assert.deepEqual(await Promise.all(addresses.map((address) => batching.getBalance({ address }))), Array(50).fill(0n));
-  assert.deepEqual(calls().slice(count).map((entry) => entry.amount), [BASE_FEE + 50 * CALL]);
+  const addresses = Array.from({ length: 1000 }, (_, index) => `0x${String(1000 + index).padStart(40, "0")}`);
+  assert.deepEqual(await Promise.all(addresses.map((address) => batching.getBalance({ address }))), Array(1000).fill(0n));
+  assert.deepEqual(calls().slice(count).map((entry) => entry.amount), [BASE_FEE + 1000 * CALL]);
   await until(() => {
     const { balance, pending } = JSON.parse(run(...wallet, "balance", "--json"));
     return !pending && balance + JSON.parse(run("audit", ...cluster, "--json")).charged === DEPOSIT;

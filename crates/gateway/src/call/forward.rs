@@ -7,7 +7,7 @@ use std::task::Poll;
 use std::time::Instant;
 
 use futures_util::future::OptionFuture;
-use quietmeter_meter::ids::MCP_SESSION;
+use quietmeter_meter::dialect::mcp;
 use quietmeter_meter::{Calls, Charge, HangUp, Kind, StreamMeter, UnlistedCalls};
 use quietmeter_protocol::RefundTicket;
 use quietmeter_protocol::api::{
@@ -71,7 +71,7 @@ pub const KEY_REFUSED: &str = "the backend refused the gateway's key";
 /// help. An MCP client begins a new session at a 404, and a session lives in its server's memory.
 fn lost(pool: &Pool, request: &Outgoing) -> Option<&'static str> {
     let Wanted::Only(server) = request.wanted else { return None };
-    if request.head.listed.iter().any(|(name, _)| name == MCP_SESSION) {
+    if request.head.listed.iter().any(|(name, _)| name == mcp::SESSION) {
         return Some(
             r#"{"jsonrpc":"2.0","id":null,"error":{"code":-32001,"message":"Session not found: its server has gone"}}"#,
         );
@@ -141,10 +141,25 @@ impl<C: Caller> Forward<'_, C> {
         let is_stream = head.is_success()
             && head.status != 204
             && tariff.is_stream(head.header("content-type").unwrap_or_default());
+        if is_stream && expected.calls.as_ref().is_some_and(|it| it.only_listens()) {
+            Box::pin(self.listen(answer, payment)).await;
+            return None;
+        }
         match StreamMeter::new(tariff) {
             Some(meter) if is_stream => Some((Metered { answer, meter }.into(), payment.into())),
             _ => (Box::pin(self.plain(answer, is_stream, expected, payment)).await, None).1,
         }
+    }
+
+    /// An MCP server's news. It may be silent from the start and has no end, so it is settled first,
+    /// holds none of the caller's money, and ends when the gateway stops. Its client then asks again.
+    async fn listen(&mut self, mut answer: BackendReply, payment: Payment<'_>) {
+        let (gateway, charge) = (self.gateway, payment.tariff.abandoned());
+        let ticket = payment.settle_now(charge).await;
+        self.begin_open(&mut answer, ticket, Ending::Plain);
+        // A comment, with which the head leaves.
+        let start = [b":\n", &*answer.arrived().unwrap_or_default()].concat();
+        self.pass_on_until(answer, start, Some(gateway.stopping.cancelled())).await
     }
 
     /// Gets as far as the head of a reply. `None` means that the call has been ended and settled.
@@ -321,12 +336,22 @@ impl<C: Caller> Forward<'_, C> {
     /// whole answer already, so the reply ends in good order whatever the backend does.
     pub(super) async fn pass_on(
         &mut self,
-        mut answer: BackendReply,
-        mut held: Vec<u8>,
+        answer: BackendReply,
+        held: Vec<u8>,
         deadline: Option<tokio::time::Instant>,
     ) {
-        let mut memory = self.holder.memory();
-        deadline.inspect(|_| answer.leave_crowd());
+        self.pass_on_until(answer, held, deadline.map(sleep_until)).await
+    }
+
+    async fn pass_on_until(
+        &mut self,
+        mut answer: BackendReply,
+        mut held: Vec<u8>,
+        end: Option<impl Future<Output = ()>>,
+    ) {
+        let (mut memory, has_end) = (self.holder.memory(), end.is_some());
+        let mut end = std::pin::pin!(OptionFuture::from(end));
+        has_end.then(|| answer.leave_crowd());
         loop {
             memory.set(counted(held.capacity(), &answer));
             let unsure = answer.mask().answer(&mut held);
@@ -342,12 +367,12 @@ impl<C: Caller> Forward<'_, C> {
             memory.set(counted(held.capacity(), &answer));
             let next = tokio::select! {
                 biased;
-                Some(()) = OptionFuture::from(deadline.map(sleep_until)) => None,
+                _ = &mut end, if has_end => None,
                 next = self.attend(answer.next(), HangUp::Cancel) => next.ok(),
             };
             match next {
                 Some(data) => self.append(&mut held, data).await,
-                None if deadline.is_some() => {
+                None if has_end => {
                     return self.caller.end(&held, Trailers::default()).await;
                 }
                 None => return,

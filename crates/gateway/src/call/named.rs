@@ -2,7 +2,8 @@
 //!
 //! Tags come off before the request is priced, so what a backend gets is what was priced.
 
-use quietmeter_meter::ids::{Ids, MCP_SESSION, Need};
+use quietmeter_meter::dialect::mcp;
+use quietmeter_meter::ids::{Ids, Need};
 use quietmeter_meter::{Api, Kind, Quote};
 
 use crate::exchange::Request;
@@ -55,9 +56,11 @@ impl Named {
                     value.to_mut().drain(tag);
                     named.note(Need::Continues, says);
                 }
-                None => named.has_bare |= name == MCP_SESSION,
+                None => named.has_bare |= name == mcp::SESSION,
             }
         }
+        // MCP's older transport names its session in the query.
+        named.has_bare |= ids == Ids::Mcp && head.target.contains('?');
         named.take_from_target(tags, head);
         Self { ids: Some(ids), ..named }
     }

@@ -37,6 +37,9 @@ pub async fn quote(
         {
             *model = model_in(body);
         }
+        if let Ok(Quote { calls: Some(calls), .. }) = &quote {
+            request.head.listed.retain_mut(|(name, value)| calls.mirror(name, value.to_mut()));
+        }
         (request, quote, digest, named)
     };
     if length <= limits::SMALL_BODY_BYTES {

@@ -1,6 +1,7 @@
 //! Reads the heads of callers' requests and the backend's replies, keeping only what is used.
 
 use std::borrow::Cow;
+use std::collections::BTreeSet;
 
 use httparse::{EMPTY_HEADER, Status};
 use quietmeter_meter::dialect::headers::joined;
@@ -138,12 +139,26 @@ impl RequestHead {
         if others.is_empty() {
             return;
         }
-        for name in names(&self.method, &self.target) {
+        let covered = |listed: &String| match listed.strip_suffix('*') {
+            None => BTreeSet::from([listed.clone()]),
+            Some(start) => {
+                let lines = others.split(|&byte| byte == b'\n');
+                let names = lines
+                    .filter_map(|line| str::from_utf8(line.split(|&it| it == b':').next()?).ok());
+                names
+                    .map(str::to_ascii_lowercase)
+                    .filter(|name| {
+                        name.starts_with(start) && http::HeaderName::try_from(name).is_ok()
+                    })
+                    .collect()
+            }
+        };
+        for name in names(&self.method, &self.target).iter().flat_map(covered) {
             let values = others.split(|&byte| byte == b'\n').filter_map(|line| {
                 let (start, value) = line.split_at_checked(name.len())?;
                 value.strip_prefix(b":").filter(|_| start.eq_ignore_ascii_case(name.as_bytes()))
             });
-            self.listed.extend(joined(name, values).map(|it| (name.clone().into(), it.into())));
+            self.listed.extend(joined(&name, values).map(|it| (name.clone().into(), it.into())));
         }
     }
 

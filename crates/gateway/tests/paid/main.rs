@@ -8,6 +8,7 @@ mod generations;
 mod handshakes;
 mod late;
 mod links;
+mod mcp;
 mod metering;
 mod multiplexed;
 mod notes;

@@ -6,6 +6,7 @@ mod completions;
 mod embeddings;
 pub mod fields;
 pub mod headers;
+pub mod mcp;
 pub(crate) mod media;
 mod responses;
 pub(crate) mod rpc;
@@ -48,6 +49,8 @@ pub enum Api {
     OpenaiSpeech,
     OpenaiTranscription,
     JsonRpc,
+    /// Only a route has this. Its requests are quoted as [`Self::JsonRpc`].
+    Mcp,
     PerUnit,
     PerCall,
     Free,

@@ -7,11 +7,12 @@ use serde::Deserializer;
 use serde::de::{IgnoredAny, SeqAccess, Visitor};
 use serde_json::value::RawValue;
 
+use super::mcp;
 use crate::events::without_mark;
 use crate::json::Object;
 use crate::scan::{items, value_len};
-use crate::table::{Route, named_or_any};
-use crate::{Calls, QuoteError, State, limits};
+use crate::table::Route;
+use crate::{Api, Calls, QuoteError, State, limits};
 
 /// Ethereum's filters, which live in the memory of the node that made them.
 pub(crate) const MAKE_FILTERS: [&str; 3] =
@@ -38,7 +39,9 @@ pub(crate) struct Priced {
 
 pub(crate) fn price(route: &Route, body: &[u8]) -> Result<Priced, QuoteError> {
     let at_once = route.max_batch.unwrap_or(limits::DEFAULT_BATCH);
-    let most = at_once.max(limits::BATCH);
+    let is_mcp = route.api == Api::Mcp;
+    // The answers to an MCP batch may come as events, which are not put together.
+    let most = if is_mcp { at_once } else { at_once.max(limits::BATCH) };
     let is_batch = body.trim_ascii_start().starts_with(b"[");
     let batch = if is_batch {
         let mut parser = serde_json::Deserializer::from_slice(body);
@@ -51,7 +54,7 @@ pub(crate) fn price(route: &Route, body: &[u8]) -> Result<Priced, QuoteError> {
     if batch.is_empty() || batch.len() > most as usize {
         return Err(QuoteError::Batch(most));
     }
-    let mut calls = Calls::new(is_batch, at_once as usize);
+    let mut calls = Calls { is_batch, most_at_once: at_once as usize, is_mcp, ..Calls::default() };
     let mut unlisted = UnlistedCalls { is_batch, errors: Vec::new() };
     let (mut cost, mut listed, mut answers) = (Money::ZERO, Vec::new(), 0);
     for text in batch.iter().map(|call| call.get()) {
@@ -64,15 +67,24 @@ pub(crate) fn price(route: &Route, body: &[u8]) -> Result<Priced, QuoteError> {
         let missing = QuoteError::Field { name: "method", expected: "given" };
         let id = call.members().find(|(key, _)| *key == "id").map(|(_, id)| id.get());
         let method = call.text("method")?.ok_or(missing)?;
-        match named_or_any(&route.methods, &method).filter(|_| !route.refuses(&method)) {
-            Some(price) => {
-                cost = cost.checked_add(*price).ok_or(QuoteError::TooDear)?;
-                calls.push(id, *price, route.state_of(&method));
+        let tool = (is_mcp && method == mcp::CALL).then(|| mcp::tool_of(&call)).transpose()?;
+        match route.price_of(&method, tool.as_deref()).filter(|_| !route.refuses(&method)) {
+            Some((price, ..)) => {
+                cost = cost.checked_add(price).ok_or(QuoteError::TooDear)?;
+                calls.push(id, price, route.state_of(&method));
                 listed.push(text);
+                if is_mcp && !is_batch {
+                    calls.only_listens = method == mcp::LISTEN;
+                    calls.sole = Some((method.into(), tool));
+                }
             }
-            None => unlisted.errors.extend(id.map(|id| {
-                (answers, error_for(id, -32601, "the price table does not list this method"))
-            })),
+            None => {
+                let (code, message) = match tool {
+                    Some(_) => (-32602, "the price table does not list this tool"),
+                    None => (-32601, "the price table does not list this method"),
+                };
+                unlisted.errors.extend(id.map(|id| (answers, error_for(id, code, message))))
+            }
         }
         answers += usize::from(id.is_some());
     }

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 
 use quietmeter_protocol::Money;
 
-use super::{ANY, PriceTable, Route, UnreportedStream, named_or_any, path_of};
+use super::{ANY, PriceTable, Route, UnreportedStream, path_of};
+use crate::dialect::mcp;
 use crate::json::Object;
 use crate::rates::NAMES;
 use crate::settings::Settings;
@@ -38,7 +39,11 @@ impl PriceTable {
             lines.extend(route.price.map(|price| named("call", price)));
             lines.extend(route.unit_price.map(|price| named(unit_of(route), price)));
             lines.extend((0..route.variants.len()).map(|at| alone(variant_line(route, at))));
-            lines.extend(route.methods.keys().filter_map(|it| method_line(route, it)).map(alone));
+            lines.extend(
+                route.methods.keys().filter_map(|it| method_line(route, it, None)).map(alone),
+            );
+            let tool_line = |tool: &String| method_line(route, mcp::CALL, Some(tool));
+            lines.extend(route.tools.keys().filter_map(tool_line).map(alone));
         }
         for (name, model) in &self.table.models {
             lines.extend(model.stated().map(|(kind, rate)| {
@@ -108,12 +113,12 @@ impl PriceTable {
             ]);
         }
         if quote.kind == Kind::Paid(Api::JsonRpc) {
-            rates.extend(rpc_methods(body).keys().map(|name| {
+            rates.extend(rpc_methods(body).keys().map(|(name, tool)| {
                 let line = route.and_then(|route| match route.api {
-                    Api::JsonRpc => method_line(route, name),
+                    Api::JsonRpc | Api::Mcp => method_line(route, name, tool.as_deref()),
                     _ => Some(nothing(route)),
                 });
-                (name.escape_debug().to_string(), line)
+                (tool.as_ref().unwrap_or(name).escape_debug().to_string(), line)
             }));
         }
         rates
@@ -128,7 +133,9 @@ impl PriceTable {
         let unit = |route: &Route| {
             route.variants.iter().map(|it| it.unit_price).chain(route.unit_price).max()
         };
-        let method = dearest(&|route| route.methods.values().copied().chain(route.price).max());
+        let method = dearest(&|route| {
+            route.methods.values().chain(route.tools.values()).copied().chain(route.price).max()
+        });
         let all_units = |route: &Route| Some(cost_of(Units::whole(route.max_units?), unit(route)?));
         let call = method.max(dearest(&all_units));
         let mut rates = vec![self.base_fee(), call];
@@ -208,10 +215,10 @@ fn variant_line(route: &Route, at: usize) -> Line {
     line
 }
 
-fn method_line(route: &Route, name: &str) -> Option<Line> {
-    let mut line = route_line(route, *named_or_any(&route.methods, name)?);
-    let entry = if route.methods.contains_key(name) { name } else { ANY };
-    line.item += &format!(", method {entry}");
+fn method_line(route: &Route, method: &str, tool: Option<&str>) -> Option<Line> {
+    let (amount, what, entry) = route.price_of(method, tool)?;
+    let mut line = route_line(route, amount);
+    line.item += &format!(", {what} {entry}");
     Some(line)
 }
 
@@ -223,9 +230,14 @@ fn unit_line(route: &Route, body: &[u8]) -> Option<Line> {
     }
 }
 
-/// With how often each is called.
-fn rpc_methods(body: &[u8]) -> BTreeMap<String, u64> {
-    let method = |call| Some(Object::parse(call).ok()?.text("method").ok()??.to_string());
+/// With the tool that each names in MCP, and how often it is called.
+fn rpc_methods(body: &[u8]) -> BTreeMap<(String, Option<String>), u64> {
+    let method = |call| {
+        let call = Object::parse(call).ok()?;
+        let method = call.text("method").ok()??.to_string();
+        let tool = (method == mcp::CALL).then(|| mcp::tool_of(&call).ok()).flatten();
+        Some((method, tool))
+    };
     let mut methods = BTreeMap::new();
     for name in scan::items(body).chain([body]).filter_map(method) {
         *methods.entry(name).or_default() += 1;

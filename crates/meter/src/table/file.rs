@@ -71,11 +71,13 @@ impl PriceTable {
             return Err(TableError::Padded(name.into()));
         }
         let is_pattern = |name: &String| name.contains('*') && name != ANY;
-        if let Some(route) =
-            self.table.routes.iter().find(|route| route.methods.keys().any(is_pattern))
+        if let Some(route) = self
+            .table
+            .routes
+            .iter()
+            .find(|route| route.methods.keys().chain(route.tools.keys()).any(is_pattern))
         {
-            let problem =
-                "`methods` takes no patterns: list each method, or use \"*\" for all others";
+            let problem = "`methods` and `tools` take no patterns: list each one, or use \"*\" for all others";
             return Err(TableError::Route { path: route.path.clone(), problem });
         }
         for (name, model) in &self.table.models {

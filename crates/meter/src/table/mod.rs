@@ -95,9 +95,15 @@ impl PriceTable {
         self.route(method, path_of(target)).is_some_and(|route| route.allows(field))
     }
 
-    /// The request headers that this request's route lists, in lower case and sorted.
+    /// The request headers that this request's route lists, in lower case and sorted. A final `*` stands
+    /// for any ending, and the headers that it covers go in the order of their names.
     pub fn request_headers(&self, method: &str, target: &str) -> &[String] {
         self.route(method, path_of(target)).map_or(&[], |route| &route.request_headers)
+    }
+
+    /// Whether this request is for a route that speaks MCP.
+    pub fn is_mcp(&self, method: &str, target: &str) -> bool {
+        self.route(method, path_of(target)).is_some_and(|route| route.api == Api::Mcp)
     }
 
     /// Which ids this request and its reply may hold.
@@ -118,11 +124,8 @@ impl PriceTable {
         names.collect::<BTreeSet<_>>().into_iter()
     }
 
-    /// A free route also answers `HEAD`.
     pub(crate) fn route(&self, method: &str, path: &str) -> Option<&Route> {
-        let takes =
-            |route: &Route| route.method == method || (method, route.api) == ("HEAD", Api::Free);
-        self.table.routes.iter().find(|route| takes(route) && route.matches(path))
+        self.table.routes.iter().find(|route| route.takes(method) && route.matches(path))
     }
 
     /// Why no route takes this request.

@@ -7,8 +7,8 @@ use quietmeter_protocol::api::{OWN_PATHS, RETURNED_HEADERS};
 use quietmeter_protocol::{FORWARDED_HEADERS, Money};
 use serde::{Deserialize, Serialize};
 
-use super::matches;
-use crate::dialect::{CAPS, headers, rpc};
+use super::{ANY, matches, named_or_any};
+use crate::dialect::{CAPS, headers, mcp, rpc};
 use crate::{Api, State, limits, walk};
 
 /// `A` is how amounts are spelled.
@@ -34,6 +34,8 @@ pub(crate) struct Route<A = Money> {
     pub allow: Vec<String>,
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub methods: BTreeMap<String, A>,
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub tools: BTreeMap<String, A>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub max_batch: Option<u32>,
     /// JSON-RPC methods that `*` does not cover. A final `*` stands for any ending.
@@ -102,9 +104,34 @@ impl Route {
         self.refused_methods.iter().any(matches)
     }
 
+    /// Whether it answers this HTTP method. A free route also answers `HEAD`.
+    pub(super) fn takes(&self, method: &str) -> bool {
+        self.method == method
+            || matches!((self.api, method), (Api::Free, "HEAD") | (Api::Mcp, "GET" | "DELETE"))
+    }
+
+    /// The price of a JSON-RPC call, and what it is listed as. `tool` is that of an MCP call.
+    pub fn price_of<'a>(
+        &self,
+        method: &'a str,
+        tool: Option<&'a str>,
+    ) -> Option<(Money, &'static str, &'a str)> {
+        let (prices, what, name) = match tool {
+            Some(tool) if self.api == Api::Mcp => (&self.tools, "tool", tool),
+            _ if self.api == Api::Mcp && method.eq_ignore_ascii_case(mcp::CALL) => return None,
+            _ => (&self.methods, "method", method),
+        };
+        Some((
+            *named_or_any(prices, name)?,
+            what,
+            if prices.contains_key(name) { name } else { ANY },
+        ))
+    }
+
     pub fn state_of(&self, method: &str) -> State {
         match &self.stateful_methods {
             Some(listed) if listed.iter().any(|pattern| matches(pattern, method)) => State::Unnamed,
+            None if self.api == Api::Mcp => State::None,
             None if rpc::MAKE_FILTERS.contains(&method) => State::MakesAFilter,
             None if rpc::NAME_FILTERS.contains(&method) => State::NamesAFilter,
             _ => State::None,
@@ -126,6 +153,12 @@ impl Route {
 
     /// Gives each list of headers one spelling and order, which the request digest relies on.
     pub(super) fn tidy(&mut self) {
+        if self.api == Api::Mcp {
+            self.methods.entry(ANY.into()).or_default();
+            self.request_headers.retain(|it| !matches(mcp::PARAMETERS, &it.to_ascii_lowercase()));
+            self.request_headers.extend(mcp::REQUEST_HEADERS.map(Into::into));
+            self.reply_headers.push(mcp::SESSION.into());
+        }
         let lists = [
             (&mut self.request_headers, &FORWARDED_HEADERS[..]),
             (&mut self.reply_headers, &RETURNED_HEADERS[..]),
@@ -145,7 +178,12 @@ impl Route {
         let settings = self.variants.iter().flat_map(|it| &it.when).flat_map(<[_; 2]>::from);
         let lists = [&self.query, &self.allow, &self.refused_methods].into_iter();
         let listed = lists.chain(&self.stateful_methods).chain(&self.ids).flatten();
-        listed.chain(self.methods.keys()).chain(settings).map(String::as_str).chain(steps)
+        listed
+            .chain(self.methods.keys())
+            .chain(self.tools.keys())
+            .chain(settings)
+            .map(String::as_str)
+            .chain(steps)
     }
 
     /// Whether it can be asked for a stream whose units the request does not fix.
@@ -171,10 +209,11 @@ impl Route {
 
     pub(super) fn check(&self, earlier: &[Route], has_models: bool) -> Result<(), &'static str> {
         let fixed = self.prefix().unwrap_or(&self.path);
-        let is_rpc = self.api == Api::JsonRpc;
+        let (is_rpc, is_mcp) = (matches!(self.api, Api::JsonRpc | Api::Mcp), self.api == Api::Mcp);
         // A backend may take two spellings of a path as one, so no path may have two prices.
         let overlaps = |other: &Route| {
-            other.method == self.method && (other.matches(&self.path) || self.matches(&other.path))
+            (other.takes(&self.method) || self.takes(&other.method))
+                && (other.matches(&self.path) || self.matches(&other.path))
         };
         let problems = [
             (
@@ -195,7 +234,24 @@ impl Route {
                 self.api == Api::Free && (self.price.is_some() || self.method != "GET"),
                 "a free route has method GET and no `price`",
             ),
-            (is_rpc == self.methods.is_empty(), "json-rpc routes, and no others, list `methods`"),
+            (
+                is_rpc == self.methods.is_empty(),
+                "json-rpc routes list `methods`, and only they and mcp routes can",
+            ),
+            (!is_mcp && !self.tools.is_empty(), "`tools` is only for mcp"),
+            (
+                is_mcp && (self.method != "POST" || self.price.is_some()),
+                "an mcp route has no `method`, since it takes all that MCP uses, and no `price` beside its tools'",
+            ),
+            (is_mcp && self.methods.contains_key(mcp::CALL), "give tools their prices in `tools`"),
+            (
+                !self
+                    .tools
+                    .keys()
+                    .flat_map(|name| name.bytes())
+                    .all(|byte| byte.is_ascii_graphic()),
+                "a tool's name is in ASCII, with no space",
+            ),
             (
                 self.max_batch.is_some_and(|calls| calls == 0 || !is_rpc),
                 "`max_batch` is at least 1, and only for json-rpc",
@@ -291,7 +347,10 @@ impl Route {
                 "a list of headers has at most 32 names",
             ),
             (
-                names.clone().any(|name| name.is_empty() || !name.bytes().all(is_letter)),
+                names
+                    .clone()
+                    .filter(|name| self.api != Api::Mcp || *name != mcp::PARAMETERS)
+                    .any(|name| name.is_empty() || !name.bytes().all(is_letter)),
                 "a header's name has only letters, digits, - and _, and is no pattern",
             ),
             (

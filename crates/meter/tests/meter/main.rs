@@ -4,6 +4,7 @@ mod caches;
 mod charges;
 mod failures;
 mod features;
+mod mcp;
 mod published;
 mod quotes;
 mod readings;

@@ -3,6 +3,7 @@
 mod canonical;
 pub mod conversations;
 pub mod form;
+mod mcp;
 mod replies;
 pub mod rpc;
 
@@ -19,6 +20,7 @@ use http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode};
 use percent_encoding::{AsciiSet, utf8_percent_encode};
 use quietmeter_meter::dialect::fields::{Field, asks_a_model};
 use quietmeter_meter::dialect::headers;
+use quietmeter_meter::dialect::mcp::SESSION;
 use quietmeter_meter::form::Form;
 use quietmeter_meter::{Api, Kind, Label, PriceTable, Quote, QuoteError};
 use quietmeter_protocol::api::{BRIDGE_PATH, BUILT_IN_PATH};
@@ -133,6 +135,11 @@ impl Request {
     /// or give its JSON-RPC calls new ids. A download that is resumed differs in its `Range`.
     pub fn likeness(&self, table: &PriceTable, kind: Kind, deployment: &DeploymentId) -> Element {
         let mut request = self.with_listed_headers(table);
+        // A client that begins a session again repeats all its opening words, which buy nothing.
+        if self.is_for_mcp(table) && self.quote(table).is_ok_and(|it| it.price == table.base_fee())
+        {
+            return self.with_body(JSON, rand::random::<[u8; 16]>().to_vec()).digest(deployment);
+        }
         request.listed.retain(|(name, it)| !headers::tags_a_request(name.as_str(), it.as_bytes()));
         if (kind == Kind::Paid(Api::JsonRpc) || self.mentions_json_rpc())
             && let Ok(renumbered) = request.renumbered()
@@ -202,7 +209,10 @@ impl Request {
     /// With those of its other headers that its route lists, for a spend that its owner will send.
     pub fn with_listed_headers(&self, table: &PriceTable) -> Self {
         let listed = table.request_headers(self.method.as_str(), &self.target).iter();
-        let given = |name: &String| {
+        let names = BTreeSet::from_iter(self.others.keys().map(HeaderName::as_str));
+        let listed = listed
+            .flat_map(|listed| names.iter().filter(|name| quietmeter_meter::matches(listed, name)));
+        let given = |&name: &&str| {
             let values = self.others.get_all(name).iter().map(HeaderValue::as_bytes);
             let value = HeaderValue::try_from(headers::joined(name, values)?);
             Some((name.parse().ok()?, value.expect("its parts were a header's")))
@@ -220,7 +230,11 @@ impl Request {
         mut note: impl FnMut(String),
     ) -> Result<Self> {
         let mut request = self.with_listed_headers(table);
+        let (is_mcp, has_session) = (self.is_for_mcp(table), self.others.contains_key(SESSION));
         request.listed.retain(|(name, value)| {
+            if is_mcp && mcp::is_the_protocols(name.as_str(), has_session) {
+                return true;
+            }
             let tags = headers::tags_a_request(name.as_str(), value.as_bytes());
             let stays = !tags || options.allows_header(name.as_str());
             note(match stays {
@@ -232,17 +246,31 @@ impl Request {
             stays
         });
         request.check_head()?;
-        if !self.has_its_fields_checked(kind) {
-            return Ok(request);
+        if is_mcp && has_session {
+            note(
+                "the MCP server keeps sessions, so the provider can link the calls of each".into(),
+            );
         }
-        let is_sold = |field: &str| table.allows(self.method.as_str(), &self.target, field);
-        let (request, dropped) = request.without_identifying_fields(options, is_sold)?;
+        let (request, dropped) = if is_mcp && !self.body.is_empty() {
+            let (body, dropped) = mcp::anonymous(&self.body, &options.allow_fields)?;
+            (request.with_body(JSON, body), dropped.iter().map(|it| format!("{it:?}")).collect())
+        } else if self.has_its_fields_checked(kind) {
+            let is_sold = |field: &str| table.allows(self.method.as_str(), &self.target, field);
+            request.without_identifying_fields(options, is_sold)?
+        } else {
+            return Ok(request);
+        };
         for field in dropped {
             note(format!(
                 "not sending the field {field}, which could identify you (--allow-field sends it)"
             ));
         }
         Ok(request)
+    }
+
+    /// Whether its route speaks MCP.
+    pub fn is_for_mcp(&self, table: &PriceTable) -> bool {
+        table.is_mcp(self.method.as_str(), &self.target)
     }
 
     fn has_its_fields_checked(&self, kind: Kind) -> bool {
@@ -356,12 +384,18 @@ impl Request {
 
     /// A JSON-RPC request with its calls numbered from 1.
     pub fn renumbered(&self) -> Result<Self> {
+        if self.body.is_empty() {
+            return Ok(self.clone());
+        }
         rpc::renumbered(&self.body).map(|body| self.with_body(JSON, body))
     }
 
     /// The same under fresh ids, and the ids that they had.
     pub fn disguised(&self, recent: &rpc::Recent) -> Result<(Self, Ids)> {
-        let session = self.others.get("mcp-session-id").map(HeaderValue::as_bytes);
+        let session = self.others.get(SESSION).map(HeaderValue::as_bytes);
+        if self.body.is_empty() {
+            return Ok((self.clone(), recent.listening(&self.target, session)));
+        }
         let (body, ids) = recent.disguised(&self.body, &self.target, session)?;
         Ok((self.with_body(JSON, body), ids))
     }

@@ -6,10 +6,11 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::ControlFlow::{Break, Continue};
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use quietmeter_meter::events::Splitter;
+use quietmeter_meter::events::{Event, Splitter};
 use quietmeter_meter::scan;
 
 use super::canonical::{self, Object};
@@ -18,6 +19,8 @@ use crate::limits;
 
 /// All have ten digits, and any server can hold them: in 32 bits, or as a float printed to 14 places.
 const FRESH: Range<u32> = 1_000_000_000..1 << 31;
+/// Of the id and the token of a call that is remembered beyond its own reply.
+const KEPT_BYTES: usize = 1024;
 const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
 /// The keys that lead from a message to one of its values.
@@ -31,11 +34,16 @@ const SUBSCRIPTION: &str = "io.modelcontextprotocol/subscriptionId";
 const ECHOES: [Path; 3] =
     [CANCELLED, &["params", "_meta", SUBSCRIPTION], &["result", "_meta", SUBSCRIPTION]];
 
-/// The calls of one request.
+/// The calls that a reply may answer.
 #[derive(Debug, Default)]
-pub struct Ids(Vec<Call>);
+pub struct Ids {
+    /// In the order of what was sent.
+    calls: Vec<Call>,
+    /// For an MCP stream, which answers the calls of other requests: where those are, and their session.
+    listening: Option<(Recent, Option<Session>)>,
+}
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 struct Call {
     sent: u32,
     /// As the app wrote it.
@@ -43,41 +51,63 @@ struct Call {
     progress_token: Option<Vec<u8>>,
 }
 
-/// The newest calls that an app could cancel: a hash of each one's session and id, and what was sent.
-#[derive(Default)]
-pub struct Recent(Mutex<VecDeque<(blake3::Hash, u32)>>);
+/// What tells the calls of one client from another's. A server that could answer across sessions would
+/// learn which of them one wallet has.
+#[derive(Clone, Copy, Debug, PartialEq)]
+struct Session(blake3::Hash);
+
+impl Session {
+    /// MCP's older transport has no `header`, and names the session in the query.
+    fn of(target: &str, header: Option<&[u8]>) -> Self {
+        let query = target.split_once('?').filter(|_| header.is_none()).map(|(_, query)| query);
+        Self(blake3::hash(
+            &[query.unwrap_or(target).as_bytes(), header.unwrap_or_default()].join(&b'\n'),
+        ))
+    }
+}
+
+/// The newest calls, which an app could cancel or a stream could answer.
+#[derive(Clone, Debug, Default)]
+pub struct Recent(Arc<Mutex<VecDeque<(Session, Call)>>>);
 
 impl Recent {
-    /// The request to send to `target`, in the MCP `session` that the app names, if any.
+    /// The request to send to `target`, in the MCP session that its `header` names, if any.
     pub fn disguised(
         &self,
         body: &[u8],
         target: &str,
-        session: Option<&[u8]>,
+        header: Option<&[u8]>,
     ) -> Result<(Vec<u8>, Ids)> {
-        let body = respelled(body)?;
-        let name = |id: &[u8]| {
-            blake3::hash(&[target.as_bytes(), session.unwrap_or_default(), id].join(&b'\n'))
-        };
+        let (body, session) = (respelled(body)?, Session::of(target, header));
         let (count, is_kept) =
-            (messages(&body).count(), session.is_some() || !body.starts_with(b"["));
+            (messages(&body).count(), header.is_some() || !body.starts_with(b"["));
         let (mut recent, mut fresh) = (self.0.lock(), BTreeSet::new());
         while fresh.len() < count {
             let id = rand::random_range(FRESH);
-            fresh.extend(Some(id).filter(|id| !is_kept || recent.iter().all(|(_, it)| it != id)));
+            fresh.extend(
+                Some(id).filter(|id| !is_kept || recent.iter().all(|(_, it)| it.sent != *id)),
+            );
         }
         // Without a session, two apps may have used one id. Cancelling neither is safe.
         let cancelled = |id: &[u8]| {
-            let name = name(id);
-            let mut found = recent.iter().filter(|(it, _)| *it == name).map(|(_, sent)| *sent);
-            let sent = found.next().filter(|_| session.is_some() || found.next().is_none());
+            let found = recent.iter().filter(|(theirs, call)| call.id == id && *theirs == session);
+            let mut found = found.map(|(_, call)| call.sent);
+            let sent = found.next().filter(|_| header.is_some() || found.next().is_none());
             Some(sent.unwrap_or_else(|| rand::random_range(FRESH)))
         };
         // They rise, for servers that sort a batch's answers and apps that go by their order.
         let (body, ids) = with_ids(&body, fresh.into_iter(), cancelled);
-        ids.0.iter().filter(|_| is_kept).for_each(|it| recent.push_front((name(&it.id), it.sent)));
+        let bytes = |call: &Call| call.id.len() + call.progress_token.as_ref().map_or(0, Vec::len);
+        let kept = ids.calls.iter().filter(|call| is_kept && bytes(call) <= KEPT_BYTES);
+        kept.for_each(|call| recent.push_front((session, call.clone())));
         recent.truncate(limits::RPC_CALLS);
         Ok((body, ids))
+    }
+
+    /// For a request to `target` that has no calls of its own.
+    pub fn listening(&self, target: &str, header: Option<&[u8]>) -> Ids {
+        let session = header.map(|_| Session::of(target, header));
+        Ids { calls: Vec::new(), listening: Some((self.clone(), session)) }
     }
 }
 
@@ -88,6 +118,14 @@ pub fn renumbered(body: &[u8]) -> Result<Vec<u8>> {
 
 /// The request in one spelling.
 fn respelled(body: &[u8]) -> Result<Vec<u8>> {
+    respelled_with(body, |_, value| canonical::compact(value))
+}
+
+/// The same, with each member of each message as `write` spells it.
+pub(super) fn respelled_with(
+    body: &[u8],
+    mut write: impl FnMut(&str, &str) -> String,
+) -> Result<Vec<u8>> {
     let is_batch = body.trim_ascii_start().starts_with(b"[");
     let calls = match is_batch {
         true => serde_json::from_slice::<Vec<Object>>(body),
@@ -95,8 +133,7 @@ fn respelled(body: &[u8]) -> Result<Vec<u8>> {
     };
     let calls =
         calls.map_err(|cause| Error::Input(format!("the body is not JSON-RPC: {cause}")))?;
-    let spelled =
-        calls.into_iter().map(|call| canonical::object(call, |_, it| canonical::compact(it)));
+    let spelled = calls.into_iter().map(|call| canonical::object(call, &mut write));
     let joined = spelled.collect::<Vec<_>>().join(",");
     Ok(if is_batch { format!("[{joined}]") } else { joined }.into())
 }
@@ -127,7 +164,7 @@ fn with_ids(
     }
     let mut out = Vec::new();
     splice(body, body, edits, &mut out);
-    (out, Ids(calls))
+    (out, Ids { calls, listening: None })
 }
 
 /// Appends `text` with other bytes at the places of some parts of `json`, which is as long.
@@ -144,13 +181,29 @@ fn splice(text: &[u8], json: &[u8], mut edits: Vec<(&[u8], impl AsRef<[u8]>)>, o
 }
 
 impl Ids {
+    /// Restores one event of a stream.
+    fn restore_event(&mut self, event: &[u8], out: &mut Vec<u8>) -> Result<()> {
+        if let Some((recent, session)) = &mut self.listening {
+            // The older transport's first event says where its client is to send its calls.
+            let Event { name, data, .. } = Event::read(event);
+            if name == b"endpoint" && session.is_none() {
+                *session = Some(Session::of(&String::from_utf8_lossy(&data), None));
+            }
+            let recent = recent.0.lock();
+            let own = recent.iter().filter(|(theirs, _)| Some(*theirs) == *session);
+            self.calls = own.map(|(_, call)| call.clone()).collect();
+            self.calls.sort_by_key(|call| call.sent);
+        }
+        self.restore(event, &data_of(event), out)
+    }
+
     /// Some servers send a number back as a string or a float.
     fn call(&self, sent: &[u8]) -> Option<&Call> {
         let number: f64 = str::from_utf8(sent).ok()?.trim_matches('"').parse().ok()?;
-        self.0
+        self.calls
             .binary_search_by(|it| f64::from(it.sent).total_cmp(&number))
             .ok()
-            .map(|at| &self.0[at])
+            .map(|at| &self.calls[at])
     }
 
     /// Appends `reply` with the app's ids, and changes no other byte. `json` is as long as `reply`, with
@@ -277,7 +330,7 @@ impl Restorer {
         self.is_event_stream = self.is_event_stream.or_else(|| begins_with_a_field(&self.held));
         let (is_event_stream, mut out) = (self.is_event_stream == Some(true), Vec::new());
         if is_event_stream {
-            let mut restore = |event: &[u8]| self.ids.restore(event, &data_of(event), &mut out);
+            let mut restore = |event: &[u8]| self.ids.restore_event(event, &mut out);
             let fed = self.events.feed(&self.held, |it| restore(it).map_or_else(Break, Continue));
             self.held.clear();
             fed.break_value().map_or(Ok(()), Err)?;
@@ -414,12 +467,38 @@ mod tests {
         };
         assert!(*id == cancels(Some("a"), 7) && other["id"] == cancels(Some("b"), 7));
         for unknown in [cancels(Some("a"), 8), cancels(None, 7)] {
-            assert!(FRESH.contains(&unknown) && recent.0.lock().iter().all(|it| it.1 != unknown));
+            assert!(
+                FRESH.contains(&unknown) && recent.0.lock().iter().all(|it| it.1.sent != unknown)
+            );
         }
         for to_the_server in [json!({"id": 7, "result": null}), news(&7.into(), &Value::Null)] {
             assert_eq!(sent(&recent, Some("a"), to_the_server.clone()).0, to_the_server);
         }
         Ok(())
+    }
+
+    #[test]
+    fn a_stream_answers_the_calls_of_its_own_session_only() {
+        let recent = Recent::default();
+        let endpoint = "event: endpoint\r\ndata: /messages/?session=s\r\n\r\n";
+        for (target, header, start) in
+            [("/mcp", Some(&b"a"[..]), ""), ("/messages/?session=s", None, endpoint)]
+        {
+            let mut own = Restorer::new(recent.listening("/mcp", header));
+            assert_eq!(own.feed(Some(start.as_bytes())).unwrap(), start);
+            let sent =
+                recent.disguised(br#"{"id":7,"method":"m"}"#, target, header).unwrap().1.calls[0]
+                    .sent;
+            let result = |id| format!("data: {{\"id\":{id},\"result\":1}}\n\n");
+            assert_eq!(own.feed(Some(result(sent).as_bytes())).unwrap(), result(7));
+            for other in [Some(&b"b"[..]), None] {
+                assert!(
+                    Restorer::new(recent.listening("/mcp", other))
+                        .feed(Some(result(sent).as_bytes()))
+                        .is_err()
+                );
+            }
+        }
     }
 
     #[test]

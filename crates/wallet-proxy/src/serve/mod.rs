@@ -226,15 +226,16 @@ impl Handler {
         };
         let response = match reply.await {
             Ok(response) => response,
-            Err(Error::Repeated) => {
-                Refusal::of_a_repeat(is_an_sdks_repeat).into_response().map(whole)
-            }
+            Err(Error::Repeated) => Refusal::of_a_repeat(is_an_sdks_repeat)
+                .for_mcp_if(request.is_for_mcp(&prices))
+                .into_response()
+                .map(whole),
             Err(cause) => {
                 let refusal = refuse(cause);
                 refusal.is_of_a_lost_answer().then(|| guest.cut());
                 let refusal =
                     if request.mentions_json_rpc() { refusal.for_json_rpc() } else { refusal };
-                refusal.into_response().map(whole)
+                refusal.for_mcp_if(request.is_for_mcp(&prices)).into_response().map(whole)
             }
         };
         let escort = Some(Escort(Some(stay), backlog)).filter(|_| is_guarded);

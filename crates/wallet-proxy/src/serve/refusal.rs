@@ -17,11 +17,18 @@ pub(super) struct Refusal {
     code: Value,
     message: String,
     retryable: bool,
+    is_for_mcp: bool,
 }
 
 impl Refusal {
     pub fn new(status: StatusCode, code: &str, message: &str) -> Self {
-        Self { status, code: code.into(), message: message.to_owned(), retryable: false }
+        Self {
+            status,
+            code: code.into(),
+            message: message.to_owned(),
+            retryable: false,
+            is_for_mcp: false,
+        }
     }
 
     /// For a request that repeats one whose answer was lost. An SDK that makes its own repeats heeds
@@ -38,7 +45,7 @@ impl Refusal {
 
     /// The SDKs retry 409, 429 and 5xx unless they are told not to, and each retry is a new payment.
     pub fn into_response(self) -> Response<Bytes> {
-        let Self { status, code, message, retryable } = self;
+        let Self { status, code, message, retryable, is_for_mcp } = self;
         let message = format!("quietmeter wallet: {message}");
         // ethers, urllib and Requests show only the status line.
         let letters = message.chars().map(|it| if matches!(it, ' '..='~') { it } else { '?' });
@@ -53,13 +60,23 @@ impl Refusal {
         if retryable {
             response = response.header(RETRY_AFTER, "1");
         }
-        let body = json!({"type": "error", "error": error}).to_string();
-        response.body(body.into()).expect("the headers are valid")
+        let body = match is_for_mcp {
+            true => {
+                json!({"jsonrpc": "2.0", "id": null, "error": {"code": -32000, "message": message, "data": error}})
+            }
+            false => json!({"type": "error", "error": error}),
+        };
+        response.body(body.to_string().into()).expect("the headers are valid")
     }
 
     /// An Ethereum client takes the words "insufficient funds" to be about the user's ether.
     pub fn for_json_rpc(self) -> Self {
         Self { message: self.message.replacen("insufficient funds", "out of credit", 1), ..self }
+    }
+
+    /// An MCP client shows the message of an error only if that is in JSON-RPC.
+    pub fn for_mcp_if(self, is_for_mcp: bool) -> Self {
+        Self { is_for_mcp, ..self }
     }
 
     pub fn of(error: Error, wallet: &Wallet) -> Self {
@@ -95,6 +112,12 @@ impl Refusal {
             _ => (500, json!("wallet_failed")),
         };
         let status = StatusCode::from_u16(status).expect("each is a status");
-        Self { status, code, message: wallet.explain(&error), retryable: error.is_transient() }
+        Self {
+            status,
+            code,
+            message: wallet.explain(&error),
+            retryable: error.is_transient(),
+            is_for_mcp: false,
+        }
     }
 }

@@ -1,0 +1,58 @@
+//! What the gateway does for MCP beyond JSON-RPC. `tests/outside/mcp` has the real SDKs.
+
+use quietmeter_credit::public_inputs;
+use quietmeter_protocol::{Proof, Spend, request_digest_with};
+use serde_json::json;
+use tokio::io::AsyncWriteExt;
+
+use crate::client::{Call, Reply, read_until};
+use crate::rig::*;
+use crate::script::*;
+
+const ROUTE: &str = "[[routes]]\npath = '/mcp'\napi = 'mcp'\ntools = { cheap = '$0.001' }";
+
+#[tokio::test]
+async fn the_headers_that_repeat_a_call_say_what_was_priced() {
+    let Stage { rig, gateway, listener } = &Stage::start(ROUTE).await;
+    let listed =
+        [("mcp-method", "ping"), ("mcp-name", "dear"), ("mcp-param-a", "1"), ("mcp-param-b", "2")];
+    let call =
+        Call::post("/mcp", json!({"id": 1, "method": "tools/call", "params": {"name": "cheap"}}));
+    let call = listed.iter().rev().fold(call, |call, (name, value)| call.with(name, value));
+    let (id, claim, body) = (rig.deployment.id(), rig.claim(), call.body.as_bytes());
+    let covered = listed.map(|(name, value)| (name, value.as_bytes()));
+    let digest = request_digest_with(&id, "POST", "/mcp", [&[]; 3], body, covered);
+    let proof = Proof::Groth16(rig.forger.forge(&public_inputs(&claim, rig.head.root, digest)));
+    let spend = Spend { proof, ..rig.prove(&call, claim) };
+    let call = call.spending(&spend);
+    let (reply, head) = tokio::join!(call.to(gateway), async {
+        let mut socket = soon(listener.accept()).await.unwrap().0;
+        let head = read_until(&mut socket, "}}").await;
+        socket
+            .write_all(ok("application/json", r#"{"id":1,"result":{}}"#).as_bytes())
+            .await
+            .unwrap();
+        head
+    });
+    assert!(
+        head.contains(
+            "mcp-method: tools/call\r\nmcp-name: cheap\r\nmcp-param-a: 1\r\nmcp-param-b: 2\r\n"
+        ),
+        "{head}"
+    );
+    assert_eq!(rig.charge(&reply), BASE_FEE + 1_000_000);
+}
+
+#[tokio::test]
+async fn a_silent_stream_of_news_is_settled_at_once_and_ends_when_the_gateway_stops() {
+    let stage = Stage::start(ROUTE).await;
+    let call = stage.rig.pay(Call::get("/mcp"));
+    let (begun, _open) = tokio::join!(call.begin(&stage.gateway), async {
+        let mut socket = stage.request().await.0;
+        socket.write_all(STREAM_HEAD.as_bytes()).await.unwrap();
+        socket
+    });
+    assert_eq!(stage.rig.charge(&stage.rig.refund(&stage.gateway, &call).await), BASE_FEE);
+    let (reply, ()) = tokio::join!(Reply::read(begun), stage.gateway.stop());
+    assert_eq!((reply.status, stage.rig.charge(&reply)), (200, BASE_FEE));
+}
