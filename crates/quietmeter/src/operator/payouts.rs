@@ -9,7 +9,7 @@ use clap::{Args, Subcommand};
 use quietmeter_ledger_client::{
     IfExpired, Pause, PayoutSetting, PayoutStatus, Redemption, Verdict, verdict_as_json,
 };
-use quietmeter_protocol::{Dollars, Money, PAYOUT_UNIT, Voucher};
+use quietmeter_protocol::{Chain, Dollars, Generation, Money, PAYOUT_UNIT, Scheme, Voucher};
 use serde::Serialize;
 
 use super::Operator;
@@ -170,9 +170,30 @@ impl Operator {
         let status = self.ledger.payouts().await?;
         if status.pause == Some(Pause::Restored) {
             self.check_voids(voids).await?;
+            self.check_no_gateway_lags(status.generation).await?;
             self.take_precautions_again(status.daily_limit).await?;
         }
         Ok(self.ledger.set_payouts(PayoutSetting::Resume { redemptions }).await?)
+    }
+
+    /// W12: a returned payout may now get a second ticket. A gateway in an earlier epoch could file that where
+    /// a spend of the first would not look.
+    async fn check_no_gateway_lags(&self, generation: Generation) -> Result<()> {
+        let notices = self.checked(self.ledger.offer_notices(&Chain::default()).await?)?;
+        if notices.scheme(&self.cluster.deployment, generation) != Some(Scheme::Notes) {
+            return Ok(());
+        }
+        let (epoch, pages) = (self.ledger.head().await?.epoch, self.gateway_pages().await);
+        for name in self.unrevoked_gateways()? {
+            let page = pages.iter().find(|page| *page.node.name == name);
+            if page.and_then(|it| it.figure("quietmeter_gateway_epoch")) < Some(epoch.into()) {
+                bail!(
+                    "{name} has not shown epoch {epoch}, and could let a returned payout be spent \
+                     twice: start it or `quietmeter revoke` it, and resume again"
+                );
+            }
+        }
+        Ok(())
     }
 
     /// A restored ledger would pay a voucher whose void it has forgotten.

@@ -159,13 +159,13 @@ impl Operator {
         Ok(concerns.map(|(problem, advice)| degraded(problem, &format!("{advice}."))).collect())
     }
 
-    fn checked(&self, chain: Chain) -> Result<Notices> {
+    pub(super) fn checked(&self, chain: Chain) -> Result<Notices> {
         chain
             .verify(&self.cluster.deployment)
             .context("the ledger's notices are not this deployment's")
     }
 
-    async fn gateway_pages(&self) -> Vec<Page<'_>> {
+    pub(super) async fn gateway_pages(&self) -> Vec<Page<'_>> {
         Page::of(self.cluster.topology.with_role(NodeRole::Gateway)).await
     }
 
@@ -186,13 +186,18 @@ impl Operator {
     }
 
     /// It goes by certificates, since a gateway that has left the topology can still serve.
-    fn roll(&self, pages: &[Page], current: Generation, newest: Generation) -> Result<Roll> {
-        let (revoked, mut roll) = (self.credentials.revoked(), Roll::default());
+    pub(super) fn unrevoked_gateways(&self) -> Result<Vec<String>> {
+        let revoked = self.credentials.revoked();
         let mut holders = self.cluster.certificates()?;
         holders.retain(|it| self.cluster.employs(&it.identity) && !revoked.refuses(it));
         holders.extend(self.cluster.strays(revoked)?);
         let gateways = holders.into_iter().filter(|it| it.identity.role == Role::Gateway);
-        for name in gateways.map(|it| it.identity.name) {
+        Ok(gateways.map(|it| it.identity.name).collect())
+    }
+
+    fn roll(&self, pages: &[Page], current: Generation, newest: Generation) -> Result<Roll> {
+        let mut roll = Roll::default();
+        for name in self.unrevoked_gateways()? {
             let page = pages.iter().find(|page| *page.node.name == name && !page.text.is_empty());
             let shows =
                 |gauge, least| page.and_then(|it| it.figure(gauge)) >= Some(f64::from(least));

@@ -41,13 +41,13 @@ fn node(testbed: &Testbed, verb: &str, name: &str) -> Result<String> {
     quietmeter(&[&"node", &verb, &"--cluster", &testbed.directory(), &name])
 }
 
-fn back_up(testbed: &Testbed) -> Result<PathBuf> {
+pub fn back_up(testbed: &Testbed) -> Result<PathBuf> {
     let file = testbed.scratch("backup");
     quietmeter(&[&"backup", &"--cluster", &testbed.directory(), &file])?;
     Ok(file)
 }
 
-fn lose_ledger(testbed: &mut Testbed) -> Result<()> {
+pub fn lose_ledger(testbed: &mut Testbed) -> Result<()> {
     LEDGERS.iter().for_each(|name| testbed.process(name).kill());
     Ok(LEDGERS.iter().try_for_each(|name| fs::remove_dir_all(&testbed.process(name).data_dir))?)
 }
@@ -68,7 +68,7 @@ fn copy_disks(testbed: &mut Testbed, goes_back: bool) -> Result<()> {
 }
 
 /// Restores `ledger-1`, starts the ledger, and starts every store node again but those that are `gone`.
-fn restore(
+pub fn restore(
     testbed: &mut Testbed,
     file: &Path,
     flags: &[&dyn AsRef<OsStr>],

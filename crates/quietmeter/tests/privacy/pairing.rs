@@ -8,10 +8,11 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use futures_util::future::try_join_all;
-use quietmeter_deploy::{Bundle, NodeRole};
+use quietmeter::local::Shape;
+use quietmeter_deploy::{Bundle, Credit, NodeRole};
 use quietmeter_disk::{Config, Disk};
-use quietmeter_lab::{CHAT, chat, eventually};
-use quietmeter_protocol::{Element, Money};
+use quietmeter_lab::{CHAT, Terms, chat, eventually};
+use quietmeter_protocol::{Element, Money, Scheme};
 use quietmeter_shardmap::{Layout, ShardId};
 use quietmeter_store_core::{Key, Kind, Locator, Settlement, Slot, Storage};
 use quietmeter_wallet::{Request, Wallet};
@@ -154,6 +155,42 @@ fn nor_does_a_disk_place_the_turns_of_conversations_in_thin_or_heavy_traffic() -
     let ageless = |path: &Path| Config { log_age: Duration::MAX / 4, ..Config::new(path) };
     let found = links("planted, a log", &converse(ageless, 48, 3_000)?, &BY_ALL_BUT_AMOUNTS);
     assert!(found.contains(&(PLACE, Aim::Placing)) && found.contains(&(PLACE, Aim::Conversation)));
+    Ok(())
+}
+
+/// Each wallet has a reserve and a size of call of its own. Only the reserves can be hidden (S25).
+#[tokio::test(flavor = "multi_thread")]
+async fn with_notes_no_disk_pairs_calls_by_their_reserves() -> Result<()> {
+    let pairs_by_reserve = async |scheme: Scheme| {
+        let credit = Credit { scheme, ..Credit::default() };
+        let testbed = common::start(Shape { credit, ..Shape::default() }).await;
+        let bundle = Bundle::open(&testbed.operator.cluster.bundle_path("gateway-0"))?;
+        let (locator, lanes) = (Locator::new(&*bundle.store_key()?), testbed.lanes(24).await?);
+        let (testbed, locator, head) = (&testbed, &locator, testbed.head().await?);
+        let calls = try_join_all(lanes.into_iter().enumerate().map(async |(wallet, mut lane)| {
+            let reserve = Money::from_nanos((wallet as u64 + 1) * 100_000_000).unwrap();
+            let (body, mut truths) = (chat(&"word ".repeat(wallet * 9)), Vec::new());
+            for time in 0..CALLS {
+                let terms = Terms { head, reserve, split: false };
+                let spend = lane.spend(&testbed.mint, terms, CHAT, body.as_bytes());
+                let ticket = testbed.settle(&testbed.gateways()[0], &spend, &body).await?;
+                lane.redeem(&testbed.mint, &ticket)?;
+                truths.push((
+                    locator.slot(&spend.claim.nullifier, Layout::of(1)).key,
+                    Truth { wallet, time },
+                ));
+            }
+            anyhow::Ok(truths)
+        }));
+        let truths = calls.await?.into_iter().flatten().collect();
+        let store = testbed.processes.iter().find(|it| it.node.role == NodeRole::Store).unwrap();
+        let records =
+            steal(std::slice::from_ref(&store.data_dir), &truths, |_| true).await?.remove(0);
+        let [_, by_reserve] =
+            BY_AMOUNTS.map(|guess| links(&format!("{scheme:?}"), &records, &[guess]));
+        anyhow::Ok(by_reserve.contains(&("reserve", Aim::Neighbours)))
+    };
+    assert!(pairs_by_reserve(Scheme::Groth16).await? && !pairs_by_reserve(Scheme::Notes).await?);
     Ok(())
 }
 

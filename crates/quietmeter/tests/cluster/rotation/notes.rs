@@ -7,13 +7,21 @@ use quietmeter::fetch;
 use quietmeter::local::Shape;
 use quietmeter_deploy::{Credit, NodeRole};
 use quietmeter_lab::{Testbed, chat, eventually};
-use quietmeter_ledger_client::IfExpired;
-use quietmeter_protocol::api::{PAYOUT_PATH, REFUNDS_PATH};
+use quietmeter_ledger_client::{IfExpired, Vouch};
+use quietmeter_protocol::api::{Code, PAYOUT_PATH, REFUNDS_PATH};
 use quietmeter_protocol::{
     Chain, Claim, Element, Epoch, Nullifier, PayoutReply, RefundReply, Scheme, Voucher,
 };
 
-use super::common;
+use super::{common, quietmeter};
+use crate::restore::{back_up, lose_ledger, restore};
+
+async fn paying_out() -> Result<Testbed> {
+    let (epoch, scheme) = (Duration::from_secs(1), Scheme::Notes);
+    let credit = Credit { epoch, lifetime: 600, scheme, ..Credit::default() };
+    let testbed = common::start(Shape { credit, ..Shape::default() }).await;
+    testbed.operator.open_payouts().await.map(|()| testbed)
+}
 
 async fn pay_out(testbed: &Testbed) -> Result<(Claim, Voucher)> {
     let (url, body) = (format!("{}{PAYOUT_PATH}", testbed.gateways()[0]), r#"{"payee":"a"}"#);
@@ -47,11 +55,8 @@ async fn epochs_pass(testbed: &Testbed, count: Epoch) -> Result<Epoch> {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_returned_payout_names_one_epoch_at_every_gateway_with_or_without_the_ledger()
 -> Result<()> {
-    let (epoch, scheme) = (Duration::from_secs(1), Scheme::Notes);
-    let credit = Credit { epoch, lifetime: 600, scheme, ..Credit::default() };
-    let mut testbed = common::start(Shape { credit, ..Shape::default() }).await;
+    let mut testbed = paying_out().await?;
     let (operator, gateways) = (testbed.operator.clone(), testbed.gateways());
-    operator.open_payouts().await?;
     let (told, untold, open) =
         tokio::try_join!(pay_out(&testbed), pay_out(&testbed), pay_out(&testbed))?;
     for (_, voucher) in [&told, &untold] {
@@ -81,6 +86,50 @@ async fn a_returned_payout_names_one_epoch_at_every_gateway_with_or_without_the_
     ledger.iter().try_for_each(|node| testbed.process(&node.name).start())?;
     testbed.until_healthy().await?;
     assert_eq!(all(&gateways[0]).await?, (first, last, last));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn after_the_lists_are_lost_a_payout_returns_in_its_own_epoch_once_no_gateway_lags()
+-> Result<()> {
+    let mut testbed = paying_out().await?;
+    let (operator, gateway) = (testbed.operator.clone(), testbed.gateways().remove(0));
+    let (claim, voucher) = pay_out(&testbed).await?;
+    operator.ledger.void(voucher, IfExpired::Refuse).await??;
+    let backup = back_up(&testbed)?;
+    epochs_pass(&testbed, 3).await?;
+    assert!(returned_in(&gateway, &claim).await? > claim.epoch);
+
+    lose_ledger(&mut testbed)?;
+    for store in testbed.processes.iter_mut().filter(|it| it.node.role == NodeRole::Store) {
+        store.kill();
+        for slot in 0..2 {
+            std::fs::remove_file(store.data_dir.join(format!("keeper-record-{slot}"))).ok();
+        }
+    }
+    restore(&mut testbed, &backup, &[&"--forget-later-heads"], &[])?;
+    let vouch = async || Ok(operator.ledger.vouch_for_keepers(Vouch::Loss).await.ok());
+    eventually("the ledger takes the vouching", vouch).await?;
+    for name in ["gateway-0", "gateway-1"] {
+        testbed.process(name).kill();
+        testbed.process(name).start()?;
+    }
+    testbed.until_healthy().await?;
+    let url = format!("{gateway}{REFUNDS_PATH}{}?epoch={}", claim.nullifier.0, claim.epoch);
+    let ask = async || {
+        Ok(fetch::refusal(&fetch::get(&url).await?)
+            .or(Some(Code::AlreadySpent))
+            .filter(|it| !it.retryable()))
+    };
+    assert_eq!(eventually("a final answer", ask).await?, Code::PaidOut);
+
+    let resume = ["payouts", "resume", "--redemptions", "0", "--voids", "1"];
+    testbed.process("gateway-1").kill();
+    let refusal = quietmeter(&testbed, &resume).await.unwrap_err().to_string();
+    assert!(refusal.contains("gateway-1 has not shown epoch"), "{refusal}");
+    testbed.process("gateway-1").start()?;
+    eventually("payouts resume", async || Ok(quietmeter(&testbed, &resume).await.ok())).await?;
+    assert_eq!(returned_in(&gateway, &claim).await?, claim.epoch);
     Ok(())
 }
 
