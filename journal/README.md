@@ -63,6 +63,7 @@ Each was written at the time, so its figures are of that day's build. The [manua
 - [Four suspected bugs that the manual describes](repeats-and-waits-as-documented.md). Each was run, and none breaks a promise.
 - [Paying once: one machine, saved with the spend](paying-once.md). One state machine, saved with the spend.
 - [One payout for a reference](payout-slips.md). Slips in place of witnesses, and why they are free.
+- [One epoch for a returned payout](returned-payouts.md). The rule for generations of notes, checked in every order of events.
 - [How the wallet resumes an answer](wallet-resume.md). Four holes in the first rules, and why a suspended caller needs no worker.
 - [The wallet in three crates](layout.md). A core, a driver and the proxy.
 
@@ -71,6 +72,7 @@ Each was written at the time, so its figures are of that day's build. The [manua
 - [The gateway's own HTTP/1.1, and what a stream costs](gateway-http.md). Our own framing, so that an open stream holds little.
 - [Batches, pauses and handshakes in the gateway](gateway-cost.md). When to verify, and how long to wait for more.
 - [One budget for each call](rounds.md). Calls go through the gateway in rounds, in place of a timer at each stage.
+- [Serving notes](notes-at-the-gateway.md). Long tickets, the price of a lane, announced checkpoints, and who may change the scheme.
 - [A busy gateway: handshakes, streams and stalls](busy-gateway.md). Where its time goes, and which changes were kept.
 - [What a stream costs](gathering.md). Passing on several events in one write.
 - [Fewer threads for a light load](io-threads.md). A busy thread costs less for each call, so use as few as will do.

@@ -2,7 +2,7 @@
 
 Found by the project's own privacy checks, which a model wrote.
 
-**Still open.** The one design that looked possible was tried, and hides nothing.
+**Still open.** Generations of notes hide reserves and refunds. The charge still pairs calls.
 
 **How it shows.** A record keeps its charge and refund, and so its reserve, for the credit's lifetime. Whoever reads a store's disk can sort by them, and the calls of a wallet whose amounts few others have then lie side by side.
 
@@ -22,7 +22,27 @@ were read from a real disk, and the amounts replaced by noise before the guesser
 So the charge alone pairs the calls, and it cannot be masked. An audit adds up whichever records a replica holds, with no nullifiers, and replicas hold different sets until they have copied each other.
 Whoever can total a set of records both with and without one of them has that one's charge, whatever the encoding or key.
 
-**What could still be gained.** Once all replicas show the same totals for an epoch, sealing could keep only those and a masked refund. A disk would then pair the calls of about two epochs, in place of a lifetime's.
-That leaves the promise broken for anyone who copies disks as often. It needs a new sealed format, another way to compare and repair sealed epochs, and a generation that no gateway of 0.3.0 serves, since that would sign a masked refund as it stands. It was not built.
+**What was built.** Generations of notes mask the reserve, and so the refund (S25). A mask is added, and is too large to wrap. So replicas take a charge off a masked reserve as off any other, and neither the store's
+rules nor its formats changed. A mask is also larger than any reserve, so a payout's claim can go without one, and a recovery's refund of that is still read rightly. A sealed refund now takes 56 bits where it took about 30.
 
-**Test.** `nor_do_the_amounts_on_a_disk_pair_one_wallets_calls` is expected to fail.
+On a real cluster, 24 wallets each made 12 calls with a reserve and a size of their own. A record's neighbour on one store's disk was of its wallet:
+
+| Sorted by | First scheme | Notes | Shuffled |
+|---|---|---|---|
+| Reserve | 91.7% | 3.5% | 3.8% |
+| Charge | 91.7% | 91.7% | 3.8% |
+
+**What was not built, and why.**
+
+| Design | What stops it |
+|---|---|
+| A gateway books zero in most records, and now and then a sum | A crash loses its last sum, so the audit is only a lower bound |
+| It books the sum first, in another call's record | A crash between the two refunds the call in full, and the audit has charged it |
+| Masks on charges, whose sum the gateway reports | After a crash nobody knows which of its last claims were won |
+| A sealed file keeps only its total | Each node seals by itself, at any time, and peers copy single records from it. One that holds part of an epoch, as after an old disk, would get the rest with no charges. It could then never match its peers' totals, and its audit would be short |
+| Sealing spreads the total evenly over the records | The same: its own true charges and the copied even ones add up to another sum |
+
+The last two can work only if replicas first agree that an epoch's set is final, and from then on copy it only as a whole file. Late settlements then need a second tier. That is a new step in the store's protocol, and needs the simulator first.
+It would leave two epochs of charges on each disk in place of a lifetime's, so the promise would stay broken for anyone who copies disks as often.
+
+**Test.** `nor_do_the_amounts_on_a_disk_pair_one_wallets_calls` is expected to fail. `with_notes_no_disk_pairs_calls_by_their_reserves` prints the table above.

@@ -59,6 +59,10 @@ pub async fn answer(
             holder.source().wasted();
             let spend = current(gateway, spend, holder).await?;
             let (asked, digest) = read(gateway, request)?;
+            // Each ticket could file two for nothing, and a split makes tickets for a quarter of a fee.
+            if matches!(asked, Asked::Slip(_)) && spend.proof.of_notes().is_some() {
+                return Err(invalid("a payout of notes has no slip: file a page"));
+            }
             let proved = Proved::check(gateway, spend, digest, holder).await?;
             match asked {
                 Asked::Voucher(payee) => serde_json::to_vec(&proved.pay(payee).await?),

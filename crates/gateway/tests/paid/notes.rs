@@ -10,7 +10,7 @@ use quietmeter_notes::{
     Account, Address, Crossing, Entry, Funds, Homes, Lead, Note, Plan, Prover, Scene, Send,
     Settled, Standing, TreeProof, Use,
 };
-use quietmeter_protocol::api::{BRIDGE_PATH, BUILT_IN_PATH, PAYOUT_PATH, REFUNDS_PATH};
+use quietmeter_protocol::api::{BRIDGE_PATH, BUILT_IN_PATH, PAYOUT_PATH, REFUNDS_PATH, SLIPS_PATH};
 use quietmeter_protocol::*;
 use quietmeter_scheme::{Design, PublicKeys, Recipe, Trapdoor, refund_key};
 use quietmeter_store_client::{LookUp, StoreClient};
@@ -342,6 +342,9 @@ async fn notes_and_returned_payouts_cross_a_switch_once_through_their_gate() {
     let mut old = world.purse();
     let lanes = world.bridge(&old, 4).await.1.lanes;
     world.rig.ledger.set_payouts(PayoutSetting::On { daily_limit: Money::MAX }).await.unwrap();
+    let slip = Call { target: SLIPS_PATH.into(), ..pages::filing(1, b'a', 512) };
+    let slip = world.pay(&old, &old.payout(&lanes[0]), slip).to(&world.gateway).await;
+    assert_eq!(slip.refusal(), "400 invalid_request");
     let mut vouchers = Vec::new();
     for lane in &lanes[..3] {
         let reply = world.pay(&old, &old.payout(lane), payout()).to(&world.gateway).await;
