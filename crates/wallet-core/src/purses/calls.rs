@@ -54,6 +54,8 @@ pub(super) struct Call {
     /// What its lane must hold, while it waits for one.
     need: Option<u64>,
     lane: Option<Key>,
+    /// How often it has had this device's purses closed.
+    closed_own: usize,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -93,6 +95,13 @@ impl Calls {
         self.oldest(need).map(|(_, call)| call.since).max(self.served.get(&need).copied())
     }
 
+    /// Counts a closing of this device's purses for a call. False if it has had too many.
+    pub fn may_close_own(&mut self, id: CallId) -> bool {
+        let call = self.all.get_mut(&id).expect("it is waiting");
+        call.closed_own += 1;
+        call.closed_own <= super::limits::OWN_CLOSINGS
+    }
+
     /// The smallest need of late.
     pub fn least_need(&self, now: Millis) -> Option<u64> {
         self.served.iter().find(|(_, at)| elapsed(**at, now) < limits::IDLE).map(|(need, _)| *need)
@@ -129,7 +138,10 @@ impl Purses {
         self.release(id, now);
         let (since, tick) = first.unwrap_or_else(|| (now, self.tick()));
         let (reserve, digest) = (demand.tier, demand.digest);
-        self.calls.all.insert(id, Call { demand, since, tick, reserve, need: None, lane: None });
+        self.calls.all.insert(
+            id,
+            Call { demand, since, tick, reserve, need: None, lane: None, closed_own: 0 },
+        );
         // With a base fee to spare, the lane can still be cancelled whatever the call is charged.
         let need = reserve.nanos() + self.scene.cost(0);
         self.calls.enqueue(id, reserve, need);
@@ -236,8 +248,15 @@ impl Purses {
             return Closing::Busy;
         }
         let (demand, tick) = (Demand::default(), self.tick());
-        let call =
-            Call { demand, since: now, tick, reserve: Money::ZERO, need: None, lane: Some(key) };
+        let call = Call {
+            demand,
+            since: now,
+            tick,
+            reserve: Money::ZERO,
+            need: None,
+            lane: Some(key),
+            closed_own: 0,
+        };
         self.calls.all.insert(id, call);
         self.lanes.touch(key, |live| live.call = Some(id));
         if let Some(draft) = self.close(id, now) {

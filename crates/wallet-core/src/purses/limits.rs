@@ -48,6 +48,8 @@ pub const WORN_LANES: usize = 8;
 pub const COMMON_LANES: usize = 3;
 /// The richest purses, which a device keeps however long they are idle.
 pub const KEPT_PURSES: usize = 2;
+/// How often one call or withdrawal may close this device's purses. More would be a fight, for fees.
+pub const OWN_CLOSINGS: usize = 8;
 /// How often a device that stays looks for upkeep to do.
 pub const TENDING: Duration = Duration::from_secs(30);
 /// The longest pause before a job that nobody waits for is tried again.

@@ -122,7 +122,7 @@ impl Purses {
 
     /// For when no one purse has enough that is free.
     fn widen(&mut self, need: u64, common: Stock, tending: Progress) -> Progress {
-        let (_, call) = self.calls.oldest(need).expect("the caller has just seen it");
+        let (id, call) = self.calls.oldest(need).expect("the caller has just seen it");
         let (tick, since, price) = (call.tick, call.since, call.demand.price.nanos());
         let starved = self.calls.starved_since(need).unwrap_or(since);
         let is_patient = !self.has_come(after(starved, TIER_PATIENCE));
@@ -151,6 +151,10 @@ impl Purses {
             && own.first().is_some_and(|it| it.0 > 0)
             && has_room
         {
+            if !self.calls.may_close_own(id) {
+                self.turn_away(id, Unpaid::Stuck);
+                return Progress::Done;
+            }
             let mut sum = common.soon;
             for (net, _, purse) in own {
                 self.close_own(purse);
@@ -209,7 +213,6 @@ impl Purses {
         if later > 0 && (within_reach + later).saturating_sub(pages).max(most) >= price {
             return self.wait_for_calls(tick, since, price);
         }
-        let (id, _) = self.calls.oldest(need).expect("it is still there");
         if self.closings.keys().any(|purse| self.is_withheld(*purse)) {
             self.turn_away(id, Unpaid::Withheld);
         } else if tending != Progress::Blocked || !self.has_old_money() {

@@ -36,7 +36,9 @@ pub(super) struct Withdrawal {
     /// The amount that it has drawn a payout for.
     drawn: Option<Money>,
     /// The purses that it closes for all of the balance.
-    pub purses: Option<Vec<PurseId>>,
+    purses: Option<Vec<PurseId>>,
+    /// How often it has closed some of this device's.
+    closed_own: usize,
 }
 
 impl Withdrawal {
@@ -60,7 +62,7 @@ impl Purses {
     /// Works towards a voucher until [`Effect::Withdrawn`], or until `id` is released. `most` is the largest
     /// payout that the provider makes, if it has been asked.
     pub fn withdraw(&mut self, id: CallId, order: Order, most: Option<Money>, now: Millis) {
-        let withdrawal = Withdrawal { order, most, drawn: None, purses: None };
+        let withdrawal = Withdrawal { order, most, drawn: None, purses: None, closed_own: 0 };
         self.wish(id, Aim::Withdraw(Box::new(withdrawal)), now);
     }
 
@@ -203,10 +205,16 @@ impl Purses {
         if !is_enough(self) {
             let cancelled = unbound.iter().filter(|it| self.cancel_payout(it.ticket)).count();
             await_work(Progress::working_if(cancelled > 0))?;
+            let held = self.held.len();
             let closing = match run.order.amount {
+                // Calls would draw again whatever it closed.
+                _ if self.calls.waiting() > 0 || run.closed_own > limits::OWN_CLOSINGS => {
+                    Progress::Blocked
+                }
                 Some(amount) => self.close_for(amount.nanos() + kept),
                 None => self.gather(&mut run.purses, tick),
             };
+            run.closed_own += usize::from(self.held.len() < held);
             await_work(closing)?;
             if closing == Progress::Blocked || tending == Progress::Blocked && self.has_old_money()
             {
