@@ -45,3 +45,14 @@ The rest is spread over cold memory: finding the target stream (4%), copies (3%)
 
 The relay has no limit on open streams by their lateness. When it runs out of time it reads its links late, which the gateway's own limit for each link sees. A limit by how many of its callers are behind was rejected,
 because anyone can be behind on purpose.
+
+## Idle wallets
+
+A running wallet fetched 64 heads and the sealing key from two relays every 10 s, with the newest tile, and the prices each minute: 3.1 kB a second, or 8 GB a month. Almost all of it was known already.
+
+| Option | Verdict |
+|---|---|
+| A page's difference from the last, found by that one's last 16 bytes | Built. One rule covers heads, tiles, keys, prices and the list, and the wallet checks the very bytes that it did before |
+| A route for each kind of news, such as the heads after a height | The checks for forks and lag would have a second form |
+| Fetch less often while idle | The first call would wait for heads, and with notes for a tree proof |
+| Remember pages for each connection, so that a mark can tag nobody | Each request draws its relay, so among many the last page there is minutes old. The wallet forgets all pages when it refuses one instead |

@@ -14,6 +14,7 @@ mod generation;
 mod head;
 pub mod limits;
 mod money;
+pub mod news;
 pub mod notes;
 mod notice;
 mod page;

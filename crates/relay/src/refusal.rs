@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use quietmeter_protocol::api::{Code, ErrorBody, ErrorDetail};
+use quietmeter_protocol::news;
 
 use crate::front::Exchange;
 use crate::limits;
@@ -33,6 +34,7 @@ impl Refusal {
 /// A whole reply of the relay's own.
 pub struct Page {
     refused: Option<Code>,
+    is_news: bool,
     body: Bytes,
     kind: &'static str,
     caching: &'static str,
@@ -59,7 +61,17 @@ impl From<Refusal> for Page {
 
 impl Page {
     pub fn new(body: Bytes, kind: &'static str, caching: &'static str) -> Self {
-        Self { refused: None, body, kind, caching }
+        Self { refused: None, is_news: false, body, kind, caching }
+    }
+
+    /// Only what follows the caller's `mark`, if that is in it.
+    pub fn since(self, mark: &str) -> Self {
+        match news::parse_mark(mark).and_then(|mark| news::since(&mark, &self.body)) {
+            Some(news) if news.len() <= limits::PAGE_BYTES => {
+                Self { is_news: true, body: news.into(), caching: NO_STORE, ..self }
+            }
+            _ => self,
+        }
     }
 
     pub async fn send(self, holder: &Holder, exchange: &mut impl Exchange) {
@@ -74,7 +86,8 @@ impl Page {
         if self.refused.is_some_and(Code::retryable) {
             headers.push(("retry-after", b"1"));
         }
-        exchange.begin(self.refused.map_or(200, Code::status), &headers);
+        let status = if self.is_news { news::STATUS } else { 200 };
+        exchange.begin(self.refused.map_or(status, Code::status), &headers);
         exchange.send(self.body, true).await;
     }
 }

@@ -149,3 +149,5 @@ pub const HANDED_HEADERS: usize = 1024;
 pub const TIMINGS: usize = 4;
 /// A relay counts as near if its round trip is within a quarter of the shortest, and this much more.
 pub const NEAR_MARGIN: Duration = Duration::from_millis(8);
+/// Public pages of which the last version is kept, so that relays send only their news.
+pub const KNOWN_PAGES: usize = 16;

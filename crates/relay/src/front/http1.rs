@@ -13,7 +13,6 @@ use hyper::body::{Body, Frame, Incoming};
 use hyper::server::conn::http1::Builder;
 use hyper_util::rt::TokioIo;
 use quietmeter_protocol::STALL_TIME;
-use quietmeter_protocol::api::DETOUR_HEADER;
 use tokio::io::AsyncReadExt;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{sleep, timeout};
@@ -39,9 +38,7 @@ pub async fn serve(
         let (head, body) = request.into_parts();
         let text =
             |name| head.headers.get(name).and_then(|it| it.to_str().ok()).unwrap_or_default();
-        let (method, kind, length) =
-            (head.method.as_str(), text("content-type"), text("content-length"));
-        let errand = session.route(method, head.uri.path(), kind, length, text(DETOUR_HEADER));
+        let errand = session.route(head.method.as_str(), head.uri.path(), text);
         let ((begin, begun), (pieces, piped)) = (oneshot::channel(), mpsc::channel(1));
         session.begin(errand, Plain { body, begin: Some(begin), pieces });
         let reply = Piped { pieces: piped, has_ended: false };

@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use quietmeter_mux::{Fields, Room, Stream, serve_within};
 use quietmeter_protocol::STALL_TIME;
-use quietmeter_protocol::api::DETOUR_HEADER;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
@@ -25,8 +24,7 @@ pub async fn serve(
     let accept = |fields: Fields, stream| {
         let text = |name| fields.text(name).unwrap_or_default();
         let path = text(":path").split('?').next().unwrap_or_default();
-        let (kind, length) = (text("content-type"), text("content-length"));
-        let errand = session.route(text(":method"), path, kind, length, text(DETOUR_HEADER));
+        let errand = session.route(text(":method"), path, text);
         let exchange = Multiplexed { stream, takes_body: text(":method") != "HEAD" };
         session.begin(errand, exchange);
     };

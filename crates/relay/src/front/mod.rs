@@ -11,8 +11,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use quietmeter_budget::{Records, Tls};
-use quietmeter_protocol::Sector;
 use quietmeter_protocol::api::{self, Code};
+use quietmeter_protocol::{Sector, news};
 use quietmeter_transport::Backoff;
 use tokio::io::AsyncReadExt;
 use tokio::net::{TcpListener, TcpStream};
@@ -167,14 +167,13 @@ impl Session {
     }
 
     /// A header that is absent is given as empty.
-    fn route(
+    fn route<'a>(
         &self,
         method: &str,
         path: &str,
-        content_type: &str,
-        content_length: &str,
-        detour: &str,
+        header: impl Fn(&'static str) -> &'a str,
     ) -> Result<Errand, Refusal> {
+        let (content_type, content_length) = (header("content-type"), header("content-length"));
         let text = |text| Page::new(Bytes::from_static(text), "text/plain", NO_STORE);
         match (method, path) {
             ("GET" | "HEAD", "/healthz") => Ok(Errand::Show(text(b"running\n"))),
@@ -185,7 +184,9 @@ impl Session {
             ("GET" | "HEAD", _) if let Some(what) = self.relay.cache.forgotten_at(path) => {
                 Ok(Errand::Recall(what))
             }
-            ("GET" | "HEAD", _) => self.relay.cache.answer(path).map(Errand::Show),
+            ("GET" | "HEAD", _) => {
+                Ok(Errand::Show(self.relay.cache.answer(path)?.since(header(news::HEADER))))
+            }
             ("POST", _) if let Some(sector) = sector_in(path) => {
                 if !content_type.eq_ignore_ascii_case(api::SEALED_REQUEST_TYPE) {
                     let form = "a sealed call has the content type message/ohttp-chunked-req";
@@ -198,7 +199,7 @@ impl Session {
                 if self.caller.must_shed(&self.relay.strain) {
                     return Err(Refusal::NO_TIME);
                 }
-                Ok(Errand::Carry(Wish { sector, is_detour: detour == "1" }))
+                Ok(Errand::Carry(Wish { sector, is_detour: header(api::DETOUR_HEADER) == "1" }))
             }
             _ => Err(Refusal::UNKNOWN),
         }

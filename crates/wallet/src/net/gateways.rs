@@ -346,10 +346,16 @@ impl Gateways {
         let alone = self.way.lock().1.urls.len() == 1;
         let deadline =
             Instant::now() + if alone { limits::DEPOSIT_DELAY } else { limits::DEPOSIT_MOMENT };
+        let send = |request| async move {
+            let connection = self.open(from, 0).await?;
+            whole(from, connection.pulse(), connection.send(request), limit).await
+        };
         loop {
-            let (asked, connection) = (Instant::now(), self.open(from, 0).await?);
-            let reply =
-                whole(from, connection.pulse(), connection.send(get(target)?), limit).await?;
+            let asked = Instant::now();
+            let reply = match &from.known {
+                Some(known) => known.fetch(get(target)?, send).await?,
+                None => send(get(target)?).await?,
+            };
             if reply.status() == StatusCode::OK {
                 return Ok(Some(reply.into_body()));
             }

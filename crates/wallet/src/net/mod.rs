@@ -5,6 +5,7 @@ mod body;
 pub mod gateways;
 pub mod introduce;
 mod kept;
+mod known;
 pub mod near;
 mod proxy;
 mod pulse;

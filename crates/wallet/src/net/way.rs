@@ -11,6 +11,7 @@ use quietmeter_wallet_core::options::Options;
 use rand::seq::SliceRandom;
 
 use crate::limits;
+use crate::net::known::Known;
 use crate::net::route::Route;
 use crate::net::{Connector, Pool};
 
@@ -27,6 +28,9 @@ pub(crate) struct Hop {
     pub is_hurried: bool,
     /// See [`RoundTrips::rank`](super::near::RoundTrips::rank). All have 0 unless the owner stays near.
     pub rank: u32,
+    /// Shared by all of a wallet's relays. A gateway, or anyone behind a SOCKS5 proxy, is not shown what
+    /// the wallet fetched last.
+    pub known: Option<Arc<Known>>,
     /// Shared by all the names of one URL.
     failed_at: Arc<Mutex<Option<Instant>>>,
 }
@@ -35,6 +39,7 @@ impl Hop {
     /// Puts it last for a while.
     pub fn failed(&self) {
         *self.failed_at.lock() = Some(Instant::now());
+        self.known.iter().for_each(|known| known.forget());
     }
 
     pub fn answered(&self) {
@@ -83,6 +88,7 @@ impl Way {
             None => Arc::new(Connector::new(route, options)?),
         };
         let hedge = if route.socks5.is_some() { limits::PROXIED_HEDGE } else { limits::HEDGE };
+        let known = (route.is_relayed() && route.socks5.is_none()).then(Arc::default);
         let names = |url: &str| {
             let failed_at = Arc::default();
             let rank = route.near.as_ref().map_or(0, |near| near.rank(url, &route.urls()));
@@ -90,7 +96,16 @@ impl Way {
                 let (address, connector) = (Arc::new(address), connector.clone());
                 let pool = || Pool::new(connector.clone(), Arc::clone(&address));
                 let (relay, failed_at) = (route.is_relayed().then(pool), Arc::clone(&failed_at));
-                Hop { address, connector, relay, hedge, is_hurried: false, rank, failed_at }
+                Hop {
+                    address,
+                    connector,
+                    relay,
+                    hedge,
+                    is_hurried: false,
+                    rank,
+                    known: known.clone(),
+                    failed_at,
+                }
             };
             let addresses = Address::all_of(url)?;
             if route.is_relayed() && addresses.len() > 1 {
