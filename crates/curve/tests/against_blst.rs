@@ -235,6 +235,12 @@ fn combs_and_scaled_points_are_blsts_multiples() {
         );
         let terms: Vec<_> = g1.into_iter().cycle().zip(scalars.iter().copied()).collect();
         let expected = terms.iter().map(|(point, scalar)| G1Affine::from(point * scalar));
+        for some in [&terms[..0], &terms[..1], &terms[3..20], &terms] {
+            assert_eq!(
+                engine.vartime_scaled_sum(some),
+                some.iter().map(|(point, it)| point * it).sum()
+            );
+        }
         assert_eq!(engine.vartime_scale(&terms), Vec::from_iter(expected));
     }
 }

@@ -19,6 +19,8 @@ struct Member {
     position: usize,
     pair: (G1Affine, G2Affine),
     sum: WeightedSum,
+    /// A point and its factor, which the sum still lacks.
+    committed: Option<(G1Affine, Scalar)>,
 }
 
 /// Some members' equations added up, with the Miller loops of their own pairs done.
@@ -54,12 +56,12 @@ impl<'a> Weighted<'a> {
         let opened = weigh_openings(equation.engine, candidates, &weights);
         let member = |(position, &[a, c]): (usize, &[Option<G1Affine>; 2])| {
             let (candidate, weight) = (candidates[position], weights[position]);
-            let (own_weight, committed) = opened[position]?;
+            let Opened { weight: own_weight, announced, committed } = opened[position]?;
             let (public, responses) = candidate.inputs.split_at(candidate.public());
             let responses = responses.iter().map(|response| own_weight.times(*response));
             let inputs = public.iter().map(|input| weight.times(*input)).chain(responses).collect();
-            let sum = WeightedSum { weight, inputs, c: c?.into(), committed };
-            Some(Member { position, pair: (a?, candidate.proof.b), sum })
+            let sum = WeightedSum { weight, inputs, c: c?.into(), committed: announced };
+            Some(Member { position, pair: (a?, candidate.proof.b), sum, committed })
         };
         let members = scaled.as_chunks().0.iter().enumerate().filter_map(member).collect();
         Self { equation, members, candidates: candidates.len() }
@@ -71,6 +73,10 @@ impl<'a> Weighted<'a> {
         let (first, others) = self.members.split_first()?;
         let mut sum = first.sum.clone();
         others.iter().for_each(|member| sum += &member.sum);
+        let committed = self.committed();
+        if !committed.is_empty() {
+            sum.committed += engine.vartime_scaled_sum(&committed);
+        }
         let shared = self.equation.shared_pairs(&[&sum]);
         let value = engine.miller_product(&self.pairs(), &shared[0])?;
         let holds = engine.final_exponentiation(&value).is_one();
@@ -80,10 +86,15 @@ impl<'a> Weighted<'a> {
     /// Searches for the invalid members. Each member's own Miller loop runs once.
     pub fn sift(&self, set_size: usize) -> Vec<Verdict> {
         let engine = self.equation.engine;
+        let mut scaled = engine.vartime_scale(&self.committed()).into_iter();
         let (members, paired): (Vec<_>, Vec<_>) = (self.members.iter())
             .zip(engine.miller_each(&self.pairs()))
             .filter_map(|(member, own)| {
-                Some((member, Paired { own: own?, sum: member.sum.clone() }))
+                let mut sum = member.sum.clone();
+                if member.committed.is_some() {
+                    sum.committed += scaled.next().expect("one for each that has a commitment");
+                }
+                Some((member, Paired { own: own?, sum }))
             })
             .unzip();
         let errors = |tests: &[Paired]| {
@@ -93,6 +104,10 @@ impl<'a> Weighted<'a> {
         };
         let valid = search::valid_members(&paired, set_size, engine.slots(), errors);
         self.verdicts(members.iter().copied().zip(valid))
+    }
+
+    fn committed(&self) -> Vec<(G1Affine, Scalar)> {
+        self.members.iter().filter_map(|member| member.committed).collect()
     }
 
     fn pairs(&self) -> Vec<(G1Affine, G2Affine)> {
@@ -109,16 +124,26 @@ impl<'a> Weighted<'a> {
     }
 }
 
-/// For each candidate, a weight `v` of its opening's own, and `w S - v (T + c S)`. With the responses'
-/// rows times `v`, that adds `S` to the equation of weight `w`, and the opening's error beside it.
-/// `None` if `S` or `T` is outside G1.
+/// An opening under a weight `v` of its own. With the responses' rows times `v`, `w S - v (T + c S)`
+/// adds `S` to the equation of weight `w`, and the opening's error beside it.
+#[derive(Clone, Copy)]
+struct Opened {
+    weight: Scalar,
+    /// `-v T`.
+    announced: G1Projective,
+    /// `S` and `w - v c`, which a batch that holds never has to multiply one by one.
+    committed: Option<(G1Affine, Scalar)>,
+}
+
+/// One for each candidate, or `None` if its `S` or `T` is outside G1.
 fn weigh_openings(
     engine: Engine,
     candidates: &[Candidate],
     weights: &[Scalar],
-) -> Vec<Option<(Scalar, G1Projective)>> {
-    let mut weighed = vec![Some((Scalar::from(0), G1Projective::identity())); candidates.len()];
-    let mut rng = rand::rng();
+) -> Vec<Option<Opened>> {
+    let nothing =
+        Opened { weight: Scalar::from(0), announced: G1Projective::identity(), committed: None };
+    let (mut weighed, mut rng) = (vec![Some(nothing); candidates.len()], rand::rng());
     let openings: Vec<_> = (candidates.iter().enumerate())
         .filter_map(|(position, it)| Some((position, it.opening?, Randomizer::random(&mut rng))))
         .collect();
@@ -126,17 +151,15 @@ fn weigh_openings(
         return weighed;
     }
     let announcements = Vec::from_iter(openings.iter().map(|(_, it, own)| (&it.announcement, own)));
-    let own_weights = Vec::from_iter(openings.iter().map(|(.., own)| own.to_scalar()));
-    let commitments: Vec<_> = (openings.iter().zip(&own_weights))
-        .map(|((position, it, _), own)| (it.commitment, weights[*position] - own * it.challenge))
-        .collect();
-    let are_in_group = engine.in_g1(&Vec::from_iter(commitments.iter().map(|it| it.0)));
-    let (announced, committed) =
-        (engine.check_and_scale(&announcements), engine.vartime_scale(&commitments));
-    for (i, (position, ..)) in openings.iter().enumerate() {
-        let sum =
-            |announced: G1Affine| (own_weights[i], G1Projective::from(committed[i]) - announced);
-        weighed[*position] = announced[i].filter(|_| are_in_group[i]).map(sum);
+    let are_in_group =
+        engine.in_g1(&Vec::from_iter(openings.iter().map(|(_, it, _)| it.commitment)));
+    let announced = engine.check_and_scale(&announcements).into_iter().zip(are_in_group);
+    for ((position, opening, own), (announced, is_in_group)) in openings.iter().zip(announced) {
+        let weight = own.to_scalar();
+        let committed = Some((opening.commitment, weights[*position] - weight * opening.challenge));
+        let opened =
+            |announced: G1Affine| Opened { weight, announced: (-announced).into(), committed };
+        weighed[*position] = announced.filter(|_| is_in_group).map(opened);
     }
     weighed
 }

@@ -1,5 +1,7 @@
 //! Whatever a batch holds, each proof gets the verdict that the textbook equation gives it alone.
 
+mod showings;
+
 use blstrs::{G1Affine, G1Projective, G2Affine, Scalar, pairing};
 use ff::Field;
 use group::{Curve, CurveAffine};
