@@ -9,11 +9,12 @@ use quietmeter_curve::{Engine, x25519};
 use zeroize::{Zeroizing, zeroize_stack};
 
 use crate::hpke::TAG_BYTES;
+use crate::lattice::Lattice;
 use crate::xwing::{CIPHERTEXT_BYTES, POINT_BYTES, Shared};
 
 const LABEL: &[u8] = br"\.//^\";
-/// More than any work with the scalar takes.
-const STACK_BYTES: usize = 32 << 10;
+/// More than any work with a private key takes.
+const STACK_BYTES: usize = 128 << 10;
 
 pub struct AesGcm(LessSafeKey);
 
@@ -37,7 +38,7 @@ impl AesGcm {
 }
 
 pub struct Secret {
-    lattice: DecapsulationKey,
+    lattice: Lattice,
     scalar: PrivateKey,
     /// The same, for [`x25519`]. On the heap, or every move would leave a copy behind.
     scalar_bytes: Zeroizing<Vec<u8>>,
@@ -60,7 +61,7 @@ pub fn generate() -> (Zeroizing<Vec<u8>>, Vec<u8>) {
     wiping_the_stack(make).expect("the system has randomness")
 }
 
-/// Work on the curve copies the scalar to the stack, where it would stay until a call goes as deep.
+/// Work with a private key copies it to the stack, where it would stay until a call goes as deep.
 fn wiping_the_stack<T>(work: impl FnOnce() -> T) -> T {
     #[inline(never)]
     fn in_its_own_frame<T>(work: impl FnOnce() -> T) -> T {
@@ -81,7 +82,7 @@ impl Secret {
         let scalar = PrivateKey::from_private_key(&X25519, scalar_bytes).ok()?;
         Some(Self {
             scalar_bytes: scalar_bytes.to_vec().into(),
-            lattice: DecapsulationKey::new(&ML_KEM_768, lattice).ok()?,
+            lattice: Lattice::new(lattice)?,
             point: scalar.compute_public_key().ok()?.as_ref().try_into().ok()?,
             scalar,
         })
@@ -109,11 +110,8 @@ impl Secret {
                     Some(seconds) => seconds[at].into(),
                     None => exchange(&self.scalar, &points[at])?,
                 };
-                let first = self
-                    .lattice
-                    .decapsulate(ciphertext[..CIPHERTEXT_BYTES - POINT_BYTES].into())
-                    .ok()?;
-                Some(combine(first.as_ref(), &second, [&points[at], &self.point]))
+                let first = self.lattice.decapsulate(ciphertext.first_chunk()?);
+                Some(combine(&first[..], &second, [&points[at], &self.point]))
             }));
         }
         secrets

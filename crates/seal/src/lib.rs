@@ -16,6 +16,8 @@ mod chunks;
 mod handover;
 mod hpke;
 mod key;
+#[cfg(not(target_family = "wasm"))]
+mod lattice;
 mod padding;
 #[cfg(any(target_family = "wasm", test))]
 mod portable;

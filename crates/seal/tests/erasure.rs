@@ -1,4 +1,4 @@
-//! The X25519 half of a key is small enough to be copied by every move, and must still be erased (R4).
+//! Parts of a key are small enough to be copied by every move, and must still be erased (R4).
 #![cfg(target_os = "linux")]
 
 use std::fs::{self, File};
@@ -12,11 +12,12 @@ use zeroize::Zeroizing;
 
 const ID: DeploymentId = DeploymentId([7; 32]);
 
-/// The middle of the scalar, which clamping leaves alone. It is inverted, so as to be no copy itself.
-fn wanted(key: &KeySecret) -> Vec<u8> {
+/// The middle of the scalar, which clamping leaves alone, or of the secret that ends the lattice's key
+/// before it. It is inverted, so as to be no copy itself.
+fn wanted(key: &KeySecret, is_scalar: bool) -> Vec<u8> {
     let mut room = Zeroizing::new(vec![0; 8 << 10]);
-    let scalar = postcard::to_slice(key, &mut room).unwrap().last_chunk::<32>().unwrap();
-    scalar[16..31].iter().map(|byte| !byte).collect()
+    let both = postcard::to_slice(key, &mut room).unwrap().last_chunk::<64>().unwrap();
+    both[32 * usize::from(is_scalar)..][16..31].iter().map(|byte| !byte).collect()
 }
 
 /// How often it is on this process's stacks and heaps, freed or not.
@@ -41,9 +42,9 @@ fn copies(wanted: &[u8], page: &mut [u8]) -> usize {
 fn a_key_that_was_made_moved_used_and_dropped_leaves_no_copy_of_its_scalar() {
     let (signer, mut page) = (HeadKey::from_seed(&[1; 32]), vec![0; 4096]);
     // No request, one, and enough for them to be opened side by side.
-    for requests in [0, 1, 8] {
+    for (requests, is_scalar) in [(0, true), (1, true), (8, true), (0, false), (8, false)] {
         let secret = KeySecret::generate(1, 99, &signer, &ID);
-        let (wanted, turn) = (wanted(&secret), Barrier::new(2));
+        let (wanted, turn) = (wanted(&secret, is_scalar), Barrier::new(2));
         assert!(copies(&wanted, &mut page) > 0, "the search does not work");
         let left = thread::scope(|scope| {
             scope.spawn(|| {
@@ -61,6 +62,6 @@ fn a_key_that_was_made_moved_used_and_dropped_leaves_no_copy_of_its_scalar() {
             turn.wait();
             left
         });
-        assert_eq!(left, 0, "after {requests} requests");
+        assert_eq!(left, 0, "after {requests} requests, {is_scalar}");
     }
 }
