@@ -187,9 +187,10 @@ impl<S: Source> Budget<S> {
         self.paying.load(Relaxed)
     }
 
-    /// How many holders of so many `bytes` fit before any room has to be taken back.
+    /// How many holders of so many `bytes` fit, and leave an eighth for requests on their way in before
+    /// any room has to be taken back.
     pub fn room_for(&self, bytes: usize) -> usize {
-        (self.memory.high() - self.memory.margin()) / bytes
+        (self.memory.high() - 2 * self.memory.margin()) / bytes
     }
 
     /// How much more memory callers may hold.

@@ -13,7 +13,10 @@ use tokio::time::{Instant, sleep};
 use crate::waiters::Place;
 use crate::{Budget, Source, limits};
 
+/// A long buffer grows by leaps, to be copied less. A prompt's only doubles, or one of 130 kB would
+/// count as a megabyte.
 const GROWTH: usize = 8;
+const DOUBLING_BYTES: usize = 256 << 10;
 /// The key of no holder.
 pub(crate) const NOBODY: usize = usize::MAX;
 
@@ -503,7 +506,8 @@ impl<S: Source> Memory<S> {
         if needed <= buffer.capacity() {
             return true;
         }
-        let size = (GROWTH * buffer.capacity()).min(most).max(needed);
+        let growth = if buffer.capacity() < DOUBLING_BYTES { 2 } else { GROWTH };
+        let size = (growth * buffer.capacity()).min(most).max(needed);
         // While the bytes move, both the old buffer and the new one are held.
         let fits = self.grow_to(buffer.capacity() + size).await;
         if fits {

@@ -7,6 +7,8 @@ pub use quietmeter_protocol::limits::{BACKEND_TIME, BODY_BYTES, HEAD_BYTES, HEAD
 
 /// A larger body is hashed and priced off the I/O threads.
 pub const SMALL_BODY_BYTES: usize = 64 << 10;
+/// No request of the least padded size is longer, and all others are.
+pub const LEAST_SEALED_BYTES: usize = 8 << 10;
 /// A larger sealed request is opened off the I/O threads.
 pub const SMALL_SEALED_BYTES: usize = 512 << 10;
 /// So many sealed requests are opened without waiting for their round to end. They fill a row of the
@@ -228,6 +230,8 @@ pub const ADMISSION_PERIOD: Duration = Duration::from_millis(100);
 pub const LATE_PERIODS: u32 = 4;
 /// It rises slowly for so many after streams were late, and ever faster for as many again. Then it goes.
 pub const PROBING_PERIODS: u32 = 40;
+/// Past so many refusals for each call that is let in, long requests are refused unopened.
+pub const BESIEGED: usize = 2;
 /// The limit is never lower than this, for a gateway and for one of its connections.
 pub const LEAST_OPEN_CALLS: usize = 256;
 pub const LEAST_CALLS_ON_A_LINK: usize = 64;
@@ -280,7 +284,7 @@ pub const LINK_HANDSHAKE_BYTES: usize = HANDSHAKE_BYTES + (80 << 10);
 pub const BACKEND_TLS_BYTES: usize = 16 << 10;
 /// What HTTP/2 adds, and what each of its streams is counted as.
 pub const MULTIPLEXED_BYTES: usize = 768 << 10;
-pub const STREAM_BYTES: usize = 14 << 10;
+pub const STREAM_BYTES: usize = 13 << 10;
 /// What the proving key of an old generation is counted as, until it has been read.
 pub const PROVING_KEY_BYTES: usize = 16 << 20;
 /// What unpacking a reply adds.

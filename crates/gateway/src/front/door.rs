@@ -11,7 +11,7 @@ use super::Upload;
 use crate::Gateway;
 use crate::exchange::Refusal;
 use crate::http::RequestHead;
-use crate::limits::{LEAST_CALLS_ON_A_LINK, LEAST_OPEN_CALLS, STREAM_BYTES};
+use crate::limits::{LEAST_CALLS_ON_A_LINK, LEAST_OPEN_CALLS, LEAST_SEALED_BYTES, STREAM_BYTES};
 use crate::load::admission::Admission;
 use crate::load::io_thread::Lateness;
 
@@ -32,6 +32,12 @@ impl Door {
             threads: (0..threads).map(|_| Arc::default()).collect(),
             limit: gauge!("quietmeter_gateway_open_calls_limit"),
         }
+    }
+
+    /// Whether to refuse a sealed request of so many bytes unopened. One of the least size may be a resume.
+    pub fn is_shut_to(&self, gateway: &Gateway, bytes: usize) -> bool {
+        bytes > LEAST_SEALED_BYTES
+            && self.admission.lock().is_besieged(gateway.budget.paying(), Instant::now())
     }
 
     /// The gateway's own routes always pass, since running calls need them to resume and to stop.

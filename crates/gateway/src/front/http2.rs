@@ -227,8 +227,8 @@ impl Caller for Exchange {
 mod tests {
     use super::*;
 
-    /// The allocator rounds up by as much as a quarter. Beside its task a stream has a buffer, and as
-    /// much again twice over for its meter, its seal, its claim and its places in tables.
+    /// The allocator rounds up by as much as a quarter. A stream's buffer, meter, seal, claim and
+    /// places in tables take under 5 KiB more.
     #[test]
     fn a_stream_is_counted_as_no_less_than_it_takes() {
         fn task_bytes<'a, F>(
@@ -236,7 +236,7 @@ mod tests {
         ) -> usize {
             size_of::<F>()
         }
-        let takes = task_bytes(serve) * 5 / 4 + 3 * limits::UNCOUNTED_BYTES;
+        let takes = task_bytes(serve) * 5 / 4 + (5 << 10);
         assert!(takes <= limits::STREAM_BYTES, "{takes}");
     }
 }

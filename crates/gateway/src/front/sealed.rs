@@ -76,7 +76,7 @@ async fn unseal<'a, C: Upload>(
 }
 
 async fn open(
-    Context { calls: call::Context { gateway, .. }, opener, .. }: &Context,
+    Context { calls: call::Context { gateway, .. }, opener, door }: &Context,
     sealed: Vec<u8>,
     memory: Memory,
     caller: &mut impl Caller,
@@ -86,7 +86,7 @@ async fn open(
     if holder.source().is_suspect() {
         holder.turn().await;
     }
-    if io_thread::is_swamped().await {
+    if door.is_shut_to(gateway, sealed.len()) || io_thread::is_swamped().await {
         return Err(Refusal::overloaded("time"));
     }
     let key = key_id(&sealed).and_then(|id| gateway.keys.with_id(id).ok_or(Error::Altered));

@@ -7,7 +7,7 @@
 
 use std::time::{Duration, Instant};
 
-use crate::limits::{ADMISSION_PERIOD, LATE_PERIODS, PROBING_PERIODS};
+use crate::limits::{ADMISSION_PERIOD, BESIEGED, LATE_PERIODS, PROBING_PERIODS};
 
 pub struct Admission {
     /// The limit is never lower. So few calls are not why anything is late.
@@ -28,13 +28,13 @@ struct Period {
     lateness: Duration,
     open: usize,
     admitted: usize,
-    has_refused: bool,
+    refused: usize,
 }
 
 impl Admission {
     pub fn new(least: usize, now: Instant) -> Self {
-        let (lateness, open, admitted, has_refused) = Default::default();
-        let period = Period { began: now, lateness, open, admitted, has_refused };
+        let (lateness, open, admitted, refused) = Default::default();
+        let period = Period { began: now, lateness, open, admitted, refused };
         Self { least, limit: None, period, too_many: 0, late: 0, prompt: 0 }
     }
 
@@ -47,15 +47,26 @@ impl Admission {
         lateness: impl FnOnce() -> Duration,
     ) -> bool {
         if now >= self.period.began + ADMISSION_PERIOD {
-            let (lateness, admitted, has_refused) = (lateness(), 0, false);
-            let next = Period { began: now, lateness, open, admitted, has_refused };
+            let (lateness, admitted, refused) = (lateness(), 0, 0);
+            let next = Period { began: now, lateness, open, admitted, refused };
             let last = std::mem::replace(&mut self.period, next);
             self.review(&last);
         }
         let is_admitted = self.limit.is_none_or(|limit| (open as f64) < limit);
         self.period.admitted += usize::from(is_admitted);
-        self.period.has_refused |= !is_admitted;
+        self.period.refused += usize::from(!is_admitted);
         is_admitted
+    }
+
+    /// Whether to refuse a request without finding out what it is. That is so while it has no room and
+    /// refuses most calls, since finding out would then take the time that the rest need.
+    pub fn is_besieged(&mut self, open: usize, now: Instant) -> bool {
+        let Period { began, admitted, refused, .. } = &mut self.period;
+        let is_besieged = self.limit.is_some_and(|limit| open as f64 >= limit)
+            && *refused > BESIEGED * (*admitted + 1)
+            && now < *began + ADMISSION_PERIOD;
+        *refused += usize::from(is_besieged);
+        is_besieged
     }
 
     pub fn limit(&self) -> Option<f64> {
@@ -69,8 +80,10 @@ impl Admission {
         let streak = |count: u32, goes_on| if goes_on { count.saturating_add(1) } else { 0 };
         (self.late, self.prompt) = (streak(self.late, is_late), streak(self.prompt, !is_late));
         (self.late == 1).then(|| self.too_many = open);
-        // Steps are shares of the calls that ended, so they suit streams of any length.
-        let ended = (last.open + last.admitted).saturating_sub(open).clamp(1, open / 5 + 1) as f64;
+        // Steps are shares of the calls that ended, so they suit short calls too. After a rush none may
+        // end for a while.
+        let ended = (last.open + last.admitted).saturating_sub(open);
+        let ended = ended.clamp(open / 128 + 1, open / 5 + 1) as f64;
         let share = |streak: u32, steps: u32| f64::from(streak.min(steps)) / f64::from(steps);
         self.limit = match self.limit {
             _ if self.prompt > 2 * PROBING_PERIODS => None,
@@ -84,7 +97,7 @@ impl Admission {
             Some(limit) if self.prompt == 1 => {
                 Some(limit.max((self.too_many + open) as f64 / 2.0 * 0.95))
             }
-            Some(limit) if last.has_refused => Some(
+            Some(limit) if last.refused > 0 => Some(
                 limit
                     + ended
                         * share(
@@ -165,6 +178,20 @@ mod tests {
             "{seconds:?}"
         );
         assert!(is_steady(&seconds[50..90], 7200), "{seconds:?}");
+    }
+
+    #[test]
+    fn it_refuses_unseen_only_while_it_is_full_and_refuses_most_calls() {
+        let mut now = Instant::now();
+        let (mut admission, start) = (Admission::new(64, now), now);
+        while admission.admits(999, now, || now - start) {
+            assert!(!admission.is_besieged(999, now));
+            now += ADMISSION_PERIOD;
+        }
+        assert!(!admission.is_besieged(999, now));
+        (0..BESIEGED).for_each(|_| assert!(!admission.admits(999, now, || now - start)));
+        assert!(admission.is_besieged(999, now) && !admission.is_besieged(900, now));
+        assert!(!admission.is_besieged(999, now + ADMISSION_PERIOD));
     }
 
     #[test]

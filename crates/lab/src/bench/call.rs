@@ -75,7 +75,7 @@ impl Call<'_> {
             let spend = worker.proofs.run(mint.bind(claim, &head, target, b"")).await;
             worker.note(
                 match self.send(aim, &spend.to_authorization().try_into()?, anew()).await? {
-                    Outcome::Refused(Code::InvalidSpend, _) => "false proof refused",
+                    Outcome::Refused(Code::InvalidSpend, ..) => "false proof refused",
                     Outcome::Served(_) => bail!("a false proof ran the backend"),
                     _ => "false proof turned away unread",
                 },
@@ -117,17 +117,19 @@ impl Call<'_> {
                 return Ok(());
             }
             Outcome::Spent(_) => bail!("a fresh ticket was called spent"),
-            Outcome::Refused(code, told)
+            Outcome::Refused(code, told, message)
                 if code.retryable() || matches!(code, Code::StaleRoot | Code::GenerationEnded) =>
             {
-                self.refused(&format!("refused: {code:?}"), told);
+                let cause = message.split_once(';').filter(|_| code == Code::Overloaded);
+                let cause = cause.map(|(cause, _)| format!(" ({cause})")).unwrap_or_default();
+                self.refused(&format!("refused: {code:?}{cause}"), told);
                 return Ok(());
             }
             Outcome::Outer(cause, told) => {
                 self.refused(&format!("refused outside the seal: {cause}"), told);
                 return self.ask_after_loss().await;
             }
-            Outcome::Refused(code, _) => bail!("an honest call was refused: {code:?}"),
+            Outcome::Refused(code, ..) => bail!("an honest call was refused: {code:?}"),
             Outcome::NoSocket => {
                 self.fail("not sent: every socket had a call waiting");
                 return Ok(());
@@ -168,7 +170,7 @@ impl Call<'_> {
         let Shared { workload, balancer, .. } = &*self.worker.shared;
         let mut sent = self.due;
         while workload.wait_for_roots
-            && matches!(outcome, Outcome::Refused(Code::RootUnknown, _))
+            && matches!(outcome, Outcome::Refused(Code::RootUnknown, ..))
             && sent < published + ROOT_WITHIN
         {
             self.worker.note("waited for a root");
@@ -327,7 +329,7 @@ pub async fn collect(worker: &Worker, lane: &Lane) -> Result<Option<RefundTicket
     loop {
         match look_up(worker, lane).await? {
             Outcome::Served(Answered { reply, .. }) => return ticket_of(&reply).map(Some),
-            Outcome::Refused(Code::NotSpent, _) => return Ok(None),
+            Outcome::Refused(Code::NotSpent, ..) => return Ok(None),
             _ => ensure!(Instant::now() < deadline, "a refund is stranded"),
         }
         tokio::time::sleep(pause).await;
@@ -339,7 +341,7 @@ pub async fn collect(worker: &Worker, lane: &Lane) -> Result<Option<RefundTicket
 pub async fn look_up(worker: &Worker, lane: &Lane) -> Result<Outcome> {
     let (due, reading, sector) = (Instant::now(), Reading::Promptly, lane.nullifier().sector());
     let Some((first, last)) = lane.offered() else {
-        return Ok(Outcome::Refused(Code::NotSpent, due));
+        return Ok(Outcome::Refused(Code::NotSpent, due, String::new()));
     };
     let target = format!("{REFUNDS_PATH}{}?epoch={last}&from={first}", lane.nullifier().0);
     let request = Request::get(&target).body(Bytes::new())?;

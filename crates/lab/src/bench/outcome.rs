@@ -13,8 +13,8 @@ pub enum Outcome {
     /// A success, or a failure of the backend.
     Served(Answered),
     Spent(RefundTicket),
-    /// With the time of its first byte.
-    Refused(Code, Instant),
+    /// With the time of its first byte, and its message.
+    Refused(Code, Instant, String),
     /// An error outside the seal, with its cause and time. The spend may have been accepted.
     Outer(String, Instant),
     /// No reply, so the spend may or may not have been accepted.
@@ -29,7 +29,7 @@ impl Outcome {
     pub fn is_passing(&self) -> bool {
         match self {
             Self::Served(_) | Self::Spent(_) => false,
-            Self::Refused(code, _) => code.retryable(),
+            Self::Refused(code, ..) => code.retryable(),
             Self::Outer(..) | Self::Lost | Self::Cut(_) | Self::NoSocket => true,
         }
     }
@@ -50,11 +50,11 @@ pub fn outcome(reply: Result<Answered, Failure>) -> Result<Outcome> {
         let cause = refusal.map(|it| format!("{:?} ({})", it.error.code, it.error.message));
         return Ok(Outcome::Outer(cause.unwrap_or(reply.status.to_string()), reply.first_byte));
     }
-    Ok(match refusal.map(|it| it.error.code) {
-        Ok(Code::AlreadySpent) => Outcome::Spent(ticket_of(&reply)?),
+    Ok(match refusal.map(|it| (it.error.code, it.error.message)) {
+        Ok((Code::AlreadySpent, _)) => Outcome::Spent(ticket_of(&reply)?),
         // The backend's own error is passed on as it was.
-        Ok(Code::BackendFailed) | Err(_) => Outcome::Served(Answered { reply, connected }),
-        Ok(code) => Outcome::Refused(code, reply.first_byte),
+        Ok((Code::BackendFailed, _)) | Err(_) => Outcome::Served(Answered { reply, connected }),
+        Ok((code, message)) => Outcome::Refused(code, reply.first_byte, message),
     })
 }
 

@@ -37,7 +37,7 @@ impl Call<'_> {
             let pause = match outcome {
                 Outcome::Cut(answered) => return self.resume(answered, aim).await,
                 _ if !outcome.is_passing() => break,
-                Outcome::Refused(code, _) if code != Code::InProgress => RETRY_AFTER,
+                Outcome::Refused(code, ..) if code != Code::InProgress => RETRY_AFTER,
                 _ => (is_unanswered = true, LOOK_AGAIN).1,
             };
             // Two ways are tried in a row.
@@ -73,9 +73,9 @@ impl Call<'_> {
                     }
                     heard = Instant::now();
                 }
-                Outcome::Refused(Code::AnswerGone, _) => break,
+                Outcome::Refused(Code::AnswerGone, ..) => break,
                 // The store settles the calls of a gateway that has died.
-                Outcome::Refused(Code::AnswerUnreachable, _)
+                Outcome::Refused(Code::AnswerUnreachable, ..)
                     if matches!(look_up(self.worker, self.lane).await?, Outcome::Served(_)) =>
                 {
                     break;
