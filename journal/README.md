@@ -81,6 +81,8 @@ Each was written at the time, so its figures are of that day's build. The [manua
 - [Several backends, and when a request may be sent again](backend-pools.md). A request moves on only if the first server cannot have had it.
 - [Getting real clients to a sector's gateway](routing-clients.md). By balancer or by DNS name, and never by the wallet's list.
 - [Keeping an answer past its connection](rows.md). Rows, tails, and the links between gateways.
+- [Admitting streams](admitting-streams.md). A limit on open calls that lateness moves, and queues that shed once they stand.
+- [What a chat costs](cost-of-a-chat.md). A cheaper load, the profile at thousands of chats a second, and what is left above the floor.
 - [Steady streams in a table, and counting what they hold](table-of-streams.md). Counting what streams hold, and who gives way.
 
 ## The store
