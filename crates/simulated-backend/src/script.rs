@@ -66,7 +66,8 @@ impl Script {
         for field in ["system", "instructions", "messages", "prompt", "input"] {
             gather_text(&request[field], &mut prompt);
         }
-        let behaviour = defaults.directed(&prompt)?;
+        let prompt = without_salt(&prompt);
+        let behaviour = defaults.directed(prompt)?;
         let caps = ["max_completion_tokens", "max_tokens", "max_output_tokens"];
         let cap = caps.iter().find_map(|field| request[field].as_u64());
         let cap = cap.or((dialect == Dialect::Completions).then_some(16));
@@ -88,7 +89,7 @@ impl Script {
         Ok(Self {
             dialect,
             model: model.ok_or("`model` must be a string")?.to_string(),
-            seed: seed_of(without_salt(&prompt).as_bytes()),
+            seed: seed_of(prompt.as_bytes()),
             streams: request["stream"] == true && dialect != Dialect::Embeddings,
             include_usage: request["stream_options"]["include_usage"] == true,
             continuous_usage: request["stream_options"]["continuous_usage_stats"] == true,
@@ -176,7 +177,7 @@ pub(crate) enum Part {
     Closing,
 }
 
-/// A gateway may begin a prompt with a line of salt. Callers must still be able to foresee the answer.
+/// A gateway may begin a prompt with a line of salt. Callers must still foresee the answer and its price.
 fn without_salt(prompt: &str) -> &str {
     prompt.strip_prefix("[ref ").and_then(|it| it.split_once("]\n")).map_or(prompt, |it| it.1)
 }
