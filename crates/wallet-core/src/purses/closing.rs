@@ -1,8 +1,9 @@
-//! Closing a purse, this device's or another's, and moving its money to the common purse (D5).
+//! Closing a purse, this device's or another's, and moving its money to the common purse (F5).
 
 use quietmeter_protocol::Epoch;
 use serde::{Deserialize, Serialize};
 
+use super::goals::Wish;
 use super::held::calls_per_page;
 use super::jobs::{Cause, Task};
 use super::lanes::{Lane, Place};
@@ -10,7 +11,6 @@ use super::note::Tip;
 use super::pace::{Backoff, Progress};
 use super::pages::{Listed, Start, Text};
 use super::search::Subject;
-use super::upkeep::Wish;
 use super::{Effect, Key, Mark, Notes, Purpose, PurseId, Purses, Tick, limits};
 use crate::elapsed;
 

@@ -1,26 +1,24 @@
-//! The common purse: its pages, and the money that enters it (D2).
+//! What a device knows of the common purse, and how it catches up (F2, F6).
 //!
-//! What a device knows of it is always some page, with some of the later spends followed. Following
+//! That is always some page, with some of the later spends followed. Following
 //! changes nothing that another device would not find too. All else, such as taking in a deposit or
 //! striking out a purse, counts only once it is on the next page, and that is filed once.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use quietmeter_credit::TicketId;
-use quietmeter_protocol::{Epoch, FilingOutcome, Money};
-use rand::RngExt;
+use quietmeter_protocol::{Epoch, Money};
 use serde::{Deserialize, Serialize};
 
-use super::jobs::Cause;
 use super::lanes::{Lane, Place};
-use super::note::{MOST, Tip, lane_of};
+use super::note::Tip;
 use super::pace::{Backoff, Progress};
-use super::pages::{Gate, Listed, Listing, Sheet, TEXT_BYTES, Text};
-use super::payouts::{Heard, Reference};
-use super::search::{Found, Subject};
-use super::spend::{Filing, Own};
-use super::stored::{COMMON, encode};
-use super::{Funds, Key, Mark, Opening, PageId, Paper, Purpose, PurseId, Purses, Tick, limits};
+use super::pages::{Listed, Listing, Sheet, Text};
+use super::payouts::Heard;
+use super::search::Found;
+use super::spend::Own;
+use super::stored::COMMON;
+use super::{Funds, Opening, PageId, PurseId, Purses, Tick};
 use crate::Millis;
 
 /// A deposit whose money is in a generation of notes.
@@ -91,37 +89,6 @@ impl Common {
     }
 }
 
-/// What a common page changes.
-#[derive(Clone, Debug, Default)]
-pub(super) struct Amendment {
-    lineage: u64,
-    deposits: Vec<(TicketId, Money)>,
-    /// Each purse that it strikes out, with the rest that takes its place.
-    closed: Vec<(PurseId, Option<Listed>)>,
-    /// The lanes that those bring, with where they are.
-    lanes: Vec<(Place, Tip)>,
-    /// Gates, each with the lane that gets it.
-    gifts: Vec<(TicketId, TicketId)>,
-    binding: Option<([u8; 16], Reference)>,
-}
-
-impl Amendment {
-    pub fn giving(gifts: Vec<(TicketId, TicketId)>) -> Self {
-        Self { gifts, ..Self::default() }
-    }
-
-    pub fn binding(name: [u8; 16], reference: Reference) -> Self {
-        Self { binding: Some((name, reference)), ..Self::default() }
-    }
-
-    fn is_empty(&self) -> bool {
-        self.closed.is_empty()
-            && self.deposits.is_empty()
-            && self.gifts.is_empty()
-            && self.binding.is_none()
-    }
-}
-
 impl Purses {
     pub(super) fn edit_common(&mut self) -> &mut Common {
         self.dirty.insert(COMMON, None);
@@ -153,7 +120,7 @@ impl Purses {
         listing.leaves.contains_key(&deposit) || deposit.opened() < listing.whole_from
     }
 
-    fn arrivals(&self) -> Vec<(TicketId, Money)> {
+    pub(super) fn arrivals(&self) -> Vec<(TicketId, Money)> {
         let arriving = |(place, _)| {
             if let Place::Arriving(it, leaf) = place { Some((it, leaf)) } else { None }
         };
@@ -192,7 +159,7 @@ impl Purses {
         !self.common.is_behind && self.lanes.at(Place::Common).all(|(_, lane)| !lane.is_unchecked)
     }
 
-    /// For each spend that is followed in the common purse, or on its way there (D6).
+    /// For each spend that is followed in the common purse, or on its way there (F6).
     pub(super) fn common_met(&mut self, is_listed: bool, is_foreign: bool) {
         self.edit_common().spends += u32::from(is_listed);
         if is_foreign {
@@ -277,271 +244,5 @@ impl Purses {
             .into_iter()
             .filter(|it| self.scene.is_worth_moving(it) && self.scene.is_current(it.born()));
         worthy.map(Tip::born).fold(self.scene.epoch, Epoch::min)
-    }
-
-    /// About what the next common page costs.
-    pub(super) fn common_page_cost(&self) -> u64 {
-        let (listing, lanes) = (&self.common.listing, self.lanes.sum(Place::Common).lanes + 2);
-        self.scene
-            .page_cost(lanes * limits::TIP_BYTES + 80 * listing.purses.len() + listing.bytes())
-    }
-
-    pub(super) fn kept_in_common(&self) -> u64 {
-        limits::PAGES_KEPT * self.common_page_cost()
-    }
-
-    /// Moves on all the money that is on its way to the common purse, or to this generation.
-    pub(super) fn tend_common(&mut self) -> Progress {
-        let moving =
-            Progress::of([self.advance_closings(), self.enter(), self.reclaim(), self.cross()]);
-        let is_worth_a_page = |(deposit, leaf): (TicketId, Money)| {
-            let mut lanes = self.lanes.at(Place::Arriving(deposit, leaf));
-            lanes.any(|(_, it)| it.value() > self.common_page_cost() && self.may_be_listed(it))
-        };
-        // Closings that end together share a page.
-        let has_closed = self.closings.values().any(|it| it.is_finished)
-            && !self.closings.values().any(|it| it.is_under_way);
-        let is_due = self.common.spends >= limits::COMMON_SPENDS
-            && self.calls.waiting() == 0
-            && self.is_caught_up();
-        match has_closed || is_due || self.arrivals().into_iter().any(is_worth_a_page) {
-            true => moving.max(self.file_common(Amendment::default()).unwrap_or(Progress::Done)),
-            false => moving.max(Progress::working_if(self.is_filing_common())),
-        }
-    }
-
-    fn may_be_listed(&self, lane: &Lane) -> bool {
-        self.scene.is_alive(lane.tip.born()) && !lane.needs_entering()
-    }
-
-    /// Spends the entries that pay for no page. They take nothing else with them.
-    fn enter(&mut self) -> Progress {
-        let arriving =
-            self.arrivals().into_iter().map(|(deposit, leaf)| Place::Arriving(deposit, leaf));
-        let lanes = arriving.chain([Place::Common]).flat_map(|place| self.lanes.at(place));
-        let entries = lanes.filter(|(_, it)| {
-            (it.needs_entering() || it.place == Place::Common && it.tip.is_entry())
-                && self.scene.is_worth_moving(&it.tip)
-        });
-        let mut progress = Progress::Done;
-        for key in Vec::from_iter(entries.map(|(key, _)| key)) {
-            let value = self.lanes[key].value();
-            if self.lanes[key].is_free(&self.scene) {
-                match (value.div_ceil(MOST) as usize).next_power_of_two() {
-                    1 => self.built_in(key, Purpose::Enter, None),
-                    count => {
-                        let count = count.min(limits::SPLIT_LANES);
-                        let each = ((value - self.scene.cost(count)) / count as u64).min(MOST);
-                        self.split(key, Purpose::Enter, (count, each), Mark::SamePurse)
-                    }
-                };
-            }
-            progress = progress.max(self.progress_of(&self.lanes[key]));
-        }
-        progress
-    }
-
-    fn amend(&self, listing: &mut Listing, amendment: &Amendment) {
-        listing.leaves.extend(amendment.deposits.iter().copied());
-        for (purse, rest) in &amendment.closed {
-            match rest {
-                Some(rest) => listing.purses.insert(*purse, rest.clone()),
-                None => listing.purses.remove(purse),
-            };
-        }
-        for (gate, lane) in &amendment.gifts {
-            listing.gates.entry(*gate).or_insert(Gate::GivenTo(*lane));
-        }
-        // Its payout may have ended while the page was on its way, and then so has the binding.
-        let binding = amendment.binding.filter(|it| {
-            listing.payouts.contains_key(&it.1.payout)
-                || listing.references.values().any(|other| other.payout == it.1.payout)
-        });
-        if let Some((name, reference)) = binding {
-            let closed_in =
-                (!listing.payouts.contains_key(&reference.payout)).then_some(self.scene.epoch);
-            listing.references.entry(name).or_insert(Reference { closed_in, ..reference });
-        }
-        listing.references.retain(|_, it| it.closed_in.is_none_or(|it| self.scene.is_alive(it)));
-        let closed =
-            listing.references.iter().filter_map(|(name, it)| Some((it.closed_in?, *name)));
-        if let Some((_, oldest)) =
-            closed.min().filter(|_| listing.references.len() > limits::REFERENCES)
-        {
-            listing.references.remove(&oldest);
-        }
-        listing.gates.retain(|gate, _| !self.scene.is_beyond_recall(gate.opened()));
-        // An expired deposit matters only for its gates, of which the largest do most.
-        while listing.leaves.len() > limits::LEAVES {
-            let expired =
-                listing.leaves.iter().filter(|(it, _)| self.scene.is_beyond_recall(it.opened()));
-            let Some((_, smallest)) = expired.map(|(it, leaf)| (*leaf, *it)).min() else { break };
-            listing.leaves.remove(&smallest);
-            listing.whole_from = listing.whole_from.max(smallest.opened() + 1);
-        }
-    }
-
-    /// All that the next page could take in. It leaves out what would overfill it.
-    fn amendment(&mut self, number: u64) -> Amendment {
-        let lineage =
-            self.common.last.map_or_else(|| self.random.random::<u64>().max(1), |it| it.0);
-        let mut amendment = Amendment { lineage, ..Amendment::default() };
-        let purses = &self.common.listing.purses;
-        let mut bytes =
-            self.lanes.sum(Place::Common).lanes * limits::TIP_BYTES + self.common.listing.bytes();
-        let mut take = |place: Place, rest: usize, freed: usize| {
-            let more = (self.lanes.sum(place).lanes + rest) * limits::TIP_BYTES + 24;
-            let fits = bytes + more <= limits::SHEET_BYTES + freed * limits::TIP_BYTES;
-            if fits {
-                bytes += more;
-                amendment.lanes.extend(self.lanes.at(place).map(|(_, it)| (place, it.tip.clone())));
-            }
-            fits
-        };
-        let (mut deposits, mut closed) = (Vec::new(), Vec::new());
-        for (purse, _) in self.closings.iter().filter(|(_, it)| it.is_finished) {
-            let rest = self.rest_of(*purse, number);
-            let freed = purses.get(purse).map_or(0, Listed::lanes);
-            if take(Place::Returning(*purse), rest.as_ref().map_or(0, Listed::lanes), freed) {
-                closed.push((*purse, rest));
-            }
-        }
-        for (deposit, leaf) in self.arrivals() {
-            let place = Place::Arriving(deposit, leaf);
-            if self.lanes.at(place).all(|(_, it)| self.may_be_listed(it)) && take(place, 0, 0) {
-                deposits.push((deposit, leaf));
-            }
-        }
-        Amendment { deposits, closed, ..amendment }
-    }
-
-    /// Files the next page, with these gifts of gates or this binding. `None` if no lane can pay for it, or it would
-    /// change nothing that it was wanted for.
-    pub(super) fn file_common(
-        &mut self,
-        Amendment { gifts, binding, .. }: Amendment,
-    ) -> Option<Progress> {
-        if !self.can_go_on() && !self.common.is_behind && !planted!(self, FilesWithoutAFloor) {
-            self.fall_behind();
-        }
-        let is_reading = self.common.is_behind || self.searches.contains_key(&Subject::Common);
-        if is_reading || self.is_filing_common() || !self.is_over(self.common.live.pause) {
-            return Some(Progress::Working);
-        }
-        let (floor, epoch) = (self.common.floor?, self.scene.epoch);
-        if epoch < floor {
-            return Some(Progress::Blocked);
-        }
-        let number = self.common.last.map_or(0, |(_, number)| number + 1);
-        let amendment = Amendment { gifts, binding, ..self.amendment(number) };
-        if amendment.is_empty()
-            && self.common.spends < limits::COMMON_SPENDS
-            && !self.is_page_stale()
-        {
-            return None;
-        }
-        let (lineage, mut listing) = (amendment.lineage, self.common.listing.clone());
-        self.amend(&mut listing, &amendment);
-        let mut tips = self.lanes.tips_at(Place::Common);
-        tips.extend(amendment.lanes.iter().map(|(_, tip)| tip.clone()));
-        let oldest = self.oldest_of(&tips);
-        let text = encode(&Text::Common(Sheet { lineage, number, epoch, tips, listing }));
-        if text.len() > TEXT_BYTES {
-            self.fail(Cause::Lasting, true);
-            return None;
-        }
-        let id = if number == 0 { PageId::FIRST } else { PageId::Common { lineage, number } };
-        let payer = match self.payer(self.scene.page_cost(text.len())) {
-            Ok(payer) => payer,
-            Err(progress) => return progress,
-        };
-        self.file(payer, Paper { id, floor, text }, oldest, amendment);
-        Some(Progress::Working)
-    }
-
-    /// The lane to pay for a common page or a signpost, or else how soon there will be one. A deposit comes
-    /// first, which saves a spend. A head comes last.
-    pub(super) fn payer(&self, cost: u64) -> Result<Key, Option<Progress>> {
-        let rank = |lane: &Lane| match lane.place {
-            Place::Arriving(..) => Some(3),
-            Place::Returning(_) => Some(2),
-            Place::Common => Some(1),
-            Place::Held(_) => lane.is_head().then_some(0),
-            Place::Closing(_) | Place::Payout | Place::Loose => None,
-        };
-        let able = self.lanes.iter().filter(|(_, it)| it.value() >= cost && self.may_be_listed(it));
-        let able = Vec::from_iter(able.filter_map(|(key, it)| Some((rank(it)?, it.value(), key))));
-        let free = able.iter().filter(|it| self.lanes[it.2].is_free(&self.scene)).max();
-        free.map(|it| it.2)
-            .ok_or_else(|| able.iter().map(|it| self.progress_of(&self.lanes[it.2])).max())
-    }
-
-    /// For when the spend of a filing was accepted under `epoch`, or may have been.
-    pub(super) fn end_filing(&mut self, filing: Filing, epoch: Epoch) {
-        let (now, outcome) = (self.now, filing.outcome.unwrap_or(FilingOutcome::Unknown));
-        if let PageId::Purse { purse, period, count } = filing.paper.id {
-            return self.purse_page_ended(purse, (period, count), filing.oldest, outcome);
-        }
-        match outcome {
-            FilingOutcome::Unknown => self.common.live.pause.fail(now),
-            _ => self.common.live.pause = Backoff::default(),
-        }
-        if filing.outcome == Some(FilingOutcome::Unknown) {
-            self.fail(Cause::Passing, matches!(filing.paper.id, PageId::Common { .. }));
-        }
-        match (filing.paper.id, outcome) {
-            (PageId::Signpost { period }, FilingOutcome::Filed | FilingOutcome::Taken) => {
-                self.saw_signpost(period);
-            }
-            (PageId::Common { number, .. }, FilingOutcome::Filed) => {
-                self.page_filed(number, epoch, filing);
-            }
-            (PageId::Common { number, .. }, _) if planted!(self, TakesAnyPageForFiled) => {
-                self.page_filed(number, epoch, filing);
-            }
-            (PageId::Common { .. }, _) => self.fall_behind(),
-            _ => {}
-        }
-    }
-
-    pub(super) fn saw_signpost(&mut self, period: u32) {
-        self.edit_common().signposted = self.common.signposted.max(Some(period));
-    }
-
-    fn page_filed(&mut self, number: u64, epoch: Epoch, Filing { amendment, oldest, .. }: Filing) {
-        let mut listing = std::mem::take(&mut self.common.listing);
-        self.amend(&mut listing, &amendment);
-        let common = self.edit_common();
-        (common.last, common.floor) = (Some((amendment.lineage, number)), Some(epoch));
-        (common.listing, common.spends, common.paged_oldest) = (listing, 0, oldest);
-        // A search reads page 0 beside the signposts.
-        if number == 0 && oldest >= self.scene.period_of(epoch) * self.scene.period_length() {
-            self.saw_signpost(self.scene.period_of(epoch));
-        }
-        for (place, tip) in amendment.lanes {
-            let is_it = |lane: &Lane| {
-                matches!(place, Place::Arriving(..))
-                    || lane_of(lane.ticket()) == lane_of(tip.ticket())
-            };
-            let keys = Vec::from_iter(self.lanes.at(place).filter(|it| is_it(it.1)).map(|it| it.0));
-            keys.into_iter()
-                .for_each(|key| self.lanes.edit(key, |lane| lane.place = Place::Common));
-            // Its closing may have been given up meanwhile.
-            if self.lanes.head_of(lane_of(tip.ticket()), Place::Common).is_none()
-                && !matches!(place, Place::Arriving(..))
-            {
-                self.put(Place::Common, tip, false);
-            }
-        }
-        for (purse, rest) in amendment.closed {
-            self.struck_out(purse, rest.is_none());
-        }
-    }
-}
-
-impl Lane {
-    /// Whether its ticket cannot pay for a page: a gate takes another route, and a lane holds only so much.
-    fn needs_entering(&self) -> bool {
-        matches!(self.tip.funds, Funds::Gate { .. } | Funds::Bridge { .. }) || self.value() > MOST
     }
 }

@@ -1,4 +1,4 @@
-//! Taking the money into a new generation of notes (K5, K6, D9).
+//! Taking the money into a new generation of notes (K5, K6, F9).
 //!
 //! A gate is used up by whatever passes. So all of the old generation's money is first gathered in one
 //! lane, and a page gives that lane its gates. A lane's spends are in one order for all copies, so each
@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use quietmeter_credit::TicketId;
 use quietmeter_protocol::Generation;
 
-use super::common::Amendment;
+use super::amending::Amendment;
 use super::lanes::{Lane, Place};
 use super::note::{MOST, Tip, lane_of, money};
 use super::pace::Progress;

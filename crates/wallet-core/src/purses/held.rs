@@ -1,10 +1,10 @@
-//! The purses that this device pays calls from: their pages, and keeping them tidy (D4).
+//! The purses that this device pays calls from: their pages, and keeping them tidy (F4).
 
 use quietmeter_protocol::{Epoch, FilingOutcome};
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
 
-use super::common::Amendment;
+use super::amending::Amendment;
 use super::jobs::Cause;
 use super::lanes::{Lane, Place, Shelf};
 use super::pace::{Backoff, Progress};
@@ -85,7 +85,7 @@ impl Purses {
         }
     }
 
-    /// D6: another copy has been in the purse, or may have been. It is closed when its money is needed.
+    /// F6: another copy has been in the purse, or may have been. It is closed when its money is needed.
     pub(super) fn lose(&mut self, purse: PurseId) {
         self.let_go(purse);
         self.abandon(Place::Held(purse));
@@ -217,7 +217,7 @@ impl Purses {
         }
     }
 
-    /// Renews the lanes of held purses that were born `before` that epoch, and then files their pages (D7).
+    /// Renews the lanes of held purses that were born `before` that epoch, and then files their pages (F7).
     pub(super) fn renew_held(&mut self, before: Epoch) -> Progress {
         let mut progress = Progress::Done;
         for purse in Vec::from_iter(self.held.keys().copied()) {

@@ -2,7 +2,7 @@
 //!
 //! A merge's first half issues its target, and names the source in its memo. So every copy of the
 //! wallet that reaches the target learns of the hold. None spends the target until the source is
-//! settled, and for that reason any of them may make the second half (C12).
+//! settled, and for that reason any of them may make the second half (F11).
 
 use quietmeter_credit::TicketId;
 

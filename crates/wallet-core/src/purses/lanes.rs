@@ -15,7 +15,7 @@ use crate::{Millis, after, limits};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) enum Place {
     Common,
-    /// It comes from this deposit of this amount, which no page lists yet. It pays only for pages (D2).
+    /// It comes from this deposit of this amount, which no page lists yet. It pays only for pages (F2).
     Arriving(TicketId, Money),
     /// It has left this purse for the common one, and likewise.
     Returning(PurseId),
@@ -24,7 +24,7 @@ pub(super) enum Place {
     Closing(PurseId),
     /// It is a payout's, which the common purse lists.
     Payout,
-    /// Its money is followed elsewhere. It is kept until this device's spends of it are decided (D6).
+    /// Its money is followed elsewhere. It is kept until this device's spends of it are decided (F6).
     Loose,
 }
 

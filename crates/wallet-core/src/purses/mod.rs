@@ -19,10 +19,12 @@ macro_rules! planted {
     }};
 }
 
+mod amending;
 mod calls;
 mod closing;
 mod common;
 mod crossing;
+mod goals;
 mod held;
 mod holds;
 mod jobs;
@@ -58,6 +60,8 @@ pub use self::calls::{Closing, Demand, Unpaid};
 use self::closing::Closure;
 use self::common::Common;
 pub use self::common::{Bridged, Funding};
+pub use self::goals::Goal;
+use self::goals::Wish;
 use self::held::Held;
 pub use self::jobs::{Cause, Ending, Reach};
 use self::jobs::{Jobs, Trouble};
@@ -72,8 +76,6 @@ pub use self::settle::Mismatch;
 pub use self::spend::{Draft, Label, Own, Purpose, Send, Spent};
 pub use self::stored::Damaged;
 pub use self::totals::Totals;
-pub use self::upkeep::Goal;
-use self::upkeep::Wish;
 pub use self::withdrawing::Withdrawn;
 use crate::Millis;
 use crate::lanes::PayoutNews;

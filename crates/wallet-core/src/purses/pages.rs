@@ -1,4 +1,4 @@
-//! What pages are called, what they say, and how they are encrypted (D1).
+//! What pages are called, what they say, and how they are encrypted (F1).
 
 use std::collections::BTreeMap;
 
@@ -142,7 +142,7 @@ impl Listed {
     }
 }
 
-/// A gate is used up by whatever passes, so one lane at a time may send to it (D9).
+/// A gate is used up by whatever passes, so one lane at a time may send to it (F9).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Gate {
     GivenTo(TicketId),

@@ -1,4 +1,4 @@
-//! What becomes of a payout: whether it was made, when to ask about it, and how it ends (W1, W6, W8, D10).
+//! What becomes of a payout: whether it was made, when to ask about it, and how it ends (W1, W6, W8, F10).
 //!
 //! A payout is a purse of one ticket, which holds exactly its amount. It has no refund ticket while its
 //! voucher may be redeemed. It is looked up only when that could bring its money back, since the provider

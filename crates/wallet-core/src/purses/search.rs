@@ -1,4 +1,4 @@
-//! Finding the newest page of the common purse, or of another (D8).
+//! Finding the newest page of the common purse, or of another (F8).
 //!
 //! A search first reads, side by side, the pages that a series can be entered by. From the newest of those
 //! it doubles its stride until a name is free, and then halves it.

@@ -279,7 +279,7 @@ impl Purses {
     }
 
     /// Whether moving it would cost all that it holds. Only a fee that this device has paid counts, or
-    /// a provider could name one for a moment, and have the wallet forget its money.
+    /// a provider could name one for a moment, and have the wallet forget its money (F12).
     pub(super) fn is_dust(&self, lane: &Lane) -> bool {
         let most = self.scene.merge_cost().min(3 * self.common.paid_fee.nanos());
         lane.value() <= most && lane.is_still() && lane.tip.hold.is_none()

@@ -6,9 +6,10 @@ use std::cmp::Reverse;
 
 use quietmeter_protocol::Money;
 
-use super::lanes::{Lane, Place};
+use super::lanes::{Lane, Place, Shelf};
 use super::note::{MOST, money};
 use super::pace::Progress;
+use super::spend::Spending;
 use super::{Key, Mark, Purpose, PurseId, Purses, Tick, Unpaid, limits};
 use crate::lanes::reserves::round_reserves;
 use crate::limits::{LONG_CALL, TIER_PATIENCE};
@@ -21,6 +22,18 @@ struct Stock {
     soon: u64,
     /// Of those that calls have.
     later: u64,
+}
+
+/// What this device could raise without another's purse.
+#[derive(Debug, Default)]
+struct Means {
+    common: u64,
+    /// What closing each of its purses would bring now, richest first.
+    own: Vec<(u64, PurseId)>,
+    /// What calls have, in all purses.
+    later: u64,
+    /// The most that one of its purses has now, and once its calls have ended.
+    in_one_purse: Stock,
 }
 
 impl Purses {
@@ -74,7 +87,7 @@ impl Purses {
         match collecting.max(tending) {
             Progress::Working => Progress::Working,
             _ if self.coming(need) > 0 => Progress::Done,
-            _ => self.widen(need, common, tending),
+            _ => self.widen(need, tending),
         }
     }
 
@@ -90,7 +103,7 @@ impl Purses {
             self.lanes.at(place).filter(|(_, it)| it.is_free(&self.scene) && self.net(it) > 0);
         let mut free = Vec::from_iter(free.map(|(key, lane)| (self.net(lane), key)));
         free.sort_by_key(|it| Reverse(*it));
-        let is_merging = |(key, it): &(Key, &super::spend::Spending)| {
+        let is_merging = |(key, it): &(Key, &Spending)| {
             it.purpose == Purpose::Merge && self.lanes[*key].place == place
         };
         let merges = lacking.saturating_sub(self.jobs.built_ins().filter(is_merging).count());
@@ -121,96 +134,51 @@ impl Purses {
     }
 
     /// For when no one purse has enough that is free.
-    fn widen(&mut self, need: u64, common: Stock, tending: Progress) -> Progress {
+    fn widen(&mut self, need: u64, tending: Progress) -> Progress {
         let (id, call) = self.calls.oldest(need).expect("the caller has just seen it");
         let (tick, since, price) = (call.tick, call.since, call.demand.price.nanos());
         let starved = self.calls.starved_since(need).unwrap_or(since);
         let is_patient = !self.has_come(after(starved, TIER_PATIENCE));
         let will_return = |lane: &Lane| lane.live.paying.is_some() && lane.value() >= need;
-        if is_patient
-            && self
-                .held
-                .keys()
-                .any(|id| self.lanes.at(Place::Held(*id)).any(|it| will_return(it.1)))
-        {
+        if is_patient && self.held_lanes().any(will_return) {
             return self.wait_for_calls(tick, since, need);
         }
 
-        // A closing costs a move and a merge, and the draw after it needs pages.
-        let (toll, pages) =
-            (self.scene.cost(1) + self.scene.merge_cost(), 2 * self.common_page_cost());
-        let stocks = self.held.keys().map(|id| (self.stock(Place::Held(*id)), *id));
-        let mut own = Vec::from_iter(stocks.map(|(it, id)| (it.soon.saturating_sub(toll), it, id)));
-        own.sort_by_key(|it| Reverse(it.0));
-        let soon = common.soon + own.iter().map(|it| it.0).sum::<u64>();
-        let closing = self.closings.keys().map(|id| self.stock(Place::Closing(*id)).later);
-        let later = closing.chain(own.iter().map(|it| it.1.later)).sum::<u64>() + common.later;
+        // The draw after a closing needs pages, and no lane could hold much more than this.
+        let (means, pages) = (self.means(), 2 * self.common_page_cost());
+        let wanted = if need < MOST / 2 { need + pages } else { u64::MAX };
         let has_room = self.common.listing.purses.len() < limits::PURSES;
-        if soon >= need + pages
-            && need < MOST / 2
-            && own.first().is_some_and(|it| it.0 > 0)
-            && has_room
-        {
+        let soon = means.common + means.own.iter().map(|it| it.0).sum::<u64>();
+        if soon >= wanted && soon > means.common && has_room {
             if !self.calls.may_close_own(id) {
                 self.turn_away(id, Unpaid::Stuck);
                 return Progress::Done;
             }
-            let mut sum = common.soon;
-            for (net, _, purse) in own {
-                self.close_own(purse);
-                sum += net;
-                if sum >= need + pages {
-                    break;
-                }
-            }
-            return Progress::Working;
+            return self.close_until(&means.own, wanted.saturating_sub(means.common));
         }
-        let in_one_purse = own.iter().map(|it| it.1.soon + it.1.later).max().unwrap_or(0);
-        let most = (soon + later).saturating_sub(pages).max(in_one_purse);
-        if is_patient && later > 0 && most >= need {
+        let with_calls = (soon + means.later).saturating_sub(pages).max(means.in_one_purse.later);
+        if is_patient && means.later > 0 && with_calls >= need {
             return self.wait_for_calls(tick, since, need);
         }
 
         // Only now is the common purse read for a call: another device may have put money there.
-        if self.catch_up(tick) == Progress::Working {
+        if self.catch_up(tick) == Progress::Working || self.cancel_payouts() == Progress::Working {
             return Progress::Working;
         }
-        if self.cancel_payouts() == Progress::Working {
-            return Progress::Working;
-        }
-        let others = self.others().map(|(id, it)| (it.born, id, it.most.saturating_sub(toll)));
-        let mut others = Vec::from_iter(others.filter(|it| it.2 > 0 || !has_room));
-        others.sort();
-        let within_reach = soon + others.iter().map(|it| it.2).sum::<u64>();
-        if within_reach >= need + pages && need < MOST / 2 && !others.is_empty() {
-            if self.has_adopted() {
-                let mut sum = soon;
-                for (_, purse, most) in others {
-                    self.close_other(purse);
-                    sum += most;
-                    if sum >= need + pages {
-                        break;
-                    }
-                }
-            }
-            return Progress::Working;
+        let others =
+            Vec::from_iter(self.others_by_age().into_iter().filter(|it| it.0 > 0 || !has_room));
+        let within_reach = soon + others.iter().map(|it| it.0).sum::<u64>();
+        if within_reach >= wanted && !others.is_empty() {
+            return self.close_until(&others, wanted.saturating_sub(soon));
         }
 
-        let free = self.held.keys().flat_map(|id| self.lanes.at(Place::Held(*id)));
-        let is_ready = |it: &Lane| {
-            !it.is_head()
-                && it.is_free(&self.scene)
-                && it.is_plain(&self.scene)
-                && it.attempts.is_empty()
-        };
-        let in_one_lane =
-            free.filter(|it| is_ready(it.1)).map(|it| it.1.value()).max().unwrap_or(0);
-        let in_one_purse = own.iter().map(|it| it.1.soon).fold(common.soon, u64::max);
-        let attainable = within_reach.saturating_sub(pages).max(in_one_purse).max(in_one_lane);
-        if self.lower_reserve(need, attainable) {
+        let in_one_lane = self.lanes.shelf(Shelf::Ready, 0).next_back().map_or(0, |it| it.0);
+        let unclosed = means.in_one_purse.soon.max(means.common).max(in_one_lane);
+        if self.lower_reserve(need, within_reach.saturating_sub(pages).max(unclosed)) {
             return Progress::Done;
         }
-        if later > 0 && (within_reach + later).saturating_sub(pages).max(most) >= price {
+        let at_last = (within_reach + means.later).saturating_sub(pages).max(with_calls);
+        if means.later > 0 && at_last >= price {
             return self.wait_for_calls(tick, since, price);
         }
         if self.closings.keys().any(|purse| self.is_withheld(*purse)) {
@@ -221,6 +189,53 @@ impl Purses {
         Progress::Done
     }
 
+    fn held_lanes(&self) -> impl Iterator<Item = &Lane> {
+        self.held.keys().flat_map(|id| self.lanes.at(Place::Held(*id))).map(|(_, lane)| lane)
+    }
+
+    /// What closing a purse costs besides its merges: a move, and one more merge.
+    fn toll(&self) -> u64 {
+        self.scene.cost(1) + self.scene.merge_cost()
+    }
+
+    fn means(&self) -> Means {
+        let common = self.stock(Place::Common);
+        let closing = self.closings.keys().map(|id| self.stock(Place::Closing(*id)).later);
+        let later = common.later + closing.sum::<u64>();
+        let mut means = Means { common: common.soon, later, ..Means::default() };
+        for purse in self.held.keys() {
+            let Stock { soon, later } = self.stock(Place::Held(*purse));
+            means.own.push((soon.saturating_sub(self.toll()), *purse));
+            means.later += later;
+            let most = means.in_one_purse;
+            means.in_one_purse =
+                Stock { soon: most.soon.max(soon), later: most.later.max(soon + later) };
+        }
+        means.own.sort_by_key(|it| Reverse(*it));
+        means
+    }
+
+    /// The most that closing each of the others' purses can bring, oldest first.
+    fn others_by_age(&self) -> Vec<(u64, PurseId)> {
+        self.others().map(|(id, it)| (it.most.saturating_sub(self.toll()), id)).collect()
+    }
+
+    /// Closes one of these purses, and as many more, in their order, as bring `amount`.
+    fn close_until(&mut self, purses: &[(u64, PurseId)], mut amount: u64) -> Progress {
+        for &(net, purse) in purses {
+            if self.held.contains_key(&purse) {
+                self.close_own(purse);
+            } else if self.has_adopted() {
+                self.close_other(purse);
+            }
+            amount = amount.saturating_sub(net);
+            if amount == 0 {
+                break;
+            }
+        }
+        Progress::Working
+    }
+
     /// What merges would make of the common purse's lanes.
     pub(super) fn in_common(&self) -> u64 {
         self.stock(Place::Common).soon
@@ -229,32 +244,19 @@ impl Purses {
     /// Closes purses until the common one will have `amount`: this device's first, and then the oldest.
     /// It closes none if all would be too little.
     pub(super) fn close_for(&mut self, amount: u64) -> Progress {
-        let own = self.held.keys().map(|id| (0, *id, self.lanes.sum(Place::Held(*id)).value));
-        let others = self.others().filter(|it| self.may_hold_money(it.1));
-        let mut purses = Vec::from_iter(own.chain(others.map(|(id, it)| (it.born, id, it.most))));
-        purses.sort();
-        let closing = self.closings.keys().map(|id| self.lanes.sum(Place::Closing(*id)).value);
-        let mut sum = self.in_common();
-        if sum + purses.iter().map(|it| it.2).chain(closing).sum::<u64>() < amount {
-            return Progress::Done;
+        let own = self.held.keys().map(|id| (self.lanes.sum(Place::Held(*id)).value, *id));
+        let others = self.others_by_age().into_iter().filter(|it| it.0 > 0);
+        let (purses, lacking) =
+            (Vec::from_iter(own.chain(others)), amount.saturating_sub(self.in_common()));
+        let closing = self.closings.keys().map(|id| Place::Closing(*id));
+        let coming = closing.clone().map(|it| self.lanes.sum(it).value).sum::<u64>();
+        if coming + purses.iter().map(|it| it.0).sum::<u64>() < lacking {
+            Progress::Done
+        } else if purses.is_empty() {
+            Progress::of(closing.map(|it| self.progress_at(it)))
+        } else {
+            self.close_until(&purses, lacking)
         }
-        if purses.is_empty() {
-            return Progress::of(
-                self.closings.keys().map(|id| self.progress_at(Place::Closing(*id))),
-            );
-        }
-        for (_, purse, most) in purses {
-            if self.held.contains_key(&purse) {
-                self.close_own(purse);
-            } else if self.has_adopted() {
-                self.close_other(purse);
-            }
-            sum += most;
-            if sum >= amount {
-                break;
-            }
-        }
-        Progress::Working
     }
 
     /// The last of the money. A round reserve says less about the wallet than its balance would.

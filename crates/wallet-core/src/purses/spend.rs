@@ -4,7 +4,7 @@ use quietmeter_credit::TicketId;
 use quietmeter_protocol::{Claim, Element, Epoch, FilingOutcome, Generation, Money, Salt};
 use serde::{Deserialize, Serialize};
 
-use super::common::Amendment;
+use super::amending::Amendment;
 use super::jobs::{Job, Task};
 use super::lanes::{Attempt, Place};
 use super::note::{MOST, money};
@@ -265,7 +265,7 @@ impl Purses {
         let Spending { purpose, reserve, epoch, named, digest, .. } = *spending;
         assert!((claim.reserve, claim.epoch) == (reserve, epoch), "the proof is of another draft");
         assert!(spending.salt.is_none(), "a draft is proved once");
-        // D6: a purse that was lost meanwhile only decides the spends that are open.
+        // F6: a purse that was lost meanwhile only decides the spends that are open.
         let is_lost = lane.place == Place::Loose
             && !(lane.open_calls().next().is_some()
                 && (purpose.is_call() || purpose == Purpose::Cancel));

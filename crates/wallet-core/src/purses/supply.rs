@@ -1,4 +1,4 @@
-//! Opening lanes for the calls that wait: renewals, splits side by side, and draws (D3).
+//! Opening lanes for the calls that wait: renewals, splits side by side, and draws (F3, F13).
 //!
 //! A paid call locks its whole lane, so a burst needs a lane for each call. All that is lacking is
 //! planned at once, for all calls of one need, and takes one round of splits or a draw and one round.

@@ -1,4 +1,4 @@
-//! One run of `withdraw`: which payout it means, and the next step towards that payout's voucher (D10).
+//! One run of `withdraw`: which payout it means, and the next step towards that payout's voucher (F10).
 //!
 //! A voucher is asked for only once a common page binds its reference to the payout. Pages are in one
 //! order for all copies, and a reference is freed only by its payout's refund ticket. So all copies
@@ -6,12 +6,12 @@
 
 use quietmeter_protocol::{Money, PAYOUT_UNIT, Payee, Voucher};
 
-use super::common::Amendment;
+use super::amending::Amendment;
+use super::goals::Aim;
 use super::lanes::Place;
 use super::note::{MOST, money};
 use super::pace::Progress;
 use super::payouts::{Reference, name_of};
-use super::upkeep::Aim;
 use super::{CallId, Effect, Mark, Purpose, PurseId, Purses, Tick, limits};
 use crate::lanes::{Order, Refusal};
 use crate::{Millis, after};

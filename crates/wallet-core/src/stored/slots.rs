@@ -1,6 +1,6 @@
 //! The money of generations of notes, as it is saved.
 //!
-//! A process pays from a *slot*, which it has to itself while it runs (B2). Each slot holds the records of one
+//! A process pays from a *slot*, which it has to itself while it runs. Each slot holds the records of one
 //! device's purses. All are part of the state, so a spend, its entry in the history and what guards against its
 //! repeat are saved in one write.
 

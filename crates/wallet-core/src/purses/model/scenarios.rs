@@ -616,3 +616,66 @@ fn a_renewal_does_not_wait_for_another_devices_call() {
     world.finish();
     assert_eq!(world.restore(), world.left());
 }
+
+/// Records and pages that hold every kind of thing, with money in each.
+fn stored_forms() -> World {
+    let mut world = funded(20 * DOLLAR, false);
+    world.pay(0, CENT);
+    let scene = &mut world.store.scene;
+    scene.schedule = scene.schedule.clone().then(scene.epoch + 1).unwrap();
+    world.sleep(1);
+    world.voucher(Some(DOLLAR), "a", None);
+    world.pay(0, CENT);
+    world.sleep(50);
+    assert!(world.reach(0, Goal::Upkeep));
+    world.calls_are_short = false;
+    world.waits(0, &[CENT]);
+    world.round();
+    world.want(0, Goal::Gather);
+    world.poll(0);
+    (0..6).for_each(|_| _ = world.round());
+    world
+}
+
+/// `QUIETMETER_FREEZE=1` prints a new line for the file. Never change or drop one that a release has had.
+#[test]
+fn records_and_pages_that_were_once_written_open_whole() {
+    type Frozen = (Vec<(Key, Vec<u8>)>, Vec<(PageId, [u8; 32], Vec<u8>)>, [u64; 3]);
+    let (mut world, keys) = (stored_forms(), PageKeys::new(&[1; 32]));
+    let sums = |it: Totals| [it.balance, it.pending, it.withdrawn];
+    if super::number("QUIETMETER_FREEZE").is_some() {
+        let page = |(id, (_, text)): (&PageId, &(u32, Vec<u8>))| {
+            let filing = keys.filing(&Paper { id: *id, floor: 0, text: text.clone() });
+            (*id, filing.name.0, filing.page.as_bytes().to_vec())
+        };
+        let newest =
+            |kind: fn(&PageId) -> bool| world.store.pages.iter().rfind(|it| kind(it.0)).map(page);
+        let pages = [
+            newest(|it| matches!(it, PageId::Signpost { .. })),
+            newest(|it| matches!(it, PageId::Purse { .. })),
+        ];
+        let purses = &world.devices[0].purses;
+        let frozen: Frozen =
+            (purses.records(), pages.into_iter().flatten().collect(), sums(purses.totals()));
+        println!("{}", hex::encode(postcard::to_stdvec(&frozen).unwrap()));
+    }
+    for line in include_str!("frozen.txt").lines() {
+        let (records, pages, totals): Frozen =
+            postcard::from_bytes(&hex::decode(line).unwrap()).unwrap();
+        world.start(0, records.into_iter().collect(), None, (false, false));
+        assert_eq!(sums(world.devices[0].purses.totals()), totals);
+        assert!(
+            world.devices[0].purses.voucher(&"a".parse().unwrap()).is_some() && pages.len() == 2
+        );
+        for (id, name, page) in pages {
+            let text = keys.open(&id, &quietmeter_protocol::Page::new(page).unwrap()).unwrap();
+            let (pages::Text::Purse(tips) | pages::Text::Common(pages::Sheet { tips, .. })) =
+                stored::decode(&text).unwrap();
+            assert!(
+                keys.name(&id).0 == name
+                    && tips.iter().all(|it| it.value() > CENT)
+                    && !tips.is_empty()
+            );
+        }
+    }
+}
