@@ -51,6 +51,7 @@ which no burst or stall of the tests does. From then on it is held to 16 ms, unt
 
 Three in four late seals were opened only to be refused inside. That costs about half of serving a short call, so at twice its capacity a thread would serve next to nothing. They are now dropped unopened, with a plain 503.
 A wallet takes that for silence and offers its spend again, which is safe and slower. The limit on streams still refuses inside the seal, unless it is refusing over two calls in three.
+So does the queue of proofs, up to one in four: with a quarter of a core, 16% of the claims had taken over a second, behind the I/O threads' refusals.
 
 ## Rounds under strain
 

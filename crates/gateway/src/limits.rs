@@ -224,6 +224,8 @@ pub const STANDING_TIME: Duration = Duration::from_millis(400);
 pub const CROWD_CALLS: usize = 256;
 /// It stops once it has shed fewer than one call in so many, for as long.
 pub const SHED_SHARE: usize = 32;
+/// While a queue of proofs sheds more than one in so many, sealed requests are shed unopened.
+pub const SHED_UNSEEN_SHARE: usize = 4;
 /// How often the limit on open calls is reviewed.
 pub const ADMISSION_PERIOD: Duration = Duration::from_millis(100);
 /// There is no limit until streams have been late for so many of those periods in a row.

@@ -35,12 +35,21 @@ impl<T> Batches<T> {
 
     /// Whether a sleeping verifier should look again, or `None` if there is no room.
     pub fn push(&mut self, job: T, round: Round, now: Instant) -> Option<bool> {
-        let oldest = self.jobs.front().map_or(now, |(_, round)| round.began);
-        let is_shed = self.line.sheds(self.jobs.len(), now.saturating_duration_since(oldest), now);
+        let is_shed = self.sheds(now);
         (self.jobs.len() < self.capacity && !is_shed).then(|| {
             self.jobs.push_back((job, round));
             self.jobs.len() == 1 || self.is_overfull()
         })
+    }
+
+    /// Whether to refuse a request before it is opened, as its proof most likely would be.
+    pub fn sheds_unseen(&mut self, now: Instant) -> bool {
+        self.line.is_besieged() && self.sheds(now)
+    }
+
+    fn sheds(&mut self, now: Instant) -> bool {
+        let oldest = self.jobs.front().map_or(now, |(_, round)| round.began);
+        self.line.sheds(self.jobs.len(), now.saturating_duration_since(oldest), now)
     }
 
     /// When the next batch should start.
@@ -147,6 +156,9 @@ mod tests {
             .filter_map(|jobs| queue.push((), round, late(jobs / 16) + STANDING_TIME))
             .count();
         assert_eq!(taken + 1, CROWD_CALLS);
+        assert!(queue.sheds_unseen(late(2000 / 16)));
+        while queue.take().is_some() {}
+        assert!(!queue.sheds_unseen(late(2000 / 16)));
     }
 
     #[test]

@@ -203,9 +203,19 @@ impl Verifiers {
         })?
     }
 
+    /// Whether a sealed request from `source` should be refused unopened. Opening those whose proofs
+    /// will be refused would take the processor from those that are not.
+    pub fn sheds_unseen(&self, source: &Source) -> bool {
+        self.queue.lock().batches[usize::from(self.is_second(source))].sheds_unseen(Instant::now())
+    }
+
+    fn is_second(&self, source: &Source) -> bool {
+        source.is_suspect() || source.proofs.load(Relaxed) >= self.allowance
+    }
+
     fn push(&self, job: Job) -> Result<(), Refusal> {
         let (queued, source, mut queue) = (job.queued, job.source.clone(), self.queue.lock());
-        let is_second = source.is_suspect() || source.proofs.load(Relaxed) >= self.allowance;
+        let is_second = self.is_second(&source);
         let Queue { rounds, batches, .. } = &mut *queue;
         let batches = &mut batches[usize::from(is_second)];
         let is_due = batches.push(job, rounds.join(queued, batches.size()), queued);

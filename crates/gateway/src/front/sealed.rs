@@ -86,7 +86,10 @@ async fn open(
     if holder.source().is_suspect() {
         holder.turn().await;
     }
-    if door.is_shut_to(gateway, sealed.len()) || io_thread::is_swamped().await {
+    if door.is_shut_to(gateway, sealed.len())
+        || gateway.verifiers.sheds_unseen(holder.source())
+        || io_thread::is_swamped().await
+    {
         return Err(Refusal::overloaded("time"));
     }
     let key = key_id(&sealed).and_then(|id| gateway.keys.with_id(id).ok_or(Error::Altered));

@@ -6,7 +6,9 @@
 
 use std::time::{Duration, Instant};
 
-use crate::limits::{CROWD_CALLS, LINE_CALLS, LINE_TIME, SHED_SHARE, STANDING_TIME};
+use crate::limits::{
+    CROWD_CALLS, LINE_CALLS, LINE_TIME, SHED_SHARE, SHED_UNSEEN_SHARE, STANDING_TIME,
+};
 
 #[derive(Default)]
 pub enum Line {
@@ -38,6 +40,11 @@ impl Line {
             Self::Moving | Self::Shedding(..) => Self::LateSince(now),
         };
         is_late && matches!(self, Self::Shedding(..))
+    }
+
+    /// Whether it sheds so many that a call which it would shed now should be spared the work before it.
+    pub fn is_besieged(&self) -> bool {
+        matches!(*self, Self::Shedding(_, judged, shed) if shed * SHED_UNSEEN_SHARE > judged)
     }
 }
 
