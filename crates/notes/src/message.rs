@@ -80,7 +80,7 @@ impl Message {
     }
 
     /// Whether the receipt shows that `note` is this message under the published key. Nothing here is secret.
-    fn is_signed(&self, keys: &PublicKeys, [point, exponent, c, z]: &SignedNote) -> Option<()> {
+    pub fn is_signed(&self, keys: &PublicKeys, [point, exponent, c, z]: &SignedNote) -> Option<()> {
         let (exponent, c, z) = (decode_scalar(exponent)?, decode_scalar(c)?, decode_scalar(z)?);
         // Halves, since doubles are encoded together.
         let (of_message, of_base) = (-c.div_by_2(), z.div_by_2());

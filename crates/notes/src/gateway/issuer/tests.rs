@@ -23,7 +23,7 @@ fn no_miscomputed_note_passes_the_check() {
         |job| job.factors[0] += Scalar::ONE,
         |job| job.factors[1] += Scalar::ONE,
         |job| job.factors[2] += Scalar::ONE,
-        // Another nonce throughout, which gives a receipt that holds.
+        // Another nonce in both points.
         |job| {
             *job.factors =
                 [job.factors[0], job.factors[1] + job.factors[0], job.factors[2] + Scalar::ONE]
@@ -40,5 +40,15 @@ fn no_miscomputed_note_passes_the_check() {
             issuer.are_right(&messages, &points, &notes)
         };
         assert_eq!(faults.map(passes), [true, false, false, false, false, false, false]);
+
+        // With that nonce in the response too, the receipt holds, and beside the right one shows the key.
+        let (points, mut notes) = issuer.sign_by(&messages, |jobs| {
+            faults[4](&mut jobs[1]);
+            issuer.arithmetic.sign(jobs)
+        });
+        let note = notes[1].as_mut().unwrap();
+        note[3] = (decode_scalar(&note[3]).unwrap() + Scalar::ONE).to_bytes();
+        assert!(messages[1].is_signed(LEAN.public(), note).is_some());
+        assert!(!issuer.are_right(&messages, &points, &notes));
     }
 }
