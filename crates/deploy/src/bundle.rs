@@ -32,6 +32,8 @@ use crate::{
     Topology, field, files,
 };
 
+/// The proving keys may lie here, on another volume. They are large, and no secret.
+const PUBLIC: &str = "public";
 const SETTINGS: &str = "node.toml";
 /// How the first line of the settings begins.
 const LABEL: &str = "# A node of Quietmeter deployment ";
@@ -352,14 +354,15 @@ impl Bundle {
         Ok(Generations { notices, seeds, proving_keys })
     }
 
-    /// Fails unless it is the one that `notices` name.
+    /// From the bundle or its `public/`. Fails unless it is the one that `notices` name.
     pub fn proving_key(
         &self,
         notices: &Notices,
         (generation, statement): (Generation, Statement),
     ) -> Result<Vec<u8>> {
         let name = generations::key_file(generation, statement);
-        let key = files::read(&self.directory.join(&name))?;
+        let apart = self.directory.join(PUBLIC).join(&name);
+        let key = files::read(&if apart.exists() { apart } else { self.directory.join(&name) })?;
         let setup = notices.setup(&self.deployment()?, generation, statement);
         self.own(&name, setup.filter(|it| it.made(&key)).map(|_| key))
     }

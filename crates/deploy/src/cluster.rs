@@ -138,7 +138,7 @@ impl Cluster {
         unwritten = unwritten.or(generations::record(directory, &handout.notices)?);
         let issued = Issued::default().with_those_in(directory)?;
 
-        for role in [Role::Operator, Role::Billing] {
+        for role in Role::OF_PEOPLE {
             let files = CredentialFiles::at(&directory.join(role.as_str()));
             files.issue(&estate, role.as_str(), role, None)?;
         }
@@ -203,7 +203,7 @@ impl Cluster {
         self.directory.join("routing").join(region)
     }
 
-    /// The credentials of [`Role::Operator`] or [`Role::Billing`].
+    /// The credentials of one of [`Role::OF_PEOPLE`].
     pub fn credentials(&self, role: Role) -> Result<Credentials> {
         let directory = self.directory.join(role.as_str());
         let load = || {

@@ -10,7 +10,7 @@ use anyhow::{Context, ensure};
 use bytes::Bytes;
 use metrics::gauge;
 use parking_lot::Mutex;
-use quietmeter_ledger_client::{LedgerClient, Window};
+use quietmeter_ledger_client::{LedgerClient, Presence, Window};
 use quietmeter_protocol::{
     Deployment, Generation, Notices, Scheme, Statement, VoucherKey, store_key, voucher_seed,
 };
@@ -152,6 +152,8 @@ pub struct Loader {
     pub store: StoreClient,
     /// The generations before this have had their quick verifiers dropped.
     pub current: Generation,
+    /// What the ledger is told of this process.
+    pub presence: watch::Sender<Presence>,
 }
 
 impl Loader {
@@ -179,6 +181,8 @@ impl Loader {
             gauge!("quietmeter_gateway_newest_seed").set(number);
             tracing::info!(generation = number, "holding a generation's keys");
         }
+        let newest_seed = self.eras.count().saturating_sub(1);
+        self.presence.send_replace(Presence { generation: current, newest_seed });
         Ok(())
     }
 

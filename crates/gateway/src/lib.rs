@@ -141,8 +141,17 @@ pub async fn run(
         let deployment = deployment.clone();
         let public =
             public::Public::start(&deployment, ledger.clone(), window.clone(), memory).await?;
-        let mut loader = Loader { eras, deployment, given, window, store, current: 0 };
+        let mut loader = Loader {
+            eras,
+            deployment,
+            given,
+            window,
+            store,
+            current: 0,
+            presence: Default::default(),
+        };
         loader.load().await?;
+        tokio::spawn(ledger.clone().be_present(loader.presence.subscribe()));
         anyhow::Ok((public, loader))
     };
     let Some(joined) = shutdown.run_until_cancelled(join).await else { return Ok(()) };

@@ -11,6 +11,7 @@ mod members;
 pub mod message;
 mod notices;
 mod payouts;
+mod presence;
 mod status;
 mod watch;
 mod witness;
@@ -20,6 +21,7 @@ pub use keeper::{KeeperAnswer, KeeperConfig, KeeperQuestion, News};
 pub use payouts::{
     Closure, IfExpired, PayoutAnswer, PayoutQuestion, PayoutStatus, Redemptions, verdict_as_json,
 };
+pub use presence::{Presence, Presences};
 pub use quietmeter_ledger_core::deposit::{CodeState, Deposit, DepositRefusal, Receipt, Totals};
 pub use quietmeter_ledger_core::keeping::{Vouch, Vouching, Wait};
 pub use quietmeter_ledger_core::payouts::{

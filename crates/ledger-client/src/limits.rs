@@ -34,6 +34,9 @@ pub const MEMBERS_POLL: Duration = Duration::from_millis(500);
 /// How often a gateway or a store node shows each ledger node its newest milestone.
 pub const WITNESS_POLL: Duration = Duration::from_millis(500);
 
+/// How often a gateway tells each ledger node that it runs.
+pub const PRESENCE_EVERY: Duration = Duration::from_secs(1);
+
 /// A keeper asks every ledger node at once, so a silent one holds nothing up and a distant one has time.
 pub const KEEPER_ATTEMPT: Duration = Duration::from_secs(20);
 /// Between a keeper's tries at a ledger node that fails it.

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use crate::limits::MESSAGE_BYTES;
 use crate::{
     Calendar, CodeState, Deposit, DepositRefusal, KeeperAnswer, KeeperQuestion, PayoutAnswer,
-    PayoutQuestion, Peer, Phase, Receipt, Routine, Status, Totals,
+    PayoutQuestion, Peer, Phase, Presence, Presences, Receipt, Routine, Status, Totals,
 };
 
 pub const PROTOCOL: Protocol = Protocol {
@@ -76,6 +76,9 @@ pub enum Request {
     FollowMap(Option<Version>, Bytes),
     /// The hashes of the trail's steps at these positions.
     BackupSteps(Range<u64>),
+    /// From one process of a gateway, under a number that it drew.
+    Present(u64, Presence),
+    Presences,
 }
 
 impl Request {
@@ -84,6 +87,7 @@ impl Request {
         match self {
             Self::Change(command) => command.format(),
             Self::Keeper(_) | Self::FollowMap(..) | Self::BackupSteps(_) => 4,
+            Self::Present(..) | Self::Presences => 4,
             Self::Payouts(PayoutQuestion::Return(..) | PayoutQuestion::ToldBefore(_)) => 4,
             _ => OLDEST_SPOKEN,
         }
@@ -123,6 +127,7 @@ pub enum Success {
     /// These two are `Map` and `MapDelta`, with the map's lineage and its signed milestone.
     AttestedMap(Box<ShardMap>, Lineage, Heirs, Bytes),
     AttestedDelta(Delta, Lineage, Heirs, Bytes),
+    Presences(Presences),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, thiserror::Error)]

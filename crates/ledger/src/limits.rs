@@ -87,6 +87,9 @@ pub const KEPT_WITHIN: Duration = Duration::from_secs(3);
 pub const KEPT_ENTRY_DELAY: Duration = Duration::from_millis(500);
 /// Once a keeper has been silent for this long, the ledger makes a roll of the others.
 pub const ROLL_AFTER: Duration = Duration::from_secs(3);
+/// A gateway's process counts as running for this long after its last word, and only so many of one name do.
+pub const PRESENCE_LASTS: Duration = Duration::from_secs(8);
+pub const PROCESSES_PER_GATEWAY: usize = 1024;
 /// A keeper that has not called for this long no longer counts as heard.
 pub const KEEPER_SILENCE: Duration = Duration::from_secs(15);
 

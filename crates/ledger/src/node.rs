@@ -18,6 +18,7 @@ use crate::raft::copy::{Copier, Part};
 use crate::raft::peers::{PeerAnswer, Peers, mismatch, unavailable};
 use crate::raft::replica::Replica;
 use crate::raft::{MemberId, member_id};
+use crate::serve::presences::Attendance;
 
 pub struct Node {
     pub config: Config,
@@ -25,6 +26,7 @@ pub struct Node {
     pub disk: Disk,
     pub peers: Arc<Peers>,
     pub heard: Heard,
+    pub attendance: Attendance,
     pub keys: Keys,
     /// For this process only: the next start distrusts the disk again.
     pub vouched: AtomicBool,
@@ -46,6 +48,7 @@ impl Node {
             config,
             disk,
             heard: Heard::default(),
+            attendance: Attendance::default(),
             keys: Keys::default(),
             vouched: false.into(),
             joining: Default::default(),

@@ -183,10 +183,10 @@ async fn attend(
     let node = node.filter(|_| role == Role::Store);
     inbox.send(News::Opened(caller, node, link.sender.clone())).await;
     match (role, node) {
-        (Role::Gateway | Role::Operator, _) => {
+        (Role::Gateway | Role::Operator | Role::Observer, _) => {
             let (sender, mut allowed) = (link.sender.clone(), 0);
             let permit = |request: Request| {
-                if request.is_audit() != (role == Role::Operator) {
+                if request.is_audit() != (role != Role::Gateway) {
                     return Err(Forbidden);
                 }
                 let epoch = request.latest_epoch();

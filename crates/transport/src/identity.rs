@@ -26,11 +26,15 @@ pub enum Role {
     Ledger,
     Operator,
     Billing,
+    /// May run `status` and `audit`, and change nothing.
+    Observer,
 }
 
 impl Role {
-    pub const ALL: [Self; 5] =
-        [Self::Gateway, Self::Store, Self::Ledger, Self::Operator, Self::Billing];
+    pub const ALL: [Self; 6] =
+        [Self::Gateway, Self::Store, Self::Ledger, Self::Operator, Self::Billing, Self::Observer];
+    /// Those that no node has.
+    pub const OF_PEOPLE: [Self; 3] = [Self::Operator, Self::Billing, Self::Observer];
 
     pub const fn as_str(self) -> &'static str {
         match self {
@@ -39,6 +43,7 @@ impl Role {
             Self::Ledger => "ledger",
             Self::Operator => "operator",
             Self::Billing => "billing",
+            Self::Observer => "observer",
         }
     }
 }

@@ -59,7 +59,7 @@ impl Issued {
 }
 
 fn holders(directory: &Path) -> Result<Vec<PathBuf>> {
-    let people = [Role::Operator, Role::Billing].map(|role| directory.join(role.as_str()));
+    let people = Role::OF_PEOPLE.map(|role| directory.join(role.as_str()));
     Ok(people.into_iter().chain(files::subdirectories(&directory.join(NODES))?).collect())
 }
 
@@ -90,7 +90,7 @@ impl Cluster {
 
     /// Whether the topology has a place for this holder.
     pub fn employs(&self, Identity { name, role }: &Identity) -> bool {
-        matches!(role, Role::Operator | Role::Billing)
+        Role::OF_PEOPLE.contains(role)
             || self.topology.node(name).is_ok_and(|node| node.role.to_string() == role.as_str())
     }
 

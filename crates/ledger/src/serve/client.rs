@@ -8,10 +8,12 @@ use bytes::Bytes;
 use quietmeter_credit::tree::TileId;
 use quietmeter_ledger_client::limits::WATCH_HOLD;
 use quietmeter_ledger_client::message::{Failure, Format, Request, Response, Success};
+use quietmeter_ledger_client::{KeeperQuestion, PayoutQuestion};
 use quietmeter_ledger_client::{Phase, Status};
 use quietmeter_ledger_core::deposit::Order;
 use quietmeter_ledger_core::keeping::KEPT_SINCE;
 use quietmeter_ledger_core::state::{Change, State};
+use quietmeter_protocol::Chain;
 use quietmeter_protocol::{Extent, Head};
 use quietmeter_shardmap::Command;
 use quietmeter_transport::{Identity, Role};
@@ -29,6 +31,8 @@ use crate::raft::rejoin;
 
 fn is_allowed(role: Role, request: &Request) -> bool {
     match request {
+        _ if role == Role::Observer => only_reads(request),
+        Request::Present(..) => role == Role::Gateway,
         Request::Phase | Request::WatchHeads(_) | Request::Tile(_) | Request::Members => true,
         Request::SealingKeys(_) | Request::ReturnSealingKeys(_) => role == Role::Gateway,
         Request::WatchNotices(_) => true,
@@ -74,11 +78,27 @@ fn is_allowed(role: Role, request: &Request) -> bool {
         | Request::Vouch
         | Request::Record(_)
         | Request::Calendar
+        | Request::Presences
         | Request::Switch { .. }
         | Request::BackupState
         | Request::BackupLeaves(_)
         | Request::BackupSteps(_)
         | Request::BackupPayments(_) => role == Role::Operator,
+    }
+}
+
+/// What `status` and `audit` ask. None of it changes anything, or tells of a single deposit or payout.
+fn only_reads(request: &Request) -> bool {
+    match request {
+        Request::OfferNotices(chain) => *chain == Chain::default(),
+        Request::Payouts(question) => {
+            matches!(question, PayoutQuestion::Status | PayoutQuestion::Voids)
+        }
+        Request::Keeper(question) => matches!(question, KeeperQuestion::Wait),
+        Request::Phase | Request::Members | Request::Status | Request::Presences => true,
+        Request::Totals | Request::Calendar | Request::WatchHeads(_) => true,
+        Request::WatchMap(_) | Request::FollowMap(..) => true,
+        _ => false,
     }
 }
 
@@ -98,6 +118,11 @@ pub async fn answer(
     let done = |()| Success::Done;
     match request {
         Request::Phase => Ok(Success::Phase(node.phase())),
+        Request::Present(process, said) => {
+            node.attendance.note(&caller.name, process, said);
+            Ok(Success::Done)
+        }
+        Request::Presences => Ok(Success::Presences(node.attendance.list())),
         Request::Found(topology) => rejoin::found(&node, &topology).await.map(done),
         Request::Deposit(deposits) => {
             let orders: Vec<_> = deposits.into_iter().map(Order::from).collect();

@@ -9,6 +9,7 @@ pub mod marks;
 pub mod notices;
 mod payouts;
 mod peer;
+pub mod presences;
 
 use std::future::ready;
 use std::sync::Arc;

@@ -98,11 +98,11 @@ pub enum Command {
         at: At,
         file: PathBuf,
     },
-    /// Refuse every certificate issued so far for a node, or for billing
+    /// Refuse every certificate issued so far for a node, for billing or for the observer
     Revoke {
         #[command(flatten)]
         at: At,
-        /// A node's name, or `billing`
+        /// A node's name, `billing` or `observer`
         name: String,
         /// Go ahead although this directory has no record of the name
         #[arg(long)]
@@ -208,10 +208,12 @@ impl Command {
             },
             Self::Redeem(redeem) => redeem.run().await,
             Self::Payouts(command) => command.run().await,
-            Self::Status(report) => report.print(&report.at.operator()?.status().await),
+            Self::Status(report) => {
+                report.print(&Operator::open_to_read(&report.at.cluster)?.status().await)
+            }
             Self::Reopen { at, accept_loss } => at.operator()?.reopen(accept_loss).await,
             Self::Audit(report) => {
-                let operator = report.at.operator()?;
+                let operator = Operator::open_to_read(&report.at.cluster)?;
                 let audit = operator.audit().await?;
                 report.print(&audit)?;
                 record(operator, Routine::Audit { passed: audit.check().is_ok() }).await;
@@ -264,7 +266,9 @@ impl Command {
                 let operator = at.operator()?;
                 let handover = operator.revoke(&name, unlisted).await?;
                 print(&handover)?;
-                if name == Role::Billing.as_str() || operator.cluster.topology.node(&name).is_ok() {
+                if Role::OF_PEOPLE.iter().any(|role| role.as_str() == name)
+                    || operator.cluster.topology.node(&name).is_ok()
+                {
                     note(format_args!(
                         "{name} can do nothing until you run `quietmeter provision` and copy its new files"
                     ));
@@ -313,7 +317,9 @@ impl Command {
 
 /// The backup or audit is done even if the ledger cannot be told, as while it is being upgraded.
 async fn record(operator: Operator, routine: Routine) {
-    if let Err(error) = operator.ledger.with_patience(PATIENCE).record(routine).await {
+    if operator.only_observes() {
+        note("this is an observer's run, so `status` and the alerts will not know of it");
+    } else if let Err(error) = operator.ledger.with_patience(PATIENCE).record(routine).await {
         note(format_args!("`status` and the alerts will not know of this run: {error}"));
     }
 }

@@ -40,8 +40,23 @@ pub struct Operator {
 
 impl Operator {
     pub fn open(directory: &Path) -> Result<Self> {
+        Self::open_as(directory, Role::Operator)
+    }
+
+    /// For `status` and `audit`: as the observer, in a directory that has only that certificate.
+    pub fn open_to_read(directory: &Path) -> Result<Self> {
+        let has = |role: Role| directory.join(role.as_str()).exists();
+        let observes = has(Role::Observer) && !has(Role::Operator) && !has(Role::Billing);
+        Self::open_as(directory, if observes { Role::Observer } else { Role::Operator })
+    }
+
+    fn only_observes(&self) -> bool {
+        self.credentials.identity().role == Role::Observer
+    }
+
+    fn open_as(directory: &Path, role: Role) -> Result<Self> {
         let cluster = Cluster::open(directory)?;
-        let credentials = cluster.credentials(Role::Operator)?;
+        let credentials = cluster.credentials(role)?;
         let ledger = LedgerClient::new(credentials.clone(), cluster.topology.ledger_peers());
         Ok(Self { cluster, credentials, ledger })
     }

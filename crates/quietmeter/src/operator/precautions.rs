@@ -46,6 +46,7 @@ impl Operator {
     pub(super) fn remember_audit(&self, passed: bool) {
         let path = self.precaution(AUDIT_FAILED);
         let saved = match passed {
+            _ if self.only_observes() => Ok(()),
             true if !self.has_seen_audit_fail() => Ok(()),
             true => std::fs::remove_file(&path).context("cannot remove it"),
             false => files::write(&path, ""),

@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use quietmeter_deploy::{NodeRole, Offline};
 use quietmeter_ledger_client::NOTES_SINCE;
+use quietmeter_ledger_client::Presences;
 use quietmeter_protocol::{Chain, Epoch, Generation, Notices, Schedule, Scheme};
 use quietmeter_shardmap::Concern;
 use quietmeter_transport::Role;
@@ -150,11 +151,12 @@ impl Operator {
     pub(super) fn generation_concerns(
         &self,
         pages: &[Page],
+        processes: &Presences,
         schedule: &Schedule,
         epoch: Epoch,
     ) -> Result<Vec<Concern>> {
         let (current, newest) = (schedule.of(epoch), schedule.newest());
-        let roll = self.roll(pages, current, newest)?;
+        let roll = self.roll(pages, processes, current, newest)?;
         let concerns = roll.problems(current, newest).into_iter().filter(|_| newest > 0);
         Ok(concerns.map(|(problem, advice)| degraded(problem, &format!("{advice}."))).collect())
     }
@@ -177,7 +179,9 @@ impl Operator {
     ) -> Result<Roll> {
         let until = Instant::now() + GATEWAYS_TIME;
         loop {
-            let roll = self.roll(&self.gateway_pages().await, current, newest)?;
+            let (pages, processes) =
+                tokio::join!(self.gateway_pages(), self.ledger.gateway_processes());
+            let roll = self.roll(&pages, &processes, current, newest)?;
             if is_enough(&roll) || Instant::now() >= until {
                 return Ok(roll);
             }
@@ -195,16 +199,27 @@ impl Operator {
         Ok(gateways.map(|it| it.identity.name).collect())
     }
 
-    fn roll(&self, pages: &[Page], current: Generation, newest: Generation) -> Result<Roll> {
+    /// A gateway's address shows one of its processes, and the ledger knows of any others.
+    fn roll(
+        &self,
+        pages: &[Page],
+        processes: &Presences,
+        current: Generation,
+        newest: Generation,
+    ) -> Result<Roll> {
         let mut roll = Roll::default();
         for name in self.unrevoked_gateways()? {
             let page = pages.iter().find(|page| *page.node.name == name && !page.text.is_empty());
             let shows =
                 |gauge, least| page.and_then(|it| it.figure(gauge)) >= Some(f64::from(least));
-            if current > 0 && !shows("quietmeter_gateway_generation", current) {
+            let own = || processes.iter().filter(|((of, _), _)| *of == name).map(|(_, said)| said);
+            let lags = own().any(|said| said.generation < current);
+            if lags || current > 0 && !shows("quietmeter_gateway_generation", current) {
                 roll.unconfirmed.push(name.clone());
             }
-            if shows(NEWEST_SEED, newest) {
+            if own().any(|said| said.newest_seed < newest) {
+                roll.unseeded.push(name);
+            } else if shows(NEWEST_SEED, newest) {
                 roll.seeded += 1;
             } else if page.is_some() {
                 roll.unseeded.push(name);

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use quietmeter_deploy::{Name, Node, NodeRole};
-use quietmeter_ledger_client::{Phase, Status as Reported, Wait};
+use quietmeter_ledger_client::{Phase, Presences, Status as Reported, Wait};
 use quietmeter_protocol::{Chain, DeploymentId, Epoch, Generation, Height, Root};
 use quietmeter_shardmap::{Concern, Duty, Severity};
 use serde::Serialize;
@@ -140,16 +140,21 @@ impl Operator {
         attention.extend(reported.iter().flat_map(|reported| reported.concerns()));
         attention.extend(reported.iter().flat_map(|it| members::concerns(topology, it)));
         let head = reported.as_ref().map(|reported| reported.head);
-        let (unaware, lagging) =
-            tokio::join!(self.unaware_stores(map), async { lag::concern(&pages, head?).await });
+        let (unaware, processes, lagging) =
+            tokio::join!(self.unaware_stores(map), ledger.gateway_processes(), async {
+                lag::concern(&pages, head?).await
+            });
         let unaware = unaware.problem(Unaware::ANY);
         attention.extend(unaware.map(|it| degraded(it, &format!("{}.", Unaware::ADVICE))));
         attention.extend(lagging);
+        attention.extend(clones(&processes));
         let notices = chain.ok().and_then(|chain| chain.verify(&self.cluster.deployment).ok());
         let known = notices.as_ref().zip(head).map(|(it, head)| (it.schedule(), head.epoch));
         if let Some((schedule, epoch)) = known {
             // It fails only if the certificates cannot be read, which has been noted above.
-            attention.extend(self.generation_concerns(&pages, schedule, epoch).unwrap_or_default());
+            attention.extend(
+                self.generation_concerns(&pages, &processes, schedule, epoch).unwrap_or_default(),
+            );
         }
         attention.sort_by_key(|concern| concern.severity);
 
@@ -210,6 +215,17 @@ impl NodeStatus {
             shards,
         }
     }
+}
+
+/// The gateways that run as several processes.
+fn clones(processes: &Presences) -> Option<Concern> {
+    let mut counts = BTreeMap::<&str, usize>::new();
+    processes.keys().for_each(|(name, _)| *counts.entry(name).or_default() += 1);
+    let cloned = counts.iter().filter(|(_, count)| **count > 1);
+    let cloned = Vec::from_iter(cloned.map(|(name, count)| format!("{name} ({count})")));
+    let names = some_of(&Vec::from_iter(cloned.iter().map(String::as_str)));
+    let advice = "Only their generations are checked here, so watch each one's metrics too.";
+    (!cloned.is_empty()).then(|| note(format!("running as several processes: {names}"), advice))
 }
 
 /// M6: the store nodes that have files of shards in which they have no seat.

@@ -6,6 +6,7 @@ mod common;
 mod clocks;
 mod commands;
 mod directory;
+mod everyday;
 mod floods;
 mod frozen_gateway;
 mod frozen_ledger;

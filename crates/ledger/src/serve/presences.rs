@@ -1,0 +1,45 @@
+//! The processes of gateways that have called this ledger node lately. Nothing here is stored.
+
+use std::collections::BTreeMap;
+use std::time::Instant;
+
+use parking_lot::Mutex;
+use quietmeter_ledger_client::{Presence, Presences};
+
+use crate::limits::{PRESENCE_LASTS, PROCESSES_PER_GATEWAY};
+
+#[derive(Default)]
+pub struct Attendance(Mutex<BTreeMap<String, BTreeMap<u64, Seen>>>);
+
+struct Seen {
+    first: Instant,
+    last: Instant,
+    said: Presence,
+}
+
+impl Attendance {
+    pub fn note(&self, name: &str, process: u64, said: Presence) {
+        let (mut all, now) = (self.0.lock(), Instant::now());
+        let processes = all.entry(name.to_owned()).or_default();
+        let first = processes.remove(&process).map_or(now, |seen| seen.first);
+        if first == now {
+            processes.retain(|_, seen| seen.last.elapsed() < PRESENCE_LASTS);
+        }
+        if processes.len() < PROCESSES_PER_GATEWAY {
+            processes.insert(process, Seen { first, last: now, said });
+        }
+    }
+
+    /// One that has not called since another of its name began is taken to have restarted as that.
+    pub fn list(&self) -> Presences {
+        let mut listed = Presences::new();
+        for (name, processes) in self.0.lock().iter() {
+            let newest = processes.values().map(|seen| seen.first).max();
+            let runs =
+                |seen: &Seen| seen.last.elapsed() < PRESENCE_LASTS && Some(seen.last) >= newest;
+            let running = processes.iter().filter(|(_, seen)| runs(seen));
+            listed.extend(running.map(|(process, seen)| ((name.clone(), *process), seen.said)));
+        }
+        listed
+    }
+}
