@@ -73,6 +73,8 @@ pub struct Store {
     pub collisions: BTreeSet<TicketId>,
     /// What copies sent to a meeting ticket that another copy took.
     pub lost_at_meetings: u64,
+    /// What purses have taken from gates.
+    pub bridged: u64,
     pub deposited: u64,
     pub charged: u64,
     pub fees: BTreeMap<String, u64>,
@@ -114,6 +116,17 @@ impl Store {
         let state = self.read(transfer.from, transfer.ticket, generation - 1);
         assert!(state.to == Some(draft.ticket) && state.sent.nanos() <= *leaf, "K6");
         state.sent.nanos()
+    }
+
+    /// K6 and K7, for a gate into notes.
+    fn bridge(&mut self, Bridge { gate, transfer, .. }: Bridge) {
+        let Some(Transfer { amount, .. }) = transfer.filter(|_| self.spent.insert(gate)) else {
+            return;
+        };
+        let mut leaves = self.deposits.iter();
+        let (_, leaf) = leaves.find(|(it, _)| it.gate(gate.opened()) == Some(gate)).expect("K5");
+        assert!(self.sent.get(&gate) == Some(&amount) && amount.nanos() <= *leaf, "K6");
+        self.bridged += amount.nanos();
     }
 
     /// Checks C1 to C5, K3, K5 and K6 from the store's own knowledge. Returns whether this message won the ticket.
@@ -315,6 +328,7 @@ enum Phase {
     Planning,
     Looking(LaneId),
     Tracing(LaneId),
+    Bridging(TicketId),
     Reading(Payee),
     Filing(Draft, Slip, usize),
     Proving(Draft),
@@ -382,6 +396,7 @@ pub struct World {
     pub may_miss_a_deposit: bool,
     /// Its owner gives up at once whatever is out of reach.
     pub accepts_losses: bool,
+    pub notes_since: Option<Epoch>,
 }
 
 impl World {
@@ -414,6 +429,7 @@ impl World {
             spends_unmarked: false,
             may_miss_a_deposit: false,
             accepts_losses: false,
+            notes_since: None,
         }
     }
 
@@ -422,6 +438,12 @@ impl World {
         self.epoch += 1;
         self.store.schedule = self.store.schedule.clone().then(self.epoch).unwrap();
         self.store.lapse();
+    }
+
+    /// The purses of that generation only spend its gates.
+    pub fn switch_to_notes(&mut self) {
+        self.switch();
+        self.notes_since = Some(self.epoch);
     }
 
     pub fn deposit(&mut self, amount: u64) {
@@ -434,6 +456,9 @@ impl World {
 
     pub fn fund_a_code_of(&mut self, opened: Epoch, amount: u64) {
         let ticket = TicketId::first(opened, self.rng.random());
+        if self.notes_since.is_some_and(|since| since <= opened) {
+            return;
+        }
         self.store.deposits.insert(ticket, amount);
         self.store.leaves.push((ticket, money(amount)));
         self.store.deposited += amount;
@@ -540,6 +565,7 @@ impl World {
             now: self.now,
             busy,
             schedule: schedule.clone(),
+            notes_since: self.notes_since,
             code_lifetime: self.code_lifetime(),
             leaves: leaves.clone(),
             works_ahead: self.works_ahead,
@@ -557,6 +583,7 @@ impl World {
         if self.accepts_losses {
             self.lanes.accept_loss();
         }
+        self.lanes.hand_over(self.notes_since);
         let scene = self.scene();
         let waits = |task: &&Task| {
             matches!((&task.goal, &task.phase), (Some(Goal::Pay(..)), Phase::Planning))
@@ -574,6 +601,14 @@ impl World {
             }
             Phase::Tracing(target) => {
                 self.trace(target, &scene, lose);
+                None
+            }
+            Phase::Bridging(gate) => {
+                let bridge = self.lanes.bridges().iter().find(|it| it.gate == gate).copied();
+                bridge.into_iter().for_each(|bridge| self.store.bridge(bridge));
+                if !lose {
+                    self.lanes.bridge_is_spent(gate);
+                }
                 None
             }
             Phase::Reading(payee) => self.read_slips(&mut task, payee, lose),
@@ -679,6 +714,7 @@ impl World {
             Start::Spend(step) => self.draft(step, scene),
             Start::Look(lane) => Phase::Looking(lane),
             Start::Trace(target) => Phase::Tracing(target),
+            Start::Bridge(gate) => Phase::Bridging(gate),
             Start::CatchUp => {
                 self.lanes.catch_up_to_cross(scene);
                 self.may_cross_in = Some(scene.generation());
@@ -713,6 +749,10 @@ impl World {
     fn look(&mut self, lane: LaneId, scene: &Scene, lose: bool) {
         let Some((ticket, generation, search)) = self.lanes.look_up(lane, scene) else { return };
         self.looks += 1;
+        if scene.is_of_notes(ticket) && self.store.spent.contains(&ticket) && !lose {
+            self.lanes.found_a_bridge(ticket, self.store.sent[&ticket]);
+            return;
+        }
         self.lanes.set_unanswered(ticket, true);
         if self.lies_about(ticket) {
             return;

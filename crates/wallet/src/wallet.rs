@@ -99,7 +99,7 @@ pub struct Balance {
     pub expires_at: Option<u64>,
     /// The time for taking back the oldest payout that is not known to have been redeemed.
     pub reclaim: Option<Reclaim>,
-    /// False if a gateway could not be asked, or another copy of the wallet is in mid-call.
+    /// False if a gateway could not be asked, or another copy of the wallet is in mid-call or has a purse.
     pub current: bool,
     /// False if another copy of the wallet could have spent or been paid unnoticed.
     /// [`Wallet::assume_copied`] rules that out.
@@ -462,8 +462,8 @@ impl Wallet {
             balance: totals.balance,
             elsewhere: purses.elsewhere,
             pending: totals.pending,
-            withdrawn: state.lanes.withdrawn(),
-            withdrawn_in_doubt: state.lanes.withdrawn_in_doubt(),
+            withdrawn: state.lanes.withdrawn() + purses.withdrawn,
+            withdrawn_in_doubt: state.lanes.withdrawn_in_doubt() + purses.withdrawn_in_doubt,
             expired: totals.expired,
             unresolved: totals.unresolved,
             out_of_reach: totals.out_of_reach,
@@ -472,7 +472,7 @@ impl Wallet {
             last_epoch,
             expires_at: last_epoch.map(&date),
             reclaim: reclaim.map(|it| Reclaim::of(it, &date)),
-            current,
+            current: current && purses.elsewhere == 0,
             exhaustive: current
                 && totals.out_of_reach == 0
                 && state.lanes.unconfirmed(since) == 0
@@ -570,7 +570,7 @@ impl Wallet {
     /// exact. Returns the number of built-in calls paid for. The provider can link the last calls of those copies.
     pub async fn gather(&self) -> Result<usize> {
         self.ledger.find_deposits().await?;
-        let fees = goals::pursue(self, Goal::Gather).await?.all;
+        let fees = self.upkeep().await? + goals::pursue(self, Goal::Gather).await?.all;
         goals::check(self).await.map(|()| fees)
     }
 

@@ -27,7 +27,7 @@ async fn one_dollar_pays_for_many_dollars_of_reserves_down_to_the_last_cent() ->
             *served += stand_in.take().iter().filter_map(|seen| call_in(&seen.request)).count();
         }
     }
-    assert_eq!(fees(&wallet).await?, 1, "only the deposit is renewed");
+    assert_eq!(fees(&wallet).await?, opening_fees(), "only the deposit is renewed");
     assert_books_balance(&testbed, &wallet).await?;
 
     // Neither deposit covers the call, and both together do not reach its tier.

@@ -40,7 +40,7 @@ async fn lost_messages_never_make_a_call_pay_twice() -> Result<()> {
     stand_in.next_spend(Act::LoseAnswer);
     let lost = wallet.call(&Request::post(CHAT, chat("[sim mark=reply]"))?).await;
     assert!(matches!(lost, Err(Error::AnswerLost(_))));
-    assert_eq!((testbed.runs("reply").await?, fees(&wallet).await?), (1, 1));
+    assert_eq!((testbed.runs("reply").await?, fees(&wallet).await?), (1, opening_fees()));
     assert_books_balance(&testbed, &wallet).await
 }
 
@@ -77,7 +77,11 @@ async fn a_call_outlives_its_gateway_and_is_charged_once() -> Result<()> {
     testbed.process("gateway-1").start()?;
     let receipt = call.await??;
     assert_eq!(testbed.runs("cut").await?, 2);
-    assert_eq!(testbed.operator.audit().await?.charged, (FEE + receipt.charge.nanos()).into());
+    let charged = fees_paid(&wallet).await? + receipt.charge.nanos();
+    assert_eq!(
+        (testbed.operator.audit().await?.charged, fees(&wallet).await?),
+        (charged.into(), opening_fees())
+    );
     assert_books_balance(&testbed, &wallet).await
 }
 

@@ -142,13 +142,33 @@ async fn fees(wallet: &Wallet) -> Result<usize> {
         .count())
 }
 
+/// What they came to. With notes, not every fee is the base fee.
+async fn fees_paid(wallet: &Wallet) -> Result<u64> {
+    let history = wallet.history().await?;
+    Ok(history.iter().filter(|it| matches!(it.event, Event::Fee { .. })).map(|it| it.amount).sum())
+}
+
+/// Whether `QUIETMETER_SCHEME` has founded every test's cluster with notes.
+fn by_notes() -> bool {
+    std::env::var("QUIETMETER_SCHEME").is_ok_and(|it| it == "notes")
+}
+
+/// The built-in calls before a deposit's first call: a page and a draw, or else a renewal.
+fn opening_fees() -> usize {
+    1 + usize::from(by_notes())
+}
+
 /// Once nothing is pending, the balance, the history and the audit agree to the nano-dollar.
 /// The cluster must have served no other wallet.
 async fn assert_books_balance(testbed: &Testbed, wallet: &Wallet) -> Result<()> {
     let settled = || {
         eventually("nothing is pending", async || {
             wallet.cancel().await?;
-            let balance = Some(wallet.balance().await?).filter(|it| it.pending == 0 && it.current);
+            let balance = wallet.balance().await?;
+            if balance.elsewhere > 0 {
+                wallet.gather().await?;
+            }
+            let balance = Some(balance).filter(|it| it.pending == 0 && it.current);
             Ok(balance.map(|it| (it.balance, it.expired)))
         })
     };

@@ -2,11 +2,14 @@
 
 use std::time::Duration;
 
+use base64::Engine;
+use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use futures_util::future::try_join_all;
 use quietmeter::local::Shape;
 use quietmeter_deploy::Credit;
 use quietmeter_protocol::Scheme;
 
+use super::stand_in::{Act, StandIn, spend_in};
 use super::*;
 
 async fn start() -> Testbed {
@@ -87,5 +90,104 @@ async fn a_program_that_only_calls_keeps_all_of_its_credit_alive() -> Result<()>
         tokio::time::sleep(Duration::from_millis(500)).await;
     }
     assert!(wallet.balance().await?.balance > DOLLAR * 9 / 10);
+    Ok(())
+}
+
+#[tokio::test]
+async fn copies_get_one_voucher_for_a_reference() -> Result<()> {
+    let testbed = start().await;
+    testbed.operator.open_payouts().await?;
+    let (wallet, payee) = (testbed.wallet("w", "5").await?, "first".parse()?);
+    pay(&wallet, "first").await?;
+    copy(&testbed.scratch("w"), &testbed.scratch("old"))?;
+    let amount = Some("2".parse()?);
+    let voucher =
+        eventually("gateways pay out", async || Ok(wallet.withdraw(amount, &payee).await.ok()))
+            .await?;
+    assert_eq!(Wallet::open(&testbed.scratch("old"))?.withdraw(amount, &payee).await?, voucher);
+    let rest = wallet.withdraw(None, &"second".parse()?).await?;
+    assert_eq!(rest.amount(), "2.99".parse()?);
+    let balance = wallet.balance().await?;
+    assert!(balance.withdrawn == 4_990_000_000 && balance.balance < DOLLAR / 100, "{balance:?}");
+    Ok(())
+}
+
+/// Has the next generation begin at once. The first was announced with the deployment, and later ones use notes.
+async fn rotate(testbed: &mut Testbed) -> Result<()> {
+    testbed.operator.cluster.topology.credit.scheme = Scheme::Notes;
+    testbed.operator.rotate_servers(true).await?.check()?;
+    until_gateways_are_current(testbed).await
+}
+
+/// Pays, and checks that no more than fees is gone of `deposited`.
+async fn assert_has_crossed(dir: &Path, deposited: u64) -> Result<()> {
+    let wallet = Wallet::open(dir)?;
+    assert!(pay(&wallet, "after the switch").await?.ticket.schnorr().is_none());
+    wallet.gather().await?;
+    let balance = wallet.balance().await?;
+    assert!(
+        (deposited - DOLLAR / 100..deposited).contains(&balance.balance),
+        "{dir:?}: {balance:?}"
+    );
+    assert_eq!((balance.pending, balance.elsewhere, balance.out_of_reach), (0, 0, 0), "{dir:?}");
+    Ok(())
+}
+
+#[tokio::test]
+async fn lanes_cross_into_purses_and_those_cross_again_also_from_backups() -> Result<()> {
+    let mut testbed = common::start(Shape::default()).await;
+    let [dir, early, bare] = ["w", "early", "bare"].map(|name| testbed.scratch(name));
+    let wallet = testbed.wallet("w", "2").await?;
+    copy(&dir, &early)?;
+    fund(&testbed, &wallet, "1").await?;
+    let late = wallet.deposit_code().await?;
+    pay(&wallet, "before the switch").await?;
+    drop(wallet);
+
+    rotate(&mut testbed).await?;
+    rotate(&mut testbed).await?;
+    assert_has_crossed(&dir, 3 * DOLLAR).await?;
+    testbed.operator.deposit(late, "4".parse()?).await?;
+    fund(&testbed, &Wallet::open(&dir)?, "8").await?;
+    until_gateways_are_current(&testbed).await?;
+    assert_has_crossed(&early, 15 * DOLLAR).await?;
+
+    rotate(&mut testbed).await?;
+    assert_has_crossed(&dir, 15 * DOLLAR).await?;
+    std::fs::create_dir(&bare)?;
+    std::fs::copy(dir.join("wallet"), bare.join("wallet"))?;
+    Wallet::repair(&bare, <_>::default()).await?;
+    assert_has_crossed(&bare, 15 * DOLLAR).await?;
+    assert_books_balance(&testbed, &Wallet::open(&bare)?).await
+}
+
+#[tokio::test]
+async fn a_spend_is_on_disk_before_a_gateway_sees_it() -> Result<()> {
+    let testbed = start().await;
+    let stand_in = StandIn::to(&testbed.gateways()[0]).await?;
+    let wallet = wallet_via(&testbed, "w", &[&stand_in.url]).await?;
+    let (state, (report, saved)) = (testbed.scratch("w").join("state"), std::sync::mpsc::channel());
+    stand_in.rule(move |request| {
+        if let Some(spend) = spend_in(request) {
+            let (file, wanted) = (std::fs::read_to_string(&state).unwrap(), spend.claim.state);
+            let mut records = file.split('"').filter_map(|text| URL_SAFE_NO_PAD.decode(text).ok());
+            report
+                .send(records.any(|it| it.windows(32).any(|it| it == wanted.as_bytes())))
+                .unwrap();
+        }
+        Act::Pass
+    });
+    try_join_all((0..20).map(|_| pay(&wallet, "[sim delay=100ms]"))).await?;
+    let saved = Vec::from_iter(saved.try_iter());
+    assert!(saved.len() >= 20 && !saved.contains(&false), "{saved:?}");
+
+    // No crash takes back a change that the spare has too.
+    drop(stand_in);
+    let (history, dir) = (wallet.history().await?, testbed.scratch("w"));
+    let state = std::fs::File::options().write(true).open(dir.join("state"))?;
+    let last =
+        std::fs::read_to_string(dir.join("state"))?.find("\nstep ").context("it has no step")?;
+    state.set_len(last as u64 + 9)?;
+    assert!(Wallet::open(&dir)?.history().await?.starts_with(&history));
     Ok(())
 }

@@ -50,7 +50,10 @@ async fn sixty_three_calls_pass_one_that_is_stuck() -> Result<()> {
     assert!(fees <= 80, "{fees} fees");
 
     let (balance, pending) = cli.balance().await?;
-    assert_eq!((balance + pending + fees as u64 * FEE, pending), (300_000_000, 192_000_000));
+    assert_eq!(
+        (balance + pending + fees_paid(&wallet).await?, pending),
+        (300_000_000, 192_000_000)
+    );
     let ended = async || {
         let history = wallet.history().await?;
         anyhow::Ok(history.iter().filter(|entry| matches!(entry.event, Event::Call { .. })).count())

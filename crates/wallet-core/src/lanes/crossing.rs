@@ -65,6 +65,9 @@ impl Lanes {
         {
             return Some(Job::Look { lane: lane.id() }.into());
         }
+        if let Some(plan) = self.pass_a_bridge(scene) {
+            return Some(plan);
+        }
         let oldest = self.to_cross(scene).map(|lane| lane.generation(scene)).min()?;
         // A copy that is out of date would send to a gate that has been used.
         if !scene.may_cross {
@@ -114,9 +117,10 @@ impl Lanes {
         let is_open = |lane: &&Lane| {
             matches!(self.status(lane, scene), Status::Paying | Status::Open | Status::PaidOut)
         };
+        let bridged = || self.unspent_bridges().map(|it| it.sent.nanos());
         let remainder = Remainder {
-            amount: self.to_cross(scene).map(Lane::value).sum(),
-            lanes: self.to_cross(scene).count(),
+            amount: self.to_cross(scene).map(Lane::value).chain(bridged()).sum(),
+            lanes: self.to_cross(scene).count() + bridged().count(),
             open: self.to_cross(scene).filter(is_open).count(),
         };
         (remainder.lanes > 0).then_some(remainder)
@@ -205,7 +209,10 @@ impl Lanes {
                 Ordering::Equal => other.id() != source.id() && may_join(other),
                 Ordering::Greater => false,
             };
-        scene.may_cross && !source.is_gate() && !self.to_cross(scene).any(is_in_the_way)
+        scene.may_cross
+            && self.unspent_bridges().next().is_none()
+            && !source.is_gate()
+            && !self.to_cross(scene).any(is_in_the_way)
     }
 
     /// Whether a ticket other than `source` has sent to `gate`, or may yet turn out to have.
@@ -220,6 +227,7 @@ impl Lanes {
     /// So is the next meeting ticket.
     pub(super) fn search_gates(&mut self, scene: &Scene) {
         let switches = (1..=scene.generation()).filter_map(|it| scene.schedule.first_epoch(it));
+        let switches = switches.filter(|it| scene.notes_since.is_none_or(|since| *it <= since));
         for switch in switches.filter(|switch| switch + scene.lifetime + 1 >= scene.epoch) {
             let gates = scene.leaves.iter().filter_map(|(ticket, _)| ticket.gate(switch));
             for gate in gates.filter(|gate| !self.used_gates.contains(gate)) {

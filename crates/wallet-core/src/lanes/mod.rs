@@ -5,6 +5,7 @@
 
 #[cfg(test)]
 mod ahead_tests;
+mod bridges;
 #[cfg(test)]
 mod copies_tests;
 mod crossing;
@@ -34,6 +35,7 @@ use quietmeter_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
+pub use self::bridges::Bridge;
 pub use self::crossing::Remainder;
 use self::holds::Held;
 pub use self::holds::{Hold, Traced};
@@ -63,6 +65,7 @@ pub struct Lanes {
     unfunded: Vec<Lane>,
     /// The gates that have been sent money, by any copy of the wallet. More would be lost.
     used_gates: BTreeSet<TicketId>,
+    bridges: Vec<Bridge>,
     /// The meeting tickets that are known to be spent.
     meetings: BTreeSet<TicketId>,
     payouts: Payouts,
@@ -276,6 +279,8 @@ pub struct Scene {
     /// This process prepares proofs while its calls run.
     pub works_ahead: bool,
     pub schedule: Schedule,
+    /// The first epoch of notes, if they have begun.
+    pub notes_since: Option<Epoch>,
     /// For how many epochs after its own a deposit code can be funded.
     pub code_lifetime: Epoch,
     /// The ticket and the amount of each deposit whose path is known, in the order of the tree. Only

@@ -9,6 +9,7 @@
 
 use std::cmp::Reverse;
 
+use quietmeter_credit::TicketId;
 use quietmeter_protocol::{Element, Money};
 
 use super::crossing::Urgency;
@@ -63,6 +64,10 @@ pub enum Job {
     Cross {
         lane: LaneId,
     },
+    /// Has the purses spend a gate into notes, and calls [`Lanes::bridge_is_spent`].
+    Bridge {
+        gate: TicketId,
+    },
     /// Looks up the ticket that `target` is held for.
     Trace {
         target: LaneId,
@@ -76,6 +81,7 @@ pub enum Start {
     Spend(Step),
     Look(LaneId),
     Trace(LaneId),
+    Bridge(TicketId),
     CatchUp,
 }
 
@@ -90,6 +96,7 @@ impl Job {
             }
             Self::Cross { lane } => Start::Spend(Step::Cross { lane }),
             Self::Trace { target } => Start::Trace(target),
+            Self::Bridge { gate } => Start::Bridge(gate),
             Self::CatchUp => Start::CatchUp,
         }
     }
@@ -113,6 +120,7 @@ impl Job {
             Self::Refill { target, source, .. } => {
                 vec![(target, Busy::Tending), (source, Busy::Splitting)]
             }
+            Self::Bridge { gate } => vec![(lane_of(gate), Busy::Tending)],
             Self::CatchUp => Vec::new(),
         }
     }

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::holds::{Held, Trace};
 use super::payouts::{self, EmptyClaim, OpenPayout, PayoutSigns, PayoutState, Payouts, Slip};
-use super::{Attempt, Look, Millis, Origin, Pass, Transfer, Withdrawal, WriteOff};
+use super::{Attempt, Bridge, Look, Millis, Origin, Pass, Transfer, Withdrawal, WriteOff};
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Lanes {
@@ -20,6 +20,8 @@ pub(super) struct Lanes {
     unfunded: Vec<Lane>,
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     used_gates: BTreeSet<TicketId>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    bridges: Vec<Bridge>,
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     meetings: BTreeSet<TicketId>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -127,6 +129,7 @@ impl From<Lanes> for super::Lanes {
             lanes: lanes.map(|lane| (lane.id(), lane)).collect(),
             unfunded: it.unfunded.into_iter().map(Into::into).collect(),
             used_gates: it.used_gates,
+            bridges: it.bridges,
             meetings: it.meetings,
             payouts: Payouts {
                 withdrawals: it.withdrawals,
@@ -164,6 +167,7 @@ impl From<super::Lanes> for Lanes {
             lanes: it.lanes.into_iter().map(|(id, lane)| (id.to_string(), lane.into())).collect(),
             unfunded: it.unfunded.into_iter().map(Into::into).collect(),
             used_gates: it.used_gates,
+            bridges: it.bridges,
             meetings: it.meetings,
             withdrawals: it.payouts.withdrawals,
             slips: it.payouts.slips,

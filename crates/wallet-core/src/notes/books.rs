@@ -2,7 +2,7 @@
 
 use quietmeter_credit::TicketId;
 
-use crate::lanes::Purpose as Fee;
+use crate::lanes::{PayoutNews, Purpose as Fee};
 use crate::once::Input;
 use crate::purses::{Own, Purpose, Totals};
 use crate::stored::State;
@@ -13,9 +13,19 @@ use crate::stored::reading::Reading;
 #[derive(Clone, Debug)]
 pub enum News {
     /// A spend of this device's is settled. It `is_unrun` if its charge says that no backend had it.
-    Spent { ticket: TicketId, own: Own, remarks: Remarks, is_unrun: bool },
+    Spent {
+        ticket: TicketId,
+        own: Own,
+        remarks: Remarks,
+        is_unrun: bool,
+    },
+    Payout(PayoutNews),
     /// A lane is gone, with so many nano-dollars.
-    Lost { expired: u64, unresolved: u64, dust: u64 },
+    Lost {
+        expired: u64,
+        unresolved: u64,
+        dust: u64,
+    },
 }
 
 impl From<Purpose> for Fee {
@@ -53,6 +63,14 @@ pub fn enter(state: &mut State, news: &News, now: &Reading) {
             );
             slots.books.held -= own.charge.nanos() as i64;
         }
+        News::Payout(PayoutNews::Made(ref payee, amount)) => {
+            history.record(Event::Payout { payee: payee.clone() }, amount, now);
+            slots.books.held -= amount as i64;
+        }
+        News::Payout(PayoutNews::Lapsed(ref payee, amount)) => {
+            history.record(Event::Lapsed { payee: payee.clone() }, amount, now);
+            slots.books.held += amount as i64;
+        }
         News::Lost { expired, unresolved, dust } => {
             let parts = [(Event::Expired, expired + dust), (Event::Unresolved, unresolved)];
             for (event, amount) in parts.into_iter().filter(|part| part.1 > 0) {
@@ -72,8 +90,15 @@ pub fn reconcile(state: &mut State, totals: &Totals, now: &Reading) {
     let books = &mut state.slots.books;
     let unbooked = totals.expired.saturating_sub(books.expired);
     let missing = books.held - (totals.balance + totals.pending + unbooked) as i64;
-    if missing > 0 {
-        books.held -= missing;
-        state.history.record(Event::OtherCopy, missing.unsigned_abs(), now);
-    }
+    books.held -= missing;
+    // Pages can show money that the lanes of an older generation had to write off.
+    let event = match missing {
+        0 => return,
+        1.. => Event::OtherCopy,
+        _ => {
+            state.lanes.recover(missing.unsigned_abs());
+            Event::Recovered
+        }
+    };
+    state.history.record(event, missing.unsigned_abs(), now);
 }

@@ -127,10 +127,18 @@ impl Sought {
 pub(crate) enum Found {
     NotSpent,
     InProgress,
-    /// With whom it has paid, if it is a payout that was redeemed and the gateway says so.
-    Settled(RefundTicket, Option<PaidTo>),
+    Settled(RefundTicket, Closed),
     /// As a payout, which has no refund ticket yet.
     PaidOut(Option<PayoutClaim>),
+}
+
+/// What a gateway says of a payout that has its refund ticket.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Closed {
+    /// If it was redeemed.
+    pub paid_to: Option<PaidTo>,
+    /// With notes, since the ticket may name a later epoch (W12).
+    pub proved_in: Option<Epoch>,
 }
 
 pub(crate) fn ticket_in(headers: &HeaderMap) -> Option<RefundTicket> {
@@ -468,13 +476,13 @@ impl Gateways {
     async fn find(&self, suspect: Option<&Hop>, target: &str) -> Result<Found> {
         let ask = |gateway| async move {
             let reply = self.exchange(&gateway, get(target)?, limits::REFUSAL_BYTES).await?;
-            if let Ok(RefundReply { refund_ticket, paid_to, .. }) =
+            if let Ok(RefundReply { refund_ticket, paid_to, proved_in }) =
                 serde_json::from_slice(reply.body())
             {
-                return Ok(Found::Settled(refund_ticket, paid_to));
+                return Ok(Found::Settled(refund_ticket, Closed { paid_to, proved_in }));
             }
             if let Some(ticket) = ticket_in(reply.headers()) {
-                return Ok(Found::Settled(ticket, None));
+                return Ok(Found::Settled(ticket, Closed::default()));
             }
             let refusal = refusal_in(reply.body()).ok_or_else(|| stranger(reply.status()))?;
             let pause = match refusal.code {

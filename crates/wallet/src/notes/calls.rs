@@ -6,11 +6,11 @@ use quietmeter_credit::TicketId;
 use quietmeter_protocol::Money;
 use quietmeter_wallet_core::Millis;
 use quietmeter_wallet_core::error::{Error, Result};
-use quietmeter_wallet_core::purses::{CallId, Closing, Demand, Draft, Goal, Purses, Unpaid};
+use quietmeter_wallet_core::purses::{CallId, Closing, Demand, Draft, Purses, Unpaid};
 use quietmeter_wallet_core::request::Request;
 use tokio::time::timeout;
 
-use super::device::{Asker, Device, Told, UPKEEP};
+use super::device::{Asker, Device, Told};
 use super::job::Job;
 use super::{chores, spends};
 use crate::limits;
@@ -54,12 +54,6 @@ impl Device {
         };
         match told {
             Told::Pay(job, draft) => {
-                // A program that only ever calls would file no page, and let its common purse expire (D4, D7).
-                self.act(|inner, now| {
-                    if !inner.stays {
-                        inner.purses.want(UPKEEP, Goal::Upkeep, now);
-                    }
-                });
                 let reserve = draft.reserve;
                 Ok(Offer::Lane(
                     Booking { first: Some((job, draft)), last: Weak::new(), asker },
@@ -74,7 +68,7 @@ impl Device {
                  `quietmeter wallet gather`"
                     .into(),
             )),
-            Told::Unpaid(Unpaid::Stuck) | Told::Done { .. } => Err(self.trouble()),
+            _ => Err(self.trouble()),
         }
     }
 

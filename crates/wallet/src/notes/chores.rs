@@ -5,22 +5,22 @@ use std::sync::Arc;
 use http::{HeaderMap, Method};
 use quietmeter_credit::TicketId;
 use quietmeter_protocol::api::PAGES_PATH;
-use quietmeter_protocol::{Epoch, Generation, Nullifier};
-use quietmeter_wallet_core::error::{Error, Result};
+use quietmeter_protocol::{Counterfoil, Epoch, Generation, Nullifier};
+use quietmeter_wallet_core::error::Result;
 use quietmeter_wallet_core::notes::keeps_credit_alive;
 use quietmeter_wallet_core::purses::{Draft, Effect, Ending, Funds, PageId};
 use quietmeter_wallet_core::request::Request;
 
 use super::device::Device;
 use super::job::Job;
-use super::spends;
+use super::{payouts, spends};
 use crate::net::gateways::{Found, Sought};
 use crate::pay::deliver::{self, IfRunning};
 use crate::pay::money::Decided;
 
 pub(super) fn run(device: Device, effect: Effect) -> impl Future<Output = ()> + Send {
     let id = match &effect {
-        Effect::Spend(draft) => draft.job,
+        Effect::Spend(draft) | Effect::PayOut { draft, .. } => draft.job,
         Effect::Look { job, .. } | Effect::Read { job, .. } | Effect::WantsMore { job } => *job,
         _ => unreachable!("the device takes up all other effects itself"),
     };
@@ -29,9 +29,15 @@ pub(super) fn run(device: Device, effect: Effect) -> impl Future<Output = ()> + 
     // A chore's end can begin another, so the type of this future must not name itself.
     let work: futures_util::future::BoxFuture<_> = Box::pin(async move {
         let done = match effect {
+            Effect::Spend(Draft { funds, generation, born, epoch, .. })
+                if funds.is_anothers_bridge() =>
+            {
+                look(&job, (funds.ticket(), None, generation), (born, epoch), None).await
+            }
             Effect::Spend(draft) => built_in(&job, draft, IfRunning::StepAside).await.map(drop),
-            Effect::Look { ticket, nullifier, generation, from, to, .. } => {
-                look(&job, (ticket, nullifier, generation), (from, to)).await
+            Effect::PayOut { draft, payee } => payouts::pay_out(&job, draft, &payee).await,
+            Effect::Look { ticket, nullifier, generation, from, to, counterfoil, .. } => {
+                look(&job, (ticket, nullifier, generation), (from, to), counterfoil).await
             }
             Effect::Read { page, from, .. } => read(&job, page, from).await,
             _ => device.adopt_free_slots().await.map(|()| job.end(Ending::NotFound)),
@@ -75,6 +81,7 @@ async fn look(
     job: &Job,
     (ticket, nullifier, generation): (TicketId, Option<Nullifier>, Generation),
     (from, to): (Epoch, Epoch),
+    counterfoil: Option<Counterfoil>,
 ) -> Result<()> {
     let Device { wallet, slot } = &job.device;
     let (home, state) = (&wallet.home, wallet.home.state.snapshot().await?);
@@ -82,13 +89,21 @@ async fn look(
     let sought = Sought { nullifier, generation: (state.generation() > 0).then_some(generation) };
     // A range of its own would tell the ticket's age (P2).
     let from = if to > from + 1 { home.identity.floor(&state.schedule, from, to) } else { from };
-    match home.gateways.look_up(sought, (from, to)).await? {
-        Found::Settled(found, _) => {
-            drop(job.settle((ticket, nullifier, generation), found, None).await?)
-        }
+    let shown = match counterfoil {
+        Some(counterfoil) => home.gateways.look_up_by(sought, counterfoil).await?,
+        None => None,
+    };
+    let found = match shown {
+        Some(found) => found,
+        None => home.gateways.look_up(sought, (from, to)).await?,
+    };
+    match found {
+        Found::Settled(found, closed) => drop(
+            job.settle((ticket, nullifier, generation), (found, closed.proved_in), None).await?,
+        ),
         Found::NotSpent => job.end(Ending::NotFound),
         Found::InProgress => job.end(Ending::Running),
-        Found::PaidOut(_) => return Err(Error::InProgress),
+        Found::PaidOut(claim) => _ = job.heard_of_a_payout((ticket, nullifier), claim.as_ref()),
     }
     Ok(())
 }

@@ -9,8 +9,10 @@ use parking_lot::Mutex;
 use quietmeter_meter::PriceTable;
 use quietmeter_protocol::{Epoch, Money};
 use quietmeter_wallet_core::error::{Error, Result};
+use quietmeter_wallet_core::notes::books::News;
+use quietmeter_wallet_core::notes::fundings;
 use quietmeter_wallet_core::purses::{
-    CallId, Draft, Effect, Funding, Purpose, Purses, Scene, Setup, Unpaid,
+    CallId, Draft, Effect, Purpose, Purses, Scene, Setup, Unpaid, Withdrawn,
 };
 use quietmeter_wallet_core::stored::State;
 use quietmeter_wallet_core::stored::slots::SlotId;
@@ -30,9 +32,6 @@ use crate::home::Home;
 use crate::limits;
 use crate::pay::caps;
 use crate::wallet::Wallet;
-
-/// The goal that calls set off, and that nobody waits for.
-pub(super) const UPKEEP: CallId = 0;
 
 /// Clones share everything.
 #[derive(Clone)]
@@ -65,7 +64,7 @@ pub(super) struct Inner {
     pub rescued_in: Option<Epoch>,
     /// See [`Setup::stays`].
     pub stays: bool,
-    /// How many deposits had paths when the purses last heard of them.
+    /// How many leaves and bridges there were when the purses last heard of them.
     funded: usize,
     last_id: CallId,
     waiting: HashMap<CallId, oneshot::Sender<Told>>,
@@ -84,6 +83,7 @@ pub(super) enum Told {
     Pay(Job, Box<Draft>),
     Unpaid(Unpaid),
     Done { is_whole: bool },
+    Withdrawn(Withdrawn),
 }
 
 /// A call or a goal that the purses know of, until this is dropped.
@@ -116,7 +116,7 @@ impl Device {
     fn observe(&self, state: &State, prices: &PriceTable) {
         let fees = (prices.base_fee(), prices.lane_fee());
         let scene = scene(&self.wallet.home, state, Some(self.slot.id), fees);
-        let paths = state.deposits.paths.len();
+        let paths = state.deposits.tracker.deposits().count() + state.lanes.bridges().len();
         if self.peek(|inner| inner.scene == scene && inner.funded == paths) {
             return;
         }
@@ -127,11 +127,7 @@ impl Device {
                 inner.scene = scene;
             }
             if std::mem::replace(&mut inner.funded, paths) != paths {
-                for (deposit, leaf) in state.deposits.leaves() {
-                    if state.is_of_notes(deposit.opened()) {
-                        inner.purses.fund(Funding { deposit, leaf, bridged: None });
-                    }
-                }
+                fundings(state).for_each(|funding| inner.purses.fund(funding));
             }
         });
     }
@@ -161,11 +157,16 @@ impl Device {
                     continue;
                 }
                 Effect::Lost { expired, unresolved, dust, .. } => {
-                    inner.unsaved.lost(expired, unresolved, dust);
+                    inner.unsaved.enter(News::Lost { expired, unresolved, dust });
+                    continue;
+                }
+                Effect::Payout(news) => {
+                    inner.unsaved.enter(News::Payout(news));
                     continue;
                 }
                 Effect::Pay { call: id, .. }
                 | Effect::Unpaid { call: id, .. }
+                | Effect::Withdrawn { goal: id, .. }
                 | Effect::Done { goal: id, .. } => inner.waiting.remove(&id),
                 _ => None,
             };
@@ -183,6 +184,7 @@ impl Device {
                 Effect::Pay { draft, .. } => Told::Pay(Job::new(self, draft.job), draft.into()),
                 Effect::Unpaid { why, .. } => Told::Unpaid(why),
                 Effect::Done { is_whole, .. } => Told::Done { is_whole },
+                Effect::Withdrawn { result, .. } => Told::Withdrawn(result),
                 chore => {
                     runtime.spawn(chores::run(self.clone(), chore));
                     continue;
@@ -274,7 +276,7 @@ impl Slot {
             rescued_in: None,
             stays,
             funded: 0,
-            last_id: UPKEEP,
+            last_id: 0,
             waiting: HashMap::new(),
             timer: None,
         };

@@ -3,10 +3,12 @@
 use parking_lot::Mutex;
 use quietmeter_credit::TicketId;
 use quietmeter_protocol::api::Code;
-use quietmeter_protocol::{Claim, FilingReply, Generation, Nullifier, RefundTicket};
+use quietmeter_protocol::{
+    Claim, Epoch, FilingReply, Generation, Nullifier, PayoutClaim, RefundTicket,
+};
 use quietmeter_wallet_core::Millis;
 use quietmeter_wallet_core::error::{Error, Result};
-use quietmeter_wallet_core::purses::{Cause, Ending, JobId, Reach, Spent};
+use quietmeter_wallet_core::purses::{Cause, Ending, JobId, PaidOut, Reach, Spent};
 use quietmeter_wallet_core::stored::history::Remarks;
 
 use super::device::{Device, Inner};
@@ -90,17 +92,41 @@ impl Job {
         }
     }
 
+    pub(super) fn paid_out(&self, payout: PaidOut) {
+        self.end_by(|inner, id, now| inner.purses.paid_out(id, payout, now));
+    }
+
+    /// Ends it with a gateway's word that `ticket` was paid out. Returns whether the `claim` proves that.
+    pub fn heard_of_a_payout(
+        &self,
+        (ticket, nullifier): (TicketId, Nullifier),
+        claim: Option<&PayoutClaim>,
+    ) -> bool {
+        let account = &self.device.slot.keys.account;
+        let own = claim.filter(|claim| account.read_payout(ticket, nullifier, claim).is_some());
+        match own {
+            Some(it) => self.paid_out(PaidOut {
+                epoch: it.epoch,
+                counterfoil: it.counterfoil,
+                voucher: None,
+            }),
+            None => self.end(Ending::Running),
+        }
+        own.is_some()
+    }
+
     /// Checks the refund ticket of `spent`, and gives its notes to the purses. It does not wait for the disk,
     /// but the future that it returns does. `remarks` are there if the spend has just been sent.
     pub async fn settle(
         &self,
         (spent, nullifier, generation): (TicketId, Nullifier, Generation),
-        ticket: RefundTicket,
+        (ticket, proved_in): (RefundTicket, Option<Epoch>),
         remarks: Option<Remarks>,
     ) -> Result<(Option<Spent>, impl Future<Output = Result<Funds>> + use<>)> {
         let (wallet, slot) = (&self.device.wallet, self.device.slot.clone());
         let (keys, refund) = (wallet.home.note_keys(generation).await?, ticket.refund);
-        let notes = compute(move || slot.keys.read(&keys, spent, nullifier, &ticket)).await?;
+        let notes =
+            compute(move || slot.keys.read(&keys, (spent, nullifier), &ticket, proved_in)).await?;
         let settle = |inner: &mut Inner, id, now| {
             inner.settled += 1;
             inner.unsaved.remarks = remarks.map(|remarks| (spent, remarks));

@@ -12,8 +12,11 @@ use quietmeter_protocol::{
 };
 use quietmeter_wallet_core::error::{Error, Result};
 use quietmeter_wallet_core::purses::{
-    Draft, Funds, Lead, Mark, Note, Notes, Opening, PageKeys, Send, Transfer,
+    Draft, Funds, Lead, Mark, Note, Notes, Opening, PageKeys, Purpose, Send, Transfer,
 };
+
+/// What a payout's salt has in place of an amount. Zeros would pass for a spend that leaves nothing.
+const PAYOUT: [u8; 7] = *b"paidout";
 
 const MARKS: [(Mark, Use); 6] = [
     (Mark::SamePurse, Use::SamePurse),
@@ -63,7 +66,7 @@ impl Keys {
             send: draft.send.as_ref().map(|send| self.send(send)).transpose()?,
             next_home: home(draft.next_home)?,
             reserve,
-            payout: None,
+            payout: (draft.purpose == Purpose::Payout).then_some(PAYOUT),
             scene: crypto::Scene { epoch, named, floor, height },
         })
     }
@@ -119,11 +122,13 @@ impl Keys {
     pub fn read(
         &self,
         keys: &PublicKeys,
-        spent: TicketId,
-        nullifier: Nullifier,
+        (spent, nullifier): (TicketId, Nullifier),
         ticket: &RefundTicket,
+        proved_in: Option<Epoch>,
     ) -> Result<Notes> {
-        let settled = self.account.settle(keys, spent, nullifier, ticket, &Homes::default());
+        let (homes, proved_in) = (&Homes::default(), proved_in.unwrap_or(ticket.refund.epoch));
+        let settled =
+            self.account.settle_returned(keys, spent, nullifier, ticket, homes, proved_in);
         let crypto::Settled { next, lanes, transfer, lead, .. } = settled.map_err(|flaw| {
             Error::BadTicket(match flaw {
                 Unreadable::Forged => "it is for another spend, or its signature is wrong",

@@ -1,13 +1,15 @@
 //! Paying by notes: carries out what the purses decide, with proofs, the disk and the network.
 //!
-//! Only [`crate::pay::money`] and the wallet's commands come here.
+//! Only [`crate::pay::money`], the wallet's commands and a crossing come here.
 
+pub mod bridge;
 pub mod calls;
 mod chores;
 pub mod device;
 pub mod goals;
 pub mod job;
 mod keys;
+pub mod payouts;
 mod saving;
 pub mod spends;
 pub mod trees;

@@ -69,8 +69,8 @@ impl Unsaved {
         self.batch.news.push(News::Spent { ticket, own, remarks, is_unrun });
     }
 
-    pub fn lost(&mut self, expired: u64, unresolved: u64, dust: u64) {
-        self.batch.news.push(News::Lost { expired, unresolved, dust });
+    pub fn enter(&mut self, news: News) {
+        self.batch.news.push(news);
     }
 
     pub fn adopted(&mut self, slot: SlotId, lock: File) {

@@ -26,7 +26,8 @@ use crate::disk::leases::Lease;
 use crate::generations::crossing;
 use crate::home::joined;
 use crate::limits;
-use crate::net::gateways::{Found, Sought};
+use crate::net::gateways::{Closed, Found, Sought};
+use crate::notes::bridge;
 use crate::wallet::Wallet;
 
 /// A [`Plan`] whose lanes have been leased.
@@ -53,6 +54,7 @@ pub(crate) fn scene(wallet: &Wallet, state: &State, fee: Money) -> Scene {
         now: now(),
         busy,
         schedule: state.schedule.clone(),
+        notes_since: state.notes_since,
         code_lifetime: wallet.home.identity.deployment.code_lifetime(),
         leaves: if generation == 0 { Vec::new() } else { state.deposits.leaves() },
         works_ahead: wallet.ledger.is_scheduled() && wallet.home.options.parallel,
@@ -202,6 +204,7 @@ async fn run_one(wallet: &Wallet, job: Job, fee: Money) -> Result<Vec<Purpose>> 
         Start::Spend(step) => step,
         Start::Look(lane) => return look(wallet, lane, fee).await.map(|()| Vec::new()),
         Start::Trace(target) => return trace(wallet, target, fee).await.map(|()| Vec::new()),
+        Start::Bridge(gate) => return bridge::pass(wallet, gate, fee).await.map(|()| Vec::new()),
         Start::CatchUp => return crossing::catch_up(wallet, fee).await.map(|()| Vec::new()),
     };
     let mut paid = Vec::new();
@@ -296,10 +299,14 @@ async fn look(wallet: &Wallet, lane: LaneId, fee: Money) -> Result<()> {
     let generation = scene.name_of(generation);
     let sought = Sought { nullifier, generation };
     let found = async {
+        if scene.is_of_notes(ticket) {
+            let is_spent = bridge::find(wallet, ticket, epochs).await?;
+            return Ok(if is_spent { None } else { Some(Found::NotSpent) });
+        }
         if let Some(counterfoil) = state.lanes.counterfoil_to_show(ticket, &scene)
             && let Some(found) = wallet.home.gateways.look_up_by(sought, counterfoil).await?
         {
-            return Ok(found);
+            return Ok(Some(found));
         }
         // Wide searches are rationed, and a spend that was just found is mostly soon followed.
         if let Filed::Since(born) = search
@@ -308,12 +315,13 @@ async fn look(wallet: &Wallet, lane: LaneId, fee: Money) -> Result<()> {
             && let near = (born, (born + 1).min(scene.epoch).max(born))
             && let found @ Found::Settled(..) = wallet.home.gateways.look_up(sought, near).await?
         {
-            return Ok(found);
+            return Ok(Some(found));
         }
-        wallet.home.gateways.look_up(sought, epochs).await
+        wallet.home.gateways.look_up(sought, epochs).await.map(Some)
     };
-    match found.await {
-        Ok(Found::Settled(refund, paid_to)) => {
+    let Some(found) = found.await.transpose() else { return Ok(()) };
+    match found {
+        Ok(Found::Settled(refund, Closed { paid_to, .. })) => {
             if state.lanes.is_renewal(ticket, refund.refund.epoch, &scene) {
                 let epoch = refund.refund.epoch;
                 wallet.home.state.note(move |lanes| lanes.was_renewed(ticket, epoch)).await?;

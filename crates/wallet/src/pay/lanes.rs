@@ -33,6 +33,7 @@ pub(crate) struct Queuing {
     /// See [`Demand::shares`].
     shares: bool,
     tally: Tally,
+    pub has_waited: bool,
 }
 
 /// A draft, and the state that it was made from.
@@ -49,10 +50,10 @@ pub(super) async fn search(
     patience: &mut Patience,
 ) -> Result<Found> {
     let (home, since, fee) = (&wallet.home, *since, prices.base_fee());
-    let Some(Queuing { place, shares, tally }) = among_lanes else {
+    let Some(Queuing { place, shares, tally, has_waited }) = among_lanes else {
         let place = home.lane_leases.join_queue(Wish { price, tier, since })?;
         let shares = home.options.parallel || purpose == Purpose::Signed;
-        *among_lanes = Some(Queuing { place, shares, tally: Tally::default() });
+        *among_lanes = Some(Queuing { place, shares, tally: Tally::default(), has_waited: false });
         return Ok(Found::NotYet);
     };
     let (own, is_shared) = (wallet.clone(), *shares);
@@ -87,7 +88,7 @@ pub(super) async fn search(
             }
         }
         Next::Wait => {
-            *shares = true;
+            (*shares, *has_waited) = (true, true);
             if began.elapsed() > limits::QUEUE_NEWS && home.lane_leases.is_due_news() {
                 let queue = home.lane_leases.queue();
                 home.options.say(format_args!("calls waiting for money to come free: {queue}"));

@@ -38,6 +38,7 @@ use crate::wallet::Wallet;
 use crate::warnings::Funds;
 
 /// What a call needs of a lane.
+#[derive(Clone, Copy)]
 pub(crate) struct Need<'a> {
     pub request: &'a Request,
     pub digest: Element,
@@ -147,6 +148,15 @@ impl Search {
         if !state.pays_by_notes() {
             return Box::pin(lanes::search(wallet, self, need, patience)).await;
         }
+        // The lanes' money crosses first. While that has to wait, the purses may have enough.
+        let scene = || jobs::scene(wallet, &state, need.prices.base_fee());
+        let mut may_yet_cross = !state.lanes.is_blank() && state.lanes.hold_up_notes(&scene());
+        if may_yet_cross && !self.among_lanes.as_ref().is_some_and(|it| it.has_waited) {
+            match Box::pin(lanes::search(wallet, self, need, patience)).await? {
+                Found::Short => may_yet_cross = false,
+                found => return Ok(found),
+            }
+        }
         self.among_lanes = None;
         let Need { request, digest, purpose, price, tier, prices } = need;
         let tier = caps::tier_for_today(wallet, &state, (price, tier), now())?;
@@ -159,6 +169,7 @@ impl Search {
             Offer::Lane(booking, reserve) => {
                 Found::Lane(Held { reserve, fee: prices.base_fee(), lane: Lane::Booked(booking) })
             }
+            Offer::Short if may_yet_cross => Found::NotYet,
             Offer::Short => Found::Short,
             // Open reserves are mostly refunded, so they delay a call and do not refuse it.
             Offer::OverCap => {
@@ -295,7 +306,7 @@ impl Sent {
         };
         let spent = (spent, claim.nullifier, generation.unwrap_or(0));
         let remarks = remarks.filter(|_| ticket.refund.salt == claim.salt);
-        let (spent, saved) = job.settle(spent, ticket, remarks).await?;
+        let (spent, saved) = job.settle(spent, (ticket, None), remarks).await?;
         Ok((spent.map(Decided::from).unwrap_or_default(), saved.await?))
     }
 
@@ -309,7 +320,10 @@ impl Sent {
             Book::Lanes => {
                 Ok(settlement::paid_out(wallet, self.ticket, claim, None).await?.map(Into::into))
             }
-            Book::Purses(_) => Ok(None),
+            Book::Purses(job) => {
+                let is_proved = job.heard_of_a_payout((self.ticket, self.claim.nullifier), claim);
+                Ok(is_proved.then(Decided::default))
+            }
         }
     }
 }

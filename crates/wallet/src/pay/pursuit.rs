@@ -146,7 +146,9 @@ impl Pursuit {
 
     /// For an offer that was told of an earlier one: that it is running, or has this refund `ticket`.
     pub fn claimed(&self, ticket: Option<RefundTicket>) {
-        let fate = self.call.fate(ticket.map_or(Found::InProgress, |it| Found::Settled(it, None)));
+        let fate = self
+            .call
+            .fate(ticket.map_or(Found::InProgress, |it| Found::Settled(it, <_>::default())));
         self.call.tell(|it, now| it.claimed(fate, now))
     }
 

@@ -27,11 +27,12 @@ use serde::de::DeserializeOwned;
 use super::answer::{Answer, Reply};
 use super::deliver::{IfRunning, Outcome, offer};
 use super::jobs::{self, Next};
-use super::{free, lanes, settlement};
+use super::{free, lanes, money, settlement};
 use crate::clock::now;
 use crate::disk::leases::Lease;
 use crate::limits;
 use crate::net::gateways::{Found, Sought, refusal_in, stranger};
+use crate::notes::{device, payouts};
 use crate::wallet::Wallet;
 
 const WHAT_IT_SHOWS: &str = "a payout tells the provider what you have spent in all, which is your \
@@ -71,7 +72,9 @@ impl Wallet {
             WhichPayout::Any => None,
             WhichPayout::InsteadOf(former) => Some(former),
         };
-        let is_known = self.home.state.snapshot().await?.lanes.withdrawal(payee).is_some();
+        let state = self.home.state.snapshot().await?;
+        let is_known = state.lanes.withdrawal(payee).is_some()
+            || saved_in_purses(self, &state, payee)?.is_some();
         if instead_of.is_none() && !is_known {
             self.home.options.say(WHAT_IT_SHOWS);
         }
@@ -81,9 +84,13 @@ impl Wallet {
             Err(cause) if cause.is_transient() || matches!(cause, Error::InProgress) => cause,
             outcome => return outcome,
         };
-        let Ok(Some(voucher)) = run.saved(&self.home.state.snapshot().await?.lanes) else {
-            return Err(cause);
+        let state = self.home.state.snapshot().await?;
+        let saved = match state.pays_by_notes() {
+            true => saved_in_purses(self, &state, payee)?
+                .filter(|it| amount.is_none_or(|sum| sum == it.amount())),
+            false => run.saved(&state.lanes).ok().flatten(),
         };
+        let Some(voucher) = saved else { return Err(cause) };
         self.home.options.say(format_args!("this voucher may have lapsed since: {cause}"));
         Ok(voucher)
     }
@@ -93,6 +100,9 @@ impl Wallet {
         let (payee, mut proofs) = (run.order.payee.clone(), 0..limits::PROOFS_PER_PAYOUT);
         loop {
             let fee = self.up_to_date().await?.base_fee();
+            if self.home.state.snapshot().await?.pays_by_notes() {
+                return Box::pin(self.fulfil_from_purses(&run.order, fee)).await;
+            }
             let Some((action, scene, _lease)) = self.decide(run, fee).await? else { continue };
             match action {
                 Action::Work(_) => self.work_for(run, fee).await?,
@@ -133,6 +143,41 @@ impl Wallet {
                 }
             }
         }
+    }
+
+    async fn fulfil_from_purses(&self, order: &Order, fee: Money) -> Result<Voucher> {
+        if self.home.state.snapshot().await?.notes_since > Some(0) {
+            // Purses know nothing of the references that lanes have used, and those payouts may have been redeemed.
+            let is_known =
+                self.home.state.snapshot().await?.lanes.withdrawal(&order.payee).is_some();
+            if is_known || self.read_slips(&order.payee).await?.iter().any(Option::is_some) {
+                return Err(Error::Input(format!(
+                    "nothing was withdrawn, since {} was used before the provider changed to notes. If that \
+                     payout was not redeemed, its money is back in the balance. Ask the provider for another \
+                     reference",
+                    order.payee
+                )));
+            }
+            self.upkeep().await?;
+        }
+        let refusal = match payouts::withdraw(self, order).await? {
+            Ok(voucher) => return Ok(voucher),
+            Err(refusal) => refusal,
+        };
+        let state = self.home.state.snapshot().await?;
+        let totals = money::totals(&self.home, &state)?;
+        let [balance, pending] = [totals.balance, totals.pending].map(|it| Dollars(it.into()));
+        Err(match refusal {
+            Refusal::Short(amount) => Error::Input(format!(
+                "cannot withdraw {amount}: the balance is {balance} before the fees, and {pending} more is \
+                 reserved by calls"
+            )),
+            Refusal::HeldUp => Error::NoVoucher(format!(
+                "some of the money cannot be moved just now, and {pending} is reserved by spends that have \
+                 not ended: let the calls finish, or take back signed spends with `quietmeter wallet cancel`"
+            )),
+            other => self.error_for(other, order, &jobs::scene(self, &state, fee)).await?,
+        })
     }
 
     /// The next action, the scene that it follows from, and the lease of the lane that it proves.
@@ -265,7 +310,7 @@ impl Wallet {
         }
     }
 
-    async fn largest_payout(&self) -> Result<Money> {
+    pub(crate) async fn largest_payout(&self) -> Result<Money> {
         let request = Request::new(Method::GET, PAYOUT_PATH, &HeaderMap::new(), <_>::default())?;
         let mut answer = free::call(self, &request).await?;
         let body = answer.bytes().await?;
@@ -341,7 +386,7 @@ impl Wallet {
         outcome
     }
 
-    async fn read_json<T: DeserializeOwned>(&self, reply: Reply) -> Result<T> {
+    pub(crate) async fn read_json<T: DeserializeOwned>(&self, reply: Reply) -> Result<T> {
         let mut answer = Answer::new(self, reply, None).await;
         let read = async {
             let mut body = Vec::new();
@@ -357,7 +402,7 @@ impl Wallet {
         serde_json::from_slice(&body).map_err(|_| bad_answer("holds none"))
     }
 
-    async fn check_voucher(
+    pub(crate) async fn check_voucher(
         &self,
         voucher: &Voucher,
         asked: (Generation, Money, &Payee),
@@ -424,6 +469,10 @@ impl Wallet {
     }
 }
 
+fn saved_in_purses(wallet: &Wallet, state: &State, payee: &Payee) -> Result<Option<Voucher>> {
+    Ok(device::saved(&wallet.home, state)?.iter().find_map(|it| it.voucher(payee).cloned()))
+}
+
 /// Why money that the wallet has cannot be withdrawn just now.
 fn held_up(order: &Order, lanes: &Lanes, scene: &Scene) -> Error {
     if let Some(out_of_reach) = lanes.awaited_from_a_newer_state(scene) {
@@ -455,7 +504,7 @@ fn calls_for_a_new_proof(cause: &Error) -> bool {
     matches!(cause.code(), Some(Code::StaleRoot | Code::GenerationEnded))
 }
 
-fn payout_request(payee: &Payee) -> Request {
+pub(crate) fn payout_request(payee: &Payee) -> Request {
     let body = serde_json::to_vec(&PayoutRequest { payee: payee.clone() });
     Request::post(PAYOUT_PATH, body.expect("it is plain data")).expect("it is valid")
 }
