@@ -56,6 +56,7 @@ Each was written at the time, so its figures are of that day's build. The [manua
 - [Paying under an older root](falling-back.md). What a wallet does when the newest root has vanished.
 - [How long a wallet makes a call wait](wallet-speed.md). Proofs are made ahead of their calls.
 - [Working ahead](wallet-ahead.md). Lanes and proofs are made ready for the calls that were lately seen.
+- [The wallet pays by notes](wallet-by-notes.md). One seam for two kinds of money, one sync for many spends, and the figures.
 - [A wallet that cannot know that it is old](old-wallets.md). `balance` asks about one ticket, to notice a restored snapshot.
 - [A wallet that survives damage at any age](wallet-damage.md). A spare of the state, since the store forgets old spends.
 - [What the wallet tells an app](telling-apps.md). Cost, balance and tokens, and who counts them.

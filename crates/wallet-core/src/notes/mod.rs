@@ -9,7 +9,7 @@ use crate::lanes::Bridge;
 use crate::purses::{Bridged, Draft, Funding, Funds, Opening, Purpose, Send};
 use crate::stored::State;
 
-/// Whether credit could expire without this built-in call. A page renews the record that finds it (D7).
+/// Whether credit could expire without this built-in call. A page renews the record that finds it (F7).
 pub fn keeps_credit_alive(draft: &Draft) -> bool {
     use Purpose::{Cancel, Cross, Enter, Page, Renew, Return};
     matches!(draft.purpose, Enter | Renew | Cancel | Page | Return | Cross)
