@@ -224,14 +224,22 @@ async fn record(args: &Args, program: Program, directory: &Path) -> Result<()> {
     let (struck, paid) = tokio::join!(striking, paying);
     let calm = history.now();
     stop.cancel();
-    let finishing = async {
-        struck.and(paid)?;
+    let wallet_ends = async {
+        paid?;
         let paid = pay_honestly(&mut wallet, Instant::now() + 3 * GAP, &history).await?;
         ensure!(paid > 0, "the real wallet cannot pay after healing");
         for Entry { at, event, amount, .. } in wallet.history().await? {
             if matches!(event, WalletEvent::Call { .. } | WalletEvent::Fee { .. }) {
                 history.record(Event::WalletCharge { unix_ms: at, amount });
             }
+        }
+        anyhow::Ok(())
+    };
+    let finishing = async {
+        struck?;
+        // The other callers go on to their ends, or each would seem to have lost its refund.
+        if let Err(cause) = wallet_ends.await {
+            history.record(Event::Trouble(format!("{cause:#}")));
         }
         let callers = timeout(HEALS_WITHIN, callers.join_all()).await;
         callers.context("a caller never got its answer")?.into_iter().collect::<Result<()>>()?;
