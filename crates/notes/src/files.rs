@@ -29,12 +29,12 @@ pub(crate) struct SpendFile<'a> {
 
 /// How many entries each table has.
 fn counts(lookbacks: &[Epoch]) -> impl Iterator<Item = usize> {
-    let ages = lookbacks.iter().map(|most| (*most as usize).saturating_add(1));
+    let ages = lookbacks.iter().map(|most| *most as usize + 1);
     [1 << DIGIT_BITS].into_iter().chain(ages)
 }
 
 /// The file of spends, and the verifying key that pins it. The same arguments give the same bytes.
-/// `lookbacks` are the deployment's.
+/// `lookbacks` are the deployment's, and have passed [`check_lookbacks`](crate::check_lookbacks).
 pub fn set_up(
     seed: &[u8; 32],
     trapdoor: &Trapdoor,
@@ -89,8 +89,9 @@ pub(crate) fn crossing_key(
 impl PublicKeys {
     /// The length of the file of spends. That of crossings is shorter.
     pub fn file_bytes(&self) -> usize {
-        let tables = counts(&self.pinned().lookbacks).map(|it| Table::words(it).saturating_mul(32));
-        tables.chain(STATEMENTS.map(|it| it.key_bytes())).fold(SPENDS.len(), usize::saturating_add)
+        let tables =
+            counts(&self.pinned().lookbacks).map(|it| Table::words(it) * size_of::<Word>());
+        tables.chain(STATEMENTS.map(|it| it.key_bytes())).sum::<usize>() + SPENDS.len()
     }
 
     /// N12: fails if spends made with this file could leak a wallet's secrets. It takes seconds, and

@@ -15,6 +15,9 @@ const VERSION: u8 = 1;
 /// Of a tree statement's verifying key.
 const VERIFYING_KEY_BYTES: usize = 1 + 96 * (1 + TreeStatement::KEY_ROWS) + 3 * 192;
 
+/// No lookback is longer, since each of its epochs adds an entry to the key file that every wallet fetches.
+pub const MOST_LIFETIME: Epoch = 100_000;
+
 /// Which spends of a generation carry a tree proof.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -35,6 +38,8 @@ pub enum KeyError {
     Unreadable,
     #[error("the keys of notes were made for other lookbacks than the deployment's")]
     OtherLookbacks,
+    #[error("with notes, the lifetime of credit is at most {MOST_LIFETIME} epochs")]
+    TooLong,
     #[error("the seed is not that of these keys")]
     OtherSeed,
     #[error("a table of signed numbers fails its check, so spends made with it could leak secrets")]
@@ -93,6 +98,11 @@ pub fn public_key(seed: &[u8; 32]) -> Word {
     encode(&Generator::Base.times(&secrets(seed, 0)[0]))
 }
 
+/// Fails unless a generation of notes can have these.
+pub fn check_lookbacks(lookbacks: &[Epoch]) -> Result<(), KeyError> {
+    lookbacks.iter().all(|it| *it <= MOST_LIFETIME).then_some(()).ok_or(KeyError::TooLong)
+}
+
 /// `x`, and then the keys of the tables.
 pub(crate) fn secrets(seed: &[u8; 32], lookbacks: usize) -> Zeroizing<Vec<Scalar>> {
     let mut stream = Stream::of("keys", &[seed]);
@@ -142,6 +152,7 @@ impl PublicKeys {
         if pinned.lookbacks != lookbacks || !lookbacks.is_sorted() {
             return Err(KeyError::OtherLookbacks);
         }
+        check_lookbacks(lookbacks)?;
         let id = Stream::of("id", &[&deployment.0, refund_key, verifying_key]).bytes();
         Ok(Self(Arc::new(Public { id, notes, pinned })))
     }

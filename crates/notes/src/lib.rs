@@ -18,7 +18,9 @@ mod wallet;
 
 pub use files::{check_crossing_file, check_crossing_setup, set_up, set_up_crossing};
 pub use gateway::{Issuer, Offer, Rejection, Verifier};
-pub use keys::{Design, KeyError, KeyName, PublicKeys, SecretKeys, public_key};
+pub use keys::{
+    Design, KeyError, KeyName, MOST_LIFETIME, PublicKeys, SecretKeys, check_lookbacks, public_key,
+};
 pub use quietmeter_circuit::ProveError;
 pub use quietmeter_circuit::tree::{Crossing, Standing, TreeStatement};
 pub use wallet::{

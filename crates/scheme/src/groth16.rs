@@ -28,9 +28,14 @@ impl System for Groth16 {
         RefundKey::from_seed(seed).public()
     }
 
-    fn set_up(&self, _: &Recipe, seed: &[u8; 32], trapdoor: &Trapdoor) -> (Vec<u8>, Vec<u8>) {
+    fn set_up(
+        &self,
+        _: &Recipe,
+        seed: &[u8; 32],
+        trapdoor: &Trapdoor,
+    ) -> Result<(Vec<u8>, Vec<u8>), KeyError> {
         let (proving, verifying) = setup(trapdoor, RefundKey::from_seed(seed).public_key());
-        (proving.to_bytes(), verifying.to_bytes())
+        Ok((proving.to_bytes(), verifying.to_bytes()))
     }
 
     fn set_up_bridge(

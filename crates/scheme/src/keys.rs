@@ -58,7 +58,12 @@ impl Tables {
 pub(crate) trait System: Sync {
     fn refund_key(&self, seed: &[u8; 32]) -> [u8; 32];
     /// The proving key and the verifying key.
-    fn set_up(&self, recipe: &Recipe, seed: &[u8; 32], trapdoor: &Trapdoor) -> (Vec<u8>, Vec<u8>);
+    fn set_up(
+        &self,
+        recipe: &Recipe,
+        seed: &[u8; 32],
+        trapdoor: &Trapdoor,
+    ) -> Result<(Vec<u8>, Vec<u8>), KeyError>;
     fn set_up_bridge(
         &self,
         trapdoor: &Trapdoor,
@@ -120,7 +125,7 @@ impl Recipe {
         seed: &[u8; 32],
         trapdoor: &Trapdoor,
     ) -> Result<(Vec<u8>, Setup), KeyError> {
-        Ok(pinned(system(self.scheme)?.set_up(self, seed, trapdoor)))
+        system(self.scheme)?.set_up(self, seed, trapdoor).map(pinned)
     }
 
     /// The same for [`Statement::Bridge`], with a trapdoor of its own. `previous` has the scheme and

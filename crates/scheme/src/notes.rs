@@ -72,8 +72,14 @@ impl System for Notes {
         notes::public_key(seed)
     }
 
-    fn set_up(&self, recipe: &Recipe, seed: &[u8; 32], trapdoor: &Trapdoor) -> (Vec<u8>, Vec<u8>) {
-        notes::set_up(seed, trapdoor, recipe.design, &recipe.lookbacks)
+    fn set_up(
+        &self,
+        recipe: &Recipe,
+        seed: &[u8; 32],
+        trapdoor: &Trapdoor,
+    ) -> Result<(Vec<u8>, Vec<u8>), KeyError> {
+        notes::check_lookbacks(&recipe.lookbacks).map_err(malformed)?;
+        Ok(notes::set_up(seed, trapdoor, recipe.design, &recipe.lookbacks))
     }
 
     fn set_up_bridge(

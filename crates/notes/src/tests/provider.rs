@@ -29,6 +29,13 @@ fn a_refund_ticket_cannot_be_tagged_or_shown_to_a_copy_with_other_contents() {
         assert!(RefundTicket::from_bytes(&bytes[..at]).is_err());
     }
 
+    // A receipt of zeros makes the identity of both points that a wallet works out.
+    for kept in 0..=2 {
+        let mut zeros = bytes.clone();
+        zeros[bytes.len() - 32 * (4 - kept)..].fill(0);
+        assert_eq!(refusal(&RefundTicket::from_bytes(&zeros).unwrap()), Some(Unreadable::Forged));
+    }
+
     // Under another key, with every hash as it should be.
     let mut tagging = NEXT.keys.clone();
     tagging.public = LEAN.public().clone();
@@ -105,6 +112,9 @@ fn a_key_file_is_checked_whole_and_only_against_its_own_notice() {
     };
     assert_eq!(keys(&[1, 31], &LEAN.verifying).err(), Some(KeyError::OtherLookbacks));
     assert_eq!(keys(&LOOKBACKS, &LEAN.verifying[1..]).err(), Some(KeyError::Unreadable));
+    // A wallet would fetch a table of 137 GB.
+    let endless = [&LEAN.verifying[..11], &[0xff; 4], &LEAN.verifying[15..]].concat();
+    assert_eq!(keys(&[1, 31, u32::MAX], &endless).err(), Some(KeyError::TooLong));
     let others = keys(&LOOKBACKS, &NEXT.verifying).unwrap();
     assert_eq!(SecretKeys::new(others, &[2; 32], None).err(), Some(KeyError::OtherSeed));
 }
