@@ -75,6 +75,43 @@ With one tag for both forms of commitment, a deposit could enter twice. An ended
 
 The product's spends are 5 bytes longer than the prototype's, since a home has 7 and is no part of the nullifier.
 
+## Speed
+
+`cargo run --release --example notes_speed` measures honest spends. The machine with IFMA was an EPYC that other work kept several times over its cores, so a figure there could double from one run to the next.
+Each of these is the least of three runs, in µs of CPU on one thread, and only the larger differences mean anything.
+
+| Change, with IFMA | What it was for | Before | After |
+|---|---|---:|---:|
+| Combs for the tree proof's six fixed points, and a short multiple for `D"` | A wallet's whole spend in C | 2,097 | 1,511 |
+| With them, points are encoded before the request is known | The part after it, `finish` | 608 | 456 |
+| A lone note is signed by the library, and not in a row of eight | Signing one | 310 | 225 |
+| The field's high halves are summed first, and doubled once | Eight products, in ns, taking turns in one process | 27.5 | 21.6 |
+| A batch's commitments share their doublings | Verifying 32 in C, in pairs on one core | | 2 to 5% less |
+| Tables of signed numbers come from a table of bytes | Making the key file, in ms | 2,428 | 2,072 |
+
+The best runs in batches of 32 were 190 to verify and 37 to sign in C, against 95 and 28 for the first scheme. Alone they were 1,076 and 225, against 828 and 190.
+With one spend in eight false, a batch of 32 cost 9% more.
+
+**The floor.** In a batch, a spend's sigma proof takes about 700 squarings and 1,100 products of eight numbers, and its note about 1,100 more, with the check of N10. At the measured 21 ns that is 61 µs, and a run takes about half as long again.
+The rest is look-ups in constant time, carries, scalars and hashes. A product's 50 multiplications would take about 14 ns, so even perfect code would gain about a half there.
+The tree proof is the larger part. A third of C's time is in G1, where each spend has four subgroup checks and one whole scalar.
+
+| Not done | Why |
+|---|---|
+| No subgroup check on `C`, `T` and `S`, which only meet fixed points of G2 | By a count of products it saves a sixth, and the pairing ignores their parts of small order. But the published forms check them, and the first draft's hole came from such a saving |
+| Buckets in place of tables, with one window in each slot | By count it saves a third of the additions at 32, and gathers take most of that back |
+| The wallet in IFMA's slots | Few wallets have it |
+| Short combs for the amount, home and index | About 3% of a wallet's spend, by count |
+
+A wrong guess: the slots were expected to win at every size. A row costs the same however few of its slots are used, and a lone signature was 40% slower there.
+
+## Checks
+
+The tests of the scheme were run against 29 planted faults: in the parser, verifier, signer, tables, wallet and tree statements. They caught 28.
+The one that passed left out the signer's second hashing of its nonce, which is all that stops a receipt that holds under another nonce. It has a test now.
+
+The Python in `tests/outside/vectors` follows `docs/notes.md`, and shares no code with the product. The same model wrote all three, so it shows that the page agrees with the code, and not that a stranger could follow it.
+
 ## Rejected
 
 | Option | Why |
