@@ -56,3 +56,5 @@ A running wallet fetched 64 heads and the sealing key from two relays every 10 s
 | A route for each kind of news, such as the heads after a height | The checks for forks and lag would have a second form |
 | Fetch less often while idle | The first call would wait for heads, and with notes for a tree proof |
 | Remember pages for each connection, so that a mark can tag nobody | Each request draws its relay, so among many the last page there is minutes old. The wallet forgets all pages when it refuses one instead |
+
+With two relays and a deposit every 2.5 s, an idle `serve` exchanged 310 bytes a second over two minutes, and 0.3.1 2,840, in one run side by side. That counts HTTP/2, and no TLS or TCP. Most of what is left is the new heads, from each of two relays.
