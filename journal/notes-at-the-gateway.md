@@ -49,6 +49,33 @@ and wallets halt at a fork. So `provision` only ever repeats the last generation
 
 A generation is announced one ahead and cannot be withdrawn. So moving to notes takes two rotations, and wallets cross twice. Replacing the announced notice would be a fork.
 
+## What a call costs
+
+`quietmeter-lab bench` with `sealed.toml`, at 6,000 calls a second for 8 s and 8 threads, on 32 cores of an otherwise idle EPYC. Its figures suggest that it has no IFMA. Three runs of each, in turn:
+
+| | Servers' CPU, µs a call | Against 0.3.1 | Added wait at p99, ms |
+|---|---|---|---|
+| 0.3.1 | 1,045 (1,031 to 1,092) | | 21.4 to 24.1 |
+| The first scheme today | 1,043 (1,031 to 1,045) | 1.00 | 21.6 to 22.0 |
+| Notes | 1,850 (1,844 to 1,875) | 1.77 | 30.3 to 31.7, which is over the workload's limit |
+| Notes in design B | 905 (902 to 912) | 0.87 | 23.3 to 23.6 |
+
+The store's share did not move: 54 to 60 µs in every run.
+
+## Under faults
+
+All ran on an overloaded machine, with `--scheme notes`.
+
+| Run | Result |
+|---|---|
+| `chaos --seed 1`, 90 s | The real wallet lost all its credit while it was paying. It only made calls, and nothing renewed its common purse. Calls now begin the upkeep that is due |
+| The same, after that | Its common purse expired again. The spend of a page seems to have stayed open after a `KillAll`, and no later page was filed |
+| `chaos --seed 2 --faults rotations`, with three switches and two restores | No violation in 9,833 spends |
+| `chaos --seed 3` | No violation in 6,582 spends |
+| `soak --epochs 20 --rate 300` | 17,911 calls paid and none failed, and the audit equalled the tickets. That is too short to judge growth |
+
+The first two also reported stranded refunds and unredeemed vouchers. The run had ended at the wallet's failure, and cut its other callers off. It now lets them finish.
+
 ## The two switches
 
 `credit.scheme` is off until notes have passed the fault checks with real wallets. `credit.proves_entries_only` is design B. It stays off, because a paid call then shows no funded deposit.
