@@ -56,3 +56,19 @@ A third such model ran `tests/bugs/promises` on 594de74, eight runs side by side
 That was 10,562 calls of apps and 25,570 direct exchanges, with no breach. Every planted breach was caught. While connections to the backend were silent, some calls took up to 60 s, which was not traced.
 
 **Not checked.** The other faults of `single`, short epochs and pruning, reopening, revoked gateways, a rollback of all ledger disks, upgrades, and the promises that a record does not show.
+
+## With notes
+
+The recorder reads spends and tickets of notes, and checks each receipt with a BLAKE3 and a Ristretto255 of its own. Three of its rules had to follow the manual.
+A built-in call may also pay for its lanes and its page. A wallet gathers its purses before the books are compared, since `balance` counts another copy's only by their last pages.
+And since an answer now comes before its ticket, a new rule says that no request runs again once its app has had a whole answer.
+
+| Run, with notes | Result |
+|---|---|
+| Storms with three replicas, with payouts, and with epochs of 5 s and pruning | Every rule held |
+| Ten single faults, among them a power cut as the backend runs and a restore of the ledger | Every rule held |
+| Five replicas, small balances, and a kill every second or two | Twice, a backup's first `balance` was too low. Its second was right. Two simpler scenes did not show it |
+
+A model that wrote none of the product also tried notes by hand. Three gateways refused all of 2,721 altered spends, among them a flipped bit in every byte.
+The OpenAI SDK paid through up to three proxies of one secret, amid kills, old snapshots, payouts and four rotations, and every copy then showed the deposits less the charges.
+A proxy that was killed 157 times ran none of 4,900 jobs twice. It did tell twelve that they had run, when they had been charged as unrun: the reply to a cancel was taken for the call's own. That is fixed.
