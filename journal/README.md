@@ -67,6 +67,7 @@ Each was written at the time, so its figures are of that day's build. The [manua
 - [One epoch for a returned payout](returned-payouts.md). The rule for generations of notes, checked in every order of events.
 - [How the wallet resumes an answer](wallet-resume.md). Four holes in the first rules, and why a suspended caller needs no worker.
 - [The wallet in three crates](layout.md). A core, a driver and the proxy.
+- [Purses and pages](purses.md). The wallet's money with notes, where the plan changed, and what its model found.
 
 ## The gateway
 

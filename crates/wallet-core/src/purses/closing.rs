@@ -123,8 +123,23 @@ impl Purses {
         self.set_stage(purse, Stage::Find);
     }
 
+    /// Whether a closing's lanes say how much is in its purse. Half followed, they may lack a transfer.
+    pub(super) fn knows_all_of(&self, purse: PurseId) -> bool {
+        let Some(closure) = self.closings.get(&purse) else { return false };
+        let mut lanes = self.lanes.at(Place::Closing(purse)).map(|it| it.1);
+        let is_alive = |lane: &Lane| self.scene.is_alive(lane.tip.born());
+        let is_followed =
+            |lane: &Lane| (!lane.is_unchecked || lane.live.is_running) && !self.is_tracing(lane);
+        match closure.stage {
+            Stage::Sweep if closure.is_own => lanes.all(is_alive),
+            Stage::Sweep => lanes.all(is_followed),
+            Stage::Stop(_) => !lanes.any(is_alive),
+            Stage::Find | Stage::Seed | Stage::FindAgain => false,
+        }
+    }
+
     /// Whether the lanes of a closing are known.
-    pub(super) fn has_lanes(&self, purse: PurseId) -> bool {
+    fn has_lanes(&self, purse: PurseId) -> bool {
         let is_open = |it: &Closure| !matches!(it.stage, Stage::Find | Stage::Seed);
         self.closings.get(&purse).is_some_and(is_open)
             || self.lanes.sum(Place::Closing(purse)).lanes > 0
@@ -401,13 +416,18 @@ impl Purses {
         if lanes().all(|it| self.is_dust(it)) || planted!(self, DropsABusyLane) {
             return None;
         }
-        // A lane that is not followed to its end may have been sent more.
-        let most = |lane: &Lane| match lane.is_still() && lane.tip.hold.is_none() {
-            true if !scene.is_alive(lane.tip.born()) || self.is_dust(lane) => 0,
-            true => lane.value(),
-            false => lane.value().max(4 * scene.merge_cost()),
+        let counts = |lane: &&Lane| {
+            !lane.is_still() || scene.is_alive(lane.tip.born()) && !self.is_dust(lane)
         };
-        let (most, tips) = (lanes().map(most).sum(), self.lanes.tips_at(Place::Closing(purse)));
+        let returned = self.lanes.sum(Place::Returning(purse)).value;
+        let most = match self.common.listing.purses.get(&purse) {
+            // A lane that is not followed to its end may have been sent more.
+            Some(listed) if !self.knows_all_of(purse) => {
+                listed.most.saturating_sub(returned).max(4 * scene.merge_cost())
+            }
+            _ => lanes().filter(counts).map(Lane::value).sum(),
+        };
+        let tips = self.lanes.tips_at(Place::Closing(purse));
         Some(Listed {
             born: purse.opened(),
             most,

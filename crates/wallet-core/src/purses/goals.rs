@@ -4,9 +4,10 @@ use quietmeter_protocol::Epoch;
 
 use super::jobs::Cause;
 use super::lanes::{Lane, Place};
+use super::note::MOST;
 use super::pace::{Backoff, Progress};
 use super::withdrawing::{Withdrawal, Withdrawn};
-use super::{CallId, Effect, PurseId, Purses, Tick};
+use super::{CallId, Effect, Purpose, PurseId, Purses, Tick};
 use crate::{Millis, after};
 
 /// Names the upkeep that a call has begun.
@@ -150,9 +151,11 @@ impl Purses {
             Goal::Check { is_thorough } => self.collect(tick).max(self.check(tick, is_thorough)),
             Goal::Cancel => match self.collect(tick) {
                 Progress::Working => Progress::Working,
-                _ => self
-                    .take_back(|lane| lane.open_calls().all(|it| it.at <= since))
-                    .max(self.cancel_payouts()),
+                _ => Progress::of([
+                    self.take_back(|lane| lane.open_calls().all(|it| it.at <= since)),
+                    self.cancel_built_ins(since),
+                    self.cancel_payouts(),
+                ]),
             },
             Goal::Renew => self.renew_all(tick, epoch),
             Goal::Gather => self.gather(purses, tick),
@@ -169,7 +172,10 @@ impl Purses {
         for (goal, wish) in self.wishes.clone() {
             // A voucher does not wait for the page that keeps its counterfoil.
             let (end, is_hasty) = match &wish.aim {
-                Aim::Goal(aim, _) => (Effect::Done { goal, is_whole: false }, *aim == Goal::Upkeep),
+                Aim::Goal(aim, _) => (
+                    Effect::Done { goal, is_whole: false },
+                    *aim == Goal::Upkeep && goal != UNASKED,
+                ),
                 Aim::Withdraw(run) => {
                     match self.voucher(&run.order.payee).filter(|_| run.has_drawn()) {
                         Some(it) => (
@@ -232,6 +238,25 @@ impl Purses {
         progress
     }
 
+    /// Shuts out the built-in calls from `since` or before that have not arrived. Their fees are pending.
+    fn cancel_built_ins(&mut self, since: Millis) -> Progress {
+        let is_open = |lane: &Lane| {
+            lane.open_attempts().next().is_some_and(|it| it.at <= since && !it.purpose.is_call())
+                && lane.open_calls().next().is_none()
+                && !matches!(lane.place, Place::Payout | Place::Loose)
+                && self.may_follow(lane)
+        };
+        let mut progress = Progress::Done;
+        for key in Vec::from_iter(self.lanes.iter().filter(|it| is_open(it.1)).map(|it| it.0)) {
+            // A lane that is too large to spend plainly enters by itself.
+            if self.can_turn(&self.lanes[key]) && self.lanes[key].value() <= MOST {
+                self.built_in(key, Purpose::Cancel, None);
+            }
+            progress = progress.max(self.progress_of(&self.lanes[key]));
+        }
+        progress
+    }
+
     /// No ticket that this looks up pays for a call, unless it `is_thorough`.
     fn check(&mut self, since: Tick, is_thorough: bool) -> Progress {
         let is_due = move |lane: &Lane| {
@@ -249,18 +274,15 @@ impl Purses {
         let payouts = Progress::of(payouts.into_iter().map(|it| self.check_payout(it, since)))
             .max(self.reclaim());
         let others = Vec::from_iter(self.others().map(|(id, _)| id));
-        let is_expiring = |lane: &Lane| {
-            !matches!(lane.place, Place::Loose | Place::Payout)
-                && self.may_follow(lane)
-                && self.scene.is_beyond_recall(lane.tip.born())
+        let is_open = |lane: &Lane| match lane.place {
+            Place::Loose | Place::Payout => false,
+            // Its source may have been followed before it, and only a look-up finds the transfer then.
+            Place::Common if self.is_tracing(lane) => true,
+            _ => self.may_follow(lane) && self.scene.is_beyond_recall(lane.tip.born()),
         };
-        let expiring = Progress::working_if(self.lanes.iter().any(|it| is_expiring(it.1)));
-        Progress::of(
-            others
-                .into_iter()
-                .map(|purse| self.survey(purse, since))
-                .chain([own, expiring, payouts]),
-        )
+        let is_open = self.lanes.iter().any(|it| is_open(it.1)) || !self.searches.is_empty();
+        let surveys = others.into_iter().map(|purse| self.survey(purse, since));
+        Progress::of(surveys.chain([own, Progress::working_if(is_open), payouts]))
     }
 
     /// The epoch before which a renewal that is under way leaves no note, if one is.

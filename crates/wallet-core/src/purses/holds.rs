@@ -67,6 +67,14 @@ impl Purses {
         Progress::of(self.lanes.at(place).map(|(_, lane)| self.progress_of(lane)))
     }
 
+    /// Whether a lane is held for a source that is on no known lane, and can be asked about.
+    pub(super) fn is_tracing(&self, lane: &Lane) -> bool {
+        let born = lane.tip.born();
+        lane.tip.hold.is_some_and(|source| self.source_in(lane.place, source).is_none())
+            && self.scene.is_alive(born)
+            && self.scene.epoch >= self.common.floor.unwrap_or(0).max(born)
+    }
+
     fn source_in(&self, place: Place, source: Address) -> Option<Key> {
         self.lanes.find(source.ticket).filter(|key| self.lanes[*key].place == place)
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use quietmeter_protocol::Epoch;
 
-use super::lanes::Place;
+use super::lanes::{Attempt, Place};
 use super::note::Address;
 use super::pace::Backoff;
 use super::search::Subject;
@@ -311,6 +311,10 @@ impl Purses {
         }
         self.lanes.edit(key, |lane| {
             (lane.is_unchecked, lane.live.is_running) = (false, false);
+            // Gateways take no proof of an earlier epoch than the last, so these have not arrived and never will.
+            let is_late =
+                |it: &&mut Attempt| !it.purpose.is_call() && epoch > it.epoch.saturating_add(1);
+            lane.attempts.iter_mut().filter(is_late).for_each(|it| it.is_refused = true);
             // An own spend that fails again must find its pause longer.
             if lane.attempts.is_empty() {
                 lane.live.pause = Backoff::default();

@@ -69,6 +69,8 @@ pub(super) struct Live {
     /// It is passed over for a while, after a failure or a look-up that found it running.
     pub pause: Backoff,
     pub is_running: bool,
+    /// A spend of it has run into another copy's.
+    pub has_collided: bool,
     /// Its open calls are to be taken back.
     pub is_abandoned: bool,
     /// When it last became unchecked. A look-up that began earlier does not answer that.

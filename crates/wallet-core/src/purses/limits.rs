@@ -23,8 +23,6 @@ pub const SPLIT_LANES: usize = 64;
 pub const DRAW_LANES: usize = 8;
 /// A draw takes this fraction of the common purse, unless waiting calls need more.
 pub const DRAW_SHARE: u64 = 8;
-/// The most reserves that a split gives a lane.
-pub const LANE_RESERVES: u64 = 32;
 /// A head, and the common purse, keep the price of so many pages, unless a call needs that money.
 pub const PAGES_KEPT: u64 = 4;
 

@@ -209,6 +209,9 @@ impl Purses {
     pub fn observe(&mut self, scene: Scene) {
         self.scene.room = scene.room;
         if scene != self.scene {
+            if scene.epoch > self.scene.epoch {
+                self.common.live.unasked = Backoff::default();
+            }
             self.scene = scene.clone();
             self.lanes.observe(scene);
             self.suspect_expired_lanes();

@@ -7,6 +7,7 @@
 use quietmeter_protocol::{Counterfoil, Epoch, Money, Payee, Voucher, void_ages};
 use serde::{Deserialize, Serialize};
 
+use super::common::Common;
 use super::jobs::Task;
 use super::lanes::Place;
 use super::pace::{Backoff, Progress};
@@ -103,6 +104,30 @@ impl Purses {
         self.edit_common();
     }
 
+    /// Takes in what another slot has heard of payouts. Asking again would name the customer again.
+    pub(super) fn learn_payouts_from(&mut self, other: &Common) {
+        for (ticket, theirs) in &other.heard {
+            let heard = self.common.heard.entry(*ticket).or_insert_with(|| theirs.clone());
+            let new =
+                Vec::from_iter(theirs.vouchers.iter().filter(|it| !heard.vouchers.contains(it)));
+            heard.vouchers.extend(new.into_iter().cloned());
+            // This slot may have yet to read the page that lists it.
+            if !self.common.listing.payouts.contains_key(ticket) {
+                heard.paid = None;
+            }
+        }
+        for ticket in Vec::from_iter(self.common.listing.payouts.keys().copied()) {
+            let returned = other.listing.purses.get(&ticket).and_then(|it| match &it.start {
+                Start::Rest(RETURNED, tips) => tips.first()?.funds.note(),
+                _ => None,
+            });
+            if let Some(note) = returned {
+                self.payout_settled(ticket, note.clone());
+            }
+        }
+        self.edit_common();
+    }
+
     pub(super) fn payout_lane(&self, ticket: PurseId) -> Key {
         self.lanes.find(ticket).expect("each listed payout has a lane")
     }
@@ -166,7 +191,8 @@ impl Purses {
         if next.amount == Money::ZERO {
             return self.close_payout(ticket, false);
         }
-        let listing = &mut self.edit_common().listing;
+        self.edit_common().spends += 1;
+        let listing = &mut self.common.listing;
         listing.payouts.remove(&ticket);
         listing.references.retain(|_, it| it.payout != ticket);
         let (born, most, fresh) = (ticket.opened(), next.amount.nanos(), next.born);

@@ -60,7 +60,10 @@ impl Purses {
         Ok(match job.task {
             Task::Spend(key, spending) => {
                 let has_won = own.as_ref().is_some_and(|own| Some(own.salt) == spending.salt);
-                let spent = self.advance(key, own, notes, has_won);
+                let spent = match own.is_none() && self.must_look_up(key, &notes) {
+                    true => self.collide(key),
+                    false => self.advance(key, own, notes, has_won),
+                };
                 if let Some(filing) = spending.filing.filter(|_| has_won) {
                     self.end_filing(*filing, spending.epoch);
                 }
@@ -102,6 +105,32 @@ impl Purses {
             attempt.reserve.checked_sub(refund.amount).filter(|_| is_it).ok_or(Mismatch)?;
         let (salt, purpose, digest) = (attempt.salt, attempt.purpose, attempt.digest);
         Ok(Some(Own { salt, purpose, digest, label: attempt.label.clone(), charge }))
+    }
+
+    /// Whether another copy's spend, which one of this device's has run into, is taken in only from a look-up.
+    ///
+    /// It may be filed in an epoch that this device has yet to hear of. Look-ups would then miss the other
+    /// half of its merge, and a source would pass for dust. So all merges and splits that a device knows of
+    /// are ones that its look-ups can reach (F11).
+    fn must_look_up(&self, key: Key, notes: &Notes) -> bool {
+        matches!(self.lanes[key].place, Place::Common | Place::Closing(_))
+            && (notes.hold().is_some() || notes.mark() == Some(Mark::SamePurse))
+            && !planted!(self, FollowsPastItsHead)
+    }
+
+    fn collide(&mut self, key: Key) -> Spent {
+        let (spent, now) = (Spent { ticket: self.lanes[key].ticket(), own: None }, self.now);
+        self.effects.push(Effect::Spent(spent.clone()));
+        self.lanes.edit(key, |lane| {
+            lane.attempts.clear();
+            (lane.live.call, lane.live.paying) = (None, None);
+            // The last look-up has missed it, so a newer head is needed.
+            if std::mem::replace(&mut lane.live.has_collided, true) {
+                lane.live.pause.fail(now);
+            }
+        });
+        self.doubt(key);
+        spent
     }
 
     /// Moves a lane on. If this device `has_won` its ticket just now, nobody has had the next.

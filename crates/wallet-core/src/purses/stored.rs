@@ -212,6 +212,7 @@ impl Purses {
                 self.lanes.insert(key, Lane { place, ..lane.clone() });
             }
         }
+        self.learn_payouts_from(&other.common);
         // This device may not have followed their draws yet.
         let tick = self.tick();
         self.catch_up(tick);

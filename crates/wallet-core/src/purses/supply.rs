@@ -185,7 +185,7 @@ impl Purses {
     pub(super) fn lane_size(&self, need: u64) -> u64 {
         let crowd = (self.lanes.paying() + self.calls.waiting()).max(4) as u64;
         let fair = self.at_hand() / crate::limits::WORKING_SHARE / crowd;
-        fair.min(need.saturating_mul(limits::LANE_RESERVES)).max(least(need))
+        fair.min(need.saturating_mul(crate::limits::WORKING_RESERVES)).max(least(need))
     }
 
     /// Whether the built-in calls that are out in held purses leave enough for `lacking` more lanes.

@@ -69,8 +69,9 @@ impl Totals {
             }
         }
         for (purse, listed) in &view.common.listing.purses {
-            let is_closing =
-                |it: &&&Purses| it.has_lanes(*purse) && it.closings[purse].basis == listed.basis();
+            let is_closing = |it: &&&Purses| {
+                it.knows_all_of(*purse) && it.closings[purse].basis == listed.basis()
+            };
             let is_holding =
                 |it: &&&Purses| it.held.contains_key(purse) && listed.basis().is_none();
             match slots.iter().find(is_closing).or_else(|| slots.iter().find(is_holding)) {

@@ -42,7 +42,7 @@ impl Purses {
             (self.scene.epoch + 1).saturating_sub(self.scene.lifetime.div_ceil(2)),
         );
         let period = self.scene.period();
-        if self.common.signposted >= Some(period) || own.max(common) == Progress::Working {
+        if self.common.signposted >= Some(period) || common == Progress::Working {
             return own.max(common);
         }
         let signpost = match self.common.live.upkeep.filter(|it| it.0 == period) {

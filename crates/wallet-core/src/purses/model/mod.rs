@@ -19,6 +19,7 @@ pub enum Mistake {
     CrossesBeforeAllIsGathered,
     DropsABusyLane,
     FilesWithoutAFloor,
+    FollowsPastItsHead,
     ForgetsOpenSpends,
     PaysOutBeforeThePage,
     ReadsARestsOldPages,

@@ -679,3 +679,55 @@ fn records_and_pages_that_were_once_written_open_whole() {
         }
     }
 }
+
+#[test]
+fn a_device_whose_head_is_an_epoch_old_loses_no_transfer() {
+    catches(Mistake::FollowsPastItsHead, |mut world| {
+        world.deposit(DOLLAR / 2, 0);
+        world.fund(0);
+        assert!(world.reach(0, Goal::Upkeep) && world.reach(0, Goal::Check { is_thorough: false }));
+        let copy = world.snapshot(0);
+        world.start(1, copy, None, (false, false));
+        let mut lanes =
+            Vec::from_iter(world.devices[0].purses.lanes.iter().map(|it| (it.1.value(), it.0)));
+        lanes.sort();
+        let (source, target) = (lanes[0].1, lanes[1].1);
+
+        // One device makes a merge whose halves lie either side of an epoch's end.
+        world.devices[0].purses.hold(target, source);
+        world.poll(0);
+        world.store.next_epoch();
+        world.refresh(0);
+        assert!(world.reach(0, Goal::Gather));
+        // The other runs into the second half, and spends the target when it may.
+        world.keeps_old_heads = true;
+        world.devices[1].purses.common.live.caught_up = u64::MAX;
+        for key in [source, target, target] {
+            let purses = &mut world.devices[1].purses;
+            if purses.lanes.get(key).is_some_and(|it| purses.can_turn(it)) {
+                purses.built_in(key, Purpose::Renew, None);
+            }
+            world.want(1, Goal::Check { is_thorough: false });
+            world.poll(1);
+            (0..16).for_each(|_| _ = world.round());
+        }
+        world.keeps_old_heads = false;
+        assert_eq!(world.restore(), world.left());
+    });
+}
+
+#[test]
+fn a_slot_learns_from_one_that_it_adopts_that_a_payout_has_come_back() {
+    let mut world = funded(20 * DOLLAR, false);
+    world.voucher(Some(DOLLAR), "a", None);
+    world.bill(true);
+    let records = Purses::seed(world.snapshot(0)).unwrap();
+    world.start(1, records.into_iter().collect(), None, (false, false));
+    assert!(world.reach(1, Goal::Check { is_thorough: true }));
+    let [first, second] = [0, 1].map(|at| &world.devices[at].purses);
+    assert_eq!([[first, second], [second, first]].map(|it| Totals::of(&it).withdrawn), [0, 0]);
+    let records = world.snapshot(1);
+    world.devices[0].purses.adopt(records).unwrap();
+    let totals = world.devices[0].purses.totals();
+    assert_eq!((totals.withdrawn, totals.balance), (0, world.left()));
+}

@@ -11,6 +11,7 @@ use super::Mistake;
 use super::device::Records;
 use super::store::SHARDS;
 use super::world::World;
+use crate::purses::lanes::{Lane, Place};
 use crate::purses::note::money;
 use crate::purses::*;
 
@@ -294,8 +295,32 @@ impl Storm {
             if !world.run_until(is_done) {
                 world.store.blame("a device did not finish once the faults had ended");
             }
+            world.end_calls();
+            if world.one_in(4) && world.reach(at, Goal::Cancel) {
+                let purses = &world.devices[at].purses;
+                let is_own = |it: &Lane| {
+                    matches!(it.place, Place::Common | Place::Held(_)) && purses.can_turn(it)
+                };
+                if purses
+                    .lanes
+                    .iter()
+                    .any(|it| is_own(it.1) && it.1.open_attempts().next().is_some())
+                {
+                    world.store.blame("a cancel left a spend pending");
+                }
+            }
             world.devices[at].speed = 0;
         }
+        // Whatever a copy's age, its first check must not show less than there is.
+        let (snapshots, mut shown) = (self.snapshots.len(), u64::MAX);
+        let snapshot = self.snapshots.get(self.world.random.random_range(0..=snapshots)).cloned();
+        self.alone(snapshot, |world, at| {
+            let is_whole = world.reach(at, Goal::Check { is_thorough: true });
+            let totals = world.devices[at].purses.totals();
+            world.trace(|| format!("shown {totals:?}"));
+            shown = totals.balance + totals.pending;
+            is_whole
+        });
         self.alone(None, |world, at| {
             if !world.reach(at, Goal::Check { is_thorough: true }) || !world.reach(at, Goal::Gather)
             {
@@ -318,6 +343,9 @@ impl Storm {
                 held + world.store.charged + world.store.paid_out(),
                 world.store.leaves.values().sum::<u64>()
             );
+            if balance > shown + DUST * 8 {
+                world.store.blame(format!("a check showed {shown} of {balance}"));
+            }
             if balance > held {
                 world.store.blame("the balance is too high");
             }

@@ -56,6 +56,7 @@ pub struct World {
     pub luck: u32,
     /// Whether calls end as soon as they begin.
     pub calls_are_short: bool,
+    pub keeps_old_heads: bool,
     pub looks: usize,
     pub seen: BTreeMap<String, u64>,
     pub mistake: Option<Mistake>,
@@ -78,6 +79,7 @@ impl World {
             shown: BTreeMap::new(),
             luck: 0,
             calls_are_short: true,
+            keeps_old_heads: false,
             looks: 0,
             seen: BTreeMap::new(),
             mistake,
@@ -445,6 +447,12 @@ impl World {
                 let purses = &mut self.devices[at].purses;
                 outcome.inspect(|outcome| purses.filed(flight.job, *outcome));
                 let spent = purses.settled(flight.job, &refund, *notes, self.now).unwrap();
+                if spent.as_ref().is_some_and(|it| it.own.is_none())
+                    && !self.keeps_old_heads
+                    && self.one_in(8)
+                {
+                    self.refresh(at);
+                }
                 return self.go_on(&flight, spent, None);
             }
             Leg::Back(Answer::PaidOut(paid)) => {
