@@ -89,7 +89,18 @@ Each of these is the least of three runs, in µs of CPU on one thread, and only 
 | A batch's commitments share their doublings | Verifying 32 in C, in pairs on one core | | 2 to 5% less |
 | Tables of signed numbers come from a table of bytes | Making the key file, in ms | 2,428 | 2,072 |
 
-The best runs in batches of 32 were 190 to verify and 37 to sign in C, against 95 and 28 for the first scheme. Alone they were 1,076 and 225, against 828 and 190.
+On an idle Zen 3, without IFMA, the build before all these changes and the one after took turns three times. These are medians of six runs each, with their range.
+
+| Design C, µs | Before | After | Owed to |
+|---|---:|---:|---|
+| A wallet's whole spend | 2,503 (2,450 to 2,558) | 1,868 (1,840 to 1,898) | The combs. Design B, which has none, went from 1,506 to 1,404 |
+| `finish` | 738 (730 to 791) | 558 (556 to 576) | The combs, and encoding earlier |
+| Verifying in a batch of 32 | 654 (643 to 665) | 634 (623 to 1,012) | Shared doublings. Two runs of the six were disturbed |
+| Making the key file, ms | 1,732 | 1,251 | The table of bytes |
+
+There the client takes 0.51 of ACT's time, where the aim was half. The server takes a fifth of ACT's at 32. The aim of a tenth was for IFMA, which no idle machine had.
+
+With IFMA, the best runs in batches of 32 were 190 to verify and 37 to sign in C, against 95 and 28 for the first scheme. Alone they were 1,076 and 225, against 828 and 190.
 With one spend in eight false, a batch of 32 cost 9% more.
 
 **The floor.** In a batch, a spend's sigma proof takes about 700 squarings and 1,100 products of eight numbers, and its note about 1,100 more, with the check of N10. At the measured 21 ns that is 61 µs, and a run takes about half as long again.
