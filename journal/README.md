@@ -36,6 +36,7 @@ Each was written at the time, so its figures are of that day's build. The [manua
 - [Consent to relays, and the first contact](relay-consent.md). With an `init` that contacts no gateway.
 - [A prompt cache for each conversation](cache-salts.md). So that a cache confirms no guess at another's prompt.
 - [Keeping a conversation on its server](affinity.md). By its salt and by tags in its ids, with no shared state.
+- [Paying for a WebSocket by instalments](sockets.md). Each is an ordinary call, which its gateway lends to the session.
 - [MCP as a kind of route](mcp.md). A price for each tool, and streams that hold no money.
 - [Harms that the defaults did, and how each ended](default-harms.md). Which are gone, which are limits, and which wait for a design.
 

@@ -15,6 +15,7 @@ mod load;
 mod public;
 mod ready;
 mod rows;
+mod sockets;
 mod stats;
 mod takings;
 mod upstream;

@@ -71,6 +71,15 @@ pub const ANSWERED_UPLOAD_TIME: Duration = Duration::from_secs(1);
 pub const KEPT_BODY_BYTES: usize = 16 << 10;
 /// A request with more than this in its target and headers shares no connection to a backend.
 pub const SHARED_HEAD_BYTES: usize = 2 << 10;
+/// A session on a WebSocket: how long it lasts, and how long its last responses have to report.
+pub const SESSION_TIME: Duration = Duration::from_secs(3600);
+pub const LAST_REPORTS_TIME: Duration = Duration::from_secs(10);
+/// What its connection to the backend is counted as, and what it holds of messages that must wait.
+pub const SOCKET_BYTES: usize = 32 << 10;
+pub const SOCKET_WAITING_BYTES: usize = 256 << 10;
+/// Requests that wait for it, and how long one of the app's does.
+pub const SOCKET_LETTERS: usize = 16;
+pub const SOCKET_ASKING_TIME: Duration = Duration::from_secs(3);
 /// How often each backend's health is checked, and how long that may take.
 pub const CHECK_PERIOD: Duration = Duration::from_secs(2);
 pub const CHECK_TIME: Duration = Duration::from_secs(5);

@@ -26,6 +26,7 @@ mod request;
 pub mod scan;
 mod sending;
 mod settings;
+pub mod socket;
 mod stream;
 mod table;
 mod tariff;

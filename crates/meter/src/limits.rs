@@ -1,5 +1,7 @@
 //! Every limit that quoting and metering apply.
 
+use std::time::Duration;
+
 /// Members of a request's top-level object. Checking them for repeats takes quadratic time.
 pub const MEMBERS: usize = 128;
 /// Calls in one JSON-RPC batch, unless the route's `max_batch` is higher. It is what viem sends at most.
@@ -32,3 +34,9 @@ pub const FORM_PARTS: usize = 512;
 pub const UNITS: u64 = 1_000_000_000_000;
 /// Headers in each of a route's two lists.
 pub const LISTED_HEADERS: usize = 32;
+/// An instalment is settled at this age, once another has taken its place.
+pub const INSTALMENT_AGE: Duration = Duration::from_secs(300);
+/// How long a session waits for an instalment that it needs.
+pub const TOP_UP_TIME: Duration = Duration::from_secs(30);
+/// Instalments that one session holds at once.
+pub const OPEN_INSTALMENTS: usize = 8;

@@ -7,7 +7,9 @@ use crate::dialect::rpc;
 use crate::form::Form;
 use crate::request;
 use crate::table::Route;
-use crate::{Api, Calls, Isolation, PriceTable, Tariff, UnlistedCalls, json, limits, units};
+use crate::{
+    Api, Calls, Isolation, PriceTable, Tariff, UnlistedCalls, json, limits, socket, units,
+};
 
 /// Codex CLI offers the backend's search tool unless it is told not to.
 const CODEX_ADVICE: &str = " (in Codex CLI, with -c web_search=disabled)";
@@ -135,6 +137,8 @@ pub struct Quote {
     pub reply_headers: Vec<String>,
     /// The JSON pointer at which the route's replies report their units.
     pub units_at: Option<Box<str>>,
+    /// For a request that opens a session, or is an instalment of one.
+    pub session: Option<Box<socket::Terms>>,
 }
 
 impl Quote {
@@ -155,6 +159,7 @@ impl Quote {
             is_stateful: false,
             reply_headers: Vec::new(),
             units_at: None,
+            session: None,
         })
     }
 }
@@ -170,6 +175,9 @@ impl PriceTable {
             let price = page.price(self.base_fee()).ok_or(QuoteError::TooDear)?;
             let tariff = Tariff::fixed(self.base_fee(), price.saturating_sub(self.base_fee()));
             return Quote::new(Kind::BuiltIn, tariff);
+        }
+        if let Some((target, opens)) = socket::split(target).filter(|_| method == "POST") {
+            return self.quote_session(target, opens, body);
         }
         let (path, query) = target.split_once('?').unwrap_or((target, ""));
         let route = self.route(method, path).ok_or_else(|| self.no_route(method, path))?;
@@ -190,6 +198,28 @@ impl PriceTable {
         })?;
         quote.reply_headers.clone_from(&route.reply_headers);
         Ok(quote)
+    }
+
+    fn quote_session(&self, target: &str, opens: bool, body: &[u8]) -> Result<Quote, QuoteError> {
+        let (path, query) = target.split_once('?').unwrap_or((target, ""));
+        let route = self.socket_route(path).ok_or(QuoteError::UnknownRoute)?;
+        let is_other =
+            |pair: &&str| route.api != Api::OpenaiRealtime || !pair.starts_with("model=");
+        if let Some(name) =
+            query.split(['&', ';']).filter(is_other).find_map(|it| unlisted_parameter(route, it))
+        {
+            return Err(QuoteError::Query(name.chars().take(limits::KEY_BYTES).collect()));
+        }
+        let terms = socket::Terms::of(self, route, query)?;
+        opens.then(|| terms.check_opening(body)).transpose()?;
+        let most = if opens { Money::ZERO } else { terms.instalment };
+        let tariff = Tariff::fixed(self.base_fee(), Money::ZERO).and_then(|it| it.with_room(most));
+        let model = terms.model.as_ref().map(|(name, _)| name.clone());
+        Ok(Quote {
+            model,
+            session: Some(terms.into()),
+            ..Quote::new(Kind::Paid(Api::PerCall), tariff)?
+        })
     }
 
     /// In MCP, a `GET` listens to a session and a `DELETE` ends it. Each costs the base fee.

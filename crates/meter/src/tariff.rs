@@ -269,6 +269,16 @@ impl Tariff {
         tokens.and_then(|tokens| self.fixed.checked_add(tokens)).unwrap_or(Money::MAX)
     }
 
+    /// For a call that may be charged `most` beyond what is fixed.
+    pub(crate) fn with_room(self, most: Money) -> Option<Self> {
+        Some(Self { price: self.fixed.checked_add(most)?, ..self })
+    }
+
+    /// A session has been opened, whose instalments pay for the rest.
+    pub fn opened(&self) -> Charge {
+        Charge::new(self.base_fee, Basis::Fixed)
+    }
+
     /// For the gateway's own route.
     pub fn built_in(&self) -> Charge {
         Charge::new(self.base_fee, Basis::BuiltIn)

@@ -3,15 +3,14 @@
 
 import assert from "node:assert/strict";
 import { appendFileSync, readFileSync } from "node:fs";
-import { createRequire } from "node:module";
-import { arch, platform } from "node:process";
 import { before, test } from "node:test";
 
 import { createPublicClient, createWalletClient, http, parseAbi, toEventSelector } from "viem";
 import { mnemonicToAccount } from "viem/accounts";
 import { foundry } from "viem/chains";
 
-import { cluster, DEPOSIT, fund, patience, run, serve, start, until, wallet } from "../cluster.js";
+import { cluster, DEPOSIT, fund, patience, run, serve, until, wallet } from "../cluster.js";
+import { startNode } from "./anvil.js";
 
 const [BASE_FEE, CALL] = [1000, 10_000];
 const ROUTE = `
@@ -28,13 +27,6 @@ const bytecode = `0x602e80600b6000396000f3${code}`;
 const account = mnemonicToAccount("test test test test test test test test test test test junk");
 
 let nodes, gateways, url, client, signer;
-
-async function startNode() {
-  const build = `@foundry-rs/anvil-${platform}-${arch.replace("x64", "amd64")}/package.json`;
-  const anvil = createRequire(import.meta.url).resolve(build).replace("package.json", "bin/anvil");
-  const [, address] = await start(anvil, ["--host", "127.0.0.1", "--port", "0", "--no-mining"], /^Listening on (.*)/);
-  return createPublicClient({ transport: http(`http://${address}`), cacheTime: 0 });
-}
 
 before(async () => {
   nodes = await Promise.all([startNode(), startNode()]);

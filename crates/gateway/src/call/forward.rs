@@ -8,7 +8,7 @@ use std::time::Instant;
 
 use futures_util::future::OptionFuture;
 use quietmeter_meter::dialect::mcp;
-use quietmeter_meter::{Calls, Charge, HangUp, Kind, StreamMeter, UnlistedCalls};
+use quietmeter_meter::{Calls, Charge, HangUp, Kind, StreamMeter, UnlistedCalls, socket};
 use quietmeter_protocol::RefundTicket;
 use quietmeter_protocol::api::{
     ANSWER_HEADER, CAP_HEADER, CHARGE_HEADER, Code, ESTIMATED, LENGTH_HEADER, OPEN, TOKENS_HEADER,
@@ -26,7 +26,7 @@ use crate::upstream::{BackendReply, Kept, Outgoing, Pool, Sent, Tried, Wanted};
 use crate::{Gateway, limits};
 
 /// Keeps a proxy in front of the gateway from delivering a stream in one lump.
-const UNBUFFERED: [Header; 2] =
+pub(super) const UNBUFFERED: [Header; 2] =
     [header("cache-control", "no-cache"), header("x-accel-buffering", "no")];
 
 pub struct Forward<'a, C> {
@@ -46,6 +46,7 @@ pub struct Expected {
     pub calls: Option<Box<Calls>>,
     pub unlisted_calls: Option<Box<UnlistedCalls>>,
     pub units_at: Option<Box<str>>,
+    pub session: Option<Box<socket::Terms>>,
 }
 
 /// Why a reply stopped short.
@@ -99,6 +100,12 @@ impl<C: Caller> Forward<'_, C> {
         mut expected: Expected,
         payment: Payment<'_>,
     ) {
+        if let Some(terms) = expected.session.take() {
+            return match socket::split(&request.head.target) {
+                Some((_, true)) => Box::pin(self.session(pool, request, *terms, payment)).await,
+                _ => Box::pin(self.lend(&request.body, &terms, payment)).await,
+            };
+        }
         if let Some(calls) =
             expected.calls.take_if(|it| scatter::is_needed(it, &request.body, pool))
         {

@@ -8,6 +8,7 @@ mod batches;
 mod built_in;
 mod forward;
 mod gather;
+mod instalment;
 pub mod models;
 mod named;
 mod pages;
@@ -20,6 +21,7 @@ mod refunds;
 mod rounds;
 mod route;
 mod scatter;
+mod session;
 mod settle;
 mod stream;
 mod verify;
@@ -202,6 +204,7 @@ fn prepare<'a>(
         Box::new(Outgoing { head, is_json, body, wanted, tagging, is_paid, reply_headers, memory });
     let till = gateway.stats.takings.of(model.as_deref());
     let (calls, unlisted_calls) = (calls.map(Box::new), unlisted_calls.map(Box::new));
-    let expected = Expected { kind, added_cap, calls, unlisted_calls, units_at };
+    let expected =
+        Expected { kind, added_cap, calls, unlisted_calls, units_at, session: quote.session };
     Cleared { request, pool, descriptor, expected, tariff, price, till, claimed }
 }

@@ -31,7 +31,10 @@ pub async fn quote(
         let Request { head, body, .. } = &request;
         let mut quote = prices.quote(&head.method, &head.target, body);
         if let Ok(Quote {
-            kind: Kind::Paid(Api::PerCall | Api::PerUnit), model: model @ None, ..
+            kind: Kind::Paid(Api::PerCall | Api::PerUnit),
+            model: model @ None,
+            session: None,
+            ..
         }) = &mut quote
             && needs_model
         {

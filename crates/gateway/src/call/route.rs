@@ -1,10 +1,11 @@
 //! Route: whether the gateway answers a request by itself, and if not, which backends may run it.
 
+use quietmeter_meter::socket;
 use quietmeter_protocol::api::{Code, OHTTP_KEYS_PATH, OWN_PATHS, PAGES_PATH};
 use tokio::time::Instant;
 
 use super::pay::Tender;
-use super::{Purpose, models, pages, payouts};
+use super::{Purpose, instalment, models, pages, payouts};
 use crate::Gateway;
 use crate::exchange::{Caller, Refusal, Request};
 use crate::http::RequestHead;
@@ -24,8 +25,13 @@ pub async fn route(
         (target.starts_with(OWN_PATHS) && purpose == Purpose::Call) || target == OHTTP_KEYS_PATH;
     let (arrived, spend) = (Instant::now(), request.head.spend.take().filter(|_| !is_own));
     let in_line = request.in_line.take().filter(|_| spend.is_some() && purpose != Purpose::Payout);
-    if spend.is_none() || holder.source().is_suspect() {
+    // A session has paid for its app's messages.
+    let is_a_sessions = target == socket::SEND_PATH;
+    if (spend.is_none() && !is_a_sessions) || holder.source().is_suspect() {
         holder.turn().await;
+    }
+    if is_a_sessions {
+        return Box::pin(instalment::send(gateway, request, caller)).await.map(|()| None);
     }
     if is_own && request.head.target.starts_with(PAGES_PATH) {
         return Box::pin(pages::answer_read(gateway, request, caller)).await.map(|()| None);
@@ -51,7 +57,8 @@ pub async fn route(
 
 /// The pool of a request for `model`, which a path may name in place of a body.
 pub fn pool_of<'a>(gateway: &'a Gateway, head: &RequestHead, model: Option<&str>) -> &'a Pool {
-    let path = head.target.split('?').next().unwrap_or_default();
+    let target = socket::split(&head.target).map_or(&*head.target, |(target, _)| target);
+    let path = target.split('?').next().unwrap_or_default();
     let in_path = path.strip_prefix(models::PATH).and_then(|rest| rest.strip_prefix('/'));
     let in_path = in_path.map(|name| name.replace("%2F", "/").replace("%2f", "/"));
     gateway.pools.choose(model.or(in_path.as_deref()), path)

@@ -43,6 +43,7 @@ use crate::http::Header;
 use crate::limits;
 use crate::load::holder::Holder;
 use crate::load::quota::Rate;
+use crate::sockets::{Address, Letter, Sessions};
 
 /// A gateway's rows, and its way to those of the others.
 pub struct Rows {
@@ -117,6 +118,23 @@ impl Rows {
                 () = sleep(limits::TIDYING_PERIOD) => {}
             }
         }
+    }
+
+    pub fn sessions(&self) -> &Sessions {
+        &self.table.sessions
+    }
+
+    /// A session's answer to `letter`, or `None` if it has ended. It fails if the link to its gateway does.
+    pub async fn write_to(
+        &self,
+        Address(gateway, token): Address,
+        letter: Letter,
+        holder: &Holder,
+    ) -> Result<Option<u64>, Refusal> {
+        let mut question =
+            self.peers.to(gateway).ok_or_else(unreachable)?.write(token, letter, holder);
+        let (part, _) = question.next().await.ok_or_else(unreachable)?;
+        Ok(if let Part::Count(count) = part { Some(count) } else { None })
     }
 
     /// Answers a request about a row. After an error, nothing has been sent.

@@ -27,6 +27,7 @@ use super::row::{Part, Row};
 use super::table::{Entry, Table, now};
 use crate::limits;
 use crate::load::holder::{Holder, Memory};
+use crate::sockets::Letter;
 
 /// What a gateway sends in place of a request or of TLS, to begin a link.
 pub const KNOCK: &[u8] = b"QUIETMETER-LINK\r\n\r\n";
@@ -62,6 +63,8 @@ enum Message {
     Forget(u64),
     /// This end takes no more requests from callers.
     Draining,
+    /// A question for the session with this token.
+    Write(u64, u128, Letter),
 }
 
 /// All of a gateway's links.
@@ -262,11 +265,20 @@ impl Session {
 
     /// What waits to be passed on is counted against `holder`.
     pub fn ask(self: Arc<Self>, wish: Wish, resume: Resume, holder: &Holder) -> Question {
+        self.pose(holder, |number| Message::Ask(number, wish, resume))
+    }
+
+    /// The same for a letter to a session on a WebSocket.
+    pub fn write(self: Arc<Self>, token: u128, letter: Letter, holder: &Holder) -> Question {
+        self.pose(holder, |number| Message::Write(number, token, letter))
+    }
+
+    fn pose(self: Arc<Self>, holder: &Holder, question: impl FnOnce(u64) -> Message) -> Question {
         let ((sender, parts), cut) = (mpsc::unbounded_channel(), CancellationToken::new());
         let number = self.questions.fetch_add(1, Relaxed);
         let asker = Asker { parts: sender, holder: holder.clone(), _cut: cut.clone().drop_guard() };
         self.asked.lock().insert(number, asker);
-        self.send(Message::Ask(number, wish, resume));
+        self.send(question(number));
         Question { session: self, number, parts, cut }
     }
 
@@ -301,6 +313,18 @@ impl Session {
                 memory.set(if let Part::Body(piece) = &part { piece.len() } else { 0 });
                 _ = parts.send((part, memory));
                 cuts.then(|| asked.remove(&number));
+            }
+            Message::Write(number, token, letter) => {
+                let session = self.clone();
+                let task = tokio::spawn(async move {
+                    let count = session.table.sessions.deliver(token, letter).await;
+                    session.answer(number, count.map_or(Part::Unknown, Part::Count)).await
+                });
+                let served = Served {
+                    window: Semaphore::new(0).into(),
+                    _task: AbortOnDropHandle::new(task),
+                };
+                self.served.lock().insert(number, served);
             }
             Message::Passed(number, bytes) => {
                 self.served.lock().get(&number).inspect(|it| it.window.add_permits(bytes as usize));

@@ -54,6 +54,8 @@ pub enum Part {
     Body(Bytes),
     End(Box<Trailers>),
     Broken,
+    /// What a session answers to a letter.
+    Count(u64),
 }
 
 /// The connection that an answer goes out on.

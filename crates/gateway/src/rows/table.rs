@@ -23,6 +23,8 @@ pub struct Table {
     shards: [Mutex<Shard>; ROW_SHARDS],
     /// That of free calls' rows, and that of paid ones. Neither takes from the other.
     rooms: [Arc<Room>; 2],
+    /// Those on WebSockets, which the same links reach.
+    pub sessions: crate::sockets::Sessions,
 }
 
 #[derive(Default)]
@@ -65,6 +67,7 @@ impl Table {
     pub fn new() -> Self {
         let room = || Room { used: 0.into(), limit: usize::MAX.into(), level: TAIL_BYTES.into() };
         Self {
+            sessions: Default::default(),
             shards: std::array::from_fn(|_| Mutex::default()),
             rooms: [room().into(), room().into()],
         }

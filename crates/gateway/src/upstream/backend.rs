@@ -13,6 +13,7 @@ use rustls::ClientConfig;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, ServerName};
 use tokio_rustls::TlsConnector;
+use tokio_tungstenite::tungstenite::client::IntoClientRequest;
 
 use super::mask::Mask;
 use crate::http::{Header, RequestHead, Socket, Wire, push_header};
@@ -128,6 +129,14 @@ impl Backend {
         if path.starts_with(b"/") { path } else { url }
     }
 
+    fn key_field(&self) -> Option<(&str, String)> {
+        let key = self.key.as_ref()?;
+        Some(self.key_header.as_ref().map_or_else(
+            || ("authorization", format!("Bearer {key}")),
+            |name| (name.as_str(), key.clone()),
+        ))
+    }
+
     /// Gives each header of a request with a body of `length`. Nothing of the caller's is among them
     /// that the digest does not cover.
     fn headers(
@@ -139,11 +148,7 @@ impl Backend {
     ) {
         // A packed reply has to be unpacked to be metered and searched for the key.
         put("accept-encoding", b"identity");
-        match (&self.key, &self.key_header) {
-            (Some(key), Some(name)) => put(name.as_str(), key.as_bytes()),
-            (Some(key), None) => put("authorization", &[b"Bearer ", key.as_bytes()].concat()),
-            (None, _) => {}
-        }
+        self.key_field().inspect(|(name, value)| put(name, value.as_bytes()));
         for (name, value) in FORWARDED_HEADERS.into_iter().zip(&head.forwarded) {
             if is_json && name == "content-type" {
                 // As a form or in another charset, the body would not be the one that was priced.
@@ -203,18 +208,35 @@ impl Backend {
         fields
     }
 
-    /// A new connection. One that speaks HTTP/2 runs on the current thread, and is known to be answered.
-    pub(super) async fn connect(&self) -> std::io::Result<Connection> {
+    /// The request that opens a WebSocket at `target`. It has nothing of the caller's but that.
+    pub(super) fn handshake(&self, target: &str) -> anyhow::Result<http::Request<()>> {
+        let mut request =
+            format!("ws://{}{}{target}", self.authority, self.prefix).into_client_request()?;
+        if let Some((name, value)) = self.key_field() {
+            request.headers_mut().insert(http::HeaderName::try_from(name)?, value.try_into()?);
+        }
+        Ok(request)
+    }
+
+    /// A new connection in HTTP/1.1, whatever else the server speaks.
+    pub(super) async fn connect_to_upgrade(&self) -> std::io::Result<Socket> {
+        self.dial(&[b"http/1.1"]).await.map(|(socket, _)| socket)
+    }
+
+    /// Also says whether the server has chosen HTTP/2 from the `protocols` that TLS offers it.
+    async fn dial(&self, protocols: &[&[u8]]) -> std::io::Result<(Socket, bool)> {
         let socket = quietmeter_dial::connect(&self.address).await?;
         socket.set_nodelay(true)?;
-        let (socket, is_shared) = match &self.tls {
-            None => (Socket::Left(socket), self.is_h2c),
-            Some((tls, name)) => {
-                let tls = tls.connect(name.clone(), Records::new(socket)).await?;
-                let is_shared = tls.get_ref().1.alpn_protocol() == Some(b"h2");
-                (Socket::Right(Tls::new(tls).into()), is_shared)
-            }
-        };
+        let Some((tls, name)) = &self.tls else { return Ok((Socket::Left(socket), self.is_h2c)) };
+        let tls = tls.with_alpn(protocols.iter().map(|it| it.to_vec()).collect());
+        let tls = tls.connect(name.clone(), Records::new(socket)).await?;
+        let is_shared = tls.get_ref().1.alpn_protocol() == Some(b"h2");
+        Ok((Socket::Right(Tls::new(tls).into()), is_shared))
+    }
+
+    /// A new connection. One that speaks HTTP/2 runs on the current thread, and is known to be answered.
+    pub(super) async fn connect(&self) -> std::io::Result<Connection> {
+        let (socket, is_shared) = self.dial(&[b"h2", b"http/1.1"]).await?;
         if !is_shared {
             return Ok(Connection::Own(Wire::new(socket)));
         }
@@ -238,12 +260,11 @@ pub(super) enum Connection {
 }
 
 fn connector(trust: Trust) -> anyhow::Result<TlsConnector> {
-    let mut config =
+    let config =
         ClientConfig::builder_with_provider(rustls::crypto::aws_lc_rs::default_provider().into())
             .with_safe_default_protocol_versions()?
             .dangerous()
             .with_custom_certificate_verifier(Arc::new(trust))
             .with_no_client_auth();
-    config.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
     Ok(Arc::new(config).into())
 }

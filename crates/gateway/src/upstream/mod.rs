@@ -15,6 +15,7 @@ mod tagging;
 mod tags;
 mod unpack;
 mod unsent;
+mod websocket;
 
 pub(crate) use affinity::Wanted;
 pub use backend::Backend;
@@ -24,3 +25,4 @@ pub(crate) use pool::{Pool, Pools};
 pub(crate) use reply::BackendReply;
 pub(crate) use tagging::Tagging;
 pub(crate) use tags::{Name, Tag, Tags};
+pub(crate) use websocket::{Unopened, WebSocket};

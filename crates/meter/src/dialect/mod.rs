@@ -48,6 +48,8 @@ pub enum Api {
     OpenaiImages,
     OpenaiSpeech,
     OpenaiTranscription,
+    /// Only a route has this, which sells [sessions](crate::socket) and no calls.
+    OpenaiRealtime,
     JsonRpc,
     /// Only a route has this. Its requests are quoted as [`Self::JsonRpc`].
     Mcp,

@@ -10,7 +10,7 @@ use crate::json::Object;
 use crate::rates::NAMES;
 use crate::settings::Settings;
 use crate::units::Units;
-use crate::{Api, Kind, Quote, Tariff, scan, units};
+use crate::{Api, Kind, Quote, Tariff, scan, socket, units};
 
 /// One amount of a price table.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -37,6 +37,8 @@ impl PriceTable {
                 (format!("{}, each {what}", line.item), line)
             };
             lines.extend(route.price.map(|price| named("call", price)));
+            lines.extend(route.second_price.map(|price| named("second", price)));
+            lines.extend(route.notification_price.map(|price| named("notification", price)));
             lines.extend(route.unit_price.map(|price| named(unit_of(route), price)));
             lines.extend((0..route.variants.len()).map(|at| alone(variant_line(route, at))));
             lines.extend(
@@ -78,6 +80,9 @@ impl PriceTable {
         target: &str,
         body: &[u8],
     ) -> Vec<(String, Option<Line>)> {
+        if let Some((terms, (target, _))) = quote.session.as_deref().zip(socket::split(target)) {
+            return self.session_rates(terms, self.socket_route(path_of(target)));
+        }
         let route = self.route(method, path_of(target));
         let nothing = |route| route_line(route, Money::ZERO);
         let fee = route.filter(|it| it.api == Api::Free).map_or(self.fee_line(), nothing);
@@ -124,6 +129,32 @@ impl PriceTable {
         rates
     }
 
+    fn session_rates(
+        &self,
+        terms: &socket::Terms,
+        route: Option<&Route>,
+    ) -> Vec<(String, Option<Line>)> {
+        let line = |name: &str| {
+            let of_route = |amount: fn(&Route) -> Option<Money>| {
+                route.map(|it| route_line(it, amount(it).unwrap_or_default()))
+            };
+            match (name, NAMES.iter().position(|it| *it == name).zip(terms.model.as_ref())) {
+                ("base_fee", _) => Some(self.fee_line()),
+                ("second_price", _) => of_route(|it| it.second_price),
+                ("notification_price", _) => of_route(|it| it.notification_price),
+                (_, Some((kind, (model, _)))) => {
+                    let rates = self.model(model).ok()?.schedule().highest(u64::MAX);
+                    Some(self.model_line(model, rates.0[kind]))
+                }
+                _ => of_route(|_| None),
+            }
+        };
+        let names = ["base_fee", "price"]
+            .into_iter()
+            .chain(terms.rates().into_iter().map(|(name, _)| name));
+        names.map(|name| (name.into(), line(name))).collect()
+    }
+
     /// The most that this table asks for anything of the same kind as each of [`Self::rates_for`], in
     /// that order. It is zero for a kind that the table does not sell.
     pub fn dearest_for(&self, quote: &Quote) -> impl Iterator<Item = Money> + use<> {
@@ -139,9 +170,16 @@ impl PriceTable {
         let all_units = |route: &Route| Some(cost_of(Units::whole(route.max_units?), unit(route)?));
         let call = method.max(dearest(&all_units));
         let mut rates = vec![self.base_fee(), call];
-        if let Some(terms) = quote.tariff.terms() {
-            let models =
-                self.table.models.values().map(|it| it.schedule().highest(terms.input_bound));
+        let mut prompt = quote.tariff.terms().map(|terms| terms.input_bound);
+        if let Some(terms) = &quote.session {
+            rates.push(dearest(&|route| route.second_price));
+            rates.extend(
+                terms.model.is_none().then(|| method.max(dearest(&|it| it.notification_price))),
+            );
+            prompt = terms.model.is_some().then_some(u64::MAX);
+        }
+        if let Some(prompt) = prompt {
+            let models = self.table.models.values().map(|it| it.schedule().highest(prompt));
             let of =
                 |kind: usize| models.clone().map(|rates| rates.0[kind]).max().unwrap_or_default();
             rates.extend((0..NAMES.len()).map(of));
@@ -171,7 +209,12 @@ impl Quote {
         });
         let for_tokens = tokens.into_iter().flat_map(|rates| NAMES.into_iter().zip(rates.0));
         let for_the_call = [("base_fee", base_fee), ("price", fixed.saturating_sub(base_fee))];
-        for_the_call.into_iter().chain(for_tokens).chain(for_units).collect()
+        for_the_call
+            .into_iter()
+            .chain(for_tokens)
+            .chain(for_units)
+            .chain(self.session.iter().flat_map(|it| it.rates()))
+            .collect()
     }
 
     /// What [`Self::rates`] would be at other `amounts`, one for each of [`PriceTable::rates_for`].

@@ -106,6 +106,15 @@ impl PriceTable {
         self.route(method, path_of(target)).is_some_and(|route| route.api == Api::Mcp)
     }
 
+    /// The API of the route that sells sessions on a WebSocket at `target`, if one does.
+    pub fn socket_api(&self, target: &str) -> Option<Api> {
+        self.socket_route(path_of(target)).map(|route| route.api)
+    }
+
+    pub(crate) fn socket_route(&self, path: &str) -> Option<&Route> {
+        self.table.routes.iter().find(|route| route.sells_sessions() && route.matches(path))
+    }
+
     /// Which ids this request and its reply may hold.
     pub fn ids(&self, method: &str, target: &str) -> Option<Ids> {
         Ids::of(self.route(method, path_of(target))?, path_of(target))

@@ -61,6 +61,11 @@ pub(crate) struct Route<A = Money> {
     pub request_text: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub unreported_stream: Option<UnreportedStream>,
+    /// What a session on a WebSocket pays for each second, and a subscription for each notification.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub second_price: Option<A>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub notification_price: Option<A>,
     /// Where replies hold ids that only their own server knows: JSON pointers, and names of headers.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub ids: Option<Vec<String>>,
@@ -106,8 +111,12 @@ impl Route {
 
     /// Whether it answers this HTTP method. A free route also answers `HEAD`.
     pub(super) fn takes(&self, method: &str) -> bool {
-        self.method == method
+        (self.method == method && self.api != Api::OpenaiRealtime)
             || matches!((self.api, method), (Api::Free, "HEAD") | (Api::Mcp, "GET" | "DELETE"))
+    }
+
+    pub(super) fn sells_sessions(&self) -> bool {
+        self.api == Api::OpenaiRealtime || self.notification_price.is_some()
     }
 
     /// The price of a JSON-RPC call, and what it is listed as. `tool` is that of an MCP call.
@@ -237,6 +246,18 @@ impl Route {
             (
                 is_rpc == self.methods.is_empty(),
                 "json-rpc routes list `methods`, and only they and mcp routes can",
+            ),
+            (
+                self.notification_price.is_some() && self.api != Api::JsonRpc,
+                "`notification_price` is only for json-rpc",
+            ),
+            (
+                self.second_price.is_some() && !self.sells_sessions(),
+                "`second_price` is only for openai-realtime, and for json-rpc beside a `notification_price`",
+            ),
+            (
+                self.api == Api::OpenaiRealtime && (self.price.is_some() || !has_models),
+                "openai-realtime needs an entry under [models], and has no `price`",
             ),
             (!is_mcp && !self.tools.is_empty(), "`tools` is only for mcp"),
             (

@@ -11,6 +11,7 @@ mod readings;
 mod reserves;
 mod rpc;
 mod shapes;
+mod sockets;
 mod stops;
 mod streams;
 mod units;

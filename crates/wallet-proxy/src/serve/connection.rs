@@ -20,6 +20,7 @@ use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use super::outlet::{Backlog, Outlet};
+use super::socket::Upgrade;
 use super::{Body, Peer};
 use crate::unix;
 
@@ -36,15 +37,22 @@ pub(super) async fn serve<F: Future<Output = Response<Body>>>(
     // must be a reset, that of a killed proxy included.
     let _ = SockRef::from(&socket).set_linger(Some(Duration::ZERO));
     let (peer, backlog) = (Peer::of(&socket), Backlog::default());
+    let upgrade = parking_lot::Mutex::new(None::<Upgrade>);
     let outlet = Outlet(&mut socket, backlog.clone(), stop);
     let handle = |request: Request<_>| {
         backlog.begin(request.version());
         let answering = backlog.while_answering();
         let keep = move |cause| (&answering, cause).1;
-        handle(request, peer, backlog.clone())
-            .map(|reply| reply.map(|body| Body::new(body.map_err(keep))))
+        handle(request, peer, backlog.clone()).map(|mut reply| {
+            *upgrade.lock() = reply.extensions_mut().remove();
+            reply.map(|body| Body::new(body.map_err(keep)))
+        })
     };
     let ended = converse(handle, outlet, stop).await;
+    if let Some(upgrade) = upgrade.into_inner().filter(|_| ended.is_ok()) {
+        let _ = SockRef::from(&socket).set_linger(None);
+        return upgrade.run(socket, stop).await;
+    }
     let unparsed = ended.as_ref().err().filter(|_| backlog.owes_a_refusal());
     if let Some(cause) = unparsed {
         let _ = timeout(limits::LINGER_TIME, socket.write_all(refusal(cause).as_bytes())).await;

@@ -5,6 +5,7 @@ mod guard;
 mod outlet;
 mod receipts;
 mod refusal;
+mod socket;
 
 use std::convert::Infallible;
 use std::net::SocketAddr;
@@ -184,11 +185,8 @@ impl Handler {
         } else if let Some(receipt) = self.receipts.answer(request.uri().path()).await {
             receipt.map(whole)
         } else if request.headers().get(UPGRADE).is_some_and(is_websocket) {
-            // This status has a client such as Codex CLI use plain HTTP at once, without retries.
-            let advice = "each call is paid for by itself, so use HTTP in place of a WebSocket";
-            Refusal::new(StatusCode::UPGRADE_REQUIRED, "no_websocket", advice)
-                .into_response()
-                .map(whole)
+            let reply = socket::accept(&self.wallet, request.map(drop)).await;
+            reply.unwrap_or_else(Refusal::into_response).map(whole)
         } else {
             self.forward(request, backlog).await.unwrap_or_else(|it| it.into_response().map(whole))
         };

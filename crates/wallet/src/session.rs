@@ -1,0 +1,228 @@
+//! A session on a provider's WebSocket, paid for by instalments. `docs/sockets.md` has the rules.
+//!
+//! Its opening and each instalment are ordinary calls, so caps, consent to prices and recovery apply to them.
+
+use std::collections::VecDeque;
+use std::ops::ControlFlow;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use bytes::Bytes;
+use quietmeter_meter::events::{Event, Splitter};
+use quietmeter_meter::limits::{EVENT_BYTES, OPEN_INSTALMENTS, TOP_UP_TIME};
+use quietmeter_meter::socket::{OPEN_PREFIX, PAY_PREFIX, SEND_BYTES, SEND_PATH};
+use quietmeter_wallet_core::error::{Error, Result};
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep_until};
+
+use crate::pay::free;
+use crate::{Answer, Request, Wallet};
+
+/// The least time between two requests that carry an app's messages.
+const SEND_PERIOD: Duration = Duration::from_millis(50);
+/// Messages that wait in either direction before their sender is held up.
+const WAITING: usize = 64;
+/// The WebSocket's code for an end that is a failure.
+const FAILED: u16 = 1011;
+/// And for one for want of an instalment, as a gateway writes it.
+const UNPAID: &str = "1008";
+
+/// What a session brings.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Heard {
+    /// A message of the server's.
+    Message(Bytes),
+    /// Its end, with a WebSocket's code and a reason. Nothing follows.
+    Closed(u16, String),
+}
+
+/// Dropping its `sender` ends it, once what that was given has been sent. Its instalments are then settled in the background.
+pub struct Session {
+    /// Takes the app's messages, each of which is JSON.
+    pub sender: mpsc::Sender<Bytes>,
+    pub receiver: mpsc::Receiver<Heard>,
+}
+
+impl Wallet {
+    /// Opens a session at `target`, which is a path with its query. `opening` is the call that begins
+    /// a subscription, and empty for the Realtime API.
+    pub async fn open_session(&self, target: &str, opening: Bytes) -> Result<Session> {
+        let instalment = format!("{PAY_PREFIX}{target}");
+        // So that nothing is opened which the wallet's cap would not let it use.
+        let price = self.quote(&Request::post(&instalment, "")?).await?.price;
+        if let Some(cap) = self.home.options.max_call.filter(|cap| price > *cap) {
+            return Err(Error::CallCap { price, cap, is_mostly_output: false });
+        }
+        let mut answer =
+            self.call(&Request::post(&format!("{OPEN_PREFIX}{target}"), opening)?).await?;
+        if !answer.status.is_success() {
+            let said: serde_json::Value =
+                serde_json::from_slice(&answer.bytes().await?).unwrap_or_default();
+            let cause = said["error"]["message"].as_str().unwrap_or("the session was not opened");
+            return Err(Error::Unreachable(cause.into()));
+        }
+        let mut events = Events { answer, splitter: Splitter::default(), whole: VecDeque::new() };
+        let (name, address) = events.next().await?;
+        if name != b"open" {
+            return Err(Error::Interrupted("the session has no address".into()));
+        }
+        let ((sender, to_send), (heard, receiver)) =
+            (mpsc::channel(WAITING), mpsc::channel(WAITING));
+        let (wallet, request) = (self.clone(), Request::post(&instalment, address.clone())?);
+        tokio::spawn(async move {
+            let mut payer = Payer {
+                wallet: &wallet,
+                request,
+                open: JoinSet::new(),
+                failure: None,
+                newest: None,
+            };
+            let end = tokio::select! {
+                end = payer.follow(&mut events, &heard) => end,
+                end = carry(&wallet, &address, to_send) => end.map(|()| None),
+            };
+            drop(events);
+            let failed = |cause| Some(Heard::Closed(FAILED, wallet.explain(&cause)));
+            if let Some(end) = end.unwrap_or_else(failed) {
+                _ = heard.send(end).await;
+            }
+            drop(heard);
+            payer.open.join_all().await;
+        });
+        Ok(Session { sender, receiver })
+    }
+}
+
+/// The reply to a session's opening. Dropping it stops the session.
+struct Events {
+    answer: Answer,
+    splitter: Splitter,
+    whole: VecDeque<(Vec<u8>, Bytes)>,
+}
+
+impl Events {
+    /// The next one's name and data.
+    async fn next(&mut self) -> Result<(Vec<u8>, Bytes)> {
+        loop {
+            if let Some(event) = self.whole.pop_front() {
+                return Ok(event);
+            }
+            let piece =
+                self.answer.chunk().await?.filter(|_| self.splitter.pending() <= 2 * EVENT_BYTES);
+            let piece = piece.ok_or_else(|| Error::Interrupted("the session broke off".into()))?;
+            _ = self.splitter.feed(&piece, |event| {
+                let Event { name, data, .. } = Event::read(event);
+                self.whole
+                    .extend((!data.is_empty()).then(|| (name.into(), data.into_owned().into())));
+                ControlFlow::<()>::Continue(())
+            });
+        }
+    }
+}
+
+struct Payer<'a> {
+    wallet: &'a Wallet,
+    request: Request,
+    /// Each instalment, until it has its refund ticket.
+    open: JoinSet<Result<()>>,
+    /// Why the last one could not be paid.
+    failure: Option<Error>,
+    /// The number of the last one, and what lives until a gateway has taken it or it has failed.
+    newest: Option<(Bytes, Weak<()>)>,
+}
+
+impl Payer<'_> {
+    /// Passes the server's messages on, and pays what the gateway asks for, until the session ends.
+    async fn follow(
+        &mut self,
+        events: &mut Events,
+        heard: &mpsc::Sender<Heard>,
+    ) -> Result<Option<Heard>> {
+        loop {
+            let (name, data) = events.next().await?;
+            while let Some(done) = self.open.try_join_next() {
+                self.failure = done.expect("it does not panic").err();
+            }
+            match &name[..] {
+                b"" => _ = heard.send(Heard::Message(data)).await,
+                // One that has been settled may still be waiting for its ticket.
+                b"pay" if self.open.len() < 2 * OPEN_INSTALMENTS => self.pay(data),
+                b"close" => {
+                    let said = String::from_utf8_lossy(&data);
+                    let (code, reason) = said.split_once(' ').unwrap_or_default();
+                    let failure = self.failure.take().filter(|_| code == UNPAID);
+                    let reason = failure.map_or(reason.into(), |it| self.wallet.explain(&it));
+                    return Ok(Some(Heard::Closed(code.parse().unwrap_or(FAILED), reason)));
+                }
+                _ => {}
+            }
+        }
+    }
+
+    fn pay(&mut self, number: Bytes) {
+        if self
+            .newest
+            .as_ref()
+            .is_some_and(|(last, offer)| *last == number && offer.strong_count() > 0)
+        {
+            return;
+        }
+        let offer = Arc::new(());
+        self.newest = Some((number, Arc::downgrade(&offer)));
+        let (wallet, request) = (self.wallet.clone(), self.request.clone());
+        self.open.spawn(async move {
+            let mut answer = wallet.call(&request).await?;
+            drop(offer);
+            // One whose gateway has died is refunded in full, and the session asks for another.
+            _ = answer.bytes().await;
+            _ = answer.receipt().await;
+            Ok(())
+        });
+    }
+}
+
+/// Sends the app's messages as one stream of lines, a piece at a time, so that a piece can be sent twice.
+async fn carry(wallet: &Wallet, address: &[u8], mut messages: mpsc::Receiver<Bytes>) -> Result<()> {
+    let (mut unsent, mut offset, mut failing_since) = (Vec::new(), 0, None);
+    loop {
+        let add = |unsent: &mut Vec<u8>, message: Bytes| {
+            unsent.extend(
+                message.iter().map(|byte| if *byte == b'\n' { b' ' } else { *byte }).chain([b'\n']),
+            )
+        };
+        if unsent.is_empty() {
+            let Some(message) = messages.recv().await else { return Ok(()) };
+            add(&mut unsent, message);
+        }
+        while unsent.len() < SEND_BYTES
+            && let Ok(message) = messages.try_recv()
+        {
+            add(&mut unsent, message);
+        }
+        let (piece, began) = (&unsent[..unsent.len().min(SEND_BYTES)], Instant::now());
+        let request =
+            Request::post(SEND_PATH, [address, format!(" {offset}\n").as_bytes(), piece].concat())?;
+        let taken = async {
+            let said = free::call(wallet, &request.0).await?.bytes().await?;
+            let taken = str::from_utf8(&said)
+                .ok()
+                .and_then(|it| it.parse::<usize>().ok()?.checked_sub(offset));
+            taken
+                .filter(|it| *it <= piece.len())
+                .ok_or_else(|| Error::Interrupted("the session takes no more messages".into()))
+        };
+        let before = offset;
+        match taken.await {
+            Ok(taken) => (_, offset, failing_since) = (unsent.drain(..taken), offset + taken, None),
+            Err(cause) if failing_since.get_or_insert(began).elapsed() > TOP_UP_TIME => {
+                return Err(cause);
+            }
+            Err(_) => {}
+        }
+        // The next piece of a long message leaves at once.
+        if offset == before || unsent.len() < SEND_BYTES {
+            sleep_until(began + SEND_PERIOD).await;
+        }
+    }
+}
