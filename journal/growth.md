@@ -13,6 +13,15 @@ its slowest copy at 768 KiB a round trip: 54 days from 252 nodes to 1,002, by ca
 
 With 1,024 shards a call cost three nodes 2.5 times as much. The guess was the rounds between replicas, 512 a second on each node. The profile said otherwise: most of it was walks over all shards.
 
+| Change | The serving threads' CPU for a call, 12 shards and 1,024 |
+|---|---|
+| Before | 503 and 914 µs, with a median claim of 14 and 43 ms |
+| Readiness is worked out once for each look at all shards, and routine rounds share four looks a second | 510 and 1,076 µs, with 13 and 17 ms. The nodes had been falling behind, and now had time for more turns |
+| Open records are counted once for each look too, and not in every turn of the loop | 462 and 645 µs, with 8 and 10 ms. With the syncs that is 1.34 times |
+
+Each row is one run of `call_cost --rate 500 --batch 1 --shards N` in the development profile, under a load of over 100. Only the last pair ran side by side, and a pair that ran in turn had 368 and 915 µs, with syncs ten times apart.
+So the ratio needs a quiet machine. Three nodes with 3,072 sealed files each and one call a second took 1.8% of a core each. A year's files have not been run.
+
 **Many files.** A year gives such a node 375,000 sealed files. Each summary listed them to add them up, five kinds of upkeep walked them, and each new log repeated them, 22 MB every 20 s. Wholly sealed epochs
 now lie in a map of their own with a running sum, and a *catalogue* file holds that map. The totals of pruned epochs went with them, since those would have been as large by the second year.
 
@@ -33,6 +42,12 @@ hold every place. Ten is what a link's queue holds.
 shares of what the store uses and could use, so a file system that others have filled does not count against it. Disks are reported through the log, a few times a day, which keeps the planner a function of the map.
 
 **No waves.** Tidying used to wait until every shard was at rest. It now waits only while something is wrong, and a round of steps is one entry of the log.
+
+On that machine, with 70 ms to every node, a new node took 697 MB in 15.6 s, counted from its start, and 423 MB in 10.5 s. The old limit was 22 MB/s before any overhead, so that is twice as fast at the least. Ten portions allow
+112 MB/s from each source, which these short moves on a busy machine could not show. Nor could they show the cost to calls: p99 was 100 ms in one move and 238 in the other, against 129 with none.
+
+`tests/grow` took one cluster through 6, 24, 96 and 200 processes in 18, 32, 32 and 56 s. Draining 194 of them, under a load of 275, left four shards waiting for minutes. We take that for the five minutes' rest after
+six benchings: a benched node asks to return at once, and a slow ledger lets it.
 
 ## Not built
 
