@@ -46,8 +46,8 @@ shares of what the store uses and could use, so a file system that others have f
 On that machine, with 70 ms to every node, a new node took 697 MB in 15.6 s, counted from its start, and 423 MB in 10.5 s. The old limit was 22 MB/s before any overhead, so that is twice as fast at the least. Ten portions allow
 112 MB/s from each source, which these short moves on a busy machine could not show. Nor could they show the cost to calls: p99 was 100 ms in one move and 238 in the other, against 129 with none.
 
-`tests/grow` took one cluster through 6, 24, 96 and 200 processes in 18, 32, 32 and 56 s. Draining 194 of them, under a load of 275, left four shards waiting for minutes. We take that for the five minutes' rest after
-six benchings: a benched node asks to return at once, and a slow ledger lets it.
+`tests/grow` took one cluster through 6, 24, 96 and 200 processes in 18, 32, 32 and 56 s. Through 29 kills, stops and freezes all 7,027 calls ran once, and the audit matched the wallets exactly.
+Draining 194 nodes took 311 s under a load of 275, mostly for the last four shards. We take that for the five minutes' rest after six benchings: a benched node asks to return at once, and a slow ledger lets it.
 
 ## Not built
 
