@@ -56,8 +56,8 @@ impl Operator {
     pub async fn rotate(&self, at_once: bool) -> Result<Rotation> {
         let schemes = [self.cluster.deployment.scheme(), self.cluster.topology.credit.scheme];
         ensure!(
-            !schemes.contains(&Scheme::Notes),
-            "wallets cannot cross into a generation of notes yet, so nothing was changed"
+            schemes[0] == Scheme::Notes || schemes[1] != Scheme::Notes,
+            "a deployment cannot change to notes yet, so nothing was changed"
         );
         self.rotate_servers(at_once).await
     }

@@ -1,5 +1,6 @@
 //! A deployment that begins with notes. With `QUIETMETER_SCHEME=notes` the other modules run on one too.
 
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use base64::Engine;
@@ -8,6 +9,7 @@ use futures_util::future::try_join_all;
 use quietmeter::local::Shape;
 use quietmeter_deploy::Credit;
 use quietmeter_protocol::Scheme;
+use quietmeter_wallet::Entry;
 
 use super::stand_in::{Act, StandIn, spend_in};
 use super::*;
@@ -105,6 +107,10 @@ async fn copies_get_one_voucher_for_a_reference() -> Result<()> {
         eventually("gateways pay out", async || Ok(wallet.withdraw(amount, &payee).await.ok()))
             .await?;
     assert_eq!(Wallet::open(&testbed.scratch("old"))?.withdraw(amount, &payee).await?, voucher);
+    // A command has another slot of purses, which hears of the payout anew.
+    Cli(testbed.scratch("w")).run(&["withdraw", "2", "--payee", "first"]).await?;
+    let is_a_payout = |it: &Entry| matches!(it.event, Event::Payout { .. });
+    assert_eq!(wallet.history().await?.into_iter().filter(is_a_payout).count(), 1);
     let rest = wallet.withdraw(None, &"second".parse()?).await?;
     assert_eq!(rest.amount(), "2.99".parse()?);
     let balance = wallet.balance().await?;
@@ -189,5 +195,39 @@ async fn a_spend_is_on_disk_before_a_gateway_sees_it() -> Result<()> {
         std::fs::read_to_string(dir.join("state"))?.find("\nstep ").context("it has no step")?;
     state.set_len(last as u64 + 9)?;
     assert!(Wallet::open(&dir)?.history().await?.starts_with(&history));
+    Ok(())
+}
+
+#[tokio::test]
+async fn apps_go_on_through_the_change_to_notes_and_the_next_rotation() -> Result<()> {
+    let mut testbed = common::start(Shape::default()).await;
+    rotate(&mut testbed).await?;
+    let (wallet, cli) = (testbed.wallet("w", "20").await?, Cli(testbed.scratch("w")));
+    let (_proxy, url) = cli.serve("127.0.0.1:0", &[]).await?;
+    let (answered, is_over) = (&AtomicUsize::new(0), &AtomicBool::new(false));
+    let app = async |app: usize| {
+        while !is_over.load(Relaxed) {
+            let reply = post(&url, &chat(&format!("[sim mark=on delay=300ms] {app}")), &[]).await?;
+            ensure!(reply.status() == 200, "{reply:?}");
+            answered.fetch_add(1, Relaxed);
+        }
+        Ok(())
+    };
+    let rotations = async {
+        for has_more in [true, true, false] {
+            let goal = answered.load(Relaxed) + 12;
+            eventually("calls go on", async || Ok((answered.load(Relaxed) >= goal).then_some(())))
+                .await?;
+            if has_more {
+                rotate(&mut testbed).await?;
+            }
+        }
+        is_over.store(true, Relaxed);
+        Ok(())
+    };
+    tokio::try_join!(try_join_all((0..4).map(app)), rotations)?;
+    assert_eq!(testbed.runs("on").await?, answered.load(Relaxed) as u64);
+    assert_books_balance(&testbed, &wallet).await?;
+    assert!(wallet.balance().await?.balance > 19 * DOLLAR + DOLLAR * 9 / 10);
     Ok(())
 }

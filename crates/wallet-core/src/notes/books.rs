@@ -44,7 +44,8 @@ impl From<Purpose> for Fee {
     }
 }
 
-pub fn enter(state: &mut State, news: &News, now: &Reading) {
+/// Only news of a payout needs `withdrawn`, which is what all slots together now count as paid out.
+pub fn enter(state: &mut State, news: &News, withdrawn: u64, now: &Reading) {
     let State { slots, history, once, .. } = state;
     match *news {
         News::Spent { ticket, ref own, remarks, is_unrun } => {
@@ -63,14 +64,7 @@ pub fn enter(state: &mut State, news: &News, now: &Reading) {
             );
             slots.books.held -= own.charge.nanos() as i64;
         }
-        News::Payout(PayoutNews::Made(ref payee, amount)) => {
-            history.record(Event::Payout { payee: payee.clone() }, amount, now);
-            slots.books.held -= amount as i64;
-        }
-        News::Payout(PayoutNews::Lapsed(ref payee, amount)) => {
-            history.record(Event::Lapsed { payee: payee.clone() }, amount, now);
-            slots.books.held += amount as i64;
-        }
+        News::Payout(ref news) => enter_payout(state, news, withdrawn, now),
         News::Lost { expired, unresolved, dust } => {
             let parts = [(Event::Expired, expired + dust), (Event::Unresolved, unresolved)];
             for (event, amount) in parts.into_iter().filter(|part| part.1 > 0) {
@@ -85,8 +79,31 @@ pub fn enter(state: &mut State, news: &News, now: &Reading) {
     }
 }
 
+/// Each slot hears of each payout, so only news that the history lacks is entered.
+fn enter_payout(state: &mut State, news: &PayoutNews, withdrawn: u64, now: &Reading) {
+    let books = &mut state.slots.books;
+    let (event, change) = match *news {
+        PayoutNews::Made(ref payee, amount) if books.withdrawn + amount <= withdrawn => {
+            (Event::Payout { payee: payee.clone() }, amount as i64)
+        }
+        PayoutNews::Lapsed(ref payee, amount) if books.withdrawn >= withdrawn + amount => {
+            (Event::Lapsed { payee: payee.clone() }, -(amount as i64))
+        }
+        _ => return,
+    };
+    books.withdrawn = books.withdrawn.saturating_add_signed(change);
+    books.held -= change;
+    state.history.record(event, change.unsigned_abs(), now);
+}
+
 /// Enters what other copies of the wallet have spent, by the `totals` of all slots just after a check.
 pub fn reconcile(state: &mut State, totals: &Totals, now: &Reading) {
+    let unheard = match totals.withdrawn as i64 - state.slots.books.withdrawn as i64 {
+        0 => None,
+        more @ 1.. => Some(PayoutNews::Made(None, more.unsigned_abs())),
+        less => Some(PayoutNews::Lapsed(None, less.unsigned_abs())),
+    };
+    unheard.inspect(|news| enter_payout(state, news, totals.withdrawn, now));
     let books = &mut state.slots.books;
     let unbooked = totals.expired.saturating_sub(books.expired);
     let missing = books.held - (totals.balance + totals.pending + unbooked) as i64;

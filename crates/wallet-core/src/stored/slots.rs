@@ -43,6 +43,9 @@ pub struct Books {
     pub expired: u64,
     pub dust: u64,
     pub unresolved: u64,
+    /// And as paid out.
+    #[serde(default)]
+    pub withdrawn: u64,
     /// The reserves of each slot's open calls, which count against the cap for a day.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     reserved: BTreeMap<SlotId, u64>,

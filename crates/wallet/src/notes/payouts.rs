@@ -18,6 +18,7 @@ use crate::wallet::Wallet;
 pub(crate) async fn withdraw(wallet: &Wallet, order: &Order) -> Result<Result<Voucher, Refusal>> {
     let device = Device::up_to_date(wallet).await?.0;
     device.adopt_free_slots().await?;
+    device.peek(|inner| inner.trouble = None);
     let mut most: Option<Money> = None;
     loop {
         let asker = device.asker();
@@ -31,8 +32,13 @@ pub(crate) async fn withdraw(wallet: &Wallet, order: &Order) -> Result<Result<Vo
                 most = Some(wallet.largest_payout().await?);
                 continue;
             }
-            Some(_) => Err(device.trouble()),
-            None => Ok(Err(Refusal::HeldUp)),
+            None if device.peek(|inner| inner.trouble.is_none()) => Ok(Err(Refusal::HeldUp)),
+            _ => Err(match device.trouble() {
+                cause @ Error::Refused(_) if !cause.is_transient() => {
+                    Error::NoVoucher(cause.to_string())
+                }
+                cause => cause,
+            }),
         };
     }
 }

@@ -15,7 +15,9 @@ use quietmeter_wallet_core::stored::slots::{Changes, Key, SlotId};
 use tokio::sync::oneshot;
 
 use super::device::Device;
+use super::goals;
 use crate::clock::{now, reading};
+use crate::home::Home;
 use crate::pay::caps;
 use crate::pay::once::Guest;
 use crate::pay::settlement::says_unrun;
@@ -121,9 +123,9 @@ impl Device {
         }) {
             let (spends, waiters): (Vec<_>, Vec<_>) = waiters.into_iter().unzip();
             let (batch, home, slot) = (Arc::new(batch), &self.wallet.home, self.slot.id);
-            let (shared, cap) = (batch.clone(), home.options.max_day);
+            let (shared, own, cap) = (batch.clone(), home.clone(), home.options.max_day);
             let save = move |state: &mut State| {
-                shared.apply(state, slot, reserved);
+                shared.apply(&own, state, slot, reserved)?;
                 let verdict = |spend: Option<Leaving>| {
                     let may_leave = spend.map_or(Ok(false), |it| it.clear(state, cap))?;
                     Ok(Saved { may_leave, funds: Funds::in_books(&state.history) })
@@ -150,12 +152,15 @@ impl Device {
 }
 
 impl Batch {
-    fn apply(&self, state: &mut State, slot: SlotId, reserved: u64) {
+    fn apply(&self, home: &Home, state: &mut State, slot: SlotId, reserved: u64) -> Result<()> {
         state.slots.apply(slot, &self.records);
         state.slots.set_reserved(slot, reserved);
         self.adopted.iter().for_each(|(other, _)| state.slots.remove(*other));
+        let has_a_payout = self.news.iter().any(|news| matches!(news, News::Payout(_)));
+        let withdrawn = if has_a_payout { goals::totals(home, state)?.withdrawn } else { 0 };
         let now = reading();
-        self.news.iter().for_each(|news| books::enter(state, news, &now));
+        self.news.iter().for_each(|news| books::enter(state, news, withdrawn, &now));
+        Ok(())
     }
 }
 
