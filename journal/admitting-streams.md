@@ -65,5 +65,16 @@ A stream was counted as 18 KiB and took nearly 17, so 52,000 of them kept the bu
 The first run at 5,200 a second then collapsed in a new way. A request of 130 kB grew its buffer eightfold and was counted as a megabyte. With the streams that filled the budget, long requests waited for
 memory while each held a window, and 36,759 calls that had not paid yet were closed to make room. Short buffers now double, and streams leave an eighth of the budget to requests.
 
+That was not enough: over two minutes it served 1,695 a second and closed 416,434. The window was the larger part. Any request that took two reads was counted as 256 KiB more, which also made it a large one
+that waits its turn for memory. So once a few waited, all did. Both causes were read from the code and a profile, and not from the budget's own figures.
+
 Rows did not fit either. At that rate 208,000 of them would stay for their half minute, which is more than their memory with no tail at all, so no answer could have been resumed. Answers that have left whole now
 go early before a running chat loses its newest events.
+
+## What is still missed
+
+| Case, on idle Zen 3 | Result | Next |
+|---|---|---|
+| A line with room for two thirds | 95% of it was used and no call was cut, but p99 was 104 ms for first bytes and 289 for events | The shaper's queue was deep, and Reno fills it before a write is slow. The ping that was not built would see that |
+| 3,600 chats a second at three threads | 1,030 were served, at 35 and 62 ms. What fits was not searched for | Refusals take a share of the threads |
+| `sealed-overload-collapses` | p99 was 1.9, 2.2, 4.7 and 8.2 s in four runs, against its 5. Two runs on a busy machine, before the last change, had 4.3 and 4.6 | It stays a known issue. With a quarter of a core the I/O threads never rest, and starve the verifier and the store's client. The relay could send less after a plain 503 |
