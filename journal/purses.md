@@ -50,6 +50,9 @@ That is 200,000 calls from `ask` to `release` with all polls and records, at `op
 The last three were missed because the model asked only about the end: it never ran a device without asking for upkeep, and never read a balance on the way.
 The argument for the fifth was written down and wrong. It required the device's epoch to reach the target's birth, and forgot that a refused spend brings a refund ticket of any epoch.
 
+With all of these fixed, 20,000 seeds hold: 1.8 million calls, 209,000 kills and 47,000 old snapshots. 100,000 have not been run. An earlier run of 30,000 also left 29 units uncrossed in one seed,
+where the model allows 24 as dust. What is left beside a full gate stays behind if it would not pay for a transfer and a merge. Neither that rule nor the bound was changed.
+
 Fifteen mistakes are planted. Eleven are caught by storms, and four only by stories written for them. One more was dropped: sending to a gate with no page that gives it. No storm caught that in
 400 seeds, and by argument only a change of fee can: gathering into one lane already puts the sends in order, unless one device takes a lane for dust that another can move. The rule stays for that case.
 Paying for a purse's page from any lane loses no money either. It lets an old copy file an old list, and a closing then links 400 calls in place of under 256.
