@@ -70,6 +70,7 @@ All ran on an overloaded machine, with `--scheme notes`.
 |---|---|
 | `chaos --seed 1`, 90 s | The real wallet lost all its credit while it was paying. It only made calls, and nothing renewed its common purse. Calls now begin the upkeep that is due |
 | The same, after that | Its common purse expired again. A built-in call was lost, `cancel` left it pending, and the run waited on that for a lifetime without a call. `cancel` now takes those back. A third run passed before that fix, so one pass of this seed shows little |
+| The same, after both fixes | No violation in 9,421 spends |
 | `chaos --seed 2 --faults rotations`, with three switches and two restores | No violation in 9,833 spends |
 | `chaos --seed 3` | No violation in 6,582 spends |
 | `soak --epochs 20 --rate 300` | 17,911 calls paid and none failed, and the audit equalled the tickets. That is too short to judge growth |
