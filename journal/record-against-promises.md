@@ -67,8 +67,12 @@ And since an answer now comes before its ticket, a new rule says that no request
 |---|---|
 | Storms with three replicas, with payouts, and with epochs of 5 s and pruning | Every rule held |
 | Ten single faults, among them a power cut as the backend runs and a restore of the ledger | Every rule held |
-| Five replicas, small balances, and a kill every second or two | Twice, a backup's first `balance` was too low. Its second was right. Two simpler scenes did not show it |
+| Five replicas, small balances, and a kill every second or two | Twice, a backup's first `balance` was too low. Its second was right. It lacked [a merge's transfer](purses.md). After that fix the same seed held, with payouts too |
+| Payouts that go off and on, and a rotation, at a load average of 190 on 32 cores | One proxy of six never paid: its first three calls waited 467 s, until it was stopped. Three more took 57 to 114 s to pay again. The books were exact. Nine fresh proxies beside a killed `withdraw` did not show it, and it is a known issue |
 
 A model that wrote none of the product also tried notes by hand. Three gateways refused all of 2,721 altered spends, among them a flipped bit in every byte.
 The OpenAI SDK paid through up to three proxies of one secret, amid kills, old snapshots, payouts and four rotations, and every copy then showed the deposits less the charges.
 A proxy that was killed 157 times ran none of 4,900 jobs twice. It did tell twelve that they had run, when they had been charged as unrun: the reply to a cancel was taken for the call's own. That is fixed.
+
+A storm that was to cross from the first scheme to notes ran at a load average of 260, and ended before its first rotation. Two of its wallets took over the 60 s of rule 58 to pay again, and no audit ended during it.
+Starvation is the likely cause, but that was not shown. So no storm has yet crossed the bridge into notes.
