@@ -134,6 +134,7 @@ async fn requests_carry_nothing_of_the_app_and_the_tree_costs_under_a_megabyte()
                     "content-type",
                     "quietmeter-rates",
                     "authorization",
+                    "quietmeter-ticket",
                     "te",
                     "connection",
                     "quietmeter-resume",
