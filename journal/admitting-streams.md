@@ -65,8 +65,10 @@ A stream was counted as 18 KiB and took nearly 17, so 52,000 of them kept the bu
 The first run at 5,200 a second then collapsed in a new way. A request of 130 kB grew its buffer eightfold and was counted as a megabyte. With the streams that filled the budget, long requests waited for
 memory while each held a window, and 36,759 calls that had not paid yet were closed to make room. Short buffers now double, and streams leave an eighth of the budget to requests.
 
-That was not enough: over two minutes it served 1,695 a second and closed 416,434. The window was the larger part. Any request that took two reads was counted as 256 KiB more, which also made it a large one
-that waits its turn for memory. So once a few waited, all did. Both causes were read from the code and a profile, and not from the budget's own figures.
+That was not enough: over two minutes it served 1,695 a second and closed 416,434. From the code I blamed the window of 256 KiB that any request counts as if it takes two reads. With that counted as what had arrived,
+it served 2,385 and closed as many. Only then did I read the budget's own figures, and 390 MB were still held with no call left. **The load had opened some 500 connections,** one for each call that came during a
+handshake, and each counts as a relay's link. With that mended too, it served 4,896 a second for two minutes and closed none. What the two changes to counting gain by themselves is not known.
+A gateway whose budget is full for any cause still closes new requests in place of refusing them at the door.
 
 Rows did not fit either. At that rate 208,000 of them would stay for their half minute, which is more than their memory with no tail at all, so no answer could have been resumed. Answers that have left whole now
 go early before a running chat loses its newest events.
