@@ -476,13 +476,11 @@ impl Gateways {
     async fn find(&self, suspect: Option<&Hop>, target: &str) -> Result<Found> {
         let ask = |gateway| async move {
             let reply = self.exchange(&gateway, get(target)?, limits::REFUSAL_BYTES).await?;
-            if let Ok(RefundReply { refund_ticket, paid_to, proved_in }) =
-                serde_json::from_slice(reply.body())
-            {
-                return Ok(Found::Settled(refund_ticket, Closed { paid_to, proved_in }));
-            }
-            if let Some(ticket) = ticket_in(reply.headers()) {
-                return Ok(Found::Settled(ticket, Closed::default()));
+            let body = serde_json::from_slice::<RefundReply>(reply.body()).ok();
+            let closed =
+                body.as_ref().map(|it| Closed { paid_to: it.paid_to, proved_in: it.proved_in });
+            if let Some(ticket) = ticket_in(reply.headers()).or(body.map(|it| it.refund_ticket)) {
+                return Ok(Found::Settled(ticket, closed.unwrap_or_default()));
             }
             let refusal = refusal_in(reply.body()).ok_or_else(|| stranger(reply.status()))?;
             let pause = match refusal.code {
