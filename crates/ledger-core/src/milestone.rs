@@ -15,6 +15,7 @@ use crate::trail::{ShortStep, Step, Steps};
 
 /// What a ledger has lost whose trail lacks a step.
 pub const TRAILED: &str = "a change of the shard map, a setting of payouts or a notice";
+const OUTRANKED: &str = "the end of a restore, or a vouching";
 
 /// Fields are only ever added at the end, where 0.3.1 passes them by.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -121,7 +122,7 @@ impl Milestone {
             _ if self.keepsake.is_none() && other.keepsake.is_some() => "an upgrade",
             _ if self.deposits() < other.deposits() => "a deposit",
             _ if self.map < other.map => TRAILED,
-            _ if self.rank() < other.rank() => "the end of a restore, or a vouching",
+            _ if self.rank() < other.rank() => OUTRANKED,
             _ => return None,
         })
     }
@@ -165,8 +166,11 @@ impl State {
         steps: &impl Steps,
     ) -> io::Result<Option<&'static str>> {
         let lost = self.lacks(other);
-        // Lost money is the better thing to name.
-        if lost.is_some_and(|it| it != TRAILED) || self.history != other.history {
+        // Lost money is the better thing to name. A mere restart raises the count of facts too, once for
+        // each member that ends its own wait, so a lower count alone does not say what was lost.
+        let has_same_beginning = other.rank().is_some_and(|it| it.0 == self.added.keeping.began);
+        let is_vague = |it| it == TRAILED || it == OUTRANKED && has_same_beginning;
+        if lost.is_some_and(|it| !is_vague(it)) || self.history != other.history {
             return Ok(lost);
         }
         if let Some(last) = other.last_stub
@@ -178,7 +182,7 @@ impl State {
         if root != self.root_if_known(deposits).map_or_else(|| leaves.root_at(deposits), Ok)? {
             return Ok(Some("a deposit"));
         }
-        Ok(lost.or((!self.added.whole_trail.has_passed(step, steps)?).then_some(TRAILED)))
+        Ok((!self.added.whole_trail.has_passed(step, steps)?).then_some(TRAILED).or(lost))
     }
 
     fn root_if_known(&self, size: u64) -> Option<Root> {
