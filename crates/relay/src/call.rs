@@ -16,6 +16,7 @@ use quietmeter_mux::{Error, Fields, Stream};
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
 use crate::front::Exchange;
+use crate::front::browsers::ANY_ORIGIN;
 use crate::gateways::{Gateways, Wish};
 use crate::link::{INCREMENTAL, Link, Mark};
 use crate::refusal::{NO_STORE, Refusal};
@@ -223,7 +224,7 @@ async fn pass_back(
     // Only what a wallet needs is passed back, so a gateway cannot give a client a cookie to return.
     let kept = head.iter().filter(|(name, _)| matches!(*name, "content-type" | "retry-after"));
     let headers: Vec<_> =
-        kept.chain([("cache-control", NO_STORE.as_bytes()), INCREMENTAL]).collect();
+        kept.chain([("cache-control", NO_STORE.as_bytes()), INCREMENTAL, ANY_ORIGIN]).collect();
     exchange.begin(head.status()?, &headers);
     drop(headers);
     drop(head);

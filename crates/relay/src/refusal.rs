@@ -4,7 +4,7 @@ use bytes::Bytes;
 use quietmeter_protocol::api::{Code, ErrorBody, ErrorDetail};
 use quietmeter_protocol::news;
 
-use crate::front::Exchange;
+use crate::front::{Exchange, browsers};
 use crate::limits;
 use crate::shares::Holder;
 
@@ -82,6 +82,7 @@ impl Page {
             ("content-type", self.kind.as_bytes()),
             ("content-length", length.as_bytes()),
             ("cache-control", self.caching.as_bytes()),
+            browsers::ANY_ORIGIN,
         ];
         if self.refused.is_some_and(Code::retryable) {
             headers.push(("retry-after", b"1"));

@@ -38,7 +38,8 @@ pub async fn serve(
         let (head, body) = request.into_parts();
         let text =
             |name| head.headers.get(name).and_then(|it| it.to_str().ok()).unwrap_or_default();
-        let errand = session.route(head.method.as_str(), head.uri.path(), text);
+        let target = head.uri.path_and_query().map_or("", |it| it.as_str());
+        let errand = session.route(head.method.as_str(), target, text);
         let ((begin, begun), (pieces, piped)) = (oneshot::channel(), mpsc::channel(1));
         session.begin(errand, Plain { body, begin: Some(begin), pieces });
         let reply = Piped { pieces: piped, has_ended: false };

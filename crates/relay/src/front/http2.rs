@@ -23,8 +23,7 @@ pub async fn serve(
 ) {
     let accept = |fields: Fields, stream| {
         let text = |name| fields.text(name).unwrap_or_default();
-        let path = text(":path").split('?').next().unwrap_or_default();
-        let errand = session.route(text(":method"), path, text);
+        let errand = session.route(text(":method"), text(":path"), text);
         let exchange = Multiplexed { stream, takes_body: text(":method") != "HEAD" };
         session.begin(errand, exchange);
     };

@@ -2,6 +2,7 @@
 //!
 //! Nothing here is logged, not even a failed handshake: its time alone would say who was here (R2).
 
+pub mod browsers;
 mod http1;
 mod http2;
 
@@ -115,6 +116,8 @@ enum Errand {
     Show(Page),
     Recall(Forgotten),
     Carry(Wish),
+    /// A browser's preflight.
+    Permit,
 }
 
 impl Session {
@@ -170,9 +173,11 @@ impl Session {
     fn route<'a>(
         &self,
         method: &str,
-        path: &str,
+        target: &'a str,
         header: impl Fn(&'static str) -> &'a str,
     ) -> Result<Errand, Refusal> {
+        let (path, query) = target.split_once('?').unwrap_or((target, ""));
+        let option = |name| browsers::in_query(query, name).unwrap_or_else(|| header(name));
         let (content_type, content_length) = (header("content-type"), header("content-length"));
         let text = |text| Page::new(Bytes::from_static(text), "text/plain", NO_STORE);
         match (method, path) {
@@ -185,11 +190,14 @@ impl Session {
                 Ok(Errand::Recall(what))
             }
             ("GET" | "HEAD", _) => {
-                Ok(Errand::Show(self.relay.cache.answer(path)?.since(header(news::HEADER))))
+                Ok(Errand::Show(self.relay.cache.answer(path)?.since(option(news::HEADER))))
             }
             ("POST", _) if let Some(sector) = sector_in(path) => {
-                if !content_type.eq_ignore_ascii_case(api::SEALED_REQUEST_TYPE) {
-                    let form = "a sealed call has the content type message/ohttp-chunked-req";
+                if !content_type.is_empty()
+                    && !content_type.eq_ignore_ascii_case(api::SEALED_REQUEST_TYPE)
+                {
+                    let form =
+                        "a sealed call has the content type message/ohttp-chunked-req, or none";
                     return Err(Refusal(Code::InvalidRequest, form));
                 }
                 if content_length.parse().is_ok_and(|length: usize| length > limits::REQUEST_BYTES)
@@ -199,8 +207,9 @@ impl Session {
                 if self.caller.must_shed(&self.relay.strain) {
                     return Err(Refusal::NO_TIME);
                 }
-                Ok(Errand::Carry(Wish { sector, is_detour: header(api::DETOUR_HEADER) == "1" }))
+                Ok(Errand::Carry(Wish { sector, is_detour: option(api::DETOUR_HEADER) == "1" }))
             }
+            ("OPTIONS", _) => Ok(Errand::Permit),
             _ => Err(Refusal::UNKNOWN),
         }
     }
@@ -221,6 +230,11 @@ impl Session {
         let place = self.caller.take(Resource::Requests, 1);
         let page = match place.as_ref().map_err(|refusal| *refusal).and(errand) {
             Ok(Errand::Show(page)) => page,
+            Ok(Errand::Permit) => {
+                exchange.begin(204, &browsers::PERMISSION);
+                exchange.send([], true).await;
+                return;
+            }
             Ok(Errand::Recall(what)) => {
                 let recall = async {
                     let _turn = self.caller.turn().await?;

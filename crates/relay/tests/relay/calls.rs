@@ -51,6 +51,41 @@ async fn calls_of_different_clients_reach_a_gateway_alike() {
 }
 
 #[tokio::test]
+async fn a_page_of_any_origin_needs_no_preflight_and_may_read_every_reply() {
+    let mut rig = Rig::start(2).await;
+    let wallet = rig.wallet(1).await;
+    for (sector, owner) in [("/00", 0), ("/63", 1)] {
+        while rig.way(&wallet, sector, false).await.0 != owner {}
+    }
+    let heads = wallet.get(api::HEADS_PATH).await.unwrap();
+    let mark: String = heads[heads.len() - 16..].iter().map(|it| format!("{it:02x}")).collect();
+    for (start, status) in [
+        (format!("POST {}/00?detour=1", api::SEALED_PATH), 200),
+        (format!("GET {}", api::HEADS_PATH), 200),
+        (format!("GET {}?have={mark}", api::HEADS_PATH), 226),
+        ("GET /nothing".into(), 404),
+        (format!("OPTIONS {}", api::SEALED_PATH), 204),
+    ] {
+        let (mut page, is_call) = (rig.socket(2).await, start.starts_with("POST"));
+        let rest = if is_call { "Content-Length: 4\r\n\r\ncall" } else { "\r\n" };
+        let request = format!(
+            "{start} HTTP/1.1\r\nHost: a\r\nOrigin: https://a.example\r\nConnection: close\r\n{rest}"
+        );
+        page.write_all(request.as_bytes()).await.unwrap();
+        if is_call {
+            let arrival = rig.arrival().await;
+            assert!(arrival.gateway == 1 && !arrival.request.headers().contains_key("origin"));
+            arrival.echo().await;
+        }
+        let mut reply = Vec::new();
+        soon(page.read_to_end(&mut reply)).await.unwrap();
+        let reply = String::from_utf8_lossy(&reply);
+        assert!(reply.starts_with(&format!("HTTP/1.1 {status}")), "{start}: {reply}");
+        assert!(reply.contains("access-control-allow-origin: *\r\n"), "{start}: {reply}");
+    }
+}
+
+#[tokio::test]
 async fn each_wallet_uses_every_link_evenly_and_in_no_order() {
     let mut rig = Rig::start(1).await;
     let wallets = [rig.wallet(1).await, rig.wallet(2).await];

@@ -8,7 +8,7 @@ use http::header::{
     AUTHORIZATION, HOST, ORIGIN, VARY,
 };
 use http::uri::Authority;
-use http::{HeaderMap, HeaderValue, StatusCode, Uri};
+use http::{HeaderMap, HeaderName, HeaderValue, StatusCode, Uri};
 use quietmeter_wallet::limits;
 use quietmeter_wallet_core::error::{Error, Result};
 use tokio::net::TcpStream;
@@ -166,6 +166,11 @@ impl Guard {
         for (asked, granted) in [
             (ACCESS_CONTROL_REQUEST_HEADERS, ACCESS_CONTROL_ALLOW_HEADERS),
             (ACCESS_CONTROL_REQUEST_METHOD, ACCESS_CONTROL_ALLOW_METHODS),
+            // Some browsers ask this before a public page may call loopback.
+            (
+                HeaderName::from_static("access-control-request-private-network"),
+                HeaderName::from_static("access-control-allow-private-network"),
+            ),
         ] {
             cors.extend(headers.get(asked).map(|value| (granted, value.clone())));
         }
@@ -179,6 +184,19 @@ mod tests {
 
     fn allowing(origin: &str) -> Result<Guard> {
         Guard::new(&Access { origins: vec![origin.into()], ..Access::default() })
+    }
+
+    #[test]
+    fn an_allowed_public_page_is_granted_the_private_network() {
+        let asked = [
+            ("host", "localhost"),
+            ("origin", "https://app.example"),
+            ("access-control-request-private-network", "true"),
+        ]
+        .map(|(name, value)| (HeaderName::from_static(name), HeaderValue::from_static(value)));
+        let guard = allowing("https://app.example").unwrap();
+        let granted = guard.admit(&HeaderMap::from_iter(asked)).ok().unwrap();
+        assert_eq!(granted["access-control-allow-private-network"], "true");
     }
 
     #[test]
