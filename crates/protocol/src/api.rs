@@ -159,11 +159,12 @@ pub enum Code {
     NoPage,
     AnswerGone,
     AnswerUnreachable,
+    TicketBarred,
 }
 
 impl Code {
     /// In the order of their discriminants.
-    pub const ALL: [Self; 21] = [
+    pub const ALL: [Self; 22] = [
         Self::PaymentRequired,
         Self::InvalidSpend,
         Self::InvalidRequest,
@@ -185,6 +186,7 @@ impl Code {
         Self::NoPage,
         Self::AnswerGone,
         Self::AnswerUnreachable,
+        Self::TicketBarred,
     ];
 
     pub fn status(self) -> u16 {
@@ -193,7 +195,7 @@ impl Code {
             Self::PaymentRequired => 402,
             Self::PayoutsClosed => 403,
             Self::UnknownRoute | Self::NotSpent | Self::NoPage => 404,
-            Self::InProgress | Self::AlreadySpent | Self::PaidOut => 409,
+            Self::InProgress | Self::AlreadySpent | Self::PaidOut | Self::TicketBarred => 409,
             Self::GenerationEnded | Self::AnswerGone => 410,
             Self::TooLarge => 413,
             Self::RateLimited => 429,
