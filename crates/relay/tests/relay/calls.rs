@@ -190,7 +190,8 @@ async fn a_request_past_the_limit_or_of_another_type_is_refused() {
     assert_eq!(outcome(reply).await.0, 413);
 
     let mut outsider = rig.socket(1).await;
-    let typed = "POST /quietmeter/v1/sealed HTTP/1.0\r\nContent-Length: 2\r\n\r\n{}";
+    let typed = "POST /quietmeter/v1/sealed HTTP/1.0\r\nContent-Type: application/json\r\n\
+                 Content-Length: 2\r\n\r\n{}";
     outsider.write_all(typed.as_bytes()).await.unwrap();
     let mut text = String::new();
     soon(outsider.read_to_string(&mut text)).await.unwrap();
