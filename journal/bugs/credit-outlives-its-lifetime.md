@@ -13,3 +13,15 @@ can only pass through a gate of its owner's deposits. It is never spent twice, a
 
 The store cannot help either. It could refuse a ticket whose money is too old only if it could tell which spend sent that money, and the fifth promise is that it cannot. Shortening what gateways accept does nothing, since the parked
 lane is newborn on the day that it is spent.
+
+**With notes.** A split's lanes get the epoch of their record, so that way is closed. Three others were open, and the statements could still change for nothing.
+
+| Way | What would close it | |
+|---|---|---|
+| A transfer to an entry with no credit, of a far-off epoch. It cost nothing | The Deposit statement demands that the leaf funds this very ticket | Done. It has two constraints fewer |
+| A transfer to a real deposit of one cent whose code is dated ahead | An epoch in each transfer, and one more showing of an age | Not done |
+| A deposit of the whole amount whose code is dated ahead | An epoch in each leaf | Not done |
+
+The first idea for the second was that an entry takes no transfer, which needs no new equation. It does not work. The key of a lane's next ticket hashes only the nullifier and the state, and a wallet can fix both in advance. So it can address the lane's second ticket today.
+
+The third needs a new tree, since the ledger sees only a commitment and the leaves of earlier releases must stay. While it is open a provider still cannot book lapsed credit, so closing the second alone would give it nothing that it could rely on.

@@ -50,8 +50,8 @@ class Keys(unittest.TestCase):
 
     def test_the_length_of_the_key_file(self):
         tables = sum(32 * (count + 2) for count in (2**16, *(it + 1 for it in GENERATION.lookbacks)))
-        in_g1 = (2 + count + (count - 7) + (6144 - 1) + 6144 for count in (5665, 6137))
-        in_g2 = (4 + count for count in (5665, 6137))
+        in_g1 = (2 + count + (count - 7) + (6144 - 1) + 6144 for count in (5665, 6134))
+        in_g2 = (4 + count for count in (5665, 6134))
         self.assertEqual(5 + tables + 96 * sum(in_g1) + 192 * sum(in_g2), VECTORS["proving_key_bytes"])
 
 

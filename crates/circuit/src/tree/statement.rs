@@ -92,7 +92,7 @@ impl TreeStatement {
     pub(super) fn shape(&self) -> Shape {
         let (variables, domain) = match self {
             Self::Member => (5665, &domain::SMALL),
-            Self::Deposit => (6137, &domain::SMALL),
+            Self::Deposit => (6134, &domain::SMALL),
             Self::Gate => (6158, &domain::SMALL),
             Self::Bridge(_) => (8716, &domain::LARGE),
         };
@@ -127,25 +127,21 @@ impl TreeStatement {
         cs.begin("N5", "credit in range");
         cs.bits(&credit, Money::BITS as usize);
 
-        let is_deposit = *self == Self::Deposit;
-        let funds = if is_deposit { cs.variable(values.deposit.ticket) } else { ticket.clone() };
         cs.begin("N17", "commitment");
         let inner = hash::commitment_or_stub(
             &mut cs.sbox(),
             is_stubbed.clone(),
             secret.clone(),
-            funds.clone(),
+            ticket.clone(),
         );
         let commitment = either_form(cs, &is_stubbed, inner.clone(), [member, inner]);
         let amount = path_under(cs, &root, commitment, &values.deposit);
 
-        if is_deposit {
+        if *self == Self::Deposit {
             cs.begin("N8", "first ticket");
             cs.equal(&index, &zero());
-            cs.begin("C1", "funds this ticket");
-            let counts = cs.is_zero(&(funds - ticket.clone()));
             cs.begin("C1", "amount");
-            cs.enforce(&amount, &counts, &credit);
+            cs.equal(&amount, &credit);
             cs.begin("C5", "not born before the floor");
             cs.bits(&(opened.clone() - floor), Epoch::BITS as usize);
             cs.begin("C5", "not born after the epoch");

@@ -109,12 +109,14 @@ fn cheats(statement: TreeStatement, form: Form) -> Vec<Cheat> {
             (&["C1 path"], |it| {
                 (it.inputs[CREDIT], it.deposit.amount) = (1001.into(), 1001.into())
             }),
-            (&["C1 amount"], |it| {
+            (&["C1 amount"], |it| it.inputs[CREDIT] = Scalar::ZERO),
+            (&["C1 path"], |it| {
                 it.ticket[1] += ONE;
                 rename(it, it.ticket);
             }),
-            (&["N8 first ticket"], |it| {
-                (it.ticket[0], it.inputs[CREDIT]) = (ONE, Scalar::ZERO);
+            // A ticket that no leaf funds, with no credit.
+            (&["C1 path", "C1 amount"], |it| {
+                (it.ticket[1], it.inputs[CREDIT]) = (it.ticket[1] + ONE, Scalar::ZERO);
                 rename(it, it.ticket);
             }),
             (&["C5 not born before the floor"], |it| it.inputs[FLOOR] = 11.into()),
@@ -148,7 +150,7 @@ fn cheats(statement: TreeStatement, form: Form) -> Vec<Cheat> {
 #[test]
 fn each_shape_is_that_of_its_statement() {
     let recorded = statements().map(|it| it.record());
-    assert_eq!(recorded.each_ref().map(|it| it.constraints.len()), [5623, 6102, 6122, 8682]);
+    assert_eq!(recorded.each_ref().map(|it| it.constraints.len()), [5623, 6100, 6122, 8682]);
     assert_eq!(
         recorded.each_ref().map(|it| it.variables),
         statements().map(|it| it.shape().variables)
@@ -177,6 +179,17 @@ fn each_cheat_breaks_just_the_constraints_that_are_meant_to_stop_it() {
             );
         }
     }
+}
+
+#[test]
+fn a_deposit_enters_only_at_its_lanes_first_ticket() {
+    let (secret, mut tree) = (secret(), MemoryTree::default());
+    let ticket = secret.deposit_ticket(10, 0).next().unwrap();
+    let leaf = Leaf { commitment: secret.commitment(ticket), amount: money(1000) };
+    let path = tree.append(&leaf).map(|index| tree.path(index).unwrap()).unwrap();
+    let standing = Standing::Deposit { secret, ticket, path, epoch: 11, floor: 10 };
+    let (_, values) = standing.values().unwrap();
+    assert_eq!(violated(TreeStatement::Deposit, &values), ["N8 first ticket"]);
 }
 
 #[test]
