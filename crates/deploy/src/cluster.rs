@@ -17,8 +17,8 @@ use crate::custody::{self, Estate, FOUNDED, OWNER, Survey};
 use crate::keys::{self, AUTHORITY, DEPLOYMENT, SECRETS};
 use crate::record::{self, Founding, Owner};
 use crate::{
-    Bundle, CredentialFiles, NodeRole, Offline, Topology, bundle, files, generations, relays,
-    routing,
+    Bundle, CredentialFiles, Credit, NodeRole, Offline, Topology, bundle, files, generations,
+    relays, routing,
 };
 
 pub(crate) const NODES: &str = "nodes";
@@ -119,7 +119,7 @@ impl Cluster {
         let nodes = directory.join(NODES);
         bundle::check_inputs(&topology, &nodes)?;
         ShardMap::found(&topology.placement())?;
-        topology.credit.recipe()?;
+        topology.credit.recipe(Credit::NEW_SCHEME)?;
         let _lock = Self::lock(directory)?;
         let was_begun = Self::is_begun(directory)?;
         if !was_begun {

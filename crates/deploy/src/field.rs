@@ -178,8 +178,8 @@ pub fn parse_scheme(name: &str) -> Result<Scheme, &'static str> {
     known.ok_or("the scheme is `groth16` or `notes`")
 }
 
-pub(crate) fn scheme<'de, D: Deserializer<'de>>(from: D) -> Result<Scheme, D::Error> {
-    parse_scheme(&String::deserialize(from)?).map_err(de::Error::custom)
+pub(crate) fn scheme<'de, D: Deserializer<'de>>(from: D) -> Result<Option<Scheme>, D::Error> {
+    parse_scheme(&String::deserialize(from)?).map(Some).map_err(de::Error::custom)
 }
 
 pub(crate) fn round_trip<'de, D: Deserializer<'de>>(from: D) -> Result<Duration, D::Error> {

@@ -292,7 +292,8 @@ impl Cluster {
         let (recorded, released) = so_far(&self.directory, &self.deployment)?;
         let known =
             recorded.merged(known).context("the ledger's notices are not this directory's")?;
-        let (released, recipe) = (generation.max(released), self.topology.credit.recipe()?);
+        let last = known.scheme(&self.deployment, known.announced()).expect("it is announced");
+        let (released, recipe) = (generation.max(released), self.topology.credit.recipe(last)?);
         let handout = offline.handout(&self.directory, &known, released, Some(&recipe))?;
         record(&self.directory, &handout.notices)?;
         for gateway in self.topology.with_role(NodeRole::Gateway) {

@@ -69,7 +69,7 @@ pub(crate) fn is_unfinished(secrets: &Path) -> bool {
 
 /// Writes nothing outside `secrets/`, so a run that is interrupted can simply begin again.
 pub(crate) fn generate(cluster: &Path, credit: &Credit, trapdoor: &Trapdoor) -> Result<()> {
-    let (secrets, recipe) = (cluster.join(SECRETS), credit.recipe()?);
+    let (secrets, recipe) = (cluster.join(SECRETS), credit.recipe(Credit::NEW_SCHEME)?);
     files::write(&secrets.join(UNFINISHED), "")?;
     let authority = Authority::generate()?;
     files::write(&secrets.join(AUTHORITY), authority.certificate_pem())?;

@@ -64,9 +64,10 @@ pub struct Credit {
     pub reserve_tiers: Vec<Money>,
     // With notes a spend costs a wallet milliseconds, and not hundreds. Off until they have passed
     // every fault check. See journal/notes-at-the-gateway.md.
-    /// That of a new deployment, and of the generation that `rotate` announces next.
-    #[serde(deserialize_with = "field::scheme", skip_serializing_if = "Scheme::is_default")]
-    pub scheme: Scheme,
+    /// That of a new deployment, and the one that `rotate` moves to. With none, a new deployment has
+    /// [`Self::NEW_SCHEME`], and one that exists keeps its own.
+    #[serde(deserialize_with = "field::scheme")]
+    pub scheme: Option<Scheme>,
     // It halves a gateway's work for a spend of notes, and spares wallets a proof for each root. Off
     // because a spend then shows no funded deposit, so a thief of the key needs none. Turn it on where
     // that is worth the saving. See journal/notes-at-the-gateway.md.
@@ -87,13 +88,16 @@ impl Default for Credit {
             // 64 roots then last over two minutes.
             root_interval: Duration::from_secs(2),
             reserve_tiers: tiers.filter_map(Money::from_nanos).collect(),
-            scheme: Scheme::default(),
+            scheme: None,
             proves_entries_only: false,
         }
     }
 }
 
 impl Credit {
+    /// What a deployment begins with if its topology names no scheme.
+    pub const NEW_SCHEME: Scheme = Scheme::Groth16;
+
     /// The menu of floors: the ordinary one, one for a short absence, and the whole lifetime.
     pub fn lookbacks(&self) -> Vec<Epoch> {
         let mut menu = vec![1, self.lifetime.div_ceil(12), self.lifetime];
@@ -101,13 +105,14 @@ impl Credit {
         menu
     }
 
-    /// What the keys of a new generation are made by.
-    pub fn recipe(&self) -> Result<Recipe> {
-        let is_sound = !self.proves_entries_only || self.scheme == Scheme::Notes;
+    /// What the keys of a new generation are made by. `unnamed` is its scheme if the topology names none.
+    pub(crate) fn recipe(&self, unnamed: Scheme) -> Result<Recipe> {
+        let scheme = self.scheme.unwrap_or(unnamed);
+        let is_sound = !self.proves_entries_only || scheme == Scheme::Notes;
         ensure!(is_sound, "`credit.proves_entries_only` needs `credit.scheme = \"notes\"`");
         let design =
             if self.proves_entries_only { Design::EntriesOnly } else { Design::EverySpend };
-        Ok(Recipe { scheme: self.scheme, design, lookbacks: self.lookbacks() })
+        Ok(Recipe { scheme, design, lookbacks: self.lookbacks() })
     }
 }
 

@@ -14,7 +14,7 @@ use tempfile::TempDir;
 use crate::{Lane, Mint, Terms};
 
 /// It derefs to its [`LocalCluster`]. Dropping it kills the nodes and deletes their files, unless
-/// `QUIETMETER_KEEP` is set. `QUIETMETER_SCHEME=notes` founds it with notes, whatever its shape says.
+/// `QUIETMETER_KEEP` is set. `QUIETMETER_SCHEME` gives it a scheme, if its shape names none.
 pub struct Testbed {
     // Declared before `scratch`, so that nodes die before their files go.
     cluster: LocalCluster,
@@ -44,7 +44,7 @@ impl Testbed {
         let path = Cluster::topology_path(&directory);
         let mut topology = Topology::read(&path)?;
         if let Ok(name) = std::env::var("QUIETMETER_SCHEME") {
-            topology.credit.scheme = parse_scheme(&name).map_err(anyhow::Error::msg)?;
+            topology.credit.scheme.get_or_insert(parse_scheme(&name).map_err(anyhow::Error::msg)?);
         }
         change(&mut topology);
         topology.write(&path)?;

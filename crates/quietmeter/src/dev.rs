@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use quietmeter_deploy::{Cluster, NodeRole, Topology, files, parse_duration, parse_scheme};
+use quietmeter_deploy::{Cluster, Credit, NodeRole, Topology, files, parse_duration, parse_scheme};
 use quietmeter_protocol::{Checkout, Epoch, Provider, Scheme};
 
 use crate::local::{self, LocalCluster, Program, Shape};
@@ -144,7 +144,7 @@ impl Args {
         set(&mut shape.regions, self.regions.map(usize::from));
         set(&mut shape.credit.epoch, self.epoch);
         set(&mut shape.credit.lifetime, self.lifetime);
-        set(&mut shape.credit.scheme, self.scheme);
+        shape.credit.scheme = self.scheme;
         set(&mut shape.credit.root_interval, self.root_interval);
         set(&mut shape.store.replace_after, self.replace_after);
         set(&mut shape.threads, self.threads);
@@ -164,6 +164,8 @@ impl Args {
         let regions = before.nodes.iter().map(|node| &node.region).collect::<HashSet<_>>().len();
         // Regions beyond the number of nodes stay empty, so the topology cannot show them.
         let most_regions = count(NodeRole::Gateway).max(count(NodeRole::Store)).max(3);
+        let first =
+            Cluster::open(directory).map_or(Credit::NEW_SCHEME, |it| it.deployment.scheme());
         for (flag, is_same) in [
             ("gateways", agrees(self.gateways, count(NodeRole::Gateway))),
             ("stores", agrees(self.stores, count(NodeRole::Store))),
@@ -171,7 +173,7 @@ impl Args {
             ("replicas", agrees(self.replicas, before.store.replicas)),
             ("epoch", agrees(self.epoch, before.credit.epoch)),
             ("lifetime", agrees(self.lifetime, before.credit.lifetime)),
-            ("scheme", agrees(self.scheme, before.credit.scheme)),
+            ("scheme", agrees(self.scheme, before.credit.scheme.unwrap_or(first))),
         ] {
             ensure!(
                 is_same,

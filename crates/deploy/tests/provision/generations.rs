@@ -142,8 +142,9 @@ fn only_a_rotation_announces_another_scheme_and_none_leads_back() {
         Bundle::open(&directory.path().join("nodes/gateway-east")).unwrap().generations().unwrap()
     };
     assert!(cause(set("scheme = 'note'")).contains("`groth16` or `notes`"));
-    assert!(cause(set("proves_entries_only = true")).contains("needs `credit.scheme"));
-    set("").unwrap();
+    let unsound = set("scheme = 'groth16'\nproves_entries_only = true");
+    assert!(cause(unsound).contains("needs `credit.scheme"));
+    set("scheme = 'groth16'").unwrap();
     let first = held().notices;
     // A copy of the directory that has lost the notices must sign the same ones.
     for home in ["", "secrets", "nodes/gateway-east", "nodes/gateway-west"] {
@@ -159,10 +160,24 @@ fn only_a_rotation_announces_another_scheme_and_none_leads_back() {
     assert_eq!((keys.scheme, keys.design()), (Scheme::Notes, Design::EntriesOnly));
     let before = held().proving_keys;
     fs::remove_dir_all(directory.path().join("nodes")).unwrap();
-    let back = set("").unwrap();
+    let back = set("scheme = 'groth16'").unwrap();
     assert!(held().proving_keys == before);
     assert!(
         cause(back.release(&offline, 2, &notices, operator.revoked()))
             .contains("no credit can cross")
     );
+}
+
+#[test]
+fn a_topology_that_names_no_scheme_leaves_a_deployment_its_own() {
+    for (name, scheme) in [("groth16", Scheme::Groth16), ("notes", Scheme::Notes)] {
+        let directory = directory(&format!("{}\n[credit]\nscheme = '{name}'", sample()));
+        Cluster::provision(directory.path(), None).unwrap();
+        fs::write(Cluster::topology_path(directory.path()), sample()).unwrap();
+        let cluster = Cluster::provision(directory.path(), None).unwrap();
+        let offline = Offline::open(directory.path()).unwrap();
+        let operator = cluster.credentials(Role::Operator).unwrap();
+        let notices = cluster.release(&offline, 1, &<_>::default(), operator.revoked()).unwrap();
+        assert_eq!([0, 1, 2].map(|it| notices.scheme(&cluster.deployment, it)), [Some(scheme); 3]);
+    }
 }

@@ -121,8 +121,8 @@ pub struct Args {
     #[arg(long, value_name = "N", default_value_t = 3)]
     regions: usize,
     /// How spends are proved: groth16 or notes
-    #[arg(long, value_name = "NAME", value_parser = parse_scheme, default_value = "groth16", conflicts_with = "cluster")]
-    scheme: Scheme,
+    #[arg(long, value_name = "NAME", value_parser = parse_scheme, conflicts_with = "cluster")]
+    scheme: Option<Scheme>,
     /// With notes, only a deposit's first spend proves anything against the tree
     #[arg(long, conflicts_with = "cluster")]
     proves_entries_only: bool,

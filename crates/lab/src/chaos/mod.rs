@@ -75,8 +75,8 @@ pub struct Args {
     #[arg(long, value_name = "D", value_parser = humantime::parse_duration, default_value = "0s")]
     client_distance: Duration,
     /// How spends are proved: groth16 or notes
-    #[arg(long, value_name = "NAME", value_parser = parse_scheme, default_value = "groth16", conflicts_with = "cluster")]
-    scheme: Scheme,
+    #[arg(long, value_name = "NAME", value_parser = parse_scheme, conflicts_with = "cluster")]
+    scheme: Option<Scheme>,
     /// What is struck
     #[arg(long, value_enum, default_value_t = Scope::All, conflicts_with = "cluster")]
     faults: Scope,

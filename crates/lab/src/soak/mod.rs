@@ -39,8 +39,8 @@ pub struct Args {
     #[arg(long, value_name = "N", default_value_t = 8)]
     lifetime: Epoch,
     /// How spends are proved: groth16 or notes
-    #[arg(long, value_name = "NAME", value_parser = parse_scheme, default_value = "groth16")]
-    scheme: Scheme,
+    #[arg(long, value_name = "NAME", value_parser = parse_scheme)]
+    scheme: Option<Scheme>,
     /// Calls a second
     #[arg(long, value_name = "N", default_value = "2000")]
     rate: NonZeroU32,

@@ -10,7 +10,7 @@ use quietmeter_deploy::{
     Address, Backend, Cluster, Credit, Memory, Name, Node, NodeRole, Store, Tls, Topology, Urls,
     files,
 };
-use quietmeter_protocol::Provider;
+use quietmeter_protocol::{Provider, Scheme};
 use quietmeter_shardmap::least_shards;
 
 use super::{Server, ports};
@@ -78,6 +78,11 @@ impl Default for Shape {
 }
 
 impl Shape {
+    /// The same, founded with `scheme`.
+    pub fn with(self, scheme: Scheme) -> Self {
+        Self { credit: Credit { scheme: Some(scheme), ..self.credit }, ..self }
+    }
+
     /// Asks a real backend what it is, unless `directory` already has a price file.
     pub async fn meet_backend(&mut self, directory: &Path) {
         if !directory.join(PRICES).exists() {

@@ -54,7 +54,8 @@ impl Operator {
     /// `at_once` is for a theft. It waits for nothing, and goes on to a generation whose seed had not
     /// left `secrets/` before, passing through any that was on its way.
     pub async fn rotate(&self, at_once: bool) -> Result<Rotation> {
-        let schemes = [self.cluster.deployment.scheme(), self.cluster.topology.credit.scheme];
+        let first = self.cluster.deployment.scheme();
+        let schemes = [first, self.cluster.topology.credit.scheme.unwrap_or(first)];
         ensure!(
             schemes[0] == Scheme::Notes || schemes[1] != Scheme::Notes,
             "a deployment cannot change to notes yet, so nothing was changed"
@@ -68,7 +69,7 @@ impl Operator {
         let offline = offline.context("the next generation's seed comes from secrets/")?;
         let known = self.checked(self.ledger.offer_notices(&Chain::default()).await?)?;
         let current = known.schedule().of(self.ledger.head().await?.epoch);
-        if self.cluster.topology.credit.scheme == Scheme::Notes
+        if self.cluster.topology.credit.scheme == Some(Scheme::Notes)
             && known.scheme(&self.cluster.deployment, known.announced()) != Some(Scheme::Notes)
         {
             self.check_all_know_notes().await?;

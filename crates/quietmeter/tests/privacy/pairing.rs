@@ -162,7 +162,7 @@ fn nor_does_a_disk_place_the_turns_of_conversations_in_thin_or_heavy_traffic() -
 #[tokio::test(flavor = "multi_thread")]
 async fn with_notes_no_disk_pairs_calls_by_their_reserves() -> Result<()> {
     let pairs_by_reserve = async |scheme: Scheme| {
-        let credit = Credit { scheme, ..Credit::default() };
+        let credit = Credit { scheme: Some(scheme), ..Credit::default() };
         let testbed = common::start(Shape { credit, ..Shape::default() }).await;
         let bundle = Bundle::open(&testbed.operator.cluster.bundle_path("gateway-0"))?;
         let (locator, lanes) = (Locator::new(&*bundle.store_key()?), testbed.lanes(24).await?);

@@ -16,13 +16,13 @@ use super::*;
 
 async fn start() -> Testbed {
     let mut shape = Shape::default();
-    shape.credit.scheme = Scheme::Notes;
+    shape.credit.scheme = Some(Scheme::Notes);
     common::start(shape).await
 }
 
 /// Credit lasts for 32 s.
 async fn start_with_short_epochs() -> Testbed {
-    let (epoch, scheme) = (Duration::from_secs(2), Scheme::Notes);
+    let (epoch, scheme) = (Duration::from_secs(2), Some(Scheme::Notes));
     common::start(Shape {
         credit: Credit { epoch, lifetime: 16, scheme, ..Credit::default() },
         ..Shape::default()
@@ -120,7 +120,7 @@ async fn copies_get_one_voucher_for_a_reference() -> Result<()> {
 
 /// Has the next generation begin at once. The first was announced with the deployment, and later ones use notes.
 async fn rotate(testbed: &mut Testbed) -> Result<()> {
-    testbed.operator.cluster.topology.credit.scheme = Scheme::Notes;
+    testbed.operator.cluster.topology.credit.scheme = Some(Scheme::Notes);
     testbed.operator.rotate_servers(true).await?.check()?;
     until_gateways_are_current(testbed).await
 }
@@ -141,7 +141,7 @@ async fn assert_has_crossed(dir: &Path, deposited: u64) -> Result<()> {
 
 #[tokio::test]
 async fn lanes_cross_into_purses_and_those_cross_again_also_from_backups() -> Result<()> {
-    let mut testbed = common::start(Shape::default()).await;
+    let mut testbed = common::start(Shape::default().with(Scheme::Groth16)).await;
     let [dir, early, bare] = ["w", "early", "bare"].map(|name| testbed.scratch(name));
     let wallet = testbed.wallet("w", "2").await?;
     copy(&dir, &early)?;
@@ -200,7 +200,7 @@ async fn a_spend_is_on_disk_before_a_gateway_sees_it() -> Result<()> {
 
 #[tokio::test]
 async fn apps_go_on_through_the_change_to_notes_and_the_next_rotation() -> Result<()> {
-    let mut testbed = common::start(Shape::default()).await;
+    let mut testbed = common::start(Shape::default().with(Scheme::Groth16)).await;
     rotate(&mut testbed).await?;
     let (wallet, cli) = (testbed.wallet("w", "20").await?, Cli(testbed.scratch("w")));
     let (_proxy, url) = cli.serve("127.0.0.1:0", &[]).await?;

@@ -17,7 +17,7 @@ use super::{common, quietmeter};
 use crate::restore::{back_up, lose_ledger, restore};
 
 async fn paying_out() -> Result<Testbed> {
-    let (epoch, scheme) = (Duration::from_secs(1), Scheme::Notes);
+    let (epoch, scheme) = (Duration::from_secs(1), Some(Scheme::Notes));
     let credit = Credit { epoch, lifetime: 600, scheme, ..Credit::default() };
     let testbed = common::start(Shape { credit, ..Shape::default() }).await;
     testbed.operator.open_payouts().await.map(|()| testbed)
@@ -137,8 +137,9 @@ async fn after_the_lists_are_lost_a_payout_returns_in_its_own_epoch_once_no_gate
 async fn two_rotations_take_a_cluster_to_notes_and_its_earlier_spends_keep_their_tickets()
 -> Result<()> {
     let credit = Credit { root_interval: Duration::from_millis(20), ..Credit::default() };
-    let mut testbed = common::start(Shape { credit, ..Shape::default() }).await;
-    testbed.operator.cluster.topology.credit.scheme = Scheme::Notes;
+    let mut testbed =
+        common::start(Shape { credit, ..Shape::default() }.with(Scheme::Groth16)).await;
+    testbed.operator.cluster.topology.credit.scheme = Some(Scheme::Notes);
     let (operator, gateway, body) = (&testbed.operator, &testbed.gateways()[0], &chat("hello"));
     let (mut lane, mut served) = (testbed.lanes(1).await?.remove(0), Vec::new());
     for generation in 0..3 {
