@@ -9,7 +9,7 @@ use quietmeter_ledger::Config;
 use quietmeter_ledger_client::{Deposit, KeeperConfig, LedgerClient, Peer, Phase};
 use quietmeter_protocol::{Commitment, Deployment, DepositCode, Element, HeadKey, Money};
 use quietmeter_shardmap::{NodeSpec, Topology};
-use quietmeter_testkit::{PATIENCE, eventually, free_address};
+use quietmeter_testkit::{PATIENCE, eventually, free_address, until};
 use quietmeter_transport::{Authority, Role};
 use tempfile::TempDir;
 use tokio::sync::watch;
@@ -122,6 +122,16 @@ impl Cluster {
         self.keepers.resize_with(stores, Keeper::default);
         self.start_all();
         self.operator().found(topology(stores)).await.unwrap();
+        // Founding does not wait for the keepers. A ledger that is lost while only one of them has its
+        // record rightly takes the others' disks for lost, and waits for the operator.
+        let has_record = |keeper: &&Keeper| {
+            let slots = [0, 1].map(|at| keeper.disk.path().join(format!("keeper-record-{at}")));
+            slots.iter().all(|slot| fs::metadata(slot).is_ok_and(|it| it.len() > 0))
+        };
+        until("the keepers' first records", async || {
+            !self.has_a_store || self.keepers.iter().filter(has_record).count() == 3
+        })
+        .await;
     }
 
     pub fn add_peer(&mut self) -> Peer {
