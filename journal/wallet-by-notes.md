@@ -76,7 +76,4 @@ References of payouts do not cross. One that has a slip or a record from before 
 - A payout's salt was filled with zeros, which reads as a plain spend that leaves nothing. No copy could then believe that it was paid out.
 - Each slot hears of each payout, and each entered it in the history. The books now keep what they count as paid out.
 
-## Two payout tests that failed with notes
-
-- `a_wallet_that_is_killed_at_any_moment_or_restored_gets_the_same_voucher`: the restored copy's balance agrees with the audit, but its history adds up to $3.89 less. It was not traced. It passed its one run since purses mended a backup's first balance, but it kills at varying moments.
-- `through_a_rotation_and_a_restore_each_payout_is_either_paid_or_returned`: after a rotation, the reference of a redeemed payout is refused, where lanes give its voucher again. The test's remaining steps did not run.
+Two payout tests also failed with notes: see [their causes](bugs/ticketless-split-hangs-calls.md#two-more-from-the-same-night).

@@ -11,6 +11,8 @@ pub const PROOFS_PER_PAYOUT: usize = 16;
 pub const QUEUE_TIME: Duration = Duration::from_secs(540);
 /// How long a waiting call lets cheaper ones that came later go first.
 pub const OVERTAKING_TIME: Duration = Duration::from_secs(5);
+/// How long a call waits for the cancel of its own spend, whatever holds that up.
+pub const CANCEL_TIME: Duration = Duration::from_secs(90);
 /// How often the owner is told that calls are waiting.
 pub const QUEUE_NEWS: Duration = Duration::from_secs(10);
 /// How often the owner is told how much has yet to move to a new refund key.

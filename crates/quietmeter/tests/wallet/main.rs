@@ -35,6 +35,7 @@ mod privacy;
 mod provider;
 mod proxy;
 mod proxy_restarts;
+mod purses;
 mod quiet_answers;
 mod relayed;
 mod renewal;

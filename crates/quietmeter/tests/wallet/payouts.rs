@@ -48,7 +48,7 @@ pub async fn add_up(testbed: &Testbed, wallet: &Wallet) -> Result<u64> {
     let held = u128::from(balance.balance + balance.expired);
     assert_eq!(held + audit.charged + audit.paid_out, audit.deposited);
     let net = wallet.history().await?.into_iter().map(|entry| match entry.event {
-        Event::Deposit | Event::Lapsed { .. } => i128::from(entry.amount),
+        Event::Deposit | Event::Lapsed { .. } | Event::CarriedOver => i128::from(entry.amount),
         _ => -i128::from(entry.amount),
     });
     assert_eq!(net.sum::<i128>(), held as i128);

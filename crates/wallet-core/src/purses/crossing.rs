@@ -45,7 +45,8 @@ impl Purses {
             .collect()
     }
 
-    pub(super) fn has_old_money(&self) -> bool {
+    /// Whether some money has yet to cross into this generation.
+    pub fn has_old_money(&self) -> bool {
         !self.old_generations().is_empty()
     }
 

@@ -51,6 +51,8 @@ pub(super) struct Job {
     pub began: Tick,
     /// The epoch then. The ticket may have been spent between that and any later one.
     pub epoch: Epoch,
+    /// When it is given up, unless it is a call's.
+    pub due: Millis,
 }
 
 #[derive(Clone, Debug)]
@@ -70,7 +72,7 @@ pub(super) enum Task {
 }
 
 impl Task {
-    fn lane(&self) -> Option<Key> {
+    pub fn lane(&self) -> Option<Key> {
         if let Self::Spend(key, _) | Self::Look(key) | Self::Trace(key) = self {
             Some(*key)
         } else {
@@ -107,6 +109,10 @@ impl Jobs {
         self.chores.values().map(|job| &job.task)
     }
 
+    pub fn deadlines(&self) -> impl Iterator<Item = (JobId, Millis, &Task)> {
+        self.chores.iter().map(|(id, job)| (*id, job.due, &job.task))
+    }
+
     pub fn built_ins(&self) -> impl Iterator<Item = (Key, &Spending)> {
         self.chores()
             .filter_map(|it| if let Task::Spend(key, it) = it { Some((*key, it)) } else { None })
@@ -127,6 +133,8 @@ pub(super) struct Trouble {
     pub since: Option<Millis>,
     /// The worst since the last poll, and whether a call could have been waiting for one of them.
     pub news: Option<(Cause, bool)>,
+    /// How often some have been given up as overdue.
+    pub overdue: u32,
 }
 
 impl Purses {
@@ -136,8 +144,9 @@ impl Purses {
             let other = self.lanes.touch(key, |live| live.job.replace(id));
             assert!(other.is_none(), "a lane has one job at a time");
         }
+        let due = self.due(&task);
         let jobs = if task.is_call() { &mut self.jobs.calls } else { &mut self.jobs.chores };
-        jobs.insert(id, Job { task, began: id, epoch: self.scene.epoch });
+        jobs.insert(id, Job { task, began: id, epoch: self.scene.epoch, due });
         id
     }
 

@@ -56,3 +56,9 @@ pub const LONGEST_PAUSE: Duration = Duration::from_secs(320);
 pub const SWITCH_GRACE: Duration = Duration::from_secs(15);
 /// How long it is believed that no other slot of this wallet is free.
 pub const SLOT_MEMORY: Duration = Duration::from_secs(10);
+/// How long a look-up, a reading or a built-in call that has left may go unanswered.
+pub const CHORE_TIME: Duration = Duration::from_secs(45);
+/// How long the proof of a built-in call may take, with the download of its key.
+pub const PROVING_TIME: Duration = Duration::from_secs(300);
+/// How often those two times double.
+pub const CHORE_DOUBLINGS: u32 = 4;

@@ -33,6 +33,7 @@ mod limits;
 #[cfg(test)]
 mod model;
 mod note;
+mod overdue;
 mod pace;
 mod pages;
 mod payouts;
@@ -67,6 +68,7 @@ pub use self::jobs::{Cause, Ending, Reach};
 use self::jobs::{Jobs, Trouble};
 use self::lanes::{Lanes, Place};
 pub use self::note::{Funds, Lead, Mark, Note, Notes, Opening, Transfer};
+pub use self::overdue::Awaited;
 use self::pace::Backoff;
 pub use self::pages::{PageId, PageKeys, Paper, PurseId};
 pub use self::payouts::PaidOut;
@@ -138,6 +140,8 @@ pub enum Effect {
     Payout(PayoutNews),
     /// A withdrawal is over.
     Withdrawn { goal: CallId, result: Withdrawn },
+    /// The job has been out for too long, and is over. Drop its work.
+    Stop { job: JobId, awaited: Awaited },
     /// A goal is over. It is not whole if some of its jobs kept failing.
     Done { goal: CallId, is_whole: bool },
 }
@@ -168,6 +172,8 @@ pub struct Purses {
     ticks: Tick,
     now: Millis,
     alarm: Option<Millis>,
+    /// When the next chore will be overdue.
+    next_due: Option<Millis>,
     /// Something has happened that upkeep may depend on. No paid call sets it, so none pays for a scan.
     is_stirred: bool,
     random: StdRng,
@@ -198,6 +204,7 @@ impl Purses {
             ticks: 0,
             now,
             alarm: None,
+            next_due: None,
             is_stirred: true,
             random: StdRng::from_seed(setup.seed),
             #[cfg(test)]
@@ -227,6 +234,7 @@ impl Purses {
             let before = self.ticks;
             self.step();
             self.ring();
+            self.stop_overdue();
             if self.ticks == before {
                 self.report_trouble();
                 return std::mem::take(&mut self.effects);
@@ -254,7 +262,8 @@ impl Purses {
 
     /// When to [poll](Self::poll) again if nothing else happens.
     pub fn wake_at(&self) -> Option<Millis> {
-        self.lanes.alarms().next().map(|(at, _)| at).into_iter().chain(self.alarm).min()
+        let lanes = self.lanes.alarms().next().map(|(at, _)| at);
+        [lanes, self.alarm, self.next_due].into_iter().flatten().min()
     }
 
     /// Whether no job is out.

@@ -91,11 +91,12 @@ impl Purses {
                     .filter(|it| it.counterfoil.is_some())
                     .or(heard.paid)
                     .or(payout.paid);
-            } else if !is_bound {
-                // With no `paid` it was closed, and its references have since been forgotten.
-                let news =
-                    heard.paid.map(|_| PayoutNews::Lapsed(heard.payee(), heard.amount.nanos()));
-                self.effects.extend(news.map(Effect::Payout));
+            } else if !is_bound && heard.paid.is_some() {
+                let news = PayoutNews::Lapsed(heard.payee(), heard.amount.nanos());
+                self.effects.push(Effect::Payout(news));
+                continue;
+            } else if !is_bound && !self.scene.is_alive(ticket.opened()) {
+                // A younger one may have come from another slot, ahead of the page that lists it.
                 continue;
             }
             let paid = heard.paid.filter(|_| common.listing.payouts.contains_key(&ticket));

@@ -212,7 +212,7 @@ impl Purses {
             self.paid_a_fee(own);
         }
         if own.purpose != Purpose::Page {
-            self.trouble.since = None;
+            (self.trouble.since, self.trouble.overdue) = (None, 0);
         }
     }
 

@@ -297,6 +297,8 @@ impl Purses {
             lane.live.is_abandoned &= !purpose.is_call();
         });
         self.spending(job).expect("it was just there").salt = Some(salt);
+        let due = self.due(&self.jobs.get(job).expect("it was just there").task);
+        self.jobs.get_mut(job).expect("it was just there").due = due;
         true
     }
 

@@ -46,6 +46,15 @@ impl Entry {
         let (estimated, model, input_tokens, output_tokens) = Default::default();
         Self { at, event, amount, estimated, model, input_tokens, output_tokens }
     }
+
+    fn change(&self) -> i64 {
+        match self.event {
+            Event::Deposit | Event::Lapsed { .. } | Event::Recovered | Event::CarriedOver => {
+                self.amount as i64
+            }
+            _ => -(self.amount as i64),
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -74,6 +83,8 @@ pub enum Event {
     Lapsed {
         payee: Option<Payee>,
     },
+    /// What was left by older entries that are gone, as from a backup without the history file. It is never stored.
+    CarriedOver,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -114,8 +125,7 @@ impl History {
 
     fn enter(&mut self, entry: Entry, now: Millis) {
         let Entry { at, ref event, amount, .. } = entry;
-        let is_credit = matches!(event, Event::Deposit | Event::Lapsed { .. } | Event::Recovered);
-        self.net += if is_credit { amount as i64 } else { -(amount as i64) };
+        self.net += entry.change();
         if *event == Event::Deposit {
             self.after_last_deposit = self.left();
         }
@@ -151,6 +161,15 @@ impl History {
         if amount > 0 {
             self.record(event, amount, now);
         }
+    }
+
+    /// Puts one entry in place of those that `entries` lack, so that they add up to the balance.
+    pub fn made_whole(&self, mut entries: Vec<Entry>, now: &Reading) -> Vec<Entry> {
+        if let left @ 1.. = self.net - entries.iter().map(Entry::change).sum::<i64>() {
+            let at = entries.first().map_or(now.wall, |first| first.at);
+            entries.insert(0, Entry::new(at, Event::CarriedOver, left.unsigned_abs()));
+        }
+        entries
     }
 
     /// What the entries leave of the deposits, in nano-dollars.

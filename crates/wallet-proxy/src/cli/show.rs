@@ -131,6 +131,7 @@ pub(super) fn show_entry(entry: &Entry) -> anyhow::Result<()> {
         Event::Payout { payee } => ('-', format!("payout{}", to(payee))),
         Event::Lapsed { payee } => ('+', format!("lapsed payout{}", to(payee))),
         Event::Expired => ('-', "expired".to_owned()),
+        Event::CarriedOver => ('+', "carried over".to_owned()),
         Event::Recovered => ('+', "found again".to_owned()),
         Event::Unresolved => ('-', "charged or expired".to_owned()),
         Event::OtherCopy => ('-', "spent by another copy of this wallet".to_owned()),

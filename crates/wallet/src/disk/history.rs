@@ -8,6 +8,7 @@ use quietmeter_wallet_core::error::Result;
 use quietmeter_wallet_core::stored::envelope::{MAGIC, VERSION};
 use quietmeter_wallet_core::stored::history::{Entry, History};
 
+use crate::clock::reading;
 use crate::disk::files::{Files, Name, failed, open_private};
 use crate::limits;
 use crate::unix::FileExt;
@@ -72,6 +73,10 @@ pub fn start_again(history: &mut History, files: &Files) -> Result<Option<PathBu
 
 /// Oldest first.
 pub fn entries(history: &History, files: &Files) -> Result<Vec<Entry>> {
+    Ok(history.made_whole(stored(history, files)?, &reading()))
+}
+
+fn stored(history: &History, files: &Files) -> Result<Vec<Entry>> {
     let path = files.path(Name::History);
     let bytes = match fs::read(&path) {
         Err(cause) if cause.kind() == ErrorKind::NotFound => return Ok(history.recent.clone()),
@@ -98,7 +103,6 @@ mod tests {
     use quietmeter_wallet_core::stored::history::Event;
 
     use super::*;
-    use crate::clock::reading;
 
     #[test]
     fn a_file_that_cannot_be_read_for_a_while_loses_no_entry_and_stops_no_save() {

@@ -45,10 +45,7 @@ impl Device {
         let told = loop {
             match timeout(limits::QUEUE_NEWS, &mut told).await {
                 Ok(told) => break told,
-                Err(_) if home.lane_leases.is_due_news() => {
-                    let queue = self.peek(|inner| inner.purses.waiting());
-                    home.options.say(format_args!("calls waiting for money to come free: {queue}"));
-                }
+                Err(_) if home.lane_leases.is_due_news() => home.options.say(self.queue_news()),
                 Err(_) => {}
             }
         };
@@ -70,6 +67,16 @@ impl Device {
             )),
             _ => Err(self.trouble()),
         }
+    }
+
+    fn queue_news(&self) -> String {
+        let (queue, awaited) = self.peek(|it| (it.purses.waiting(), it.purses.awaited()));
+        let mut news = format!("calls waiting for money to come free: {queue}");
+        for (at, (what, count)) in awaited.into_iter().enumerate() {
+            news += &format!("{} {what}", if at == 0 { ". They wait for" } else { ", and for" });
+            news.extend((count > 1).then(|| format!(" ({count})")));
+        }
+        news
     }
 
     /// The lane of an earlier call's `ticket`, to close it. `None` while something else has it.
@@ -96,7 +103,8 @@ impl Booking {
     /// Spends the lane's ticket on a built-in call, unless another spend of it gets there first.
     pub async fn close(&mut self) -> Result<Option<Decided>> {
         let Some((job, draft)) = self.next(Purses::close).await? else { return Ok(None) };
-        chores::built_in(&job, draft, IfRunning::Wait).await
+        let cancel = chores::built_in(&job, draft, IfRunning::Wait);
+        timeout(limits::CANCEL_TIME, cancel).await.map_err(|_| Error::Unsettled)?
     }
 
     async fn next(

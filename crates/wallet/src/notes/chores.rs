@@ -1,5 +1,6 @@
 //! The work that the purses ask for by themselves: built-in calls, look-ups and reading pages.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 
 use http::{HeaderMap, Method};
@@ -10,6 +11,7 @@ use quietmeter_wallet_core::error::Result;
 use quietmeter_wallet_core::notes::keeps_credit_alive;
 use quietmeter_wallet_core::purses::{Draft, Effect, Ending, Funds, PageId};
 use quietmeter_wallet_core::request::Request;
+use tokio::sync::oneshot;
 
 use super::device::Device;
 use super::job::Job;
@@ -18,29 +20,34 @@ use crate::net::gateways::{Found, Sought};
 use crate::pay::deliver::{self, IfRunning};
 use crate::pay::money::Decided;
 
-pub(super) fn run(device: Device, effect: Effect) -> impl Future<Output = ()> + Send {
-    let id = match &effect {
-        Effect::Spend(draft) | Effect::PayOut { draft, .. } => draft.job,
-        Effect::Look { job, .. } | Effect::Read { job, .. } | Effect::WantsMore { job } => *job,
-        _ => unreachable!("the device takes up all other effects itself"),
-    };
-    // It is made here, so that it ends even if the task never runs.
-    let job = Arc::new(Job::new(&device, id));
+/// The job ends even if the task never runs. It is `stopped` once the purses have given it up.
+pub(super) fn run(
+    job: Job,
+    effect: Effect,
+    stopped: oneshot::Receiver<Infallible>,
+) -> impl Future<Output = ()> + Send {
+    let (device, job) = (job.device.clone(), Arc::new(job));
     // A chore's end can begin another, so the type of this future must not name itself.
     let work: futures_util::future::BoxFuture<_> = Box::pin(async move {
-        let done = match effect {
-            Effect::Spend(Draft { funds, generation, born, epoch, .. })
-                if funds.is_anothers_bridge() =>
-            {
-                look(&job, (funds.ticket(), None, generation), (born, epoch), None).await
+        let work = async {
+            match effect {
+                Effect::Spend(Draft { funds, generation, born, epoch, .. })
+                    if funds.is_anothers_bridge() =>
+                {
+                    look(&job, (funds.ticket(), None, generation), (born, epoch), None).await
+                }
+                Effect::Spend(draft) => built_in(&job, draft, IfRunning::StepAside).await.map(drop),
+                Effect::PayOut { draft, payee } => payouts::pay_out(&job, draft, &payee).await,
+                Effect::Look { ticket, nullifier, generation, from, to, counterfoil, .. } => {
+                    look(&job, (ticket, nullifier, generation), (from, to), counterfoil).await
+                }
+                Effect::Read { page, from, .. } => read(&job, page, from).await,
+                _ => device.adopt_free_slots().await.map(|()| job.end(Ending::NotFound)),
             }
-            Effect::Spend(draft) => built_in(&job, draft, IfRunning::StepAside).await.map(drop),
-            Effect::PayOut { draft, payee } => payouts::pay_out(&job, draft, &payee).await,
-            Effect::Look { ticket, nullifier, generation, from, to, counterfoil, .. } => {
-                look(&job, (ticket, nullifier, generation), (from, to), counterfoil).await
-            }
-            Effect::Read { page, from, .. } => read(&job, page, from).await,
-            _ => device.adopt_free_slots().await.map(|()| job.end(Ending::NotFound)),
+        };
+        let done = tokio::select! {
+            done = work => done,
+            _ = stopped => return,
         };
         if let Err(cause) = done {
             job.failed(&cause);
@@ -50,6 +57,7 @@ pub(super) fn run(device: Device, effect: Effect) -> impl Future<Output = ()> + 
             }
             device.peek(|inner| (inner.trouble, inner.is_trouble_news) = (Some(cause), true));
         }
+        device.peek(|inner| inner.chores.remove(&job.id));
     });
     work
 }

@@ -1,6 +1,7 @@
 //! This process's purses: the slot that they are saved in, and the one place where their effects are taken up.
 
 use std::collections::HashMap;
+use std::convert::Infallible;
 use std::fs::File;
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,7 +13,7 @@ use quietmeter_wallet_core::error::{Error, Result};
 use quietmeter_wallet_core::notes::books::News;
 use quietmeter_wallet_core::notes::fundings;
 use quietmeter_wallet_core::purses::{
-    CallId, Draft, Effect, Purpose, Purses, Scene, Setup, Unpaid, Withdrawn,
+    CallId, Draft, Effect, JobId, Purpose, Purses, Scene, Setup, Unpaid, Withdrawn,
 };
 use quietmeter_wallet_core::stored::State;
 use quietmeter_wallet_core::stored::slots::SlotId;
@@ -68,6 +69,8 @@ pub(super) struct Inner {
     funded: usize,
     last_id: CallId,
     waiting: HashMap<CallId, oneshot::Sender<Told>>,
+    /// Stops each chore that is out.
+    pub chores: HashMap<JobId, oneshot::Sender<Infallible>>,
     timer: Option<(Millis, AbortOnDropHandle<()>)>,
 }
 
@@ -143,7 +146,7 @@ impl Device {
         let outcome = work(&mut inner, now);
         // The runtime has ended, and with it all work. What is saved is enough to go on from.
         let Ok(runtime) = Handle::try_current() else { return outcome };
-        let mut effects = Vec::new();
+        let (mut effects, mut begun) = (Vec::new(), Vec::new());
         for effect in inner.purses.poll(now) {
             let waiter = match effect {
                 Effect::Spent(spent) => {
@@ -164,11 +167,26 @@ impl Device {
                     inner.unsaved.enter(News::Payout(news));
                     continue;
                 }
+                Effect::Stop { job, awaited } => {
+                    inner.chores.remove(&job);
+                    let cause = Error::Unreachable(format!("{awaited} took too long"));
+                    (inner.trouble, inner.is_trouble_news) = (Some(cause), true);
+                    continue;
+                }
                 Effect::Pay { call: id, .. }
                 | Effect::Unpaid { call: id, .. }
                 | Effect::Withdrawn { goal: id, .. }
                 | Effect::Done { goal: id, .. } => inner.waiting.remove(&id),
-                _ => None,
+                Effect::Spend(Draft { job, .. })
+                | Effect::PayOut { draft: Draft { job, .. }, .. }
+                | Effect::Look { job, .. }
+                | Effect::Read { job, .. }
+                | Effect::WantsMore { job } => {
+                    let (stop, stopped) = oneshot::channel();
+                    inner.chores.insert(job, stop);
+                    begun.push((job, effect, stopped));
+                    continue;
+                }
             };
             effects.push((effect, waiter));
         }
@@ -179,16 +197,16 @@ impl Device {
         self.set_timer(&mut inner, &runtime);
         // A job that is dropped tells the purses so.
         drop(inner);
+        for (job, chore, stopped) in begun {
+            runtime.spawn(chores::run(Job::new(self, job), chore, stopped));
+        }
         for (effect, waiter) in effects {
             let told = match effect {
                 Effect::Pay { draft, .. } => Told::Pay(Job::new(self, draft.job), draft.into()),
                 Effect::Unpaid { why, .. } => Told::Unpaid(why),
                 Effect::Done { is_whole, .. } => Told::Done { is_whole },
                 Effect::Withdrawn { result, .. } => Told::Withdrawn(result),
-                chore => {
-                    runtime.spawn(chores::run(self.clone(), chore));
-                    continue;
-                }
+                _ => unreachable!("nobody waits for the others"),
             };
             waiter.map(|waiter| waiter.send(told));
         }
@@ -278,6 +296,7 @@ impl Slot {
             funded: 0,
             last_id: 0,
             waiting: HashMap::new(),
+            chores: HashMap::new(),
             timer: None,
         };
         let keys = Keys::of(&home.identity.secret, &home.identity.id);

@@ -19,7 +19,7 @@ use crate::warnings::Funds;
 
 pub(crate) struct Job {
     pub device: Device,
-    id: JobId,
+    pub(super) id: JobId,
     /// What the purses hear if this is dropped now. `None` once they have heard.
     ending: Mutex<Option<Ending>>,
 }

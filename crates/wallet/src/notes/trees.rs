@@ -88,8 +88,16 @@ impl Trees {
 
     /// Proves the root that calls name now, and then the one that they will name next.
     pub async fn work_ahead(&self, wallet: &Wallet, state: &Arc<State>) -> Result<()> {
-        let generation = state.generation();
-        if !wallet.proofs.provers.of_notes(generation).await?.needs_tree_proof() {
+        let (generation, provers) = (state.generation(), &wallet.proofs.provers);
+        // After a switch that came unannounced, calls wait for two keys, so both are fetched at once.
+        let for_the_gates = async {
+            let slot = wallet.slot.get().cloned();
+            let device = slot.map(|slot| Device { wallet: wallet.clone(), slot });
+            if device.is_some_and(|it| it.peek(|inner| inner.purses.has_old_money())) {
+                let _ = provers.of_crossings(generation).await;
+            }
+        };
+        if !tokio::join!(provers.of_notes(generation), for_the_gates).0?.needs_tree_proof() {
             return Ok(());
         }
         let (named, next) = (self.named(wallet, state, true), &state.deposits.next_checkpoint);

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use quietmeter_protocol::api::{
     ANSWER_HEADER, Code, DETOUR_HEADER, ErrorDetail, PAGES_PATH, SLIPS_PATH,
 };
-use quietmeter_protocol::{Money, RefundTicket, Spend, quoted};
+use quietmeter_protocol::{Money, RefundTicket, Resume, Spend, quoted};
 use quietmeter_wallet_core::delivery::{Delivery, Heard};
 use quietmeter_wallet_core::error::{Error, Result};
 use quietmeter_wallet_core::lanes::Purpose;
@@ -340,7 +340,13 @@ impl Courier<'_> {
         let is_payout = self.signed.sent.purpose == Purpose::Payout;
         self.delivery.lock().leaves(line.hop.relay.is_some() || is_payout);
         sent.leaves(&wallet.home);
-        self.understand(&line.hop, self.pursuit.offer(channel, request, &overdue).await?).await
+        let reply = self.pursuit.offer(channel, request, &overdue).await?;
+        let asked = reply.extensions().get::<Resume>().copied();
+        let said = self.understand(&line.hop, reply).await;
+        if let Some(asked) = asked.filter(|_| !matches!(said, Ok(Said::Reply(_)))) {
+            self.pursuit.discard(asked);
+        }
+        said
     }
 
     /// A balancer or a relay would otherwise send each repeat to the gateway that let it down.
@@ -366,9 +372,11 @@ impl Courier<'_> {
         if is_short && head.status.is_success() {
             let body = body.whole(&mut head, limits::REFUSAL_BYTES, limits::DEAD_TIME).await?;
             lift_ticket(&mut head.headers, &body);
-            return match ticket_in(&head.headers) {
-                Some(_) => Ok(Said::Reply(Reply::whole(head, body))),
-                None => Err(stranger(head.status)),
+            // A gateway answers without the ticket if the store is slow to settle.
+            let is_marked = head.headers.contains_key(ANSWER_HEADER);
+            return match is_marked || ticket_in(&head.headers).is_some() {
+                true => Ok(Said::Reply(Reply::whole(head, body))),
+                false => Err(stranger(head.status)),
             };
         }
         if head.headers.contains_key(ANSWER_HEADER)

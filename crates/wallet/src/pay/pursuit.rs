@@ -117,6 +117,12 @@ impl Pursuit {
         reply
     }
 
+    /// For the reply to an offer that began as an answer, and is not to be [followed](Self::follow). Nothing else
+    /// watches that link, so the answer would be hoped for without end.
+    pub fn discard(&self, asked: Resume) {
+        self.call.tell(|it, now| it.closed(asked.turn, now))
+    }
+
     /// Looks for the answer whenever the offers are in doubt, and ends if it has come that way.
     pub async fn found(&self) -> Response<Body> {
         let mut tries = self.tries.lock().await;

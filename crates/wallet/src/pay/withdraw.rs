@@ -98,10 +98,16 @@ impl Wallet {
     async fn fulfil(&self, run: &mut Withdrawing) -> Result<Voucher> {
         self.look_for_deposits().await?;
         let (payee, mut proofs) = (run.order.payee.clone(), 0..limits::PROOFS_PER_PAYOUT);
+        let mut is_by_notes = false;
         loop {
             let fee = self.up_to_date().await?.base_fee();
-            if self.home.state.snapshot().await?.pays_by_notes() {
-                return Box::pin(self.fulfil_from_purses(&run.order, fee)).await;
+            if !is_by_notes && self.home.state.snapshot().await?.pays_by_notes() {
+                if !self.was_used_by_lanes(&payee).await? {
+                    return Box::pin(self.fulfil_from_purses(&run.order, fee)).await;
+                }
+                // Purses know nothing of that payout, which may have been redeemed.
+                *run = Withdrawing::new(run.order.clone(), self.reader_of_salts());
+                is_by_notes = true;
             }
             let Some((action, scene, _lease)) = self.decide(run, fee).await? else { continue };
             match action {
@@ -120,6 +126,9 @@ impl Wallet {
                     let note = reference_note(self.home.identity.secret.nullifier(ticket), &payee);
                     let found = self.find(note, generation, search, &scene).await?;
                     run.noted(ticket, !matches!(found, Found::NotSpent));
+                }
+                Action::AskForOffer if is_by_notes => {
+                    return Box::pin(self.fulfil_from_purses(&run.order, fee)).await;
                 }
                 Action::AskForOffer => run.offered(self.largest_payout().await?),
                 Action::Prove(payout, proof) => {
@@ -145,19 +154,15 @@ impl Wallet {
         }
     }
 
+    async fn was_used_by_lanes(&self, payee: &Payee) -> Result<bool> {
+        let state = self.home.state.snapshot().await?;
+        Ok(state.notes_since > Some(0)
+            && (state.lanes.withdrawal(payee).is_some()
+                || self.read_slips(payee).await?.iter().any(Option::is_some)))
+    }
+
     async fn fulfil_from_purses(&self, order: &Order, fee: Money) -> Result<Voucher> {
         if self.home.state.snapshot().await?.notes_since > Some(0) {
-            // Purses know nothing of the references that lanes have used, and those payouts may have been redeemed.
-            let is_known =
-                self.home.state.snapshot().await?.lanes.withdrawal(&order.payee).is_some();
-            if is_known || self.read_slips(&order.payee).await?.iter().any(Option::is_some) {
-                return Err(Error::Input(format!(
-                    "nothing was withdrawn, since {} was used before the provider changed to notes. If that \
-                     payout was not redeemed, its money is back in the balance. Ask the provider for another \
-                     reference",
-                    order.payee
-                )));
-            }
             self.upkeep().await?;
         }
         let refusal = match payouts::withdraw(self, order).await? {
@@ -165,6 +170,12 @@ impl Wallet {
             Err(refusal) => refusal,
         };
         let state = self.home.state.snapshot().await?;
+        // No gateway gives that voucher again, but another process's slot may have it.
+        if refusal == Refusal::Closed(order.payee.clone())
+            && let Some(voucher) = saved_in_purses(self, &state, &order.payee)?
+        {
+            return Ok(voucher);
+        }
         let totals = money::totals(&self.home, &state)?;
         let [balance, pending] = [totals.balance, totals.pending].map(|it| Dollars(it.into()));
         Err(match refusal {

@@ -30,6 +30,7 @@ pub enum Mistake {
     TakesAnUnknownSourceForDust,
     TakesAnyPageForFiled,
     TrustsAnOldCopy,
+    WaitsForEver,
 }
 
 fn number(name: &str) -> Option<u64> {
@@ -68,6 +69,7 @@ fn the_storms_catch_each_planted_mistake() {
         SpendsAHeldLane,
         TakesAnUnknownSourceForDust,
         TakesAnyPageForFiled,
+        WaitsForEver,
     ];
     let missed = mistakes.into_iter().filter(|mistake| {
         let caught = |seed| Some((seed, storm::run(seed, Some(*mistake)).err()?));

@@ -304,6 +304,8 @@ impl World {
                     device.goals.insert(goal, Some(matches!(result, Withdrawn::Voucher(_))));
                     device.withdrawn.push(result);
                 }
+                // Its work goes on, as it may for a moment, and whatever it then reports must do no harm.
+                Effect::Stop { .. } => self.note("overdue"),
                 Effect::Lost { .. } | Effect::Payout(_) => {}
             }
         }
@@ -393,6 +395,10 @@ impl World {
     fn advance(&mut self, mut flight: Flight) {
         let (at, goes_wrong) = (flight.device, self.one_in(self.luck));
         let failed = |reach, cause| Leg::Over(Ending::Failed { reach, cause });
+        // A driver can hang at any stage, and then never reports the job's end.
+        if goes_wrong && flight.call.is_none() && self.one_in(12) {
+            return self.note("hung");
+        }
         flight.leg = match flight.leg.clone() {
             Leg::Proving(_) if goes_wrong && self.one_in(4) => {
                 failed(Reach::NeverLeft, Cause::Passing)

@@ -1,0 +1,97 @@
+//! The purses' own work when its answers go wrong, and what a wallet of notes tells of its past.
+
+use std::collections::HashSet;
+use std::time::Duration;
+
+use bytes::Bytes;
+use http::header::CONTENT_LENGTH;
+use quietmeter::local::Shape;
+use quietmeter_protocol::Scheme;
+
+use super::payouts::{add_up, redeem, withdraw};
+use super::stand_in::{Act, StandIn, spend_in};
+use super::*;
+
+async fn start(scheme: Scheme) -> Result<Testbed> {
+    let testbed = common::start(Shape::default().with(scheme)).await;
+    testbed.operator.open_payouts().await?;
+    Ok(testbed)
+}
+
+#[tokio::test]
+async fn a_split_whose_answer_lacks_its_ticket_or_breaks_off_holds_up_no_call() -> Result<()> {
+    let testbed = start(Scheme::Notes).await?;
+    // The first is what a gateway sends when the store is slow to settle.
+    let faults: [fn(&mut http::Response<Bytes>); 2] = [
+        |reply| {
+            reply.headers_mut().remove(CONTENT_LENGTH);
+            *reply.body_mut() = "{}".into();
+        },
+        |reply| {
+            reply.headers_mut().remove(CONTENT_LENGTH);
+            *reply.body_mut() = vec![b' '; 1 << 17].into();
+        },
+    ];
+    for (name, fault) in ["bare", "broken"].into_iter().zip(faults) {
+        let stand_in = StandIn::to(&testbed.gateways()[0]).await?;
+        let wallet = wallet_via(&testbed, name, &[&stand_in.url]).await?;
+        let (mut spoilt, (count, counted)) = (HashSet::new(), std::sync::mpsc::channel());
+        stand_in.rule(move |request| match spend_in(request) {
+            Some(spend) if spend.lanes() > 1 && spoilt.insert(spend.claim.salt) => {
+                count.send(()).map_or(Act::Pass, |()| Act::Alter(fault))
+            }
+            _ => Act::Pass,
+        });
+        tokio::time::timeout(Duration::from_secs(120), pay(&wallet, name)).await??;
+        assert_eq!(counted.try_iter().count(), 1, "{name}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_backup_without_the_history_file_carries_the_balance_over() -> Result<()> {
+    let testbed = start(Scheme::Notes).await?;
+    let (wallet, dir) = (testbed.wallet("w", "1").await?, testbed.scratch("w"));
+    for call in 0..40 {
+        pay(&wallet, &call.to_string()).await?;
+    }
+    // This writes the whole state, and files the entries away.
+    fund(&testbed, &wallet, "1").await?;
+    wallet.gather().await?;
+    drop(wallet);
+    std::fs::remove_file(dir.join("history"))?;
+    let restored = Wallet::open(&dir)?;
+    add_up(&testbed, &restored).await?;
+    assert_eq!(restored.history().await?[0].event, Event::CarriedOver);
+    Ok(())
+}
+
+#[tokio::test]
+async fn after_a_change_of_key_a_redeemed_reference_keeps_its_voucher_and_a_lapsed_one_is_free()
+-> Result<()> {
+    let mut testbed = start(Scheme::Groth16).await?;
+    let (wallet, cli) = (testbed.wallet("w", "10").await?, Cli(testbed.scratch("w")));
+    testbed.operator.cluster.topology.credit.scheme = Some(Scheme::Notes);
+    // The generation that follows was announced with the deployment, and later ones use notes.
+    testbed.operator.rotate_servers(true).await?.check()?;
+    for scheme in ["lanes", "notes"] {
+        until_gateways_are_current(&testbed).await?;
+        let [paid, held] = ["paid", "held"].map(|it| format!("{it}-{scheme}"));
+        let voucher = withdraw(&cli, "1", &paid).await?;
+        let lapsed = withdraw(&cli, "2", &held).await?;
+        assert_eq!(redeem(&testbed, &voucher).await?["status"], "redeemed");
+        testbed.operator.rotate_servers(true).await?.check()?;
+        until_gateways_are_current(&testbed).await?;
+
+        // The library keeps its slot, so each command needs another.
+        wallet.balance().await?;
+        assert!(pay(&wallet, "under the new key").await?.ticket.schnorr().is_none());
+        assert_eq!(withdraw(&cli, "1", &paid).await?, voucher, "{scheme}");
+        let again = withdraw(&cli, "2", &held).await?;
+        assert_ne!(again, lapsed, "{scheme}");
+        assert_eq!(withdraw(&cli, "2", &held).await?, again, "{scheme}");
+        assert_eq!(redeem(&testbed, &again).await?["status"], "redeemed");
+    }
+    assert_eq!(add_up(&testbed, &wallet).await?, 6 * DOLLAR);
+    Ok(())
+}
