@@ -11,8 +11,7 @@ use anyhow::{Context, Result, bail, ensure};
 use quietmeter_ledger_client::Peer;
 use quietmeter_protocol::{Checkout, Epoch, Money, Relay, RelayList, Scheme};
 use quietmeter_scheme::{Design, Recipe};
-use quietmeter_shardmap::NodeSpec;
-use quietmeter_shardmap::shards_to_grow;
+use quietmeter_shardmap::{HomePolicy, NodeSpec, shards_to_grow};
 use serde::{Deserialize, Serialize};
 
 use crate::{Address, Backend, Deposits, Memory, Name, Pool, Urls, field, files};
@@ -129,6 +128,12 @@ pub struct Store {
     /// How often a store node reads all its files through, looking for damage.
     #[serde(serialize_with = "humantime_serde::serialize", deserialize_with = "field::interval")]
     pub scrub_interval: Duration,
+    // A call then waits for a near round trip, and not a far one. Off because it doubles the store's
+    // CPU, and calls that were offered to a lost region wait. Turn it on where regions are far apart
+    // and users stay near. See journal/homes-in-the-map.md.
+    /// Whether each region gets a home, while spends are notes.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub homes: bool,
 }
 
 impl Default for Store {
@@ -139,6 +144,7 @@ impl Default for Store {
             // Longer than a reboot, since a replacement copies whole shards.
             replace_after: Duration::from_mins(5),
             scrub_interval: Duration::from_hours(24),
+            homes: false,
         }
     }
 }
@@ -173,6 +179,8 @@ pub struct Node {
     pub name: Name,
     pub role: NodeRole,
     pub region: Name,
+    /// Store nodes only: the part of its region that fails together. A home spreads its seats over these.
+    pub zone: Option<Name>,
     /// Where clients reach a gateway or a relay, and where other nodes reach a store or ledger node.
     pub address: Address,
     /// Health, readiness and metrics, in plain HTTP.
@@ -205,6 +213,7 @@ impl Node {
             name,
             role,
             region,
+            zone: None,
             address,
             admin,
             bind,
@@ -270,6 +279,8 @@ pub struct OutsideRelay {
     pub operator: String,
     #[serde(default)]
     pub run_by_provider: bool,
+    /// The region that it is nearest to. Wallets send it the tickets whose home is there.
+    pub region: Option<Name>,
 }
 
 /// A setting that is wrong only beside the others.
@@ -340,15 +351,14 @@ impl Topology {
     /// The relays that wallets are told of.
     pub fn listed_relays(&self) -> Vec<Relay> {
         let outside = self.relays.iter().cloned();
-        let outside = outside.map(|OutsideRelay { url, operator, run_by_provider }| Relay {
-            url,
-            operator,
-            run_by_provider,
+        let outside = outside.map(|OutsideRelay { url, operator, run_by_provider, region }| {
+            Relay { url, operator, run_by_provider, region: region.as_ref().map(Name::to_string) }
         });
         let own = self.with_role(NodeRole::Relay).map(|node| Relay {
             url: node.url(),
             operator: "the provider".into(),
             run_by_provider: true,
+            region: Some(node.region.to_string()),
         });
         outside.chain(own).collect()
     }
@@ -381,6 +391,12 @@ impl Topology {
         }
     }
 
+    /// What the ledger founds homes by.
+    pub fn home_policy(&self) -> HomePolicy {
+        let zone = |node: &Node| Some((node.name.to_string(), node.zone.as_ref()?.to_string()));
+        HomePolicy { is_on: self.store.homes, zones: self.nodes.iter().filter_map(zone).collect() }
+    }
+
     fn check(&self) -> Result<(), Conflict> {
         let (mut names, mut addresses) = (HashSet::new(), HashSet::new());
         for (index, node) in self.nodes.iter().enumerate() {
@@ -391,11 +407,12 @@ impl Topology {
             if let Some(taken) = node.addresses().find(|address| !addresses.insert(*address)) {
                 return refuse(&format!("uses {taken}, which is already taken"));
             }
-            use NodeRole::{Gateway, Ledger, Relay};
+            use NodeRole::{Gateway, Ledger, Relay, Store};
             for (setting, is_set, roles) in [
                 ("tls", node.tls.is_some(), &[Gateway, Relay][..]),
                 ("backend_url", node.backend_url.is_some(), &[Gateway]),
                 ("memory", node.memory.is_some(), &[Gateway, Relay]),
+                ("zone", node.zone.is_some(), &[Store]),
                 ("billing", node.billing.is_some(), &[Ledger]),
                 ("calls_per_address", node.calls_per_address.is_some(), &[Relay]),
             ] {
@@ -404,8 +421,8 @@ impl Topology {
                 }
             }
         }
+        let is_empty = |region: &&Name| self.nodes.iter().all(|node| node.region != **region);
         for (index, trip) in self.round_trips.iter().enumerate() {
-            let is_empty = |region: &&Name| self.nodes.iter().all(|node| node.region != **region);
             if let Some(region) = trip.between.iter().find(is_empty) {
                 return Err(Conflict::RoundTrip(index, format!("no node is in region {region}")));
             }
@@ -421,6 +438,8 @@ impl Topology {
         let (relays, mut urls) = (self.listed_relays(), HashSet::new());
         let cause = if let Some(twice) = relays.iter().find(|relay| !urls.insert(&relay.url)) {
             format!("the relay {} is listed twice", twice.url)
+        } else if let Some(region) = self.relays.iter().flat_map(|it| &it.region).find(is_empty) {
+            format!("a relay names region {region}, and no node is in that")
         } else if relays.len() > RelayList::MOST {
             format!("a cluster names at most {} relays", RelayList::MOST)
         } else if let Some(url) = self.uncertified_url() {

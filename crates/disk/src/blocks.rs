@@ -34,7 +34,7 @@ impl Label {
     /// file's number is left out for sealed files, which have another one on each node.
     fn checksum(self, block: u64, body: &[u8]) -> [u8; 4] {
         let number = if self.file.kind == FileKind::Table { self.file.number } else { 0 };
-        let place = [BLOCK_FORMAT.into(), self.shard.0.into(), self.epoch.into(), number, block];
+        let place = [BLOCK_FORMAT.into(), self.shard.0, self.epoch.into(), number, block];
         let mut sum = crc32fast::Hasher::new();
         sum.update(place.map(u64::to_le_bytes).as_flattened());
         sum.update(body);

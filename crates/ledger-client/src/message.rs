@@ -9,7 +9,7 @@ pub use quietmeter_ledger_core::{FORMAT, Format, OLDEST_SPOKEN};
 use quietmeter_protocol::{Chain, DepositCode, Extent, Generation, Head};
 use quietmeter_seal::{RingRequest, WrappedRing};
 use quietmeter_shardmap::{
-    Command, Delta, DiskMark, Heirs, Lineage, MarkReport, ShardMap, Topology, Version,
+    Command, Delta, DiskMark, Heirs, Lineage, MarkReport, ShardMap, SpreadDelta, Topology, Version,
 };
 use quietmeter_transport::Protocol;
 use serde::{Deserialize, Serialize};
@@ -110,7 +110,7 @@ pub enum Success {
         signed: Bytes,
     },
     Map(Box<ShardMap>),
-    MapDelta(Delta),
+    MapDelta(SpreadDelta),
     Tile(Option<Bytes>),
     Backup(Bytes),
     SealingKeys(Option<WrappedRing>),

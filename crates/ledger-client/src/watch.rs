@@ -168,7 +168,7 @@ impl LedgerClient {
             let patched = |delta| known.and_then(|old| old.patched(delta)).ok_or(Error::Mismatch);
             match answer {
                 Success::Map(map) => Ok(*map),
-                Success::MapDelta(delta) => patched(delta),
+                Success::MapDelta(delta) => patched(delta.into()),
                 Success::AttestedMap(map, lineage, heirs, signed) => {
                     Ok(map.with_heirs(heirs).attested(lineage, (*signed).into()))
                 }

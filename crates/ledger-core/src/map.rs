@@ -163,7 +163,9 @@ impl State {
         }
     }
 
-    fn change_own_map(&mut self, command: Command) {
-        Arc::make_mut(&mut self.map).apply(&command).expect("keeping is never refused");
+    pub(crate) fn change_own_map(&mut self, command: Command) {
+        Arc::make_mut(&mut self.map)
+            .apply(&command)
+            .expect("the ledger's own changes are never refused");
     }
 }

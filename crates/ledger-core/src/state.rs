@@ -9,7 +9,9 @@ use quietmeter_protocol::{
     Chain, Commitment, Deployment, DeploymentId, Epoch, Fork, Generation, Head, Height, Money,
     Notices, ROOT_WINDOW, Root, Schedule, Scheme, void_ages,
 };
-use quietmeter_shardmap::{Command, MarkReport, Marks, Refusal, Restoration, ShardMap, Version};
+use quietmeter_shardmap::{
+    Command, MarkReport, Marks, Refusal, Restoration, ShardMap, Version, home_horizon,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::deposit::{CodeState, DepositRefusal, Payment, PaymentsHash, Receipt, Totals};
@@ -657,9 +659,12 @@ impl State {
     }
 
     pub(crate) fn announce_horizon(&mut self) {
-        let horizon = self.horizon_in(self.head().epoch);
-        let announced = Arc::make_mut(&mut self.map).apply(&Command::AnnounceHorizon(horizon));
-        announced.expect("an announcement is never refused");
+        let epoch = self.head().epoch;
+        self.change_own_map(Command::AnnounceHorizon(self.horizon_in(epoch)));
+        // Members that run 0.3.1 must work out the same map.
+        if self.map.homes().next().is_some() {
+            self.change_own_map(Command::AnnounceHomeHorizon(home_horizon(epoch)));
+        }
     }
 
     /// A head with no new root takes its predecessor's place, so that the window's roots stay distinct.

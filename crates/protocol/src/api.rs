@@ -52,6 +52,8 @@ pub const OHTTP_KEYS_PATH: &str = "/.well-known/ohttp-gateway";
 pub const SIGNED_PRICES_PATH: &str = "/quietmeter/v1/signed-prices";
 /// `GET`: the signed [`RelayList`](crate::RelayList).
 pub const RELAYS_PATH: &str = "/quietmeter/v1/relays";
+/// The signed [`HomeList`](crate::HomeList). It is not found until a home has been listed.
+pub const HOMES_PATH: &str = "/quietmeter/v1/homes";
 /// `GET`: the [`Notices`](crate::Notices), as JSON.
 pub const NOTICES_PATH: &str = "/quietmeter/v1/notices";
 const GENERATIONS_PATH: &str = "/quietmeter/v1/generations/";

@@ -21,6 +21,7 @@ pub enum Document {
     Record,
     Milestone,
     ShardMap,
+    Homes,
 }
 
 impl Document {
@@ -70,6 +71,7 @@ impl Document {
             Self::Record => b"quietmeter record",
             Self::Milestone => b"quietmeter milestone",
             Self::ShardMap => b"quietmeter shard map",
+            Self::Homes => b"quietmeter homes",
         };
         [tag, &deployment.0, &[VERSION], content].concat()
     }

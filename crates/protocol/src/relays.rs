@@ -26,6 +26,9 @@ pub struct Relay {
     pub operator: String,
     /// The provider then sees callers' addresses as well as their calls.
     pub run_by_provider: bool,
+    /// The region whose gateways it is nearest to, as [homes](crate::ListedHome::region) name it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub region: Option<String>,
 }
 
 impl Relay {

@@ -3,6 +3,7 @@
 //! A replica distrusts its disk at every start, and so needs its peers. Once those that remain have
 //! copied each other, each holds all that the benched seat could have told.
 
+use quietmeter_protocol::Home;
 use serde::{Deserialize, Serialize};
 
 use crate::keeping::Admission;
@@ -132,7 +133,9 @@ impl ShardMap {
         let shard = self.shard(id).ok_or(Refusal::UnknownShard(id))?;
         let survivors = shard.nodes().filter(|node| !lost.contains(node)).count();
         let refuse = |cause: &str| Err(Refusal::Invalid(format!("shard {id} {cause}")));
-        if shard.view_number != view || !shard.has_view() {
+        if id.home() != Home::NONE {
+            return refuse("is a home's, and a home is closed rather than reopened");
+        } else if shard.view_number != view || !shard.has_view() {
             return refuse("has changed since it was inspected");
         } else if !(1..shard.majority()).contains(&survivors) {
             return refuse("can be reopened only from a minority of its disks");
@@ -151,7 +154,7 @@ impl ShardMap {
     ) -> bool {
         let mut changed = false;
         for &(id, view, at) in seats {
-            let Some(shard) = self.shards.get_mut(id.0 as usize) else { continue };
+            let Some(shard) = self.shard_mut(id) else { continue };
             let counts = shard.view_number == view && shard.seat_mut(asker).is_some();
             let seat = shard.seats.get(usize::from(at)).copied();
             if let Some(seat) = seat.filter(|seat| counts && seat.bench == Bench::Covered) {
@@ -176,7 +179,7 @@ impl ShardMap {
         for &(id, view, outlook) in reports {
             // A copy speaks for one view only: in a later one another seat may have been benched.
             if self.shard(id).is_some_and(|it| it.view_number == view && self.may_bench(it)) {
-                let shard = &mut self.shards[id.0 as usize];
+                let shard = self.shard_mut(id).expect("it was just found");
                 let may_return =
                     |it: &Seat| it.bench != Bench::Active && it.standing == Standing::CaughtUp;
                 changed |=

@@ -2,14 +2,14 @@
 
 use std::collections::BTreeSet;
 
-use quietmeter_protocol::Epoch;
+use quietmeter_protocol::{Epoch, Home, HomeList};
 use serde::{Deserialize, Serialize};
 
 use crate::keeping::Admission;
 use crate::limits::{MAX_NODES, MAX_REGIONS, VERSION_BITS};
 use crate::{
-    Duty, Incarnation, Member, Move, Node, NodeId, NodeSpec, Outlook, Room, RoundTrip, Seat,
-    ShardId, ShardMap, Showing, Standing, Version, ViewNumber,
+    Duty, HomePolicy, Incarnation, Member, Move, Node, NodeId, NodeSpec, Outlook, Room, RoundTrip,
+    Seat, ShardId, ShardMap, Showing, Standing, Version, ViewNumber,
 };
 
 /// Any command may be repeated or arrive late. A report that has been overtaken is ignored, so a
@@ -45,7 +45,8 @@ pub enum Command {
     /// Adds a node. For a known name it sets the address and ends any draining.
     Add(NodeSpec),
     Drain(NodeId),
-    /// From the operator: this process runs on a disk that holds all it ever acknowledged.
+    /// From the operator: this process runs on a disk that holds all it ever acknowledged. That word
+    /// does not count for homes (H7).
     Vouch(Member),
     /// From a starting process: a new incarnation, and a new view of each of the node's shards (S7).
     /// `nonce` is random, and [`ShardMap::started`] finds the incarnation by it. Nothing happens unless
@@ -115,13 +116,27 @@ pub enum Command {
         node: NodeId,
         is_on: bool,
     },
+    /// From the operator: what the topology says of homes.
+    SetHomes(HomePolicy),
+    /// Founds a home, whose name is the version that this makes (H1). Nothing happens unless `after` is
+    /// [the region's newest](ShardMap::home_of).
+    FoundHome {
+        region: String,
+        after: Home,
+    },
+    /// Drops a home from the map (H7).
+    CloseHome(Home),
+    /// From the ledger: as [`AnnounceHorizon`](Self::AnnounceHorizon), for the shards of homes.
+    AnnounceHomeHorizon(Epoch),
+    /// From a restored ledger: the list that its keepers have.
+    RecallHomes(HomeList),
 }
 
 impl Command {
     /// Whether it only describes nodes, and touches no shard. A ledger that waits for shard 0's nodes takes
     /// these, since one of those may need a new address (M3).
     pub fn only_describes(&self) -> bool {
-        matches!(self, Self::Add(_) | Self::Drain(_) | Self::SetRoundTrips(_))
+        matches!(self, Self::Add(_) | Self::Drain(_) | Self::SetRoundTrips(_) | Self::SetHomes(_))
     }
 
     /// The first of the ledger's formats that has this command.
@@ -129,6 +144,8 @@ impl Command {
         match self {
             Self::Keep(_) | Self::Resume(_) | Self::Move { .. } | Self::Ready { .. } => 4,
             Self::Measured { .. } | Self::Pause(_) | Self::Maintain { .. } => 4,
+            Self::SetHomes(_) | Self::FoundHome { .. } | Self::CloseHome(_) => 4,
+            Self::AnnounceHomeHorizon(_) | Self::RecallHomes(_) => 4,
             Self::Vacate { .. } | Self::SetRoundTrips(_) | Self::Unbench { .. } => 3,
             Self::Show { .. } | Self::WriteOff(_) | Self::Observe { .. } | Self::Reopen { .. } => 2,
             _ => 1,
@@ -235,9 +252,21 @@ impl ShardMap {
                 self.known(*node)?;
                 self.write_off(*node)?
             }
+            Command::SetHomes(policy) => {
+                std::mem::replace(&mut self.homes.policy, policy.clone()) != *policy
+            }
+            Command::FoundHome { region, after } => self.found_home(region, *after, next)?,
+            Command::CloseHome(name) => self.close_home(*name, next),
+            Command::AnnounceHomeHorizon(horizon) => self.homes.announce(*horizon),
+            Command::RecallHomes(kept) => {
+                // No disk shows a home's name, and none may come again if the restore's date was wrong.
+                next = next.max(kept.number + 1);
+                self.recall_homes(kept, next)
+            }
         };
         if changed {
             self.seat_mustered(next);
+            self.list_opened_homes(next);
             self.drop_lapsed_announcements();
             self.version = next;
         }
@@ -259,7 +288,7 @@ impl ShardMap {
         }
         let entry = &mut self.nodes[node.0 as usize];
         (entry.incarnation, entry.nonce, entry.changed) = (next, nonce, next);
-        for shard in &mut self.shards {
+        for shard in self.shards.iter_mut().chain(self.homes.shards_mut()) {
             let open = shard.open;
             let Some(seat) = shard.seat_mut(node) else { continue };
             seat.restart(next, open);
@@ -277,7 +306,7 @@ impl ShardMap {
         self.check_current(member)?;
         let mut changed = false;
         for &(id, view) in reports {
-            let Some(shard) = self.shards.get_mut(id.0 as usize) else { continue };
+            let Some(shard) = self.shard_mut(id) else { continue };
             let Some(seat) = shard.seat_mut(member.node) else { continue };
             // An older view speaks of an earlier stay: the node was moved out and back in.
             if view >= seat.joined && seat.standing != Standing::CaughtUp {
@@ -301,9 +330,9 @@ impl ShardMap {
         self.check_current(member)?;
         let mut changed = false;
         for &(id, view, horizon) in reports {
-            let Some(shard) = self.shards.get_mut(id.0 as usize) else { continue };
-            let counts =
-                shard.open && view == shard.view_number && horizon <= self.header.announced;
+            let announced = self.announced_horizon_of(id);
+            let Some(shard) = self.shard_mut(id) else { continue };
+            let counts = shard.open && view == shard.view_number && horizon <= announced;
             let Some(seat) = shard.seat_mut(member.node) else { continue };
             if counts && horizon > seat.closed {
                 seat.closed = horizon;
@@ -345,7 +374,7 @@ impl ShardMap {
 
     pub(crate) fn give_seat(&mut self, id: ShardId, from: NodeId, to: NodeId, next: Version) {
         let incarnation = self.nodes[to.0 as usize].incarnation;
-        let shard = &mut self.shards[id.0 as usize];
+        let shard = self.shard_mut(id).expect("an announcement goes with its home");
         let standing = if shard.open { Standing::Copying } else { Standing::Founding };
         let seat = shard.seat_mut(from).expect("the view is the announcement's");
         *seat = Seat::new(Member { node: to, incarnation }, next, standing, seat.bench);

@@ -22,22 +22,26 @@ const HAS_MUSTER: u64 = 1 << 63;
 const HAS_AGES: u64 = 1 << 62;
 /// The lineage and the announcements come next.
 const HAS_LINEAGE: u64 = 1 << 61;
-/// What the planner goes by comes last.
+/// What the planner goes by follows those.
 const HAS_MOVES: u64 = 1 << 60;
-const FLAGS: u64 = HAS_MUSTER | HAS_AGES | HAS_LINEAGE | HAS_MOVES;
-const FIELDS: usize = 9;
+/// The homes come last.
+const HAS_HOMES: u64 = 1 << 59;
+const FLAGS: u64 = HAS_MUSTER | HAS_AGES | HAS_LINEAGE | HAS_MOVES | HAS_HOMES;
+const FIELDS: usize = 10;
 
 impl Serialize for ShardMap {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
         let Self { version, header, round_trips, nodes, shards, muster, lineage, .. } = self;
         let lineage = (*lineage != Lineage::default()).then_some((lineage, &self.announcements));
         let moves = Some(&self.moves).filter(|moves| **moves != Default::default());
+        let homes = Some(&self.homes).filter(|homes| **homes != Default::default());
         let packed = u64::from(header.cells.ilog2()) << Epoch::BITS | u64::from(header.announced);
         let ages = muster.as_ref().and_then(|muster| muster.ages.as_ref());
         let flags = muster.as_ref().map_or(0, |_| HAS_MUSTER)
             | ages.map_or(0, |_| HAS_AGES)
             | lineage.map_or(0, |_| HAS_LINEAGE)
-            | moves.map_or(0, |_| HAS_MOVES);
+            | moves.map_or(0, |_| HAS_MOVES)
+            | homes.map_or(0, |_| HAS_HOMES);
         let absent = (FLAGS & !flags).count_ones() as usize;
         let mut fields = to.serialize_tuple(FIELDS - absent)?;
         fields.serialize_element(version)?;
@@ -49,6 +53,7 @@ impl Serialize for ShardMap {
         ages.iter().try_for_each(|ages| fields.serialize_element(ages))?;
         lineage.iter().try_for_each(|lineage| fields.serialize_element(lineage))?;
         moves.iter().try_for_each(|moves| fields.serialize_element(moves))?;
+        homes.iter().try_for_each(|homes| fields.serialize_element(homes))?;
         fields.end()
     }
 }
@@ -84,6 +89,7 @@ impl<'de> Visitor<'de> for Fields {
             lineage: Lineage::default(),
             announcements: Default::default(),
             moves: Default::default(),
+            homes: Default::default(),
             milestone: None,
         };
         if let Some(muster) = map.muster.as_mut().filter(|_| packed & HAS_AGES != 0) {
@@ -94,6 +100,9 @@ impl<'de> Visitor<'de> for Fields {
         }
         if packed & HAS_MOVES != 0 {
             map.moves = next(&mut fields)?;
+        }
+        if packed & HAS_HOMES != 0 {
+            map.homes = next(&mut fields)?;
         }
         Ok(map)
     }

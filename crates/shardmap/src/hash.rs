@@ -19,6 +19,13 @@ impl Layout {
         let most = (shards / SHARDS_PER_CELL).clamp(1, Sector::COUNT as u32);
         Self { shards, cells: 1 << most.ilog2() }
     }
+
+    /// The position of the shard that `draw` picks in the cell of `sector`.
+    pub(crate) fn place(self, sector: Sector, draw: u64) -> u64 {
+        let cell = sector.run_among(self.cells as usize) as u128;
+        let place = (cell << 64 | u128::from(draw)) / u128::from(self.cells);
+        ((place * u128::from(self.shards)) >> 64) as u64
+    }
 }
 
 /// Held by gateways. Users choose their nullifiers, so with a public hash they could aim all their
@@ -31,11 +38,9 @@ impl StoreKey {
         Self(blake3::derive_key("quietmeter shard choice v1", store_key))
     }
 
-    pub fn shard_of(&self, nullifier: &Nullifier, Layout { shards, cells }: Layout) -> ShardId {
+    pub fn shard_of(&self, nullifier: &Nullifier, layout: Layout) -> ShardId {
         let hash = blake3::keyed_hash(&self.0, nullifier.0.as_bytes());
         let draw = u64::from_le_bytes(std::array::from_fn(|i| hash.as_bytes()[i]));
-        let cell = nullifier.sector().run_among(cells as usize) as u128;
-        let place = (cell << 64 | u128::from(draw)) / u128::from(cells);
-        ShardId(((place * u128::from(shards)) >> 64) as u32)
+        ShardId(layout.place(nullifier.sector(), draw))
     }
 }

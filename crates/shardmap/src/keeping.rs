@@ -66,8 +66,8 @@ impl ShardMap {
 
     /// The map as 0.3.1 reads it.
     pub fn without_lineage(self) -> Self {
-        let (lineage, announcements, moves) = Default::default();
-        Self { lineage, announcements, moves, ..self }
+        let (lineage, announcements, moves, homes) = Default::default();
+        Self { lineage, announcements, moves, homes, ..self }
     }
 
     /// Whether no rollback can undo the change that made `version` and go unnoticed.
@@ -108,7 +108,8 @@ impl ShardMap {
 
     /// Keeping raises the version too, so it would never end if every change waited for it.
     fn awaits_keeping(&self, after: Version, up_to: Version) -> bool {
-        let views = self.shards.iter().map(|shard| shard.view_number);
+        let views =
+            self.all_shards().map(|(_, shard)| shard.view_number).chain(self.changes_of_list());
         let starts = self.nodes.iter().map(|node| node.incarnation).chain(views);
         let announcements = self.announcements.values().map(|(made, _)| *made);
         let leaps = self.lineage.gaps.iter().map(|gap| gap.end);
@@ -123,6 +124,7 @@ impl ShardMap {
         let waits = match command {
             // No epoch begins until the last one is kept, so horizons cannot pile up.
             Command::Keep(_) | Command::Resume(_) | Command::AnnounceHorizon(_) => false,
+            Command::AnnounceHomeHorizon(_) | Command::RecallHomes(_) => false,
             _ if command.only_describes() => unkept >= UNKEPT_CHANGES * 3 / 4,
             _ => self.is_resuming() || unkept >= UNKEPT_CHANGES / 2,
         };
@@ -146,7 +148,10 @@ impl ShardMap {
     /// An admission that is safe in one view may break the fault budget in the next. A rollback can bring
     /// back one that has lapsed, but only together with the view in which it was safe.
     pub(crate) fn drop_lapsed_announcements(&mut self) {
-        self.announcements.retain(|id, (made, _)| self.shards[id.0 as usize].view_number < *made);
+        let mut announcements = std::mem::take(&mut self.announcements);
+        announcements
+            .retain(|id, (made, _)| self.shard(*id).is_some_and(|it| it.view_number < *made));
+        self.announcements = announcements;
     }
 
     pub(crate) fn keep(&mut self, version: Version, next: Version) -> bool {
@@ -164,7 +169,7 @@ impl ShardMap {
 
     /// It has no conditions, so every fork that has the announcement makes the change.
     fn admit(&mut self, id: ShardId, admission: &Admission, next: Version) {
-        let shard = &mut self.shards[id.0 as usize];
+        let shard = self.shard_mut(id).expect("an announcement goes with its home");
         match admission {
             Admission::Open => (shard.open, shard.changed) = (true, next),
             Admission::Move { from, to } => self.give_seat(id, *from, *to, next),

@@ -50,3 +50,20 @@ pub const OUTAGE_OF_CLUSTER: usize = 10;
 /// A shard whose seat has been benched so often without moving is left alone for this long.
 pub const BENCHINGS_PER_MOVE: u32 = 6;
 pub const MOVE_PAUSE: Duration = Duration::from_secs(300);
+
+/// A home's horizon lies so many epochs back.
+pub const HOME_EPOCHS: u32 = 3;
+/// The most shards of one home. Their numbers within it take a byte.
+pub const HOME_SHARDS: usize = 256;
+/// With fewer regions, no home is founded unasked.
+pub const HOME_REGIONS: usize = 3;
+/// The most that are in the map at once, counting those that are being retired.
+pub const HOMES_PER_REGION: usize = 3;
+/// The defaults of [`Patience`](crate::Patience), and how often its second wait doubles at most.
+pub const HOME_CLOSES_AFTER: Duration = Duration::from_secs(10);
+pub const HOME_RETURNS_AFTER: Duration = Duration::from_secs(600);
+pub const HOME_DOUBLINGS: u32 = 7;
+/// A home is reshaped once a new one would have so many times its shards.
+pub const HOME_OUTGROWN: usize = 4;
+/// The epochs for which a home stays open beside its successor.
+pub const HOME_RETIRES_AFTER: u32 = 2;

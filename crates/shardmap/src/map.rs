@@ -3,13 +3,15 @@
 use std::fmt;
 use std::sync::Arc;
 
-use quietmeter_protocol::Epoch;
+use quietmeter_protocol::{Epoch, Home};
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::PackedNode;
+use crate::homes::{Homes, HomesDelta};
 use crate::keeping::{Announcements, Lineage};
 use crate::moves::Moves;
 use crate::muster::Muster;
+use crate::placement::Regions;
 use crate::{
     Bench, Command, Incarnation, Layout, Member, NodeSpec, Refusal, RoundTrip, Seat, Shard,
     ShardId, Standing, Topology, Version, placement,
@@ -61,6 +63,7 @@ pub struct ShardMap {
     pub(crate) announcements: Announcements,
     /// A watcher's copy has only the heirs.
     pub(crate) moves: Moves,
+    pub(crate) homes: Homes,
     /// Only a watcher's copy has this, and it is not encoded.
     pub(crate) milestone: Option<Arc<[u8]>>,
 }
@@ -71,9 +74,23 @@ pub(crate) struct Header {
     pub cells: u32,
 }
 
-/// The entries that changed after version `since`.
+/// The entries that changed after some version.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Delta {
+    /// All that 0.3.1 reads.
+    pub spread: SpreadDelta,
+    homes: HomesDelta,
+}
+
+impl From<SpreadDelta> for Delta {
+    fn from(spread: SpreadDelta) -> Self {
+        Self { spread, homes: HomesDelta::default() }
+    }
+}
+
+/// A [`Delta`] without the homes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SpreadDelta {
     since: Version,
     version: Version,
     announced: Epoch,
@@ -95,6 +112,7 @@ impl ShardMap {
             lineage: Lineage::default(),
             announcements: Announcements::new(),
             moves: Moves::default(),
+            homes: Homes::default(),
             milestone: None,
         };
         for spec in &topology.nodes {
@@ -107,16 +125,18 @@ impl ShardMap {
         let seat = |node| {
             Seat::new(Member { node, incarnation: 0 }, version, Standing::Founding, Bench::Active)
         };
-        map.shards = placement::initial(&map, shards as usize, topology.replicas.into())
-            .into_iter()
-            .map(|nodes| Shard {
-                view_number: version,
-                seats: nodes.into_iter().map(seat).collect(),
-                open: false,
-                horizon: 0,
-                changed: version,
-            })
-            .collect();
+        let (regions, hosts) = (Regions::new(&map), Vec::from_iter(map.nodes().map(|(id, _)| id)));
+        map.shards =
+            placement::initial(&regions, &hosts, shards as usize, topology.replicas.into())
+                .into_iter()
+                .map(|nodes| Shard {
+                    view_number: version,
+                    seats: nodes.into_iter().map(seat).collect(),
+                    open: false,
+                    horizon: 0,
+                    changed: version,
+                })
+                .collect();
         Ok(map)
     }
 
@@ -124,7 +144,12 @@ impl ShardMap {
         self.version
     }
 
-    /// The horizon that members should work towards closing for (S10).
+    /// The horizon that the members of this shard should work towards closing for (S10).
+    pub fn announced_horizon_of(&self, shard: ShardId) -> Epoch {
+        if shard.home() == Home::NONE { self.header.announced } else { self.homes.announced }
+    }
+
+    /// That of every spread shard.
     pub fn announced_horizon(&self) -> Epoch {
         self.header.announced
     }
@@ -145,17 +170,32 @@ impl ShardMap {
         self.shards[0].seats.len()
     }
 
+    /// A spread shard, or one of a home that is in the map.
     pub fn shard(&self, id: ShardId) -> Option<&Shard> {
-        self.shards.get(id.0 as usize)
+        if id.home() == Home::NONE { self.shards.get(id.index()) } else { self.homes.shard(id) }
     }
 
+    pub(crate) fn shard_mut(&mut self, id: ShardId) -> Option<&mut Shard> {
+        if id.home() == Home::NONE {
+            self.shards.get_mut(id.index())
+        } else {
+            self.homes.shard_mut(id)
+        }
+    }
+
+    /// The spread shards, and then those of the homes.
+    pub fn all_shards(&self) -> impl Iterator<Item = (ShardId, &Shard)> {
+        self.shards().chain(self.homes().flat_map(|(_, site)| site.shards()))
+    }
+
+    /// The spread shards, which hold the money.
     pub fn shards(&self) -> impl Iterator<Item = (ShardId, &Shard)> {
         (0..).map(ShardId).zip(&self.shards)
     }
 
-    /// The shards in which `node` has a seat.
+    /// The shards in which `node` has a seat, those of homes included.
     pub fn shards_of(&self, node: NodeId) -> impl Iterator<Item = (ShardId, &Shard)> {
-        self.shards().filter(move |(_, shard)| shard.seat_of(node).is_some())
+        self.all_shards().filter(move |(_, shard)| shard.seat_of(node).is_some())
     }
 
     pub fn node(&self, id: NodeId) -> Option<&Node> {
@@ -170,7 +210,7 @@ impl ShardMap {
         self.nodes().find(|(_, node)| node.spec.name == name).map(|(id, _)| id)
     }
 
-    /// How many seats each node holds, in the order of [`nodes`](Self::nodes).
+    /// How many seats of spread shards each node holds, in the order of [`nodes`](Self::nodes).
     pub fn loads(&self) -> Vec<usize> {
         let mut loads = vec![0; self.nodes.len()];
         self.shards.iter().flat_map(Shard::nodes).for_each(|node| loads[node.0 as usize] += 1);
@@ -188,17 +228,19 @@ impl ShardMap {
     pub fn delta_since(&self, since: Version) -> Delta {
         let nodes = self.nodes().filter(|(_, node)| node.changed > since);
         let shards = self.shards().filter(|(_, shard)| shard.changed > since);
-        Delta {
+        let spread = SpreadDelta {
             since,
             version: self.version,
             announced: self.header.announced,
             nodes: nodes.map(|(id, node)| (id, node.clone())).collect(),
             shards: shards.map(|(id, shard)| (id, shard.clone())).collect(),
-        }
+        };
+        Delta { spread, homes: self.homes.delta_since(since) }
     }
 
     /// The newer map, or `None` if `delta` is no news or does not fit this one.
     pub fn patched(&self, delta: Delta) -> Option<Self> {
+        let Delta { spread: delta, homes } = delta;
         if !(delta.since..delta.version).contains(&self.version) {
             return None;
         }
@@ -214,6 +256,7 @@ impl ShardMap {
         for (id, shard) in delta.shards {
             *map.shards.get_mut(id.0 as usize)? = shard;
         }
+        map.homes.patch(homes)?;
         Some(map)
     }
 }

@@ -231,6 +231,7 @@ impl ShardMap {
             shard.list(&Place::all_of(shard), version);
         }
         self.announcements.clear();
+        self.close_all_homes(version);
         self.moves = Default::default();
         let lineage = self.lineage.restored(version);
         Ok(Self { version, muster: Some(Box::new(muster)), lineage, ..self })
@@ -254,7 +255,8 @@ impl ShardMap {
 
     /// The map as gateways and store nodes get it.
     pub fn for_watchers(&self) -> Self {
-        Self { muster: None, milestone: None, ..self.clone() }.without_lineage()
+        let homes = self.homes.for_watchers();
+        Self { muster: None, milestone: None, homes, ..self.clone().without_lineage() }
     }
 
     /// Why each shard without a view has none. A watcher's copy does not say.

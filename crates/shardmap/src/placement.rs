@@ -27,6 +27,13 @@ impl Regions {
         Self { of_node, millis }
     }
 
+    /// Places that are no distance apart, given each node's.
+    pub(crate) fn side_by_side(places: Vec<impl Ord>) -> Self {
+        let names = Vec::from_iter(BTreeSet::from_iter(&places));
+        let of_node = places.iter().filter_map(|place| names.binary_search(&place).ok()).collect();
+        Self { of_node, millis: Vec::new() }
+    }
+
     pub(crate) fn of(&self, node: NodeId) -> usize {
         self.of_node[node.0 as usize]
     }
@@ -47,15 +54,19 @@ impl Regions {
     }
 }
 
-/// The nodes of each shard of a new cluster.
-pub(crate) fn initial(map: &ShardMap, shards: usize, replicas: usize) -> Vec<Vec<NodeId>> {
-    let regions = Regions::new(map);
-    let mut load = vec![0; map.nodes.len()];
+/// The nodes of each shard of a new cluster or home, from among `hosts`.
+pub(crate) fn initial(
+    regions: &Regions,
+    hosts: &[NodeId],
+    shards: usize,
+    replicas: usize,
+) -> Vec<Vec<NodeId>> {
+    let mut load = vec![0; regions.of_node.len()];
     let mut placed = Vec::with_capacity(shards);
     for shard in 0..shards {
         let mut nodes: Vec<NodeId> = Vec::with_capacity(replicas);
         while nodes.len() < replicas {
-            let free = map.nodes().map(|(id, _)| id).filter(|id| !nodes.contains(id));
+            let free = hosts.iter().copied().filter(|id| !nodes.contains(id));
             let rank = |id: &NodeId| {
                 (regions.held(&nodes, regions.of(*id)), load[id.0 as usize], scatter(shard, *id))
             };
@@ -65,8 +76,10 @@ pub(crate) fn initial(map: &ShardMap, shards: usize, replicas: usize) -> Vec<Vec
         }
         placed.push(nodes);
     }
-    shorten_waits(&regions, &mut placed);
-    (0..regions.millis.len()).for_each(|region| gather(&regions, region, &mut placed));
+    shorten_waits(regions, &mut placed);
+    for region in BTreeSet::from_iter(hosts.iter().map(|node| regions.of(*node))) {
+        gather(regions, region, &mut placed);
+    }
     placed
 }
 

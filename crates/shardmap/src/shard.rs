@@ -2,18 +2,45 @@
 
 use std::fmt;
 
-use quietmeter_protocol::Epoch;
+use quietmeter_protocol::{Epoch, Home};
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::PackedSeat;
 use crate::{Bench, Incarnation, NodeId, Version, ViewNumber, majority};
 
+/// A spread shard's position in the map, or a home's name with a position in that home. So no number
+/// comes twice. If one did, a gateway with an old map would find an empty shard, and run tickets again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct ShardId(pub u32);
+pub struct ShardId(pub u64);
+
+impl ShardId {
+    /// Above the number of any spread shard. Disks hold the sums, so it never changes.
+    const HOMES: u64 = 1 << 16;
+
+    /// The shard at this position in `home`.
+    pub fn at_home(home: Home, index: u8) -> Self {
+        assert!(home != Home::NONE, "only a home has home shards");
+        Self((u64::from(home) << u8::BITS | u64::from(index)).saturating_add(Self::HOMES))
+    }
+
+    /// [`Home::NONE`] for a spread shard.
+    pub fn home(self) -> Home {
+        Home::try_from(self.0.saturating_sub(Self::HOMES) >> u8::BITS)
+            .expect("seven bytes are left")
+    }
+
+    /// Its position in its home, or among the spread shards.
+    pub fn index(self) -> usize {
+        if self.home() == Home::NONE { self.0 as usize } else { usize::from(self.0 as u8) }
+    }
+}
 
 impl fmt::Display for ShardId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.0.fmt(f)
+        match u64::from(self.home()) {
+            0 => self.0.fmt(f),
+            home => write!(f, "{home}/{}", self.index()),
+        }
     }
 }
 
@@ -94,7 +121,8 @@ impl Seat {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+/// The default has no view and no seats.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Shard {
     /// 0 while a restored ledger has no view of the shard (S15). The seats then name no process.
     pub view_number: ViewNumber,

@@ -43,7 +43,7 @@ impl ShardMap {
             Bench::Covered => self.replace(id, from, to, next),
             Bench::Benched => Ok(false),
             Bench::Active => {
-                let shard = &mut self.shards[id.0 as usize];
+                let shard = self.shard_mut(id).expect("it was just found");
                 shard.seat_mut(from).expect("a seat that votes has a view").bench = Bench::Benched;
                 shard.change_view(next);
                 Ok(true)

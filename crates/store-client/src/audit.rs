@@ -61,7 +61,7 @@ pub async fn audit(
     credentials: &Credentials,
     maps: watch::Receiver<Arc<ShardMap>>,
 ) -> Result<Audit, AuditError> {
-    let mut shards = (0..maps.borrow().shard_count()).map(ShardId);
+    let mut shards = (0..maps.borrow().shard_count().into()).map(ShardId);
     // An audit names no nullifier, so it never uses the key.
     let config = Config { credentials: credentials.clone(), maps, store_key: [0; 32] };
     let client = StoreClient::start(config)?;

@@ -22,13 +22,13 @@ pub async fn inspect(
         let endpoint = Endpoint { name, role: Role::Store, address };
         let mut link = connect(credentials, &endpoint, PROTOCOL).await?;
         for &shard in shards {
-            link.sender.send(&Frame::Message(Request::Inspect { tag: shard.0.into(), shard }))?;
+            link.sender.send(&Frame::Message(Request::Inspect { tag: shard.0, shard }))?;
         }
         for _ in shards {
             if let Frame::Message(Reply { tag, answer, .. }) = link.receiver.receive().await?
                 && let Some(said) = Inspection::from_answer(answer)
             {
-                found.insert(ShardId(tag as u32), said);
+                found.insert(ShardId(tag), said);
             }
         }
         Ok::<(), Error>(())

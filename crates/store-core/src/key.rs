@@ -93,6 +93,6 @@ impl PageLocator {
         let key: [u8; Key::BYTES] = *hash.first_chunk().expect("a hash is longer");
         let draw = u64::from_le_bytes(*hash.last_chunk().expect("a hash is longer"));
         let shard = (u128::from(draw) * u128::from(layout.shards)) >> u64::BITS;
-        Slot { shard: ShardId(shard as u32), key: key.into() }
+        Slot { shard: ShardId(shard as u64), key: key.into() }
     }
 }

@@ -80,7 +80,7 @@ fn the_largest_parts_of_messages_fit_well_within_a_links_limit() {
             next: Some(key),
         }),
         size(&Request::Running(vec![
-            Slot { shard: ShardId(u32::MAX), key };
+            Slot { shard: ShardId(u32::MAX.into()), key };
             MAX_RUNNING_PER_MESSAGE
         ])),
     ];

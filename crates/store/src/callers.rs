@@ -4,7 +4,6 @@ use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 
 use quietmeter_protocol::Epoch;
-use quietmeter_shardmap::limits::MAX_SHARDS;
 use quietmeter_shardmap::{NodeId, ShardId, ShardMap};
 use quietmeter_store_core::limits::PORTIONS_UNDER_WAY;
 use quietmeter_store_core::{Caller, PeerMessage, ReplicaAnswer, Reply, Request, Tag};
@@ -126,13 +125,19 @@ impl Callers {
 
     /// Notes a fetch that came over the peer's own link. Returns false if it asks again for a portion
     /// that will arrive unless that link ends.
-    pub fn is_news(&mut self, now: Instant, node: NodeId, message: &PeerMessage) -> bool {
+    pub fn is_news(
+        &mut self,
+        now: Instant,
+        map: &ShardMap,
+        node: NodeId,
+        message: &PeerMessage,
+    ) -> bool {
         let (&PeerMessage::Fetch { tag, shard, .. }, Some(&caller)) =
             (message, self.peers.get(&node))
         else {
             return true;
         };
-        if shard.0 >= MAX_SHARDS {
+        if map.shard(shard).is_none() {
             return true;
         }
         let fetches = self.fetches.entry((caller, shard)).or_default();

@@ -294,7 +294,8 @@ impl Serving {
                     }
                     self.node.on_request(tick, caller, request);
                 }
-                Heard::Peer(node, message) if !self.callers.is_news(now, node, &message) => {}
+                Heard::Peer(node, message)
+                    if !self.callers.is_news(now, &self.ledger.maps.borrow(), node, &message) => {}
                 Heard::Peer(node, message) => self.from_peers.push_back((node, message)),
                 Heard::PeerConnected(node) => self.peers.redial(node),
             }

@@ -47,7 +47,7 @@ pub fn call(number: u64, shards: u32, epoch: Epoch) -> (Slot, Settlement) {
     };
     let key = Key::from(std::array::from_fn(|index| bytes[48 + index]));
     // The first shard gets about twice the others' share.
-    let shard = ShardId((words[5] >> 32) as u32 % (shards + 1) % shards);
+    let shard = ShardId(((words[5] >> 32) as u32 % (shards + 1) % shards).into());
     (Slot { shard, key }, settlement)
 }
 

@@ -64,7 +64,7 @@ fn report(name: &str, Figures { calls_per_second, cpu_per_call, waits }: Figures
 
 /// `load` numbered the first epoch's records from zero.
 fn first_epoch_records(driver: &Driver, shards: u32) -> u64 {
-    let filed = (0..shards).flat_map(|shard| driver.disk.filed(ShardId(shard)));
+    let filed = (0..shards).flat_map(|shard| driver.disk.filed(ShardId(shard.into())));
     filed.filter(|&(epoch, _)| epoch == 1).map(|(_, filed)| filed.all.count).sum()
 }
 

@@ -21,7 +21,7 @@ fn fixtures() -> PathBuf {
 
 /// Every kind of operation, on two shards. It draws nothing at random, so that no upgrade changes it.
 fn operations(round: u64) -> Vec<Operation> {
-    let (shard, other) = (ShardId(round as u32), ShardId(9));
+    let (shard, other) = (ShardId(round), ShardId(9));
     let slot = |number| Slot { shard, key: record(round * 1000 + number, 1).0 };
     let settlement = |number, epoch| record(round * 1000 + number, epoch).1;
     let copied: Vec<_> = (0..3).map(|number| record(round * 1000 + 500 + number, 2)).collect();

@@ -217,7 +217,7 @@ pub fn workload(seed: u64, length: usize) -> Vec<Operation> {
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
     let (mut model, mut operations, mut now) = (Model::default(), Vec::new(), 6);
     while operations.len() < length {
-        let shard = ShardId(rng.random_range(0..SHARDS));
+        let shard = ShardId(rng.random_range(0..SHARDS).into());
         let (key, settlement) = record(rng.random(), now - rng.random_range(0..20) / 19);
         let open = model.shard(shard).open.keys().copied().choose(&mut rng).unwrap_or(key);
         let old = now - rng.random_range(2..5);
@@ -289,7 +289,7 @@ fn it_answers_as_the_model_does_while_background_work_runs() {
         model.check_records(&mut rig.disk).unwrap();
         assert_eq!((rig.disk.take_damage(), rig.disk.salvaged()), (vec![], None));
 
-        (0..SHARDS).for_each(|shard| rig.disk.drop_shard(ShardId(shard)));
+        (0..SHARDS).for_each(|shard| rig.disk.drop_shard(ShardId(shard.into())));
         rig.disk.repaired();
         rig.rest().unwrap();
         assert_eq!(memory.image().len(), 1, "only the log is left");

@@ -291,6 +291,7 @@ async fn launch(args: &Args, program: Program, directory: &Path) -> Result<Fault
             ..Credit::default()
         },
         store: Store {
+            homes: false,
             replicas: args.replicas,
             shards: NonZeroU32::new(8).filter(|_| args.stores.is_none()),
             replace_after: faults::REPLACE_AFTER,

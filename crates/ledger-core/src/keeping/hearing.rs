@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use quietmeter_protocol::{Chain, Deployment, DeploymentId, Document, HeadKey, Schedule};
+use quietmeter_protocol::{Chain, Deployment, DeploymentId, Document, HeadKey, HomeList, Schedule};
 use quietmeter_shardmap::{Duty, Version, majority};
 use serde::{Deserialize, Serialize};
 
@@ -20,6 +20,7 @@ pub struct Record {
     audit_failed: bool,
     seats: Seats,
     roll: Option<Roll>,
+    homes: HomeList,
 }
 
 impl Record {
@@ -32,6 +33,7 @@ impl Record {
             audit_failed: state.added.audit_failed,
             seats: state.seats(),
             roll: state.added.keeping.roll.clone(),
+            homes: state.map.home_list_to_keep(),
         }
     }
 
@@ -63,6 +65,7 @@ impl Record {
                 chain,
                 schedule,
                 roll: self.roll.clone(),
+                homes: self.homes.clone(),
                 are_lists_lost,
             }
             .into(),

@@ -15,8 +15,8 @@ use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 
-use quietmeter_protocol::{Chain, Epoch, Head, Schedule};
-use quietmeter_shardmap::{ShardId, Version};
+use quietmeter_protocol::{Chain, Epoch, Head, HomeList, Schedule};
+use quietmeter_shardmap::{Command, ShardId, Version};
 use serde::{Deserialize, Serialize};
 
 pub use self::hearing::{Hearing, Keeper, Record, Ruling, Standing, Vouch, Vouching, Wait};
@@ -107,6 +107,7 @@ pub struct Adoption {
     chain: Chain,
     schedule: Schedule,
     roll: Option<Roll>,
+    homes: HomeList,
     are_lists_lost: bool,
 }
 
@@ -337,13 +338,23 @@ impl State {
     }
 
     fn adopt(&mut self, adoption: &Adoption) {
-        let Adoption { began, epoch, payouts, audit_failed, chain, schedule, roll, are_lists_lost } =
-            adoption;
+        let Adoption {
+            began,
+            epoch,
+            payouts,
+            audit_failed,
+            chain,
+            schedule,
+            roll,
+            homes,
+            are_lists_lost,
+        } = adoption;
         // The file that was restored may hold a switch that was never kept, and so never happened.
         let is_rival = self.added.schedule.of(*epoch) > schedule.of(*epoch);
         if is_rival || self.take_notices(chain, schedule).is_err() {
             (self.added.chain, self.added.schedule) = (chain.clone().into(), schedule.clone());
         }
+        self.change_own_map(Command::RecallHomes(homes.clone()));
         self.skip_to(*epoch);
         self.reach(*epoch);
         self.added.payouts = payouts.clone().moved_to(self.now());

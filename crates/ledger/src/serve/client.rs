@@ -59,16 +59,20 @@ fn is_allowed(role: Role, request: &Request) -> bool {
             | Command::Reopen { .. }
             | Command::SetRoundTrips(_)
             | Command::Pause(_)
+            | Command::SetHomes(_)
+            | Command::FoundHome { .. }
+            | Command::CloseHome(_)
             | Command::Maintain { .. } => role == Role::Operator,
             Command::Add(_) | Command::Drain(_) | Command::Replace { .. } | Command::Vouch(_) => {
                 role == Role::Operator
             }
             // A horizon deletes records for good, so only the ledger's own time may raise it.
-            Command::AnnounceHorizon(_) => false,
+            Command::AnnounceHorizon(_) | Command::AnnounceHomeHorizon(_) => false,
             // Only the ledger's controller knows which nodes are up.
             Command::Vacate { .. }
             | Command::Move { .. }
             | Command::Keep(_)
+            | Command::RecallHomes(_)
             | Command::Resume(_) => false,
         },
         Request::Found(_)

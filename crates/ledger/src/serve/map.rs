@@ -132,8 +132,8 @@ pub async fn watch(
         (None, Some(signed)) => {
             Success::AttestedMap(map.for_watchers().into(), lineage, map.heirs().clone(), signed)
         }
-        (Some(known), None) => Success::MapDelta(map.delta_since(known)),
-        (None, None) => Success::Map(map.for_watchers().into()),
+        (Some(known), None) => Success::MapDelta(map.delta_since(known).spread),
+        (None, None) => Success::Map(map.for_watchers().without_lineage().into()),
     })
 }
 

@@ -16,7 +16,7 @@ pub type Files = Vec<(PathBuf, Vec<u8>)>;
 
 #[derive(Clone)]
 pub struct Record {
-    pub shard: u32,
+    pub shard: u64,
     pub key: Key,
     pub settlement: Settlement,
     /// Where its bytes first stand, logs before tables: the file's rank, and the offset.

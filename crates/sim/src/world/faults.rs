@@ -207,7 +207,7 @@ impl World {
     }
 
     fn move_shard(&mut self, to: NodeId) -> Option<()> {
-        let shard = ShardId(self.dice.below(self.profile.shards as usize) as u32);
+        let shard = ShardId(self.dice.below(self.profile.shards as usize) as u64);
         let seat = self.dice.below(self.profile.replicas);
         let from = self.map.shard(shard).expect("it exists").seats[seat].member.node;
         let heir = self.map.heirs().get(&shard).copied();

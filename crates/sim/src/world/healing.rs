@@ -205,6 +205,6 @@ impl World {
     }
 
     fn shards(&self) -> impl Iterator<Item = ShardId> + use<> {
-        (0..self.profile.shards).map(ShardId)
+        (0..self.profile.shards.into()).map(ShardId)
     }
 }

@@ -61,7 +61,7 @@ impl World {
         // The low bits are the tickets', by which an audit's fingerprint shows whom it has counted.
         let key = u128::from(self.dice.between(1..=u64::MAX >> 8)) << 56;
         let key: [u8; Key::BYTES] = *key.to_be_bytes().last_chunk().expect("keys are shorter");
-        let shard = ShardId(self.dice.below(self.profile.shards as usize) as u32);
+        let shard = ShardId(self.dice.below(self.profile.shards as usize) as u64);
         let (slot, is_careless) = (Slot { shard, key: key.into() }, self.dice.percent(25));
         self.names.push(Name { slot, lives: Vec::new(), is_careless });
     }

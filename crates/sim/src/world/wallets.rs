@@ -44,7 +44,7 @@ impl World {
         let steps = 2 * self.profile.duration / self.profile.work_gap;
         let fresh = self.dice.between(0..=steps) < MAX_TICKETS as u64;
         if issued == 0 || (fresh && issued < MAX_TICKETS - SPARE_TICKETS) {
-            let shard = ShardId(self.dice.below(self.profile.shards as usize) as u32);
+            let shard = ShardId(self.dice.below(self.profile.shards as usize) as u64);
             let age = self.dice.pick(&[0, 0, 1, self.profile.lifetime.min(3)]);
             let ticket = self.issue(shard, self.epoch - age);
             let racers = self.dice.pick(&[1, 2, if self.profile.is_mild() { 2 } else { 3 }]);

@@ -103,9 +103,8 @@ impl Operation {
 
     /// Looks first, because a promise from even one replica would slow a running call's settling.
     pub fn sweep(wire: &mut Wire, slot: Slot, record: &Record) -> Self {
-        // A page from before its floor would end the sweep, and not the record (S23).
-        let is_page = record.terms.kind == Kind::Page;
-        let floor = if is_page { record.terms.floor } else { record.lowest_floor };
+        // A decision from before its floor would end the sweep, and not the record (S23).
+        let floor = if record.terms.may_recur() { record.terms.floor } else { record.lowest_floor };
         let question = Question::LookUp(floor..=Epoch::MAX);
         let mut operation = Self::new(wire, Purpose::Sweep, slot, question);
         operation.evidence.note_record(None, record);
@@ -399,7 +398,7 @@ impl Operation {
             return self.fail(wire, Unavailable::NoMajority);
         };
         // A read with a low floor may have met an earlier page's accept. Promises show none such (S23).
-        self.evidence.accepted.take_if(|_| terms.kind == Kind::Page);
+        self.evidence.accepted.take_if(|_| terms.may_recur());
         let rival = matches!(self.question, Question::Prepare { .. } | Question::Accept { .. });
         let round = self.evidence.highest.round.saturating_add(1);
         let ballot = Ballot { round, draw: wire.draw() };

@@ -3,10 +3,13 @@
 //! A map only says what the seats' holders once reported, and may be a fork's. So the node asks each of
 //! them itself. Until all have answered it keeps the files, and the view that a restore would need.
 //! They never vote, since no view names this process, and a seat that comes back is a new one (S9).
+//!
+//! The files of a closed home go at once, since nobody needs them again (H7).
 
 use std::collections::BTreeSet;
 
-use quietmeter_shardmap::{NodeId, Shard, ShardId, ShardMap, ViewNumber};
+use quietmeter_protocol::Home;
+use quietmeter_shardmap::{HomeState, NodeId, Shard, ShardId, ShardMap, ViewNumber};
 
 use super::io::Io;
 use super::replica::Replica;
@@ -67,6 +70,10 @@ impl<S: Storage> Node<S> {
             return due;
         }
         self.replicas.retain(|&shard, replica| {
+            if shard.home() != Home::NONE && self.map.home(shard.home()) == HomeState::Closed {
+                self.io.drop_shard(shard);
+                return false;
+            }
             // The holders' reports waited for their syncs, and one view names the same processes.
             let listed = replica.left(self.io.me, &self.map).filter(|it| it.is_caught_up());
             let Some(listed) = listed.filter(|_| !replica.is_set_aside(&self.io, &self.map)) else {

@@ -117,7 +117,7 @@ impl<S: Storage> Node<S> {
                 replica.trust_disk();
             }
             replica.finish_if_read(&mut self.io);
-            if self.map.announced_horizon() > replica.horizon() {
+            if self.map.announced_horizon_of(shard) > replica.horizon() {
                 replica.hasten(now + REPORT_INTERVAL);
             }
         }

@@ -24,7 +24,7 @@ mod waiver;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use quietmeter_protocol::Schedule;
+use quietmeter_protocol::{Home, Schedule};
 use quietmeter_shardmap::{Command, Incarnation, MarkReport, NodeId, Shard, ShardId, ShardMap};
 
 use self::admission::Admission;
@@ -123,7 +123,9 @@ impl<S: Storage> Node<S> {
     ) -> Self {
         let mut io = Io::new(now, id, seed, storage);
         let replicas = io.storage.load().into_iter().filter_map(|(shard, saved)| {
-            Some((shard, Replica::new(now, shard, map.shard(shard)?.clone(), saved)))
+            // A home's shard waits for a map that has it, or that shows its home closed.
+            let unlisted = (shard.home() != Home::NONE).then(Shard::default);
+            Some((shard, Replica::new(now, shard, map.shard(shard).cloned().or(unlisted)?, saved)))
         });
         let mut node = Self {
             replicas: replicas.collect(),
@@ -395,7 +397,7 @@ impl<S: Storage> Node<S> {
             if let Fetch::Open { view, .. } | Fetch::Summary { view, .. } = &fetch {
                 replica.adopt(io, me, view);
             }
-            fetched = replica.serve(io, fetch, self.map.announced_horizon())?;
+            fetched = replica.serve(io, fetch, self.map.announced_horizon_of(shard))?;
         }
         // A cursor that ran ahead of this disk would cost the reader a full copy after a crash.
         let counts = fetched.summary().is_some();
@@ -468,7 +470,7 @@ impl<S: Storage> Node<S> {
     }
 
     fn attend(&mut self) -> Result<(), Damaged> {
-        let (now, announced) = (self.io.now, self.map.announced_horizon());
+        let now = self.io.now;
         let next_routine = now + self.routine_gap();
         self.attended += 1;
         let sweeps = now >= self.swept + SWEEP_INTERVAL;
@@ -481,6 +483,7 @@ impl<S: Storage> Node<S> {
         }
         let mut due = self.restart_if_due().min(self.leave());
         for (&shard, replica) in &mut self.replicas {
+            let announced = self.map.announced_horizon_of(shard);
             if sweeps {
                 replica.sweep(now, &mut self.coordinator);
                 let listed = self.map.shard(shard).and_then(|view| view.seat_of(self.io.me));

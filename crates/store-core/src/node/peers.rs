@@ -47,7 +47,7 @@ impl<S: Storage> Node<S> {
         }
         let is_seated = known.any(|view| view.seat_of(from).is_some());
         // A higher horizon is never lowered to fit: its view may rely on it (S10).
-        let highest = self.map.announced_horizon().max(replica.horizon());
+        let highest = self.map.announced_horizon_of(shard).max(replica.horizon());
         let fits =
             |view: &Shard| view.horizon <= highest && view.seats.len() == self.map.replicas();
         // Any other view may be a fork's, and the ledger will bring it if it is not (M2).

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::collections::hash_map::Entry;
 
-use quietmeter_protocol::Epoch;
+use quietmeter_protocol::{Epoch, Home};
 use quietmeter_shardmap::{Member, NodeId, Seat, Shard, ShardId, Standing};
 use rustc_hash::FxHashMap;
 
@@ -186,7 +186,7 @@ impl Replica {
 
     /// The key's undecided record, as a search from `floor` finds it (S23).
     fn open_from(&self, key: Key, floor: Epoch) -> Option<&Open> {
-        self.open.get(&key).filter(|open| !open.record.is_page_before(floor))
+        self.open.get(&key).filter(|open| !open.record.is_before(floor))
     }
 
     /// The most sealed files that [`ask`](Self::ask) would read, or 0 if the question is narrow.
@@ -233,7 +233,7 @@ impl Replica {
         fresh.lease = fresh.lease.max(self.named_until(key));
         let floor = fresh.record.terms.floor;
         match self.open.entry(key) {
-            Entry::Occupied(mut held) if !held.get().record.is_page_before(floor) => {
+            Entry::Occupied(mut held) if !held.get().record.is_before(floor) => {
                 fresh.record.assert_follows(&held.get().record);
                 held.get_mut().record = fresh.record;
             }
@@ -262,8 +262,8 @@ impl Replica {
         settlement: &Settlement,
     ) -> Result<bool, Damaged> {
         let (slot, epoch) = (self.slot(key), settlement.epoch);
-        // Unlike a spend's, a page's open record does not show that it has yet to be filed (S23).
-        if settlement.kind == Kind::Page {
+        // Where a key can recur, an open record does not show that this has yet to be filed (S23, H2).
+        if settlement.kind == Kind::Page || self.id.home() != Home::NONE {
             let news =
                 epoch >= self.pruned.below && io.storage.find(slot, epoch..=epoch)?.is_none();
             if news {
@@ -299,7 +299,7 @@ impl Replica {
         lease: Tick,
     ) -> Result<(), Damaged> {
         let held = self.open_from(key, source.terms.floor).map(|open| &open.record);
-        if held.is_some_and(|held| held.is_page_after(source.epoch())) {
+        if held.is_some_and(|held| held.is_after(source.epoch())) {
             return Ok(());
         }
         let record = rule(held.cloned(), source);

@@ -287,7 +287,7 @@ impl Status {
             (false, false) => "The proxy sees this machine's address, and others see the proxy's",
         };
         let until = if self.awaits_a_relay { " until the deployment names a relay" } else { "" };
-        let offer = |Relay { url, operator, run_by_provider }: Relay| {
+        let offer = |Relay { url, operator, run_by_provider, .. }: Relay| {
             name(&RelayInUse { url, operator: Some(operator), run_by_provider })
         };
         let offered = Vec::from_iter(self.offered_relays.iter().cloned().map(offer)).join(" and ");

@@ -261,6 +261,7 @@ mod tests {
                 url: format!("http://{}", host.to_ascii_lowercase()),
                 operator: "someone".into(),
                 run_by_provider: host.is_uppercase(),
+                region: None,
             };
             number += 1;
             let relays = hosts.chars().map(relay).collect();

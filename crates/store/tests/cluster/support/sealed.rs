@@ -28,7 +28,7 @@ impl Cluster {
             }
         };
         let mut disk = open(0);
-        for shard in (0..self.maps.borrow().shard_count()).map(ShardId) {
+        for shard in (0..self.maps.borrow().shard_count().into()).map(ShardId) {
             for number in 0..u64::from(epochs) * records {
                 let (state, epoch) = (State::new(rand::random(), &[]), (number / records) as Epoch);
                 let (salt, refund, charge) = (rand::random(), money(1), money(1));

@@ -1,5 +1,7 @@
 //! The map's rules, its placement and its controller, through the public interface.
 
+mod homes;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -405,7 +407,7 @@ proptest! {
         let (mut copy, mut sent) = (map.clone(), vec![Command::AnnounceHorizon(0)]);
         let mut views = BTreeMap::new();
         for (kind, node, other, shard) in steps {
-            let (node, shard) = (NodeId(node), ShardId(shard));
+            let (node, shard) = (NodeId(node), ShardId(shard.into()));
             let (member, view) = (current(&map, node), map.shard(shard).unwrap().view_number);
             let command = match kind {
                 0 => Command::Start { node, nonce: map.version(), after: member.incarnation },

@@ -1,5 +1,7 @@
 //! The controller's decisions: which seats to move next.
 
+mod homes;
+
 use std::collections::BTreeSet;
 
 use crate::limits::{
@@ -64,6 +66,7 @@ pub(crate) fn plan_without(
     if is_calm {
         planner.improve();
     }
+    map.homes().for_each(|(_, site)| planner.tend_home(site, is_calm));
     planner.moves
 }
 
@@ -180,7 +183,7 @@ impl<'a> Planner<'a> {
 
     /// The farther a seat is from its node's others, the more gateways must write to that node.
     fn distance(&self, shard: ShardId, node: NodeId) -> i64 {
-        self.centres[node.0 as usize].map_or(0, |centre| centre.0.abs_diff(shard.0).into())
+        self.centres[node.0 as usize].map_or(0, |centre| centre.0.abs_diff(shard.0) as i64)
     }
 
     fn load(&self, node: NodeId) -> usize {

@@ -1,0 +1,134 @@
+//! H7: when the ledger founds and closes homes by itself. Either is safe at any time.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use super::{Site, shards_for};
+use crate::limits::{
+    HOME_CLOSES_AFTER, HOME_DOUBLINGS, HOME_OUTGROWN, HOME_REGIONS, HOME_RETIRES_AFTER,
+    HOME_RETURNS_AFTER,
+};
+use crate::{Command, Duty, Liveness, Seat, Shard, ShardId, ShardMap};
+
+/// How long the ledger waits before it acts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Patience {
+    /// A home is closed once one of its shards has had no majority for this long.
+    pub close_after: Duration,
+    /// A region that has lost its home must be healthy for this long, and twice that each further time.
+    pub refound_after: Duration,
+}
+
+impl Default for Patience {
+    fn default() -> Self {
+        Self { close_after: HOME_CLOSES_AFTER, refound_after: HOME_RETURNS_AFTER }
+    }
+}
+
+/// Plans round after round. A new one begins all its waits again.
+#[derive(Default)]
+pub struct Founder {
+    patience: Patience,
+    /// Since when each home shard has had no majority.
+    shut: BTreeMap<ShardId, Duration>,
+    /// Since when each region that needs a new home has had enough nodes up.
+    healthy: BTreeMap<String, Duration>,
+}
+
+impl Founder {
+    /// It has seen nothing yet.
+    pub fn new(patience: Patience) -> Self {
+        Self { patience, ..Self::default() }
+    }
+
+    /// The homes to close and to found now. Unless they `are_wanted`, all close. `now` counts from any
+    /// fixed moment. [`Mover`](crate::Mover) moves their seats, with the others.
+    pub fn plan(
+        &mut self,
+        map: &ShardMap,
+        liveness: &Liveness,
+        are_wanted: bool,
+        now: Duration,
+    ) -> Vec<Command> {
+        let shards = map.homes().flat_map(|(_, site)| site.shards());
+        let shut = shards.filter(|(_, shard)| !has_majority(shard, liveness));
+        self.shut = shut.map(|(id, _)| (id, *self.shut.get(&id).unwrap_or(&now))).collect();
+        let over =
+            map.homes().filter(|(_, it)| !are_wanted || self.is_over(map, liveness, it, now));
+        let mut commands = Vec::from_iter(over.map(|(name, _)| Command::CloseHome(name)));
+
+        let serving = map.nodes().filter(|(_, node)| node.duty == Duty::Serving);
+        let regions = BTreeSet::from_iter(serving.map(|(_, node)| &node.spec.region));
+        let may_found = are_wanted
+            && regions.len() >= HOME_REGIONS
+            && map.shards().all(|(_, shard)| shard.open && shard.has_view());
+        let needy = regions.into_iter().filter(|it| may_found && needs_home(map, liveness, it));
+        self.healthy =
+            needy.map(|it| (it.clone(), *self.healthy.get(it).unwrap_or(&now))).collect();
+        for (region, since) in &self.healthy {
+            if now >= *since + self.wait_of(map, liveness, region) {
+                let (region, after) = (region.clone(), map.home_of(region));
+                commands.push(Command::FoundHome { region, after });
+            }
+        }
+        commands
+    }
+
+    /// Whether an empty plan will stay empty for as long as the map and the nodes stay as they are.
+    pub fn is_idle(&self) -> bool {
+        self.shut.is_empty() && self.healthy.is_empty()
+    }
+
+    fn is_over(&self, map: &ShardMap, liveness: &Liveness, site: &Site, now: Duration) -> bool {
+        let wait = self.patience.close_after;
+        let is_lost = |(id, shard): (ShardId, &Shard)| {
+            // The first seconds of a silence count too, though the node was then taken to be up.
+            let is_heard = |node: &_| liveness.silent.get(node).is_none_or(|it| *it < wait);
+            let heard = shard.nodes().filter(is_heard).count();
+            self.shut.get(&id).is_some_and(|since| now >= *since + wait || heard < shard.majority())
+        };
+        let succeeds = |other: &Site| {
+            other.name > site.name
+                && other.is_open()
+                && map.homes.announced >= other.founded + HOME_RETIRES_AFTER
+        };
+        site.shards().any(is_lost)
+            || map.homes_in(&site.region).any(succeeds)
+            // Its seats could not leave the nodes that are being drained.
+            || serving_in(map, &site.region) < map.replicas()
+    }
+
+    /// A first home waits only a moment, for nodes that are still starting.
+    fn wait_of(&self, map: &ShardMap, liveness: &Liveness, region: &str) -> Duration {
+        match map.homes.setbacks.get(region) {
+            Some(times) => self.patience.refound_after * (1 << (times - 1).min(HOME_DOUBLINGS)),
+            None if map.homes_in(region).next().is_some() => self.patience.refound_after,
+            None if up_in(map, liveness, region) == serving_in(map, region) => Duration::ZERO,
+            None => self.patience.close_after,
+        }
+    }
+}
+
+/// A shard that has yet to open needs only its nodes, since the planner replaces any that are down.
+fn has_majority(shard: &Shard, liveness: &Liveness) -> bool {
+    let up = shard.seats.iter().filter(|seat| liveness.is_up(seat.member.node));
+    match shard.open {
+        true => up.filter(|seat| Seat::votes(seat)).count() >= shard.majority(),
+        false => up.count() == shard.seats.len(),
+    }
+}
+
+/// Whether the region could hold a home, and has none, or only one that it has outgrown.
+fn needs_home(map: &ShardMap, liveness: &Liveness, region: &str) -> bool {
+    let due = shards_for(map.hosts(region).len(), map.replicas());
+    up_in(map, liveness, region) >= map.replicas()
+        && map.homes_in(region).all(|site| site.shards.len() * HOME_OUTGROWN <= due)
+}
+
+fn up_in(map: &ShardMap, liveness: &Liveness, region: &str) -> usize {
+    map.hosts(region).into_iter().filter(|node| liveness.is_up(*node)).count()
+}
+
+fn serving_in(map: &ShardMap, region: &str) -> usize {
+    map.nodes().filter(|(_, it)| it.duty == Duty::Serving && it.spec.region == region).count()
+}

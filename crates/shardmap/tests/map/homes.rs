@@ -1,0 +1,207 @@
+//! Founding, listing, tending and closing homes (H1, H2, H7).
+
+use quietmeter_protocol::Home;
+use quietmeter_shardmap::{Founder, HomePolicy, HomeState, Mover};
+
+use super::*;
+
+/// A ledger, and nodes that do at once whatever the map asks of them.
+struct Cluster {
+    map: ShardMap,
+    watched: ShardMap,
+    founder: Founder,
+    liveness: Liveness,
+    now: Duration,
+}
+
+impl Cluster {
+    fn of(nodes: usize, regions: usize) -> Self {
+        let map = running(&topology(nodes, regions, 3));
+        let (watched, (founder, now)) = (map.for_watchers(), Default::default());
+        Self { map, watched, founder, liveness: dead([]), now }
+    }
+
+    fn apply(&mut self, command: Command) {
+        self.map.apply(&command).unwrap();
+        let delta = self.map.delta_since(self.watched.version());
+        self.watched = self.watched.patched(delta).unwrap_or(self.watched.clone());
+        assert_eq!(self.watched, self.map.for_watchers());
+        let stored = postcard::to_stdvec(&self.map).unwrap();
+        assert_eq!(postcard::from_bytes::<ShardMap>(&stored).unwrap(), self.map);
+    }
+
+    fn run(&mut self, seconds: u64) {
+        let second = Duration::from_secs(1);
+        for _ in 0..seconds {
+            self.now += second;
+            self.liveness.silent.values_mut().for_each(|silence| *silence += second);
+            let moves = Mover::default().plan(&self.map, &self.liveness, self.now);
+            let mut commands = self.founder.plan(&self.map, &self.liveness, true, self.now);
+            commands.extend((!moves.is_empty()).then_some(Command::Move { moves, date: 0 }));
+            for command in commands {
+                self.apply(command);
+                self.catch_up();
+            }
+        }
+    }
+
+    fn catch_up(&mut self) {
+        for node in ids(&self.map) {
+            if !self.liveness.silent.contains_key(&node) {
+                self.apply(report(&self.map, node));
+            }
+        }
+    }
+
+    fn silence(&mut self, nodes: &[u32]) {
+        self.liveness.silent = nodes.iter().map(|node| (NodeId(*node), Duration::ZERO)).collect();
+    }
+
+    fn add(&mut self, number: usize, region: usize) {
+        self.apply(Command::Add(spec(number, region)));
+        self.apply(Command::Start { node: NodeId(number as u32), nonce: 1, after: 0 });
+    }
+
+    fn open(&self) -> Vec<String> {
+        self.map.home_list().open().map(|home| home.region.clone()).collect()
+    }
+
+    fn seats(&self, home: Home) -> Vec<Vec<u32>> {
+        let HomeState::Open(site) = self.map.home(home) else { panic!("it has closed") };
+        site.shards().map(|(_, shard)| shard.nodes().map(|node| node.0).collect()).collect()
+    }
+}
+
+#[test]
+fn only_regions_with_enough_nodes_get_homes_and_none_does_among_two() {
+    for (nodes, regions, open) in [(9, 3, 3), (8, 3, 2), (8, 2, 0)] {
+        let mut cluster = Cluster::of(nodes, regions);
+        cluster.run(30);
+        assert_eq!((cluster.open().len(), cluster.map.homes().count()), (open, open));
+        assert!(cluster.founder.is_idle());
+    }
+}
+
+#[test]
+fn a_homes_seats_are_even_in_its_region_and_in_different_zones() {
+    let mut cluster = Cluster::of(18, 3);
+    let zones = (0..18).map(|node| (format!("store-{node}"), (node / 6).to_string())).collect();
+    cluster.apply(Command::SetHomes(HomePolicy { is_on: true, zones }));
+    cluster.run(1);
+    let seats = cluster.seats(cluster.map.home_of("r1"));
+    for nodes in &seats {
+        assert_eq!(BTreeSet::from_iter(nodes.iter().map(|node| node / 6)).len(), 3);
+    }
+    for node in (1..18).step_by(3) {
+        assert_eq!(seats.iter().filter(|nodes| nodes.contains(&node)).count(), 12);
+    }
+    assert_eq!(seats.len(), 24);
+}
+
+#[test]
+fn a_home_is_listed_only_once_its_opening_is_kept() {
+    let mut cluster = Cluster::of(9, 3);
+    cluster.apply(Command::Keep(u64::MAX));
+    cluster.run(1);
+    assert!(cluster.map.homes().all(|(_, site)| !site.is_open()));
+    cluster.apply(Command::Keep(u64::MAX));
+    assert_eq!((cluster.open().len(), cluster.map.home_list_to_keep().homes.len()), (0, 3));
+    assert!(cluster.map.awaits_keeping_since(0));
+    cluster.apply(Command::Keep(u64::MAX));
+    assert_eq!(cluster.open().len(), 3);
+}
+
+#[test]
+fn a_home_outlasts_one_node_closes_without_two_and_returns_later_each_time() {
+    let mut cluster = Cluster::of(9, 3);
+    cluster.run(1);
+    for wait in [600, 1200] {
+        let home = cluster.map.home_of("r0");
+        cluster.silence(&[0]);
+        cluster.run(60);
+        cluster.silence(&[0, 3]);
+        cluster.run(9);
+        assert_eq!(cluster.open().len(), 3);
+        cluster.run(1);
+        assert_eq!(cluster.map.home(home), HomeState::Closed);
+        cluster.silence(&[]);
+        cluster.run(wait);
+        assert_eq!(cluster.open(), ["r1", "r2"]);
+        cluster.run(1);
+        assert!(cluster.map.home_of("r0") > home && cluster.open().len() == 3);
+        assert!(cluster.map.shard(ShardId::at_home(home, 0)).is_none());
+        assert!(cluster.map.home_list().get(home).unwrap().is_closed);
+    }
+    let ahead = Home::try_from(cluster.map.version() + 1).unwrap();
+    assert_eq!(cluster.map.home(ahead), HomeState::Unseen);
+}
+
+#[test]
+fn nodes_that_are_up_and_cannot_rejoin_close_their_home_and_nobody_can_vouch_for_it() {
+    let mut cluster = Cluster::of(9, 3);
+    cluster.run(1);
+    let home = cluster.map.home_of("r0");
+    let (shard, lost) = (ShardId::at_home(home, 0), vec![NodeId(0), NodeId(3)]);
+    for node in &lost {
+        let member = start(&mut cluster.map, *node);
+        cluster.apply(Command::Vouch(member));
+    }
+    let listed = cluster.map.shard(shard).unwrap().clone();
+    assert!(listed.seats.iter().all(|seat| seat.standing != Standing::Vouched));
+    let refusal = cluster.map.apply(&Command::Reopen { shard, view: listed.view_number, lost });
+    assert!(refusal.unwrap_err().to_string().contains("a home is closed"));
+    cluster.run(11);
+    assert_eq!(cluster.map.home(home), HomeState::Closed);
+}
+
+#[test]
+fn a_drained_nodes_seats_stay_in_the_region_or_else_the_home_closes() {
+    let mut cluster = Cluster::of(9, 3);
+    cluster.run(1);
+    let home = cluster.map.home_of("r0");
+    cluster.add(9, 0);
+    cluster.run(20);
+    assert_eq!(cluster.seats(home).iter().filter(|nodes| nodes.contains(&9)).count(), 9);
+    cluster.apply(Command::Drain(NodeId(0)));
+    cluster.run(20);
+    assert_eq!(BTreeSet::from_iter(cluster.seats(home).concat()), [3, 6, 9].into());
+    cluster.apply(Command::Drain(NodeId(3)));
+    cluster.run(20);
+    assert_eq!(cluster.open(), ["r1", "r2"]);
+    assert_eq!(cluster.map.shards_of(NodeId(3)).count(), 0);
+}
+
+#[test]
+fn an_outgrown_home_gets_a_successor_and_closes_two_epochs_later() {
+    let mut cluster = Cluster::of(9, 3);
+    cluster.run(1);
+    let old = cluster.map.home_of("r0");
+    (9..18).for_each(|number| cluster.add(number, 0));
+    cluster.run(601);
+    let new = cluster.map.home_list().open().next().unwrap().name;
+    assert_eq!((cluster.seats(old).len(), cluster.seats(new).len()), (12, 48));
+    for (horizon, is_closed) in [(1, false), (2, true)] {
+        cluster.apply(Command::AnnounceHomeHorizon(horizon));
+        cluster.run(1);
+        assert_eq!(cluster.map.home(old) == HomeState::Closed, is_closed);
+    }
+    assert_eq!((cluster.open().len(), cluster.map.announced_horizon()), (3, 0));
+}
+
+#[test]
+fn a_restore_closes_every_home_and_the_keepers_bring_back_the_later_names() {
+    let mut cluster = Cluster::of(9, 3);
+    cluster.run(1);
+    let mut backup = cluster.map.clone();
+    backup.apply(&Command::Keep(u64::MAX)).unwrap();
+    cluster.apply(Command::FoundHome { region: "r0".into(), after: cluster.map.home_of("r0") });
+    cluster.catch_up();
+    let kept = cluster.map.home_list_to_keep();
+    // As if the date were wrong.
+    let restoration = Restoration { version: backup.version() + 1, ..Restoration::default() };
+    let mut map = backup.restored(&restoration).unwrap();
+    map.apply(&Command::RecallHomes(kept.clone())).unwrap();
+    let list = map.home_list();
+    assert!(list.number > kept.number && list.homes.len() == 4 && list.open().count() == 0);
+    assert!(kept.homes.iter().all(|home| map.home(home.name) == HomeState::Closed));
+}
