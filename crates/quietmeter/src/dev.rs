@@ -10,6 +10,7 @@ use anyhow::{Context, Result, ensure};
 use quietmeter_deploy::{Cluster, Credit, NodeRole, Topology, files, parse_duration, parse_scheme};
 use quietmeter_protocol::{Checkout, Epoch, Provider, Scheme};
 
+use crate::local::web_wallet::Site;
 use crate::local::{self, LocalCluster, Program, Shape};
 use crate::output::{note, print};
 use crate::process;
@@ -67,12 +68,17 @@ pub struct Args {
     /// Threads of each gateway [default: an eighth of the cores]
     #[arg(long, value_name = "N")]
     threads: Option<NonZeroUsize>,
+    /// The web wallet to serve, as `web/build` makes it [default: web/dist, if it is there]
+    #[arg(long, value_name = "DIR")]
+    web_wallet: Option<PathBuf>,
 }
 
 pub async fn run(args: Args, program: Program) -> Result<()> {
     let stop = process::stop_signal()?;
     let directory = std::path::absolute(&args.dir)?;
     ensure!(directory.to_str().is_some(), "the directory's name must be UTF-8");
+    let built = Some(PathBuf::from("web/dist")).filter(|it| it.join("quietmeter").is_dir());
+    let site = args.web_wallet.clone().or(built).map(|it| Site::read(&it)).transpose()?;
     let _lock = lock(&directory)?;
     let topology = Cluster::topology_path(&directory);
     // Keys without a topology are a cluster that has lost it, and a new one would orphan its nodes.
@@ -102,8 +108,13 @@ pub async fn run(args: Args, program: Program) -> Result<()> {
             cluster.operator.open_payouts().await?;
             std::fs::remove_file(first_start)?;
         }
-        for relay in cluster.urls(NodeRole::Relay) {
+        let relays = cluster.urls(NodeRole::Relay);
+        for relay in &relays {
             note(format_args!("wallets will call through the relay at {relay}"));
+        }
+        if let Some(site) = site {
+            let link = site.serve(&cluster.operator.cluster, &relays).await?;
+            note(format_args!("a web wallet is at {link}"));
         }
         print(format_args!("ready {}", cluster.urls(NodeRole::Gateway).join(" ")))?;
         stop.run_until_cancelled(report_exits(&mut cluster)).await;

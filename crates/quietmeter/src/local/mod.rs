@@ -5,6 +5,7 @@ mod ports;
 mod prices;
 mod shape;
 mod trial;
+pub(crate) mod web_wallet;
 
 use std::path::Path;
 use std::time::{Duration, Instant};
