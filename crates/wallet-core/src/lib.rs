@@ -26,6 +26,7 @@ pub mod resume;
 pub mod salts;
 pub mod slip_pages;
 pub mod stored;
+pub mod words;
 
 use std::time::Duration;
 
