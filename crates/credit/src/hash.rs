@@ -53,6 +53,7 @@ pub fn pad<T: Linear>(sbox: &mut impl Sbox<T>, secret: T, ticket: T, salt: T) ->
     two(sbox, Tag::Pad, secret, pack([ticket, salt], [TicketId::BITS, Salt::BITS]))
 }
 
+#[inline(always)]
 pub fn commitment<T: Linear>(sbox: &mut impl Sbox<T>, secret: T, ticket: T) -> T {
     two(sbox, Tag::Commitment, secret, ticket)
 }
@@ -63,11 +64,13 @@ pub fn member_key<T: Linear>(sbox: &mut impl Sbox<T>, secret: T) -> T {
 }
 
 /// N17: a ticket's number has only 48 secret bits, which a holder of the member key could search.
+#[inline(always)]
 pub fn stub<T: Linear>(sbox: &mut impl Sbox<T>, secret: T, ticket: T) -> T {
     two(sbox, Tag::Stub, secret, ticket)
 }
 
 /// N17: the newer form of a commitment.
+#[inline(always)]
 pub fn stubbed_commitment<T: Linear>(sbox: &mut impl Sbox<T>, member_key: T, stub: T) -> T {
     two(sbox, Tag::StubbedCommitment, member_key, stub)
 }
@@ -112,6 +115,7 @@ pub fn challenge<T: Linear>(
     four(sbox, key_tag.into(), [nonce_u, nullifier, state, terms])
 }
 
+#[inline(always)]
 pub(crate) fn deposit_lane<T: Linear>(
     sbox: &mut impl Sbox<T>,
     secret: T,

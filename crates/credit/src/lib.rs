@@ -3,6 +3,7 @@
 //! The hashes and packings are generic over [`Linear`], so the circuit runs these very definitions
 //! on its wires and the two cannot drift apart. `docs/protocol.md` specifies them.
 
+mod codes;
 mod field;
 pub mod hash;
 mod membership;

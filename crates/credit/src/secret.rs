@@ -11,6 +11,11 @@ use crate::{State, TicketId, hash, pack, random_scalar, to_element, to_scalar};
 #[derive(Clone)]
 pub struct WalletSecret(Zeroizing<Scalar>);
 
+/// The first ticket of the lane that a deposit code's `hash` names.
+pub(crate) fn ticket_of_lane(opened: Epoch, hash: Scalar) -> TicketId {
+    TicketId::first(opened, u64::from_le_bytes(hash.to_bytes_le().as_chunks().0[0]))
+}
+
 impl WalletSecret {
     pub fn random() -> Self {
         Self(Zeroizing::new(random_scalar()))
@@ -43,8 +48,7 @@ impl WalletSecret {
     /// random, so that a backup can find the deposits made after it.
     pub fn deposit_ticket(&self, opened: Epoch, counter: u32) -> TicketId {
         let [epoch, counter] = [opened, counter].map(|number| u64::from(number).into());
-        let bytes = hash::deposit_lane(&mut Native, *self.0, epoch, counter).to_bytes_le();
-        TicketId::first(opened, u64::from_le_bytes(std::array::from_fn(|i| bytes[i])))
+        ticket_of_lane(opened, hash::deposit_lane(&mut Native, *self.0, epoch, counter))
     }
 
     /// Two states sealed with one ticket and salt show their difference, so draw each salt afresh.

@@ -16,8 +16,8 @@ use crate::limits;
 /// The epoch of a deposit code, and its number within that epoch.
 pub type Code = (Epoch, u32);
 
-/// A place in the ledger.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+/// A place in the ledger. The default is its beginning.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Mark {
     pub epoch: Epoch,
     pub frontier: Frontier,
@@ -155,7 +155,18 @@ impl Deposits {
         self.others_codes_until = self.others_codes_until.max(self.searched.epoch);
     }
 
-    /// Whether that would take more leaves than a call should wait for.
+    /// For a wallet that is on other devices too. One of them may hand out a code at any time and then be lost,
+    /// so every leaf is searched from now on.
+    pub fn share(&mut self) {
+        self.reopen_search();
+        self.others_codes_until = Epoch::MAX;
+    }
+
+    pub fn is_shared(&self) -> bool {
+        self.others_codes_until == Epoch::MAX
+    }
+
+    /// Whether searching the rest would take more leaves than a call should wait for.
     pub fn has_many_to_search(&self) -> bool {
         let searched = self.searched.frontier.size();
         self.tracker.frontier().size().saturating_sub(searched) > limits::ROUTINE_LEAVES
@@ -233,7 +244,7 @@ impl Deposits {
         let foreign = found.iter().any(|code| !self.offered.contains(code));
         let last_funded_in = |opened: Epoch| opened.saturating_add(deployment.code_lifetime() + 1);
         if pass.rescan.is_some() {
-            self.others_codes_until = last_funded_in(reached.epoch);
+            self.others_codes_until = self.others_codes_until.max(last_funded_in(reached.epoch));
         }
         self.funded.extend(found);
         self.offered
@@ -338,6 +349,11 @@ impl Deposits {
 }
 
 impl Pass {
+    /// Whether it is for a wallet that was restored, or told to catch up.
+    pub fn is_a_rescan(&self) -> bool {
+        self.rescan.is_some()
+    }
+
     /// Whether it reads more leaves on the way to `head` than a call should wait for. A wallet that
     /// may be out of date has no choice.
     pub fn can_wait(&self, head: &Head) -> bool {
@@ -373,6 +389,14 @@ mod tests {
         deposits.ask_for(Rescan::Everything);
         deposits.start_over(&blank().searched);
         assert!(deposits.needs_rescan());
+    }
+
+    #[test]
+    fn starting_over_keeps_a_wallet_shared() {
+        let mut deposits = blank();
+        deposits.share();
+        deposits.start_over(&blank().searched);
+        assert!(deposits.is_shared());
     }
 
     #[test]

@@ -26,8 +26,8 @@ pub enum Error {
     )]
     Occupied(PathBuf),
     #[error(
-        "{0} is missing. It holds the secret: put back a copy of it from a backup of any age. If \
-         `init` was cut short, run that again"
+        "{0} is missing. It holds the secret: put back a copy of it from a backup of any age, or \
+         `recover` from the words in a new directory. If `init` was cut short, run that again"
     )]
     NoSecret(PathBuf),
     #[error(

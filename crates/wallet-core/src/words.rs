@@ -169,13 +169,17 @@ mod tests {
     fn the_words_are_those_of_the_standard() {
         let zero = Words::of(&WalletSecret::from_bytes(&[0; 32]).unwrap());
         assert_eq!(*zero.expose(), "abandon ".repeat(23) + "art");
-        assert_eq!(*Words::parse(TEXT).unwrap().secret().to_bytes(), std::array::from_fn(|at| at as u8));
+        assert_eq!(
+            *Words::parse(TEXT).unwrap().secret().to_bytes(),
+            std::array::from_fn(|at| at as u8)
+        );
         assert_eq!(format!("{zero:?}"), "Words(..)");
     }
 
     #[test]
     fn any_case_spacing_or_numbering_will_do() {
-        let numbered = |at: usize, form: &str| form.replace('N', &(at + 1).to_string()) + list()[at];
+        let numbered =
+            |at: usize, form: &str| form.replace('N', &(at + 1).to_string()) + list()[at];
         let columns = (0..12).map(|at| numbered(at, "\nN. ") + &numbered(at + 12, "\t(N)"));
         for text in [
             TEXT.to_uppercase(),

@@ -9,12 +9,24 @@ use quietmeter_meter::PriceTable;
 use quietmeter_protocol::Deployment;
 use quietmeter_wallet_core::error::Result;
 
+use crate::disk::files::Files;
+use crate::disk::identity::Identity;
 use crate::home::Home;
 pub use crate::home::blocking;
 pub use crate::pay::once::{Guest, Host, Stay};
 pub use crate::read_ahead::read_ahead;
 pub use crate::unix::hold_little_unsent;
-use crate::{Options, Status, Wallet};
+use crate::{Options, Status, Wallet, Words};
+
+/// [`Wallet::words`], from nothing but the file that holds the secret.
+pub fn words_of(dir: &Path) -> Result<Words> {
+    Identity::load(&Files::at(dir))?.words()
+}
+
+/// Fails if no wallet could be made in `dir`, before anybody has typed words for one.
+pub fn check_vacant(dir: &Path) -> Result<()> {
+    crate::setup::check_vacant(&Files::at(dir))
+}
 
 /// [`Wallet::status`] of a wallet whose state may be damaged.
 pub fn status_of(dir: &Path, options: Options) -> Result<Status> {

@@ -53,6 +53,7 @@ pub use quietmeter_wallet_core::error::{Error, Shortfall};
 pub use quietmeter_wallet_core::lanes::Purpose;
 pub use quietmeter_wallet_core::options::Options;
 pub use quietmeter_wallet_core::stored::history::{Entry, Event};
+pub use quietmeter_wallet_core::words::{BadWords, Mistyped, Words};
 
 pub use net::relays::{RelayInUse, Status};
 pub use net::route::Setup;

@@ -9,6 +9,7 @@ use quietmeter_wallet_core::error::{Error, Result};
 use quietmeter_wallet_core::heads::to_hex;
 use quietmeter_wallet_core::options::Options;
 use quietmeter_wallet_core::stored::State;
+use quietmeter_wallet_core::words::Words;
 
 use crate::disk::files::{Files, Name};
 use crate::disk::identity::Identity;
@@ -19,8 +20,13 @@ use crate::ledger::heads;
 use crate::net::introduce::Introduction;
 use crate::net::route::Setup;
 
-/// Writes the files of a new wallet in `dir`.
-pub(crate) async fn create(dir: &Path, setup: &Setup, options: &Options) -> Result<()> {
+/// Writes the files of a new wallet in `dir`, or with `words` those of one more device.
+pub(crate) async fn create(
+    dir: &Path,
+    words: Option<&Words>,
+    setup: &Setup,
+    options: &Options,
+) -> Result<()> {
     let files = Files::at(dir);
     check_vacant(&files)?;
     let Introduction { deployment, route, gateways, proving_key: key } =
@@ -31,9 +37,11 @@ pub(crate) async fn create(dir: &Path, setup: &Setup, options: &Options) -> Resu
         .map_err(|cause| Error::ProvingKey(cause.to_string()))?;
     let window = heads::fetch(&gateways, &deployment).await??;
     let head = window.newest().head();
-    let created = Mark { epoch: head.epoch, frontier: heads::frontier(&gateways, head).await? };
-
-    let secret = WalletSecret::random();
+    let now = Mark { epoch: head.epoch, frontier: heads::frontier(&gateways, head).await? };
+    let (secret, state, created) = match words {
+        Some(words) => (words.secret().clone(), State::recovered(), Mark::default()),
+        None => (WalletSecret::random(), State::new(&now), now),
+    };
     let identity = Identity { secret, deployment, id, refund_key, route, created };
     // Without this head, the next gateway's could be older than the tree that the wallet starts at.
     let head = Some(to_hex(window.newest()));
@@ -44,14 +52,14 @@ pub(crate) async fn create(dir: &Path, setup: &Setup, options: &Options) -> Resu
         check_vacant(&files)?;
         let files = files.of(identity.owner());
         files.write(Name::ProvingKey, |_| key)?;
-        state_file::save(&files, &mut State { head, ..State::new(&identity.created) })?;
+        state_file::save(&files, &mut State { head, ..state })?;
         identity.save(&files)
     })
     .await
 }
 
 /// Nothing may be replaced but what an `init` that was cut short has left.
-fn check_vacant(files: &Files) -> Result<()> {
+pub(crate) fn check_vacant(files: &Files) -> Result<()> {
     if files.has(Name::Wallet) {
         return Err(Error::AlreadyExists(files.dir().to_owned()));
     }

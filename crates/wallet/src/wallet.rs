@@ -23,6 +23,7 @@ use quietmeter_wallet_core::request::conversations::{Conversations, Listener};
 use quietmeter_wallet_core::request::{self, ReplyFilter, rpc};
 use quietmeter_wallet_core::stored::State;
 use quietmeter_wallet_core::stored::history::Entry;
+use quietmeter_wallet_core::words::Words;
 use serde::Serialize;
 use tokio::sync::OnceCell;
 use tokio::time::{sleep, timeout};
@@ -70,8 +71,8 @@ impl Request {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 pub struct Balance {
     pub balance: u64,
-    /// The part of that which is in the purses of other copies of the wallet. They may have spent some of it, which
-    /// [`Wallet::gather`] finds out.
+    /// The part of that which is in the purses of other devices. Unless the balance is `current` they may have spent
+    /// some of it, which the balance after [`Wallet::assume_copied`] finds out.
     pub elsewhere: u64,
     /// The reserves of open spends.
     pub pending: u64,
@@ -99,7 +100,8 @@ pub struct Balance {
     pub expires_at: Option<u64>,
     /// The time for taking back the oldest payout that is not known to have been redeemed.
     pub reclaim: Option<Reclaim>,
-    /// False if a gateway could not be asked, or another copy of the wallet is in mid-call or has a purse.
+    /// False if a gateway could not be asked, or another copy of the wallet is in mid-call or has a purse that was
+    /// not counted.
     pub current: bool,
     /// False if another copy of the wallet could have spent or been paid unnoticed.
     /// [`Wallet::assume_copied`] rules that out.
@@ -170,7 +172,32 @@ impl Wallet {
 
     /// Makes a wallet in `dir`, pinned to the deployment behind the gateways (P3).
     pub async fn init_with(dir: &Path, setup: Setup, options: Options) -> Result<Self> {
-        crate::setup::create(dir, &setup, &options).await?;
+        Self::create(dir, None, setup, options).await
+    }
+
+    /// [`Self::recover_with`] the default options.
+    pub async fn recover(dir: &Path, words: &Words, setup: Setup) -> Result<Self> {
+        Self::recover_with(dir, words, setup, Options::default()).await
+    }
+
+    /// Makes one more device of the wallet that has these `words`, as [`Self::init_with`] makes the first. Its first
+    /// [balance](Self::balance) or call finds the money.
+    pub async fn recover_with(
+        dir: &Path,
+        words: &Words,
+        setup: Setup,
+        options: Options,
+    ) -> Result<Self> {
+        Self::create(dir, Some(words), setup, options).await
+    }
+
+    async fn create(
+        dir: &Path,
+        words: Option<&Words>,
+        setup: Setup,
+        options: Options,
+    ) -> Result<Self> {
+        crate::setup::create(dir, words, &setup, &options).await?;
         let wallet = Self::open_with(dir, options)?;
         // Rises are measured from these, or failing that from the first that a later command sees.
         let (_, notices) =
@@ -219,6 +246,11 @@ impl Wallet {
             shared_salt: rand::random(),
             home,
         })))
+    }
+
+    /// With these and the provider's URL, [`Self::recover`] finds all of the money.
+    pub fn words(&self) -> Result<Words> {
+        self.home.identity.words()
     }
 
     /// The id to compare with other users' (P3).
@@ -420,14 +452,15 @@ impl Wallet {
         let collected = self.collect().await;
         let state = self.home.state.snapshot().await?;
         self.warnings.about_the_crowd(&self.home).await?;
+        let counted = *collected.as_ref().unwrap_or(&0);
         let current = match collected {
-            Ok(()) if state.lanes.is_in_use_by_a_copy() => {
+            Ok(_) if state.lanes.is_in_use_by_a_copy() => {
                 self.home
                     .options
                     .say("these figures are out of date: another copy is making a call");
                 false
             }
-            Ok(()) => true,
+            Ok(_) => true,
             // A copy's own figures could be wrong by any amount.
             Err(cause)
                 if cause.is_transient()
@@ -472,11 +505,11 @@ impl Wallet {
             last_epoch,
             expires_at: last_epoch.map(&date),
             reclaim: reclaim.map(|it| Reclaim::of(it, &date)),
-            current: current && purses.elsewhere == 0,
+            current: current && purses.elsewhere <= counted,
             exhaustive: current
                 && totals.out_of_reach == 0
                 && state.lanes.unconfirmed(since) == 0
-                && purses.elsewhere == 0
+                && purses.elsewhere <= counted
                 && (was_stale || purses.lanes <= 1)
                 && state.deposits.has_searched_all(),
         })
@@ -491,12 +524,17 @@ impl Wallet {
         }
     }
 
-    async fn collect(&self) -> Result<()> {
+    async fn collect(&self) -> Result<u64> {
         self.look_for_deposits().await?;
         let since = now();
         jobs::work_through(self, move |lanes, scene| lanes.check(since, scene)).await?;
         self.home.state.note(move |lanes| lanes.checked(since)).await?;
-        goals::check(self).await
+        let counted = goals::check(self).await?;
+        // That may have shown another device, whose deposits were not looked for.
+        match self.ledger.read_backlog().await? {
+            0 => Ok(counted),
+            _ => Box::pin(self.collect()).await.map(|again| again.max(counted)),
+        }
     }
 
     pub(crate) async fn look_for_deposits(&self) -> Result<()> {
@@ -535,6 +573,7 @@ impl Wallet {
     /// It fails if it had to pass over such credit, because its shard has just failed.
     pub async fn upkeep(&self) -> Result<usize> {
         self.up_to_date().await?;
+        self.ledger.notice_other_devices().await?;
         if self.may_overlook_a_deposit(&*self.home.state.snapshot().await?) {
             self.ledger.read_backlog().await?;
         }
@@ -571,7 +610,7 @@ impl Wallet {
     pub async fn gather(&self) -> Result<usize> {
         self.ledger.find_deposits().await?;
         let fees = self.upkeep().await? + goals::pursue(self, Goal::Gather).await?.all;
-        goals::check(self).await.map(|()| fees)
+        goals::check(self).await.map(|_| fees)
     }
 
     /// The part of [`Self::balance`] that no early renewal changes. It sends nothing.
@@ -601,6 +640,7 @@ impl Wallet {
     #[doc(hidden)]
     pub async fn tend(&self) -> Result<()> {
         self.ledger.refresh(Duration::MAX).await?;
+        self.ledger.notice_other_devices().await?;
         let (fee, state) =
             (self.prices.get(Duration::MAX).await?.base_fee(), self.home.state.snapshot().await?);
         let needs_upkeep =

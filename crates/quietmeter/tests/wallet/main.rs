@@ -50,6 +50,7 @@ mod socks;
 mod stand_in;
 mod surroundings;
 mod suspended;
+mod words;
 
 use std::path::{Path, PathBuf};
 use std::process::Stdio;

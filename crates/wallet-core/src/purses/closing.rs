@@ -201,6 +201,9 @@ impl Purses {
     pub(super) fn purse_found(&mut self, purse: PurseId, text: Option<Text>, began: Tick) {
         let tips = if let Some(Text::Purse(tips)) = text { Some(tips) } else { None };
         self.surveyed.insert(purse, began);
+        if self.is_counting() {
+            self.count_from(purse, tips.as_deref());
+        }
         let (scene, has_lanes) = (self.scene.clone(), self.has_lanes(purse));
         let Some(listed) = self.edit_common().listing.purses.get_mut(&purse) else {
             return self.discard(purse);

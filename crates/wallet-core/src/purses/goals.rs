@@ -23,6 +23,8 @@ pub enum Goal {
     /// Collects, and finds out what other copies have done. It pays no fee. If it `is_thorough` it looks
     /// up every lane, and each then needs a built-in call before it pays for another.
     Check { is_thorough: bool },
+    /// A thorough check that also follows others' purses, which links the calls that their pages lack.
+    Count,
     /// Takes back the spends that have not arrived.
     Cancel,
     /// Gives all the money a whole lifetime.
@@ -48,7 +50,7 @@ pub(super) struct Wish {
 
 impl Wish {
     pub fn may_pay(&self) -> bool {
-        !matches!(self.aim, Aim::Goal(Goal::Collect | Goal::Check { .. }, _))
+        !matches!(self.aim, Aim::Goal(Goal::Collect | Goal::Check { .. } | Goal::Count, _))
     }
 
     /// Whether it needs all of the money, whatever has to be looked up for that.
@@ -149,6 +151,10 @@ impl Purses {
             }
             Goal::Collect => self.collect(tick),
             Goal::Check { is_thorough } => self.collect(tick).max(self.check(tick, is_thorough)),
+            Goal::Count => match self.collect(tick).max(self.check(tick, true)) {
+                Progress::Working => Progress::Working,
+                _ => self.count(tick),
+            },
             Goal::Cancel => match self.collect(tick) {
                 Progress::Working => Progress::Working,
                 _ => Progress::of([
@@ -283,6 +289,10 @@ impl Purses {
         let is_open = self.lanes.iter().any(|it| is_open(it.1)) || !self.searches.is_empty();
         let surveys = others.into_iter().map(|purse| self.survey(purse, since));
         Progress::of(surveys.chain([own, Progress::working_if(is_open), payouts]))
+    }
+
+    pub(super) fn is_counting(&self) -> bool {
+        self.wishes.values().any(|it| it.is(Goal::Count))
     }
 
     /// The epoch before which a renewal that is under way leaves no note, if one is.

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use quietmeter_protocol::Epoch;
 
+use super::count::Question;
 use super::lanes::{Attempt, Place};
 use super::note::Address;
 use super::pace::Backoff;
@@ -63,6 +64,8 @@ pub(super) enum Task {
     Trace(Key),
     /// Looks up the draw of a purse that has no page.
     Seed(PurseId),
+    /// Looks up a ticket of another's purse, for the count that began at that tick.
+    Count(PurseId, Tick, Question),
     /// Reads a page for the search that began at that tick.
     Read(Subject, Tick, PageId),
     /// Reads this period's signpost.
@@ -243,6 +246,7 @@ impl Purses {
             (Task::Look(key) | Task::Trace(key), Ending::Failed { .. }) => {
                 self.lanes.touch(key, |live| live.pause.fail(now));
             }
+            (Task::Count(purse, began, it), _) => self.counted_one((purse, began, it), Err(ending)),
             (Task::Seed(purse), _) => self.seed_not_found(purse, ending == Ending::NotFound),
             (Task::Read(subject, search, page), _) => self.read_failed(subject, search, page),
             (Task::Signpost(_), _) => self.common.live.pause.fail(now),

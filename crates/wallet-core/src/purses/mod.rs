@@ -23,6 +23,7 @@ mod amending;
 mod calls;
 mod closing;
 mod common;
+mod count;
 mod crossing;
 mod goals;
 mod held;
@@ -61,6 +62,7 @@ pub use self::calls::{Closing, Demand, Unpaid};
 use self::closing::Closure;
 use self::common::Common;
 pub use self::common::{Bridged, Funding};
+use self::count::Count;
 pub use self::goals::Goal;
 use self::goals::Wish;
 use self::held::Held;
@@ -163,6 +165,7 @@ pub struct Purses {
     searches: BTreeMap<Subject, Search>,
     /// When the newest search for each purse's last page began.
     surveyed: BTreeMap<PurseId, Tick>,
+    counts: BTreeMap<PurseId, Count>,
     adopted_at: Option<Millis>,
     trouble: Trouble,
     effects: Vec<Effect>,
@@ -196,6 +199,7 @@ impl Purses {
             jobs: Jobs::default(),
             searches: BTreeMap::new(),
             surveyed: BTreeMap::new(),
+            counts: BTreeMap::new(),
             adopted_at: None,
             trouble: Trouble::default(),
             effects: Vec::new(),

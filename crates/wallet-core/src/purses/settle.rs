@@ -21,7 +21,7 @@ impl Notes {
     }
 
     /// The source that the next ticket is held for. A transfer of nothing is how a spend names it.
-    fn hold(&self) -> Option<Address> {
+    pub(super) fn hold(&self) -> Option<Address> {
         let (Some(Lead::Nullifier(nullifier)), Some(transfer)) = (self.lead, &self.transfer) else {
             return None;
         };
@@ -50,7 +50,7 @@ impl Purses {
         let Some(job) = self.take(id) else { return Ok(None) };
         let own = match &job.task {
             Task::Spend(key, _) | Task::Look(key) => self.own_spend(*key, refund, &notes),
-            Task::Trace(_) | Task::Seed(_) => Ok(None),
+            Task::Trace(_) | Task::Seed(_) | Task::Count(..) => Ok(None),
             Task::Read(..) | Task::Signpost(_) | Task::Adopt => Err(Mismatch),
         };
         let Ok(own) = own else {
@@ -75,6 +75,10 @@ impl Purses {
             }
             Task::Trace(key) => {
                 self.source_settled(key, &notes);
+                None
+            }
+            Task::Count(purse, began, question) => {
+                self.counted_one((purse, began, question), Ok(notes));
                 None
             }
             Task::Seed(purse) => {

@@ -70,6 +70,14 @@ impl State {
         }
     }
 
+    /// That of a wallet which is made from its words, and so was `created` at [`Mark::default`].
+    pub fn recovered() -> Self {
+        let mut state = Self::new(&Mark::default());
+        state.deposits.share();
+        state.fall_behind(Rescan::Everything);
+        state
+    }
+
     /// Brings a state that was saved in format `version` up to date, and carries its times over to this run
     /// of the machine. Format 1 has no reading of the clocks, and only format 3 has `calls`.
     pub fn upgrade(

@@ -52,6 +52,9 @@ pub struct Books {
     /// This state is a copy, so the next balance asks about every lane.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub may_be_stale: bool,
+    /// It was restored or told to catch up, so the next balance also counts other devices' purses (F15).
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub must_count: bool,
 }
 
 impl Slots {

@@ -4,6 +4,7 @@ mod call;
 mod news;
 mod proxy;
 mod show;
+mod words;
 
 use std::ffi::OsString;
 use std::io::{self, Write};
@@ -31,14 +32,11 @@ pub struct Args {
 #[derive(Debug, clap::Subcommand)]
 enum Command {
     /// Make a wallet. Given a relay's URL and --deployment, it never shows the provider this machine's address
-    #[command(mut_arg("gateways", |urls| urls.required_unless_present_all(["relay", "deployment"])))]
-    Init {
-        #[command(flatten)]
-        route: RouteArgs,
-        /// Refuse any deployment but the one with this id
-        #[arg(long, value_name = "ID")]
-        deployment: Option<DeploymentId>,
-    },
+    Init(InitArgs),
+    /// Print the 24 words from which `recover` finds all of the money
+    Words,
+    /// Make a wallet from its 24 words, which it reads on stdin. Other devices with them can go on paying
+    Recover(InitArgs),
     /// Change how the wallet reaches its deployment. What is not named stays as it is
     #[command(arg_required_else_help = true)]
     Gateways {
@@ -79,7 +77,7 @@ enum Command {
         // Gains a balance that has asked about every lane; not measured. Off because gateways can
         // link the look-ups. Turn it on after another copy of the wallet was used. See
         // journal/wallet-lanes.md.
-        /// Ask about every lane and deposit in place of one ticket. Gateways can link the look-ups
+        /// Ask about every lane and deposit, also other devices'. Gateways can link the look-ups
         #[arg(long)]
         catch_up: bool,
     },
@@ -150,6 +148,16 @@ enum Command {
 
 fn amount_or_all(text: &str) -> Result<Option<Money>, AmountError> {
     if text.trim().eq_ignore_ascii_case("all") { Ok(None) } else { text.parse().map(Some) }
+}
+
+#[derive(Debug, clap::Args)]
+#[command(mut_arg("gateways", |urls| urls.required_unless_present_all(["relay", "deployment"])))]
+struct InitArgs {
+    #[command(flatten)]
+    route: RouteArgs,
+    /// Refuse any deployment but the one with this id
+    #[arg(long, value_name = "ID")]
+    deployment: Option<DeploymentId>,
 }
 
 #[derive(Debug, clap::Args)]
@@ -248,14 +256,19 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let options = Options { progress: Some(Arc::new(say)), ..Options::default() };
     let open = |options| Wallet::open_with(dir, options);
     match args.command {
-        Command::Init { route, deployment } => {
+        Command::Init(InitArgs { route, deployment }) => {
             let wallet = Wallet::init_with(dir, route.setup(deployment), options).await?;
             say(&wallet.status()?.summary());
             say(&format!(
-                "made a wallet in {}. Back it up, then fund a code from `deposit-code`",
+                "made a wallet in {}. Write down the 24 words from `quietmeter wallet words`, which are its \
+                 backup. Then fund a code from `deposit-code`",
                 dir.display()
             ));
             print(format_args!("deployment {}", wallet.deployment_id()))
+        }
+        Command::Words => words::show(dir),
+        Command::Recover(InitArgs { route, deployment }) => {
+            words::recover(dir, route.setup(deployment), options).await
         }
         Command::Gateways { route, afresh } => {
             Wallet::reroute(dir, route.setup(None), afresh, options.clone()).await?;

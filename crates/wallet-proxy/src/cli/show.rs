@@ -27,11 +27,16 @@ pub(super) fn show_balance(wallet: &Wallet, balance: Balance, json: bool) -> any
         say(&explain_expiry(expired, wallet.deployment().lifetime()));
     }
     if balance.elsewhere > 0 {
-        say(&format!(
-            "up to {} of the balance is with another copy of this wallet, which may have spent some. \
-             If that copy is gone, `quietmeter wallet gather` takes back what is left",
-            Dollars(balance.elsewhere.into())
-        ));
+        let amount = Dollars(balance.elsewhere.into());
+        say(&match balance.current {
+            true => {
+                format!("{amount} of the balance is with other devices, until a call here needs it")
+            }
+            false => format!(
+                "up to {amount} of the balance is with other devices, which may have spent some. \
+                 `balance --catch-up` counts it while they are idle, and `gather` takes it back"
+            ),
+        });
     }
     print_balance(balance, wallet.deployment(), json)?;
     match balance.out_of_reach {

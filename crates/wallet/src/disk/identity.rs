@@ -8,6 +8,7 @@ use quietmeter_wallet_core::error::{Error, Result};
 use quietmeter_wallet_core::options::Options;
 use quietmeter_wallet_core::salts;
 use quietmeter_wallet_core::stored::envelope::{Contents, Owner};
+use quietmeter_wallet_core::words::Words;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use zeroize::Zeroizing;
@@ -131,6 +132,10 @@ impl Identity {
     pub fn commitment(&self, (opened, number): Code, notes_since: Option<Epoch>) -> Commitment {
         let ticket = self.secret.deposit_ticket(opened, number);
         self.secret.commitment_in(Form::of(opened, notes_since), ticket)
+    }
+
+    pub fn words(&self) -> Result<Words> {
+        Ok(Words::of(&self.secret))
     }
 
     pub fn owner(&self) -> Owner {

@@ -162,7 +162,8 @@ fn repair_secret(files: &Files, options: &Options) -> Result<Option<String>> {
     let mended = || Identity::parse(files, &mend(Name::Wallet.kind(), &remains)?).ok();
     let Some(identity) = Identity::salvage(files, &remains).or_else(mended) else {
         let remedy = "The secret cannot be made out in it, so the money is out of reach until you \
-            put back a copy of this file, from a backup of any age. Keep the other files";
+            put back a copy of this file, from a backup of any age, or `recover` from the words in a new \
+            directory. Keep the other files";
         return Err(Error::Damaged { path, cause, remedy });
     };
     files.prepare()?;

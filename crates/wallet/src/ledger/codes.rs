@@ -1,10 +1,11 @@
 //! Works out the commitments that a pass over the leaves looks for.
 //!
-//! Each takes two hashes, and a pass that looks for other copies' codes needs over a thousand for
+//! Each takes up to three hashes, and a pass that looks for other copies' codes needs over a thousand for
 //! each epoch. So those of the newest epochs are kept in a file, which may be lost at no cost but time.
 
 use std::collections::BTreeMap;
 
+use quietmeter_credit::Form;
 use quietmeter_protocol::{Commitment, Epoch};
 use quietmeter_wallet_core::deposits::{Code, Deposits, Pass};
 use rayon::prelude::*;
@@ -12,6 +13,9 @@ use rayon::prelude::*;
 use crate::disk::files::Name;
 use crate::home::{Home, blocking};
 use crate::limits;
+
+/// The codes that one thread works out at a time.
+const BATCH: u32 = 64;
 
 /// Unfunded codes, in the order of their commitments.
 pub(crate) struct Codes(Vec<(Commitment, Code)>);
@@ -68,8 +72,10 @@ fn windows(home: &Home, widths: &BTreeMap<Epoch, u32>, notes_since: Option<Epoch
         let known = cache.entry(epoch).or_default();
         let missing = known.len() as u32..width;
         grew |= !missing.is_empty();
-        let commitment = |number| home.identity.commitment((epoch, number), notes_since);
-        known.par_extend(missing.into_par_iter().with_min_len(32).map(commitment));
+        let (secret, form) = (&home.identity.secret, Form::of(epoch, notes_since));
+        let batch =
+            |first: u32| secret.commitments_of(form, epoch, first..width.min(first + BATCH));
+        known.par_extend(missing.into_par_iter().step_by(BATCH as usize).flat_map_iter(batch));
     }
     if grew {
         let newest: BTreeMap<_, _> = cache.iter().rev().take(limits::CACHED_EPOCHS).collect();

@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use quietmeter_credit::TicketId;
 use quietmeter_credit::tree::{Frontier, Progress, Tracker, TreeError};
 use quietmeter_protocol::{Commitment, Head, Height, SignedHead};
 use quietmeter_wallet_core::deposits::{Deposits, Mark, Pass, Rescan};
@@ -23,6 +24,7 @@ use crate::clock::{now, reading};
 use crate::disk::identity::Identity;
 use crate::home::{Home, blocking};
 use crate::limits;
+use crate::notes::goals;
 use crate::turns::Turns;
 
 /// A wallet's view of the ledger.
@@ -315,10 +317,42 @@ impl Ledger {
         Ok(self.refresh(Duration::ZERO).await? + self.read_backlog().await?)
     }
 
+    /// Has all leaves searched from now on, if some were passed over and the purses show another device.
+    pub async fn notice_other_devices(&self) -> Result<()> {
+        let state = self.home.state.snapshot().await?;
+        if state.deposits.is_shared() || state.deposits.has_searched_all() {
+            return Ok(());
+        }
+        match goals::totals(&self.home, &state)?.elsewhere {
+            0 => Ok(()),
+            _ => self.share().await,
+        }
+    }
+
+    async fn share(&self) -> Result<()> {
+        let share = |state: &mut State| {
+            state.deposits.share();
+            Ok(())
+        };
+        self.home.state.change(share).await
+    }
+
+    /// The state with the path of a deposit that only a page has told of: that of `leaf`, or else any.
+    pub async fn with_the_path_of(&self, leaf: Option<TicketId>) -> Result<Arc<State>> {
+        let state = self.home.state.snapshot().await?;
+        if state.deposits.paths.iter().any(|(_, it)| leaf.is_none_or(|leaf| leaf == *it)) {
+            return Ok(state);
+        }
+        self.share().await?;
+        Box::pin(self.find_deposits()).await?;
+        self.home.state.snapshot().await
+    }
+
     /// Reads the leaves that were passed over, as far as the head that is known now. It holds up no
     /// call. Returns the number of deposits found.
     pub async fn read_backlog(&self) -> Result<usize> {
         let _turn = self.reading_backlog.lock().await;
+        self.notice_other_devices().await?;
         let state = self.home.state.snapshot().await?;
         let before = &state.deposits;
         let (Some(head), Some(_), false) = (before.head, &before.unread, before.needs_rescan())
@@ -461,6 +495,7 @@ fn take_in(
         state.lanes.fall_behind();
         state.slots.doubt();
     }
+    state.slots.books.must_count |= pass.is_a_rescan() && state.slots.books.may_be_stale;
     state.reconcile(&reading());
     found.len()
 }

@@ -76,19 +76,24 @@ impl Device {
     }
 }
 
-/// Collects refunds, asks whether another copy has spent, and enters in the history what it has.
-pub(crate) async fn check(wallet: &Wallet) -> Result<()> {
+/// Collects refunds, asks whether another copy has spent, and enters in the history what it has. Returns how much
+/// it has counted exactly in other devices' purses.
+pub(crate) async fn check(wallet: &Wallet) -> Result<u64> {
     let (home, state) = (wallet.home.clone(), wallet.home.state.snapshot().await?);
     if !state.pays_by_notes() {
-        return Ok(());
+        return Ok(0);
     }
-    let is_thorough = state.slots.books.may_be_stale;
-    pursue(wallet, Goal::Check { is_thorough }).await?;
+    let (is_thorough, counts) = (state.slots.books.may_be_stale, state.slots.books.must_count);
+    pursue(wallet, if counts { Goal::Count } else { Goal::Check { is_thorough } }).await?;
+    let slot = wallet.slot.get().filter(|_| counts).cloned();
+    let device = slot.map(|slot| Device { wallet: wallet.clone(), slot });
+    let counted = device.map_or(0, |it| it.peek(|inner| inner.purses.counted()));
     let reconcile = move |state: &mut State| {
         state.slots.books.may_be_stale &= !is_thorough;
+        state.slots.books.must_count &= !counts;
         totals(&home, state).map(|totals| books::reconcile(state, &totals, &reading()))
     };
-    wallet.home.state.change(reconcile).await
+    wallet.home.state.change(reconcile).await.map(|()| counted)
 }
 
 /// Those of all slots together.

@@ -24,7 +24,7 @@ pub(crate) async fn prove<'a>(
     request: &'a Request,
 ) -> Result<Signed<'a>> {
     let (wallet, slot) = (&job.device.wallet, job.device.slot.clone());
-    let (home, state) = (&wallet.home, wallet.home.state.snapshot().await?);
+    let (home, state) = (&wallet.home, wallet.ledger.with_the_path_of(draft.funds.leaf()).await?);
     let floor = home.identity.floor(&state.schedule, draft.born, draft.epoch);
     let prover = wallet.proofs.provers.of_notes(draft.generation).await?;
     let (height, tree) = wallet.trees.proof_for(&job.device, &state, &draft, floor).await?;

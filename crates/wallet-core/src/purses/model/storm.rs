@@ -322,8 +322,13 @@ impl Storm {
             is_whole
         });
         self.alone(None, |world, at| {
-            if !world.reach(at, Goal::Check { is_thorough: true }) || !world.reach(at, Goal::Gather)
+            if !world.reach(at, Goal::Check { is_thorough: true }) || !world.reach(at, Goal::Count)
             {
+                return false;
+            }
+            let counted = world.devices[at].purses.totals();
+            shown = shown.min(counted.balance + counted.pending);
+            if !world.reach(at, Goal::Gather) {
                 return false;
             }
             // Money that cannot pay for its own page stays where it is.
