@@ -4,25 +4,26 @@
 //! can set. The date only labels things, and bridges a restart.
 
 use std::sync::LazyLock;
-use std::time::{SystemTime, UNIX_EPOCH};
 
 use quietmeter_wallet_core::Millis;
 use quietmeter_wallet_core::stored::reading::{Reading, START};
 
-use crate::unix;
+use crate::platform::{self, SystemTime};
 
 /// The steady clock. It runs on while the machine sleeps.
 pub(crate) fn now() -> Millis {
-    START + unix::since_boot().as_millis() as Millis
+    START + platform::since_boot().as_millis() as Millis
 }
 
 /// The date, in milliseconds of Unix time.
 pub(crate) fn wall() -> u64 {
-    SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |time| time.as_millis() as u64)
+    SystemTime::now()
+        .duration_since(SystemTime::UNIX_EPOCH)
+        .map_or(0, |time| time.as_millis() as u64)
 }
 
 /// Both clocks.
 pub(crate) fn reading() -> Reading {
-    static BOOT: LazyLock<Option<String>> = LazyLock::new(unix::boot_id);
+    static BOOT: LazyLock<Option<String>> = LazyLock::new(platform::boot_id);
     Reading { boot: BOOT.clone(), steady: now(), wall: wall() }
 }

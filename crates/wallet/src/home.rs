@@ -15,6 +15,7 @@ use crate::disk::state_file::StateFile;
 use crate::generations::notices::Known;
 use crate::limits;
 use crate::net::gateways::Gateways;
+use crate::platform::spawn_blocking;
 
 /// Clones share everything.
 #[derive(Clone)]
@@ -59,7 +60,7 @@ impl Home {
 
 /// Runs slow or blocking work off the async threads. It finishes even if the caller is dropped.
 pub async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    joined(tokio::task::spawn_blocking(work)).await
+    joined(spawn_blocking(work)).await
 }
 
 pub(crate) async fn joined<T>(task: tokio::task::JoinHandle<T>) -> T {

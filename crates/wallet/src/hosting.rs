@@ -1,4 +1,4 @@
-//! What `quietmeter-wallet-proxy` needs besides the library's interface. This, and every method that
+//! What the proxy and the npm package need besides the library's interface. This, and every method that
 //! is hidden from the documentation, may change in any release.
 
 use std::path::Path;
@@ -9,13 +9,17 @@ use quietmeter_meter::PriceTable;
 use quietmeter_protocol::Deployment;
 use quietmeter_wallet_core::error::Result;
 
+pub use crate::desk::{Content, Desk, Refusal};
 use crate::disk::files::Files;
 use crate::disk::identity::Identity;
 use crate::home::Home;
 pub use crate::home::blocking;
 pub use crate::pay::once::{Guest, Host, Stay};
+#[cfg(unix)]
+pub use crate::platform::hold_little_unsent;
+#[cfg(target_family = "wasm")]
+pub use crate::platform::web::run;
 pub use crate::read_ahead::read_ahead;
-pub use crate::unix::hold_little_unsent;
 use crate::{Options, Status, Wallet, Words};
 
 /// [`Wallet::words`], from nothing but the file that holds the secret.

@@ -19,8 +19,12 @@
 //! Any future here may be dropped, and the process killed, at any moment without losing money.
 //! `docs/wallet.md` is the manual.
 
+// WebAssembly has no use for what serves sockets and threads. The build for Unix finds code that nothing uses.
+#![cfg_attr(target_family = "wasm", allow(dead_code))]
+
 mod clock;
 mod consent;
+mod desk;
 mod disk;
 mod generations;
 mod home;
@@ -31,12 +35,12 @@ pub mod limits;
 mod net;
 mod notes;
 mod pay;
+mod platform;
 mod prices;
 mod read_ahead;
 mod session;
 mod setup;
 mod turns;
-mod unix;
 mod wallet;
 mod warnings;
 

@@ -14,9 +14,9 @@ use quietmeter_meter::socket::{OPEN_PREFIX, PAY_PREFIX, SEND_BYTES, SEND_PATH};
 use quietmeter_wallet_core::error::{Error, Result};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep_until};
 
 use crate::pay::free;
+use crate::platform::{Instant, sleep_until};
 use crate::{Answer, Request, Wallet};
 
 /// The least time between two requests that carry an app's messages.

@@ -26,7 +26,6 @@ use quietmeter_wallet_core::stored::history::Entry;
 use quietmeter_wallet_core::words::Words;
 use serde::Serialize;
 use tokio::sync::OnceCell;
-use tokio::time::{sleep, timeout};
 use tokio_util::task::TaskTracker;
 
 use crate::clock::{now, wall};
@@ -46,6 +45,7 @@ use crate::pay::answer::Answer;
 use crate::pay::once::{Caller, Guest};
 use crate::pay::proofs::Proofs;
 use crate::pay::{background, call, caps, free, jobs, money};
+use crate::platform::{sleep, timeout};
 use crate::prices::Prices;
 use crate::warnings::Warnings;
 
@@ -198,7 +198,8 @@ impl Wallet {
         options: Options,
     ) -> Result<Self> {
         crate::setup::create(dir, words, &setup, &options).await?;
-        let wallet = Self::open_with(dir, options)?;
+        let dir = dir.to_owned();
+        let wallet = blocking(move || Self::open_with(&dir, options)).await?;
         // Rises are measured from these, or failing that from the first that a later command sees.
         let (_, notices) =
             tokio::join!(wallet.prices.get(Duration::ZERO), wallet.home.fetch_notices());

@@ -30,7 +30,8 @@ static EMPTY: LazyLock<[Scalar; DEPTH]> = LazyLock::new(|| {
 });
 
 /// Shows that a deposit is under a root. Only this module builds one, and it checks it first.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(into = "Written", try_from = "Written")]
 pub struct Path {
     pub(super) leaf: Leaf,
     pub(super) families: Box<Families>,
@@ -48,6 +49,26 @@ impl Path {
 
     pub fn root(&self) -> Root {
         self.root
+    }
+}
+
+/// A path, as it travels to a prover in another worker.
+type Written = (Leaf, [[Element; ARITY]; DEPTH]);
+
+impl From<Path> for Written {
+    fn from(path: Path) -> Self {
+        (path.leaf, path.families.map(|family| family.map(to_element)))
+    }
+}
+
+impl TryFrom<Written> for Path {
+    type Error = &'static str;
+
+    fn try_from((leaf, families): Written) -> Result<Self, Self::Error> {
+        let families = Box::new(families.map(|family| family.map(to_scalar)));
+        let up = |node, family: &[Scalar; ARITY]| family.contains(&node).then(|| parent(*family));
+        let root = families.iter().try_fold(leaf.hash(), up).ok_or("the path is broken")?;
+        Ok(Self { leaf, families, root: Root(to_element(root)) })
     }
 }
 

@@ -125,6 +125,12 @@ impl PriceTable {
         self.model(model).is_ok() || self.model_names().any(|name| name == model)
     }
 
+    /// Each model that has an entry of its own, with its prices for a million tokens of input and of output.
+    pub fn token_rates(&self) -> impl Iterator<Item = (&str, Money, Money)> {
+        let named = self.table.models.iter().filter(|(name, _)| !matches!(name.as_str(), ANY | ""));
+        named.map(|(name, model)| (name.as_str(), model.input, model.output))
+    }
+
     /// The models that have an entry or a variant of their own.
     pub fn model_names(&self) -> impl Iterator<Item = &str> {
         let variants = self.table.routes.iter().flat_map(|route| &route.variants);

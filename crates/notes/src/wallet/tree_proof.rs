@@ -128,6 +128,11 @@ impl TreeProof {
         Some(Self(Arc::new(Held::new(*sources.get(usize::from(source))?, unblinded))))
     }
 
+    /// The same with its tables, for one that was read and will be shown often.
+    pub fn with_tables(&self) -> Self {
+        Self::new(self.0.source, self.0.unblinded.clone())
+    }
+
     pub(crate) fn source(&self) -> Source {
         self.0.source
     }

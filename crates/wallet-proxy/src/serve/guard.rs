@@ -13,7 +13,7 @@ use quietmeter_wallet::limits;
 use quietmeter_wallet_core::error::{Error, Result};
 use tokio::net::TcpStream;
 
-use super::refusal::Refusal;
+use super::Refusal;
 use crate::unix::SocketState;
 
 /// Who may use a [`super::Proxy`]. By default: the programs of this process's user, and no web page.

@@ -1,15 +1,16 @@
 //! The files in a wallet's directory: private, checked when read, and replaced atomically.
 
-use std::fs::{self, File};
 use std::io::{self, ErrorKind, Read, Write};
 use std::path::{Path, PathBuf};
 
-use quietmeter_files::{Draft, make_private_dir, resolve, restrict};
 use quietmeter_protocol::{Generation, Statement};
 use quietmeter_wallet_core::error::{Error, Result};
 use quietmeter_wallet_core::stored::envelope::{self, Contents, Flaw, Owner};
 use serde::de::DeserializeOwned;
 use zeroize::Zeroizing;
+
+use crate::platform::fs::{self, File};
+use crate::platform::private::{self, Draft, make_private_dir, resolve, restrict};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Name {
@@ -79,7 +80,7 @@ pub(crate) fn failed(action: &'static str, path: &Path) -> impl FnOnce(io::Error
 
 /// Opens a file to write in place, and makes it for its owner alone if it is not there.
 pub(crate) fn open_private(path: &Path) -> Result<File> {
-    quietmeter_files::open_private(path).map_err(failed("write", path))
+    private::open_private(path).map_err(failed("write", path))
 }
 
 impl Files {
@@ -117,7 +118,7 @@ impl Files {
 
     /// True also of a link that leads nowhere.
     pub fn has(&self, name: Name) -> bool {
-        self.path(name).symlink_metadata().is_ok()
+        fs::symlink_metadata(self.path(name)).is_ok()
     }
 
     /// Makes the directories, and takes back any access that copying the wallet gave to others.
@@ -231,13 +232,13 @@ impl Files {
     /// Keeps what a file holds under another name, before it is replaced. `None` if it holds nothing.
     pub fn keep(&self, name: Name) -> Result<Option<PathBuf>> {
         let path = self.path(name);
-        if !self.has(name) || path.metadata().is_ok_and(|found| found.len() == 0) {
+        if !self.has(name) || fs::metadata(&path).is_ok_and(|found| found.len() == 0) {
             return Ok(None);
         }
-        let free = self.kept_paths(name).find(|kept| kept.symlink_metadata().is_err());
+        let free = self.kept_paths(name).find(|kept| fs::symlink_metadata(kept).is_err());
         let kept = free.expect("the names never run out");
         match self.bytes(name, &self.open(name)?) {
-            Ok(bytes) => quietmeter_files::create(&kept, bytes),
+            Ok(bytes) => private::create(&kept, bytes),
             Err(_) => fs::rename(&path, &kept),
         }
         .map_err(failed("keep a copy of", &path))?;

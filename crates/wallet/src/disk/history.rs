@@ -1,6 +1,5 @@
 //! The append-only file of the history's older entries, which the state vouches for.
 
-use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
@@ -11,7 +10,8 @@ use quietmeter_wallet_core::stored::history::{Entry, History};
 use crate::clock::reading;
 use crate::disk::files::{Files, Name, failed, open_private};
 use crate::limits;
-use crate::unix::FileExt;
+use crate::platform::fs::{self, File};
+use crate::platform::{FileExt, private};
 
 fn extended(sum: u32, bytes: &[u8]) -> u32 {
     let mut sum = crc32fast::Hasher::new_with_initial(sum);
@@ -66,7 +66,7 @@ fn ends_as_filed(history: &History, path: &Path) -> io::Result<bool> {
 /// Empties the history file, and returns where its contents were kept. The state must be saved next.
 pub fn start_again(history: &mut History, files: &Files) -> Result<Option<PathBuf>> {
     let (kept, path) = (files.keep(Name::History)?, files.path(Name::History));
-    quietmeter_files::replace(&path, "").map_err(failed("write", &path))?;
+    private::replace(&path, "").map_err(failed("write", &path))?;
     (history.filed, history.before_last) = Default::default();
     Ok(kept)
 }

@@ -4,9 +4,8 @@
 //! The system releases the locks of a killed process, so nothing here needs cleaning up.
 
 use std::collections::BTreeMap;
-use std::fs::{File, TryLockError};
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use quietmeter_protocol::Money;
@@ -17,11 +16,12 @@ use quietmeter_wallet_core::stored::slots::SlotId;
 use quietmeter_wallet_core::{Millis, elapsed};
 use tokio::sync::{Notify, watch};
 use tokio::task::JoinHandle;
-use tokio::time::{sleep, timeout};
 
 use crate::clock::now;
 use crate::disk::files::{Files, failed, open_private};
 use crate::limits;
+use crate::platform::fs::{self, File, TryLockError};
+use crate::platform::{SystemTime, sleep, timeout};
 
 pub(crate) struct Leases {
     files: Files,
@@ -241,7 +241,7 @@ impl Leases {
     pub fn sign_of_life(&self, lane: LaneId) -> Result<Option<SystemTime>> {
         let path = self.lock_path(lane);
         let modified =
-            || path.metadata().and_then(|it| it.modified()).map_err(failed("read", &path));
+            || fs::metadata(&path).and_then(|it| it.modified()).map_err(failed("read", &path));
         self.is_elsewhere(lane)?.then(modified).transpose()
     }
 
@@ -250,7 +250,7 @@ impl Leases {
     pub fn take_over(&self, lane: LaneId) -> Result<()> {
         let path = self.lock_path(lane);
         let file = open_private(&path)?;
-        std::fs::remove_file(&path).and_then(|()| file.set_len(1)).map_err(failed("free", &path))
+        fs::remove_file(&path).and_then(|()| file.set_len(1)).map_err(failed("free", &path))
     }
 
     /// Whether another process has done that to a lane of this one's.
@@ -261,7 +261,7 @@ impl Leases {
 
     /// A lane's id is never used again, so its lock can go with it.
     pub fn close(&self, lane: LaneId) {
-        let _ = std::fs::remove_file(self.lock_path(lane));
+        let _ = fs::remove_file(self.lock_path(lane));
     }
 }
 

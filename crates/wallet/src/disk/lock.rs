@@ -1,8 +1,6 @@
 //! The lock that lets one process at a time read or change a wallet's files.
 
-use std::fs::{File, TryLockError};
 use std::path::PathBuf;
-use std::time::Instant;
 
 use quietmeter_wallet_core::error::{Error, Result};
 use quietmeter_wallet_core::options::Options;
@@ -10,7 +8,8 @@ use quietmeter_wallet_core::options::Options;
 use crate::clock::now;
 use crate::disk::files::{Files, failed, open_private};
 use crate::limits;
-use crate::unix::FileExt;
+use crate::platform::fs::{File, TryLockError};
+use crate::platform::{FileExt, Instant, process_id};
 
 /// A process id and a time, each in 20 digits, which whoever takes the lock writes in its file.
 type Stamp = [u8; 41];
@@ -50,7 +49,9 @@ impl Lock {
         }
         self.holder = None;
         // A full disk must not stop a wallet from being read.
-        let _ = file.write_all_at(format!("{:20} {:20}", std::process::id(), now()).as_bytes(), 0);
+        if let Some(process) = process_id() {
+            let _ = file.write_all_at(format!("{process:20} {:20}", now()).as_bytes(), 0);
+        }
         Ok(Held(file))
     }
 

@@ -1,12 +1,11 @@
 //! The files that format 3 kept for calls whose apps were waiting at a proxy.
 
-use std::fs;
-
 use quietmeter_wallet_core::error::Result;
 use quietmeter_wallet_core::stored::envelope::Contents;
 use quietmeter_wallet_core::stored::old_calls::OldCalls;
 
 use super::files::{Files, Name};
+use crate::platform::fs;
 
 const PREFIX: &str = "call-";
 

@@ -1,6 +1,5 @@
 //! Rebuilding a wallet from whatever is left of it. Nothing that might hold money is destroyed.
 
-use std::fs;
 use std::path::{Path, PathBuf};
 
 use quietmeter_protocol::{Notices, Schedule, Statement};
@@ -20,6 +19,7 @@ use crate::home::{Home, blocking};
 use crate::ledger::Ledger;
 use crate::limits;
 use crate::net::introduce::checked_proving_key;
+use crate::platform::fs;
 
 /// Returns what it did, a phrase for each thing.
 pub(crate) async fn repair(dir: &Path, options: Options) -> Result<Vec<String>> {

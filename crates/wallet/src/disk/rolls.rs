@@ -6,20 +6,18 @@
 //! files of its own proxies, and finds those in [`RUNNING`].
 
 use std::collections::BTreeMap;
-use std::fs::{self, File};
-use std::io::{self, ErrorKind, Read};
+use std::io::{ErrorKind, Read};
 use std::path::PathBuf;
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 use quietmeter_wallet_core::error::Result;
 use quietmeter_wallet_core::once::{Input, Once, ProxyId, Roll};
-use rustix::fs::{FlockOperation, fcntl_lock};
-use rustix::io::Errno;
 
 use super::files::{Files, failed, open_private};
 use crate::clock::now;
-use crate::unix::FileExt;
+use crate::platform::fs::{self, File};
+use crate::platform::{FileExt, is_locked_by_a_process, lock_for_the_process};
 
 const PREFIX: &str = "proxy-";
 
@@ -82,8 +80,7 @@ impl RollFile {
         let mut inner = self.inner.lock();
         if inner.file.is_none() && !inner.is_closed {
             let file = open_private(&self.path)?;
-            let locked = fcntl_lock(&file, FlockOperation::NonBlockingLockExclusive);
-            locked.map_err(io::Error::from).map_err(failed("lock", &self.path))?;
+            lock_for_the_process(&file).map_err(failed("lock", &self.path))?;
             inner.file = Some(file);
             inner.publish();
         }
@@ -123,10 +120,7 @@ fn read(files: &Files, proxy: ProxyId) -> Result<(Roll, bool)> {
     let (path, mut bytes) = (path_of(files, proxy), Vec::new());
     // The lock comes first, so that the roll of a proxy which has gone is its last.
     let is_running = File::open(&path).and_then(|mut file| {
-        let is_running = match fcntl_lock(&file, FlockOperation::NonBlockingLockShared) {
-            Err(Errno::AGAIN | Errno::ACCESS) => true,
-            locked => locked.map(|()| false)?,
-        };
+        let is_running = is_locked_by_a_process(&file)?;
         file.read_to_end(&mut bytes).map(|_| is_running)
     });
     match is_running {

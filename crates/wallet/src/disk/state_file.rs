@@ -1,6 +1,5 @@
 //! Keeps the state on disk, twice, and notices when it is somebody else's or a backup.
 
-use std::fs::File;
 use std::io::{self, Write};
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::path::Path;
@@ -26,7 +25,8 @@ use crate::disk::identity::Identity;
 use crate::disk::lock::Lock;
 use crate::disk::{history, old_calls};
 use crate::limits;
-use crate::unix::{FileId, Version};
+use crate::platform::fs::File;
+use crate::platform::{FileId, Version, spawn_blocking};
 
 /// The contents of a state file.
 #[derive(Serialize, Deserialize)]
@@ -225,7 +225,7 @@ impl StateFile {
         };
         if !has_a_thread {
             let file = self.clone();
-            tokio::task::spawn_blocking(move || while file.work_off_queue() {});
+            spawn_blocking(move || while file.work_off_queue() {});
         }
         match told.await {
             Ok(done) => done.unwrap_or_else(|panic| resume_unwind(panic)),

@@ -3,15 +3,15 @@
 //! Without this, `history` just after a call could lack it. A process shares a file's lock for as long
 //! as it has such a ticket to save. No money rests on that, so a failure only ends the wait.
 
-use std::fs::File;
 use std::path::PathBuf;
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
-use tokio::time::{sleep, timeout};
 
 use crate::disk::files::{Files, open_private};
 use crate::limits;
+use crate::platform::fs::File;
+use crate::platform::{sleep, timeout};
 
 pub(crate) struct TicketsDue {
     path: PathBuf,

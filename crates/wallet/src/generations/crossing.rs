@@ -1,7 +1,6 @@
 //! What a process does around a crossing (K7): getting ready for it, and saying how far it is.
 
 use std::convert::Infallible;
-use std::time::Instant;
 
 use parking_lot::Mutex;
 use quietmeter_protocol::{Dollars, Generation, Money, Statement};
@@ -9,12 +8,12 @@ use quietmeter_wallet_core::deposits::Rescan;
 use quietmeter_wallet_core::error::Result;
 use quietmeter_wallet_core::lanes::Remainder;
 use quietmeter_wallet_core::stored::State;
-use tokio::time::sleep;
 
 use crate::clock::wall;
 use crate::limits;
 use crate::pay::background::until_next_fetch;
 use crate::pay::jobs;
+use crate::platform::{Instant, sleep};
 use crate::wallet::Wallet;
 
 #[derive(Default)]

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Instant;
 
 use parking_lot::Mutex;
 use quietmeter_protocol::api::NOTICES_PATH;
@@ -10,11 +9,11 @@ use quietmeter_protocol::{Epoch, Generation, Notices, Schedule, SignedHead};
 use quietmeter_scheme::{Checker, PublicKeys};
 use quietmeter_wallet_core::error::{Error, Result};
 use quietmeter_wallet_core::stored::State;
-use tokio::time::sleep;
 
 use crate::disk::files::{Name, failed};
 use crate::home::{Home, blocking};
 use crate::limits;
+use crate::platform::{Instant, private, sleep};
 
 /// What a process has read of the chain.
 #[derive(Default)]
@@ -149,7 +148,7 @@ impl Home {
                     Err(fork) => {
                         let path = files.beside(Name::Notices, "rival");
                         let both = [joined.to_bytes(), other.to_bytes()].join(&b'\n');
-                        quietmeter_files::replace(&path, both).map_err(failed("write", &path))?;
+                        private::replace(&path, both).map_err(failed("write", &path))?;
                         return Ok(Err(format!(
                             "{fork}, and both chains are in {}",
                             path.display()

@@ -5,7 +5,6 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use quietmeter_files::Draft;
 use quietmeter_notes::CrossingProver;
 use quietmeter_protocol::{Generation, Statement};
 use quietmeter_scheme::Prove;
@@ -15,6 +14,8 @@ use tokio::sync::OnceCell;
 use crate::disk::files::Name;
 use crate::home::{Home, blocking};
 use crate::net::introduce::checked_proving_key;
+use crate::platform::fs;
+use crate::platform::private::Draft;
 
 type Slot = Arc<OnceCell<Prover>>;
 
@@ -71,18 +72,11 @@ impl Provers {
     async fn load(&self, generation: Generation, statement: Statement) -> Result<Prover> {
         let slot = self.loaded.lock().entry((generation, statement)).or_default().clone();
         let load = async || {
-            let (files, identity) = (self.home.files.clone(), self.home.identity.clone());
-            let (name, fetched) = match generation {
-                0 => (Name::ProvingKey, None),
-                _ => (
-                    Name::Key(generation, statement),
-                    Some(self.keep(generation, statement).await?),
-                ),
-            };
+            let (files, bytes) = (self.home.files.clone(), self.key(generation, statement).await?);
+            let name =
+                if generation == 0 { Name::ProvingKey } else { Name::Key(generation, statement) };
             let keys = self.home.keys(generation).await?;
             blocking(move || {
-                let bytes = fetched
-                    .map_or_else(|| identity.proving_key(&files).map(|it| it.to_vec()), Ok)?;
                 let prover = match (keys.notes().is_ok(), statement) {
                     (false, _) => keys.prover(&bytes).map(Prover::Groth16),
                     (true, Statement::Spend) => {
@@ -97,6 +91,15 @@ impl Provers {
             .await
         };
         slot.get_or_try_init(load).await.cloned()
+    }
+
+    /// The bytes of a key that has passed its check.
+    pub async fn key(&self, generation: Generation, statement: Statement) -> Result<Vec<u8>> {
+        if generation > 0 {
+            return self.keep(generation, statement).await;
+        }
+        let (files, identity) = (self.home.files.clone(), self.home.identity.clone());
+        blocking(move || identity.proving_key(&files).map(|it| it.to_vec())).await
     }
 
     /// Has a key of a generation after 0 on disk, and returns it. Only a key that has passed its check
@@ -133,7 +136,7 @@ impl Provers {
         self.loaded.lock().retain(|key, _| is_needed(key));
         let keys = (1..=current).flat_map(|it| [(it, Statement::Spend), (it, Statement::Bridge)]);
         for (generation, statement) in keys.filter(|key| !is_needed(key)) {
-            let _ = std::fs::remove_file(self.home.files.path(Name::Key(generation, statement)));
+            let _ = fs::remove_file(self.home.files.path(Name::Key(generation, statement)));
         }
     }
 }

@@ -16,7 +16,6 @@ use quietmeter_wallet_core::error::{Error, Result};
 use quietmeter_wallet_core::heads::{Checkpoint, Fallback, Heads, Standing, Window, to_hex};
 use quietmeter_wallet_core::stored::State;
 use quietmeter_wallet_core::{after, elapsed};
-use tokio::time::sleep;
 
 use self::codes::Codes;
 use self::heads::frontier;
@@ -25,6 +24,7 @@ use crate::disk::identity::Identity;
 use crate::home::{Home, blocking};
 use crate::limits;
 use crate::notes::goals;
+use crate::platform::sleep;
 use crate::turns::Turns;
 
 /// A wallet's view of the ledger.

@@ -6,22 +6,20 @@ use bytes::Bytes;
 use futures_util::stream::{self, BoxStream};
 use futures_util::{StreamExt, TryStreamExt};
 use http::response::Parts;
-use http_body_util::BodyExt;
-use hyper::body::{Frame, Incoming};
+use hyper::body::Frame;
 use parking_lot::Mutex;
 use quietmeter_protocol::api::REFUND_HEADER;
 use tokio::sync::mpsc;
-use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::{describe, kept};
+use super::Incoming;
 use crate::net::sealed::Opener;
+use crate::platform::timeout;
 use crate::read_ahead::read_ahead;
 
 /// Dropping it tells the other end to stop.
 pub(crate) enum Body {
-    Single(Incoming),
-    Kept(kept::Body),
+    Incoming(Incoming),
     Sealed(Box<Opener>),
     Ahead(Box<Ahead>),
     /// From a task, which gives the end too.
@@ -47,8 +45,7 @@ impl Body {
     pub async fn frame(&mut self) -> Piece {
         match self {
             Self::Piped { pieces, .. } => pieces.recv().await.ok_or("no more of it can be read")?,
-            Self::Single(body) => body.frame().await.transpose().map_err(describe),
-            Self::Kept(body) => body.frame().await.map_err(describe),
+            Self::Incoming(body) => body.frame().await,
             Self::Sealed(body) => Box::pin(body.frame()).await,
             Self::Ahead(body) => Ok(match body.pieces.get_mut().try_next().await? {
                 Some(piece) => Some(Frame::data(piece)),

@@ -1,7 +1,7 @@
 //! Requests to the deployment's gateways, direct or sealed, and the unpaid ones among them.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::StreamExt;
@@ -20,7 +20,6 @@ use quietmeter_seal::{SealingKey, key_period};
 use quietmeter_wallet_core::error::Result;
 use quietmeter_wallet_core::keyring::Keyring;
 use quietmeter_wallet_core::options::Options;
-use tokio::time::{sleep, timeout};
 
 use crate::clock::now;
 use crate::disk::files::{Files, Name};
@@ -31,7 +30,7 @@ use crate::net::round::{Miss, Round, persist};
 use crate::net::route::Route;
 use crate::net::way::{Hop, Way};
 use crate::net::{Body, Connection, Pulse, describe, sealed};
-use crate::unix::Version;
+use crate::platform::{Instant, Version, sleep, timeout};
 
 /// Tells one version of the files that hold the route from the next.
 type Stamp = [Option<Version>; 2];

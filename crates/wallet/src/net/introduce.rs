@@ -14,13 +14,13 @@ use quietmeter_wallet_core::options::Options;
 use crate::disk::files::Files;
 use crate::disk::identity::Identity;
 use crate::disk::lock::Lock;
-use crate::home::blocking;
 use crate::net::gateways::Gateways;
 use crate::net::near::RoundTrips;
 use crate::net::relays;
 use crate::net::round::Miss;
 use crate::net::route::{Route, Setup, Via, is_at};
 use crate::net::way::Hop;
+use crate::platform::proving;
 use crate::wallet::Wallet;
 use crate::{clock, limits};
 
@@ -191,5 +191,6 @@ pub(crate) async fn checked_proving_key(
     };
     let key = gateways.shuffled()?.first(fetch).await?;
     options.say(format_args!("checking that {which} cannot leak the secret"));
-    blocking(move || keys.check_proving_key(statement, &key).map(|()| key).map_err(refused)).await
+    proving::check_key(deployment, (notices, generation, statement), key.clone()).await?;
+    Ok(key)
 }

@@ -1,7 +1,7 @@
 //! Finding the nearest region, for an owner who does not mind showing it.
 
 use std::collections::BTreeMap;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::join_all;
@@ -9,11 +9,11 @@ use http::Request;
 use quietmeter_protocol::api::SEALING_KEYS_PATH;
 use quietmeter_wallet_core::error::Result;
 use serde::{Deserialize, Serialize};
-use tokio::time::timeout;
 
 use crate::limits;
 use crate::net::gateways::Gateways;
 use crate::net::way::Hop;
+use crate::platform::{Instant, timeout};
 
 /// The microseconds to a gateway and back, by each URL of a route that has answered.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

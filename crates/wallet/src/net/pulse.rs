@@ -3,6 +3,7 @@
 //! A connection *moves* while a backlog crosses it in either direction. It *lives* while it moves, or
 //! anything at all arrives on it.
 
+use std::collections::HashMap;
 use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::sync::Arc;
@@ -11,11 +12,13 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
+use parking_lot::Mutex;
+use quietmeter_wallet_core::address::Address;
+use quietmeter_wallet_core::elapsed;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::sync::Notify;
-use tokio::time::sleep;
 
-use super::Io;
+use crate::platform::sleep;
 use crate::{clock, limits};
 
 /// Every wait is made of so many sleeps. A wallet that is suspended loses one of them, and so does
@@ -68,14 +71,46 @@ impl Count {
     }
 }
 
+/// For each URL of a route, when a download from it last moved.
+#[derive(Default)]
+pub(crate) struct Downloads(Mutex<HashMap<String, Arc<AtomicU64>>>);
+
+impl Downloads {
+    fn moved_at(&self, from: &Address) -> Arc<AtomicU64> {
+        self.0.lock().entry(from.url.clone()).or_default().clone()
+    }
+
+    pub(super) fn new_pulse(&self, to: &Address) -> Pulse {
+        Pulse::new(self.moved_at(to))
+    }
+
+    /// Whether a download is arriving from `to`. That shows it to be up, and may starve other connections.
+    pub fn is_busy(&self, to: &Address) -> bool {
+        elapsed(self.moved_at(to).load(Relaxed), clock::now()) < limits::RESUME_TICK
+    }
+}
+
 impl Pulse {
     pub(super) fn new(busy_at: Arc<AtomicU64>) -> Self {
         Self(Arc::new(Signs { busy_at, ..Signs::default() }))
     }
 
     /// `socket` must lie below TLS, which holds back a record until it is whole.
-    pub(super) fn taken_of(&self, socket: Box<dyn Io>) -> Box<dyn Io> {
-        Box::new(Watched { socket, signs: self.0.clone(), is_blocked: false })
+    pub(super) fn taken_of<S>(&self, socket: S) -> Watched<S> {
+        Watched { socket, pulse: self.clone(), is_blocked: false }
+    }
+
+    /// So many bytes have arrived together.
+    pub(super) fn heard(&self, bytes: usize) {
+        if bytes > 0 {
+            self.0.lived.add();
+        }
+        if bytes >= limits::PACKET_BYTES {
+            self.0.moved.add();
+        }
+        if bytes >= limits::BULK_BYTES {
+            self.0.busy_at.store(clock::now(), Relaxed);
+        }
     }
 
     /// Makes this the pulse of an HTTP/2 connection, which must send a ping for each [`Self::asked`].
@@ -160,18 +195,18 @@ impl Pulse {
     }
 }
 
-struct Watched {
-    socket: Box<dyn Io>,
-    signs: Arc<Signs>,
+pub(super) struct Watched<S> {
+    socket: S,
+    pulse: Pulse,
     is_blocked: bool,
 }
 
-impl Watched {
+impl<S> Watched<S> {
     /// A write that the kernel takes at once proves nothing. One that had to wait goes through only
     /// when the other end has acknowledged earlier bytes.
     fn wrote(&mut self, outcome: Poll<io::Result<usize>>) -> Poll<io::Result<usize>> {
         let (signs, was_blocked) =
-            (&self.signs, std::mem::replace(&mut self.is_blocked, outcome.is_pending()));
+            (&self.pulse.0, std::mem::replace(&mut self.is_blocked, outcome.is_pending()));
         if was_blocked || self.is_blocked {
             signs.has_backlog.store(true, Relaxed);
         }
@@ -182,7 +217,7 @@ impl Watched {
     }
 }
 
-impl AsyncRead for Watched {
+impl<S: AsyncRead + Unpin> AsyncRead for Watched<S> {
     fn poll_read(
         mut self: Pin<&mut Self>,
         context: &mut Context<'_>,
@@ -191,21 +226,15 @@ impl AsyncRead for Watched {
         let before = buffer.filled().len();
         let outcome = Pin::new(&mut self.socket).poll_read(context, buffer);
         let bytes = buffer.filled().len() - before;
+        self.pulse.heard(bytes);
         if bytes > 0 {
-            self.signs.lived.add();
-            self.signs.has_backlog.store(self.is_blocked, Relaxed);
-        }
-        if bytes >= limits::PACKET_BYTES {
-            self.signs.moved.add();
-        }
-        if bytes >= limits::BULK_BYTES {
-            self.signs.busy_at.store(clock::now(), Relaxed);
+            self.pulse.0.has_backlog.store(self.is_blocked, Relaxed);
         }
         outcome
     }
 }
 
-impl AsyncWrite for Watched {
+impl<S: AsyncWrite + Unpin> AsyncWrite for Watched<S> {
     fn poll_write(
         mut self: Pin<&mut Self>,
         context: &mut Context<'_>,

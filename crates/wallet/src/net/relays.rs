@@ -1,19 +1,17 @@
 //! Following the deployment's signed list of relays, and saying how calls travel (R3).
 
-use std::time::Instant;
-
 use quietmeter_protocol::api::RELAYS_PATH;
 use quietmeter_protocol::{Deployment, DeploymentId, Provider, Relay, RelayList};
 use quietmeter_wallet_core::address::Address;
 use quietmeter_wallet_core::error::{Error, Result};
 use serde::Serialize;
 use sha2::{Digest, Sha256};
-use tokio::time::timeout;
 
 use crate::disk::identity::Identity;
 use crate::home::{Home, blocking};
 use crate::net::gateways::Gateways;
 use crate::net::route::{Route, Via, is_at, is_usable};
+use crate::platform::{Instant, timeout};
 use crate::{clock, limits};
 
 /// The lists that two hops show, oldest first. A deployment from before relays has none.

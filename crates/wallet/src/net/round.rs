@@ -6,9 +6,9 @@ use std::time::Duration;
 use quietmeter_credit::tree::TreeError;
 use quietmeter_protocol::api::{Code, ErrorDetail};
 use quietmeter_wallet_core::error::{Error, Result};
-use tokio::time::sleep;
 
 use crate::net::way::Hop;
+use crate::platform::sleep;
 
 /// Why one hop did not serve.
 #[derive(Debug)]

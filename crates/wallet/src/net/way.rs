@@ -1,7 +1,7 @@
 //! A route that is ready for use: its hops, and the order in which a request tries them.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use quietmeter_protocol::Sector;
@@ -14,6 +14,7 @@ use crate::limits;
 use crate::net::known::Known;
 use crate::net::route::Route;
 use crate::net::{Connector, Pool};
+use crate::platform::Instant;
 
 /// What the wallet connects to: a gateway, or a relay that stands for all of them.
 #[derive(Clone)]

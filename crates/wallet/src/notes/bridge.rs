@@ -8,9 +8,9 @@ use quietmeter_wallet_core::stored::State;
 
 use super::device::Device;
 use super::goals;
-use super::spends::compute;
 use crate::clock::reading;
 use crate::net::gateways::{Found, Sought};
+use crate::platform::compute;
 use crate::wallet::Wallet;
 
 /// Has the purses spend a gate that the lanes have sent to.

@@ -8,7 +8,6 @@ use quietmeter_wallet_core::Millis;
 use quietmeter_wallet_core::error::{Error, Result};
 use quietmeter_wallet_core::purses::{CallId, Closing, Demand, Draft, Purses, Unpaid};
 use quietmeter_wallet_core::request::Request;
-use tokio::time::timeout;
 
 use super::device::{Asker, Device, Told};
 use super::job::Job;
@@ -16,6 +15,7 @@ use super::{chores, spends};
 use crate::limits;
 use crate::pay::deliver::IfRunning;
 use crate::pay::money::{Decided, Signed};
+use crate::platform::timeout;
 
 /// A lane that is one call's until this is dropped.
 pub(crate) struct Booking {

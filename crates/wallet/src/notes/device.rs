@@ -2,7 +2,6 @@
 
 use std::collections::HashMap;
 use std::convert::Infallible;
-use std::fs::File;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,7 +19,6 @@ use quietmeter_wallet_core::stored::slots::SlotId;
 use quietmeter_wallet_core::{Millis, elapsed};
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
-use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::chores;
@@ -32,6 +30,8 @@ use crate::disk::files::Name;
 use crate::home::Home;
 use crate::limits;
 use crate::pay::caps;
+use crate::platform::fs::File;
+use crate::platform::sleep;
 use crate::wallet::Wallet;
 
 /// Clones share everything.

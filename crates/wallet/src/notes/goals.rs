@@ -9,12 +9,12 @@ use quietmeter_wallet_core::error::{Error, Result};
 use quietmeter_wallet_core::notes::books;
 use quietmeter_wallet_core::purses::{Goal, Totals};
 use quietmeter_wallet_core::stored::State;
-use tokio::time::timeout;
 
 use super::device::{self, Device, Fees, Inner, Told};
 use crate::clock::reading;
 use crate::home::Home;
 use crate::limits;
+use crate::platform::timeout;
 use crate::wallet::Wallet;
 
 /// Works until `goal` is met and saved, with all the money that no other process has. It does nothing before

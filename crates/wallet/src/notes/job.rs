@@ -13,8 +13,8 @@ use quietmeter_wallet_core::stored::history::Remarks;
 
 use super::device::{Device, Inner};
 use super::saving::Leaving;
-use super::spends::compute;
 use crate::pay::once::Guest;
+use crate::platform::compute;
 use crate::warnings::Funds;
 
 pub(crate) struct Job {

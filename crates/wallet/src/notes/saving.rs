@@ -1,6 +1,5 @@
 //! Gets a device's changes to the disk. All that comes in during one write shares the next, and its one sync.
 
-use std::fs::File;
 use std::mem::take;
 use std::sync::Arc;
 
@@ -21,6 +20,7 @@ use crate::home::Home;
 use crate::pay::caps;
 use crate::pay::once::Guest;
 use crate::pay::settlement::says_unrun;
+use crate::platform::fs::File;
 use crate::warnings::Funds;
 
 /// What has happened since the last write began.

@@ -6,17 +6,10 @@ use quietmeter_protocol::Spend;
 use quietmeter_wallet_core::error::{Error, Result};
 use quietmeter_wallet_core::purses::Draft;
 use quietmeter_wallet_core::request::Request;
-use tokio::sync::oneshot;
 
 use super::job::Job;
 use crate::pay::money::{Book, Sent, Signed};
-
-/// Runs some milliseconds of arithmetic off the threads that carry answers.
-pub(super) async fn compute<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    let (tell, told) = oneshot::channel();
-    rayon::spawn_fifo(move || drop(tell.send(work())));
-    told.await.expect("a panic in the pool ends the process")
-}
+use crate::platform::compute;
 
 pub(crate) async fn prove<'a>(
     job: &Arc<Job>,

@@ -1,8 +1,8 @@
 //! Tree proofs. One that shows the wallet's owner to have a deposit serves every spend under its root, so it is
 //! made ahead for the next checkpoint (N16), and kept on disk for the next process.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, LazyLock};
 
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, Shared};
@@ -15,22 +15,16 @@ use quietmeter_wallet_core::error::{Error, Result};
 use quietmeter_wallet_core::notes::roots::Roots;
 use quietmeter_wallet_core::purses::{Draft, Funds};
 use quietmeter_wallet_core::stored::State;
-use rayon::{ThreadPool, ThreadPoolBuilder};
 
 use super::device::Device;
 use crate::clock::now;
 use crate::disk::files::Name;
 use crate::home::{Home, blocking, joined};
 use crate::limits;
+use crate::platform::{proving, spawn_blocking};
 use crate::wallet::Wallet;
 
 type Proving = Shared<BoxFuture<'static, Result<Arc<TreeProof>, Arc<Error>>>>;
-
-/// Proofs that no call waits for take one core, so that spends go on beside them. At a low priority they
-/// would not be ready in time on a busy machine.
-static AHEAD: LazyLock<ThreadPool> = LazyLock::new(|| {
-    ThreadPoolBuilder::new().num_threads(1).build().expect("the system has threads")
-});
 
 pub(crate) struct Trees {
     /// When the last call was proved, or else the wallet was opened.
@@ -77,13 +71,12 @@ impl Trees {
         let secret = home.identity.secret.clone();
         let proved = if let Funds::Deposit { .. } = draft.funds {
             let standing = Standing::Deposit { secret, ticket, path, epoch: draft.named, floor };
-            blocking(move || prover.prove_tree(&standing)).await
+            proving::prove_standing(wallet, draft.generation, standing, false).await?.await
         } else {
-            let prover = provers.of_crossings(draft.generation).await?;
             let crossing = slot.keys.crossing(draft, (ticket, path))?;
-            blocking(move || prover.prove_tree(&crossing)).await
+            proving::prove_crossing(wallet, draft.generation, crossing).await
         };
-        Ok((height, Some(Arc::new(proved.map_err(unprovable)?))))
+        Ok((height, Some(Arc::new(proved?))))
     }
 
     /// Proves the root that calls name now, and then the one that they will name next.
@@ -150,24 +143,22 @@ async fn obtain(
     (generation, tree): (Generation, Frontier),
     is_ahead: bool,
 ) -> Result<Arc<TreeProof>> {
-    let (prover, home) = (wallet.proofs.provers.of_notes(generation).await?, wallet.home.clone());
+    let (home, own) = (wallet.home.clone(), wallet.home.clone());
+    let kept = blocking(move || kept(&own, generation)).await;
+    if let Some(kept) = kept.filter(|it| it.root() == tree.root()) {
+        return Ok(Arc::new(kept));
+    }
+    let (ticket, path) = state.deposits.path(None, &tree).ok_or_else(|| lost(&home))?;
+    let standing = Standing::Member { secret: home.identity.secret.clone(), ticket, path };
+    let work = proving::prove_standing(&wallet, generation, standing, is_ahead).await?;
+    // The work must not keep a wallet open that its owner has dropped.
     drop(wallet);
-    let own = home.clone();
-    let (proof, is_new) = blocking(move || {
-        if let Some(kept) = kept(&own, generation).filter(|it| it.root() == tree.root()) {
-            return Ok((kept, false));
-        }
-        let (ticket, path) = state.deposits.path(None, &tree).ok_or_else(|| lost(&own))?;
-        let standing = Standing::Member { secret: own.identity.secret.clone(), ticket, path };
-        let prove = || prover.prove_tree(&standing).map_err(unprovable);
-        if is_ahead { AHEAD.install(prove) } else { prove() }.map(|proof| (proof, true))
-    })
-    .await?;
+    let proof = work.await?;
     // A command names the newest root, which a checkpoint seldom is for long.
-    if is_new && !is_ahead {
+    if !is_ahead {
         let bytes = [&generation.to_le_bytes(), &proof.to_bytes()[..]].concat();
         // Without the file, the next process only takes longer.
-        tokio::task::spawn_blocking(move || drop(home.files.write(Name::TreeProof, |_| bytes)));
+        spawn_blocking(move || drop(home.files.write(Name::TreeProof, |_| bytes)));
     }
     Ok(Arc::new(proof))
 }
@@ -179,8 +170,4 @@ fn kept(home: &Home, generation: Generation) -> Option<TreeProof> {
 
 fn lost(home: &Home) -> Error {
     home.files.damaged(Name::State, "it has no path to the deposit tree")
-}
-
-fn unprovable(cause: impl ToString) -> Error {
-    Error::Proof(cause.to_string())
 }

@@ -18,7 +18,6 @@ use quietmeter_wallet_core::error::{Error, Result};
 use quietmeter_wallet_core::request::conversations::Listener;
 use quietmeter_wallet_core::request::rpc::{Ids, Restorer};
 use quietmeter_wallet_core::stored::history::Remarks;
-use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::clock::now;
@@ -28,6 +27,7 @@ use crate::net::gateways::{Found, ticket_in};
 use crate::pay::money::{Decided, Held, Sent};
 use crate::pay::pursuit::Pursuit;
 use crate::pay::settlement;
+use crate::platform::{Instant, sleep, timeout};
 use crate::wallet::Wallet;
 
 /// A reply of which `start` has been read already.
@@ -366,7 +366,7 @@ impl Answer {
 
     /// Reads a short answer to its end, and says how its spend was settled.
     pub(crate) async fn settled(mut self) -> Result<Decided> {
-        let _ = tokio::time::timeout(limits::READ_TIME, self.bytes()).await;
+        let _ = timeout(limits::READ_TIME, self.bytes()).await;
         Ok(self.finish().await?.1)
     }
 

@@ -5,13 +5,13 @@ use std::time::Duration;
 
 use quietmeter_wallet_core::Millis;
 use quietmeter_wallet_core::error::Result;
-use tokio::time::sleep;
 
 use super::{ahead, jobs};
 use crate::clock::wall;
 use crate::generations::crossing;
 use crate::limits;
 use crate::notes::goals;
+use crate::platform::sleep;
 use crate::wallet::Wallet;
 
 /// How long ago the clock's present period began.

@@ -1,7 +1,7 @@
 //! Paying for a request: pricing it, getting a lane for it, and spending until it has an answer.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use quietmeter_meter::{Kind, PriceTable, Quote};
 use quietmeter_protocol::{Element, Money, Spend};
@@ -9,7 +9,6 @@ use quietmeter_wallet_core::delivery::{Call, Move, Verdict};
 use quietmeter_wallet_core::error::{Error, Result, Shortfall};
 use quietmeter_wallet_core::lanes::{Purpose, Totals};
 use quietmeter_wallet_core::request::Request;
-use tokio::time::sleep;
 
 use super::answer::Answer;
 use super::caps::tier_for;
@@ -19,6 +18,7 @@ use super::once::{Caller, Guest, close};
 use super::patience::Patience;
 use super::settlement::says_unrun;
 use crate::limits;
+use crate::platform::{Instant, sleep};
 use crate::wallet::Wallet;
 
 /// The prices. The proving key is loaded while they and the heads are on their way.

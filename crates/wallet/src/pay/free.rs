@@ -14,7 +14,6 @@ use quietmeter_wallet_core::request::{JSON, Request};
 use quietmeter_wallet_core::resume::SILENT;
 use serde::de::IgnoredAny;
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep};
 
 use super::answer::{Answer, Reply, has_media_type};
 use super::pursuit::{Overdue, Pursuit};
@@ -24,6 +23,7 @@ use crate::net::gateways::{refusal_in, stranger};
 use crate::net::round::Miss;
 use crate::net::sealed::any_sector;
 use crate::net::way::Hop;
+use crate::platform::{Instant, sleep};
 use crate::wallet::Wallet;
 
 /// A slow request is waited for, and is sent again only once no gateway seems to have it.

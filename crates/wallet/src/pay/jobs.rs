@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Instant;
 
 use futures_util::future::join_all;
 use quietmeter_protocol::{Epoch, Money};
@@ -14,7 +13,6 @@ use quietmeter_wallet_core::request::Request;
 use quietmeter_wallet_core::stored::State;
 use quietmeter_wallet_core::stored::history::{Event, Remarks};
 use tokio::sync::Semaphore;
-use tokio::time::{sleep, timeout};
 
 use super::deliver::{self, IfRunning};
 use super::money::Decided;
@@ -28,6 +26,7 @@ use crate::home::joined;
 use crate::limits;
 use crate::net::gateways::{Closed, Found, Sought};
 use crate::notes::bridge;
+use crate::platform::{Instant, sleep, timeout};
 use crate::wallet::Wallet;
 
 /// A [`Plan`] whose lanes have been leased.

@@ -5,7 +5,6 @@
 //! [sent](Sent) and then [decided](Decided). Delivery, resuming and paying once know no more than that.
 
 use std::sync::Arc;
-use std::time::Instant;
 
 use quietmeter_credit::TicketId;
 use quietmeter_meter::PriceTable;
@@ -18,7 +17,6 @@ use quietmeter_wallet_core::purses::{Demand, Ending, Label, Reach, Spent};
 use quietmeter_wallet_core::request::Request;
 use quietmeter_wallet_core::stored::State;
 use quietmeter_wallet_core::stored::history::Remarks;
-use tokio::time::{sleep, timeout};
 
 use super::deliver::IfRunning;
 use super::lanes::{self, Drafted, Queuing};
@@ -34,6 +32,7 @@ use crate::notes::calls::{Booking, Offer};
 use crate::notes::device::Device;
 use crate::notes::goals;
 use crate::notes::job::Job;
+use crate::platform::{Instant, sleep, timeout};
 use crate::wallet::Wallet;
 use crate::warnings::Funds;
 

@@ -4,7 +4,6 @@
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::Instant;
 
 use quietmeter_credit::TicketId;
 use quietmeter_protocol::api::Code;
@@ -12,7 +11,6 @@ use quietmeter_protocol::{Element, Salt};
 use quietmeter_wallet_core::error::{Error, Result};
 use quietmeter_wallet_core::once::{Asker, Effect, Input, Loss, Once, Spends, Visit};
 use quietmeter_wallet_core::stored::State;
-use tokio::time::sleep;
 
 use super::deliver::Outcome;
 use super::money::{self, Held};
@@ -22,6 +20,7 @@ use crate::disk::old_calls;
 use crate::disk::rolls::{self, RollFile};
 use crate::home::Home;
 use crate::limits;
+use crate::platform::{Instant, sleep};
 use crate::wallet::Wallet;
 
 /// A proxy, as far as paying once goes.

@@ -1,14 +1,14 @@
 //! How long work is retried, and how often it is reported.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use quietmeter_protocol::api::Code;
 use quietmeter_wallet_core::error::{Error, Result};
 use quietmeter_wallet_core::lanes::Job;
-use tokio::time::sleep;
 
 use crate::disk::leases::Lease;
 use crate::limits;
+use crate::platform::{Instant, sleep};
 use crate::wallet::Wallet;
 
 /// Retries what may pass, until it has been failing for [`limits::RETRY_TIME`].

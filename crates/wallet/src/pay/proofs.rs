@@ -2,7 +2,7 @@
 
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, LazyLock};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use quietmeter_credit::TicketId;
@@ -16,12 +16,12 @@ use quietmeter_wallet_core::salts;
 use quietmeter_wallet_core::stored::State;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use tokio::sync::Semaphore;
-use tokio::time::sleep;
 
 use crate::disk::files::Name;
 use crate::generations::provers::Provers;
 use crate::home::{Home, blocking};
-use crate::{limits, unix};
+use crate::platform::{Instant, sleep};
+use crate::{limits, platform};
 
 /// All that a prepared proof has fixed.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -231,7 +231,7 @@ fn unprovable(cause: ProveError) -> Error {
 static SPARE: LazyLock<ThreadPool> = LazyLock::new(|| {
     let threads = rayon::current_num_threads().min(limits::SPARE_THREADS);
     let pool =
-        ThreadPoolBuilder::new().num_threads(threads).start_handler(|_| unix::lower_priority());
+        ThreadPoolBuilder::new().num_threads(threads).start_handler(|_| platform::lower_priority());
     pool.build().expect("the system has threads")
 });
 

@@ -3,7 +3,7 @@
 use std::convert::Infallible;
 use std::future::pending;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::{Buf, Bytes};
 use futures_util::future::BoxFuture;
@@ -24,7 +24,6 @@ use quietmeter_wallet_core::resume::{
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use tokio::sync::{Notify, mpsc, watch};
-use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 use tokio_util::task::task_tracker::TaskTrackerToken;
 
@@ -37,6 +36,7 @@ use crate::net::gateways::{Channel, Found, Line, refusal_in, ticket_in};
 use crate::net::sealed::any_sector;
 use crate::net::way::Hop;
 use crate::net::{Body, Piece};
+use crate::platform::{Instant, sleep, timeout};
 use crate::wallet::Wallet;
 
 /// One call, for as long as its app wants the answer. Dropping it before the answer's end stops the call.
@@ -366,8 +366,9 @@ impl Call {
         let patience = if attempt.ask == Ask::Await { Duration::MAX } else { RESUME_TIME };
         let ask = async {
             let hop = &self.hop_for(attempt)?;
-            let is_busy =
-                || sleep(limits::RESUME_TICK).map(|()| hop.connector.is_busy(&hop.address));
+            let is_busy = || {
+                sleep(limits::RESUME_TICK).map(|()| hop.connector.downloads.is_busy(&hop.address))
+            };
             tokio::select! {
                 outcome = self.ask(hop, attempt) => outcome,
                 never = self.watch_queue(attempt.resume.turn, limits::SILENCE / 2, is_busy) => match never {},
@@ -513,7 +514,7 @@ impl Call {
 
     async fn while_mute(&self, Line { hop, pulse }: &Line, turn: Turn) {
         pulse.retire();
-        if hop.connector.is_busy(&hop.address) && pulse.answers(limits::SILENCE).await {
+        if hop.connector.downloads.is_busy(&hop.address) && pulse.answers(limits::SILENCE).await {
             return self.tell(|it, now| it.set_mute(turn, false, now));
         }
         hop.failed();

@@ -14,12 +14,12 @@ use quietmeter_wallet_core::salts::payout::{emptied_by, empty_claim};
 use quietmeter_wallet_core::stored::State;
 use quietmeter_wallet_core::stored::history::{Event, Remarks};
 use quietmeter_wallet_core::{Millis, salts};
-use tokio::time::sleep;
 
 use super::money::Sent;
 use crate::clock::{now, reading};
 use crate::limits;
 use crate::net::gateways::{Found, Gateways};
+use crate::platform::sleep;
 use crate::wallet::Wallet;
 use crate::warnings::Funds;
 

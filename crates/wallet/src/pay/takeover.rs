@@ -5,19 +5,19 @@
 //! When the first resumes, it saves no more spends of that lane, and still reads an answer that it paid for.
 
 use std::collections::BTreeSet;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use quietmeter_credit::TicketId;
 use quietmeter_protocol::Money;
 use quietmeter_wallet_core::error::Result;
 use quietmeter_wallet_core::lanes::lane_of;
 use quietmeter_wallet_core::stored::State;
-use tokio::time::sleep;
 
 use super::jobs;
 use crate::disk::leases::Leases;
 use crate::limits;
 use crate::net::gateways::{Found, Sought};
+use crate::platform::{SystemTime, sleep};
 use crate::wallet::Wallet;
 
 /// Call while waiting for a lane, with how long that has `lasted`. It holds up nothing.

@@ -1,7 +1,6 @@
 //! `wallet withdraw`: carries out what [`Withdrawing`] decides, with real proofs, pages and look-ups.
 
 use std::sync::Arc;
-use std::time::Instant;
 
 use futures_util::future::try_join_all;
 use http::{HeaderMap, Method};
@@ -33,6 +32,7 @@ use crate::disk::leases::Lease;
 use crate::limits;
 use crate::net::gateways::{Found, Sought, refusal_in, stranger};
 use crate::notes::{device, payouts};
+use crate::platform::{Instant, sleep, timeout};
 use crate::wallet::Wallet;
 
 const WHAT_IT_SHOWS: &str = "a payout tells the provider what you have spent in all, which is your \
@@ -293,7 +293,7 @@ impl Wallet {
         let (epochs, began) = (jobs::epochs_of(self, search, scene), Instant::now());
         while began.elapsed() < limits::SETTLE_TIME {
             match self.home.gateways.look_up(sought, epochs).await? {
-                Found::InProgress => tokio::time::sleep(limits::LOOK_AGAIN).await,
+                Found::InProgress => sleep(limits::LOOK_AGAIN).await,
                 found => return Ok(found),
             }
         }
@@ -408,7 +408,7 @@ impl Wallet {
             }
             Ok::<_, Error>(body)
         };
-        let body = tokio::time::timeout(limits::READ_TIME, read).await;
+        let body = timeout(limits::READ_TIME, read).await;
         let body = body.ok().and_then(Result::ok).ok_or_else(|| bad_answer("broke off"))?;
         serde_json::from_slice(&body).map_err(|_| bad_answer("holds none"))
     }

@@ -20,7 +20,7 @@ use tokio_tungstenite::tungstenite::handshake::server::create_response_with_body
 use tokio_tungstenite::tungstenite::protocol::{CloseFrame, Role, WebSocketConfig};
 use tokio_util::sync::CancellationToken;
 
-use super::refusal::Refusal;
+use super::Refusal;
 
 type App = WebSocketStream<TcpStream>;
 /// A WebSocket's code for an end, and a reason. `None` if the app has gone.

@@ -1,16 +1,26 @@
 //! All that is particular to Unix.
 
-use std::fs::{self, File, Metadata};
+pub(crate) mod proving;
+
+pub(crate) use std::fs;
+use std::fs::{File, Metadata};
 use std::io;
 pub(crate) use std::os::unix::fs::FileExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
+pub(crate) use std::time::SystemTime;
 
+pub(crate) use quietmeter_files as private;
+use rustix::fs::{FlockOperation, fcntl_lock};
+use rustix::io::Errno;
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::net::TcpStream;
+use tokio::sync::oneshot;
+pub(crate) use tokio::task::spawn_blocking;
+pub(crate) use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::limits;
 
@@ -26,6 +36,31 @@ pub(crate) fn since_boot() -> Duration {
 /// Names this run of the machine, where the system does that.
 pub(crate) fn boot_id() -> Option<String> {
     Some(fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?.trim().to_owned())
+}
+
+/// Runs some milliseconds of arithmetic off the threads that carry answers.
+pub(crate) async fn compute<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    let (tell, told) = oneshot::channel();
+    rayon::spawn_fifo(move || drop(tell.send(work())));
+    told.await.expect("a panic in the pool ends the process")
+}
+
+/// Where the system numbers its processes.
+pub(crate) fn process_id() -> Option<u32> {
+    Some(std::process::id())
+}
+
+/// Takes POSIX's kind of lock, which is the whole process's, without waiting.
+pub(crate) fn lock_for_the_process(file: &File) -> io::Result<()> {
+    Ok(fcntl_lock(file, FlockOperation::NonBlockingLockExclusive)?)
+}
+
+/// Whether another process has such a lock.
+pub(crate) fn is_locked_by_a_process(file: &File) -> io::Result<bool> {
+    match fcntl_lock(file, FlockOperation::NonBlockingLockShared) {
+        Err(Errno::AGAIN | Errno::ACCESS) => Ok(true),
+        locked => Ok(locked.map(|()| false)?),
+    }
 }
 
 /// Lets every ordinary thread go before this one. Outside Linux that could only be done to the

@@ -15,7 +15,7 @@ use tokio::net::{TcpStream, ToSocketAddrs};
 use tokio_socks::tcp::Socks5Stream;
 
 use super::{Io, describe};
-use crate::unix;
+use crate::platform;
 
 pub(super) struct Proxies {
     socks5: Option<String>,
@@ -105,8 +105,8 @@ impl Proxies {
 async fn tcp(to: impl ToSocketAddrs) -> Result<TcpStream, String> {
     let stream = quietmeter_dial::connect(to).await.map_err(describe)?;
     stream.set_nodelay(true).map_err(describe)?;
-    unix::hold_little_unsent(&stream).map_err(describe)?;
-    unix::keep_alive(&stream).map_err(describe)?;
+    platform::hold_little_unsent(&stream).map_err(describe)?;
+    platform::keep_alive(&stream).map_err(describe)?;
     Ok(stream)
 }
 

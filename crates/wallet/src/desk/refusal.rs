@@ -5,14 +5,16 @@ use http::header::{CONTENT_TYPE, RETRY_AFTER};
 use http::{Response, StatusCode};
 use hyper::ext::ReasonPhrase;
 use quietmeter_protocol::api::Code;
-use quietmeter_wallet::Wallet;
 use quietmeter_wallet_core::error::Error;
 use serde_json::{Value, json};
+
+use crate::Wallet;
 
 const REASON_BYTES: usize = 1024;
 const ANSWER_LOST: &str = "answer_lost";
 
-pub(super) struct Refusal {
+/// An error, on its way to an app.
+pub struct Refusal {
     status: StatusCode,
     code: Value,
     message: String,
@@ -79,9 +81,10 @@ impl Refusal {
         Self { is_for_mcp, ..self }
     }
 
-    pub fn of(error: Error, wallet: &Wallet) -> Self {
+    /// The status and the code that stand for `error`.
+    pub fn kind_of(error: &Error) -> (StatusCode, Value) {
         let gateways = |code: Code| (code.status(), json!(code));
-        let (status, code) = match &error {
+        let (status, code) = match error {
             // The app's request was sound, and clients that go by the status retry a 503.
             Error::Refused(detail) if error.is_outdated() => (503, json!(detail.code)),
             Error::Refused(detail) => gateways(detail.code),
@@ -111,7 +114,11 @@ impl Refusal {
             | Error::BadTicket(_) => (502, json!("provider_inconsistent")),
             _ => (500, json!("wallet_failed")),
         };
-        let status = StatusCode::from_u16(status).expect("each is a status");
+        (StatusCode::from_u16(status).expect("each is a status"), code)
+    }
+
+    pub fn of(error: Error, wallet: &Wallet) -> Self {
+        let (status, code) = Self::kind_of(&error);
         Self {
             status,
             code,

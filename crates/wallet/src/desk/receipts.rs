@@ -12,12 +12,12 @@ use futures_util::future::Shared;
 use http::header::CONTENT_TYPE;
 use http::{HeaderMap, Response, StatusCode};
 use parking_lot::Mutex;
-use quietmeter_wallet::{Answer, Receipt, limits};
 use quietmeter_wallet_core::error::Result;
 use serde_json::json;
 use tokio::sync::oneshot;
 
 use super::refusal::Refusal;
+use crate::{Answer, Receipt, limits};
 
 const PATH: &str = "/quietmeter/receipts/";
 
@@ -35,6 +35,14 @@ pub(super) struct Followed {
     answer: Option<Answer>,
     /// Where a paid call's receipt goes, and under which name.
     receipt: Option<(Arc<Receipts>, u64)>,
+    /// Who else hears of it, even if the call is stopped.
+    hearer: Option<oneshot::Sender<Receipt>>,
+}
+
+impl Drop for Followed {
+    fn drop(&mut self) {
+        self.hearer.is_some().then(|| self.collect());
+    }
 }
 
 impl Followed {
@@ -53,7 +61,10 @@ impl Followed {
             return;
         };
         let (give, receipt) = oneshot::channel();
-        answer.collect_later(|receipt| _ = receipt.map(|it| give.send(it).is_ok()));
+        let all = self.hearer.take().into_iter().chain([give]);
+        answer.collect_later(|receipt| {
+            all.for_each(|to| _ = receipt.clone().map(|it| to.send(it).is_ok()))
+        });
         let mut kept = receipts.0.lock();
         kept.truncate(limits::RECEIPTS - 1);
         kept.push_front((name, receipt.shared()));
@@ -66,6 +77,7 @@ impl Receipts {
         self: &Arc<Self>,
         answer: Answer,
         with_cost: bool,
+        hearer: Option<oneshot::Sender<Receipt>>,
         head: &mut HeaderMap,
     ) -> Followed {
         let receipt = (!answer.is_free()).then(|| (self.clone(), rand::random()));
@@ -80,7 +92,7 @@ impl Receipts {
             head.insert("quietmeter-balance", balance.into());
         }
         let is_read = answer.is_read();
-        let mut followed = Followed { answer: Some(answer), receipt };
+        let mut followed = Followed { answer: Some(answer), receipt, hearer };
         is_read.then(|| followed.collect());
         followed
     }

@@ -196,7 +196,9 @@ impl Stream {
             reply.await
         };
         let reply = exchange.await.map_err(describe)?;
-        Ok(reply.map(|pieces| super::Body::Kept(Body { pieces, _stream: self })))
+        Ok(reply.map(|pieces| {
+            super::Body::Incoming(super::Incoming::Kept(Body { pieces, _stream: self }))
+        }))
     }
 }
 

@@ -1,0 +1,123 @@
+//! One request of the paying `fetch`. A task carries it, and JavaScript takes its head, its pieces and its receipt.
+
+use std::cell::Cell;
+
+use futures_util::{StreamExt, stream};
+use js_sys::Uint8Array;
+use quietmeter_wallet::hosting::{Content, Refusal, run};
+use quietmeter_wallet::http::response::Parts;
+use quietmeter_wallet::http::{self, Request};
+use quietmeter_wallet::{Bytes, Error, Receipt};
+use serde_json::json;
+use tokio::sync::{Mutex, mpsc, oneshot};
+use tokio_util::sync::CancellationToken;
+use wasm_bindgen::prelude::*;
+
+use crate::opening::Wallet;
+use crate::{Failure, bad_input};
+
+/// Some bytes of a body, its end, or why it broke off.
+type Piece = Result<Option<Bytes>, Error>;
+
+/// It goes on until it is [stopped](Self::stop), which must be done even after its end.
+#[wasm_bindgen]
+pub struct Call {
+    head: Cell<Option<oneshot::Receiver<Parts>>>,
+    pieces: Mutex<mpsc::Receiver<Piece>>,
+    receipt: Cell<Option<oneshot::Receiver<Receipt>>>,
+    stop: CancellationToken,
+}
+
+#[wasm_bindgen]
+impl Wallet {
+    /// `headers` are names and values in turn.
+    pub fn call(&self, method: &str, target: &str, headers: Vec<String>, body: Vec<u8>) -> Call {
+        let head = Request::builder().method(method).uri(target);
+        let head =
+            headers.as_chunks().0.iter().fold(head, |head, [name, value]| head.header(name, value));
+        let request = head.body(Bytes::from(body));
+        let ((give_head, head), (give_receipt, receipt)) = (oneshot::channel(), oneshot::channel());
+        let ((give, pieces), stop) = (mpsc::channel(1), self.closing.child_token());
+        let work = carry(self.clone(), request, give_head, give, give_receipt);
+        run::spawn(stop.clone().run_until_cancelled_owned(Box::pin(work)));
+        Call { head: Some(head).into(), pieces: pieces.into(), receipt: Some(receipt).into(), stop }
+    }
+}
+
+async fn carry(
+    wallet: Wallet,
+    request: http::Result<Request<Bytes>>,
+    head: oneshot::Sender<Parts>,
+    pieces: mpsc::Sender<Piece>,
+    receipt: oneshot::Sender<Receipt>,
+) {
+    let served = match request {
+        Ok(request) => wallet.desk.serve(request, Some(receipt)).await,
+        Err(cause) => Err(Refusal::of(bad_input(cause), &wallet.inner)),
+    };
+    let (response, _stay) =
+        served.unwrap_or_else(|it| (it.into_response().map(Content::Whole), None));
+    let (parts, content) = response.into_parts();
+    let _ = head.send(parts);
+    let body = match content {
+        Content::Whole(bytes) => stream::iter([Ok(bytes)]).boxed(),
+        Content::Pieces(body) => body,
+    };
+    let mut body = body.map(|piece| piece.map(Some)).chain(stream::iter([Ok(None)]));
+    while let Some(piece) = body.next().await {
+        let _ = pieces.send(piece).await;
+    }
+    // The app counts as waiting until it has had the end (U2).
+    std::future::pending().await
+}
+
+fn stopped() -> Failure {
+    Failure::new("closed", "the call has been stopped")
+}
+
+#[wasm_bindgen]
+impl Call {
+    /// The JSON of a `Head`. Call it once.
+    pub async fn head(&self) -> Result<String, Failure> {
+        let Parts { status, headers, .. } =
+            self.head.take().expect("it is asked for once").await.map_err(|_| stopped())?;
+        // `fetch` takes a header's bytes for Latin-1.
+        let text = |value: &http::HeaderValue| {
+            String::from_iter(value.as_bytes().iter().map(|it| char::from(*it)))
+        };
+        let headers =
+            Vec::from_iter(headers.iter().map(|(name, value)| (name.as_str(), text(value))));
+        let reason = status.canonical_reason().unwrap_or_default();
+        Ok(json!({"status": status.as_u16(), "statusText": reason, "headers": headers}).to_string())
+    }
+
+    /// Nothing at the end.
+    pub async fn piece(&self) -> Result<Option<Uint8Array>, Failure> {
+        let piece = self.pieces.lock().await.recv().await;
+        run::turn();
+        Ok(piece.ok_or_else(stopped)??.as_deref().map(Into::into))
+    }
+
+    /// The JSON of a `Receipt`, or of null. Call it once.
+    pub async fn receipt(&self) -> String {
+        let receipt = self.receipt.take().expect("it is asked for once").await.ok();
+        let show = |Receipt { reserve, charge, balance, estimated, tokens, .. }| {
+            let (input, output) = tokens.map(|it| (it.input, it.output)).unzip();
+            json!({
+                "reserve": reserve,
+                "charge": charge,
+                "balance": balance,
+                "estimated": estimated,
+                "inputTokens": input,
+                "outputTokens": output,
+            })
+        };
+        json!(receipt.map(show)).to_string()
+    }
+
+    /// Says that the app has left.
+    pub fn stop(&self) {
+        self.stop.cancel();
+        run::turn();
+    }
+}

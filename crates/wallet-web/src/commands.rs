@@ -1,0 +1,84 @@
+//! All that a program asks of its wallet, apart from calls.
+
+use quietmeter_wallet::hosting::blocking;
+use quietmeter_wallet::{Error, Request};
+use serde::Deserialize;
+use serde_json::{Value, json};
+use wasm_bindgen::prelude::*;
+
+use crate::opening::Wallet;
+use crate::{Failure, as_a_task, bad_input};
+
+#[derive(Deserialize)]
+#[serde(tag = "name", rename_all = "camelCase")]
+enum Command {
+    Words,
+    DepositCode,
+    Balance,
+    Gather,
+    History,
+    Models,
+    Prices { accept: bool },
+    Quote { path: String, body: String },
+    Status,
+    AcceptRelays { urls: Vec<String> },
+    Close,
+}
+
+#[wasm_bindgen]
+impl Wallet {
+    /// Takes and gives JSON.
+    pub async fn command(&self, command: String) -> Result<String, Failure> {
+        let command = serde_json::from_str(&command).map_err(bad_input)?;
+        Ok(in_camel_case(as_a_task(obey(self.clone(), command)).await?).to_string())
+    }
+}
+
+async fn obey(
+    Wallet { inner: wallet, desk, closing }: Wallet,
+    command: Command,
+) -> Result<Value, Error> {
+    // It brings what other tabs have saved.
+    blocking(|| ()).await;
+    Ok(match command {
+        Command::Words => json!(*wallet.words()?.expose()),
+        Command::DepositCode => {
+            let code = wallet.deposit_code().await?;
+            let checkout = wallet.provider()?.checkout.map(|link| link.with_code(&code));
+            json!({"code": code.to_string(), "checkout": checkout})
+        }
+        Command::Balance => json!(wallet.balance().await?),
+        Command::Gather => json!(wallet.gather().await?),
+        Command::History => json!(wallet.history().await?),
+        Command::Models => {
+            let model =
+                |(name, input, output)| json!({"name": name, "input": input, "output": output});
+            wallet.known_prices().await?.token_rates().map(model).collect()
+        }
+        Command::Prices { accept } => json!(wallet.price_list(accept).await?),
+        Command::Quote { path, body } => json!(wallet.quote(&Request::post(&path, body)?).await?),
+        Command::Status => json!(wallet.status()?),
+        Command::AcceptRelays { urls } => json!(wallet.accept_relays(&urls).await?),
+        Command::Close => {
+            closing.cancel();
+            tokio::task::yield_now().await;
+            wallet.finish_stops().await;
+            json!(desk.host.save().await?)
+        }
+    })
+}
+
+fn in_camel_case(value: Value) -> Value {
+    let rename = |name: String| {
+        let mut words = name.split('_');
+        let first = words.next().unwrap_or_default().to_owned();
+        words.fold(first, |name, word| name + &word[..1].to_ascii_uppercase() + &word[1..])
+    };
+    match value {
+        Value::Array(all) => all.into_iter().map(in_camel_case).collect(),
+        Value::Object(all) => {
+            all.into_iter().map(|(name, it)| (rename(name), in_camel_case(it))).collect()
+        }
+        other => other,
+    }
+}

@@ -1,0 +1,134 @@
+//! Making, recovering and opening a wallet.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use quietmeter_wallet::hosting::{Desk, Host, blocking};
+use quietmeter_wallet::{self as library, Error, Money, Words};
+use serde::Deserialize;
+use tokio_util::sync::CancellationToken;
+use wasm_bindgen::prelude::*;
+
+use crate::{Failure, as_a_task, bad_input, say};
+
+#[derive(Deserialize)]
+struct Opening {
+    options: Options,
+    setup: Option<Setup>,
+    words: Option<String>,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, rename_all = "camelCase")]
+struct Options {
+    max_call: Option<Money>,
+    max_day: Option<Money>,
+    allow_fields: Vec<String>,
+    allow_headers: Vec<String>,
+    drop_unknown_fields: bool,
+    share_cache: bool,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+struct Setup {
+    relays: Vec<String>,
+    deployment: String,
+    #[serde(default)]
+    only_these_relays: bool,
+    #[serde(default)]
+    near: bool,
+}
+
+/// An open wallet, which is kept warm as a proxy's is.
+#[wasm_bindgen]
+#[derive(Clone)]
+pub struct Wallet {
+    pub(crate) inner: library::Wallet,
+    pub(crate) desk: Arc<Desk>,
+    /// It stops all calls.
+    pub(crate) closing: CancellationToken,
+}
+
+#[wasm_bindgen]
+impl Wallet {
+    /// Takes the JSON of an `Opening`.
+    pub async fn open(opening: String) -> Result<Wallet, Failure> {
+        let Opening { options, setup, words } =
+            serde_json::from_str(&opening).map_err(bad_input)?;
+        let words = words.as_deref().map(Words::parse).transpose();
+        let words = words.map_err(|cause| Failure::new("bad_words", cause))?;
+        let setup = setup.map(Setup::read).transpose()?;
+        Ok(as_a_task(open(options.read(), setup, words)).await?)
+    }
+
+    /// Its id.
+    pub fn deployment(&self) -> String {
+        self.inner.deployment_id().to_string()
+    }
+}
+
+async fn open(
+    options: library::Options,
+    setup: Option<library::Setup>,
+    words: Option<Words>,
+) -> Result<Wallet, Error> {
+    let dir = Path::new("");
+    // The first transaction brings the files.
+    blocking(|| ()).await;
+    let inner = match (setup, words) {
+        (Some(setup), Some(words)) => {
+            library::Wallet::recover_with(dir, &words, setup, options).await?
+        }
+        (Some(setup), None) => library::Wallet::init_with(dir, setup, options).await?,
+        (None, _) => blocking(|| library::Wallet::open_with(dir, options)).await?,
+    };
+    // Its apps end with it, so none comes from another tab or goes on to one.
+    let (host, closing) = (Host::new(&inner, false, false), CancellationToken::new());
+    let (own, desk) = (inner.clone(), Arc::new(Desk::new(&inner, host.clone())));
+    tokio::spawn(closing.clone().run_until_cancelled_owned(async move {
+        let keep_saving = async {
+            let _ = host.take_over().await.inspect_err(|cause| own.options().say(cause));
+            host.keep_saving().await
+        };
+        tokio::join!(own.keep_warm(), keep_saving)
+    }));
+    Ok(Wallet { inner, desk, closing })
+}
+
+impl Options {
+    fn read(self) -> library::Options {
+        let Self {
+            max_call,
+            max_day,
+            allow_fields,
+            allow_headers,
+            drop_unknown_fields,
+            share_cache,
+        } = self;
+        library::Options {
+            parallel: true,
+            max_call,
+            max_day,
+            allow_fields,
+            allow_headers,
+            drop_unknown_fields,
+            share_cache,
+            progress: Some(Arc::new(say)),
+        }
+    }
+}
+
+impl Setup {
+    fn read(self) -> Result<library::Setup, Error> {
+        let deployment =
+            self.deployment.parse().map_err(|_| bad_input("`deployment` is no deployment's id"))?;
+        let relays = if self.only_these_relays { self.relays.clone() } else { Vec::new() };
+        Ok(library::Setup {
+            deployment: Some(deployment),
+            relays,
+            near: self.near,
+            ..library::Setup::new(self.relays)
+        })
+    }
+}

@@ -1,0 +1,171 @@
+//! Serving the HTTP requests of apps that know nothing of the wallet, for the proxy and for the paying `fetch`.
+
+mod receipts;
+mod refusal;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures_util::stream::{self, BoxStream};
+use futures_util::{StreamExt, TryStreamExt};
+use http::{HeaderValue, Method, Response};
+use quietmeter_meter::{Kind, PriceTable, QuoteError};
+use quietmeter_wallet_core::error::{Error, Result};
+use quietmeter_wallet_core::request::Request;
+use tokio::sync::oneshot;
+use tokio_util::task::AbortOnDropHandle;
+
+use self::receipts::Receipts;
+pub use self::refusal::Refusal;
+use crate::home::blocking;
+use crate::pay::once::{Guest, Host, Stay};
+use crate::platform::{Instant, timeout};
+use crate::read_ahead::read_ahead;
+use crate::{Answer, Receipt, Wallet, limits};
+
+/// Where the vendors' SDKs number their tries, from 0.
+const TRY_HEADER: &str = "x-stainless-retry-count";
+
+/// Where apps hand their requests in.
+pub struct Desk {
+    wallet: Wallet,
+    receipts: Arc<Receipts>,
+    /// It keeps their repeats from being paid for.
+    pub host: Arc<Host>,
+}
+
+/// The body of a reply to an app.
+pub enum Content {
+    /// That of a refusal.
+    Whole(Bytes),
+    /// That of an answer. Dropping it stops the call.
+    Pieces(BoxStream<'static, Result<Bytes>>),
+}
+
+impl Desk {
+    /// `host` must be of the same wallet.
+    pub fn new(wallet: &Wallet, host: Arc<Host>) -> Self {
+        Self { wallet: wallet.clone(), receipts: Arc::default(), host }
+    }
+
+    /// `None` unless `path` asks for a receipt.
+    pub async fn receipt_at(&self, path: &str) -> Option<Response<Bytes>> {
+        self.receipts.answer(path).await
+    }
+
+    /// Pays for `request`. Keep the [`Stay`] until the app has all of the reply, or has left. `receipt` hears the
+    /// cost even of an answer that is dropped half read.
+    pub async fn serve(
+        &self,
+        request: http::Request<Bytes>,
+        receipt: Option<oneshot::Sender<Receipt>>,
+    ) -> Result<(Response<Content>, Option<Stay>), Refusal> {
+        let refuse = |cause| Refusal::of(cause, &self.wallet);
+        let is_an_sdks_repeat = request.headers().get(TRY_HEADER).is_some_and(|it| it != "0");
+        let wants_the_cost = receipts::is_cost_wanted(request.headers());
+        let request = self.read(request).await.map_err(refuse)?;
+        let prices = self.wallet.known_prices().await.map_err(refuse)?;
+        let kind = request.quote(&prices).map_or(Kind::Free, |quote| quote.kind);
+        let likeness = request.likeness(&prices, kind, &self.wallet.deployment_id());
+        let stay =
+            self.host.receive(likeness, matches!(kind, Kind::Paid(it) if it.is_for_models()));
+        let guest = &stay.guest;
+        let mut is_guarded = true;
+        let reply = async {
+            // The repeat of a lost answer is refused even while no gateway can be reached.
+            if kind != Kind::Free {
+                guest.check_for_a_cut(&self.wallet).await?;
+            }
+            let answer = self.wallet.begin_call(&request, Some(guest)).await?;
+            // The app has the start of a model's stream, and its user may well ask anew at once.
+            is_guarded = !answer.is_free() && !answer.is_a_models_stream();
+            answer.is_of_a_job_that_may_have_run().then(|| guest.cut());
+            let guest = is_guarded.then(|| guest.clone());
+            self.pass_on(answer, guest, wants_the_cost, receipt).await
+        };
+        let response = match reply.await {
+            Ok(response) => response,
+            Err(Error::Repeated) => Refusal::of_a_repeat(is_an_sdks_repeat)
+                .for_mcp_if(request.is_for_mcp(&prices))
+                .into_response()
+                .map(Content::Whole),
+            Err(cause) => {
+                let refusal = refuse(cause);
+                refusal.is_of_a_lost_answer().then(|| guest.cut());
+                let refusal =
+                    if request.mentions_json_rpc() { refusal.for_json_rpc() } else { refusal };
+                refusal.for_mcp_if(request.is_for_mcp(&prices)).into_response().map(Content::Whole)
+            }
+        };
+        Ok((response, is_guarded.then_some(stay)))
+    }
+
+    /// Passes each piece on as it arrives, unless the reply is [held](Answer::holding_time). If the
+    /// app hangs up, dropping the answer hangs up too. The `guest` is cut as its connection is broken.
+    async fn pass_on(
+        &self,
+        mut answer: Answer,
+        guest: Option<Guest>,
+        wants_the_cost: bool,
+        receipt: Option<oneshot::Sender<Receipt>>,
+    ) -> Result<Response<Content>> {
+        let (mut held, mut bytes, mut has_ended) = (Vec::new(), 0, false);
+        let began = Instant::now();
+        while let Some(time) = answer.holding_time(bytes).filter(|_| !has_ended) {
+            let Ok(chunk) =
+                timeout(time.saturating_sub(began.elapsed()), answer.chunk_before_ticket()).await
+            else {
+                break;
+            };
+            let chunk = chunk?;
+            (bytes, has_ended) = (bytes + chunk.as_ref().map_or(0, Bytes::len), chunk.is_none());
+            held.extend(chunk.map(Ok));
+        }
+        // The head waits for the store only if the app wants the cost in it.
+        if has_ended && wants_the_cost {
+            let _ = timeout(limits::LONGEST_SILENCE, answer.collect_refund()).await;
+        }
+        let mut response = Response::new(());
+        *response.status_mut() = answer.status;
+        *response.headers_mut() = answer.headers.clone();
+        response.headers_mut().insert("x-accel-buffering", HeaderValue::from_static("no"));
+        let answer = self.receipts.follow(answer, wants_the_cost, receipt, response.headers_mut());
+        let rest = stream::try_unfold(answer, async |mut answer| {
+            Ok(answer.chunk().await?.map(|chunk| (chunk, answer)))
+        });
+        let (rest, work) = read_ahead(rest);
+        // It goes with the body, so an app that leaves hangs the call up.
+        let work = AbortOnDropHandle::new(tokio::spawn(work));
+        let rest = rest
+            .inspect(move |_| {
+                let _kept = &work;
+            })
+            .inspect_err(move |_| guest.iter().for_each(Guest::cut));
+        Ok(response.map(|()| Content::Pieces(stream::iter(held).chain(rest).boxed())))
+    }
+
+    async fn read(&self, request: http::Request<Bytes>) -> Result<Request> {
+        let (head, body) = request.into_parts();
+        let target = head.uri.path_and_query().map_or("/", |target| target.as_str());
+        let target = as_sold(&*self.wallet.known_prices().await?, &head.method, target);
+        let is_encoded = head.headers.contains_key(http::header::CONTENT_ENCODING);
+        let read = move || Request::new(head.method, &target, &head.headers, body);
+        // A thread for each request of a burst would cost more memory than its proofs.
+        if is_encoded { blocking(read).await } else { read() }
+    }
+}
+
+/// Some SDKs want `/v1` in their base URL and others add it, so an app's path may lack it or have
+/// it twice. A path that is sold as it stands is left alone.
+fn as_sold(prices: &PriceTable, method: &Method, target: &str) -> String {
+    let method = if method == Method::HEAD { "GET" } else { method.as_str() };
+    let is_sold = |target: &String| {
+        !matches!(prices.quote(method, target, &[]), Err(QuoteError::UnknownRoute))
+    };
+    let other = match target.strip_prefix("/v1") {
+        Some(rest) if rest.starts_with('/') => rest.to_owned(),
+        Some(rest) if rest.is_empty() || rest.starts_with('?') => format!("/{rest}"),
+        _ => format!("/v1{target}"),
+    };
+    [target.to_owned(), other].into_iter().find(is_sold).unwrap_or_else(|| target.to_owned())
+}

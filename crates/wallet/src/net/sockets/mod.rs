@@ -1,0 +1,128 @@
+//! Connections over sockets of the wallet's own.
+
+mod kept;
+mod proxy;
+mod tls;
+
+use bytes::Bytes;
+use http::header::HOST;
+use http::{HeaderValue, Request, Response};
+use http_body_util::{BodyExt, Full};
+use hyper::client::conn::http1::{self, SendRequest};
+use hyper_util::rt::TokioIo;
+use quietmeter_wallet_core::address::Address;
+use quietmeter_wallet_core::error::Result;
+use quietmeter_wallet_core::options::Options;
+use tokio::io::{AsyncRead, AsyncWrite};
+
+pub(crate) use self::kept::Pool;
+use self::proxy::Proxies;
+use self::tls::Tls;
+use super::pulse::Downloads;
+use super::{Body, Piece, Pulse, describe};
+use crate::net::round::Miss;
+use crate::net::route::Route;
+
+trait Io: AsyncRead + AsyncWrite + Unpin + Send {}
+impl<T: AsyncRead + AsyncWrite + Unpin + Send> Io for T {}
+
+pub(crate) struct Connector {
+    proxies: Proxies,
+    tls: Tls,
+    pub downloads: Downloads,
+}
+
+/// A connection on which nothing has been said yet.
+struct Reached {
+    stream: Box<dyn Io>,
+    /// TLS has agreed on HTTP/2 for it.
+    has_agreed: bool,
+    pulse: Pulse,
+}
+
+/// Good for one request.
+pub(crate) enum Connection {
+    Single(SendRequest<Full<Bytes>>, HeaderValue, Pulse),
+    Kept(kept::Stream),
+}
+
+impl Connector {
+    pub fn new(route: &Route, options: &Options) -> Result<Self> {
+        let variable = |name: &str| std::env::var(name).ok();
+        let proxies = Proxies::new(route.socks5.clone(), variable, options);
+        Ok(Self {
+            proxies,
+            tls: Tls::new(route.ca_pem.as_deref(), route.is_relayed())?,
+            downloads: Downloads::default(),
+        })
+    }
+
+    /// The variable that names the proxy for `to`, if the environment's is used.
+    pub fn proxy_variable(&self, to: &Address) -> Result<Option<&'static str>, String> {
+        Ok(self.proxies.named_for(to)?.map(|(variable, _)| variable))
+    }
+
+    pub fn has_a_proxy_for(&self, to: &Address) -> bool {
+        self.proxies.has_one_for(to)
+    }
+
+    async fn reach(&self, to: &Address) -> Result<Reached, Miss> {
+        let get_ready = async {
+            if to.tls {
+                self.tls.get_ready();
+            }
+        };
+        let pulse = self.downloads.new_pulse(to);
+        let socket = tokio::join!(biased; self.proxies.reach(to), get_ready).0?;
+        let stream: Box<dyn Io> = Box::new(pulse.taken_of(socket));
+        let (stream, has_agreed) =
+            if to.tls { self.tls.secure(stream, to).await? } else { (stream, false) };
+        Ok(Reached { stream, has_agreed, pulse })
+    }
+
+    pub async fn connect(&self, to: &Address) -> Result<Connection, Miss> {
+        Connection::single(self.reach(to).await?, to).await
+    }
+}
+
+impl Connection {
+    async fn single(Reached { stream, pulse, .. }: Reached, to: &Address) -> Result<Self, Miss> {
+        let (sender, driver) = http1::handshake(TokioIo::new(stream)).await.map_err(describe)?;
+        // It ends, and hangs up, when the reply is finished or dropped.
+        tokio::spawn(driver);
+        Ok(Self::Single(sender, to.authority.clone(), pulse))
+    }
+
+    pub fn pulse(&self) -> Pulse {
+        match self {
+            Self::Single(.., pulse) => pulse.clone(),
+            Self::Kept(stream) => stream.pulse(),
+        }
+    }
+
+    pub async fn send(self, mut request: Request<Bytes>) -> Result<Response<Body>, String> {
+        match self {
+            Self::Single(mut sender, authority, _) => {
+                request.headers_mut().insert(HOST, authority);
+                let reply = sender.send_request(request.map(Full::new)).await;
+                Ok(reply.map_err(describe)?.map(|body| Body::Incoming(Incoming::Single(body))))
+            }
+            Self::Kept(stream) => stream.send(request).await,
+        }
+    }
+}
+
+/// The body of a reply, as its connection brings it.
+pub(crate) enum Incoming {
+    Single(hyper::body::Incoming),
+    Kept(kept::Body),
+}
+
+impl Incoming {
+    pub async fn frame(&mut self) -> Piece {
+        match self {
+            Self::Single(body) => body.frame().await.transpose().map_err(describe),
+            Self::Kept(body) => body.frame().await.map_err(describe),
+        }
+    }
+}

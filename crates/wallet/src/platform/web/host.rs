@@ -1,0 +1,30 @@
+//! What the wallet asks of JavaScript. `js/src/host.ts` describes each function.
+
+use js_sys::{Promise, Uint8Array};
+use wasm_bindgen::prelude::*;
+
+#[wasm_bindgen(raw_module = "./host.js")]
+extern "C" {
+    #[wasm_bindgen(js_name = steadyTime)]
+    pub fn steady_time() -> f64;
+    #[wasm_bindgen(js_name = turnAfter)]
+    pub fn turn_after(milliseconds: f64);
+
+    #[wasm_bindgen(js_name = wantStore)]
+    pub fn want_store();
+    #[wasm_bindgen(js_name = storeId)]
+    pub fn store_id() -> String;
+
+    pub fn send(method: &str, url: &str, body: &[u8]) -> u32;
+    #[wasm_bindgen(js_name = replyHead)]
+    pub fn reply_head(exchange: u32) -> Promise;
+    #[wasm_bindgen(js_name = replyPiece)]
+    pub fn reply_piece(exchange: u32) -> Promise;
+    #[wasm_bindgen(js_name = hangUp)]
+    pub fn hang_up(exchange: u32);
+
+    #[wasm_bindgen(js_name = isKeyChecked)]
+    pub fn is_key_checked(sha256: &str) -> bool;
+    #[wasm_bindgen(js_name = inProver)]
+    pub fn in_prover(step: &str, task: &[u8], key: Option<Uint8Array>) -> Promise;
+}
