@@ -1,0 +1,52 @@
+// Carries a request to the wallet's worker, and its answer back as a `Response`.
+
+import type { Link } from "./link.js";
+import type { Receipt } from "./types.js";
+import type { Work } from "./worker.js";
+
+/** It names no host, so a client that was not given the paying `fetch` sends its request nowhere. */
+export const BASE_URL = "https://quietmeter.invalid";
+const WITHOUT_BODY = [204, 205, 304];
+
+let count = 0;
+
+/** Only the path and the query of a URL count. The receipt is null if the call was free or refused. */
+export async function pay(link: Link<Work>, input: RequestInfo | URL, init?: RequestInit): Promise<[Response, Promise<Receipt | null>]> {
+  const request = new Request(input instanceof Request ? input : new URL(input, BASE_URL), init);
+  // Node.js stops telling a request's own signal once that request has been collected.
+  const signal = init?.signal ?? (input instanceof Request ? input.signal : undefined);
+  const [{ pathname, search }, id] = [new URL(request.url), ++count];
+  const sent = new Uint8Array(await request.arrayBuffer());
+  signal?.throwIfAborted();
+
+  let fail: (cause: unknown) => void;
+  const end = () => {
+    signal?.removeEventListener("abort", abort);
+    link.call("end", id).catch(() => {});
+  };
+  const stop = (cause: unknown) => {
+    fail(cause);
+    end();
+  };
+  const abort = () => stop(signal?.reason);
+  signal?.addEventListener("abort", abort);
+  const failed = new Promise<never>((_, reject) => (fail = reject));
+  const receipt = link.call("begin", id, request.method, pathname + search, [...request.headers], sent);
+  receipt.catch(stop);
+  const head = await Promise.race([failed, link.call("head", id)]);
+
+  const body = new ReadableStream<Uint8Array>({
+    start(stream) {
+      fail = (cause) => stream.error(cause);
+    },
+    async pull(stream) {
+      const piece = await link.call("piece", id).catch(stop);
+      if (piece) return stream.enqueue(piece);
+      end();
+      stream.close();
+    },
+    cancel: end,
+  });
+  const response = new Response(WITHOUT_BODY.includes(head.status) ? null : body, head);
+  return [Object.defineProperty(response, "url", { value: request.url }), receipt];
+}

@@ -1,0 +1,103 @@
+// What the WebAssembly module asks of JavaScript: clocks, its store, the network and another worker.
+// It decides nothing. `crates/wallet/src/platform/web` is the other side.
+
+import type { Step, WalletEvent } from "./types.js";
+
+/** What the worker that runs a wallet provides. A prover needs none of it. */
+export interface Surroundings {
+  turn(): void;
+  wantStore(): void;
+  storeId: string;
+  checkedKeys: string[];
+  inProver(task: Uint8Array, key?: Uint8Array): Promise<Uint8Array>;
+  emit(event: WalletEvent): void;
+  fail(cause: string): void;
+}
+
+interface Exchange {
+  abort: AbortController;
+  reply: Promise<Response>;
+  reader?: ReadableStreamDefaultReader<Uint8Array>;
+  /** How much of a proving key has come, if it fetches one. */
+  bytes?: number;
+}
+
+/** The longest wait that a timer takes. */
+const LONGEST = 2 ** 31 - 1;
+
+let around: Surroundings | undefined;
+let timer: ReturnType<typeof setTimeout> | undefined;
+let origin = Date.now() - performance.now();
+let count = 0;
+const exchanges = new Map<number, Exchange>();
+
+export function surround(surroundings: Surroundings): void {
+  around = surroundings;
+}
+
+/** Milliseconds that never go back. The date tells how long the machine has slept. */
+export function steadyTime(): number {
+  origin = Math.max(origin, Date.now() - performance.now());
+  return origin + performance.now();
+}
+
+/** Replaces the one timer. */
+export function turnAfter(milliseconds: number): void {
+  clearTimeout(timer);
+  timer = setTimeout(() => around?.turn(), Math.min(Math.ceil(milliseconds), LONGEST));
+}
+
+/** Asks for a transaction. */
+export const wantStore = (): void => around!.wantStore();
+export const storeId = (): string => around!.storeId;
+export const isKeyChecked = (sha256: string): boolean => around!.checkedKeys.includes(sha256);
+export const say = (message: string): void => around!.emit({ type: "note", message });
+export const panicked = (cause: string): void => around?.fail(cause);
+
+/** Begins a request that carries nothing but its URL and its body, and returns its number. */
+export function send(method: string, url: string, body: Uint8Array): number {
+  const abort = new AbortController();
+  const reply = fetch(url, {
+    method,
+    body: body.length ? body.slice() : undefined,
+    signal: abort.signal,
+    credentials: "omit",
+    referrerPolicy: "no-referrer",
+    cache: "no-store",
+    redirect: "error",
+  });
+  exchanges.set(++count, { abort, reply, bytes: /\/(proving|bridge)-key/.test(url) ? 0 : undefined });
+  return count;
+}
+
+/** The status and the content type. */
+export async function replyHead(number: number): Promise<[number, string | null]> {
+  const exchange = exchanges.get(number)!;
+  const { status, headers, body } = await exchange.reply;
+  exchange.reader = body?.getReader();
+  return [status, headers.get("content-type")];
+}
+
+/** Nothing at the end. */
+export async function replyPiece(number: number): Promise<Uint8Array | undefined> {
+  const exchange = exchanges.get(number)!;
+  const piece = (await exchange.reader?.read())?.value;
+  if (piece && exchange.bytes !== undefined) {
+    around!.emit({ type: "progress", step: "download", done: false, bytes: (exchange.bytes += piece.length) });
+  }
+  return piece;
+}
+
+export function hangUp(number: number): void {
+  const { abort, bytes } = exchanges.get(number)!;
+  exchanges.delete(number);
+  abort.abort();
+  if (bytes) around!.emit({ type: "progress", step: "download", done: true, bytes });
+}
+
+/** Has another instance do a task. Nobody waits for a proof that is made ahead, so that is no event. */
+export async function inProver(step: Step | "prove-ahead", task: Uint8Array, key?: Uint8Array): Promise<Uint8Array> {
+  const tell = (done: boolean) => step === "prove-ahead" || around!.emit({ type: "progress", step, done });
+  tell(false);
+  return around!.inProver(task.slice(), key).finally(() => tell(true));
+}

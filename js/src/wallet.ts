@@ -1,0 +1,175 @@
+// The wallet as programs see it. All of its work is done in a worker.
+
+import { BASE_URL, pay } from "./fetch.js";
+import type { Link, Thread } from "./link.js";
+import type { Balance, DepositCode, Entry, Model, Options, Place, Price, Quote, Receipt, Setup, Status, Step, WalletEvent } from "./types.js";
+import { WalletError } from "./types.js";
+import { type Transport, transport } from "./viem.js";
+import type { Work } from "./worker.js";
+import { startWorkers } from "./workers.js";
+
+/** What differs between a page and a Node.js program. */
+export interface Platform {
+  storage(place: Place): string;
+  exists(storage: string): Promise<boolean>;
+  erase(storage: string): Promise<void>;
+  startWorker(): Thread;
+}
+
+let platform: Platform;
+
+export function runOn(own: Platform): void {
+  platform = own;
+}
+
+/** Writes nano-dollars as "$0.000123", with all the digits that they have and at least two. */
+export function dollars(nanos: number): string {
+  const digits = Math.abs(Math.round(nanos)).toString().padStart(10, "0");
+  return `${nanos < 0 ? "-" : ""}$${digits.slice(0, -9)}.${digits.slice(-9).replace(/0{1,7}$/, "")}`;
+}
+
+/** An open wallet. Any number of tabs or processes may share one, and any may be killed without losing money. */
+export class Wallet {
+  /** For the clients that are given {@link fetch}. OpenAI's wants "/v1" after it. */
+  readonly baseURL = BASE_URL;
+  readonly #receipts = new WeakMap<Response, Promise<Receipt | null>>();
+  readonly #link: Link<Work>;
+  readonly #emit: (event: WalletEvent) => void;
+
+  /** @param deployment The id to compare with other users'. */
+  private constructor(readonly deployment: string, link: Link<Work>, emit: (event: WalletEvent) => void) {
+    [this.#link, this.#emit] = [link, emit];
+  }
+
+  static async exists(place: Place = {}): Promise<boolean> {
+    return platform.exists(platform.storage(place));
+  }
+
+  /** Deletes a wallet that nobody has open. Only its words can reach its money then. */
+  static async erase(place: Place = {}): Promise<void> {
+    return platform.erase(platform.storage(place));
+  }
+
+  /** Makes a wallet. Have its owner write down its {@link words} before paying in, since a browser may clear its storage. */
+  static create(options: Setup & Options): Promise<Wallet> {
+    return Wallet.#start(options, options);
+  }
+
+  /** Makes one more device of the wallet that has these words, and finds its money. */
+  static async recover({ words, ...options }: Setup & Options & { words: string }): Promise<Wallet> {
+    const wallet = await Wallet.#start(options, options, words ?? "");
+    // The wallet exists by now, so it is handed over even if the search fails. The next balance goes on with that.
+    await wallet.#step("search", wallet.balance()).catch((cause: Error) => wallet.#emit({ type: "note", message: cause.message }));
+    return wallet;
+  }
+
+  static open(options: Options = {}): Promise<Wallet> {
+    return Wallet.#start(options);
+  }
+
+  static async #start({ onEvent, ...options }: Options, from?: Setup, words?: string): Promise<Wallet> {
+    const storage = platform.storage(options);
+    // JSON would turn a cap that is no number into none.
+    if (![options.maxCall, options.maxDay].every((cap) => cap === undefined || Number.isInteger(cap))) {
+      throw new WalletError("invalid_request", "a cap must be a whole number of nano-dollars");
+    }
+    const setup = from && { relays: from.relays, deployment: from.deployment, onlyTheseRelays: from.onlyTheseRelays, near: from.near };
+    const emit = (event: WalletEvent) => onEvent && queueMicrotask(() => onEvent(event));
+    const link = startWorkers(() => platform.startWorker(), emit);
+    try {
+      return new Wallet(await link.call("open", { storage, options, setup, words }), link, emit);
+    } catch (cause) {
+      await link.close(cause as WalletError);
+      throw cause;
+    }
+  }
+
+  /**
+   * Sends a request to the provider, and pays for it. It takes a bare path too, and ignores a URL's host.
+   * The wallet's own refusals come as replies with a JSON error, such as 402 for lack of funds.
+   */
+  readonly fetch: typeof fetch = async (input, init) => {
+    const [response, due] = await pay(this.#link, input, init);
+    const path = new URL(response.url).pathname;
+    this.#receipts.set(response, due);
+    due.then((receipt) => receipt && this.#emit({ type: "receipt", path, receipt }), () => {});
+    return response;
+  };
+
+  /** What a reply of {@link fetch} has cost, once its body has been read or cancelled. */
+  async receipt(response: Response): Promise<Receipt> {
+    const receipt = await this.#receipts.get(response);
+    if (receipt) return receipt;
+    throw new WalletError("no_receipt", "that call was free or refused, or its refund is late. The history gets every charge");
+  }
+
+  /** For viem's clients, on the provider's route for JSON-RPC. */
+  transport(path: string): Transport {
+    return transport(this.fetch, path);
+  }
+
+  /** The 24 words that recover the wallet. Whoever has them can spend it all. */
+  words(): Promise<string> {
+    return this.#command("words");
+  }
+
+  /** A code that has never been funded, for the provider's billing. */
+  depositCode(): Promise<DepositCode> {
+    return this.#command("depositCode");
+  }
+
+  /** Collects waiting deposits and refunds, and adds up. */
+  balance(): Promise<Balance> {
+    return this.#command("balance");
+  }
+
+  /** Takes over the money that other devices hold. The provider can link their last calls. */
+  async gather(): Promise<void> {
+    await this.#step("gather", this.#command("gather"));
+  }
+
+  /** Every deposit, charge and fee, oldest first. It sends nothing. */
+  history(): Promise<Entry[]> {
+    return this.#command("history");
+  }
+
+  /** Those that the signed prices name. */
+  models(): Promise<Model[]> {
+    return this.#command("models");
+  }
+
+  /** With `accept`, these very prices are accepted from now on. Calls are refused after a steep rise until then. */
+  prices({ accept = false }: { accept?: boolean } = {}): Promise<Price[]> {
+    return this.#command("prices", { accept });
+  }
+
+  /** What a POST of this JSON could cost. It needs no funds. */
+  quote(path: string, body: unknown): Promise<Quote> {
+    return this.#command("quote", { path, body: JSON.stringify(body) });
+  }
+
+  /** How calls travel now. It sends nothing. */
+  status(): Promise<Status> {
+    return this.#command("status");
+  }
+
+  /** Consents to some of {@link Status.offeredRelays}. */
+  async acceptRelays(urls: string[]): Promise<void> {
+    await this.#command("acceptRelays", { urls });
+  }
+
+  /** Stops its calls, waits a moment for their refunds, and ends its workers. */
+  async close(): Promise<void> {
+    await this.#command("close").catch(() => {});
+    await this.#link.close(new WalletError("closed", "the wallet has been closed"));
+  }
+
+  #command<T>(name: string, fields: object = {}): Promise<T> {
+    return this.#link.call("command", { name, ...fields }) as Promise<T>;
+  }
+
+  #step<T>(step: Step, work: Promise<T>): Promise<T> {
+    this.#emit({ type: "progress", step, done: false });
+    return work.finally(() => this.#emit({ type: "progress", step, done: true }));
+  }
+}

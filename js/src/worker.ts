@@ -1,0 +1,110 @@
+// What a worker does: it runs one wallet, or makes another worker's proofs.
+
+import { surround } from "./host.js";
+import { Link, type Port } from "./link.js";
+import * as core from "./quietmeter.js";
+import type { Change, Store } from "./store.js";
+import type { Options, Receipt, Setup, WalletEvent } from "./types.js";
+
+/** What differs between a browser's worker and Node.js's. */
+export interface Ground {
+  port: Port;
+  compile(): Promise<WebAssembly.Module>;
+  openStore(storage: string, changed: () => void): Promise<Store>;
+}
+
+/** With a `setup` the wallet is made, and with `words` too it is recovered. */
+export interface Opening {
+  storage: string;
+  options: Omit<Options, "onEvent">;
+  setup?: Setup;
+  words?: string;
+}
+
+export interface Head {
+  status: number;
+  statusText: string;
+  headers: [string, string][];
+}
+
+/** What a wallet's worker asks of the thread that has started it. */
+export interface Owner {
+  emit(event: WalletEvent): void;
+  /** The wallet cannot go on. It has lost nothing, and can be opened again. */
+  fail(cause: string): void;
+  /** Has another worker do a task. */
+  inProver(task: Uint8Array, key?: Uint8Array): Promise<Uint8Array>;
+}
+
+export type Work = ReturnType<typeof work>;
+
+/** Has the wallet's work on its files done, one transaction at a time. */
+function transactions(store: Store, owner: Owner): () => void {
+  let [last, isWanted] = [Promise.resolve(), false];
+  const transact = async (heldElsewhere: string[]) => {
+    const news = await store.news();
+    isWanted = false;
+    const [changes, held] = core.transact(news, heldElsewhere) as [Change[], string[]];
+    if (changes.length) await store.write(changes);
+    await store.hold(held);
+    if ([...news, ...changes].some(({ name }) => name === "state")) owner.emit({ type: "change" });
+  };
+  return () => {
+    if (isWanted) return;
+    isWanted = true;
+    // After a failure no later one runs, since the files in memory are no longer the store's.
+    last = last.then(() => store.exclusively(transact)).then(core.committed);
+    last.catch((cause) => owner.fail(`the wallet's storage has failed: ${String(cause)}`));
+  };
+}
+
+function work(ground: Ground, owner: Owner) {
+  let wallet: core.Wallet;
+  const calls = new Map<number, core.Call>();
+  const isLoaded = core.default({ module_or_path: ground.compile() });
+
+  return {
+    async prove(task: Uint8Array, key?: Uint8Array): Promise<Uint8Array> {
+      await isLoaded;
+      return core.prove(task, key);
+    },
+
+    /** Returns the deployment's id. */
+    async open(opening: Opening): Promise<string> {
+      let wantStore = () => {};
+      const [store] = await Promise.all([ground.openStore(opening.storage, () => wantStore()), isLoaded]);
+      wantStore = transactions(store, owner);
+      surround({ ...owner, turn: core.turn, wantStore, storeId: store.id, checkedKeys: opening.options.checkedKeys ?? [] });
+      wallet = await core.Wallet.open(JSON.stringify(opening));
+      return wallet.deployment();
+    },
+
+    command: async (command: object): Promise<unknown> => JSON.parse(await wallet.command(JSON.stringify(command))),
+
+    /** Begins a call, and ends with its receipt, if it has one. */
+    async begin(id: number, method: string, target: string, headers: [string, string][], body: Uint8Array): Promise<Receipt | null> {
+      const call = wallet.call(method, target, headers.flat(), body);
+      calls.set(id, call);
+      return JSON.parse(await call.receipt()) as Receipt | null;
+    },
+
+    head: async (id: number): Promise<Head> => JSON.parse(await calls.get(id)!.head()) as Head,
+
+    piece: (id: number): Promise<Uint8Array | undefined> | undefined => calls.get(id)?.piece(),
+
+    /** Stops the call, unless it has ended. */
+    end(id: number): void {
+      calls.get(id)?.stop();
+      calls.delete(id);
+    },
+  };
+}
+
+export function serve(ground: Ground): void {
+  const owner: Owner = {
+    emit: (event) => void link.call("emit", event),
+    fail: (cause) => void link.call("fail", cause),
+    inProver: (task, key) => link.call("inProver", task, key),
+  };
+  const link = new Link<Owner>(ground.port, work(ground, owner));
+}

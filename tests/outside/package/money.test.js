@@ -1,0 +1,63 @@
+// The money outlasts killed processes, lost storage and a change of key.
+
+import assert from "node:assert/strict";
+import { execFile, spawn } from "node:child_process";
+import { once } from "node:events";
+import { execPath } from "node:process";
+import { before, test } from "node:test";
+import { promisify } from "node:util";
+
+import { patience, until } from "../cluster.js";
+import { booksAreExact, chat, fund, operate, place, runs, startStack, Wallet } from "./stack.js";
+
+const storage = place("w");
+let setup, words;
+
+async function call(wallet, prompt) {
+  const response = await wallet.fetch("/v1/chat/completions", { method: "POST", body: JSON.stringify(chat(prompt)) });
+  assert.equal(response.status, 200, await response.text());
+}
+
+before(async () => {
+  ({ setup } = await startStack());
+  const wallet = await Wallet.create({ ...setup, storage });
+  await fund(wallet);
+  words = await wallet.words();
+  await wallet.close();
+}, patience);
+
+test("processes share a wallet, and a killed one's call is collected by the next", patience, async () => {
+  const doomed = spawn(execPath, ["caller.js", storage, "[sim tokens=200 pace=50ms mark=killed]", "1"], { stdio: ["ignore", "pipe", "inherit"] });
+  const others = [1, 2].map(() => promisify(execFile)(execPath, ["caller.js", storage, "[sim mark=shared]", "20"]));
+  assert.equal(String(await once(doomed.stdout, "data")), "begun\n");
+  doomed.kill("SIGKILL");
+  for (const { stdout } of await Promise.all(others)) assert.equal(stdout, "begun\n".repeat(20));
+
+  const wallet = await Wallet.open({ storage });
+  await booksAreExact(wallet);
+  assert.equal((await wallet.history()).filter(({ kind }) => kind === "call").length, 41);
+  assert.deepEqual([await runs("killed"), await runs("shared")], [1, 40]);
+  await wallet.close();
+});
+
+test("the words recover a wallet whose storage is gone", patience, async () => {
+  await Wallet.erase({ storage });
+  const wallet = await Wallet.recover({ ...setup, storage, words: ` ${words.toUpperCase()}\n` });
+  await call(wallet, "Hello");
+  await wallet.gather();
+  await booksAreExact(wallet);
+  await wallet.close();
+});
+
+test("the money crosses to a new key, which the wallet checks", { timeout: 3 * patience.timeout }, async () => {
+  const steps = new Set();
+  const wallet = await Wallet.open({ storage, onEvent: ({ step, done }) => done && steps.add(step) });
+  await operate("rotate", "--now");
+  await until(async () => {
+    await call(wallet, "Hello");
+    return steps.has("check-key");
+  });
+  await call(wallet, "Hello");
+  await booksAreExact(wallet);
+  await wallet.close();
+});
