@@ -237,6 +237,11 @@ impl<S: Source> Holder<S> {
         self.0.account.paying_streams.load(Relaxed) > 0 && !self.is_mostly_unpaid()
     }
 
+    /// Whether this stream's connection [carries paid calls](Self::carries_paid_calls).
+    pub fn is_among_paid_calls(&self) -> bool {
+        self.0.parent.as_ref().is_some_and(Self::carries_paid_calls)
+    }
+
     /// How many requests on this stream's connection have come as far as a claim, and not ended.
     pub fn paying_beside(&self) -> usize {
         self.0.parent.as_ref().map_or(0, |it| it.0.account.paying_streams.load(Relaxed))

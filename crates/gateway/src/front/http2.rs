@@ -1,7 +1,9 @@
 //! The HTTP/2 front: a relay's connection, which carries many requests at once.
 
+use std::convert::Infallible;
 use std::future::poll_fn;
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::Duration;
 
 use futures_util::FutureExt;
@@ -150,8 +152,22 @@ impl Upload for Exchange {
         timeout_at(deadline, self.stream.read(body)).await.map_err(|_| Fault::TimedOut)??;
         io_thread::count_read();
         drop(self.stream.trailers());
-        self.on_its_way.set(if self.is_read() { 0 } else { limits::MULTIPLEXING.window as usize });
+        // Half of a busy relay's requests take two reads. A window for each would fill the budget with
+        // nothing as soon as they had to wait, and keep them waiting.
+        let is_ahead = !self.is_read() && !self.holder.is_among_paid_calls();
+        self.on_its_way.set(usize::from(is_ahead) * limits::MULTIPLEXING.window as usize);
         Ok(())
+    }
+
+    async fn count_unread(&mut self) -> Infallible {
+        let mut unread = self.holder.memory();
+        poll_fn(|cx| {
+            if self.holder.is_among_paid_calls() {
+                unread.set(self.stream.watch_unread(cx));
+            }
+            Poll::Pending
+        })
+        .await
     }
 }
 

@@ -13,6 +13,7 @@ mod sealed;
 mod tls;
 mod workers;
 
+use std::convert::Infallible;
 use std::sync::Arc;
 
 use quietmeter_protocol::api::SEALED_PATH;
@@ -55,6 +56,11 @@ trait Upload: Caller {
     /// Whether its connection, if that is shared, can carry another paid call.
     fn has_room_on_its_line(&self) -> bool {
         true
+    }
+
+    /// Counts what arrives of the body against this request, for as long as that is not being read.
+    fn count_unread(&mut self) -> impl Future<Output = Infallible> + Send {
+        std::future::pending()
     }
 
     /// Appends at least one more byte to `body`, unless the body ends first.
@@ -117,7 +123,12 @@ async fn read(
         }
         // Room follows what has arrived and not what was declared, or a head alone could claim it.
         let ahead = limits::READ_BYTES.min(body.len()).min(most.saturating_sub(body.len()));
-        if !memory.reserve(&mut body, ahead, most).await {
+        let has_room = tokio::select! {
+            biased;
+            has_room = memory.reserve(&mut body, ahead, most) => has_room,
+            never = caller.count_unread() => match never {},
+        };
+        if !has_room {
             return Err(Refusal::overloaded("memory"));
         }
         let before = body.len();

@@ -79,3 +79,17 @@ async fn a_link_that_falls_behind_takes_no_new_calls_and_cuts_none_while_others_
     assert_eq!(rig.refund(&gateway, &later[refused]).await.refusal(), "404 not_spent");
     assert_eq!(link.call(&key, &later[refused]).await.status, 200);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn requests_that_arrive_slowly_beside_paid_calls_count_as_what_they_hold() {
+    let rig = Rig::with_epoch(Duration::from_hours(24)).await;
+    // A window for each request would be twice what callers may hold.
+    let gateway = small_gateway(&rig, 24 << 20).await;
+    let link = Link::to(&gateway).await;
+    let key = link.key(&rig).await;
+    let running = [(); 48].map(|()| rig.pay(Call::model(CHAT, "[sim tokens=99 pace=9s]", true)));
+    let _running = join_all(running.iter().map(|call| link.begin(&key, call))).await;
+    let calls = [(); 96].map(|()| rig.pay(Call::chat("hello")));
+    let slowly = |call| link.call_in_halves(&key, call, Duration::from_millis(1500));
+    assert!(join_all(calls.iter().map(slowly)).await.iter().all(|reply| reply.status == 200));
+}

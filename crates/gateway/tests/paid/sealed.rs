@@ -73,6 +73,19 @@ impl Link {
         (body, reader)
     }
 
+    /// As [`Self::call`], with a `pause` in the middle of the request.
+    pub async fn call_in_halves(&self, key: &SealingKey, call: &Call, pause: Duration) -> Reply {
+        let (mut sealed, reader) = seal(key, call);
+        let request = http::Request::post(format!("http://gateway{SEALED_PATH}")).body(());
+        let mut sender = self.0.clone().ready().await.unwrap();
+        let (reply, mut upload) = sender.send_request(request.unwrap(), false).unwrap();
+        let rest = sealed.split_off(sealed.len() / 2);
+        upload.send_data(sealed.into(), false).unwrap();
+        tokio::time::sleep(pause).await;
+        upload.send_data(rest.into(), true).expect("it was closed for room");
+        open(reader, &whole(soon(reply).await.unwrap().into_body()).await)
+    }
+
     pub async fn call(&self, key: &SealingKey, call: &Call) -> Reply {
         let (body, reader) = self.begin(key, call).await;
         open(reader, &whole(body).await)

@@ -22,6 +22,10 @@ const SPARE_FILES: usize = 1200;
 /// Past half of the usual range of ports, Linux searches all of it at each `connect` to one address.
 const QUICK_PORTS: usize = 13_000;
 
+/// Connections that carry so many calls are opened one at a time. Otherwise each call that came during
+/// a handshake would open another, and a gateway counts each as a relay's link.
+const CALLS_ON_A_LINK: usize = 100;
+
 /// How many connections may be open at once.
 #[derive(Clone, Copy)]
 pub struct Sockets {
@@ -101,6 +105,8 @@ pub struct Client {
     idle: RefCell<Vec<VecDeque<(Connection, Instant)>>>,
     /// For each gateway. Each open socket holds a clone.
     open: Vec<Arc<()>>,
+    /// For each relay. Whoever opens a widely shared connection holds it.
+    opening: Vec<tokio::sync::Mutex<()>>,
     sockets: Sockets,
 }
 
@@ -108,7 +114,8 @@ impl Client {
     pub fn new(routes: Vec<Route>, connections: Connections, sockets: Sockets) -> Self {
         let idle = RefCell::new(routes.iter().map(|_| VecDeque::new()).collect());
         let open = routes.iter().map(|_| Arc::default()).collect();
-        Self { routes, connections, idle, open, sockets }
+        let opening = routes.iter().map(|_| Default::default()).collect();
+        Self { routes, connections, idle, open, opening, sockets }
     }
 
     pub async fn send(&self, outgoing: Outgoing) -> Result<Answered, Failure> {
@@ -160,6 +167,11 @@ impl Client {
 
     /// Returns one place on a new connection, and leaves the others for later calls.
     async fn connect(&self, relay: usize) -> Result<Rc<quietmeter_mux::Client>> {
+        let is_link = self.sockets.calls_on_each >= CALLS_ON_A_LINK;
+        let _turn = if is_link { Some(self.opening[relay].lock().await) } else { None };
+        if is_link && let Some(Connection::ToRelay(client)) = self.take_idle(relay).await {
+            return Ok(client);
+        }
         let client = Rc::new(self.routes[relay].multiplex(self.open[relay].clone()).await?);
         if self.sockets.calls_on_each > 1 {
             client.greeted().await?;
