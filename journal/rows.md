@@ -46,6 +46,24 @@ A drain now lasts 20 s beyond the last answer. A row's full 30 s overran the 30 
 
 The plan gave tails 2 GiB of their own. But `memory` is a promise about the whole process, by which operators set a container's limit. So rows take an eighth of it, and half of what callers leave unused. They give way to callers, and never the other way round. At 5,200 chats a second a gateway will need 4 to 12 GiB to keep every tail whole.
 
+### Rows that went early
+
+Giving way lost paid answers. At 5,000 chats a second a delivered row went after 5 s, and a wallet waits 10 s before it asks about a silent line. A test sent 100 answers of 110 kB through a gateway of 8 MiB, and nearly none could be resumed.
+
+| Option | Verdict |
+|---|---|
+| The relay says when it has passed an answer on | A relay could then destroy a paid answer, which today it can only delay. Behind a proxy it does not know |
+| The wallet says so | On a later call it links the two. By itself it is another sealed request, about 200 µs of a short call's 500, and released wallets send none |
+| A larger default `memory` | Operators have set their containers' limits by it |
+| Hold running calls back | Their events then wait in the backend's window, at twenty times their size in a tail |
+| Refuse calls whenever any byte would go | About four paid answers of 8 MiB a second would shut a gateway to everybody |
+| **Owe each row its half minute, up to 128 KiB, and refuse calls when what is owed does not fit** | Chosen |
+
+That alone would have halved a gateway's chat: 208,000 rows need about 1.6 GB. But three in four are delivered and hardly ever read, so they are compressed with zstd, whose state belongs to the thread and not to a stream.
+It begins only when rows have half of their room. A long stream is owed what it wrote in the last 30 to 40 s, or each that lasts minutes would take its 128 KiB.
+
+Calls grow after they are let in. No reservation was built for that, since a stream that ends frees 13 KiB and is packed, and a quarter of the callers' half is slack. Past the slack, tails are still cut.
+
 ## Wrong guesses
 
 - **That one limit could cover sent and unsent bytes.** The row's model lost answers with no pressure at all: until a gateway notices a break, the call writes on, and those unsent bytes pushed out sent ones that had not arrived. The limit now counts only what has been sent. The same slip kept the search for room from ever reaching its goal.

@@ -74,6 +74,10 @@ pub struct Budget<S> {
     pub(crate) connections: Stock,
     /// The requests that have come as far as a claim.
     pub(crate) paying: AtomicUsize,
+    /// The shared connections that carry any of those.
+    pub(crate) links: AtomicUsize,
+    /// The part of the used memory that no holder has.
+    lent: AtomicUsize,
     pub(crate) accounts: Mutex<Slab<Arc<Account<S>>>>,
     pub(crate) waiters: Waiters,
     pub(crate) started: Instant,
@@ -102,6 +106,8 @@ impl<S: Source> Budget<S> {
             memory: stock(0),
             connections: stock(connections),
             paying: 0.into(),
+            links: 0.into(),
+            lent: 0.into(),
             accounts: Mutex::default(),
             waiters: Waiters::new(),
             started: Instant::now(),
@@ -187,15 +193,34 @@ impl<S: Source> Budget<S> {
         self.paying.load(Relaxed)
     }
 
-    /// How many holders of so many `bytes` fit, and leave an eighth for requests on their way in before
-    /// any room has to be taken back.
-    pub fn room_for(&self, bytes: usize) -> usize {
-        (self.memory.high() - 2 * self.memory.margin()) / bytes
+    /// How many shared connections carry such a request.
+    pub fn links(&self) -> usize {
+        self.links.load(Relaxed)
     }
 
-    /// How much more memory callers may hold.
+    /// All the memory that callers may hold.
+    pub fn limit(&self) -> usize {
+        self.memory.limit()
+    }
+
+    /// From now on the server itself takes so many `bytes` of that.
+    pub fn lend(&self, bytes: usize) {
+        if self.lent.load(Relaxed) != bytes {
+            // In this order, so that the total never falls below what holders have.
+            self.memory.used.fetch_add(bytes, Relaxed);
+            self.memory.used.fetch_sub(self.lent.swap(bytes, Relaxed), Relaxed);
+        }
+    }
+
+    /// What those who never give way may hold, and leave an eighth for requests on their way in before
+    /// any room has to be taken back.
+    pub fn for_keeps(&self) -> usize {
+        (self.memory.high() - 2 * self.memory.margin()).saturating_sub(self.lent.load(Relaxed))
+    }
+
+    /// How much of their memory callers do not hold.
     pub fn unused(&self) -> usize {
-        self.memory.limit().saturating_sub(self.memory.used.load(Relaxed))
+        (self.limit() + self.lent.load(Relaxed)).saturating_sub(self.memory.used.load(Relaxed))
     }
 
     /// Whether a new caller would be turned away now.

@@ -343,7 +343,9 @@ impl<S: Source> Holder<S> {
     pub fn paying(&self) -> Paying<S> {
         self.stand(Standing::Claiming);
         self.0.budget.paying.fetch_add(1, Relaxed);
-        self.0.parent.iter().for_each(|it| _ = it.0.account.paying_streams.fetch_add(1, Relaxed));
+        if self.0.parent.iter().any(|it| it.0.account.paying_streams.fetch_add(1, Relaxed) == 0) {
+            self.0.budget.links.fetch_add(1, Relaxed);
+        }
         Paying(self.clone())
     }
 
@@ -441,8 +443,8 @@ impl<S: Source> Drop for Paying<S> {
             self.0.renew();
             parent.iter().for_each(Holder::renew);
         }
-        if let Some(parent) = parent {
-            parent.0.account.paying_streams.fetch_sub(1, Relaxed);
+        if parent.iter().any(|it| it.0.account.paying_streams.fetch_sub(1, Relaxed) == 1) {
+            budget.links.fetch_sub(1, Relaxed);
         }
     }
 }

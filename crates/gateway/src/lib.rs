@@ -199,7 +199,7 @@ pub async fn run(
     let kept = gateway.clone();
     let keeping = async move {
         let Gateway { budget, public, rows, .. } = &*kept;
-        tokio::join!(budget.keep(|| public.tree_bytes()), rows.keep(|| budget.for_rows(memory)))
+        tokio::join!(budget.keep(|| public.tree_bytes()), rows.keep(budget))
     };
     let _keeper = AbortOnDropHandle::new(tokio::spawn(keeping));
     let following = future::join5(

@@ -110,7 +110,7 @@ pub const LAST_SETTLEMENTS_TIME: Duration = Duration::from_secs(5);
 pub const TAIL_BYTES: usize = 8 << 20;
 pub const FREE_TAIL_BYTES: usize = 256 << 10;
 /// A tail grows and shrinks by blocks of at most this, and one of events by smaller ones.
-pub const TAIL_BLOCK_BYTES: usize = 64 << 10;
+pub const TAIL_BLOCK_BYTES: usize = 16 << 10;
 pub const EVENT_BLOCK_BYTES: Range<usize> = 2 << 10..8 << 10;
 /// What a row is counted as, beside its headers and its tail.
 pub const ROW_BYTES: usize = 1152;
@@ -119,14 +119,16 @@ pub const ROW_SHARDS: usize = 64;
 pub const FREE_ROWS_SHARE: usize = 16;
 /// Paid bytes that have been sent keep one part in so many, whatever unsent ones take.
 pub const SENT_BYTES_SHARE: usize = 4;
-/// When they are short of it, paid rows take these steps in turn: the longest tails are cut, down to so
-/// many bytes, and then answers that have left whole go, oldest first, down to this age. A wallet asks
-/// within 11 s if its call falls silent, and within 4 s if its relay does. Two blocks hold 90 events.
-pub const ROW_SAVINGS: [(usize, Duration); 3] = [
-    (16 << 10, Duration::from_secs(12)),
-    (2 * EVENT_BLOCK_BYTES.start + 256, Duration::from_secs(5)),
-    (0, Duration::from_secs(5)),
-];
+/// A paid tail is owed what it wrote in its last half minute, within these bounds. The most holds 128 KiB
+/// even if one block is empty and another has just been dropped.
+pub const OWED_TAIL_BYTES: Range<usize> = 16 << 10..(130 << 10) + 2 * TAIL_BLOCK_BYTES;
+/// While rows are well past their memory, one without a link holds its backend back from this size on.
+pub const CRAMPED_TAIL_BYTES: usize = 64 << 10;
+/// Rows have so many sixteenths of the memory to themselves. What they take beyond that is the callers'.
+pub const ROWS_SIXTEENTHS: usize = 5;
+/// A delivered row with a tail up to this size may be packed, and is then counted as so much beside its bytes.
+pub const PACKED_TAIL_BYTES: usize = 48 << 10;
+pub const PACKED_ROW_BYTES: usize = 544;
 /// A resumed answer is read in such pieces,
 pub const RESUMED_PIECE_BYTES: usize = 32 << 10;
 /// at most this far ahead of its caller, and its call writes at most as far ahead of that.
@@ -243,7 +245,9 @@ pub const LATE_PERIODS: u32 = 4;
 pub const PROBING_PERIODS: u32 = 40;
 /// Past so many refusals for each call that is let in, long requests are refused unopened.
 pub const BESIEGED: usize = 2;
-/// The limit is never lower than this, for a gateway and for one of its connections.
+/// So many requests may wait for memory on connections that carry paid calls. More are refused.
+pub const WAITING_FOR_MEMORY: usize = 128;
+/// The limit on open calls is never lower than this, for a gateway and for one of its connections.
 pub const LEAST_OPEN_CALLS: usize = 256;
 pub const LEAST_CALLS_ON_A_LINK: usize = 64;
 

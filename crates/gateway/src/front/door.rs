@@ -6,20 +6,25 @@ use std::time::{Duration, Instant};
 use metrics::{Gauge, gauge};
 use parking_lot::Mutex;
 use quietmeter_protocol::api::OWN_PATHS;
+use tokio::sync::Semaphore;
 
 use super::Upload;
 use crate::Gateway;
 use crate::exchange::Refusal;
 use crate::http::RequestHead;
-use crate::limits::{LEAST_CALLS_ON_A_LINK, LEAST_OPEN_CALLS, LEAST_SEALED_BYTES, STREAM_BYTES};
+use crate::limits::{
+    LEAST_CALLS_ON_A_LINK, LEAST_OPEN_CALLS, LEAST_SEALED_BYTES, WAITING_FOR_MEMORY,
+};
 use crate::load::admission::Admission;
 use crate::load::io_thread::Lateness;
 
-/// The limit that the I/O threads' time sets.
+/// The limits that the memory and the I/O threads' time set.
 pub struct Door {
     admission: Mutex<Admission>,
     pub threads: Vec<Arc<Lateness>>,
     limit: Gauge,
+    /// The places of requests that wait for memory.
+    waiting: Semaphore,
 }
 
 /// The limit that one connection's line sets. A slow relay then costs no other relay's callers anything.
@@ -31,6 +36,16 @@ impl Door {
             admission: Admission::new(LEAST_OPEN_CALLS, Instant::now()).into(),
             threads: (0..threads).map(|_| Arc::default()).collect(),
             limit: gauge!("quietmeter_gateway_open_calls_limit"),
+            waiting: Semaphore::new(WAITING_FOR_MEMORY),
+        }
+    }
+
+    /// Runs while a request waits for memory, and ends if it must be refused. A relay's requests come on
+    /// whether or not they are served. With no limit they would fill the memory that they are waiting for.
+    pub(super) async fn lets_wait(&self, caller: &mut impl Upload) {
+        let place = caller.holder().is_among_paid_calls().then(|| self.waiting.try_acquire());
+        if let Ok(_place) = place.transpose() {
+            match caller.count_unread().await {}
         }
     }
 
@@ -50,8 +65,9 @@ impl Door {
         if head.spend.is_none() || head.target.starts_with(OWN_PATHS) {
             return Ok(());
         }
-        let (open, room) = (gateway.budget.paying(), gateway.budget.room_for(STREAM_BYTES));
-        if open >= room {
+        gateway.budget.count_rows(gateway.rows.memory());
+        let (open, room) = (gateway.budget.paying(), gateway.budget.room_for_calls());
+        if room == 0 {
             return Err(Refusal::overloaded("memory"));
         } else if !caller.has_room_on_its_line() {
             return Err(Refusal::overloaded("room on this connection"));
@@ -62,7 +78,7 @@ impl Door {
         };
         let mut admission = self.admission.lock();
         let is_admitted = admission.admits(open, Instant::now(), lateness);
-        self.limit.set(admission.limit().unwrap_or(f64::MAX).min(room as f64).round());
+        self.limit.set(admission.limit().unwrap_or(f64::MAX).min((open + room) as f64).round());
         is_admitted.then_some(()).ok_or_else(|| Refusal::overloaded("time for streams"))
     }
 }

@@ -15,9 +15,9 @@ use super::door::LinkDoor;
 use super::{Context, Upload};
 use crate::exchange::{Caller, Ending, Outlet, Refusal, ReplyHead, Trailers};
 use crate::http::{Fault, RequestHead, Wire, as_headers, declared_length, takes_trailers};
-use crate::limits;
 use crate::load::holder::{Holder, Memory};
 use crate::load::io_thread;
+use crate::{Gateway, limits};
 
 /// A stream's opening event and its first token never wait for other calls' bytes.
 const PROMPT_PIECES: u8 = 2;
@@ -63,6 +63,8 @@ pub async fn serve(
         patience: limits::WRITE_TIME,
         takes_trailers: takes_trailers(&headers),
         takes_body: method != "HEAD",
+        gateway: &context.calls.gateway,
+        has_begun: false,
         pieces: 0,
         unsent: Vec::new(),
         on_its_way: holder.memory(),
@@ -79,7 +81,8 @@ pub async fn serve(
 }
 
 /// One request and its reply. Dropping it before the reply has ended resets the stream.
-struct Exchange {
+struct Exchange<'a> {
+    gateway: &'a Gateway,
     door: Arc<LinkDoor>,
     holder: Holder,
     /// What the caller may send before the next read, and later what is `unsent`.
@@ -88,6 +91,7 @@ struct Exchange {
     declared_length: Option<u64>,
     takes_trailers: bool,
     takes_body: bool,
+    has_begun: bool,
     pieces: u8,
     /// What its outlet has left over.
     unsent: Vec<u8>,
@@ -95,7 +99,7 @@ struct Exchange {
     patience: Duration,
 }
 
-impl Exchange {
+impl Exchange<'_> {
     async fn write(&mut self, piece: &[u8], ends: bool) -> Result<(), Fault> {
         if !self.unsent.is_empty() {
             let unsent = std::mem::take(&mut self.unsent);
@@ -135,7 +139,16 @@ impl Exchange {
     }
 }
 
-impl Upload for Exchange {
+/// A relay would take a reset for a lost gateway, and its wallet would go looking for the spend.
+impl Drop for Exchange<'_> {
+    fn drop(&mut self) {
+        if !self.has_begun && !self.stream.is_read() && self.holder.is_among_paid_calls() {
+            Refusal::overloaded("memory").send(self.gateway, self).now_or_never();
+        }
+    }
+}
+
+impl Upload for Exchange<'_> {
     fn declared_length(&self) -> Option<u64> {
         self.declared_length
     }
@@ -171,7 +184,7 @@ impl Upload for Exchange {
     }
 }
 
-impl Caller for Exchange {
+impl Caller for Exchange<'_> {
     fn holder(&self) -> &Holder {
         &self.holder
     }
@@ -218,6 +231,7 @@ impl Caller for Exchange {
     fn begin(&mut self, head: ReplyHead<'_>, _: Ending) {
         // A refused body may go on arriving for as long as the refusal is not taken.
         self.stream.discard();
+        self.has_begun = true;
         self.on_its_way.set(0);
         let (status, ticket) = (head.status.to_string(), head.ticket.map(|it| it.to_string()));
         let headers = head.headers.iter().map(|(name, value)| (&**name, &**value));

@@ -85,7 +85,7 @@ async fn serve(context: &Context, head: RequestHead, caller: &mut impl Upload) {
         false => limits::BODY_BYTES,
     };
     // Boxed, so that an open stream has no room for it.
-    let request = read(head, limit, caller).await.map(Box::new);
+    let request = read(&context.door, head, limit, caller).await.map(Box::new);
     match request.and_then(|it| context.door.admit(gateway, &it.head, caller).map(|()| it)) {
         Ok(request) if is_sealed => sealed::serve(context, request, caller).await,
         Ok(request) => call::serve(&context.calls, *request, caller).await,
@@ -101,6 +101,7 @@ fn is_sealed_path(target: &str) -> bool {
 
 /// The one place where any front reads a body.
 async fn read(
+    door: &Door,
     head: RequestHead,
     limit: usize,
     caller: &mut impl Upload,
@@ -126,7 +127,7 @@ async fn read(
         let has_room = tokio::select! {
             biased;
             has_room = memory.reserve(&mut body, ahead, most) => has_room,
-            never = caller.count_unread() => match never {},
+            () = door.lets_wait(caller) => false,
         };
         if !has_room {
             return Err(Refusal::overloaded("memory"));

@@ -11,13 +11,15 @@ use crate::limits;
 pub struct Budget {
     shared: Arc<quietmeter_budget::Budget<Source>>,
     sources: Sources,
+    /// That of the whole process.
+    memory: usize,
 }
 
 impl Budget {
     /// `memory` is for the whole process.
     pub fn new(memory: usize, connections: usize, threads: usize) -> Arc<Self> {
         let shared = quietmeter_budget::Budget::new("gateway", memory, connections);
-        Arc::new(Self { shared, sources: Sources::new(threads) })
+        Arc::new(Self { shared, sources: Sources::new(threads), memory })
     }
 
     /// Counts a new connection, which takes `bytes` for as long as it is open.
@@ -25,10 +27,36 @@ impl Budget {
         self.shared.connection(self.sources.of(from), bytes)
     }
 
-    /// What the rows of a gateway with this `memory` may take: three sixteenths of it, and half of what callers
-    /// leave unused of theirs. So rows never cost a caller any room.
-    pub fn for_rows(&self, memory: usize) -> usize {
-        memory / 16 * 3 + self.shared.unused() / 2
+    /// Past this, rows keep only what they are owed: three sixteenths of the memory, and half of what
+    /// callers leave unused of theirs. So long tails never cost a caller any room.
+    pub fn for_rows(&self) -> usize {
+        self.memory / 16 * 3 + self.shared.unused() / 2
+    }
+
+    /// Past this, rows and paid calls together would put the process in danger.
+    pub fn most_for_rows(&self) -> usize {
+        self.rows_own() + self.shared.limit().saturating_sub(self.for_paid_calls())
+    }
+
+    /// Rows take so many bytes. What is beyond their own share is taken from callers.
+    pub fn count_rows(&self, bytes: usize) {
+        self.shared.lend(bytes.saturating_sub(self.rows_own()));
+    }
+
+    /// How many more paid calls fit beside those that are open, their links, and the rows.
+    pub fn room_for_calls(&self) -> usize {
+        let room = self.shared.for_keeps().saturating_sub(self.for_paid_calls());
+        if self.shared.is_exhausted() { 0 } else { room / limits::STREAM_BYTES }
+    }
+
+    fn rows_own(&self) -> usize {
+        self.memory / 16 * limits::ROWS_SIXTEENTHS
+    }
+
+    /// The least that they hold, and that no search for room can take back.
+    fn for_paid_calls(&self) -> usize {
+        self.shared.paying() * limits::STREAM_BYTES
+            + self.shared.links() * limits::MULTIPLEXED_BYTES
     }
 
     /// Takes room back whenever it runs short, and forgets sources that have left. It never returns.

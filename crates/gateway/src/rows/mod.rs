@@ -6,12 +6,14 @@
 //!
 //! | Module | Job |
 //! |---|---|
-//! | `row`, `tail` | One answer's rules and bytes, with no clock, lock or socket |
+//! | `row`, `tail`, `growth`, `packed` | One answer's rules and bytes, with no clock, lock or socket |
 //! | `table` | All rows, their memory and their time |
 //! | `resumable` | The call that writes a row |
 //! | `peers` | The links over which a row is read, here or from another gateway |
 //! | this one | The requests that resume and stop |
 
+mod growth;
+mod packed;
 mod peers;
 mod resumable;
 mod row;
@@ -41,6 +43,7 @@ use table::{Table, now};
 use crate::exchange::{Caller, Ending, JSON, NO_STORE, Refusal, ReplyHead};
 use crate::http::Header;
 use crate::limits;
+use crate::load::budget::Budget;
 use crate::load::holder::Holder;
 use crate::load::quota::Rate;
 use crate::sockets::{Address, Letter, Sessions};
@@ -82,18 +85,24 @@ impl Rows {
         }
     }
 
-    /// Keeps the links, drops rows whose time is up, and holds the rest to `limit`. It never returns.
-    pub async fn keep(&self, limit: impl Fn() -> usize) {
+    pub fn memory(&self) -> usize {
+        self.table.memory()
+    }
+
+    /// Keeps the links, drops rows whose time is up, and holds the rest to `budget`. It never returns.
+    pub async fn keep(&self, budget: &Budget) {
         let tidy = async {
             let used = gauge!("quietmeter_gateway_row_bytes");
             let most = gauge!("quietmeter_gateway_row_bytes_limit");
             let unlinked = gauge!("quietmeter_gateway_unlinked_gateways");
             loop {
                 self.table.expire(now());
-                self.table.fit(limit());
+                let limit = budget.for_rows();
+                self.table.fit(limit, budget.most_for_rows());
+                budget.count_rows(self.memory());
                 // Exact figures would show the length of a lone answer.
                 used.set(self.table.memory().next_multiple_of(limits::TAIL_BYTES) as f64);
-                most.set(limit().next_multiple_of(limits::TAIL_BYTES) as f64);
+                most.set(limit.next_multiple_of(limits::TAIL_BYTES) as f64);
                 unlinked.set(self.peers.unlinked() as f64);
                 sleep(limits::TIDYING_PERIOD).await;
             }

@@ -283,5 +283,6 @@ impl<C: Caller> Drop for Resumable<'_, C> {
         let Some(FirstLink { entry, turn }) = &self.first else { return };
         entry.write(|row| (row.has_sent_all(*turn), row.end(None, now())));
         self.rows.table.leave(entry, *turn, RESUME_TIME);
+        entry.pack_if_crowded();
     }
 }

@@ -7,11 +7,14 @@ use bytes::Bytes;
 use quietmeter_protocol::{RESUME_TIME, RefundTicket, STALL_TIME};
 use serde::{Deserialize, Serialize};
 
+use super::growth::Growth;
+use super::packed::Packed;
 use super::tail::Tail;
 use crate::exchange::{Ending, ReplyHead, Trailers};
 use crate::http::Header;
 use crate::limits::{
-    ASKING_PERIOD, LAST_RESUMES_TIME, RESUMED_PIECE_BYTES, RESUMED_WINDOW_BYTES, ROW_BYTES,
+    ASKING_PERIOD, EVENT_BLOCK_BYTES, LAST_RESUMES_TIME, OWED_TAIL_BYTES, PACKED_ROW_BYTES,
+    PACKED_TAIL_BYTES, RESUMED_PIECE_BYTES, RESUMED_WINDOW_BYTES, ROW_BYTES,
 };
 
 /// The head of an answer, and what follows its body.
@@ -85,6 +88,11 @@ pub struct Row {
     head_bytes: usize,
     is_events: bool,
     tail: Tail,
+    pub growth: Growth,
+    /// Its head, its tail's bytes, its trailers and its ticket, while it is packed.
+    packed: Option<Packed>,
+    /// A request has looked for it, so it must stay unpacked.
+    is_sought: bool,
     /// How much of the body the present or the last link has been given.
     sent: u64,
     /// With its time.
@@ -111,6 +119,9 @@ impl Row {
             head_bytes,
             is_events,
             tail,
+            growth: Growth::default(),
+            packed: None,
+            is_sought: false,
             sent,
             end,
             is_closed,
@@ -120,10 +131,51 @@ impl Row {
 
     /// All that it takes.
     pub fn memory(&self) -> usize {
-        ROW_BYTES + self.head_bytes + self.tail.memory()
+        let unpacked = ROW_BYTES + self.head_bytes + self.tail.memory();
+        self.packed.as_ref().map_or(unpacked, |it| PACKED_ROW_BYTES + it.memory())
     }
 
-    /// The part of that which holds only bytes that have been sent.
+    /// The part of that which holds bytes that have yet to be sent.
+    pub fn unsent_memory(&self) -> usize {
+        self.tail.memory() - self.sent_memory()
+    }
+
+    /// What its sent bytes may take even when memory is short (A7).
+    pub fn owed(&self) -> usize {
+        let std::ops::Range { start, end } = OWED_TAIL_BYTES;
+        match (self.is_paid, self.is_events) {
+            (false, _) => 0,
+            (true, false) => end,
+            // The half minute's first events may lie in a block from before it.
+            (true, true) => (self.growth.bytes() + EVENT_BLOCK_BYTES.end + 256).clamp(start, end),
+        }
+    }
+
+    /// Compresses it, if it is short, settled and delivered, and nobody has looked for it.
+    pub fn pack(&mut self) {
+        if self.is_delivered()
+            && !(self.is_sought || self.is_closed)
+            && self.tail.memory() <= PACKED_TAIL_BYTES
+            && let Some((end @ End::Whole(_), _)) = &mut self.end
+            && let Some(ticket) = self.ticket.take()
+            && let End::Whole(trailers) = std::mem::replace(end, End::Broken)
+        {
+            let head = Arc::unwrap_or_clone(self.head.take().expect("it would have been closed"));
+            self.packed = Some(Packed::new(&(head, *trailers, ticket), &mut self.tail));
+        }
+    }
+
+    /// Comes before any request about it.
+    pub fn unpack(&mut self) {
+        self.is_sought = true;
+        if let (Some(packed), Some((end, _))) = (self.packed.take(), &mut self.end) {
+            let (head, trailers, ticket) = packed.unpack(&mut self.tail);
+            (self.head, *end, self.ticket) =
+                (Some(head.into()), End::Whole(trailers.into()), Some(ticket));
+        }
+    }
+
+    /// The part that holds only bytes that have been sent.
     pub fn sent_memory(&self) -> usize {
         self.tail.memory_before(self.sent)
     }
@@ -184,8 +236,16 @@ impl Row {
         self.is_held_by(turn).then(|| self.sent = self.tail.kept().end).is_some()
     }
 
-    /// Drops the oldest bytes that have been sent, until the rest of those take at most `allowance`.
+    /// Drops the oldest bytes that have been sent, until the rest of those take at most `allowance`, or
+    /// what it is owed.
     pub fn trim(&mut self, allowance: usize) {
+        if self.tail.memory() > allowance {
+            self.cut(allowance.max(self.owed()));
+        }
+    }
+
+    /// The same, whatever it is owed.
+    pub fn cut(&mut self, allowance: usize) {
         self.tail.trim(allowance, self.sent);
     }
 
@@ -204,11 +264,6 @@ impl Row {
     /// piece that counts as unsent is the one that its call is writing, or wrote last.
     pub fn is_far_ahead(&self) -> bool {
         self.is_resumed && self.tail.kept().end - self.sent >= RESUMED_PIECE_BYTES as u64
-    }
-
-    /// Whether it has ended, has no link, and has lost all of its body.
-    pub fn is_useless(&self) -> bool {
-        self.end.is_some() && self.goes_at().is_some() && self.tail.kept().is_empty()
     }
 
     /// Ends the answer, unless it has ended. Without trailers it is broken off.
@@ -242,6 +297,7 @@ impl Row {
     /// A relay can send any request again, so only a turn that is higher than all before takes anything.
     /// Turn 0 never does, and only shows that the caller is still there.
     pub fn ask(&mut self, turn: u32, offset: u64, waits: bool, now: Instant) -> Part {
+        assert!(self.packed.is_none(), "a packed row would pass for a broken one");
         let is_due =
             self.is_paid && self.asked.replace(now).is_none_or(|last| now >= last + ASKING_PERIOD);
         let (kept, is_newest) = (self.tail.kept().clone(), turn > self.turn);
@@ -319,7 +375,7 @@ mod tests {
                 (0..8, _) if row.end.is_none() => {
                     let is_full = row.goes_at().is_some() && !row.has_room(allowance);
                     if is_full && mistake == Some(Mistake::LostRowMakesRoom) {
-                        row.trim(0);
+                        row.cut(0);
                     }
                     if row.has_room(allowance) {
                         let end = answer.len().min(written + random.random_range(0..40_000));
@@ -360,7 +416,7 @@ mod tests {
                 (18, _) if mistake == Some(Mistake::PressureDropsUnsent) => {
                     row.tail.trim(0, u64::MAX)
                 }
-                (18, _) if is_pressed => row.trim(0),
+                (18, _) if is_pressed => row.cut(0),
                 _ => {}
             }
         }

@@ -10,12 +10,11 @@ use std::task::{Poll, Waker};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use quietmeter_protocol::{RESUME_TIME, Token};
+use quietmeter_protocol::Token;
 
 use super::row::{Part, Row};
 use crate::limits::{
-    FREE_ROWS_SHARE, FREE_TAIL_BYTES, ROW_SAVINGS, ROW_SHARDS, SENT_BYTES_SHARE, TAIL_BLOCK_BYTES,
-    TAIL_BYTES,
+    CRAMPED_TAIL_BYTES, FREE_ROWS_SHARE, FREE_TAIL_BYTES, ROW_SHARDS, SENT_BYTES_SHARE, TAIL_BYTES,
 };
 
 pub struct Table {
@@ -102,7 +101,9 @@ impl Table {
     }
 
     pub fn find(&self, token: Token) -> Option<Arc<Entry>> {
-        self.shard(token).lock().entries.get(&token).cloned()
+        let entry = self.shard(token).lock().entries.get(&token).cloned()?;
+        entry.counted(&mut entry.shared.lock().row, Row::unpack);
+        Some(entry)
     }
 
     /// As [`Row::leave`], and sees to it that the row goes in time.
@@ -156,13 +157,17 @@ impl Table {
         }
     }
 
-    /// Brings the rows within `limit`, of which those of free calls have a share.
-    pub fn fit(&self, limit: usize) {
+    /// Brings the rows within `limit`, of which those of free calls have a share. Paid ones keep what
+    /// they are owed beyond that, up to `most` in all.
+    pub fn fit(&self, limit: usize, most: usize) {
         let ([free, paid], share) = (&self.rooms, limit / FREE_ROWS_SHARE);
         free.limit.store(share, Relaxed);
         paid.limit.store(limit - share, Relaxed);
         self.shed_free_rows();
         self.trim_paid_rows();
+        if self.memory() > most {
+            self.cut_paid_rows(most);
+        }
     }
 
     /// Gives up what is least likely to be missed, until the rest fits. A free call can be made again.
@@ -180,37 +185,36 @@ impl Table {
         }
     }
 
-    /// Takes the steps of [`ROW_SAVINGS`] until the rest fits. Only bytes that have been sent are lost.
+    /// Takes from the longest tails their oldest sent bytes, until the rest fits or is all owed.
     fn trim_paid_rows(&self) {
         let Room { used, limit, level } = &*self.rooms[1];
         let limit = limit.load(Relaxed);
         if used.load(Relaxed) < limit / 8 * 7 {
             return level.store(TAIL_BYTES.min(2 * level.load(Relaxed) + 1024), Relaxed);
-        } else if used.load(Relaxed) <= limit {
+        } else if used.load(Relaxed) <= limit || level.load(Relaxed) == 0 {
+            // Looking at every row is slow, and tails keep to the level by themselves.
             return;
         }
-        let excess = || used.load(Relaxed).saturating_sub(limit - limit / 32);
-        let mut age = RESUME_TIME;
-        for (least, youngest) in ROW_SAVINGS {
-            // Looking at every row is slow, and tails keep to the level by themselves.
-            if excess() > 0 && (level.load(Relaxed) > least || least == 0) {
-                let mut sizes = Vec::new();
-                self.retain(true, |row| (sizes.push(row.sent_memory()), true).1);
-                // Otherwise a few long answers that nobody fetches would cost every other its tail.
-                let spare = sizes.iter().sum::<usize>().saturating_sub(limit / SENT_BYTES_SHARE);
-                let most = level_for(sizes, spare.min(excess())).max(least);
-                level.store(most, Relaxed);
-                self.retain(true, |row| (row.trim(most), most > 0 || !row.is_useless()).1);
-                if most > least {
-                    return;
-                }
-            }
-            while excess() > 0 && age > youngest {
-                age -= Duration::from_secs(1);
-                let may_go = |row: &Row| row.is_paid && row.is_delivered();
-                self.expire_those(now() + RESUME_TIME - age, may_go);
-            }
-        }
+        let (mut sizes, mut sent) = (Vec::new(), 0);
+        self.retain(true, |row| {
+            sizes.extend(Some(row.sent_memory()).filter(|size| *size > row.owed()));
+            (sent += row.memory() - row.unsent_memory(), true).1
+        });
+        // Otherwise a few long answers that nobody fetches would cost every other its tail.
+        let spare = sent.saturating_sub(limit / SENT_BYTES_SHARE);
+        let excess = used.load(Relaxed).saturating_sub(limit - limit / 32);
+        let most = level_for(sizes, spare.min(excess));
+        level.store(most, Relaxed);
+        self.retain(true, |row| (row.trim(most), true).1);
+    }
+
+    /// The last resort, when running calls have outgrown all slack though none is let in. The process
+    /// would otherwise die with every answer in it.
+    fn cut_paid_rows(&self, most: usize) {
+        let mut sizes = Vec::new();
+        self.retain(true, |row| (sizes.push(row.sent_memory()), true).1);
+        let level = level_for(sizes, self.memory().saturating_sub(most - most / 32));
+        self.retain(true, |row| (row.cut(level), true).1);
     }
 
     /// Closes and drops each row of one kind that is not to stay.
@@ -265,7 +269,7 @@ impl Entry {
     pub fn allowance(&self, row: &Row) -> usize {
         let Room { used, limit, level } = &*self.room;
         level.load(Relaxed).min(match row.is_paid {
-            _ if used.load(Relaxed) / 9 * 8 > limit.load(Relaxed) => TAIL_BLOCK_BYTES,
+            _ if used.load(Relaxed) / 9 * 8 > limit.load(Relaxed) => CRAMPED_TAIL_BYTES,
             true => TAIL_BYTES,
             false => FREE_TAIL_BYTES,
         })
@@ -283,10 +287,23 @@ impl Entry {
     pub fn write<T>(&self, change: impl FnOnce(&mut Row) -> T) -> T {
         let shared = &mut *self.shared.lock();
         shared.reader.take().into_iter().for_each(Waker::wake);
-        self.counted(&mut shared.row, change)
+        self.counted(&mut shared.row, |row| {
+            let (before, outcome) = (row.memory(), change(row));
+            if let Some(more @ 1..) = row.memory().checked_sub(before) {
+                row.growth.add(more, now());
+            }
+            outcome
+        })
     }
 
-    /// For anybody else's.
+    /// Packs the row if rows have taken half of their memory. Until then that would only cost time.
+    pub fn pack_if_crowded(&self) {
+        if self.room.used.load(Relaxed) > self.room.limit.load(Relaxed) / 2 {
+            self.change(Row::pack);
+        }
+    }
+
+    /// For anybody else's changes.
     pub fn change<T>(&self, change: impl FnOnce(&mut Row) -> T) -> T {
         self.change_locked(&mut self.shared.lock(), change)
     }
@@ -360,11 +377,11 @@ impl Drop for Entry {
 
 #[cfg(test)]
 mod tests {
-    use quietmeter_protocol::STALL_TIME;
+    use quietmeter_protocol::{RESUME_TIME, STALL_TIME};
 
     use super::*;
     use crate::exchange::{Ending, Trailers};
-    use crate::limits::ROW_BYTES;
+    use crate::limits::{PACKED_ROW_BYTES, ROW_BYTES};
     use crate::rows::row::Head;
 
     /// A row that has sent so many bytes, and has so many more to send. From 200 on it is free.
@@ -390,38 +407,78 @@ mod tests {
         let table = Table::new();
         let short = Vec::from_iter((0..100).map(|number| row(&table, number, 5000, 0)));
         let (long, behind) = (row(&table, 100, 4 << 20, 0), row(&table, 101, 1 << 20, 2 << 20));
-        (0..9).for_each(|_| table.fit(4 << 20));
+        (0..9).for_each(|_| table.fit(4 << 20, usize::MAX));
         assert!(table.memory() <= 4 << 20);
         assert!(short.iter().all(|it| can_resume(it, 2, 0)));
         assert!(!can_resume(&long, 2, 0) && can_resume(&long, 3, (4 << 20) - 100_000));
         assert!(!can_resume(&behind, 2, 0) && can_resume(&behind, 3, 1 << 20));
     }
 
+    /// Its text is `width` digits that do not compress.
+    fn event(at: usize, width: usize) -> String {
+        let word = blake3::hash(&at.to_le_bytes()).to_hex();
+        format!("data: {{\"{:>99}\":\"{}\",\"{:>99}\"}}\n\n", "a", &word[..width], "b")
+    }
+
+    fn chat(table: &Table, number: u8) -> Arc<Entry> {
+        let entry = table.open(Token([number; 16]), 1, true).unwrap();
+        let headers = vec![crate::http::header("content-type", "text/event-stream")];
+        let head = Head { status: 200, headers, ticket: None, ending: Ending::Plain };
+        entry.write(|row| row.begin(head.into()));
+        entry
+    }
+
+    fn send(entry: &Entry, event: &str) {
+        entry.write(|row| (row.push(event.as_bytes(), entry.allowance(row)), row.has_sent_all(1)));
+    }
+
     #[tokio::test(start_paused = true)]
-    async fn answers_that_left_long_ago_go_before_any_chat_loses_its_newest_events() {
-        let (table, event) = (Table::new(), |at| format!("data: {at:>99}\n\n"));
-        let mut rows = Vec::new();
-        for number in 0..120 {
-            let entry = table.open(Token([number; 16]), 1, true).unwrap();
-            entry.write(|row| {
-                let headers = vec![crate::http::header("content-type", "text/event-stream")];
-                row.begin(
-                    Head { status: 200, headers, ticket: None, ending: Ending::Plain }.into(),
-                );
-                (0..500).for_each(|at| row.push(event(at).as_bytes(), TAIL_BYTES));
-                row.has_sent_all(1);
-                (number % 4 > 0).then(|| row.end(Some(Trailers::default()), now()));
-            });
-            (number % 4 > 0).then(|| table.leave(&entry, 1, RESUME_TIME));
-            rows.push(Arc::downgrade(&entry));
-            tokio::time::advance(RESUME_TIME / 120).await;
+    async fn delivered_chats_are_packed_when_memory_is_short_and_keep_their_half_minute() {
+        let (table, events) = (Table::new(), Vec::from_iter((0..310).map(|at| event(at, 4))));
+        table.fit(0, usize::MAX);
+        let (mut unpacked, trailers) = (0, Trailers { ticket: None, is_estimate: true });
+        for entry in (0..50).map(|number| chat(&table, number)) {
+            events.iter().for_each(|event| send(&entry, event));
+            entry.write(|row| (row.end(Some(trailers.clone()), now()), row.ticket = Some(None)));
+            table.leave(&entry, 1, RESUME_TIME);
+            unpacked += entry.write(|row| row.memory());
+            entry.pack_if_crowded();
         }
-        (0..9).for_each(|_| table.fit(300 << 10));
-        let resumes = |at: usize| {
-            rows[at].upgrade().is_some_and(|it| can_resume(&it, 2, 450 * event(0).len()))
-        };
-        assert!(table.memory() <= 300 << 10 && !resumes(1));
-        assert!((0..120).filter(|at| at % 4 == 0 || *at > 100).all(resumes));
+        assert!(3 * table.memory() < unpacked, "{} of {unpacked}", table.memory());
+        tokio::time::advance(RESUME_TIME - Duration::from_secs(1)).await;
+        table.expire(now());
+        (0..9).for_each(|_| table.fit(0, usize::MAX));
+        for entry in (0..50).map(|number| table.find(Token([number; 16])).unwrap()) {
+            entry.pack_if_crowded();
+            assert!(can_resume(&entry, 2, 0));
+            let mut body = Vec::new();
+            let end = loop {
+                match entry.change(Row::read) {
+                    Some(Part::Body(piece)) => body.extend(piece),
+                    end => break end,
+                }
+            };
+            assert!(matches!(end, Some(Part::End(it)) if it.is_estimate));
+            assert!(body == events.concat().as_bytes());
+            table.leave(&entry, 2, RESUME_TIME);
+        }
+        table.expire(now() + RESUME_TIME);
+        assert_eq!(table.memory(), 0);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_long_stream_keeps_its_last_half_minute_until_the_process_is_in_danger() {
+        let (table, length) = (Table::new(), event(0, 40).len());
+        let entry = chat(&table, 0);
+        for at in 0..9000 {
+            (at % 10 == 0).then(|| table.fit(0, usize::MAX));
+            send(&entry, &event(at, 40));
+            tokio::time::advance(RESUME_TIME / 1000).await;
+        }
+        assert!(table.memory() < 90_000 && can_resume(&entry, 2, 8000 * length));
+        entry.write(|row| row.has_sent_all(2));
+        table.fit(0, 20_000);
+        assert!(table.memory() <= 20_000 && can_resume(&entry, 3, 8900 * length));
     }
 
     #[test]
@@ -431,7 +488,7 @@ mod tests {
             let chats = Vec::from_iter((0..50).map(|number| row(&table, number, 5000, 0)));
             let left = Vec::from_iter((first..first + 50).map(|it| row(&table, it, 0, 240_000)));
             left.iter().for_each(|it| table.leave(it, 1, RESUME_TIME));
-            (0..9).for_each(|_| table.fit(4 << 20));
+            (0..9).for_each(|_| table.fit(4 << 20, usize::MAX));
             assert!(chats.iter().all(|it| can_resume(it, 2, 0)));
             // Paid ones stay and hold their backends back, and free ones go.
             let is_held_back = |it: &Arc<Entry>| it.write(|row| !row.has_room(it.allowance(row)));
@@ -451,7 +508,7 @@ mod tests {
             delivered.write(|row| row.end(Some(Trailers::default()), now()));
             table.leave(&delivered, 1, RESUME_TIME);
         }
-        table.fit(FREE_ROWS_SHARE << 20);
+        table.fit(FREE_ROWS_SHARE << 20, usize::MAX);
         assert!(table.memory() <= 1 << 20);
         assert!(linked.write(|row| row.is_held_by(1)));
         assert!(can_resume(&linked, 2, 0) && can_resume(&lost, 2, 0));
@@ -462,7 +519,7 @@ mod tests {
         let table = Table::new();
         let rows = [200, 201, 202].map(|number| row(&table, number, 100_000, 50_000));
         assert!(can_resume(&rows[1], 2, 149_000) && can_resume(&rows[2], 2, 0));
-        table.fit(0);
+        table.fit(0, usize::MAX);
         assert_eq!(rows.map(|it| it.write(|row| row.is_closed())), [false, false, true]);
     }
 
@@ -496,6 +553,7 @@ mod tests {
     fn a_row_is_counted_as_no_less_than_it_takes() {
         let listed = 2 * (size_of::<(Token, Arc<Entry>)>() + size_of::<(Instant, Token)>());
         let takes = size_of::<(Entry, Head, Trailers)>() * 5 / 4 + listed + 4 * 48;
-        assert!(takes <= ROW_BYTES, "{takes}");
+        let packed = size_of::<Entry>() * 5 / 4 + listed;
+        assert!(takes <= ROW_BYTES && packed <= PACKED_ROW_BYTES, "{takes}, {packed}");
     }
 }

@@ -109,6 +109,26 @@ impl Tail {
         }
     }
 
+    /// Moves the code of its blocks to the end of `code`. Returns each one's size there, and its length.
+    pub fn take_blocks(&mut self, code: &mut Vec<u8>) -> Vec<(usize, u64)> {
+        self.memory = 0;
+        let take = |block: Block| {
+            code.extend_from_slice(&block.code);
+            (block.code.len(), block.length)
+        };
+        std::mem::take(&mut self.blocks).into_iter().map(take).collect()
+    }
+
+    /// Undoes [`Self::take_blocks`].
+    pub fn put_blocks(&mut self, mut code: &[u8], sizes: &[(usize, u64)]) {
+        for &(size, length) in sizes {
+            let code = code.split_off(..size).expect("it was taken from here").into();
+            let block = Block { code, length, pattern: 0..0 };
+            self.memory += block.memory();
+            self.blocks.push_back(block);
+        }
+    }
+
     /// Up to `most` bytes from `offset`, which must be [kept](Self::kept).
     pub fn read(&self, offset: u64, most: usize) -> Vec<u8> {
         assert!(self.kept.contains(&offset), "dropped bytes would leave a hole in the answer");

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use futures_util::future::join_all;
+use quietmeter_testkit::until;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpSocket;
 use tokio::sync::watch;
@@ -90,6 +91,31 @@ async fn requests_that_arrive_slowly_beside_paid_calls_count_as_what_they_hold()
     let running = [(); 48].map(|()| rig.pay(Call::model(CHAT, "[sim tokens=99 pace=9s]", true)));
     let _running = join_all(running.iter().map(|call| link.begin(&key, call))).await;
     let calls = [(); 96].map(|()| rig.pay(Call::chat("hello")));
-    let slowly = |call| link.call_in_halves(&key, call, Duration::from_millis(1500));
-    assert!(join_all(calls.iter().map(slowly)).await.iter().all(|reply| reply.status == 200));
+    let slowly = |call| link.call_in_halves(&key, call, sleep(Duration::from_millis(1500)));
+    for reply in join_all(calls.iter().map(slowly)).await {
+        assert_eq!(reply.unwrap().status, 200);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn requests_that_memory_has_no_room_for_are_refused_and_not_closed_and_later_served() {
+    let rig = Rig::with_epoch(Duration::from_hours(24)).await;
+    let gateway = small_gateway(&rig, 12 << 20).await;
+    let link = Link::to(&gateway).await;
+    let key = link.key(&rig).await;
+    let running = rig.pay(Call::model(CHAT, "[sim tokens=99 pace=9s]", true));
+    let _running = link.begin(&key, &running).await;
+    // Their first halves alone are more than callers may hold, and none goes on until one is refused.
+    let calls = [(); 40].map(|()| rig.pay(Call::post("/echo", "a".repeat(400_000))));
+    let refused = tokio_util::sync::CancellationToken::new();
+    let offer = async |call| {
+        let reply = link.call_in_halves(&key, call, refused.cancelled()).await;
+        refused.cancel();
+        reply.map_or_else(|outer| outer, |inner| inner.status)
+    };
+    let statuses = join_all(calls.iter().map(offer)).await;
+    assert!(statuses.iter().all(|it| [200, 503].contains(it)), "{statuses:?}");
+    let call = &calls[statuses.iter().position(|it| *it == 503).unwrap()];
+    let again = async || link.call_in_halves(&key, call, async {}).await;
+    until("it has room again", async || again().await.is_ok_and(|it| it.status == 200)).await;
 }

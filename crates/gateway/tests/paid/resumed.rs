@@ -407,3 +407,29 @@ async fn a_busy_gateways_streams_end_break_stop_and_resume_as_a_quiet_ones_do() 
         rig.until_open(crowd.len() as u64).await;
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_gateway_with_no_room_for_more_answers_refuses_calls_and_forgets_none() {
+    let rig = Rig::with_epoch(Duration::from_hours(24)).await;
+    let (gateway, began) = (small_gateway(&rig, 8 << 20).await, Instant::now());
+    let (mut answers, mut refused) = (Vec::new(), None);
+    while refused.is_none() && answers.len() < 100 {
+        let text = String::from_iter((0..7000).map(|_| format!("{:x}", rand::random::<u64>())));
+        let (call, turns) = Turns::of(&rig, &gateway, Call::post("/echo", &text));
+        match call.to(&gateway).await {
+            reply if reply.status == 200 => answers.push((turns, text)),
+            reply => refused = Some((call, reply.refusal())),
+        }
+    }
+    let mut kept = Vec::new();
+    for (turns, text) in &mut answers {
+        kept.push(turns.next(RESUME_PATH, 0).to(&gateway).await.body == *text);
+    }
+    // On a machine that is slower still, answers go in their own time.
+    if began.elapsed() < RESUME_TIME {
+        assert!(kept.len() > 24 && kept.iter().all(|it| *it), "{kept:?}");
+        let (call, refusal) = refused.expect("it took more than its memory");
+        assert_eq!(refusal, "503 overloaded");
+        assert_eq!(rig.refund(&gateway, &call).await.refusal(), "404 not_spent");
+    }
+}

@@ -73,17 +73,27 @@ impl Link {
         (body, reader)
     }
 
-    /// As [`Self::call`], with a `pause` in the middle of the request.
-    pub async fn call_in_halves(&self, key: &SealingKey, call: &Call, pause: Duration) -> Reply {
+    /// As [`Self::call`], with a `pause` in the middle of the request. An error is the outer status.
+    pub async fn call_in_halves(
+        &self,
+        key: &SealingKey,
+        call: &Call,
+        pause: impl Future,
+    ) -> Result<Reply, u16> {
         let (mut sealed, reader) = seal(key, call);
         let request = http::Request::post(format!("http://gateway{SEALED_PATH}")).body(());
         let mut sender = self.0.clone().ready().await.unwrap();
-        let (reply, mut upload) = sender.send_request(request.unwrap(), false).unwrap();
+        let (mut reply, mut upload) = sender.send_request(request.unwrap(), false).unwrap();
         let rest = sealed.split_off(sealed.len() / 2);
         upload.send_data(sealed.into(), false).unwrap();
-        tokio::time::sleep(pause).await;
-        upload.send_data(rest.into(), true).expect("it was closed for room");
-        open(reader, &whole(soon(reply).await.unwrap().into_body()).await)
+        let reply = tokio::select! {
+            reply = &mut reply => reply,
+            _ = pause => (upload.send_data(rest.into(), true), soon(reply).await).1,
+        };
+        match reply.expect("it was closed for room") {
+            reply if reply.status() == 200 => Ok(open(reader, &whole(reply.into_body()).await)),
+            reply => Err(reply.status().as_u16()),
+        }
     }
 
     pub async fn call(&self, key: &SealingKey, call: &Call) -> Reply {
