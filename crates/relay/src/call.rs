@@ -58,13 +58,14 @@ async fn deliver(
     exchange: &mut impl Exchange,
 ) -> Result<(Fields, Stream), Refusal> {
     let mut request = Some(Request::gather(caller, holder, exchange).await?);
+    let bytes = request.as_ref().map_or(0, |request| request.length);
     for _ in 0..ATTEMPTS {
         let turn = tokio::select! {
             biased;
             () = exchange.hung_up() => return Err(Refusal::CUT_SHORT),
             turn = caller.turn() => turn?,
         };
-        let link = gateways.choose(wish).ok_or(Refusal::NO_GATEWAY)?;
+        let link = gateways.choose_for(wish, bytes).ok_or(Refusal::NO_GATEWAY)?;
         let Ok(mut stream) = link.post(wish.shown_sector()) else { continue };
         let _getting_on = request.as_ref().filter(|it| it.is_whole).map(|_| getting_on(holder));
         let (mark, new_until) = (link.mark(), Instant::now() + limits::NEW_TIME);
@@ -76,7 +77,9 @@ async fn deliver(
         };
         match outcome {
             Ok(Ok(head)) => {
-                link.standing.answered(head.status() == Some(503));
+                let is_overloaded = head.status() == Some(503);
+                link.standing.answered(is_overloaded);
+                is_overloaded.then(|| link.standing.throttle.refused(bytes));
                 return Ok((head, stream));
             }
             // Any other call may have run. A second gateway's refusal would hide that from the wallet.

@@ -76,6 +76,7 @@ impl Gateways {
                 tokio::spawn(gateways.clone().keep_timing(number));
             }
         }
+        tokio::spawn(gateways.clone().keep_time());
         Ok(gateways)
     }
 
@@ -87,6 +88,26 @@ impl Gateways {
     /// How many gateways answer, and how many there are.
     pub fn reached(&self) -> (usize, usize) {
         (self.all.iter().filter(|gateway| gateway.link(false).is_some()).count(), self.all.len())
+    }
+
+    /// The link for a request of so many `bytes`, or of more. What a gateway is spared goes to another.
+    pub fn choose_for(&self, wish: Wish, bytes: usize) -> Option<Arc<Link>> {
+        let first = self.choose(wish)?;
+        if first.standing.throttle.admits(bytes) {
+            return Some(first);
+        }
+        let has_room = |link: &Arc<Link>| {
+            !Arc::ptr_eq(&link.standing, &first.standing) && link.standing.throttle.admits(bytes)
+        };
+        let other = self.choose(Wish { is_detour: true, ..wish });
+        other.filter(has_room).or_else(|| self.spare().filter(has_room))
+    }
+
+    async fn keep_time(self: Arc<Self>) {
+        loop {
+            tokio::time::sleep(limits::TICK).await;
+            self.all.iter().for_each(|gateway| gateway.standing.throttle.tick());
+        }
     }
 
     /// Nothing but `wish` and chance goes into the choice, or the connection would name a caller (R2).

@@ -16,6 +16,7 @@ mod refusal;
 mod shares;
 mod spares;
 mod strain;
+mod throttle;
 mod trust;
 mod view;
 

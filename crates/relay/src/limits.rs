@@ -99,6 +99,12 @@ pub const TIMING_GAP: Duration = Duration::from_secs(5);
 pub const NEAR_MARGIN: Duration = Duration::from_millis(5);
 /// A spare's refusal for overload takes as much from its share as so many answers give.
 pub const REFUSAL_WEIGHT: u32 = 32;
+/// A gateway that refuses calls unopened gets so many for each that it takes, and so many more a second.
+pub const OFFERS_PER_CALL: i32 = 2;
+pub const UNTHROTTLED_CALLS: i32 = 64;
+/// Requests of the least padded size are counted apart, and refusals of those over the second size not at all.
+pub const SHORT_REQUEST_BYTES: usize = 8 << 10;
+pub const JUDGED_BYTES: usize = 64 << 10;
 pub const CONNECT_TIME: Duration = Duration::from_secs(5);
 /// A gateway that turns a call away unseen does so within this, so the call is kept no longer.
 pub const CROSSING_TIME: Duration = Duration::from_secs(1);

@@ -10,6 +10,7 @@ use std::time::Duration;
 use rand::seq::IteratorRandom;
 
 use crate::limits::{NEAR_MARGIN, REFUSAL_WEIGHT};
+use crate::throttle::Throttle;
 
 /// The whole of a gateway's [`Standing::share`].
 const ALL: u32 = 1 << 20;
@@ -24,11 +25,12 @@ pub struct Standing {
     round_trip: AtomicU32,
     /// Of the calls that would be its, those that it is offered.
     share: AtomicU32,
+    pub throttle: Throttle,
 }
 
 impl Default for Standing {
     fn default() -> Self {
-        Self { round_trip: u32::MAX.into(), share: ALL.into() }
+        Self { round_trip: u32::MAX.into(), share: ALL.into(), throttle: Throttle::default() }
     }
 }
 
