@@ -104,7 +104,7 @@ impl Connection {
         }
         let Some(stream) = self.live(frame.stream) else { return Ok(()) };
         stream.used += bytes;
-        if stream.used > window {
+        if stream.used > window + stream.widened {
             self.reset(frame.stream, Code::FlowControl);
         } else if stream.has_received_end || !stream.has_head {
             self.reset(frame.stream, Code::Protocol);

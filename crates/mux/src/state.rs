@@ -115,6 +115,8 @@ pub struct Open {
     pub is_discarded: bool,
     /// How much of our window the peer has used. What is not in `data` can be given back.
     pub used: u32,
+    /// By how much that window is wider than the settings have it.
+    pub widened: u32,
     pub has_sent_end: bool,
     /// What the peer still takes.
     pub window: i64,

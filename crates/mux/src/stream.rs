@@ -8,7 +8,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use crate::frame::Code;
+use crate::frame::{Code, WINDOW_UPDATE};
 use crate::limits::KEPT_DATA_BYTES;
 use crate::splice::Splice;
 use crate::state::Connection;
@@ -117,6 +117,15 @@ impl Stream {
         let spans = [Span::of(stream), Span::at(stream.data.as_ptr(), KEPT_DATA_BYTES * 5 / 8)];
         connection.unread += stream.data.capacity() - before;
         spans
+    }
+
+    /// Lets the peer send so many `bytes` more ahead, for a reader that will keep them all in any case.
+    pub fn widen(&mut self, bytes: u32) {
+        if bytes > 0 {
+            let mut connection = self.connection.lock();
+            connection.stream(self.id).widened += bytes;
+            connection.put_number(WINDOW_UPDATE, self.id, bytes);
+        }
     }
 
     /// Resets it now, unless this end has finished sending.

@@ -219,6 +219,8 @@ impl Link {
     pub async fn get(&self, path: &str, limit: usize, patience: Duration) -> Result<Option<Bytes>> {
         let fetch = async {
             let (mut stream, mut body) = (self.request("GET", path, &[])?, Vec::new());
+            // A call's window would cost a key file a hundred round trips.
+            stream.widen(limit.try_into()?);
             match stream.head().await?.status().unwrap_or_default() {
                 200 => {}
                 404 => return Ok(None),
