@@ -110,6 +110,15 @@ fn persistent_callers_on_shared_connections_lose_no_answer_to_a_killed_relay() {
 }
 
 #[test]
+fn a_killed_gateway_cuts_only_its_own_answers() {
+    let workload = "connections = 'sealed'\nwallets = 2000\npersistent = true\n[[calls]]\n\
+                    stream = true\nrequest_bytes = [200, 200]\nlasts = '3s'\npace = '50ms'";
+    let (_, report) = bench(workload, "50", &["--kill", "gateway-0"]);
+    let is_cut = |gateway| report["events"][format!("answer of gateway-{gateway} cut")].is_u64();
+    assert!(report["wrong"] == 0 && is_cut(0) && !is_cut(1), "{report}");
+}
+
+#[test]
 fn sealed_calls_can_pass_the_relays_by() {
     let settings = "connections = 'sealed'\npast_relays = true\ncalls_per_connection = 1000";
     let report = check_mixed(&format!("{settings}\n{MIXED}"));

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use http::{HeaderValue, Request, Uri, header};
 use quietmeter_protocol::api::{Code, LAST, REFUNDS_PATH, RESUME_HEADER, TICKET_HEADER};
-use quietmeter_protocol::{Money, RefundTicket, Resume, Token};
+use quietmeter_protocol::{GatewayName, Money, RefundTicket, Resume, Token};
 use quietmeter_transport::Backoff;
 
 use super::balancer::Aim;
@@ -135,6 +135,11 @@ impl Call<'_> {
                 return Ok(());
             }
             Outcome::Lost | Outcome::Cut(_) => {
+                if let Outcome::Cut(Answered { reply, .. }) = &outcome {
+                    let names = worker.shared.balancer.gateways.iter().map(|it| &it.node.name);
+                    let ran_it = names.filter(|name| Some(GatewayName::of(name)) == reply.gateway);
+                    ran_it.for_each(|name| worker.note(&format!("answer of {name} cut")));
+                }
                 self.fail("connection lost");
                 return self.ask_after_loss().await;
             }

@@ -9,6 +9,8 @@ use serde::Serialize;
 
 use super::tally::{Slice, Tally};
 
+const RECOVERY_SECONDS: usize = 3;
+
 #[derive(clap::Args)]
 #[group(multiple = false, conflicts_with = "cluster")]
 pub struct Fault {
@@ -61,6 +63,10 @@ pub struct Effect {
     /// For the one second with the fault in its middle, which a longer stretch would hide.
     pub p99_at_fault_ms: f64,
     pub failed_after: u64,
+    /// From [`RECOVERY_SECONDS`] after that second began: new calls, and the events of all.
+    pub p99_recovered_ms: f64,
+    pub event_p99_recovered_ms: f64,
+    pub failed_recovered: u64,
     /// Real wallets find their own way round a lost node. These are their calls from that second on.
     pub real_calls_after: u64,
     pub real_failed_after: u64,
@@ -73,11 +79,15 @@ impl Effect {
         let (before, after) = tally.seconds.split_at_checked(second)?;
         let p99 = |slice: &Slice| slice.beyond_trip.millis_at(0.99);
         let total = Slice::total(after);
+        let recovered = Slice::total(after.get(RECOVERY_SECONDS..).unwrap_or_default());
         Some(Self {
             p99_before_ms: p99(&Slice::total(before)),
             p99_after_ms: p99(&total),
             p99_at_fault_ms: p99(after.first()?),
             failed_after: total.failed,
+            p99_recovered_ms: p99(&recovered),
+            event_p99_recovered_ms: recovered.event.millis_at(0.99),
+            failed_recovered: recovered.failed,
             real_calls_after: total.real.count(),
             real_failed_after: total.real_failed,
             real_slowest_before_ms: Slice::total(before).real.millis_at(1.0),
@@ -91,6 +101,12 @@ impl fmt::Display for Effect {
         let Self { p99_before_ms: before, p99_after_ms: after, p99_at_fault_ms: at, .. } = self;
         write!(f, "p99 {before} ms before, {at} ms in its second, {after} ms from then on; ")?;
         writeln!(f, "{} failed", self.failed_after)?;
+        let Self { p99_recovered_ms: calls, event_p99_recovered_ms: events, .. } = self;
+        write!(
+            f,
+            "             from {RECOVERY_SECONDS} s on, p99 {calls} ms, and {events} for events; "
+        )?;
+        writeln!(f, "{} failed", self.failed_recovered)?;
         let Self { real_calls_after: calls, real_failed_after: failed, .. } = self;
         write!(f, "             of real wallets' {calls} calls since, {failed} failed, ")?;
         let (after, before) = (self.real_slowest_after_ms, self.real_slowest_before_ms);
