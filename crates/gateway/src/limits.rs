@@ -237,6 +237,11 @@ pub const CROWD_CALLS: usize = 256;
 pub const SHED_SHARE: usize = 32;
 /// While a queue of proofs sheds more than one in so many, sealed requests are shed unopened.
 pub const SHED_UNSEEN_SHARE: usize = 4;
+/// A connection's bytes are queued in the network if its round trip is an eighth and this much longer
+/// than its shortest. That is looked at so often, and the shortest is kept for at least so long.
+pub const QUEUED_TIME: Duration = Duration::from_millis(4);
+pub const PATH_LOOKS: Duration = Duration::from_millis(16);
+pub const PATH_MEMORY: Duration = Duration::from_secs(10);
 /// How often the limit on open calls is reviewed.
 pub const ADMISSION_PERIOD: Duration = Duration::from_millis(100);
 /// There is no limit until streams have been late for so many of those periods in a row.

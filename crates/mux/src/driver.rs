@@ -33,6 +33,11 @@ pub trait Room {
     /// Asked after each read that brought something, and again for as long as it says no.
     fn may_read_on(&mut self) -> bool;
 
+    /// Whether what was last written has to wait in the network. That counts as [`Stream::lateness`].
+    fn is_queued(&self) -> bool {
+        false
+    }
+
     /// A silence to bear that is longer than that of the settings. It holds with no stream open too,
     /// since the end of a reply may still be on its way to a peer that is suspended.
     fn patience(&self) -> Duration {
@@ -393,10 +398,11 @@ impl<S: AsyncRead + AsyncWrite + Unpin, A: FnMut(Fields, Stream), R: Room> Drive
         if is_due {
             std::mem::swap(&mut self.writing.0, &mut connection.out);
             let waiting = connection.blocked.count();
-            connection.lateness.begun(waiting);
+            let now = Instant::now();
+            connection.lateness.begun(waiting, self.room.is_queued(), now);
             (self.is_flushed, self.is_gathering) = (false, false);
             connection.unwritten_answers = 0;
-            connection.speaks(Instant::now());
+            connection.speaks(now);
             connection.unblock();
         } else {
             connection.driver = Some(cx.waker().clone());

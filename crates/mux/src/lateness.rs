@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-use crate::limits::{CROWD_STREAMS, PROMPT_WRITE};
+use crate::limits::{BULK_QUEUED_TIME, CROWD_STREAMS, PROMPT_WRITE};
 
-/// Adds up the writes that were slow.
+/// Adds up the writes that were slow, and the time in which they met a queue in the network.
 #[derive(Default)]
 pub struct Lateness {
     total: Duration,
@@ -17,6 +17,9 @@ pub struct Lateness {
     has_bulk: [bool; 2],
     /// A short piece has found the queue full during that write.
     is_overflowing: bool,
+    /// When the last write began, and the last with a long reply in it.
+    written: Option<Instant>,
+    bulk_written: Option<Instant>,
 }
 
 impl Lateness {
@@ -28,9 +31,14 @@ impl Lateness {
 
     /// The driver has taken the queue, for which so many streams were `waiting`. Streams that are far
     /// behind have long pieces too, and only their number tells them from long replies.
-    pub fn begun(&mut self, waiting: usize) {
+    pub fn begun(&mut self, waiting: usize, is_queued: bool, now: Instant) {
         self.has_bulk = [false, self.has_bulk[0] && waiting < CROWD_STREAMS];
         self.is_overflowing = false;
+        self.has_bulk[1].then(|| self.bulk_written = Some(now));
+        let is_ours = self.bulk_written.is_none_or(|at| now > at + BULK_QUEUED_TIME);
+        if let Some(last) = self.written.replace(now).filter(|_| is_queued && is_ours) {
+            self.total += (now - last).min(4 * PROMPT_WRITE);
+        }
     }
 
     /// The socket takes no more for now.
@@ -56,11 +64,24 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_queue_in_the_network_counts_unless_a_long_reply_may_have_caused_it() {
+        let second = |is_queued: bool, bulk_each: u32| {
+            let (mut lateness, start) = (Lateness::default(), Instant::now());
+            for write in 1..=251 {
+                lateness.offered(write % bulk_each == 1, false);
+                lateness.begun(0, is_queued, start + Duration::from_millis(4) * write);
+            }
+            lateness.total(start).as_millis()
+        };
+        assert_eq!([second(true, 1), second(false, 1), second(true, 50)], [1000, 0, 0]);
+    }
+
+    #[test]
     fn a_slow_write_counts_unless_only_a_long_reply_waited() {
         let write = |took: Duration, is_bulk: bool, overflows: bool| {
             let (mut lateness, start) = (Lateness::default(), Instant::now());
             lateness.offered(is_bulk, false);
-            lateness.begun(0);
+            lateness.begun(0, false, start);
             lateness.held_up(start);
             lateness.offered(false, overflows);
             lateness.ended(start + took);

@@ -32,6 +32,8 @@ pub const UNBLOCKING_GAP: Duration = Duration::from_millis(1);
 pub const BULK_STREAMS_AT_ONCE: usize = 2 * BULK_QUEUE_BYTES / FRAME_BYTES;
 /// A queue that the socket takes longer than this to accept is late.
 pub const PROMPT_WRITE: Duration = Duration::from_millis(6);
+/// For so long after a long reply was written, a queue in the network is put down to it.
+pub const BULK_QUEUED_TIME: Duration = Duration::from_millis(250);
 /// So many streams that wait for the queue are too many for the line, whatever they send.
 pub const CROWD_STREAMS: usize = 32;
 /// A connection with so many streams keeps its buffer between writes.

@@ -3,6 +3,7 @@
 use std::convert::Infallible;
 use std::future::poll_fn;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::Poll;
 use std::time::Duration;
 
@@ -27,8 +28,8 @@ pub async fn is_spoken(wire: &mut Wire) -> bool {
     wire.begins_with(b"PRI ", Instant::now() + limits::HEAD_TIME).await
 }
 
-/// Counts what a connection holds apart from its requests.
-pub struct Buffers(pub Memory);
+/// Counts what a connection holds apart from its requests, and says whether its bytes are queued.
+pub struct Buffers(pub Memory, pub Arc<AtomicBool>);
 
 impl Room for Buffers {
     fn may_hold(&mut self, _: &std::task::Context, bytes: usize) -> bool {
@@ -38,6 +39,10 @@ impl Room for Buffers {
 
     fn may_read_on(&mut self) -> bool {
         !self.0.holder().must_wait_for_room()
+    }
+
+    fn is_queued(&self) -> bool {
+        self.1.load(Relaxed)
     }
 }
 

@@ -271,14 +271,10 @@ impl Place {
         let (mut socket, unread) = wire.into_parts();
         // It works without.
         _ = quietmeter_dial::prefer_latency(tcp_of(&mut socket));
-        let life = quietmeter_mux::serve_within(
-            Following::new(socket),
-            unread,
-            limits::MULTIPLEXING,
-            stop,
-            accept,
-            http2::Buffers(buffers),
-        );
+        let socket = Following::new(socket);
+        let room = http2::Buffers(buffers, socket.is_queued.clone());
+        let life =
+            quietmeter_mux::serve_within(socket, unread, limits::MULTIPLEXING, stop, accept, room);
         self.follow_spread(Box::pin(life));
     }
 

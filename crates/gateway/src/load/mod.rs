@@ -6,6 +6,7 @@ pub mod heavy;
 pub mod holder;
 pub mod io_thread;
 pub mod line;
+pub mod path;
 pub mod quota;
 pub mod source;
 pub mod spread;
