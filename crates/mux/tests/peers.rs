@@ -560,3 +560,16 @@ fn a_patient_server_bears_a_long_silence_and_no_longer() {
         assert_eq!(began.elapsed().as_secs() / SETTINGS.silence.as_secs(), 10);
     });
 }
+
+#[test]
+fn a_widened_stream_takes_that_much_more_before_it_is_read() {
+    paused(async {
+        let ((client, mut server), body) = (pair(), vec![7; 10 * SETTINGS.window as usize]);
+        let mut stream = client.request(POST, true).unwrap();
+        stream.widen(9 * SETTINGS.window);
+        let mut theirs = server.next().await;
+        theirs.send_fields(OK, false).unwrap();
+        theirs.send(&body, true).await.unwrap();
+        assert!(read_all(&mut stream).await == Ok(body));
+    });
+}
