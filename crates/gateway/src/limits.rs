@@ -206,9 +206,11 @@ pub const READS_IN_A_ROW: u32 = 256;
 /// and this long without one. What a short stall leaves behind is better served late than refused.
 pub const CATCHING_UP_TIME: Duration = Duration::from_millis(250);
 /// Refund tickets in one batch of signatures.
-pub const SIGNED_TOGETHER: usize = 64;
+pub const SIGNED_TOGETHER: usize = 32;
+/// Signing is at most a fifth of the work, so one thread does it for so many that verify.
+pub const THREADS_PER_SIGNER: usize = 2;
 /// How long a ticket that follows its reply may wait for others to share a batch.
-pub const SIGNED_WITHIN: Duration = Duration::from_millis(4);
+pub const SIGNED_WITHIN: Duration = Duration::from_millis(8);
 
 /// Proofs in one batch.
 pub const BATCH: usize = 128;

@@ -23,6 +23,7 @@ mod route;
 mod scatter;
 mod session;
 mod settle;
+mod signer;
 mod stream;
 mod verify;
 
@@ -41,7 +42,9 @@ use named::{Named, Placed};
 pub use pages::Pages;
 pub use payouts::Payouts;
 pub use refunds::Refunds;
-use settle::{Payment, Signer};
+use settle::Payment;
+use signer::Signer;
+pub use signer::Signers;
 pub use verify::Verifiers;
 
 use crate::Gateway;
@@ -74,8 +77,8 @@ pub struct Context {
 }
 
 impl Context {
-    pub fn start(gateway: &Arc<Gateway>, runtime: &Handle) -> Self {
-        let signer = Signer::start(gateway.clone(), runtime);
+    pub fn start(gateway: &Arc<Gateway>, signers: Arc<Signers>, runtime: &Handle) -> Self {
+        let signer = Signer::start(signers, runtime);
         Self {
             gateway: gateway.clone(),
             kept: Kept::new(&gateway.pools, gateway.backend_descriptors.clone()),

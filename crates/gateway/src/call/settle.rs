@@ -1,32 +1,14 @@
-//! Settle: a majority saves a call's charge, and tickets that are decided together are signed together.
-//!
-//! The store answers in bursts, and eight signatures cost as much as one. So a busy thread holds the
-//! odd ones back for the next burst, unless a reply's first byte waits for one of them.
+//! Settle: a majority saves a call's charge, and its ticket goes to be signed.
 
-use std::iter;
-use std::pin::pin;
-use std::sync::Arc;
-
-use futures_util::stream::FuturesUnordered;
-use futures_util::{FutureExt, StreamExt};
 use quietmeter_meter::{Charge, Tariff};
-use quietmeter_protocol::{Claim, Epoch, Record, RefundTicket};
-use quietmeter_store_client::{Claimed, Pending, Urgency};
-use tokio::runtime::Handle;
-use tokio::sync::{mpsc, oneshot};
-use tokio::time::{Instant, sleep};
+use quietmeter_protocol::{Claim, RefundTicket};
+use quietmeter_store_client::{Claimed, Urgency};
 
+use super::signer::Signer;
 use crate::load::holder::Holder;
-use crate::load::io_thread;
 use crate::rows::Receipt;
 use crate::stats::Stats;
 use crate::takings::Till;
-use crate::{Gateway, limits};
-
-/// Tickets that are signed side by side.
-const SLOTS: usize = 8;
-
-type Settling = Pending<Record>;
 
 /// A call that has yet to be settled. Settling consumes it, so nothing is billed twice.
 pub struct Payment<'a> {
@@ -80,82 +62,6 @@ impl<'a> Payment<'a> {
                 stats.late_refunds.increment(1);
             }
             ticket
-        }
-    }
-}
-
-struct Order<R> {
-    refund: R,
-    /// Of the spend, and so its generation.
-    floor: Epoch,
-    urgency: Urgency,
-    caller: oneshot::Sender<RefundTicket>,
-    receipt: Option<Receipt>,
-}
-
-/// The queue is bounded by the thread's connections, each of which settles one call at a time.
-pub struct Signer(mpsc::UnboundedSender<Order<Settling>>);
-
-impl Signer {
-    pub fn start(gateway: Arc<Gateway>, runtime: &Handle) -> Self {
-        let (sender, orders) = mpsc::unbounded_channel();
-        // With Tokio's usual budget it would sign some 40 tickets in each turn of the thread's tasks. A
-        // full thread admits more calls than that, and their connections would pile up.
-        runtime.spawn(tokio::task::unconstrained(sign_orders(gateway, orders)));
-        Self(sender)
-    }
-
-    /// None comes if the store could not decide the settlement in time, or decided one of an epoch that
-    /// this gateway has yet to see.
-    fn ticket(
-        &self,
-        refund: Settling,
-        floor: Epoch,
-        urgency: Urgency,
-        receipt: Option<Receipt>,
-    ) -> oneshot::Receiver<RefundTicket> {
-        let (caller, ticket) = oneshot::channel();
-        _ = self.0.send(Order { refund, floor, urgency, caller, receipt });
-        ticket
-    }
-}
-
-async fn sign_orders(gateway: Arc<Gateway>, mut orders: mpsc::UnboundedReceiver<Order<Settling>>) {
-    let (mut waiting, mut decided) = (FuturesUnordered::new(), Vec::<Order<Record>>::new());
-    let mut alarm = pin!(sleep(limits::SIGNED_WITHIN));
-    loop {
-        let held = decided.len();
-        let may_hold = tokio::select! {
-            Some(first) = waiting.next() => {
-                let others = iter::from_fn(|| waiting.next().now_or_never().flatten());
-                decided.extend(iter::once(first).chain(others).flatten());
-                io_thread::is_busy() && decided.iter().all(|order| order.urgency == Urgency::Unhurried)
-            }
-            () = &mut alarm, if held > 0 => false,
-            order = orders.recv() => {
-                let Some(Order { refund, floor, urgency, caller, receipt }) = order else { return };
-                if !caller.is_closed() || receipt.is_some() {
-                    let decided = move |refund| Order { refund, floor, urgency, caller, receipt };
-                    waiting.push(refund.map(|refund| refund.ok().map(decided)));
-                }
-                continue;
-            }
-        };
-        let ready = decided.len() - if may_hold { decided.len() % SLOTS } else { 0 };
-        if may_hold && (held == 0 || ready > 0) {
-            alarm.as_mut().reset(Instant::now() + limits::SIGNED_WITHIN);
-        }
-        let refunds: Vec<_> =
-            decided[..ready].iter().map(|order| (order.floor, order.refund.clone())).collect();
-        let batches = refunds.chunks(limits::SIGNED_TOGETHER);
-        let tickets = batches.flat_map(|batch| gateway.refunds.sign_all(batch));
-        for (ticket, order) in tickets.zip(decided.drain(..ready)) {
-            if let Some(ticket) = ticket {
-                _ = order.caller.send(ticket.clone());
-                if let Some(receipt) = order.receipt {
-                    receipt.give(ticket);
-                }
-            }
         }
     }
 }

@@ -28,7 +28,7 @@ pub use tls::PublicTls;
 
 use crate::exchange::{Caller, Refusal, Request};
 use crate::http::{Fault, RequestHead};
-use crate::{Gateway, call, limits};
+use crate::{call, limits};
 
 const TOO_LARGE: Fault = Fault::TooLarge { what: "the body, in bytes,", limit: limits::BODY_BYTES };
 
@@ -40,9 +40,9 @@ struct Context {
 }
 
 impl Context {
-    fn start(gateway: &Arc<Gateway>, door: Arc<Door>, runtime: &Handle) -> Self {
-        let opener = Opener::start(gateway.clone(), runtime);
-        Self { calls: call::Context::start(gateway, runtime), opener, door }
+    fn start(calls: call::Context, door: Arc<Door>, runtime: &Handle) -> Self {
+        let opener = Opener::start(calls.gateway.clone(), runtime);
+        Self { calls, opener, door }
     }
 }
 

@@ -28,7 +28,7 @@ use crate::load::io_thread::Lateness;
 use crate::load::spread::Spread;
 use crate::load::{io_thread, turns};
 use crate::rows::KNOCK;
-use crate::{Gateway, PublicTls, limits};
+use crate::{Gateway, PublicTls, call, limits};
 
 pub struct Workers {
     pub gateway: Arc<Gateway>,
@@ -68,10 +68,12 @@ impl Workers {
         stop: &CancellationToken,
     ) -> io::Result<Self> {
         let (draining, door) = (CancellationToken::new(), Arc::new(Door::new(threads)));
+        let signers = call::Signers::start(gateway, threads)?;
         let start_one = |lateness: &Arc<Lateness>| {
             let runtime = io_thread::runtime()?;
+            let calls = call::Context::start(gateway, signers.clone(), runtime.handle());
             let worker = Worker {
-                context: Context::start(gateway, door.clone(), runtime.handle()).into(),
+                context: Context::start(calls, door.clone(), runtime.handle()).into(),
                 runtime: runtime.handle().clone(),
                 draining: draining.child_token(),
                 calls: Arc::default(),
