@@ -203,7 +203,8 @@ pub async fn run(
     };
     let _keeper = AbortOnDropHandle::new(tokio::spawn(keeping));
     let following = future::join5(
-        future::join(
+        future::join3(
+            confirm_maps(&ledger, &store),
             gateway.stats.follow(gateway.public.shown.clone()),
             gateway.stats.follow_prices(gateway.prices.clone()),
         ),
@@ -230,4 +231,13 @@ pub async fn run(
     }
     gateway.rows.peers.close();
     Ok(())
+}
+
+/// Tells the store's client how current its map is (H4). It never returns.
+async fn confirm_maps(ledger: &LedgerClient, store: &StoreClient) {
+    let mut confirmations = ledger.map_confirmations();
+    while confirmations.changed().await.is_ok() {
+        let (version, at) = *confirmations.borrow_and_update();
+        store.confirm_map(version, at);
+    }
 }

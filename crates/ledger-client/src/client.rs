@@ -72,6 +72,7 @@ pub struct LedgerClient {
     turn: Arc<AtomicUsize>,
     /// Whether the last watch needed more than [`WATCH_ATTEMPT`].
     is_far: Arc<AtomicBool>,
+    pub(crate) map_confirmed: watch::Sender<(Version, std::time::Instant)>,
     patience: Duration,
     /// Added to that, and to the wait for each node.
     pub(crate) leeway: watch::Receiver<Duration>,
@@ -84,7 +85,8 @@ impl LedgerClient {
         let turn = Arc::new(rand::random_range(0..peers.len()).into());
         let members = Members::new(credentials, peers).into();
         let leeway = watch::channel(Duration::ZERO).1;
-        Self { members, turn, is_far: Arc::default(), patience: PATIENCE, leeway }
+        let map_confirmed = watch::Sender::new((0, std::time::Instant::now()));
+        Self { members, turn, is_far: Arc::default(), map_confirmed, patience: PATIENCE, leeway }
     }
 
     /// Sets how long each call keeps trying before it returns [`Error::Unavailable`].

@@ -4,13 +4,13 @@
 //! a node that is cut off. After that a copy only moves forwards, and stays put during an outage.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use quietmeter_protocol::{
     Deployment, Generation, Head, Height, Notices, ROOT_WINDOW, Root, SignedHead,
 };
-use quietmeter_shardmap::ShardMap;
+use quietmeter_shardmap::{ShardMap, Version};
 use tokio::sync::watch;
 
 use crate::limits::{ATTEMPT, LAST_RETRY, PROBE, WATCH_ATTEMPT};
@@ -178,7 +178,19 @@ impl LedgerClient {
                 _ => Err(Error::Mismatch),
             }
         };
+        let confirmed = self.map_confirmed.clone();
+        let update = move |known: Option<&ShardMap>, answer| {
+            let confirm =
+                |map: &ShardMap| _ = confirmed.send_replace((map.version(), Instant::now()));
+            update(known, answer).inspect(confirm)
+        };
         self.follow(ask, update).await
+    }
+
+    /// Changes each time that a watch of the map is answered, with news or without. It has the newest
+    /// version, and when that was the newest (H4).
+    pub fn map_confirmations(&self) -> watch::Receiver<(Version, Instant)> {
+        self.map_confirmed.subscribe()
     }
 
     /// Waits, for as long as it takes, for a newer head than `known`. It hears of one when gateways do.
@@ -245,11 +257,19 @@ impl LedgerClient {
     ) -> Arc<T> {
         let mut warned = false;
         loop {
-            let answer = match ask(known) {
-                heads @ Request::WatchHeads(Some(_)) => self.watch_at_all(&heads).await,
-                request if known.is_some() => self.watch_at_one(&request).await,
-                request => self.call(&request).await,
+            let (request, asked) = (ask(known), Instant::now());
+            let answer = match request {
+                Request::WatchHeads(Some(_)) => self.watch_at_all(&request).await,
+                _ if known.is_some() => self.watch_at_one(&request).await,
+                _ => self.call(&request).await,
             };
+            if let Request::WatchMap(Some(version)) | Request::FollowMap(Some(version), _) = request
+                && matches!(answer, Ok(Success::Done))
+            {
+                // The answer may have lain unread while this process was paused.
+                self.map_confirmed
+                    .send_replace((version, Instant::now().min(asked + WATCH_ATTEMPT)));
+            }
             let news = match answer {
                 Ok(Success::Done) => continue,
                 answer => answer.and_then(|answer| update(known, answer)),

@@ -17,7 +17,10 @@ pub struct Ticket {
     pub born: Epoch,
     /// Every proof of it that has been sent.
     pub spends: Vec<Terms>,
+    /// The winner on its spread shard.
     pub ran: Option<Terms>,
+    /// What else it may be charged, by way of its home.
+    pub owed: Vec<(Terms, Money)>,
     /// The first that any gateway or disk has shown.
     pub settlement: Option<Settlement>,
     /// Whether a gateway could have signed it.
@@ -73,6 +76,7 @@ impl Checker {
             born,
             spends: Vec::new(),
             ran: None,
+            owed: Vec::new(),
             settlement: None,
             signed: false,
             ended: None,
@@ -114,6 +118,7 @@ impl Checker {
         };
         let genuine =
             ticket.ran.as_ref().is_some_and(|terms| made_of(terms, due(number, terms), terms.kind))
+                || ticket.owed.iter().any(|(terms, owed)| made_of(terms, *owed, Kind::Call))
                 || ticket.spends.iter().any(|terms| made_of(terms, Money::ZERO, Kind::Call));
         ensure(genuine, || {
             format!("ticket {number}'s settlement is neither its charge nor a refund")

@@ -308,6 +308,11 @@ impl SimDisk {
     }
 }
 
+/// Whether the slot can have a record in each of several epochs (S23, H2).
+fn may_recur(slot: Slot, kind: Kind) -> bool {
+    kind == Kind::Page || slot.shard.home() != Default::default()
+}
+
 impl Storage for SimDisk {
     type Findings = Findings;
 
@@ -326,7 +331,7 @@ impl Storage for SimDisk {
     }
 
     fn put_open(&mut self, slot: Slot, record: &Record) {
-        let first = if record.terms.may_recur() { record.terms.floor } else { 0 };
+        let first = if may_recur(slot, record.terms.kind) { record.terms.floor } else { 0 };
         assert!(self.locate(slot, first..=Epoch::MAX).is_none(), "a settled slot was opened again");
         self.write(Write::Open(slot, Some(record.clone())));
     }
@@ -337,9 +342,7 @@ impl Storage for SimDisk {
 
     fn settle(&mut self, slot: Slot, settlement: &Settlement) {
         let own = settlement.epoch..=settlement.epoch;
-        let may_recur = settlement.kind == Kind::Page
-            || slot.shard.home() != Default::default()
-            || self.given_up.contains(&slot);
+        let may_recur = may_recur(slot, settlement.kind) || self.given_up.contains(&slot);
         let epochs = if may_recur { own } else { 0..=Epoch::MAX };
         assert!(self.locate(slot, epochs).is_none(), "a slot was filed twice");
         let pruned = self.current.shards.get(&slot.shard).map_or(0, |saved| saved.pruned.below);

@@ -29,6 +29,9 @@ use world::World;
 /// From this seed on, runs have the whole ledger, which restarts, goes back and is restored.
 pub const ROLLBACK_SEEDS: u64 = 1_000_000_000;
 
+/// From this one on, tickets have homes.
+pub const HOME_SEEDS: u64 = 2_000_000_000;
+
 /// Runs each seed, on all cores. A seed decides everything about its run.
 pub fn run(seeds: Range<u64>) -> Report {
     seeds
@@ -56,6 +59,7 @@ pub fn run_one(seed: u64, profile: Option<Profile>, trace: bool) -> Report {
     let is_extra = seed % 5 == 4;
     let mut dice = Dice::new(if is_extra { !seed } else { seed - seed / 5 });
     let draw = match seed {
+        HOME_SEEDS.. => Profile::draw_with_homes,
         ROLLBACK_SEEDS.. => Profile::draw_with_rollbacks,
         _ if is_extra => Profile::draw_extra,
         _ => Profile::draw,

@@ -11,6 +11,7 @@ use serde::Deserialize;
 
 const SEEDS: &str = "0..40000";
 const ROLLBACK_SEEDS: &str = "1000000000..1000001500";
+const HOME_SEEDS: &str = "2000000000..2000003000";
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -30,6 +31,8 @@ enum Catcher {
     Sim,
     /// The seeds that have the whole ledger.
     Rollbacks,
+    /// Those that have homes.
+    Homes,
     Model,
     /// The scripted schedules in this crate's tests.
     Scenes,
@@ -65,6 +68,7 @@ impl Catcher {
             Self::Rollbacks => {
                 [&run[..], &["sim", "--fail-fast", "--seeds", ROLLBACK_SEEDS]].concat()
             }
+            Self::Homes => [&run[..], &["sim", "--fail-fast", "--seeds", HOME_SEEDS]].concat(),
             Self::Model => [&run[..], &["model"]].concat(),
             Self::Scenes => vec!["test", "--package", "quietmeter-sim", "--test", "scenes"],
             Self::Restores => vec!["test", "--package", "quietmeter-shardmap", "--test", "restore"],

@@ -6,6 +6,9 @@ use serde::Serialize;
 
 use crate::dice::Dice;
 
+/// Of a run with homes. Nodes and gateways are dealt to them in turn.
+pub(crate) const REGIONS: usize = 3;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Fault {
@@ -61,6 +64,18 @@ pub enum Fault {
     KeeperOutage,
     /// Every keeper loses what it has synced for the ledger.
     LostLists,
+    /// The operator closes a home that is alive.
+    CloseHome,
+    /// The same, while nobody in its region hears the ledger.
+    DeafRegion,
+    /// A region reaches no other, nor the ledger.
+    CutRegion,
+    /// A gateway does not reach one region, for a little less than its calls' leases can bear.
+    CutFromRegion,
+    /// Every disk of a region is lost.
+    LostRegion,
+    /// Every disk of a region goes back by a moment, which nobody can tell.
+    RolledBackRegion,
 }
 
 impl Fault {
@@ -102,6 +117,12 @@ impl Fault {
     pub const OF_THE_LEDGER: [Self; 4] =
         [Self::LedgerRestart, Self::LedgerRollback, Self::KeeperOutage, Self::LostLists];
 
+    /// These need homes, and are not among those either.
+    pub const OF_REGIONS: [Self; 6] = {
+        use Fault::*;
+        [CloseHome, DeafRegion, CutRegion, CutFromRegion, LostRegion, RolledBackRegion]
+    };
+
     /// These come only in runs of their own, so that they do not thin out the others.
     const RARE: [Self; 5] =
         [Self::OutdatedDisk, Self::CutLink, Self::ShortCut, Self::HungSync, Self::NoRoom];
@@ -120,6 +141,9 @@ pub enum Weather {
     Rolling,
     /// One cut at a time, amid long calls. No running call is robbed, and a cut link refuses none.
     Frayed,
+    /// Live homes close, the ledger fails and nodes are overloaded, but no message is lost. No running
+    /// call is robbed.
+    Shifty,
     /// Seats move and are benched while a minority of nodes dies. The others serve without the dead.
     Moving,
     /// Anything within the fault budget. No answer is wrong, and afterwards everything finishes.
@@ -162,6 +186,8 @@ pub struct Profile {
     pub skew: bool,
     /// Without it, the ledger's log is one of format 1: no seat is benched, and no disk marked.
     pub benching: bool,
+    /// The most that a message takes on top between two regions. With 0 there are no homes.
+    pub distance: Tick,
 }
 
 impl Profile {
@@ -189,6 +215,7 @@ impl Profile {
             ambush: 0,
             skew: false,
             benching: true,
+            distance: 0,
         }
     }
 
@@ -237,6 +264,44 @@ impl Profile {
             benching: true,
             ..storm
         }
+    }
+
+    /// Three regions, each with enough nodes for a home.
+    pub fn draw_with_homes(dice: &mut Dice) -> Self {
+        use Fault::*;
+        use Weather::*;
+        let mut it = match dice.below(10) {
+            0 => Self::draw_with_rollbacks(dice),
+            1..5 => Self::draw_in(Storm, dice.percent(25), dice),
+            _ => Self::draw_in(dice.pick(&[Calm, Rolling, Frayed, Shifty, Shifty]), false, dice),
+        };
+        match it.weather {
+            Storm => it.faults.extend([(); 2].map(|()| dice.pick(&Fault::OF_REGIONS))),
+            Frayed if dice.percent(50) => it.faults = vec![CutFromRegion],
+            _ => {}
+        }
+        Self {
+            nodes: REGIONS * it.replicas,
+            gateways: REGIONS,
+            epoch: it.epoch.max(3_000),
+            // A home's horizon must not become the spread shards'. The whole ledger has a lifetime of its own.
+            lifetime: if it.has_whole_ledger() { 3 } else { 6 },
+            benching: true,
+            distance: dice.pick(&[10, 60, if it.is_mild() { 100 } else { 400 }]),
+            ..it
+        }
+    }
+
+    pub fn has_homes(&self) -> bool {
+        self.distance > 0
+    }
+
+    /// Whether any disk can come back as it was earlier.
+    pub fn puts_old_disks_back(&self) -> bool {
+        use Fault::*;
+        [StaleDisk, OutdatedDisk, Zombie, FlippedBitInLog, RolledBackRegion]
+            .iter()
+            .any(|it| self.faults.contains(it))
     }
 
     pub fn has_whole_ledger(&self) -> bool {
@@ -297,6 +362,12 @@ impl Profile {
                 let faults = vec![dice.pick(&[CutLink, ShortCut])];
                 return Self { faults, call: 15_000, outage: 12_000, ..mild };
             }
+            Shifty => {
+                let menu = [CloseHome, DeafRegion, LedgerOutage, Overload, GatewayCrash];
+                let (faults, fault_gap) =
+                    ([(); 3].map(|()| dice.pick(&menu)).into(), dice.pick(&[800, 4_000]));
+                return Self { faults, fault_gap, ambush: dice.pick(&[0, 20]), ..mild };
+            }
             Moving => {
                 let faults = vec![Drain, Drain, FalseAlarm, Death];
                 let (nodes, fault_gap) = (mild.nodes + 1, dice.pick(&[200, 800, 3_000]));
@@ -345,7 +416,7 @@ impl Profile {
     /// How many seats of a shard may be damaged at once.
     pub fn budget(&self) -> usize {
         match self.weather {
-            Weather::Calm | Weather::Rolling | Weather::Frayed => 1,
+            Weather::Calm | Weather::Rolling | Weather::Frayed | Weather::Shifty => 1,
             Weather::Bereft | Weather::Moving | Weather::Storm => self.replicas / 2,
             Weather::Ruin | Weather::Collapse => self.replicas,
         }
@@ -357,6 +428,12 @@ impl Profile {
 
     /// Whether every gateway can always reach a majority.
     pub fn refuses_nothing(&self) -> bool {
-        self.is_mild() && !self.faults.contains(&Fault::ShortCut)
+        self.is_mild()
+            && ![Fault::ShortCut, Fault::CutFromRegion].iter().any(|it| self.faults.contains(it))
+    }
+
+    /// Whether every call that its gateway settles is charged.
+    pub fn keeps_charges(&self) -> bool {
+        self.is_mild() || self.weather == Weather::Shifty
     }
 }

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
+use quietmeter_store_core::Turn;
 use serde::Serialize;
 
 use crate::profile::Fault;
@@ -47,7 +48,41 @@ pub struct Counts {
     /// Heirs that had copied their shard when one of its seats was to move.
     pub heirs: u64,
     pub waits_ended_by_roll: u64,
+    pub homes: HomeCounts,
     pub faults: BTreeMap<Fault, u64>,
+}
+
+/// The same for runs with homes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct HomeCounts {
+    /// As [`Turn`] has them. A ticket of a closed home counts as barred.
+    pub early: u64,
+    pub waited: u64,
+    pub unclaimed: u64,
+    pub barred: u64,
+    /// Homes that were closed.
+    pub closed: u64,
+    /// Second runs at homes that were rolled back unseen.
+    pub ran_twice: u64,
+}
+
+impl HomeCounts {
+    pub(crate) fn add_turns(&mut self, turns: [u64; Turn::ALL.len()]) {
+        let taken = |turn: Turn| turns[turn as usize];
+        self.early += taken(Turn::Early);
+        self.waited += taken(Turn::Waited);
+        self.unclaimed += taken(Turn::Unclaimed);
+        self.barred += taken(Turn::Barred) + taken(Turn::Closed);
+    }
+
+    fn add(&mut self, more: Self) {
+        self.early += more.early;
+        self.waited += more.waited;
+        self.unclaimed += more.unclaimed;
+        self.barred += more.barred;
+        self.closed += more.closed;
+        self.ran_twice += more.ran_twice;
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -91,6 +126,7 @@ impl Report {
         sum.vouchings += more.vouchings;
         sum.heirs += more.heirs;
         sum.waits_ended_by_roll += more.waits_ended_by_roll;
+        sum.homes.add(more.homes);
         sum.covers += more.covers;
         sum.searches += more.searches;
         sum.restarts_beside_the_dead += more.restarts_beside_the_dead;
@@ -127,6 +163,14 @@ impl fmt::Display for Report {
             writeln!(
                 f,
                 "{rollbacks} rollbacks, {halts} halts, {forks} maps of forks, {adoptions} lists handed back, {vouchings} vouchings"
+            )?;
+        }
+        if let HomeCounts { early: early @ 1.., waited, unclaimed, barred, closed, ran_twice } =
+            self.counts.homes
+        {
+            writeln!(
+                f,
+                "{early} early starts, {waited} waits, {unclaimed} lost second claims, {barred} barred spends, {closed} homes closed, {ran_twice} second runs at rolled-back homes"
             )?;
         }
         let faults: Vec<_> =

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use quietmeter_sim::{Fault, ROLLBACK_SEEDS, model, planted, run};
+use quietmeter_sim::{Fault, HOME_SEEDS, ROLLBACK_SEEDS, model, planted, run};
 
 #[test]
 fn a_slice_of_seeds_meets_every_fault_and_breaks_no_promise() {
@@ -30,6 +30,16 @@ fn a_ledger_that_goes_back_or_is_restored_loses_nothing_that_was_confirmed() {
     let reached = [counts.halts, counts.forks, counts.adoptions, counts.faults[&Fault::MoveShard]];
     assert!(counts.waits_ended_by_roll >= 10, "{counts:?}");
     assert!(reached.iter().all(|count| *count >= 30) && counts.vouchings > 0, "{counts:?}");
+}
+
+#[test]
+fn a_ticket_with_a_home_runs_once_and_gets_one_refund_whatever_befalls_its_region() {
+    let report = run(HOME_SEEDS..HOME_SEEDS + 120);
+    assert_eq!(report.violations, []);
+    let (counts, homes) = (&report.counts, report.counts.homes);
+    assert!(Fault::OF_REGIONS.iter().all(|it| counts.faults.contains_key(it)), "{counts:?}");
+    let reached = [homes.early, homes.waited, homes.unclaimed, homes.barred, homes.closed];
+    assert!(reached.iter().all(|count| *count >= 20), "{counts:?}");
 }
 
 /// In this seed a node starts just after a rollback into a restore, whose first map lacked that node.

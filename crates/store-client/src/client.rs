@@ -8,17 +8,17 @@ use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
 use quietmeter_protocol::{
-    Annex, Claim, Epoch, FiledPage, Filing, Money, Nullifier, PageName, Record,
+    Annex, Claim, Epoch, FiledPage, Filing, Home, Money, Nullifier, PageName, Record,
 };
-use quietmeter_shardmap::{Layout, ShardId, ShardMap};
+use quietmeter_shardmap::{Layout, ShardId, ShardMap, Version};
 use quietmeter_store_core::limits::BORNE_CUT;
 use quietmeter_store_core::{
-    Locator, PageLocator, Payout, Permit, ShardAudit, Slot, Terms, Unavailable,
+    Homed, Locator, PageLocator, Payout, Permit, ShardAudit, Slot, Terms, Unavailable, Work,
 };
 use quietmeter_transport::{Credentials, Rest};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
 
-use crate::driver::{Command, Driver, PageJob, Responder};
+use crate::driver::{Claiming, Command, Driver, PageJob, Responder};
 use crate::limits::{BEHIND_AFTER, CROWDED_JOBS, NEW_JOBS};
 use crate::mask::Masked;
 
@@ -35,6 +35,24 @@ pub enum ClaimOutcome {
     InProgress,
     Settled(Record),
     PaidOut(Payout),
+    /// The ticket can run nothing (H6). It has this record if it has now been spent all the same.
+    Barred(Option<Record>),
+}
+
+/// All that the store needs of a spend. A claim and its annex stay together (N9).
+#[derive(Clone, Debug)]
+pub struct Spent {
+    pub claim: Claim,
+    pub annex: Annex,
+    pub home: Home,
+    /// It matters only with a home.
+    pub work: Work,
+}
+
+impl From<Claim> for Spent {
+    fn from(claim: Claim) -> Self {
+        Self { claim, annex: Annex::default(), home: Home::NONE, work: Work::Call }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -145,6 +163,12 @@ impl StoreClient {
         let _ = self.ready.clone().wait_for(|&ready| ready).await;
     }
 
+    /// H4: says that the ledger had no map after `version` at that time. Without this, no call starts
+    /// on its home's grant alone.
+    pub fn confirm_map(&self, version: Version, at: Instant) {
+        let _ = self.commands.send(vec![Command::ConfirmMap(version, at.into())]);
+    }
+
     /// Whether its thread has had no time for a crowd of jobs. A shard that is slow or dead cannot cause that.
     pub fn is_behind(&self) -> bool {
         NEW_JOBS - self.room.available_permits() >= CROWDED_JOBS
@@ -156,21 +180,29 @@ impl StoreClient {
     }
 
     /// Claims a batch with one wake-up, and at most one write to each node.
-    pub fn claim_all(&self, claims: impl IntoIterator<Item = Claim>) -> Vec<Pending<ClaimOutcome>> {
-        self.claim_with_annexes(claims.into_iter().map(|claim| (claim, Annex::default())))
-    }
-
-    /// The same for spends that may send money to other tickets. A claim and its annex stay together (N9).
-    pub fn claim_with_annexes(
+    ///
+    /// # Panics
+    ///
+    /// If a built-in call's fee is above its reserve (C9).
+    pub fn claim_all(
         &self,
-        claims: impl IntoIterator<Item = (Claim, Annex)>,
+        claims: impl IntoIterator<Item = impl Into<Spent>>,
     ) -> Vec<Pending<ClaimOutcome>> {
         let mut batch = Vec::new();
-        let admit = |(claim, annex): (Claim, Annex)| {
+        let admit = |Spent { claim, annex, home, work }| {
             let (slot, masked) = (self.slot(&claim.nullifier), self.masked(claim.nullifier));
-            self.admit(&mut batch, |room, to| Command::Claim(slot, masked, claim, annex, room, to))
+            if let Work::BuiltIn { fee } = work {
+                assert!(fee <= claim.reserve, "a reserve covers its price");
+            }
+            let homed = (home != Home::NONE).then(|| Homed {
+                home,
+                key: self.locator.at_home(&claim.nullifier),
+                work,
+            });
+            let claiming = Claiming { slot, masked, claim, annex, homed };
+            self.admit(&mut batch, |room, to| Command::Claim(claiming, room, to))
         };
-        let pending = claims.into_iter().map(admit).collect();
+        let pending = claims.into_iter().map(Into::into).map(admit).collect();
         self.hand_over(batch);
         pending
     }
@@ -294,7 +326,7 @@ impl<T> Future for Pending<T> {
     }
 }
 
-/// A claim that a majority holds: the right to run the backend once (S1).
+/// A claim that a majority holds, at the ticket's home if it has one: the right to run the backend once (S1).
 ///
 /// While it lives, the call counts as running (S5). If it is dropped, the spend gets a full refund.
 #[derive(Debug)]

@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use metrics::{Counter, Gauge, counter, gauge};
 use quietmeter_protocol::{Annex, Claim, Epoch, Money, Record};
-use quietmeter_shardmap::{NodeId, ShardId, ShardMap};
+use quietmeter_shardmap::{NodeId, ShardId, ShardMap, Version};
 use quietmeter_store_core::{
-    Coordinator, Effect, Job, Kind, Outcome, PAGES_SINCE, Permit, ReplicaAnswer, Reply, Request,
-    ShardAudit, Slot, Terms, Tick, Unavailable,
+    Coordinator, Effect, Homed, Job, Kind, Outcome, PAGES_SINCE, Permit, ReplicaAnswer, Reply,
+    Request, ShardAudit, Slot, Terms, Tick, Turn, Unavailable,
 };
 use quietmeter_store_link::{Clock, Mesh, MeshEvent};
 use quietmeter_transport::{Load, Rest};
@@ -26,14 +26,24 @@ pub type Responder<T> = oneshot::Sender<Result<T, Unavailable>>;
 
 #[derive(Debug)]
 pub enum Command {
-    Claim(Slot, Masked, Claim, Annex, OwnedSemaphorePermit, Responder<ClaimOutcome>),
+    Claim(Claiming, OwnedSemaphorePermit, Responder<ClaimOutcome>),
     LookUp(Slot, Masked, RangeInclusive<Epoch>, OwnedSemaphorePermit, Responder<LookUp>),
     PayOut(Slot, Masked, Claim, OwnedSemaphorePermit, Responder<LookUp>),
     Settle(Masked, Permit, Money, Urgency, Responder<Record>),
     Page(Slot, PageJob, OwnedSemaphorePermit, Responder<Named>),
     Abandon(Permit),
+    ConfirmMap(Version, Instant),
     Audit(ShardId, Responder<ShardAudit>),
     Drain(oneshot::Sender<()>),
+}
+
+#[derive(Debug)]
+pub struct Claiming {
+    pub slot: Slot,
+    pub masked: Masked,
+    pub claim: Claim,
+    pub annex: Annex,
+    pub homed: Option<Homed>,
 }
 
 #[derive(Debug)]
@@ -85,6 +95,10 @@ pub struct Driver {
     load: Load,
     requests_sent: Counter,
     links_down: Gauge,
+    turns: [Counter; Turn::ALL.len()],
+    map_version: Version,
+    /// The ledger's word, until the map that it is about has come.
+    confirmed: Option<(Version, Instant)>,
 }
 
 impl Driver {
@@ -111,6 +125,12 @@ impl Driver {
             load: Load::new(FULL_RATE),
             requests_sent: counter!("quietmeter_gateway_store_requests_total"),
             links_down: gauge!("quietmeter_gateway_store_links_down"),
+            turns: Turn::ALL.map(|turn| {
+                let turn = format!("{turn:?}").to_lowercase();
+                counter!("quietmeter_gateway_home_spends_total", "turn" => turn)
+            }),
+            map_version: 0,
+            confirmed: None,
         };
         driver.on_map(map);
 
@@ -153,8 +173,9 @@ impl Driver {
     }
 
     fn on_map(&mut self, map: Arc<ShardMap>) {
-        let seats = map.shards().flat_map(|(_, shard)| &shard.seats);
+        let seats = map.all_shards().flat_map(|(_, shard)| &shard.seats);
         self.mesh.follow(&map, &seats.map(|seat| seat.member.node).collect());
+        self.map_version = map.version();
         self.coordinator.on_map(map);
     }
 
@@ -176,6 +197,9 @@ impl Driver {
             self.on_command(tick, command);
         }
         self.load.count(now.into_std(), claims);
+        if let Some((_, at)) = self.confirmed.take_if(|(version, _)| *version <= self.map_version) {
+            self.coordinator.on_map_confirmed(tick, self.clock.tick_at(at));
+        }
         self.coordinator.tick(tick);
 
         let (mut effects, mut sent) = (std::mem::take(&mut self.effects), 0);
@@ -201,6 +225,8 @@ impl Driver {
         }
         self.effects = effects;
         self.requests_sent.increment(sent);
+        let turns = self.turns.iter().zip(self.coordinator.take_turns());
+        turns.filter(|(_, taken)| *taken > 0).for_each(|(counter, taken)| counter.increment(taken));
         if !self.draining.is_empty() && self.coordinator.is_idle() {
             self.mesh.flush_all();
             // A task spawned now runs after the writers that were just woken.
@@ -221,8 +247,12 @@ impl Driver {
         self.last_job += 1;
         let job = self.last_job;
         let waiter = match command {
-            Command::Claim(slot, masked, claim, annex, _room, responder) => {
-                self.coordinator.claim(tick, job, slot, masked.terms(&claim, &annex));
+            Command::Claim(Claiming { slot, masked, claim, annex, homed }, _room, responder) => {
+                let terms = masked.terms(&claim, &annex);
+                match homed {
+                    Some(homed) => self.coordinator.claim_at_home(tick, job, slot, terms, homed),
+                    None => self.coordinator.claim(tick, job, slot, terms),
+                }
                 Waiter::Claim { claim, masked, asked: tick, responder, _room }
             }
             Command::LookUp(slot, masked, epochs, _room, responder) => {
@@ -259,7 +289,8 @@ impl Driver {
                 self.coordinator.audit(tick, job, shard);
                 Waiter::Audit(responder)
             }
-            Command::Abandon(permit) => return self.coordinator.abandon(permit),
+            Command::Abandon(permit) => return self.coordinator.abandon(tick, permit),
+            Command::ConfirmMap(version, at) => return self.confirmed = Some((version, at)),
             Command::Drain(responder) => return self.draining.push(responder),
         };
         self.waiters.insert(job, waiter);
@@ -280,8 +311,14 @@ impl Driver {
                             rest,
                         )))
                     }
-                    (Outcome::Won(permit), None) => return self.coordinator.abandon(permit),
+                    (Outcome::Won(permit), None) => return self.coordinator.abandon(tick, permit),
                     (Outcome::InProgress, _) => Ok(ClaimOutcome::InProgress),
+                    (Outcome::Barred(None), _) => Ok(ClaimOutcome::Barred(None)),
+                    (Outcome::Barred(Some(own)), _) => {
+                        masked.decided(Outcome::Settled(own)).map(|it| {
+                            it.map(Some).map_or_else(ClaimOutcome::PaidOut, ClaimOutcome::Barred)
+                        })
+                    }
                     (other, _) => masked
                         .decided(other)
                         .map(|it| it.map_or_else(ClaimOutcome::PaidOut, ClaimOutcome::Settled)),

@@ -13,7 +13,7 @@ mod mask;
 
 pub use audit::{Audit, AuditError, Totals, audit};
 pub use client::{
-    ClaimOutcome, Claimed, Config, LookUp, Named, PageClient, Pending, StoreClient, Urgency,
+    ClaimOutcome, Claimed, Config, LookUp, Named, PageClient, Pending, Spent, StoreClient, Urgency,
 };
 pub use inspect::inspect;
-pub use quietmeter_store_core::{Payout, Unavailable, wide};
+pub use quietmeter_store_core::{Payout, Unavailable, Work, wide};

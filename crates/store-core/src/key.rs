@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use quietmeter_protocol::{Nullifier, PageName};
+use quietmeter_protocol::{Nullifier, PageName, Sector};
 use quietmeter_shardmap::{Layout, ShardId, StoreKey};
 use serde::{Deserialize, Serialize};
 
@@ -51,17 +51,36 @@ pub struct Slot {
     pub key: Key,
 }
 
+/// What places a nullifier's record at whichever home it has (H2).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct HomeKey {
+    /// It matches no record of a spread shard.
+    pub key: Key,
+    pub sector: Sector,
+    /// Picks the shard within the sector's cell.
+    pub draw: u64,
+}
+
 /// Turns nullifiers into slots. Only gateways need one, so a store node never sees a nullifier.
 #[derive(Clone)]
 pub struct Locator {
     shards: StoreKey,
     keys: [u8; 32],
+    home_keys: [u8; 32],
 }
 
 impl Locator {
     pub fn new(store_key: &[u8; 32]) -> Self {
         let keys = blake3::derive_key("quietmeter record key v1", store_key);
-        Self { shards: StoreKey::new(store_key), keys }
+        let home_keys = blake3::derive_key("quietmeter home key v1", store_key);
+        Self { shards: StoreKey::new(store_key), keys, home_keys }
+    }
+
+    pub fn at_home(&self, nullifier: &Nullifier) -> HomeKey {
+        let hash = *blake3::keyed_hash(&self.home_keys, nullifier.0.as_bytes()).as_bytes();
+        let key: [u8; Key::BYTES] = *hash.first_chunk().expect("a hash is longer");
+        let draw = u64::from_le_bytes(*hash.last_chunk().expect("a hash is longer"));
+        HomeKey { key: key.into(), sector: nullifier.sector(), draw }
     }
 
     pub fn slot(&self, nullifier: &Nullifier, layout: Layout) -> Slot {

@@ -21,9 +21,9 @@ mod storage;
 mod totals;
 pub mod wide;
 
-pub use coordinator::{Coordinator, Effect, Job, Outcome, Permit, Unavailable};
+pub use coordinator::{Coordinator, Effect, Homed, Job, Outcome, Permit, Turn, Unavailable, Work};
 pub use encoding::{pack_amount, unpack_amount};
-pub use key::{Key, Locator, PageLocator, Slot};
+pub use key::{HomeKey, Key, Locator, PageLocator, Slot};
 pub use message::{
     Fetch, Fetched, LeftOut, OLDEST_PROTOCOL_VERSION, Order, PAGES_SINCE, PROTOCOL_VERSION,
     PeerMessage, Question, ReplicaAnswer, Reply, Request, Retired, ShardAudit, Summary, Tag, Trust,

@@ -29,6 +29,17 @@ pub const REASK: Tick = 25;
 /// How often an attempt that tied with a rival tries afresh.
 pub const MAX_TIES: u32 = 4;
 
+/// A call starts on its home's grant only this soon after the ledger confirmed the map (H4).
+pub const MAP_CONFIRMED_WITHIN: Tick = 1_500;
+/// And only while no second claim on its spread shard is older than this.
+pub const PROMPT_SECOND_CLAIM: Tick = 1_000;
+/// For this long after one has failed, that shard's spends are refused before their homes are asked.
+pub const REST_AFTER_FAILURE: Tick = 1_000;
+/// A closed home bars its tickets only this long after a gateway has heard of it (H7).
+pub const CLOSING_HEEDED_AFTER: Tick = 5_000;
+/// Nobody waits for a home's settlement, so it may wait this long for company.
+pub const HAND_OVER_SLACK: Tick = 25;
+
 /// A call counts as running for this long after its claim or its coordinator's last word (S5).
 pub const LEASE: Tick = 6_500;
 /// A cover's copy of a claim has only this long for a heartbeat to name it. The replicas that granted
@@ -185,6 +196,7 @@ const _: () = {
         "no running call loses its lease"
     );
     assert!(MAX_HEAD_START + MAX_HEDGE + RESEND < DEADLINE, "every replica is asked, and again");
+    assert!(MAP_CONFIRMED_WITHIN + DEADLINE < CLOSING_HEEDED_AFTER, "second claims come first");
     assert!(SEARCH_WAIT + RESEND < DEADLINE, "a search is refused while its asker still waits");
     assert!(DEADLINE < SETTLE_PATIENCE, "only settling gives up on its caller and goes on");
     assert!(SWEEP_INTERVAL < PAUSE && PAUSE < LEASE, "a pause is noticed before leases end");

@@ -34,12 +34,6 @@ impl Terms {
         Self { salt: 0, state, reserve: Money::ZERO, epoch, floor, kind: Kind::Page }
     }
 
-    /// Whether its key may have another record, from before its floor (S23). That holds for a page, and
-    /// for a home's blank record, whose floor ignores the lookback (H2). No spend's state is all zeros.
-    pub fn may_recur(&self) -> bool {
-        self.kind == Kind::Page || self.reserve == Money::ZERO && *self.state.head() == [0; _]
-    }
-
     /// The settlement that charges `charge`, or the whole reserve if that is less (C9).
     pub fn charged(&self, charge: Money) -> Settlement {
         let Self { salt, state, reserve, epoch, kind, .. } = self.clone();
@@ -233,21 +227,21 @@ impl Record {
         self.terms.epoch.max(self.accepted.as_ref().map_or(0, |it| it.settlement.epoch))
     }
 
-    /// S23: whether it may recur, and a search from `floor` does not reach it. Such a search passes
-    /// it over, and a claim replaces it. United with a later record, its accept could outbid that one's.
-    pub fn is_before(&self, floor: Epoch) -> bool {
-        self.terms.may_recur() && self.epoch() < floor
+    /// S23: whether it is of a page that a search from `floor` does not reach. Such a search passes
+    /// it over, and a claim replaces it. United with a later page, its accept could outbid that one's.
+    pub fn is_page_before(&self, floor: Epoch) -> bool {
+        self.terms.kind == Kind::Page && self.epoch() < floor
     }
 
-    /// S23: whether it may recur, and its floor does not reach `epoch`. Nothing that old may change it.
-    pub fn is_after(&self, epoch: Epoch) -> bool {
-        self.terms.may_recur() && epoch < self.terms.floor
+    /// S23: whether it is of a page whose floor does not reach `epoch`. Nothing that old may change it.
+    pub fn is_page_after(&self, epoch: Epoch) -> bool {
+        self.terms.kind == Kind::Page && epoch < self.terms.floor
     }
 
-    /// Whether the decision for `settlement` is this record's, and not that of one before it.
+    /// Whether the decision for `settlement` is this record's, and not that of a page before it.
     pub fn is_ended_by(&self, settlement: &Settlement) -> bool {
         // Filings whose floors disagree can make it accept such a page. It must still end.
-        !self.is_after(settlement.epoch)
+        !self.is_page_after(settlement.epoch)
             || self.accepted.as_ref().is_some_and(|it| it.settlement == *settlement)
     }
 

@@ -40,7 +40,8 @@ pub fn vote(slot: Undecided, tag: Tag, question: &Question) -> (ReplicaAnswer, O
     let running =
         slot.running && slot.record.as_ref().is_none_or(|record| record.accepted.is_none());
     let open = |record| (ReplicaAnswer::Open { record: Box::new(record), running }, None);
-    let is_replaced = slot.record.as_ref().is_some_and(|it| it.is_after(question.latest_epoch()));
+    let is_replaced =
+        slot.record.as_ref().is_some_and(|it| it.is_page_after(question.latest_epoch()));
     match question.clone() {
         Question::LookUp(_) | Question::ReadPage(_) | Question::RoomForPage => {
             slot.record.map_or((ReplicaAnswer::Nothing, None), open)

@@ -159,9 +159,7 @@ fn check_shape(spend: &Spend, purpose: Purpose) -> Result<(), Unfit> {
     match (purpose, spend.home() == Home::NONE) {
         (Purpose::Call | Purpose::Payout, _) if !spend.is_plain() => Err(Unfit::Shape),
         (Purpose::Payout, false) => Err(Unfit::Shape),
-        // The map lists no homes yet, so any is one that this gateway has not seen.
-        (_, false) => Err(Unfit::Unseen("home")),
-        (_, true) => Ok(()),
+        _ => Ok(()),
     }
 }
 

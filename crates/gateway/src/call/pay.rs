@@ -3,7 +3,7 @@
 use quietmeter_meter::{Kind, Quote, QuoteError};
 use quietmeter_protocol::api::Code;
 use quietmeter_protocol::{DecodeError, Element, Spend};
-use quietmeter_store_client::{ClaimOutcome, Claimed};
+use quietmeter_store_client::{ClaimOutcome, Claimed, Work};
 use tokio::time::Instant;
 
 use super::quote::is_dearer;
@@ -83,7 +83,14 @@ pub async fn pay(
     }
 }
 
-/// Admits the spend, verifies it, and claims its nullifier on a majority (S1).
+/// A barred ticket files no page, so its fee is that of any other built-in call (H6).
+fn work(quote: &Quote, spend: &Spend) -> Work {
+    let for_the_page = quote.price.saturating_sub(quote.tariff.built_in().amount);
+    let fee = quote.price_with(spend.lanes()).saturating_sub(for_the_page);
+    if quote.kind == Kind::BuiltIn { Work::BuiltIn { fee } } else { Work::Call }
+}
+
+/// Admits the spend, verifies it, and claims its nullifier on a majority (S1, H3).
 async fn claim(
     gateway: &Gateway,
     spend: Box<Spend>,
@@ -99,6 +106,7 @@ async fn claim(
     let is_built_in = quote.as_ref().is_ok_and(|quote| quote.kind == Kind::BuiltIn);
     let purpose = if is_built_in { purpose } else { Purpose::Call };
     let is_dearer = quote.as_ref().is_ok_and(|quote| is_dearer(quote, as_quoted));
+    let work = quote.as_ref().map_or(Work::Call, |quote| work(quote, &spend));
     let quote = quote.map(|quote| Quote { price: quote.price_with(spend.lanes()), ..quote });
     let admitted = admit(gateway, &spend, purpose, &mut in_line).await;
     let in_line = in_line.filter(|_| admitted.is_ok());
@@ -117,7 +125,7 @@ async fn claim(
                 ));
             }
             let paying = holder.paying();
-            let outcome = gateway.verifiers.verify_and_claim(offer(admitted), caller).await?;
+            let outcome = gateway.verifiers.verify_and_claim(offer(admitted), work, caller).await?;
             outcome.is_ok().then(|| gateway.readiness.store_answered());
             match outcome {
                 Ok(ClaimOutcome::Won(claimed)) => {
@@ -133,14 +141,20 @@ async fn claim(
                         .await
                         .map_or_else(|it| it, |it| Refusal::already_spent(it.refund_ticket)));
                 }
-                Ok(ClaimOutcome::Settled(refund)) => {
+                Ok(ClaimOutcome::Barred(None)) => {
+                    let cause = "this ticket's home is closed or has let another spend through, so only a built-in call takes it";
+                    return Err(Refusal::new(Code::TicketBarred, cause));
+                }
+                Ok(ClaimOutcome::Settled(ref refund) | ClaimOutcome::Barred(Some(ref refund))) => {
+                    if let (Ok(ClaimOutcome::Barred(_)), Work::BuiltIn { fee }) = (&outcome, work) {
+                        ration.inspect(|it| it.count(Instant::now().into_std()));
+                        gateway.stats.takings.of(None).add(fee, Default::default());
+                        // It has paid, though its answer is a refusal.
+                        source.forgive();
+                    }
                     drop(paying);
                     holder.turn().await;
-                    return Err(gateway.refunds.already_spent(
-                        admitted.generation,
-                        &refund,
-                        holder,
-                    ));
+                    return Err(gateway.refunds.already_spent(admitted.generation, refund, holder));
                 }
                 Err(unavailable) => Refusal::from(unavailable),
             }

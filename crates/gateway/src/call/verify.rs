@@ -12,9 +12,9 @@ use std::time::Instant;
 
 use parking_lot::{Mutex, MutexGuard};
 use quietmeter_protocol::api::Code;
-use quietmeter_protocol::{Annex, Claim, Element, Spend};
+use quietmeter_protocol::{Claim, Element, Spend};
 use quietmeter_scheme::{Subject, Verify};
-use quietmeter_store_client::{ClaimOutcome, Pending, StoreClient, Unavailable};
+use quietmeter_store_client::{ClaimOutcome, Pending, Spent, StoreClient, Unavailable, Work};
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 
@@ -59,7 +59,8 @@ struct Job {
     spend: Box<Spend>,
     admitted: Admitted,
     digest: Element,
-    wants_claim: bool,
+    /// What it is to be claimed for, if at all.
+    work: Option<Work>,
     source: Arc<Source>,
     queued: Instant,
     /// Its caller holds the other end for as long as it is there.
@@ -129,13 +130,14 @@ impl Verifiers {
         offer: Offer<'_>,
         hung_up: impl Future<Output = ()>,
     ) -> Result<(), Refusal> {
-        self.submit(offer, hung_up, false).await.map(drop)
+        self.submit(offer, hung_up, None).await.map(drop)
     }
 
     /// The claim leaves from the verifier's thread, with the rest of its batch, unless that is late.
     pub async fn verify_and_claim(
         &self,
         offer: Offer<'_>,
+        work: Work,
         caller: &mut impl Caller,
     ) -> Result<Result<ClaimOutcome, Unavailable>, Refusal> {
         let (generation, offered) = (offer.admitted.generation, Instant::now());
@@ -144,7 +146,7 @@ impl Verifiers {
             return Err(Refusal::overloaded("time for claims"));
         }
         let Claiming { outcome, since, began } =
-            match self.submit(offer, caller.hung_up(), true).await? {
+            match self.submit(offer, caller.hung_up(), Some(work)).await? {
                 Holds::Claiming(claiming) => claiming,
                 Holds::Unclaimed(verified) => {
                     is_there(caller).await?;
@@ -175,7 +177,7 @@ impl Verifiers {
         &self,
         Offer { spend, admitted, digest, source, in_line }: Offer<'_>,
         hung_up: impl Future<Output = ()>,
-        wants_claim: bool,
+        work: Option<Work>,
     ) -> Result<Holds, Refusal> {
         let (caller, (verified, mut verdict)) = (Arc::new(()), oneshot::channel());
         let (source, queued, wanted) = (source.clone(), Instant::now(), Arc::downgrade(&caller));
@@ -184,7 +186,7 @@ impl Verifiers {
             spend,
             admitted,
             digest,
-            wants_claim,
+            work,
             source,
             queued,
             wanted,
@@ -304,7 +306,7 @@ fn next_batch(queue: &Mutex<Queue>) -> Option<(usize, Batch)> {
 }
 
 /// A claim whose proof holds. Only [`Verified::among`] makes one, and [`claim_all`] takes nothing else.
-struct Verified(Claim, Annex);
+struct Verified(Spent);
 
 impl Verified {
     fn among(verifier: &dyn Verify, batch: &[Job]) -> Vec<Option<Self>> {
@@ -315,9 +317,13 @@ impl Verified {
         };
         let proofs: Vec<_> = batch.iter().map(|job| (&job.spend.proof, subject(job))).collect();
         let verdicts = verifier.verify_batch(&proofs).into_iter().zip(batch);
-        verdicts
-            .map(|(holds, job)| holds.then(|| Self(job.spend.claim, job.spend.annex())))
-            .collect()
+        let spent = |Job { spend, work, .. }: &Job| Spent {
+            claim: spend.claim,
+            annex: spend.annex(),
+            home: spend.home(),
+            work: work.unwrap_or(Work::Call),
+        };
+        verdicts.map(|(holds, job)| holds.then(|| Self(spent(job)))).collect()
     }
 }
 
@@ -326,7 +332,7 @@ fn claim_all<'a>(
     store: &StoreClient,
     spends: impl Iterator<Item = &'a Verified>,
 ) -> Vec<Pending<ClaimOutcome>> {
-    store.claim_with_annexes(spends.map(|Verified(claim, annex)| (*claim, annex.clone())))
+    store.claim_all(spends.map(|Verified(spent)| spent.clone()))
 }
 
 /// Verifies each proof with its own key, and claims it under its own generation's (K3). Except while
@@ -355,7 +361,7 @@ fn check(verifier: &dyn Verify, store: &StoreClient, stats: &Stats, (round, batc
     let verdicts = Verified::among(verifier, &batch);
     let since = Instant::now();
     stats.verify.count(batch.len(), since - started);
-    let is_claimed = |job: &Job| job.wants_claim && since - job.queued <= PRESENCE_TIME;
+    let is_claimed = |job: &Job| job.work.is_some() && since - job.queued <= PRESENCE_TIME;
     let wanted = batch.iter().zip(&verdicts).filter(|(job, _)| is_claimed(job));
     let claims = claim_all(store, wanted.filter_map(|(_, verified)| verified.as_ref()));
     let (mut claims, mut began) = (claims.into_iter(), Some(round.began));

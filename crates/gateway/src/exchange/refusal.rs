@@ -198,7 +198,10 @@ impl From<DecodeError> for Refusal {
 impl From<Unavailable> for Refusal {
     fn from(unavailable: Unavailable) -> Self {
         let code = match unavailable {
-            Unavailable::NoMajority | Unavailable::OtherKind => Code::ShardUnavailable,
+            Unavailable::NoMajority | Unavailable::OtherKind | Unavailable::HomeClosing => {
+                Code::ShardUnavailable
+            }
+            Unavailable::HomeUnseen => Code::RootUnknown,
             Unavailable::Overloaded => Code::Overloaded,
             Unavailable::Expired => Code::StaleRoot,
         };

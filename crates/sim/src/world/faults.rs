@@ -49,6 +49,7 @@ impl World {
             Fault::Drain => self.drain_or_add(node),
             Fault::Vouch => self.vouch(node).is_some(),
             Fault::LedgerRestore => self.restore_ledger(),
+            _ if Fault::OF_REGIONS.contains(&fault) => self.strike_region(fault, node, outage),
             _ => {
                 self.disturb(fault, node, outage);
                 true
@@ -134,7 +135,7 @@ impl World {
             self.network.ledger_cuts.insert(pid, self.now + outage);
         }
         let map = self.map.clone();
-        for (id, shard) in map.shards() {
+        for (id, shard) in map.all_shards() {
             let Some(at) = shard.nodes().position(|seated| seated == node) else { continue };
             let outlook = Outlook { misses: 1 << at, ..Outlook::default() };
             for seat in shard.seats.iter().filter(|seat| seat.member.node != node) {
@@ -148,7 +149,12 @@ impl World {
     /// Two sides, of which one has the ledger.
     fn partition(&mut self, pids: &[Pid], until: Tick) {
         let (far, near): (Vec<Pid>, Vec<Pid>) = pids.iter().partition(|_| self.dice.percent(40));
-        for &a in &far {
+        self.separate(&far, &near, until);
+    }
+
+    /// The ledger is `near`.
+    pub(super) fn separate(&mut self, far: &[Pid], near: &[Pid], until: Tick) {
+        for &a in far {
             self.network.ledger_cuts.insert(a, until);
             self.network.cuts.extend(near.iter().flat_map(|&b| [((a, b), until), ((b, a), until)]));
         }
@@ -312,7 +318,13 @@ impl World {
     }
 
     pub(super) fn may_damage(&mut self, node: NodeId) -> bool {
-        let shards = self.restores.shards_of(node);
+        self.may_damage_in(node, |_| true)
+    }
+
+    /// Whether the shards that `count` can bear it.
+    pub(super) fn may_damage_in(&mut self, node: NodeId, count: fn(&ShardId) -> bool) -> bool {
+        let mut shards = self.restores.shards_of(node);
+        shards.retain(count);
         self.has_unkept_move &= !self.ledger_is_at_rest();
         shards.into_iter().all(|shard| self.damaged_beside(shard, node) < self.profile.budget())
             && self.keepers_can_spare(node)
@@ -334,6 +346,9 @@ impl World {
         self.publish_map();
         if self.profile.faults.contains(&Fault::LedgerRestore) {
             self.operate();
+        }
+        if self.profile.has_homes() {
+            self.tend_homes();
         }
         if self.profile.weather == Weather::Moving && !self.healing {
             self.control();

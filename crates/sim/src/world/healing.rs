@@ -29,9 +29,7 @@ impl World {
         for pid in self.pids() {
             self.deliver(pid, Input::Overloaded(false))?;
         }
-        self.wait_for("every call to end", |world| {
-            world.calls.is_empty() && world.errands.is_empty()
-        })?;
+        self.finish_calls()?;
         self.serve_without_the_dead()?;
         if self.ledger.is_some() {
             self.heal_ledger()?;
@@ -57,6 +55,9 @@ impl World {
         self.pids().into_iter().for_each(|pid| self.report_links(pid));
         self.pass(1)?;
         self.check_refunds()?;
+        if self.profile.has_homes() {
+            self.heal_homes()?;
+        }
         self.try_everything_again()?;
         self.check_service()
     }
@@ -112,6 +113,12 @@ impl World {
         Ok(())
     }
 
+    pub(super) fn finish_calls(&mut self) -> Verdict {
+        self.wait_for("every call to end", |world| {
+            world.calls.is_empty() && world.errands.is_empty()
+        })
+    }
+
     fn finish_errands(&mut self) -> Verdict {
         self.wait_for("every job to end", |world| world.errands.is_empty())
     }
@@ -157,7 +164,9 @@ impl World {
             ensure(ticket.ran.is_none() || ticket.settlement.is_some(), || {
                 format!("ticket {number} ran and was never settled")
             })?;
-            let must_run = self.profile.weather == Weather::Calm && !ticket.interrupted;
+            let must_run = self.profile.weather == Weather::Calm
+                && !ticket.interrupted
+                && !self.has_home(number);
             ensure(!must_run || ticket.ran.is_some(), || format!("ticket {number} never ran"))?;
         }
         Ok(())

@@ -3,6 +3,7 @@
 mod cuts;
 mod faults;
 mod healing;
+mod homes;
 mod keepers;
 mod ledger;
 mod marks;
@@ -26,6 +27,7 @@ use quietmeter_shardmap::{
 use quietmeter_store_core::{Job, Tenancy, Tick};
 use rustc_hash::FxHasher;
 
+use self::homes::Homes;
 pub use self::keepers::Kept;
 use self::keepers::{KeeperEvent, Keepers, Kid};
 use self::ledger::Ledger;
@@ -55,6 +57,10 @@ enum Event {
     Redial(Pid),
     /// One more fault, at a moment chosen to hurt.
     Ambush,
+    /// A wallet offers this ticket once more.
+    Spend(usize),
+    RollRegionBack,
+    ConfirmMaps,
     /// These three come again and again, until healing begins.
     Work,
     Fault,
@@ -102,6 +108,7 @@ pub struct World {
     marks: Marks,
     mover: Mover,
     restores: Restores,
+    homes: Homes,
     epoch: Epoch,
     processes: Vec<Option<Process>>,
     machines: Vec<Machine>,
@@ -110,7 +117,7 @@ pub struct World {
     /// The shards in which a seat has waived a cover that the ledger has yet to end.
     waived: BTreeSet<ShardId>,
     errands: BTreeMap<Job, (Pid, Errand)>,
-    calls: BTreeMap<usize, Pid>,
+    calls: BTreeMap<(usize, u64), Pid>,
     checker: Checker,
     has_pages: bool,
     names: Vec<Name>,
@@ -124,7 +131,8 @@ impl World {
     pub fn new(profile: Profile, mut dice: Dice, trace: bool) -> Self {
         // Where there are restores, the spare nodes join later, and so are missing from some backups.
         let has_restores = profile.faults.contains(&Fault::LedgerRestore);
-        let founders = if has_restores { profile.replicas } else { profile.nodes };
+        let founders =
+            if has_restores && !profile.has_homes() { profile.replicas } else { profile.nodes };
         let topology = Topology {
             nodes: (0..founders).map(|number| restores::spec(&profile, number)).collect(),
             replicas: profile.replicas as u8,
@@ -149,6 +157,7 @@ impl World {
         Self {
             machines: (0..profile.nodes).map(machine).collect(),
             restores: Restores::new(&map),
+            homes: Homes::new(&profile),
             map,
             ledger,
             keepers: Keepers::default(),
@@ -188,7 +197,10 @@ impl World {
         self.gateways = (0..self.profile.gateways).map(|_| self.start_gateway()).collect();
         self.schedule(0, Event::Upkeep);
         // In other runs, founding gets its share of the faults.
-        if self.profile.weather == Weather::Moving {
+        if self.profile.has_homes() {
+            self.schedule(0, Event::ConfirmMaps);
+            self.wait_for("the homes to open", Self::has_all_homes)?;
+        } else if self.profile.weather == Weather::Moving {
             let heeds = |world: &mut Self| world.map.nodes().all(|(_, node)| node.heeds_benching);
             self.wait_for("the shards to open", |world| world.serves() && heeds(world))?;
         } else if self.profile.is_mild() || self.ledger.is_some() || self.dice.percent(80) {
@@ -268,7 +280,10 @@ impl World {
                 self.upkeep()?;
                 self.repeat(600, Event::Upkeep);
             }
+            Event::ConfirmMaps => self.confirm_maps(),
             _ if self.healing => {}
+            Event::Spend(ticket) => self.spend(ticket)?,
+            Event::RollRegionBack => self.roll_region_back(),
             Event::Work => {
                 self.work()?;
                 if self.ledger.is_some() && self.dice.below(800) < self.profile.work_gap as usize {
@@ -283,6 +298,9 @@ impl World {
             }
             Event::NextEpoch => {
                 self.epoch += 1;
+                if self.profile.has_homes() {
+                    self.perhaps_rotate();
+                }
                 self.apply(&Command::AnnounceHorizon(self.epoch - self.profile.lifetime));
                 self.schedule(self.profile.epoch, Event::NextEpoch);
             }
@@ -329,6 +347,9 @@ impl World {
             .count() as u64;
         self.map = Arc::new(map);
         self.note_seatings();
+        if self.profile.has_homes() {
+            self.note_homes();
+        }
         self.note_repairs();
         self.note_ended_covers();
         self.publish_map();

@@ -38,8 +38,10 @@ impl World {
 
     pub(super) fn send(&mut self, from: Pid, to: Pid, input: Input) {
         if !self.is_cut(from, to) {
+            let is_far = self.profile.has_homes() && self.region_of(from) != self.region_of(to);
+            let distance = if is_far { self.dice.between(0..=self.profile.distance) } else { 0 };
             for delay in self.fates() {
-                self.schedule(delay, Event::Input(to, input.clone()));
+                self.schedule(distance + delay, Event::Input(to, input.clone()));
             }
         }
     }

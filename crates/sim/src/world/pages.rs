@@ -152,7 +152,9 @@ impl World {
                 self.counts.refused += 1;
                 Ok(())
             }
-            Outcome::Audited(_) => Err(format!("{errand:?} ended in an audit")),
+            Outcome::Audited(_) | Outcome::Barred(_) => {
+                Err(format!("{errand:?} ended in an audit"))
+            }
         }
     }
 }

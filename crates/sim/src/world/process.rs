@@ -31,6 +31,8 @@ pub(super) enum Input {
     Map(Published),
     /// The answer to a process that showed the milestone of this version.
     MapAfter(Version, Published),
+    /// The ledger had no later version at this true time.
+    Confirmed(Version, Tick),
     Mark(Member, Option<DiskMark>),
     Link(NodeId, Option<Tick>),
     /// The sync of so many writes has finished.
@@ -247,6 +249,7 @@ impl World {
         }
         process.alarm.take_if(|alarm| *alarm <= self.now);
         let asks_again = self.ledger.is_some() && matches!(input, Input::Map(_));
+        let (version, offset, rate) = (process.map.version(), process.offset, process.rate);
         match (&mut process.core, input) {
             (Core::Store(_, store), input) => match input {
                 Input::Request(from, request) => store.on_request(now, from as u64, request),
@@ -262,13 +265,18 @@ impl World {
                     store.storage().sync(writes);
                     store.synced(now, barrier);
                 }
-                Input::Tick | Input::Reply(..) | Input::MapAfter(..) => store.tick(now),
+                Input::Tick | Input::Reply(..) | Input::MapAfter(..) | Input::Confirmed(..) => {
+                    store.tick(now)
+                }
             },
             (Core::Gateway(gateway), Input::Reply(from, reply)) => {
                 gateway.on_reply(now, from, reply)
             }
             (Core::Gateway(gateway), Input::Map(Published(map))) => gateway.on_map(map),
             (Core::Gateway(gateway), Input::Link(node, trip)) => gateway.on_link(now, node, trip),
+            (Core::Gateway(gateway), Input::Confirmed(newest, at)) if newest <= version => {
+                gateway.on_map_confirmed(now, offset + at * rate / 100);
+            }
             (Core::Gateway(gateway), _) => gateway.tick(now),
         }
         if asks_again {
@@ -308,7 +316,9 @@ impl World {
                 filed.into_iter().try_for_each(|(slot, settlement)| self.on_filed(slot, settlement))
             }
             Core::Gateway(gateway) => {
-                for effect in gateway.effects().collect::<Vec<Effect>>() {
+                let (turns, effects) = (gateway.take_turns(), Vec::from_iter(gateway.effects()));
+                self.counts.homes.add_turns(turns);
+                for effect in effects {
                     match effect {
                         Effect::Send { to, request, .. } => {
                             self.send_to_node(pid, to, Input::Request(pid, request));

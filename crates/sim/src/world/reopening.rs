@@ -38,9 +38,7 @@ impl World {
     /// A shard with any whole disk left serves again. It still has all that that disk had filed, and
     /// every call that ended before its window.
     pub(super) fn reopen(&mut self) -> Verdict {
-        self.wait_for("every call to end", |world| {
-            world.calls.is_empty() && world.errands.is_empty()
-        })?;
+        self.finish_calls()?;
         self.pass(QUIET)?;
         let (map, mut commands, mut kept) = (self.map.clone(), Vec::new(), Vec::new());
         let (mut filed, mut reopened) = (Vec::new(), Vec::new());

@@ -1,14 +1,16 @@
 //! Loses the ledger and restores it from an old backup, and plays the operator meanwhile (S15).
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use quietmeter_protocol::Home;
 use quietmeter_shardmap::{
     Command, Marks, NodeId, NodeSpec, Restoration, Shard, ShardId, ShardMap,
 };
 
 use super::World;
 use super::process::Pid;
-use crate::profile::{Profile, Weather};
+use crate::profile::{Profile, REGIONS, Weather};
 
 const MAX_BACKUPS: usize = 3;
 /// More versions than a run uses.
@@ -18,7 +20,9 @@ pub(super) struct Restores {
     /// The first is from the founding, and stays.
     backups: Vec<Arc<ShardMap>>,
     /// Each shard's last view, which is where its records are whatever a restored ledger believes.
-    seatings: Vec<Shard>,
+    seatings: BTreeMap<ShardId, Shard>,
+    /// Their shards hold nothing any more.
+    pub closed_homes: BTreeSet<Home>,
     /// Processes before this one began under a ledger that has been lost.
     pub first_since: Pid,
     /// Whether the disks have ever been made to look as if version 0.2.0 had written them.
@@ -29,10 +33,11 @@ pub(super) struct Restores {
 
 impl Restores {
     pub fn new(map: &Arc<ShardMap>) -> Self {
-        let seatings = map.shards().map(|(_, shard)| shard.clone()).collect();
+        let seatings = map.shards().map(|(id, shard)| (id, shard.clone())).collect();
         Self {
             backups: vec![map.clone()],
             seatings,
+            closed_homes: BTreeSet::new(),
             first_since: 0,
             had_no_views: false,
             met_benching: false,
@@ -40,12 +45,16 @@ impl Restores {
     }
 
     pub fn seating(&self, shard: ShardId) -> &Shard {
-        &self.seatings[shard.0 as usize]
+        &self.seatings[&shard]
+    }
+
+    fn spread(&self) -> impl Iterator<Item = &Shard> {
+        self.seatings.iter().filter(|(id, _)| id.home() == Home::NONE).map(|(_, shard)| shard)
     }
 
     pub fn shards_of(&self, node: NodeId) -> Vec<ShardId> {
-        let shards = (0..).map(ShardId).zip(&self.seatings);
-        shards.filter(|(_, shard)| shard.seat_of(node).is_some()).map(|(id, _)| id).collect()
+        let shards = self.seatings.iter().filter(|(id, _)| !self.closed_homes.contains(&id.home()));
+        shards.filter(|(_, shard)| shard.seat_of(node).is_some()).map(|(id, _)| *id).collect()
     }
 
     pub fn has_happened(&self) -> bool {
@@ -60,7 +69,10 @@ impl Restores {
 pub(super) fn spec(profile: &Profile, number: usize) -> NodeSpec {
     NodeSpec {
         name: format!("store-{number}"),
-        region: format!("r{}", number % profile.replicas),
+        region: format!(
+            "r{}",
+            number % if profile.has_homes() { REGIONS } else { profile.replicas }
+        ),
         address: "simulated".into(),
     }
 }
@@ -69,7 +81,7 @@ impl World {
     pub(super) fn restore_ledger(&mut self) -> bool {
         // A cluster that has never served is simply founded again. Seats need time to move in between.
         let is_due = self.dice.percent(if self.map.is_restoring() { 10 } else { 30 });
-        if !is_due || !self.restores.seatings.iter().all(|shard| shard.open) {
+        if !is_due || !self.restores.spread().all(|shard| shard.open) {
             return false;
         }
         self.restore_now();
@@ -80,7 +92,8 @@ impl World {
         self.note(format_args!("the ledger is restored"));
         // With several shards, a write-off that one needs could be a second fault in another.
         let may_lack_views = self.profile.shards == 1 && self.profile.weather == Weather::Storm;
-        self.restores.met_benching |= self.restores.seatings.iter().any(Shard::has_benched);
+        let has_benched = self.restores.spread().any(Shard::has_benched);
+        self.restores.met_benching |= has_benched;
         if may_lack_views && !self.profile.benching && self.dice.percent(50) {
             self.restores.had_no_views = true;
             for node in self.nodes() {
@@ -112,8 +125,8 @@ impl World {
     pub(super) fn note_seatings(&mut self) {
         let mut viewless = self.map.shards().filter(|(_, shard)| !shard.has_view());
         self.restores.met_benching |= viewless.any(|(_, shard)| shard.has_benched());
-        for (id, shard) in self.map.shards().filter(|(_, shard)| shard.has_view()) {
-            let before = &mut self.restores.seatings[id.0 as usize];
+        for (id, shard) in self.map.all_shards().filter(|(_, shard)| shard.has_view()) {
+            let before = self.restores.seatings.entry(id).or_insert_with(|| shard.clone());
             for seat in &shard.seats {
                 // A restored ledger may never hear of a move that had hardly begun, and undo it.
                 if before.seat_of(seat.member.node).is_none_or(|old| old.seated != seat.seated) {

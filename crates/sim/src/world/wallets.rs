@@ -1,11 +1,12 @@
 //! What wallets ask of gateways, honestly or not, and what becomes of it.
 
-use quietmeter_protocol::{Element, Epoch, Money};
+use quietmeter_protocol::{Element, Epoch, Home, Money};
 use quietmeter_shardmap::ShardId;
 use quietmeter_store_core::{
     Coordinator, Job, Kind, Outcome, Permit, Settlement, Slot, Terms, Tick, Unavailable,
 };
 
+use super::homes::Offer;
 use super::pages::PageErrand;
 use super::process::{Core, Pid};
 use super::{Event, World};
@@ -25,12 +26,15 @@ pub(super) enum Errand {
     LookUp { ticket: usize, accepted: bool, signed: bool },
     Audit { shard: ShardId, signed: Tickets, accepted: Tickets },
     Page(PageErrand),
+    AtHome(Offer),
 }
 
 #[derive(Debug)]
 pub(super) struct Call {
     gateway: Pid,
     ticket: usize,
+    /// Among all calls.
+    number: u64,
     permit: Permit,
 }
 
@@ -47,6 +51,9 @@ impl World {
             let shard = ShardId(self.dice.below(self.profile.shards as usize) as u64);
             let age = self.dice.pick(&[0, 0, 1, self.profile.lifetime.min(3)]);
             let ticket = self.issue(shard, self.epoch - age);
+            if self.profile.has_homes() {
+                self.choose_home(ticket);
+            }
             let racers = self.dice.pick(&[1, 2, if self.profile.is_mild() { 2 } else { 3 }]);
             return (0..racers).try_for_each(|_| self.spend(ticket));
         }
@@ -67,6 +74,9 @@ impl World {
     /// Sends an earlier proof again, or a new one. Only C5 limits its epoch and floor: the store must
     /// not count on gateways to turn away old ones.
     pub(super) fn spend(&mut self, number: usize) -> Verdict {
+        if self.has_home(number) {
+            return self.spend_at_home(number);
+        }
         let ticket = &mut self.checker.tickets[number];
         if ticket.spends.is_empty() || self.dice.percent(50) {
             let salt = self.dice.between(0..=u64::MAX);
@@ -134,16 +144,19 @@ impl World {
         self.drain(pid)
     }
 
-    pub(super) fn end_call(&mut self, Call { gateway, ticket, permit }: Call) -> Verdict {
-        if self.calls.remove(&ticket).is_none() {
+    pub(super) fn end_call(&mut self, Call { gateway, ticket, number, permit }: Call) -> Verdict {
+        if self.calls.remove(&(ticket, number)).is_none() {
             return Ok(());
         }
         if self.dice.percent(10) && !self.healing {
             self.checker.tickets[ticket].orphaned = Some(self.now);
-            if let Core::Gateway(gateway) = &mut self.process(gateway).core {
-                gateway.abandon(permit);
+            let (now, is_early) = (self.now, permit.is_early());
+            let process = self.process(gateway);
+            let clock = process.clock(now);
+            if let Core::Gateway(gateway) = &mut process.core {
+                gateway.abandon(clock, permit);
             }
-            return Ok(());
+            return if is_early { self.drain(gateway) } else { Ok(()) };
         }
         self.begin(Some(gateway), Errand::Settle { ticket }, |gateway, now, job| {
             gateway.settle(now, job, permit, charge(ticket), ticket as u64 % 3 * 15);
@@ -156,7 +169,7 @@ impl World {
         self.processes[pid] = None;
         self.gateways[at] = self.start_gateway();
         let tickets = &mut self.checker.tickets;
-        for (ticket, _) in self.calls.extract_if(.., |_, gateway| *gateway == pid) {
+        for ((ticket, _), _) in self.calls.extract_if(.., |_, gateway| *gateway == pid) {
             tickets[ticket].orphaned = Some(now);
         }
         let is_bereft = self.profile.weather == Weather::Bereft;
@@ -181,11 +194,16 @@ impl World {
         if settlement.kind == Kind::Page {
             return self.on_page(slot, settlement, false);
         }
+        if slot.shard.home() != Home::NONE {
+            return self.on_filed_at_home(slot, settlement);
+        }
         let number = Checker::number(slot);
         let ticket = &self.checker.tickets[number];
         let waited =
             ticket.orphaned.filter(|_| ticket.settlement.is_none()).map(|at| self.now - at);
-        let is_timed = matches!(self.profile.weather, Weather::Calm | Weather::Bereft);
+        // An orphan whose second claim had not left is refunded only when its wallet comes back.
+        let is_timed =
+            matches!(self.profile.weather, Weather::Calm | Weather::Bereft) && ticket.ran.is_some();
         ensure(!is_timed || waited <= Some(ORPHAN_LIMIT), || {
             format!("ticket {number} was an orphan for over 10 s")
         })?;
@@ -195,19 +213,15 @@ impl World {
     pub(super) fn on_outcome(&mut self, job: Job, outcome: Outcome) -> Verdict {
         self.note(format_args!("job {job} ends: {outcome:?}"));
         let (gateway, errand) = self.errands.remove(&job).ok_or("a job ended twice")?;
-        let mild = self.profile.is_mild();
         if let Errand::Claim { ticket, .. } = errand {
             self.checker.tickets[ticket].claiming -= 1;
         }
         match (errand.clone(), outcome) {
             (Errand::Page(errand), outcome) => self.on_page_outcome(gateway, errand, outcome)?,
+            (Errand::AtHome(offer), outcome) => self.on_offer(gateway, offer, outcome)?,
             (Errand::Claim { ticket, terms, signed }, Outcome::Won(permit)) => {
                 self.checker.ran(ticket, terms, signed)?;
-                self.counts.accepted += 1;
-                self.calls.insert(ticket, gateway);
-                let call = Box::new(Call { gateway, ticket, permit });
-                self.repeat(self.profile.call, Event::EndCall(call));
-                self.ambush();
+                self.start_call(gateway, ticket, permit);
             }
             (
                 Errand::Claim { ticket, .. }
@@ -215,17 +229,13 @@ impl World {
                 | Errand::Settle { ticket },
                 Outcome::Settled(settlement),
             ) => {
-                self.checker.settled(ticket, &settlement)?;
-                self.checker.tickets[ticket].ended.get_or_insert(self.now);
-                let due = self.checker.tickets[ticket].ran.as_ref().map(|terms| due(ticket, terms));
-                let robbed =
-                    matches!(errand, Errand::Settle { .. }) && Some(settlement.charge) != due;
-                ensure(!(mild && robbed), || format!("ticket {ticket}'s running call was robbed"))?;
-                if !std::mem::replace(&mut self.checker.tickets[ticket].signed, true) {
-                    self.counts.refunded += u64::from(settlement.charge == Money::ZERO);
-                    self.counts.payouts += u64::from(settlement.kind == Kind::Payout);
-                    self.ambush();
-                }
+                self.sign(ticket, &settlement)?;
+                let ran = self.checker.tickets[ticket].ran.as_ref();
+                let due = ran.map_or(charge(ticket), |terms| due(ticket, terms));
+                let robbed = matches!(errand, Errand::Settle { .. }) && settlement.charge != due;
+                ensure(!(robbed && self.profile.keeps_charges()), || {
+                    format!("ticket {ticket}'s running call was robbed")
+                })?;
             }
             (Errand::LookUp { ticket, accepted, .. }, Outcome::NotFound) => {
                 ensure(!accepted || self.is_expired(ticket), || {
@@ -253,6 +263,26 @@ impl World {
                 })?;
             }
             (errand, outcome) => return Err(format!("{errand:?} ended in {outcome:?}")),
+        }
+        Ok(())
+    }
+
+    pub(super) fn start_call(&mut self, gateway: Pid, ticket: usize, permit: Permit) {
+        self.counts.accepted += 1;
+        let number = self.counts.accepted;
+        self.calls.insert((ticket, number), gateway);
+        let call = Box::new(Call { gateway, ticket, number, permit });
+        self.repeat(self.profile.call, Event::EndCall(call));
+        self.ambush();
+    }
+
+    pub(super) fn sign(&mut self, ticket: usize, settlement: &Settlement) -> Verdict {
+        self.checker.settled(ticket, settlement)?;
+        self.checker.tickets[ticket].ended.get_or_insert(self.now);
+        if !std::mem::replace(&mut self.checker.tickets[ticket].signed, true) {
+            self.counts.refunded += u64::from(settlement.charge == Money::ZERO);
+            self.counts.payouts += u64::from(settlement.kind == Kind::Payout);
+            self.ambush();
         }
         Ok(())
     }

@@ -2,6 +2,7 @@
 
 mod audit;
 mod evidence;
+mod homes;
 mod links;
 mod operation;
 mod wire;
@@ -15,6 +16,8 @@ use quietmeter_shardmap::{NodeId, ShardId, ShardMap};
 use rustc_hash::FxHashMap;
 
 use self::audit::Audit;
+use self::homes::{End, Homes};
+pub use self::homes::{Homed, Turn, Work};
 use self::operation::{Next, Operation};
 use self::wire::Wire;
 use crate::limits::{
@@ -35,6 +38,15 @@ pub struct Permit {
     involved: [bool; MAX_REPLICAS],
     /// The round trip to the majority that was asked.
     pub distance: Tick,
+    /// If only its home has granted it, the job of that claim (H4).
+    early: Option<Job>,
+}
+
+impl Permit {
+    /// Whether the spread shard may know nothing of the call yet (H4).
+    pub fn is_early(&self) -> bool {
+        self.early.is_some()
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -48,6 +60,10 @@ pub enum Unavailable {
     /// Only a collision of keys, or a thief of them, can cause it.
     #[error("the store has another kind of record under this key")]
     OtherKind,
+    #[error("this gateway has not seen the ticket's home yet")]
+    HomeUnseen,
+    #[error("the ticket's home has only just closed")]
+    HomeClosing,
 }
 
 #[derive(Debug)]
@@ -58,6 +74,9 @@ pub enum Outcome {
     InProgress,
     /// Of a claim, a look-up or settling.
     Settled(Settlement),
+    /// Of a claim at a home: the ticket can run nothing (H6). It has this settlement if it was spent
+    /// all the same, and is otherwise left for a built-in call.
+    Barred(Option<Settlement>),
     /// Of a look-up.
     NotFound,
     Audited(ShardAudit),
@@ -90,6 +109,7 @@ pub struct Coordinator {
     heartbeat: Tick,
     /// Sweeps that have met another replica's lease.
     turned_away: Vec<Slot>,
+    homes: Homes,
 }
 
 impl Coordinator {
@@ -103,6 +123,7 @@ impl Coordinator {
             due: Tick::MAX,
             heartbeat: 0,
             turned_away: Vec::new(),
+            homes: Homes::default(),
         }
     }
 
@@ -149,12 +170,20 @@ impl Coordinator {
     /// S3. The outcome is the decided settlement, which is another if the call was overtaken. The
     /// first accepts may wait up to `slack` to share a write with other messages.
     pub fn settle(&mut self, now: Tick, job: Job, permit: Permit, charge: Money, slack: Tick) {
-        self.begin(now, |wire| Operation::settle(wire, job, permit, charge, slack));
+        match permit.early {
+            Some(id) => self.end_early(now, id, End::Settle { job, charge, slack }),
+            None => {
+                self.begin(now, |wire| Operation::settle(wire, Some(job), permit, charge, slack))
+            }
+        }
     }
 
     /// Leaves the call to the sweep, which refunds it in full.
-    pub fn abandon(&mut self, permit: Permit) {
-        self.running.remove(&permit.slot);
+    pub fn abandon(&mut self, now: Tick, permit: Permit) {
+        match permit.early {
+            Some(id) => self.end_early(now, id, End::Abandon),
+            None => _ = self.running.remove(&permit.slot),
+        }
     }
 
     /// S6. If it finds a claim whose call no longer runs, it recovers it.
@@ -280,8 +309,10 @@ impl Coordinator {
         } else if operation.is_sweep() && matches!(outcome, Outcome::InProgress) {
             self.turned_away.push(operation.slot);
         }
-        if let Some(job) = operation.job {
-            self.wire.done(job, outcome);
+        match (operation.passage, operation.job) {
+            (Some(id), job) => self.advance(id, job, outcome),
+            (None, Some(job)) => self.wire.done(job, outcome),
+            (None, None) => {}
         }
     }
 

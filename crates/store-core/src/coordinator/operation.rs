@@ -23,6 +23,8 @@ pub(super) enum Next {
 enum Purpose {
     /// A caller wants to know, and can ask again.
     Tell,
+    /// The second claim of a call that runs already (H4). To recover would refund that very call.
+    Follow,
     /// The call has run, and its charge is lost if this gives up.
     Settle,
     Sweep,
@@ -39,6 +41,8 @@ enum Reach {
 pub(super) struct Operation {
     /// Taken once the caller has been answered.
     pub job: Option<Job>,
+    /// The spend with a home that takes its outcome.
+    pub passage: Option<Job>,
     pub slot: Slot,
     pub tag: Tag,
     pub due: Tick,
@@ -55,6 +59,8 @@ pub(super) struct Operation {
     poll: Poll,
     involved: [bool; MAX_REPLICAS],
     evidence: Evidence,
+    /// What to propose if nothing has been accepted, in place of a full refund (H5).
+    own: Option<Box<Settlement>>,
     setbacks: u32,
     has_stood_fast: bool,
 }
@@ -63,6 +69,7 @@ impl Operation {
     fn new(wire: &mut Wire, purpose: Purpose, slot: Slot, question: Question) -> Self {
         Self {
             job: None,
+            passage: None,
             slot,
             tag: wire.draw(),
             due: wire.now,
@@ -77,6 +84,7 @@ impl Operation {
             poll: Poll::new(wire.members(slot.shard)),
             involved: [false; _],
             evidence: Evidence::default(),
+            own: None,
             setbacks: 0,
             has_stood_fast: false,
         }
@@ -86,25 +94,52 @@ impl Operation {
         Self { job: Some(job), ..Self::new(wire, Purpose::Tell, slot, Question::Claim(terms)) }
     }
 
+    pub fn claim_for_started(wire: &mut Wire, slot: Slot, terms: Terms) -> Self {
+        Self::new(wire, Purpose::Follow, slot, Question::Claim(terms))
+    }
+
     pub fn look_up(wire: &mut Wire, job: Job, slot: Slot, question: Question) -> Self {
         Self { job: Some(job), ..Self::new(wire, Purpose::Tell, slot, question) }
     }
 
     /// The winner owns ballot 0, below which there is nothing to ask about, so it skips phase 1.
-    pub fn settle(wire: &mut Wire, job: Job, permit: Permit, charge: Money, slack: Tick) -> Self {
+    pub fn settle(
+        wire: &mut Wire,
+        job: Option<Job>,
+        permit: Permit,
+        charge: Money,
+        slack: Tick,
+    ) -> Self {
         let Permit { slot, terms, involved, .. } = permit;
         let accepted = Accepted { ballot: Ballot::default(), settlement: terms.won(charge) };
         let question = Question::Accept { terms: terms.clone(), accepted: accepted.clone() };
         let mut operation = Self::new(wire, Purpose::Settle, slot, question);
         operation.evidence.note_terms(terms);
         operation.evidence.accepted = Some(accepted);
-        Self { job: Some(job), involved, slack, ..operation }
+        Self { job, involved, slack, ..operation }
+    }
+
+    /// H5: for a call that ran on its home's grant alone. It is a recovery that proposes the charge.
+    pub fn settle_unclaimed(
+        wire: &mut Wire,
+        job: Job,
+        slot: Slot,
+        terms: &Terms,
+        charge: Money,
+    ) -> Self {
+        let ballot = Ballot { round: 1, draw: wire.draw() };
+        let question = Question::Prepare { ballot, terms: terms.clone(), finishing: true };
+        let mut operation = Self::new(wire, Purpose::Settle, slot, question);
+        operation.evidence.note_terms(terms.clone());
+        operation.evidence.highest = ballot;
+        Self { job: Some(job), own: Some(terms.charged(charge).into()), ..operation }
     }
 
     /// Looks first, because a promise from even one replica would slow a running call's settling.
     pub fn sweep(wire: &mut Wire, slot: Slot, record: &Record) -> Self {
-        // A decision from before its floor would end the sweep, and not the record (S23).
-        let floor = if record.terms.may_recur() { record.terms.floor } else { record.lowest_floor };
+        // A page from before its floor would end the sweep, and not the record (S23).
+        let is_page = record.terms.kind == Kind::Page;
+        let floor = if is_page { record.terms.floor } else { record.lowest_floor };
         let question = Question::LookUp(floor..=Epoch::MAX);
         let mut operation = Self::new(wire, Purpose::Sweep, slot, question);
         operation.evidence.note_record(None, record);
@@ -283,6 +318,10 @@ impl Operation {
 
     /// Acts on the votes so far.
     fn review(&mut self, wire: &mut Wire) -> Next {
+        // Its home has closed.
+        if self.poll.seats().is_empty() {
+            return self.fail(wire, Unavailable::HomeClosing);
+        }
         if self.poll.is_carried() {
             return self.carried(wire);
         }
@@ -325,7 +364,7 @@ impl Operation {
         match self.question.clone() {
             Question::Claim(terms) => {
                 let (slot, involved, distance) = (self.slot, self.involved, self.plan.distance);
-                Next::Finish(Outcome::Won(Permit { slot, terms, involved, distance }))
+                Next::Finish(Outcome::Won(Permit { slot, terms, involved, distance, early: None }))
             }
             Question::RoomForPage => Next::Finish(Outcome::NotFound),
             Question::LookUp(_) | Question::ReadPage(_) if self.evidence.terms().is_none() => {
@@ -336,7 +375,10 @@ impl Operation {
                 self.recover(wire)
             }
             Question::Prepare { ballot, terms, .. } => {
-                let settlement = rules::proposal(self.evidence.accepted.clone(), &terms);
+                let settlement = match &self.own {
+                    Some(own) if self.evidence.accepted.is_none() => Settlement::clone(own),
+                    _ => rules::proposal(self.evidence.accepted.clone(), &terms),
+                };
                 let accepted = Accepted { ballot, settlement };
                 self.pose(wire, Question::Accept { terms, accepted });
                 self.launch(wire)
@@ -390,7 +432,10 @@ impl Operation {
 
     /// S4, unless S5 forbids it.
     fn recover(&mut self, wire: &mut Wire) -> Next {
-        let finishing = self.evidence.accepted.is_some();
+        let finishing = self.evidence.accepted.is_some() || self.own.is_some();
+        if self.purpose == Purpose::Follow {
+            return Next::Finish(Outcome::InProgress);
+        }
         if self.evidence.running && !finishing {
             return Next::Finish(Outcome::InProgress);
         }
@@ -398,7 +443,7 @@ impl Operation {
             return self.fail(wire, Unavailable::NoMajority);
         };
         // A read with a low floor may have met an earlier page's accept. Promises show none such (S23).
-        self.evidence.accepted.take_if(|_| terms.may_recur());
+        self.evidence.accepted.take_if(|_| terms.kind == Kind::Page);
         let rival = matches!(self.question, Question::Prepare { .. } | Question::Accept { .. });
         let round = self.evidence.highest.round.saturating_add(1);
         let ballot = Ballot { round, draw: wire.draw() };

@@ -186,7 +186,7 @@ impl Replica {
 
     /// The key's undecided record, as a search from `floor` finds it (S23).
     fn open_from(&self, key: Key, floor: Epoch) -> Option<&Open> {
-        self.open.get(&key).filter(|open| !open.record.is_before(floor))
+        self.open.get(&key).filter(|open| !open.record.is_page_before(floor))
     }
 
     /// The most sealed files that [`ask`](Self::ask) would read, or 0 if the question is narrow.
@@ -233,7 +233,7 @@ impl Replica {
         fresh.lease = fresh.lease.max(self.named_until(key));
         let floor = fresh.record.terms.floor;
         match self.open.entry(key) {
-            Entry::Occupied(mut held) if !held.get().record.is_before(floor) => {
+            Entry::Occupied(mut held) if !held.get().record.is_page_before(floor) => {
                 fresh.record.assert_follows(&held.get().record);
                 held.get_mut().record = fresh.record;
             }
@@ -299,7 +299,7 @@ impl Replica {
         lease: Tick,
     ) -> Result<(), Damaged> {
         let held = self.open_from(key, source.terms.floor).map(|open| &open.record);
-        if held.is_some_and(|held| held.is_after(source.epoch())) {
+        if held.is_some_and(|held| held.is_page_after(source.epoch())) {
             return Ok(());
         }
         let record = rule(held.cloned(), source);

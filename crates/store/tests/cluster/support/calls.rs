@@ -55,6 +55,7 @@ impl History {
                 // The machine stalled for several short epochs. A wallet would prove again.
                 Err(Unavailable::Expired) if !has_run => return,
                 Ok(ClaimOutcome::PaidOut(_)) => panic!("nobody asked for a payout"),
+                Ok(ClaimOutcome::Barred(_)) => panic!("these spends have no home"),
                 Ok(ClaimOutcome::InProgress) | Err(_) => None,
             };
             let possible =
