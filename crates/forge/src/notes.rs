@@ -37,7 +37,7 @@ const SECRETS: usize = 18;
 /// Of the numbers that tell one ticket, or one state, from another.
 const SHORT_BYTES: usize = 12;
 
-/// Forges paid calls and payouts: spends that show one note, with no home, and send nothing.
+/// Forges paid calls and payouts: spends that show one note, and send nothing.
 pub struct NoteForger {
     keys: SecretKeys,
     /// All but the credit, the key and the next blind.
@@ -49,8 +49,8 @@ pub struct NoteForger {
     names: ByteTable,
     /// Half of a state, with no blind.
     state: (Point, ByteTable),
-    /// For a note's message, and for `x` times it: half of its fixed part, and its key, amount and epoch.
-    messages: [(Point, [ByteTable; 3]); 2],
+    /// For a note's message, and for `x` times it: half of its fixed part, and its key, amount, epoch and home.
+    messages: [(Point, [ByteTable; 4]); 2],
     tree: Option<TreeForger>,
 }
 
@@ -120,7 +120,12 @@ impl NoteForger {
                 epoch: 0,
                 floor: 0,
             };
-            let (equations, _) = equations(&terms(&claim, [0; 32], None), 0, &nonces, Scalar::ZERO);
+            let (equations, _) = equations(
+                &terms(&claim, Default::default(), [0; 32], None),
+                0,
+                &nonces,
+                Scalar::ZERO,
+            );
             let announce = |(_, terms): (_, Vec<(Of, Scalar)>)| {
                 encode(&terms.iter().map(|(of, it)| point(*of) * it).sum())
             };
@@ -130,7 +135,7 @@ impl NoteForger {
             let fixed = half((Unit.point() + Owner.point() + Blind.point()) * factor);
             (
                 fixed,
-                [(Key, 32), (Amount, 8), (Epoch, 4)]
+                [(Key, 32), (Amount, 8), (Epoch, 4), (Home, 7)]
                     .map(|(it, bytes)| halves(it.point() * factor, bytes)),
             )
         });
@@ -182,7 +187,8 @@ impl NoteForger {
         points[3..6].copy_from_slice(&[message, product, message]);
         (announcements[0], announcements[2]) = (name, message);
 
-        let mut bytes = terms(claim, name, self.tree.as_ref().map(|_| *height)).to_bytes();
+        let mut bytes =
+            terms(claim, forgery.home, name, self.tree.as_ref().map(|_| *height)).to_bytes();
         bytes.extend_from_slice(points.as_flattened());
         bytes.extend_from_slice(announcements.as_flattened());
         if let Some(tree) = &self.tree {
@@ -204,15 +210,14 @@ impl NoteForger {
     }
 }
 
-fn terms(claim: &Claim, name: Word, height: Option<u64>) -> Terms {
+fn terms(claim: &Claim, home: Home, name: Word, height: Option<u64>) -> Terms {
     let Claim { salt, epoch, floor, reserve, .. } = *claim;
-    let (source, home) = (Source::Note, Home::NONE);
     Terms {
         salt,
         epoch,
         floor,
         name,
-        source,
+        source: Source::Note,
         has_incoming: false,
         home,
         reserve,
@@ -266,10 +271,11 @@ impl Forge for NoteForger {
             Vec::from_iter(forgeries.iter().map(|it| short("forged state", &it.claim.state, 0)));
         let mut keys = logs.clone();
         Scalar::invert_batch_alloc(&mut keys);
-        let halves = forgeries.iter().enumerate().flat_map(|(i, Forgery { claim, .. })| {
+        let halves = forgeries.iter().enumerate().flat_map(|(i, Forgery { claim, home, .. })| {
             let [message, product] =
-                self.messages.each_ref().map(|(fixed, [key, amount, epoch])| {
+                self.messages.each_ref().map(|(fixed, [key, amount, epoch, homes])| {
                     let public = amount.vartime_add(*fixed, &claim.reserve.nanos().to_le_bytes());
+                    let public = homes.vartime_add(public, &home.to_bytes());
                     key.vartime_add(
                         epoch.vartime_add(public, &claim.epoch.to_le_bytes()),
                         keys[i].as_bytes(),

@@ -30,6 +30,7 @@ fn forged_spends_hold_for_their_own_request_and_root_alone() {
                 height: 3,
                 root: Root((number % 3).into()),
                 digest: 7.into(),
+                home: ((number % 3) << 50).try_into().unwrap(),
             }
         };
         let forgeries: Vec<_> = (0..40).map(forgery).collect();

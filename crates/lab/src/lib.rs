@@ -7,6 +7,7 @@ mod billing;
 mod caller;
 pub mod chaos;
 pub mod deposits;
+mod homes;
 mod lane;
 pub mod micro;
 mod mint;
@@ -17,6 +18,7 @@ mod testbed;
 pub mod wallet;
 
 pub use billing::Billing;
+pub use homes::Homes;
 pub use lane::{Lane, Redeemed, Terms};
 pub use mint::Mint;
 pub use quietmeter::local::{CHAT, eventually};

@@ -10,8 +10,8 @@ use quietmeter_credit::{to_element, to_scalar};
 use quietmeter_deploy::{Bundle, Cluster, NodeRole, Offline, files};
 use quietmeter_forge::forger;
 use quietmeter_protocol::{
-    Claim, Deployment, DeploymentId, Element, Generation, Head, Notices, Refund, RefundTicket,
-    Schedule, Scheme, Spend, Statement, request_digest,
+    Claim, Deployment, DeploymentId, Element, Generation, Head, Home, Notices, Refund,
+    RefundTicket, Schedule, Scheme, Spend, Statement, request_digest,
 };
 use quietmeter_scheme::{Checker, Forge, Forgery, Issue, PublicKeys, SecretKeys};
 
@@ -44,6 +44,12 @@ impl Keys {
 pub(crate) struct Unproved {
     generation: Generation,
     forgery: Forgery,
+}
+
+impl Unproved {
+    pub fn at(self, home: Home) -> Self {
+        Self { forgery: Forgery { home, ..self.forgery }, ..self }
+    }
 }
 
 /// What a ticket with the right signature says.
@@ -162,7 +168,14 @@ impl Mint {
         let digest = request_digest(&self.deployment, "POST", target, headers, body);
         let schedule = self.schedule();
         let named = schedule.as_proved(&claim).epoch;
-        let forgery = Forgery { claim, named, height: head.height, root: head.root, digest };
+        let forgery = Forgery {
+            claim,
+            named,
+            height: head.height,
+            root: head.root,
+            digest,
+            home: Home::NONE,
+        };
         Unproved { forgery, generation: schedule.of(claim.floor) }
     }
 

@@ -94,6 +94,8 @@ pub struct Forgery {
     pub root: Root,
     /// Of the request (C7).
     pub digest: Element,
+    /// Only a spend of notes can show it.
+    pub home: quietmeter_protocol::Home,
 }
 
 /// Proves anything at all, at next to no cost. No shipped crate implements it.

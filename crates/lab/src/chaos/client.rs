@@ -14,7 +14,7 @@ use quietmeter_deploy::Bundle;
 use quietmeter_meter::PriceTable;
 use quietmeter_protocol::api::{BUILT_IN_PATH, ErrorBody, REFUND_COMMENT, REFUNDS_PATH};
 use quietmeter_protocol::{
-    Chain, Epoch, Head, Height, Money, Nullifier, ROOT_WINDOW, RefundTicket, SignedHead,
+    Chain, Epoch, Head, Height, Home, Money, Nullifier, ROOT_WINDOW, RefundTicket, SignedHead,
 };
 use quietmeter_simulated_backend::Behaviour;
 use serde_json::{Value, json};
@@ -22,7 +22,7 @@ use serde_json::{Value, json};
 use super::history::{Ask, Ending, Event, Exchange, Mark, Offer, Recorder};
 use super::ways::{Prepared, Way, Ways};
 use crate::caller::{Reading, Reply};
-use crate::{CHAT, Lane, Mint, Terms};
+use crate::{CHAT, Homes, Lane, Mint, Terms};
 
 /// Longer than the longest call, and than most pauses, so that a woken gateway's answer is read.
 pub const SILENCE: Duration = Duration::from_secs(15);
@@ -32,6 +32,7 @@ pub struct Client {
     pub operator: Operator,
     pub mint: Mint,
     pub ways: Ways,
+    pub homes: Homes,
     pub base_fee: Money,
     /// Sets this run's marks apart from those of earlier runs on the same backend.
     pub prefix: String,
@@ -45,6 +46,8 @@ pub struct Client {
 pub struct Wish {
     pub stream: bool,
     pub directive: &'static str,
+    /// Spend the ticket on the built-in call.
+    pub cancels: bool,
 }
 
 /// An offer as it goes over the wire.
@@ -75,6 +78,7 @@ impl Client {
             prefix: format!("c{:08x}x", rand::random::<u32>()),
             marks: AtomicU64::new(0),
             heads: Mutex::new([(head.height, head)].into()),
+            homes: Homes::follow(&operator).await,
             history,
             operator,
             mint,
@@ -105,6 +109,23 @@ impl Client {
         Ok(())
     }
 
+    /// Mostly an open one, whichever gateway the spend then goes to.
+    pub fn some_home(&self) -> Home {
+        if rand::random_ratio(1, 8) { Home::NONE } else { self.homes.any(None) }
+    }
+
+    /// It never returns.
+    pub async fn record_closings(self: Arc<Self>) {
+        let mut open = self.homes.open(None);
+        loop {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+            let before = std::mem::replace(&mut open, self.homes.open(None));
+            for home in before.into_iter().filter(|home| !open.contains(home)) {
+                self.history.record(Event::Closed { at: self.history.now(), home: home.into() });
+            }
+        }
+    }
+
     pub fn newest(&self) -> Head {
         *self.heads.lock().values().next_back().expect("a client starts with a head")
     }
@@ -125,8 +146,10 @@ impl Client {
     pub fn offer(&self, lane: &mut Lane, wish: Wish) -> Result<Option<Paid>> {
         let head = self.some_head();
         let Some((floor, rank, last_epoch)) = self.floor_for(lane, &head) else { return Ok(None) };
-        let (mark, for_backend) =
-            (self.marks.fetch_add(1, Ordering::Relaxed), rank == 0 && last_epoch.is_none());
+        let (mark, for_backend) = (
+            self.marks.fetch_add(1, Ordering::Relaxed),
+            rank == 0 && last_epoch.is_none() && !wish.cancels,
+        );
         let (target, body, text, price) = match for_backend {
             true => self.chat(mark, wish)?,
             false => (BUILT_IN_PATH, Bytes::new(), String::new(), self.base_fee),
@@ -136,7 +159,9 @@ impl Client {
         let (claim, authorization) = (spend.claim, spend.to_authorization());
         let (height, price) = (head.height, price.nanos());
         let asks_to_fail = wish.directive.starts_with("fail");
-        let offer = Offer { mark, claim, height, price, for_backend, asks_to_fail, last_epoch };
+        let home = spend.home().into();
+        let offer =
+            Offer { mark, claim, height, price, for_backend, asks_to_fail, last_epoch, home };
         self.history.record(Event::Offer(offer));
         Ok(Some(Paid { offer, target, authorization, body, text }))
     }

@@ -5,6 +5,7 @@
 //! still catching up from the episode before.
 
 mod backends;
+pub mod regions;
 mod relays;
 mod reopen;
 mod restore;
@@ -54,6 +55,8 @@ pub enum Scope {
     Rotations,
     /// A majority of a shard's disks, once, amid free faults. `reopen` must report what is lost
     Reopen,
+    /// One region at a time is cut off or lost, or its home is closed. It needs --homes
+    Regions,
 }
 
 /// Leaves running only the nodes that have lost their disks and those that were away just before.

@@ -120,6 +120,16 @@ pub enum Event {
         span: Span,
         loss: Loss,
     },
+    /// These nodes and all the others could not reach each other. Callers reached both sides.
+    Apart {
+        span: Span,
+        nodes: Vec<String>,
+    },
+    /// By then the ledger had closed this home.
+    Closed {
+        at: Micros,
+        home: u64,
+    },
     /// A relay was dead, frozen or cut off.
     Down {
         span: Span,
@@ -180,6 +190,9 @@ pub struct Offer {
     pub asks_to_fail: bool,
     /// The last epoch of its generation, if it was made after that had ended.
     pub last_epoch: Option<Epoch>,
+    /// 0 for none.
+    #[serde(default)]
+    pub home: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -54,6 +54,11 @@ pub enum Kind {
     HangDisk,
     /// One store node is drained, and another is killed while the seats move.
     CrashDuringMove,
+    CutRegion,
+    /// Its servers die, and its store nodes come back empty.
+    LoseRegion,
+    /// By command, while it serves.
+    CloseHome,
 }
 
 /// Each comes alone, and must refuse no call. The last may do so for a few seconds.

@@ -6,8 +6,8 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use futures_util::{StreamExt, stream};
 use parking_lot::Mutex;
-use quietmeter_protocol::RefundTicket;
 use quietmeter_protocol::api::Code;
+use quietmeter_protocol::{Home, RefundTicket};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
@@ -60,13 +60,16 @@ impl Load {
         lane: &mut Lane,
         offers: &mut Vec<Paid>,
     ) -> Result<Option<RefundTicket>> {
-        let (client, wish) = (&self.client, draw_wish(self.long_calls));
+        let (client, mut wish) = (&self.client, draw_wish(self.long_calls));
+        lane.move_to(client.some_home());
         offers.push(client.offer(lane, wish)?.context("a new ticket has a floor")?);
         let one = client.ways.any();
         let other = client.ways.other_than(one);
         let conduct = rand::random_range(0..10);
         if conduct == 0 {
-            offers.extend(client.offer(lane, wish)?);
+            // With a home, a cancel that overtook the call would make it free.
+            let cancels = lane.home() != Home::NONE && rand::random();
+            offers.extend(client.offer(lane, Wish { cancels, ..wish })?);
         }
         let mut last = match conduct {
             // Two proofs of one ticket, or one proof twice, by two ways at once.
@@ -83,8 +86,11 @@ impl Load {
         };
         while last.ticket.is_none() {
             sleep(RETRY_AFTER).await;
-            let is_stale =
-                matches!(last.answer, Ending::Refused(Code::StaleRoot | Code::GenerationEnded));
+            let is_stale = matches!(
+                last.answer,
+                Ending::Refused(Code::StaleRoot | Code::GenerationEnded | Code::TicketBarred)
+            );
+            wish.cancels |= last.answer == Ending::Refused(Code::TicketBarred);
             if is_stale || rand::random_ratio(1, 8) {
                 let Some(again) = client.offer(lane, wish)? else { return Ok(None) };
                 offers.push(again);
@@ -162,5 +168,5 @@ fn draw_wish(long_calls: f64) -> Wish {
         30..50 => (false, "delay=100ms"),
         _ => (false, ""),
     };
-    Wish { stream, directive }
+    Wish { stream, directive, cancels: false }
 }

@@ -77,6 +77,9 @@ pub struct Args {
     /// How spends are proved: groth16 or notes
     #[arg(long, value_name = "NAME", value_parser = parse_scheme, conflicts_with = "cluster")]
     scheme: Option<Scheme>,
+    /// Three regions with a home each, and notes. Most tickets get a home
+    #[arg(long, conflicts_with_all = ["cluster", "stores", "scheme"], required_if_eq("faults", "regions"))]
+    homes: bool,
     /// What is struck
     #[arg(long, value_enum, default_value_t = Scope::All, conflicts_with = "cluster")]
     faults: Scope,
@@ -175,6 +178,10 @@ async fn record(args: &Args, program: Program, directory: &Path) -> Result<()> {
     let (mut watchers, mut callers) = (JoinSet::new(), JoinSet::new());
     watch.read_ledger().await;
     watchers.spawn(watch.clone().follow_ledger());
+    watchers.spawn(client.clone().record_closings());
+    if args.homes {
+        watchers.spawn(faults::regions::replace_closed_homes(operator.clone()));
+    }
     watchers.spawn(stalls::watch(history.clone(), &directory.join("probe"))?);
     for gateway in 0..client.ways.gateways.len() {
         watchers.spawn(watch.clone().follow_gateway(gateway));
@@ -209,6 +216,7 @@ async fn record(args: &Args, program: Program, directory: &Path) -> Result<()> {
             }
             Scope::Reopen => faults.run_with_reopening(&history, &watch, &load, end).await,
             Scope::Survived => faults.run_survived(&history, args.seed, end).await,
+            Scope::Regions => faults.run_on_regions(&history, args.seed, end).await,
             Scope::Backends => faults.run_on_backends(&history, end).await,
             Scope::Relays => faults.run_on_relays(&history, end).await,
         }
@@ -273,6 +281,9 @@ async fn record(args: &Args, program: Program, directory: &Path) -> Result<()> {
 async fn launch(args: &Args, program: Program, directory: &Path) -> Result<Faults> {
     // Spends are sealed within seconds, and pruned after a little over a minute.
     let (epoch, root_interval) = (Duration::from_secs(2), Duration::from_millis(200));
+    let replicas = usize::from(args.replicas);
+    let (regions, stores) =
+        if args.homes { (3, 3 * replicas) } else { (replicas + 1, replicas + 1) };
     let shape = Shape {
         gateways: 3,
         relays: 2,
@@ -281,17 +292,17 @@ async fn launch(args: &Args, program: Program, directory: &Path) -> Result<Fault
         calls_per_address: NonZeroUsize::new(1 << 20),
         tls: args.tls.then(|| self_signed(&directory.with_file_name(""))).transpose()?,
         simulate_http2: args.backend_http2,
-        stores: args.stores.unwrap_or(usize::from(args.replicas) + 1),
-        regions: usize::from(args.replicas) + 1,
+        stores: args.stores.unwrap_or(stores),
+        regions,
         credit: Credit {
             epoch,
             lifetime: 30,
             root_interval,
-            scheme: args.scheme,
+            scheme: args.scheme.or(args.homes.then_some(Scheme::Notes)),
             ..Credit::default()
         },
         store: Store {
-            homes: false,
+            homes: args.homes,
             replicas: args.replicas,
             shards: NonZeroU32::new(8).filter(|_| args.stores.is_none()),
             replace_after: faults::REPLACE_AFTER,

@@ -42,6 +42,10 @@ pub struct Report {
     before_window: usize,
     in_window: usize,
     forgotten: usize,
+    /// Calls that ran with a home, homes that closed, and tickets sent to both sides of a cut at once.
+    at_homes: usize,
+    closed_homes: usize,
+    raced_across_cuts: usize,
     fault_kinds: Counts,
     answers: Counts,
     /// What billing was told of vouchers, the calls that beat a payout, and replays after a restore.
@@ -90,12 +94,15 @@ impl Report {
             }
         }
         (report.faults, report.deposits) = (report.fault_kinds.values().sum(), funded.len());
+        report.closed_homes = index.closings.len();
         report.stalls = index.stalls.len();
         report.sent_in_outages = index.sent_in_outages().count();
         for story in index.stories.values() {
             let settled = story.settled();
             report.accepted += usize::from(settled.is_some());
             report.refunded_in_full += usize::from(story.runs() > 0 && story.charge() == Some(0));
+            report.at_homes += usize::from(story.has_home() && story.runs() > 0);
+            report.raced_across_cuts += usize::from(index.raced_across_a_cut(story));
             let is_before = |(at, _): &(_, _)| index.windows.iter().any(|window| *at < window.from);
             report.before_window += usize::from(settled.as_ref().is_some_and(is_before));
             if index.forgettings(story) > 0 {
@@ -162,6 +169,12 @@ impl fmt::Display for Report {
         if self.beside_survived > 0 {
             let (all, held) = (self.beside_survived, self.held_beside_survived);
             writeln!(f, "survived    {all} requests, {held} of which had to be served")?;
+        }
+        if let Self { at_homes: calls @ 1.., closed_homes, raced_across_cuts: races, .. } = self {
+            writeln!(
+                f,
+                "homes       {calls} calls, {closed_homes} closings, {races} races across a cut"
+            )?;
         }
         writeln!(f, "stalls      {}", self.stalls)?;
         writeln!(f, "deposits    {}", self.deposits)?;

@@ -12,7 +12,8 @@ use quietmeter_credit::{State, TicketId, WalletSecret, to_element};
 use quietmeter_ledger_client::Deposit;
 use quietmeter_protocol::api::PAYOUT_PATH;
 use quietmeter_protocol::{
-    Claim, DeploymentId, DepositCode, Element, Epoch, Head, Money, Nullifier, RefundTicket, Spend,
+    Claim, DeploymentId, DepositCode, Element, Epoch, Head, Home, Money, Nullifier, RefundTicket,
+    Spend,
 };
 use serde::{Deserialize, Serialize};
 
@@ -26,6 +27,7 @@ pub struct Lane {
     ticket: TicketId,
     nullifier: Nullifier,
     balance: Money,
+    home: Home,
     /// Every spend made of this ticket. Any one of them may be the one that is settled.
     offers: Vec<Offer>,
 }
@@ -56,7 +58,14 @@ pub(crate) struct KeptLane(Element, TicketId, Nullifier, Money);
 impl From<KeptLane> for Lane {
     fn from(KeptLane(secret, ticket, nullifier, balance): KeptLane) -> Self {
         let secret = WalletSecret::from_bytes(secret.as_bytes()).expect("an element is in range");
-        Self { secret: Arc::new(secret), ticket, nullifier, balance, offers: Vec::new() }
+        Self {
+            secret: Arc::new(secret),
+            ticket,
+            nullifier,
+            balance,
+            home: Home::NONE,
+            offers: Vec::new(),
+        }
     }
 }
 
@@ -98,11 +107,30 @@ impl Lane {
     }
 
     fn new(secret: Arc<WalletSecret>, ticket: TicketId, balance: Money) -> Self {
-        Self { nullifier: secret.nullifier(ticket), secret, ticket, balance, offers: Vec::new() }
+        Self {
+            nullifier: secret.nullifier(ticket),
+            secret,
+            ticket,
+            balance,
+            home: Home::NONE,
+            offers: Vec::new(),
+        }
     }
 
     pub fn balance(&self) -> Money {
         self.balance
+    }
+
+    /// That of its ticket.
+    pub fn home(&self) -> Home {
+        self.home
+    }
+
+    /// Gives its tickets this home, unless the present one has been offered. A real note fixes it (N2).
+    pub fn move_to(&mut self, home: Home) {
+        if self.offers.is_empty() {
+            self.home = home;
+        }
     }
 
     /// That of its ticket. With notes it is known only once the ticket has been offered.
@@ -128,7 +156,12 @@ impl Lane {
     /// If the balance does not cover the reserve, which no real proof could show.
     pub fn spend(&mut self, mint: &Mint, terms: Terms, target: &str, body: &[u8]) -> Spend {
         let hashes = Hashes::of_all(&[self.unhashed()]).remove(0);
-        mint.spend(self.offer(mint, terms, hashes), &terms.head, target, body)
+        let seeds = self.offer(mint, terms, hashes);
+        self.prove(mint, seeds, &terms.head, target, body)
+    }
+
+    fn prove(&self, mint: &Mint, seeds: Claim, head: &Head, target: &str, body: &[u8]) -> Spend {
+        mint.prove_all(&[mint.bind(seeds, head, target, body).at(self.home)]).remove(0)
     }
 
     /// The same under another `floor`.
@@ -142,7 +175,7 @@ impl Lane {
         let hashes = Hashes::of_all(&[self.unhashed()]).remove(0);
         let seeds = self.offer_from(mint, terms, floor, hashes);
         self.offers.last_mut().expect("it has just been made").is_payout = target == PAYOUT_PATH;
-        mint.spend(seeds, &terms.head, target, body)
+        self.prove(mint, seeds, &terms.head, target, body)
     }
 
     /// Proves the `claim` of one of this ticket's offers again, perhaps with another salt, epoch or floor.
@@ -156,7 +189,7 @@ impl Lane {
     ) -> Spend {
         let offer = self.offers.iter().find(|offer| offer.claim.state == claim.state);
         let state = offer.expect("the lane has made that offer").sealed;
-        mint.spend(Claim { nullifier: self.nullifier, state, ..claim }, head, target, body)
+        self.prove(mint, Claim { nullifier: self.nullifier, state, ..claim }, head, target, body)
     }
 
     pub(crate) fn unhashed(&self) -> Unhashed {

@@ -27,7 +27,14 @@ fn forgeries() -> Result<Vec<Forgery>> {
     let forgery = |_| {
         let (nullifier, salt, state) = (Nullifier(element()), rand::random(), element());
         let claim = Claim { nullifier, salt, state, reserve, epoch: 2, floor: 1 };
-        Forgery { claim, named: claim.epoch, height: 1, root, digest: element() }
+        Forgery {
+            claim,
+            named: claim.epoch,
+            height: 1,
+            root,
+            digest: element(),
+            home: quietmeter_protocol::Home::NONE,
+        }
     };
     Ok((0..ITEMS_PER_RUN).map(forgery).collect())
 }

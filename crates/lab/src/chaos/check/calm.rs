@@ -12,6 +12,7 @@ use super::{Findings, Index, Promise, Story, was_served};
 // Stated here again, so that a change to the servers' constants cannot move what is checked.
 const ROOT_WITHIN: Micros = micros(Duration::from_secs(3));
 const ORPHAN_WITHIN: Micros = micros(Duration::from_secs(10));
+const CLOSING_HEEDED_AFTER: Micros = micros(Duration::from_secs(5));
 /// The longest call of the load, and the time that its settling may take.
 const CALL_WITHIN: Micros = micros(Duration::from_secs(10 + 3));
 /// How long a relay may take to find its gateways again, and their newest key.
@@ -71,7 +72,8 @@ fn check_stalls(index: &Index<'_>, findings: &mut Findings) {
 
 /// Whether a call ran for nothing, though its gateway lived and could reach its shard (S5).
 fn is_robbed(index: &Index<'_>, story: &Story<'_>) -> bool {
-    let is_free = story.runs() > 0 && story.charge() == Some(0) && index.forgettings(story) == 0;
+    let is_unpaid = story.charge() == Some(0) || story.winner().is_some_and(|it| !it.for_backend);
+    let is_free = story.runs() > 0 && is_unpaid && index.forgettings(story) == 0;
     // A gateway that sent the ticket with the answer had outlived the call.
     let has_ended = |it: &&Exchange| was_served(it) && it.ticket.is_some();
     let may_be_orphan =
@@ -88,6 +90,14 @@ fn broken_by(index: &Index<'_>, story: &Story<'_>, exchange: &Exchange) -> Optio
     let (is_broken, promise) = match (answer, offer) {
         (Ending::Lost | Ending::Outer(_), _) if key.is_some() => {
             (is_well && !index.may_meet_a_death(*span), Promise::RelayServes)
+        }
+        (Ending::Refused(Code::ShardUnavailable), Some(offer))
+            if let Some(&closed) = index.closings.get(&offer.home) =>
+        {
+            // A gateway waits from when it hears of the closing, or from its own start (H7).
+            let since = span.earlier_by(CLOSING_HEEDED_AFTER);
+            let news = Span { from: closed, to: closed + ROOT_WITHIN }.earlier_by(ROOT_WITHIN);
+            (index.is_well(since, Some(gateway)) && !since.overlaps(news), Promise::NoRefusal)
         }
         (Ending::Lost, _) | (Ending::Refused(Code::ShardUnavailable), _) => {
             (is_well, Promise::NoRefusal)

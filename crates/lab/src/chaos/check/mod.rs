@@ -98,6 +98,10 @@ impl Story<'_> {
         self.ran.values().map(|(runs, _)| runs).sum()
     }
 
+    pub fn has_home(&self) -> bool {
+        self.offers.iter().any(|offer| offer.home != 0)
+    }
+
     /// The exchanges that had ended before `time`.
     fn before(&self, time: Micros) -> impl Iterator<Item = &Exchange> {
         self.exchanges.iter().copied().filter(move |it| it.span.to < time)
@@ -184,6 +188,9 @@ pub struct Index<'a> {
     pub survived: Vec<(Span, &'a Loss)>,
     pub stalls: Vec<Span>,
     switches: Vec<Epoch>,
+    /// By when each home had closed.
+    pub closings: HashMap<u64, Micros>,
+    partitions: Vec<(Span, &'a [String])>,
     downs: Vec<(Span, &'a str)>,
     backend_deaths: Vec<Span>,
     /// For each reopening, from the time that it reported until the disks were lost.
@@ -228,6 +235,8 @@ impl<'a> Index<'a> {
                 Event::Switch(epoch) if !index.switches.contains(epoch) => {
                     index.switches.push(*epoch)
                 }
+                &Event::Closed { at, home } => _ = index.closings.insert(home, at),
+                Event::Apart { span, nodes } => index.partitions.push((*span, nodes)),
                 Event::Calm(span) => index.calms.push(*span),
                 Event::Survived { span, loss } => index.survived.push((*span, loss)),
                 Event::Stall(span) => index.stalls.push(*span),
@@ -275,6 +284,17 @@ impl<'a> Index<'a> {
         let is_inside =
             move |it: &&Span| began.is_some_and(|began| began <= it.to) && ended >= it.from;
         self.windows.iter().filter(is_inside).map(|it| it.to)
+    }
+
+    /// Whether two of its requests were under way at once, on the two sides of a partition.
+    pub fn raced_across_a_cut(&self, story: &Story<'_>) -> bool {
+        self.partitions.iter().any(|(cut, nodes)| {
+            let is_during = |it: &&Exchange| cut.from < it.span.from && it.span.from < cut.to;
+            let sends = story.offers.iter().flat_map(|it| story.sends(it.mark)).filter(is_during);
+            let (inside, outside): (Vec<_>, Vec<_>) =
+                sends.partition(|it| nodes.contains(&it.gateway));
+            inside.iter().any(|one| outside.iter().any(|other| one.span.overlaps(other.span)))
+        })
     }
 
     fn backend_died_in(&self, span: Span) -> bool {

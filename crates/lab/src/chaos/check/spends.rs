@@ -33,6 +33,11 @@ pub(super) fn check(index: &Index<'_>, findings: &mut Findings) {
 }
 
 fn acceptance(index: &Index<'_>, story: &Story<'_>, require: &mut impl FnMut(bool, Promise, &str)) {
+    // With a home, a built-in call that looks far back does not say that no call has run (H10).
+    let is_wide = |it: &Offer| it.home != 0 && it.claim.floor + 1 < it.claim.epoch;
+    let was_served = |it: &Exchange| {
+        was_served(it) && !matches!(it.ask, Ask::Pay(mark) if is_wide(index.offers[&mark]))
+    };
     let served = story.exchanges.iter().filter(|it| was_served(it)).count();
     let most = 1 + index.forgettings(story);
     require(story.runs() as usize <= most, Promise::RunsOnce, "the backend ran it too often");
@@ -90,7 +95,9 @@ fn ticket(index: &Index<'_>, story: &Story<'_>, require: &mut impl FnMut(bool, P
         let was_accepted =
             story.ran.contains_key(&offer.mark) || story.sends(offer.mark).any(was_served);
         let is_winner = offer.mark == winner.mark;
-        let is_alone = is_winner || !was_accepted || forgettings > 0;
+        // A call that a cancel has overtaken is free, which is wrong only in a calm.
+        let is_overtaken = offer.home != 0 && offer.for_backend && !winner.for_backend;
+        let is_alone = is_winner || !was_accepted || forgettings > 0 || is_overtaken;
         require(is_alone, Promise::RightCharge, "another offer was charged");
         let is_early = |it: &Exchange| early > 0 && it.span.to < index.remembered_until(story);
         let is_whole = is_winner
@@ -128,6 +135,12 @@ fn answer(
             };
             require(offer.for_backend && index.switches.iter().any(ends_it), Promise::RightAnswer);
         }
+        (Ask::Pay(mark), Ending::Refused(Code::TicketBarred)) => {
+            let offer = index.offers[mark];
+            let has_cause = index.closings.contains_key(&offer.home)
+                || offer.home != 0 && story.offers.iter().any(|it| !it.for_backend);
+            require(offer.for_backend && has_cause, Promise::RightAnswer);
+        }
         // These, and the refusals below, are wrong only in a calm.
         (Ask::Pay(_), Ending::Refused(Code::BackendFailed)) => {}
         (_, Ending::Lost | Ending::Outer(_)) => {}
@@ -145,9 +158,10 @@ fn answer(
 pub fn shows_forgetting(index: &Index<'_>, story: &Story<'_>, exchange: &Exchange) -> bool {
     let denies = match (exchange.ask, &exchange.answer) {
         (Ask::LookUp(_), Ending::Refused(Code::NotSpent)) => true,
-        (Ask::Pay(mark), Ending::Refused(Code::StaleRoot | Code::GenerationEnded)) => {
-            story.winner().is_some_and(|winner| winner.mark == mark)
-        }
+        (
+            Ask::Pay(mark),
+            Ending::Refused(Code::StaleRoot | Code::GenerationEnded | Code::TicketBarred),
+        ) => story.winner().is_some_and(|winner| winner.mark == mark),
         _ => false,
     };
     denies && must_be_known(index, story, exchange)
@@ -158,7 +172,8 @@ fn must_be_known(index: &Index<'_>, story: &Story<'_>, exchange: &Exchange) -> b
     let mut earlier = story.exchanges.iter().take_while(|it| it.span.to < exchange.span.from);
     let epoch = story.winner().or(story.offers.first().copied()).map(|offer| offer.claim.epoch);
     let now = index.ledger_after(exchange.span.to).map(|head| head.epoch);
-    earlier.any(|it| it.ticket.is_some() || was_served(it))
+    // A call can start on its home's grant, and look-ups ask no home (H8).
+    earlier.any(|it| it.ticket.is_some() || was_served(it) && !story.has_home())
         && epoch.zip(now).is_some_and(|(epoch, now)| now <= epoch + index.lifetime)
 }
 

@@ -50,6 +50,7 @@ fn offer(mark: Mark) -> Offer {
         for_backend: true,
         asks_to_fail: false,
         last_epoch: None,
+        home: 0,
     }
 }
 
