@@ -2,6 +2,7 @@
 
 mod benching;
 mod costs;
+mod homes;
 mod keepers;
 mod leases;
 mod liars;

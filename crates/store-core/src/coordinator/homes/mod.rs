@@ -15,7 +15,8 @@ use self::health::Health;
 use super::operation::Operation;
 use crate::limits::{HAND_OVER_SLACK, MAP_CONFIRMED_WITHIN};
 use crate::{
-    Coordinator, HomeKey, Job, Kind, Outcome, Permit, Question, Slot, Terms, Tick, Unavailable,
+    Coordinator, HomeKey, Job, Kind, Outcome, Permit, Question, Request, Slot, Terms, Tick,
+    Unavailable,
 };
 
 /// What a spend with a home has beyond any other.
@@ -229,7 +230,7 @@ impl Coordinator {
                 match permit {
                     Some(_) => self.hand_over(now, &mut it),
                     // The spread shard may know nothing of the call, so the home goes on guarding it.
-                    None => self.count(Turn::Unclaimed),
+                    None => self.name_unclaimed(it.slot),
                 }
                 it.stage = Stage::Running(permit);
                 self.homes.passages.insert(id, it);
@@ -276,6 +277,15 @@ impl Coordinator {
             true => Operation::claim_for_started(wire, it.slot, it.terms.clone()),
             false => Operation::claim(wire, it.id, it.slot, it.terms.clone()),
         });
+    }
+
+    /// No claim has brought the call a lease, and it may begin to settle before the next heartbeat. A
+    /// look-up would then find its record, and refund it.
+    fn name_unclaimed(&mut self, slot: Slot) {
+        self.count(Turn::Unclaimed);
+        for node in Vec::from_iter(self.wire.members(slot.shard)) {
+            self.wire.send(node, Request::Running(vec![slot]), 0);
+        }
     }
 
     /// H5: ends a call that started early, once its second claim is over.
