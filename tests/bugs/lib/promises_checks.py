@@ -1103,7 +1103,7 @@ def judge(record, evidence=None):
     for promise, breaches in grouped(check.breaches, lambda breach: breach[0]).items():
         print(f"BROKEN {promise}: {len(breaches)} of {check.count[promise]}")
         for group in grouped(breaches, lambda breach: re.match(r"(\[.*?\])?", str(breach[1]))[0]).values():
-            [print("    " + str(detail)[:600]) for _, detail in group[:4]]
+            [print("    " + str(detail)[:900]) for _, detail in group[:4]]
             len(group) > 4 and print(f"    and {len(group) - 4} more")
     is_void = not all(caught.values()) or len(record["runs"]) < 12
     evidence and (check.breaches or is_void) and print("the evidence is in", evidence)

@@ -493,7 +493,9 @@ class World:
         disks=False,
         prices=PRICES,
         credit="",
+        program=BINARY,
     ):
+        self.program = program
         self.root, self.dir, self.net, self.process, self.runs, self.frozen = (
             root,
             root / "cluster",
@@ -571,11 +573,11 @@ class World:
         (draft := self.root / f"clock-{name}.new").write_text(f"{seconds:+d}\n")
         draft.rename(self.root / f"clock-{name}")
 
-    def command(self, *args, host=None, timeout=120, program=BINARY):
+    def command(self, *args, host=None, timeout=120, program=None):
         """Whether it succeeded, its output and its errors."""
         try:
             done = subprocess.run(
-                [*self.net.on(host), program, *map(str, args)],
+                [*self.net.on(host), program or self.program, *map(str, args)],
                 capture_output=True,
                 text=True,
                 timeout=timeout,
@@ -608,10 +610,10 @@ class World:
     def url(self, name):
         return f"http://{self.at(name)}"
 
-    def launch(self, name, *args, env=None, program=BINARY):
+    def launch(self, name, *args, env=None, program=None):
         with open(self.root / "logs" / f"{name}.log", "a") as log:
             self.process[name] = subprocess.Popen(
-                [*self.net.on(name), program, *map(str, args)],
+                [*self.net.on(name), program or self.program, *map(str, args)],
                 stdin=subprocess.DEVNULL,
                 stdout=log,
                 stderr=log,
@@ -658,6 +660,17 @@ class World:
     def thaw(self, name):
         self.process[name].send_signal(signal.SIGCONT)
 
+    def effort(self):
+        """For each thread of each process, the seconds that it has run, and that it has waited for a core."""
+        times = {}
+        for name, process in list(self.process.items()):
+            with contextlib.suppress(OSError):
+                for task in pathlib.Path(f"/proc/{process.pid}/task").iterdir():
+                    with contextlib.suppress(OSError):
+                        ran, waited, _ = (task / "schedstat").read_text().split()
+                        times[name, task.name] = int(ran) / 1e9, int(waited) / 1e9
+        return times
+
     def metrics(self, name):
         return ask(self.at(name, 7001), "/metrics", patience=1)["raw"].decode()
 
@@ -699,7 +712,7 @@ class World:
 class Wallet:
     def __init__(self, world, name, *options):
         self.world, self.name, self.options, self.dir = world, name, options, world.root / "wallets" / name
-        self.caps, self.program = [], BINARY
+        self.caps, self.program = [], None
         world.net.add(name)
 
     def init(self):
