@@ -683,6 +683,13 @@ class Check:
                 has_caught_up(it["balance"] or {}, true),
                 f"{it} against {true}",
             )
+        for it in r["recoveries"]:
+            true = r["balances"][it["wallet"]]
+            self.require(
+                "118 the words recover the balance",
+                has_caught_up(it["balance"], true),
+                f"{it} against {true}",
+            )
         for it in r["calls"]:
             paid, runs = self.paid.get(it["tag"], []), self.runs[it["tag"]]
             if it.get("receipt"):
@@ -971,6 +978,7 @@ def plants(r):
         ("82 no process panics", {"files": {"logs/ann.log": b"panicked"}}),
         ("85 withdrawn is what was redeemed", wallet(withdrawn=1)),
         ("87 no credit is left behind", wallet(expired=DOLLAR)),
+        ("118 the words recover the balance", more("recoveries", dict(wallet="signer", balance={}))),
     ]
     if r["calls"]:
         call = next(

@@ -573,7 +573,7 @@ class World:
         (draft := self.root / f"clock-{name}.new").write_text(f"{seconds:+d}\n")
         draft.rename(self.root / f"clock-{name}")
 
-    def command(self, *args, host=None, timeout=120, program=None):
+    def command(self, *args, host=None, timeout=120, program=None, typed=""):
         """Whether it succeeded, its output and its errors."""
         try:
             done = subprocess.run(
@@ -581,7 +581,7 @@ class World:
                 capture_output=True,
                 text=True,
                 timeout=timeout,
-                stdin=subprocess.DEVNULL,
+                input=typed,
             )
             return done.returncode == 0, done.stdout.strip(), done.stderr.strip()
         except subprocess.TimeoutExpired:
