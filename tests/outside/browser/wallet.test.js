@@ -1,0 +1,203 @@
+// One user's life with the web wallet. Each test goes on from the one before.
+
+import assert from "node:assert/strict";
+import { env } from "node:process";
+import { readFileSync } from "node:fs";
+import { after, test } from "node:test";
+import { chromium } from "playwright-core";
+import { cluster, DEPOSIT, patience, run, serve, until } from "../cluster.js";
+
+const PHONE = { width: 360, height: 740 };
+const SLOW = "[sim tokens=1000 pace=300ms]";
+
+await serve("dev", "--dir", cluster[1], "--scheme", "notes", "--threads", "1", "--provider", "Example AI", "--web-wallet", env.WEB_WALLET);
+const link = `http://127.0.0.1:${readFileSync(`${cluster[1]}/web-wallet.port`, "utf8")}/`;
+const browser = await chromium.launch({ executablePath: env.CHROMIUM });
+after(() => browser.close());
+
+const [errors, requests] = [[], []];
+const context = await browser.newContext({ viewport: { width: 900, height: 640 } });
+context.setDefaultTimeout(patience.timeout / 2);
+context.on("weberror", (it) => errors.push(it.error()));
+context.on("request", (it) => requests.push(it));
+let [page, words] = [await open(), []];
+
+async function open() {
+  const tab = await context.newPage();
+  await tab.goto(link);
+  return tab;
+}
+
+/** By the keyboard alone. */
+async function press(tab, name) {
+  const control = tab.getByRole("button", { name, exact: true }).or(tab.getByRole("link", { name, exact: true })).first();
+  await control.waitFor();
+  for (let tabs = 0; !(await control.evaluate((it) => it.matches(":focus"))); tabs++) {
+    assert.ok(tabs < 40, `the keyboard cannot reach ${name}`);
+    await tab.keyboard.press("Tab");
+  }
+  await tab.keyboard.press("Enter");
+}
+
+/** Checks that nothing is wider than a phone. */
+async function look(name) {
+  const usual = page.viewportSize();
+  const shoot = (size) => env.SCREENSHOTS && page.screenshot({ path: `${env.SCREENSHOTS}/${name}-${size}.png` });
+  await shoot("wide");
+  await page.setViewportSize(PHONE);
+  await page.emulateMedia({ colorScheme: "dark" });
+  await shoot("phone");
+  const widths = await page.locator("html, section").evaluateAll((all) => all.map((it) => it.scrollWidth));
+  assert.equal(Math.max(...widths), PHONE.width, name);
+  await page.setViewportSize(usual);
+  await page.emulateMedia({ colorScheme: "light" });
+}
+
+const nanos = (text) => Math.round(Number(text.match(/\$([\d.]+)/)[1]) * 1e9);
+
+async function send(tab, text) {
+  const count = await tab.locator("#turns .assistant").count();
+  await tab.getByLabel("Message").fill(text);
+  await tab.getByLabel("Message").press("Enter");
+  return tab.locator("#turns .assistant").nth(count);
+}
+
+const costOf = async (answer) => nanos(await answer.locator(".cost").textContent());
+
+/** The page's balance comes to what was paid in, less what the provider's audit says was charged. */
+async function assertExactBooks(tab, deposits = 1) {
+  await until(async () => {
+    await press(tab, "Wallet");
+    await press(tab, "Chat");
+    const { charged, open_claims: open } = JSON.parse(run("audit", ...cluster, "--json"));
+    return open === 0 && nanos(await tab.locator("#balance").textContent()) === deposits * DEPOSIT - charged;
+  });
+}
+
+async function payIn(tab) {
+  await press(tab, "Pay in");
+  await tab.locator("#unpaid").waitFor();
+  const code = await tab.locator("#code").textContent();
+  await look("pay-in");
+  await tab.reload();
+  await tab.locator("#unpaid").waitFor();
+  assert.equal(await tab.locator("#code").textContent(), code);
+  run("deposit", ...cluster, code, "20");
+  await tab.getByText("has arrived").waitFor();
+  await press(tab, "Start a chat");
+}
+
+test("no deposit code is shown until the words are confirmed", patience, async () => {
+  await page.getByRole("heading", { name: "with no account" }).waitFor();
+  await look("welcome");
+  await press(page, "Create a wallet");
+  await page.getByRole("heading", { name: "Write down these words" }).waitFor();
+  words = await page.locator("#new-words li").allTextContents();
+  assert.equal(words.length, 24);
+  await look("words");
+
+  await page.goto(`${link}#pay-in`);
+  await page.reload();
+  await press(page, "I have written them down");
+  await press(page, "Continue");
+  await page.getByText("That is not word").waitFor();
+  await look("check");
+  assert.equal(await page.locator("#code").textContent(), "…");
+  for (const label of await page.locator("#questions label").all()) {
+    await label.locator("input").fill(` ${words[(await label.textContent()).match(/\d+/)[0] - 1].toUpperCase()}`);
+  }
+  await press(page, "Continue");
+  await page.locator("#unpaid").waitFor();
+});
+
+test("an answer needs money, and then shows its cost", patience, async () => {
+  await press(page, "Chat");
+  await (await send(page, "Hello")).getByText("does not cover").waitFor();
+  await payIn(page);
+  await press(page, "New chat");
+  const markup = "<img src=x onerror=alert(1)> [sim tokens=40]";
+  const [short, long] = [await costOf(await send(page, markup)), await costOf(await send(page, "[sim tokens=90]"))];
+  assert.ok(0 < short && short < long);
+  assert.equal(await page.locator("#turns .user").first().textContent(), markup);
+  await assertExactBooks(page);
+  await press(page, "New chat");
+  await costOf(await send(page, "What does the provider learn about me?"));
+  await costOf(await send(page, "And what does the relay learn?"));
+  await look("chat");
+
+  await press(page, "History");
+  const answers = page.locator("#entries tr", { hasText: "Answer from sim" });
+  await answers.nth(3).waitFor();
+  assert.deepEqual((await answers.locator("td:nth-child(2)").allTextContents()).slice(2).map(nanos), [long, short]);
+  await look("history");
+  await press(page, "Wallet");
+  await press(page, "Show my words");
+  await page.locator("#kept-words").waitFor();
+  assert.deepEqual(await page.locator("#kept-words li").allTextContents(), words);
+  await look("wallet");
+  await press(page, "Chat");
+});
+
+test("two tabs pay at once", patience, async () => {
+  const other = await open();
+  const running = await send(page, SLOW);
+  await running.getByText(/\w/).waitFor();
+  for (let call = 0; call < 3; call++) assert.ok((await costOf(await send(other, `Call ${call}`))) > 0);
+  await page.bringToFront();
+  await press(page, "Stop");
+  assert.ok((await costOf(running)) > 0);
+  await assertExactBooks(page);
+  await other.bringToFront();
+  await assertExactBooks(other);
+  await other.close();
+});
+
+test("a reload in mid-call keeps the conversation and gets the refund", patience, async () => {
+  const answer = await send(page, SLOW);
+  await answer.getByText(/\w/).waitFor();
+  await page.reload();
+  await answer.getByText("A reload cut this answer short").waitFor();
+  assert.match(await answer.locator(".text").textContent(), /\w/);
+  await assertExactBooks(page);
+});
+
+test("the next tab collects the refund of one that was killed in mid-call", patience, async () => {
+  await (await send(page, SLOW)).getByText(/\w/).waitFor();
+  const crashed = page.waitForEvent("crash");
+  (await context.newCDPSession(page)).send("Page.crash").catch(() => {});
+  await crashed;
+  await page.close();
+  page = await open();
+  assert.ok((await costOf(await send(page, "Still there?"))) > 0);
+  await assertExactBooks(page);
+});
+
+test("after storage is cleared, the words bring back all the money", patience, async () => {
+  await page.goto("about:blank");
+  await (await context.newCDPSession(page)).send("Storage.clearDataForOrigin", { origin: link.slice(0, -1), storageTypes: "all" });
+  await page.close();
+  page = await open();
+  await press(page, "I have 24 words");
+  await page.getByLabel("Your 24 words").fill(words.with(6, "zzzebra").join(" "));
+  await press(page, "Recover my wallet");
+  await page.locator("#trouble").getByText("zzzebra").waitFor();
+  await look("recover");
+  await page.getByLabel("Your 24 words").fill(words.map((word, at) => `${at + 1}. ${word.toUpperCase()}`).join("\n"));
+  await press(page, "Recover my wallet");
+  await press(page, "Chat");
+  assert.ok((await costOf(await send(page, "Back again"))) > 0);
+  await assertExactBooks(page);
+  await payIn(page);
+  await assertExactBooks(page, 2);
+});
+
+test("only the page's host and the relay were called, and nothing was thrown", patience, async () => {
+  const { relays } = await (await context.request.get(`${link}provider.json`)).json();
+  const outward = requests.filter((it) => !it.url().startsWith(link));
+  assert.ok(outward.some((it) => it.method() === "POST"));
+  for (const request of outward) {
+    assert.ok(request.url().startsWith(`${relays[0]}/`), request.url());
+    for (const header of ["referer", "cookie", "content-type"]) assert.ok(!request.headers()[header], header);
+  }
+  assert.deepEqual(errors, []);
+});

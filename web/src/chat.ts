@@ -1,0 +1,152 @@
+// The conversation. Each tab has its own, which outlasts a reload and goes when the tab is closed.
+
+import { ask, type Message, readAnswer, Refused } from "./ask.js";
+import { button, byId, make, messageOf, onPress, report } from "./dom.js";
+import { dollars, type Model, type Wallet } from "./quietmeter/browser.js";
+import type { Site } from "./site.js";
+
+interface Turn extends Message {
+  isRunning?: boolean;
+  /** Nano-dollars. */
+  cost?: number;
+  problem?: string;
+  code?: string | undefined;
+}
+
+export class Chat {
+  readonly #wallet: Wallet;
+  readonly #key: string;
+  readonly #list = byId("turns");
+  readonly #prompt = byId<HTMLTextAreaElement>("prompt");
+  readonly #choice = byId<HTMLSelectElement>("model");
+  #turns: Turn[];
+  #models: Model[] = [];
+  #running: AbortController | undefined;
+
+  constructor(wallet: Wallet, site: Site) {
+    this.#wallet = wallet;
+    this.#key = `${site.storage}/chat`;
+    this.#turns = JSON.parse(sessionStorage.getItem(this.#key) ?? "[]") as Turn[];
+    for (const turn of this.#turns.filter((it) => it.isRunning)) {
+      turn.isRunning = false;
+      turn.problem = "A reload cut this answer short. History shows what it cost.";
+    }
+    this.#draw();
+    byId("composer").onsubmit = (event): void => {
+      event.preventDefault();
+      if (this.#running) this.#running.abort();
+      else this.#send().catch(report);
+    };
+    this.#prompt.onkeydown = (event): void => {
+      if (event.key === "Escape") this.#running?.abort();
+      if (event.key !== "Enter" || event.shiftKey || event.isComposing) return;
+      event.preventDefault();
+      if (!this.#running) this.#send().catch(report);
+    };
+    this.#choice.onchange = (): void => this.#drawRates();
+    onPress(byId("new-chat"), () => {
+      this.#running?.abort();
+      this.#turns = [];
+      this.#draw();
+      this.#prompt.focus();
+    });
+    // Unless it has been erased with the wallet.
+    addEventListener("pagehide", () => this.#key in sessionStorage && this.#save());
+  }
+
+  async show(): Promise<void> {
+    this.#list.scrollTop = this.#list.scrollHeight;
+    this.#prompt.focus();
+    if (!this.#models.length) await this.#loadModels();
+  }
+
+  async #loadModels(): Promise<void> {
+    this.#models = await this.#wallet.models();
+    const chosen = this.#choice.value;
+    this.#choice.replaceChildren(...this.#models.map(({ name }) => new Option(name, name, false, name === chosen)));
+    this.#drawRates();
+  }
+
+  #drawRates(): void {
+    const model = this.#models[this.#choice.selectedIndex];
+    byId("rates").textContent = model
+      ? `A million tokens cost ${dollars(model.input)} in and ${dollars(model.output)} out`
+      : "This provider sells no model to chat with.";
+  }
+
+  async #send(): Promise<void> {
+    const content = this.#prompt.value.trim();
+    if (!content) return;
+    // A question that got no answer is left out, since some models need the roles to alternate.
+    const answered = this.#turns.filter((turn, at) => (turn.role === "user" ? this.#turns[at + 1] : turn)?.content);
+    const [question, answer]: [Turn, Turn] = [{ role: "user", content }, { role: "assistant", content: "", isRunning: true }];
+    const messages = [...answered, question].map((turn) => ({ role: turn.role, content: turn.content }));
+    const { signal } = (this.#running = new AbortController());
+    this.#turns.push(question, answer);
+    this.#prompt.value = "";
+    this.#draw();
+    this.#list.scrollTop = this.#list.scrollHeight;
+
+    let reply: Response | undefined;
+    try {
+      if (!this.#models.length) await this.#loadModels();
+      const model = this.#models[this.#choice.selectedIndex];
+      if (!model) throw new Error("this provider sells no model to chat with");
+      reply = await ask(this.#wallet, model, messages, Number(byId<HTMLSelectElement>("length").value), signal);
+      await readAnswer(reply, (piece) => {
+        const text = answer.content ? piece : piece.trimStart();
+        answer.content += piece;
+        this.#keepingTheEndInView(() => this.#list.querySelector("[aria-busy] .text")?.append(text));
+      });
+    } catch (error) {
+      answer.code = error instanceof Refused ? error.code : undefined;
+      answer.problem = signal.aborted ? "Stopped." : messageOf(error);
+      if (!answer.content) this.#prompt.value ||= content;
+    }
+    [answer.isRunning, this.#running] = [false, undefined];
+    this.#draw();
+    // A call that was refused unpaid has no receipt.
+    const receipt = reply && (await this.#wallet.receipt(reply).catch(() => undefined));
+    if (receipt) answer.cost = receipt.charge;
+    this.#draw();
+  }
+
+  #save(): void {
+    sessionStorage.setItem(this.#key, JSON.stringify(this.#turns));
+  }
+
+  #draw(): void {
+    this.#keepingTheEndInView(() => this.#list.replaceChildren(...this.#turns.map((turn) => this.#item(turn))));
+    byId("send").textContent = this.#running ? "Stop" : "Send";
+    this.#save();
+  }
+
+  #keepingTheEndInView(change: () => void): void {
+    const list = this.#list;
+    const wasAtEnd = list.scrollHeight - list.scrollTop - list.clientHeight < 40;
+    change();
+    if (wasAtEnd) list.scrollTop = list.scrollHeight;
+  }
+
+  #item(turn: Turn): HTMLElement {
+    const item = make("li", turn.role, make("div", "text", turn.content.trimStart()));
+    if (turn.isRunning) item.ariaBusy = "true";
+    if (turn.code === "insufficient_funds") {
+      const link = Object.assign(make("a", "button", "Pay in"), { href: "#pay-in" });
+      item.append(make("div", "problem", "Your balance does not cover an answer of this length."), link);
+    } else if (turn.problem) {
+      item.append(make("div", "problem", turn.problem));
+    }
+    if (turn.code === "price_rise") item.append(button("Accept the new prices", () => this.#acceptPrices(turn)));
+    if (turn.cost !== undefined) item.append(make("small", "cost", `Cost ${dollars(turn.cost)}`));
+    return item;
+  }
+
+  async #acceptPrices(turn: Turn): Promise<void> {
+    await this.#wallet.prices({ accept: true });
+    await this.#loadModels();
+    turn.code = undefined;
+    this.#draw();
+    this.#prompt.focus();
+  }
+}

@@ -1,0 +1,59 @@
+// The page's elements. Text is only ever set as text.
+
+export function byId<T extends HTMLElement = HTMLElement>(id: string): T {
+  return document.getElementById(id) as T;
+}
+
+export function make<K extends keyof HTMLElementTagNameMap>(
+  tag: K,
+  className: string,
+  ...children: (Node | string)[]
+): HTMLElementTagNameMap[K] {
+  const element = document.createElement(tag);
+  if (className) element.className = className;
+  element.append(...children);
+  return element;
+}
+
+/** Shows one section, and moves the keyboard to its heading. */
+export function showPage(name: string): void {
+  for (const section of document.querySelectorAll("section")) {
+    section.hidden = section.dataset["page"] !== name;
+    if (!section.hidden) section.querySelector("h1")?.focus();
+  }
+  for (const link of byId("pages").querySelectorAll("a")) link.ariaCurrent = link.hash === `#${name}` ? "page" : null;
+  byId("trouble").hidden = true;
+}
+
+export function messageOf(error: unknown): string {
+  const text = error instanceof Error ? error.message : String(error);
+  return text.charAt(0).toUpperCase() + text.slice(1);
+}
+
+export function report(error: unknown): void {
+  byId("trouble-text").textContent = messageOf(error);
+  byId("trouble").hidden = false;
+}
+
+/** Has a button do `work`, one press at a time, and reports a failure. The button keeps the keyboard meanwhile. */
+export function onPress(button: HTMLElement, work: () => unknown): void {
+  button.onclick = async (event): Promise<void> => {
+    event.preventDefault();
+    if (button.ariaDisabled) return;
+    button.ariaDisabled = "true";
+    byId("trouble").hidden = true;
+    try {
+      await work();
+    } catch (error) {
+      report(error);
+    } finally {
+      button.ariaDisabled = null;
+    }
+  };
+}
+
+export function button(label: string, work: () => unknown): HTMLButtonElement {
+  const made = make("button", "", label);
+  onPress(made, work);
+  return made;
+}

@@ -1,0 +1,61 @@
+// Opens or makes the wallet, and shows the page that the address names.
+
+import { Chat } from "./chat.js";
+import { byId, onPress, report, showPage } from "./dom.js";
+import { Funds } from "./funds.js";
+import { showHistory } from "./history.js";
+import { payIn } from "./pay-in.js";
+import { during, showProgress } from "./progress.js";
+import { Wallet, type WalletEvent } from "./quietmeter/browser.js";
+import { showSettings } from "./settings.js";
+import { readSite } from "./site.js";
+import { welcome } from "./welcome.js";
+import { confirmWords } from "./words.js";
+
+async function main(): Promise<void> {
+  onPress(byId("dismiss"), () => (byId("trouble").hidden = true));
+  if (!isSecureContext) throw new Error("this page must be served over HTTPS, or from localhost");
+  // A site that framed it could lay its own buttons over these.
+  if (top !== self) throw new Error("open this wallet in a tab of its own");
+
+  const [site, changes] = [await readSite(), new EventTarget()];
+  const onEvent = (event: WalletEvent): void => {
+    if (event.type === "progress") showProgress(event);
+    if (event.type === "change") changes.dispatchEvent(new Event("change"));
+  };
+  const options = { storage: site.storage, checkedKeys: site.checkedKeys ?? [], onEvent };
+  const exists = await Wallet.exists(options);
+  const wallet = await (exists ? during("Opening your wallet", Wallet.open(options)) : welcome(site, options));
+  await confirmWords(wallet, site);
+  void navigator.storage.persist();
+
+  const [funds, chat] = [new Funds(wallet), new Chat(wallet, site)];
+  const pages = new Map<string, (left: AbortSignal) => Promise<void>>([
+    ["chat", (): Promise<void> => chat.show()],
+    ["pay-in", (left): Promise<void> => payIn(wallet, site, funds, left)],
+    ["history", (): Promise<void> => showHistory(wallet)],
+    ["settings", (): Promise<void> => showSettings(wallet, site, funds)],
+  ]);
+  const first = (await wallet.history()).length ? "chat" : "pay-in";
+  let visit = new AbortController();
+  const go = (): void => {
+    visit.abort();
+    visit = new AbortController();
+    const name = pages.has(location.hash.slice(1)) ? location.hash.slice(1) : first;
+    showPage(name);
+    pages.get(name)?.(visit.signal).catch(report);
+  };
+  addEventListener("hashchange", go);
+  changes.addEventListener("change", () => {
+    funds.show().catch(report);
+    if (location.hash === "#history") showHistory(wallet).catch(report);
+  });
+  const { provider } = await wallet.status();
+  if (provider.name) byId("provider").textContent = `for ${provider.name}`;
+  await funds.show();
+  byId("funds").hidden = byId("pages").hidden = false;
+  go();
+  await funds.refresh();
+}
+
+main().catch(report);

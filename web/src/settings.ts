@@ -1,0 +1,79 @@
+// The wallet's own page: its money in parts, its relays and its words.
+
+import { button, byId, make, onPress } from "./dom.js";
+import type { Funds } from "./funds.js";
+import { during } from "./progress.js";
+import { type Balance, dollars, Wallet } from "./quietmeter/browser.js";
+import type { Site } from "./site.js";
+import { listWords } from "./words.js";
+
+export async function showSettings(wallet: Wallet, site: Site, funds: Funds): Promise<void> {
+  const [words, paper, toggle] = [byId("kept-words"), byId("kept-paper"), byId("show-words")];
+  const hideWords = (): void => {
+    words.replaceChildren();
+    words.hidden = true;
+    paper.textContent = "Your 24 words open this wallet on any device.";
+    toggle.textContent = "Show my words";
+  };
+  hideWords();
+  onPress(toggle, async () => {
+    if (!words.hidden) return hideWords();
+    await listWords(wallet, words, paper);
+    words.hidden = false;
+    toggle.textContent = "Hide my words";
+  });
+  onPress(byId("gather"), async () => {
+    await during("Fetching your money", wallet.gather());
+    drawMoney(await funds.refresh());
+  });
+  onPress(byId("erase"), () => erase(wallet, site));
+  await drawRelays(wallet);
+  drawMoney(await funds.refresh());
+}
+
+function drawMoney(money: Balance): void {
+  const parts: [string, number][] = [
+    ["Of that, on other devices", money.elsewhere],
+    ["Reserved for running calls", money.pending],
+    ["Paid out", money.withdrawn],
+    ["Expired", money.expired],
+  ];
+  const lines = [["Balance", dollars(money.balance)], ...parts.filter(([, n]) => n > 0).map(([name, n]) => [name, dollars(n)])];
+  if (money.expiresAt) {
+    lines.push(["Expires unless you come back by", new Date(money.expiresAt * 1000).toLocaleDateString(undefined, { dateStyle: "medium" })]);
+  }
+  byId("money").replaceChildren(...lines.flat().map((text, at) => make(at % 2 ? "dd" : "dt", "", text)));
+  byId("gathering").hidden = money.elsewhere === 0;
+}
+
+async function drawRelays(wallet: Wallet): Promise<void> {
+  const { relays, offeredRelays, providerSeesAddress } = await wallet.status();
+  byId("privacy").textContent = providerSeesAddress
+    ? "The provider runs a relay that you use, so it can see your address, and link your calls by it."
+    : "A relay sees your address and not your requests. The provider sees your requests and not your address.";
+  const describe = ({ url, operator, runByProvider }: (typeof relays)[number]): HTMLElement =>
+    make("div", "", url, make("small", "", `Run by ${runByProvider ? "the provider" : (operator ?? "someone unnamed")}`));
+  const accept = async (url: string): Promise<void> => {
+    if (!confirm(`${url} will see your address. Use it only if you know that the provider does not control it.`)) return;
+    await wallet.acceptRelays([url]);
+    await drawRelays(wallet);
+  };
+  byId("relay-list").replaceChildren(
+    ...relays.map((relay) => make("li", "", describe(relay))),
+    ...offeredRelays.map((relay) => make("li", "", describe(relay), button("Use this new relay", () => accept(relay.url)))),
+  );
+}
+
+async function erase(wallet: Wallet, site: Site): Promise<void> {
+  if (!confirm("Remove this wallet and its history from this browser? Only your 24 words can bring its money back.")) return;
+  await wallet.close();
+  try {
+    await Wallet.erase(site);
+    for (const store of [localStorage, sessionStorage]) {
+      for (const key of Object.keys(store)) if (key.startsWith(`${site.storage}/`)) store.removeItem(key);
+    }
+  } catch (error) {
+    alert(`The wallet was not removed: ${(error as Error).message}`);
+  }
+  location.reload();
+}

@@ -1,0 +1,43 @@
+// The 24 words. A browser may clear its storage at any time, so no money goes in until they are on paper.
+
+import { byId, make, onPress, showPage } from "./dom.js";
+import type { Wallet } from "./quietmeter/browser.js";
+import type { Site } from "./site.js";
+
+const flag = (site: Site): string => `${site.storage}/words-confirmed`;
+
+export function setConfirmed(site: Site, isConfirmed: boolean): void {
+  localStorage.setItem(flag(site), String(isConfirmed));
+}
+
+/** Fills `list` with the words, and `paper` with what else a recovery needs. */
+export async function listWords(wallet: Wallet, list: HTMLElement, paper: HTMLElement): Promise<string[]> {
+  const [words, { relays }] = [(await wallet.words()).split(" "), await wallet.status()];
+  list.replaceChildren(...words.map((word) => make("li", "", word)));
+  paper.textContent = `Keep with them the relay ${relays[0]?.url ?? ""} and the deployment id ${wallet.deployment}.`;
+  return words;
+}
+
+/** Returns once the user has shown that they have the words. */
+export async function confirmWords(wallet: Wallet, site: Site): Promise<void> {
+  if (localStorage.getItem(flag(site)) === "true") return;
+  const words = await listWords(wallet, byId("new-words"), byId("paper"));
+  const questions = [0, 8, 16].map((first) => {
+    const input = Object.assign(make("input", ""), { autocomplete: "off", autocapitalize: "none", spellcheck: false });
+    return { place: first + Math.floor(Math.random() * 8), input };
+  });
+  byId("questions").replaceChildren(...questions.map(({ place, input }) => make("label", "", `Word ${place + 1}`, input)));
+  onPress(byId("written"), () => showPage("check"));
+  onPress(byId("words-again"), () => showPage("words"));
+  showPage("words");
+  await new Promise<void>((resolve) => {
+    onPress(byId("check-words").querySelector("button") as HTMLElement, () => {
+      const wrong = questions.find(({ place, input }) => input.value.trim().toLowerCase() !== words[place]);
+      if (!wrong) return resolve();
+      wrong.input.select();
+      throw new Error(`that is not word ${wrong.place + 1}. Look at the words again, and correct your paper`);
+    });
+  });
+  setConfirmed(site, true);
+  for (const id of ["new-words", "questions"]) byId(id).replaceChildren();
+}
