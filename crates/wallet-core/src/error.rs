@@ -351,11 +351,12 @@ impl Error {
         matches!(self.code(), Some(Code::StaleRoot | Code::GenerationEnded))
     }
 
-    /// A refusal as out of date is cured by fetching heads and prices again.
+    /// A refusal as out of date is cured by fetching heads and prices again, and a barred ticket by another.
     #[doc(hidden)]
     pub fn is_worth_retrying(&self) -> bool {
         let takes_long = matches!(self, Self::HeadAhead { .. } | Self::KeyBreaks);
-        self.is_transient() && !takes_long || self.code() == Some(Code::PaymentRequired)
+        self.is_transient() && !takes_long
+            || matches!(self.code(), Some(Code::PaymentRequired | Code::TicketBarred))
     }
 
     #[doc(hidden)]

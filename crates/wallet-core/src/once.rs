@@ -139,6 +139,8 @@ pub enum Input {
     /// A ticket can be spent no more. If a spend of this wallet's may have reached a backend with it,
     /// this has its salt and its charge.
     Decided(TicketId, Option<(Salt, Money)>),
+    /// The spend that has a ticket does not show that its calls have not run (H10). This comes before its `Decided`.
+    MayHaveRun(TicketId),
     /// What a proxy has last said of its apps, and whether it is still running.
     Roll { proxy: ProxyId, roll: Roll, is_running: bool },
     /// Time has passed.
@@ -206,6 +208,13 @@ impl Once {
                 self.0.push(Entry { likeness, app, fate: Fate::Open(spends) });
             }
             Input::Decided(ticket, spend) => self.0.retain_mut(|it| it.decide(ticket, spend)),
+            Input::MayHaveRun(ticket) => {
+                for Entry { fate, .. } in &mut self.0 {
+                    if matches!(fate, Fate::Open(it) if it.ticket == ticket && !it.may_repeat) {
+                        *fate = Fate::MayHaveRun;
+                    }
+                }
+            }
             Input::Roll { proxy, roll, is_running } => {
                 self.0.retain_mut(|entry| match entry.visit().filter(|it| it.proxy == proxy) {
                     Some(visit) => entry.follow(visit, &roll, is_running, now),
@@ -377,6 +386,17 @@ mod tests {
         };
         assert!(!is_paid(59_999, true, 1) && is_paid(60_000, true, 1));
         assert!(is_paid(0, true, 2) && is_paid(0, false, 2));
+    }
+
+    #[test]
+    fn an_orphaned_job_is_not_paid_again_after_a_cancel_that_may_hide_its_run() {
+        for may_hide_it in [false, true] {
+            let ((mut once, roll), ticket) = (paying(1, true), TicketId::first(1, 0));
+            once.handle(0, Input::Roll { proxy: 1, roll, is_running: false });
+            may_hide_it.then(|| once.handle(0, Input::MayHaveRun(ticket)));
+            once.handle(0, Input::Decided(ticket, Some((8, Money::ZERO))));
+            assert_eq!(pays(&once, 0, asker(0, 2, true)), !may_hide_it);
+        }
     }
 
     #[test]

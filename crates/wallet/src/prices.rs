@@ -63,7 +63,9 @@ impl Prices {
     async fn fetch(&self) -> Result<Arc<PriceTable>> {
         let Self { known, last, consent, .. } = self;
         self.home.move_to_a_relay().await?;
-        let (prices, ()) = tokio::try_join!(self.agreed_prices(), self.home.follow_relay_list())?;
+        let lists =
+            async { tokio::join!(self.home.follow_relay_list(), self.home.follow_homes()).0 };
+        let (prices, ()) = tokio::try_join!(self.agreed_prices(), lists)?;
         let prices = Arc::new(prices);
         consent.forget();
         // A damaged file stops paid calls, and need not stop a balance or a renewal.

@@ -690,6 +690,7 @@ impl Wallet {
         match (refusal, self.ledger.is_scheduled()) {
             (Code::StaleRoot | Code::PaymentRequired | Code::InvalidSpend, false) => self.forget(),
             (Code::PaymentRequired | Code::InvalidSpend, true) => self.prices.forget(),
+            (Code::TicketBarred, _) => self.home.follow_homes().await,
             (Code::GenerationEnded, false) => self.ledger.forget(),
             (Code::GenerationEnded, true) => self.ledger.next_heads().await,
             (Code::StaleRoot, true) => {

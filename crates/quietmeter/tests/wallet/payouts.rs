@@ -48,7 +48,7 @@ pub async fn add_up(testbed: &Testbed, wallet: &Wallet) -> Result<u64> {
     let held = u128::from(balance.balance + balance.expired);
     assert_eq!(held + audit.charged + audit.paid_out, audit.deposited);
     let net = wallet.history().await?.into_iter().map(|entry| match entry.event {
-        Event::Deposit | Event::Lapsed { .. } | Event::CarriedOver => i128::from(entry.amount),
+        Event::Deposit | Event::Lapsed { .. } => i128::from(entry.amount),
         _ => -i128::from(entry.amount),
     });
     assert_eq!(net.sum::<i128>(), held as i128);
@@ -189,7 +189,8 @@ async fn a_wallet_that_is_killed_at_any_moment_or_restored_gets_the_same_voucher
 
     let backup = Cli(testbed.scratch("backup"));
     std::fs::create_dir(&backup.0)?;
-    for file in ["wallet", "state", "proving-key"] {
+    let filed = Some("history").filter(|file| cli.0.join(file).exists());
+    for file in ["wallet", "state", "proving-key"].into_iter().chain(filed) {
         std::fs::copy(cli.0.join(file), backup.0.join(file))?;
     }
     let voucher = withdraw(&cli, "2", "later").await?;

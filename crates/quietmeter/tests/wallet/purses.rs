@@ -58,11 +58,18 @@ async fn a_backup_without_the_history_file_carries_the_balance_over() -> Result<
     // This writes the whole state, and files the entries away.
     fund(&testbed, &wallet, "1").await?;
     wallet.gather().await?;
+    add_up(&testbed, &wallet).await?;
+    let whole = wallet.history().await?;
     drop(wallet);
     std::fs::remove_file(dir.join("history"))?;
-    let restored = Wallet::open(&dir)?;
-    add_up(&testbed, &restored).await?;
-    assert_eq!(restored.history().await?[0].event, Event::CarriedOver);
+    let shown = Wallet::open(&dir)?.history().await?;
+    let (gone, kept) = whole.split_at(whole.len() + 1 - shown.len());
+    let [paid_in, charged] = [true, false].map(|wanted| {
+        let entries = gone.iter().filter(|it| (it.event == Event::Deposit) == wanted);
+        entries.map(|it| it.amount).sum::<u64>()
+    });
+    assert_eq!((&shown[0].event, shown[0].amount), (&Event::CarriedOver, paid_in - charged));
+    assert_eq!(&shown[1..], kept);
     Ok(())
 }
 

@@ -61,6 +61,10 @@ impl Delivery {
         self.reach >= Reach::Saved
     }
 
+    pub fn has_left(&self) -> bool {
+        self.reach > Reach::Saved
+    }
+
     pub fn saved(&mut self) {
         self.reach = self.reach.max(Reach::Saved);
     }
@@ -250,6 +254,11 @@ impl Call {
             Some(charge) => Move::Report(Verdict::Ran(charge)),
             None => self.start_over(),
         }
+    }
+
+    /// Another spend has the ticket, but the call may have won it at its home first, and run for nothing (H10).
+    pub fn shut_out(&mut self) -> Move {
+        self.charged(self.met_silence.then_some(Money::ZERO))
     }
 
     /// The store has settled the call's own spend, and the call may be paid for again.

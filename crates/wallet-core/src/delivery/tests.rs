@@ -112,3 +112,21 @@ fn a_refused_spend_is_offered_for_seconds_and_an_unanswered_one_for_longer() {
     delivery.heard(Heard::Silence, 20_000);
     assert!(goes_on(&delivery, 40_000) && !goes_on(&delivery, 40_001) && delivery.is_in_doubt());
 }
+
+#[test]
+fn after_an_unanswered_offer_at_a_home_only_a_models_call_is_paid_again() {
+    let after_a_cancel = |is_unanswered, may_repeat| {
+        let mut call = Call::new(Element::default(), may_repeat);
+        let mut delivery = Delivery::new(TicketId::first(1, 1), 0, 0);
+        delivery.saved();
+        delivery.leaves(true);
+        if is_unanswered {
+            delivery.heard(Heard::Silence, 0);
+        }
+        call.left_open(&delivery);
+        assert_eq!(call.overtaken(), Move::Close);
+        call.shut_out()
+    };
+    assert_eq!(after_a_cancel(true, false), Move::Report(Verdict::Refunded));
+    assert_eq!([after_a_cancel(true, true), after_a_cancel(false, false)], [Move::AnyTicket; 2]);
+}

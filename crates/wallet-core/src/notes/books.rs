@@ -19,6 +19,8 @@ pub enum News {
         remarks: Remarks,
         is_unrun: bool,
     },
+    /// See [`Input::MayHaveRun`].
+    MayHaveRun(TicketId),
     Payout(PayoutNews),
     /// A lane is gone, with so many nano-dollars.
     Lost {
@@ -64,6 +66,7 @@ pub fn enter(state: &mut State, news: &News, withdrawn: u64, now: &Reading) {
             );
             slots.books.held -= own.charge.nanos() as i64;
         }
+        News::MayHaveRun(ticket) => _ = once.handle(now.steady, Input::MayHaveRun(ticket)),
         News::Payout(ref news) => enter_payout(state, news, withdrawn, now),
         News::Lost { expired, unresolved, dust } => {
             let parts = [(Event::Expired, expired + dust), (Event::Unresolved, unresolved)];

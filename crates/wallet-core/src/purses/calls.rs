@@ -169,7 +169,7 @@ impl Purses {
     /// Gives ready lanes to the calls of one need, each the smallest that will do.
     pub(super) fn assign(&mut self, need: u64) {
         while let Some((id, call)) = self.calls.oldest(need) {
-            let ready = self.lanes.shelf(Shelf::Ready, need).next();
+            let ready = self.lanes.fitting(need).next();
             let shown = || {
                 self.lanes
                     .shelf(Shelf::Dull, need)
@@ -226,6 +226,7 @@ impl Purses {
         let lane = &self.lanes[key];
         let may_pay = lane.live.paying.is_some()
             && lane.is_plain(&self.scene)
+            && !self.scene.homes.closed.contains(&lane.home())
             && lane.attempts.len() < 2 * limits::ATTEMPTS;
         may_pay.then(|| self.draft_call(id, key))
     }

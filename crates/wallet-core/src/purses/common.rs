@@ -18,7 +18,7 @@ use super::payouts::Heard;
 use super::search::Found;
 use super::spend::Own;
 use super::stored::COMMON;
-use super::{Funds, Opening, PageId, PurseId, Purses, Tick};
+use super::{Funds, Note, Opening, PageId, PurseId, Purses, Tick};
 use crate::Millis;
 
 /// A deposit whose money is in a generation of notes.
@@ -80,6 +80,8 @@ pub(super) struct Live {
     pub crossing: Option<(u32, Tick, Millis)>,
     /// It has had a purse, since the process began or a deposit came.
     pub has_drawn: bool,
+    /// The payouts that an adopted slot has seen come back, with their notes.
+    pub returned: BTreeMap<PurseId, Note>,
 }
 
 impl Common {

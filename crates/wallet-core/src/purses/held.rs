@@ -181,8 +181,9 @@ impl Purses {
         let is_rich =
             |lane: &Lane| !lane.is_head() && lane.value() > 2 * (cost + self.scene.merge_cost());
         let rich = self.lanes.at(Place::Held(purse)).filter(|it| is_rich(it.1));
-        let free =
-            rich.clone().filter(|it| it.1.is_free(&self.scene)).min_by_key(|it| it.1.value());
+        let free = rich.clone().filter(|it| it.1.is_free(&self.scene));
+        let free = free.min_by_key(|it| (it.1.home() != 0, it.1.value()));
+        let free = free.filter(|it| it.1.home() == 0 || self.jobs.count(Purpose::Merge) == 0);
         let waiting = Progress::of(rich.map(|it| self.progress_of(it.1)));
         match free.map(|it| it.0) {
             _ if self.lanes[head].value() <= self.scene.cost(1) => self.close_own(purse),
@@ -280,7 +281,8 @@ impl Purses {
                 .take_while(move |it| it.0 < need)
                 .take(2 * limits::WORN_LANES)
         };
-        let worn = worn(Shelf::Ready).chain(worn(Shelf::Dull)).map(|it| it.1);
+        let worn =
+            [Shelf::Ready, Shelf::Spare, Shelf::Dull].into_iter().flat_map(worn).map(|it| it.1);
         let mut worn = Vec::from_iter(worn.filter(|key| self.lanes[*key].is_movable(&self.scene)));
         if worn.len() >= limits::WORN_LANES && self.jobs.count(Purpose::Merge) < limits::CHORES {
             worn.sort_by_key(|key| self.lanes[*key].place);

@@ -104,7 +104,12 @@ impl Purses {
         self.merge(lanes.map(|(key, _)| key).collect(), room.max(1))
     }
 
+    /// A source first leaves its home, whose failure would otherwise block the target too (F16).
     pub(super) fn hold(&mut self, target: Key, source: Key) {
+        if self.lanes[source].home() != 0 && !planted!(self, HoldsForASourceWithAHome) {
+            self.built_in(source, Purpose::Merge, None);
+            return;
+        }
         let note = self.lanes[source].tip.funds.note().expect("an entry is no source").clone();
         self.built_in(target, Purpose::Merge, Some(Send::Hold { source: note })).source =
             Some(source);

@@ -42,6 +42,8 @@ pub enum Cause {
     Passing,
     /// The ticket's shard did not answer, and other lanes' may.
     Unreachable,
+    /// The ticket's home will run no call for it (H6).
+    Barred,
     /// Another try would fail too.
     Lasting,
 }
@@ -159,7 +161,7 @@ impl Purses {
         let source = if let Task::Spend(_, spending) = &job.task { spending.source } else { None };
         for key in job.task.lane().into_iter().chain(source) {
             self.lanes.touch(key, |live| {
-                live.job = None;
+                (live.job, live.going_to_homes) = (None, 0);
                 live.paying = live.paying.filter(|_| live.call.is_some());
             });
         }
@@ -295,10 +297,14 @@ impl Purses {
                 }
                 Reach::InDoubt => {}
             }
+            lane.is_shown |= cause == Cause::Barred;
             if ending != Ending::Running && (cause == Cause::Unreachable || !purpose.is_call()) {
                 lane.live.pause.fail(now);
             }
         });
+        if matches!(cause, Cause::Unreachable | Cause::Barred) {
+            self.set_aside(self.lanes[key].home());
+        }
         if ending == Ending::Running {
             self.is_running(key);
         } else if reach == Reach::InDoubt && purpose != Purpose::Signed {

@@ -50,7 +50,7 @@ pub(super) struct Lane {
     pub place: Place,
     pub tip: Tip,
     pub attempts: Vec<Attempt>,
-    /// Its ticket was looked up, so a call that it paid for would be linked to that.
+    /// Its ticket is barred, or was looked up, so that a call which it paid for would be linked to that.
     pub is_shown: bool,
     /// Its ticket may have been spent.
     pub is_unchecked: bool,
@@ -78,6 +78,8 @@ pub(super) struct Live {
     /// When its hold's source was found to be unknown.
     pub source_missed: Option<Tick>,
     pub used_at: Millis,
+    /// What its job's spend sends to tickets with homes.
+    pub going_to_homes: u64,
     entry: Option<Entry>,
 }
 
@@ -100,6 +102,16 @@ impl Lane {
 
     pub fn value(&self) -> u64 {
         self.tip.value()
+    }
+
+    /// 0 for none.
+    pub fn home(&self) -> u64 {
+        self.tip.funds.home()
+    }
+
+    /// The most of its money that depends on a home, now or once its job has ended.
+    pub fn at_homes(&self) -> u64 {
+        if self.home() == 0 { self.live.going_to_homes } else { self.value() }
     }
 
     pub fn is_head(&self) -> bool {
@@ -177,20 +189,23 @@ impl Lane {
             || scene.is_beyond_recall(self.tip.born()) && self.place != Place::Payout
             || if has_a_call_out { self.live.is_abandoned } else { self.place == Place::Loose };
         let shelf = match pays_calls {
-            true if self.attempts.is_empty() && self.is_plain(scene) => Some(Shelf::Ready),
-            true => Some(Shelf::Dull),
+            true if scene.homes.avoids(self.home()) => Some(Shelf::Aside),
+            true if !self.attempts.is_empty() || !self.is_plain(scene) => Some(Shelf::Dull),
+            true if self.home() == 0 && scene.homes.are_in_use() => Some(Shelf::Spare),
+            true => Some(Shelf::Ready),
             false => None,
         };
         let abandoned = self.open_calls().next_back().filter(|_| !self.live.is_abandoned);
         let abandoned = abandoned.map(|attempt| after(attempt.at, limits::ABANDONED));
         let offered = self.attempts.first().map(|it| it.digest).filter(|digest| {
             let is_it = |it: &Attempt| it.purpose.is_call() && it.digest == *digest;
-            pays_calls && self.attempts.iter().all(is_it)
+            shelf == Some(Shelf::Dull) && self.attempts.iter().all(is_it)
         });
         Entry {
             place: self.place,
             ticket: self.ticket(),
             value: self.value(),
+            at_homes: self.at_homes(),
             reserved: self.reserved(),
             is_paying: self.live.paying.is_some(),
             shelf,
@@ -207,8 +222,12 @@ impl Lane {
 pub(super) enum Shelf {
     /// It can pay for any call.
     Ready,
+    /// It can too, but has no home while there are homes, so its call would wait for a far region.
+    Spare,
     /// It needs a built-in call first.
     Dull,
+    /// Its home has failed or is closed.
+    Aside,
 }
 
 /// Where a lane stands in the indexes.
@@ -217,6 +236,7 @@ struct Entry {
     place: Place,
     ticket: TicketId,
     value: u64,
+    at_homes: u64,
     reserved: u64,
     is_paying: bool,
     shelf: Option<Shelf>,
@@ -231,6 +251,7 @@ struct Entry {
 pub(super) struct Sum {
     pub lanes: usize,
     pub value: u64,
+    pub at_homes: u64,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -238,7 +259,7 @@ struct Index {
     by_ticket: BTreeMap<TicketId, Key>,
     by_place: BTreeSet<(Place, Key)>,
     sums: BTreeMap<Place, Sum>,
-    shelves: [BTreeSet<(u64, Key)>; 2],
+    shelves: [BTreeSet<(u64, Key)>; 4],
     offered: BTreeSet<(Element, Key)>,
     holds: BTreeSet<(TicketId, Key)>,
     attention: BTreeSet<Key>,
@@ -265,7 +286,7 @@ impl Index {
             assert!(twin.is_none(), "a ticket is on one lane, or its money would count twice");
         }
         swap(&mut self.by_place, old.map(|it| (it.place, key)), new.map(|it| (it.place, key)));
-        for shelf in [Shelf::Ready, Shelf::Dull] {
+        for shelf in [Shelf::Ready, Shelf::Spare, Shelf::Dull, Shelf::Aside] {
             let on =
                 |it: Option<Entry>| Some((it.filter(|it| it.shelf == Some(shelf))?.value, key));
             swap(&mut self.shelves[shelf as usize], on(old), on(new));
@@ -281,12 +302,14 @@ impl Index {
         if let Some(new) = new {
             let sum = self.sums.entry(new.place).or_default();
             (sum.lanes, sum.value) = (sum.lanes + 1, sum.value + new.value);
+            sum.at_homes += new.at_homes;
             self.reserved += new.reserved;
             self.paying += usize::from(new.is_paying);
         }
         if let Some(old) = old {
             let sum = self.sums.get_mut(&old.place).expect("it was counted");
             (sum.lanes, sum.value) = (sum.lanes - 1, sum.value - old.value);
+            sum.at_homes -= old.at_homes;
             if sum.lanes == 0 {
                 self.sums.remove(&old.place);
             }
@@ -421,6 +444,11 @@ impl Lanes {
     /// The values and keys of the lanes on a shelf that hold at least `least`, smallest first.
     pub fn shelf(&self, shelf: Shelf, least: u64) -> impl DoubleEndedIterator<Item = (u64, Key)> {
         self.index.shelves[shelf as usize].range((least, Key::MIN)..).copied()
+    }
+
+    /// Those that can pay for a call of `need` at once: first those with homes, each kind smallest first.
+    pub fn fitting(&self, need: u64) -> impl DoubleEndedIterator<Item = (u64, Key)> {
+        self.shelf(Shelf::Ready, need).chain(self.shelf(Shelf::Spare, need))
     }
 
     /// The free lanes that gateways have seen with this request, and with no other.

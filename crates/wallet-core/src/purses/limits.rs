@@ -62,3 +62,9 @@ pub const CHORE_TIME: Duration = Duration::from_secs(45);
 pub const PROVING_TIME: Duration = Duration::from_secs(300);
 /// How often those two times double.
 pub const CHORE_DOUBLINGS: u32 = 4;
+/// How long a home that has failed is left alone, and the longest pause between renewals of a closed one's lanes.
+pub const HOME_REST: Duration = Duration::from_secs(10);
+/// The lanes that a wallet which stays near opens at once. Calls with no pause lock about so many.
+pub const NEAR_LANES: usize = 16;
+/// A device with so many lanes opens no small ones ahead of calls.
+pub const MANY_LANES: usize = 48;

@@ -28,6 +28,7 @@ mod crossing;
 mod goals;
 mod held;
 mod holds;
+mod homes;
 mod jobs;
 mod lanes;
 mod limits;
@@ -66,6 +67,7 @@ use self::count::Count;
 pub use self::goals::Goal;
 use self::goals::Wish;
 use self::held::Held;
+pub use self::homes::Homes;
 pub use self::jobs::{Cause, Ending, Reach};
 use self::jobs::{Jobs, Trouble};
 use self::lanes::{Lanes, Place};
@@ -168,6 +170,7 @@ pub struct Purses {
     counts: BTreeMap<PurseId, Count>,
     adopted_at: Option<Millis>,
     trouble: Trouble,
+    homes: homes::Live,
     effects: Vec<Effect>,
     /// The records that have changed, besides lanes, each with its purse.
     dirty: BTreeMap<Key, Option<PurseId>>,
@@ -202,6 +205,7 @@ impl Purses {
             counts: BTreeMap::new(),
             adopted_at: None,
             trouble: Trouble::default(),
+            homes: homes::Live::default(),
             effects: Vec::new(),
             dirty: BTreeMap::new(),
             last_key: stored::COMMON,
@@ -216,8 +220,9 @@ impl Purses {
         }
     }
 
-    /// Takes in a newer head, prices or cap. It is cheap if only the cap has changed.
-    pub fn observe(&mut self, scene: Scene) {
+    /// Takes in a newer head, prices, homes or cap. It is cheap if only the cap has changed.
+    pub fn observe(&mut self, mut scene: Scene) {
+        scene.homes.failed.clone_from(&self.scene.homes.failed);
         self.scene.room = scene.room;
         if scene != self.scene {
             if scene.epoch > self.scene.epoch {
@@ -250,8 +255,10 @@ impl Purses {
 
     fn step(&mut self) {
         self.ring();
+        self.take_in_returns();
         // A merge's source must not go to a call between its halves.
         self.attend(|lane| lane.tip.hold.is_some() && !lane.is_unchecked);
+        self.try_failed_homes();
         self.serve();
         // A command that only calls looks nothing up beside its spend, unless it must.
         if self.stays || !self.wishes.is_empty() || self.calls.waiting() > 0 {

@@ -106,6 +106,11 @@ impl Funds {
         self.note().map_or_else(|| self.ticket().opened(), |note| note.born)
     }
 
+    /// 0 for none.
+    pub fn home(&self) -> u64 {
+        self.note().map_or(0, |note| note.home)
+    }
+
     /// `None` for an entry.
     pub fn note(&self) -> Option<&Note> {
         if let Self::Note(note) = self { Some(note) } else { None }

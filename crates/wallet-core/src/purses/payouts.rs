@@ -117,16 +117,24 @@ impl Purses {
                 heard.paid = None;
             }
         }
-        for ticket in Vec::from_iter(self.common.listing.payouts.keys().copied()) {
-            let returned = other.listing.purses.get(&ticket).and_then(|it| match &it.start {
-                Start::Rest(RETURNED, tips) => tips.first()?.funds.note(),
-                _ => None,
-            });
-            if let Some(note) = returned {
+        let returned = other.listing.purses.iter().filter_map(|(ticket, it)| match &it.start {
+            Start::Rest(RETURNED, tips) => Some((*ticket, tips.first()?.funds.note()?.clone())),
+            _ => None,
+        });
+        self.edit_common().live.returned.extend(returned);
+    }
+
+    /// Takes in the payouts that another slot has seen come back, as soon as this one knows of them.
+    pub(super) fn take_in_returns(&mut self) {
+        for (ticket, note) in std::mem::take(&mut self.common.live.returned) {
+            if self.common.listing.payouts.contains_key(&ticket) {
                 self.payout_settled(ticket, note.clone());
             }
+            // A page that has yet to be read may list it as open again.
+            if !self.is_caught_up() {
+                self.common.live.returned.insert(ticket, note);
+            }
         }
-        self.edit_common();
     }
 
     pub(super) fn payout_lane(&self, ticket: PurseId) -> Key {

@@ -2,6 +2,7 @@
 
 use quietmeter_protocol::{Epoch, Generation, Money, Schedule};
 
+use super::Homes;
 use super::note::Tip;
 use super::pages::fees_for;
 
@@ -17,6 +18,7 @@ pub struct Scene {
     pub lane_fee: Money,
     /// What the owner's cap leaves for today's calls, open reserves not counted.
     pub room: Money,
+    pub homes: Homes,
 }
 
 impl Scene {

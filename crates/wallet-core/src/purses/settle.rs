@@ -60,9 +60,18 @@ impl Purses {
         Ok(match job.task {
             Task::Spend(key, spending) => {
                 let has_won = own.as_ref().is_some_and(|own| Some(own.salt) == spending.salt);
+                let (home, born) = (self.lanes[key].home(), self.lanes[key].tip.born());
+                let has_won_its_home = has_won && spending.is_answered;
+                if has_won_its_home {
+                    self.home_works(home);
+                }
+                // A home has forgotten the calls that only a longer lookback reaches.
+                let is_first = has_won_its_home
+                    && (spending.epoch <= born.saturating_add(1)
+                        || planted!(self, TrustsALongLookback));
                 let spent = match own.is_none() && self.must_look_up(key, &notes) {
                     true => self.collide(key),
-                    false => self.advance(key, own, notes, has_won),
+                    false => self.advance(key, self.spent(key, own, is_first), notes, has_won),
                 };
                 if let Some(filing) = spending.filing.filter(|_| has_won) {
                     self.end_filing(*filing, spending.epoch);
@@ -71,7 +80,8 @@ impl Purses {
             }
             Task::Look(key) => {
                 let was_tried = !self.lanes[key].attempts.is_empty();
-                Some(self.advance(key, own, notes, false)).filter(|_| was_tried)
+                Some(self.advance(key, self.spent(key, own, false), notes, false))
+                    .filter(|_| was_tried)
             }
             Task::Trace(key) => {
                 self.source_settled(key, &notes);
@@ -122,8 +132,17 @@ impl Purses {
             && !planted!(self, FollowsPastItsHead)
     }
 
+    /// `is_first` says that no spend had reached the ticket's home before this one.
+    fn spent(&self, key: Key, own: Option<Own>, is_first: bool) -> Spent {
+        let lane = &self.lanes[key];
+        let has_run =
+            own.as_ref().is_some_and(|it| it.purpose.is_call() && it.charge > Money::ZERO);
+        let is_clear = lane.home() == 0 || is_first || has_run || planted!(self, TrustsAnyCancel);
+        Spent { ticket: lane.ticket(), own, may_hide_a_run: !is_clear }
+    }
+
     fn collide(&mut self, key: Key) -> Spent {
-        let (spent, now) = (Spent { ticket: self.lanes[key].ticket(), own: None }, self.now);
+        let (spent, now) = (self.spent(key, None, false), self.now);
         self.effects.push(Effect::Spent(spent.clone()));
         self.lanes.edit(key, |lane| {
             lane.attempts.clear();
@@ -138,13 +157,12 @@ impl Purses {
     }
 
     /// Moves a lane on. If this device `has_won` its ticket just now, nobody has had the next.
-    fn advance(&mut self, key: Key, own: Option<Own>, notes: Notes, has_won: bool) -> Spent {
+    fn advance(&mut self, key: Key, spent: Spent, notes: Notes, has_won: bool) -> Spent {
         let lane = &self.lanes[key];
         let (place, ticket, is_head) = (lane.place, lane.ticket(), lane.is_head());
         let (was_tried, is_entry) = (!lane.attempts.is_empty(), lane.tip.is_entry());
         let address = lane.tip.funds.note().map(|it| Address { ticket, nullifier: it.nullifier });
-        let purpose = own.as_ref().map(|own| own.purpose);
-        let spent = Spent { ticket, own };
+        let purpose = spent.own.as_ref().map(|own| own.purpose);
         if was_tried {
             // A payout is news of its own.
             let is_news = purpose != Some(Purpose::Payout);

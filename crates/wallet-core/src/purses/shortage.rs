@@ -6,7 +6,7 @@ use std::cmp::Reverse;
 
 use quietmeter_protocol::Money;
 
-use super::lanes::{Lane, Place, Shelf};
+use super::lanes::{Lane, Place};
 use super::note::{MOST, money};
 use super::pace::Progress;
 use super::spend::Spending;
@@ -69,11 +69,8 @@ impl Purses {
         }
         self.hurry();
         let collecting = self.collect(tick);
-        for purse in Vec::from_iter(self.held.keys().copied()) {
-            if self.gather_in(purse, need, lacking) {
-                self.calls.favoured = Some(tick).filter(|_| self.coming(need) == 0);
-                return Progress::Working;
-            }
+        if self.gather_for((need, lacking, tick), false) {
+            return Progress::Working;
         }
         let (common, tending) = (self.stock(Place::Common), self.tend_common());
         let has_room = self.common.listing.purses.len() < limits::PURSES;
@@ -84,6 +81,20 @@ impl Purses {
                 return Progress::Working;
             }
         }
+        // The lanes that are set aside come last, and not while a running call will free another.
+        let will_return = |(_, lane): (Key, &Lane)| {
+            lane.live.paying.is_some_and(|it| elapsed(it.1, self.now) < TIER_PATIENCE)
+                && lane.value() >= need
+                && !self.is_aside(lane)
+        };
+        if self.held_lanes().any(|it| self.is_aside(it.1)) {
+            if self.coming(need) > 0 || self.held_lanes().any(will_return) {
+                self.wake(after(self.now, TIER_PATIENCE));
+                return Progress::Done;
+            } else if self.gather_for((need, lacking, tick), true) {
+                return Progress::Working;
+            }
+        }
         match collecting.max(tending) {
             Progress::Working => Progress::Working,
             _ if self.coming(need) > 0 => Progress::Done,
@@ -91,20 +102,40 @@ impl Purses {
         }
     }
 
+    pub(super) fn is_aside(&self, lane: &Lane) -> bool {
+        self.scene.homes.avoids(lane.home())
+    }
+
+    /// False if no held purse has enough, with or without the lanes that are set aside.
+    fn gather_for(&mut self, (need, lacking, tick): (u64, usize, Tick), with_all: bool) -> bool {
+        let purses = Vec::from_iter(self.held.keys().copied());
+        let is_found = purses.into_iter().any(|it| self.gather_in(it, need, lacking, with_all));
+        if is_found {
+            self.calls.favoured = Some(tick).filter(|_| self.coming(need) == 0 && !with_all);
+        }
+        is_found
+    }
+
     /// Merges as few of a held purse's lanes as make up the `lacking` ones. False if it has too little.
-    fn gather_in(&mut self, purse: PurseId, need: u64, lacking: usize) -> bool {
+    fn gather_in(&mut self, purse: PurseId, need: u64, lacking: usize, with_all: bool) -> bool {
         let place = Place::Held(purse);
         // One lane is no source, and pays for the last split or renewal instead.
         let is_enough = |net: u64, cost: u64| net > 0 && net + cost >= need;
-        if !is_enough(self.stock(place).soon, self.scene.cost(1)) {
+        let lanes = self.lanes.at(place).filter(|it| with_all || !self.is_aside(it.1));
+        let soon = lanes.clone().filter(|it| self.progress_of(it.1) != Progress::Blocked);
+        if !is_enough(soon.map(|it| self.net(it.1)).sum(), self.scene.cost(1)) {
             return false;
         }
-        let free =
-            self.lanes.at(place).filter(|(_, it)| it.is_free(&self.scene) && self.net(it) > 0);
+        let free = lanes.filter(|(_, it)| it.is_free(&self.scene) && self.net(it) > 0);
         let mut free = Vec::from_iter(free.map(|(key, lane)| (self.net(lane), key)));
         free.sort_by_key(|it| Reverse(*it));
         let is_merging = |(key, it): &(Key, &Spending)| {
-            it.purpose == Purpose::Merge && self.lanes[*key].place == place
+            let lane = &self.lanes[*key];
+            let is_of_use = match self.is_aside(lane) {
+                true => with_all && (it.purpose == Purpose::Merge || it.yields.0 == need),
+                false => it.purpose == Purpose::Merge,
+            };
+            is_of_use && lane.place == place
         };
         let merges = lacking.saturating_sub(self.jobs.built_ins().filter(is_merging).count());
         if merges == 0 || !is_enough(free.iter().map(|it| it.0).sum(), self.scene.cost(1)) {
@@ -120,6 +151,10 @@ impl Purses {
             }
             let smallest = free.iter().skip(1).rev().take(2).map(|it| it.1).collect();
             return self.merge(smallest, 1) > 0;
+        }
+        if is_enough(net, self.scene.cost(1)) && self.is_aside(&self.lanes[largest]) {
+            self.turn(largest).yields = (need, 1);
+            return true;
         }
         let (mut sum, wanted) = (self.scene.cost(1), need.saturating_mul(lacking as u64));
         let is_needed = |(net, _): &&(u64, Key)| {
@@ -140,7 +175,7 @@ impl Purses {
         let starved = self.calls.starved_since(need).unwrap_or(since);
         let is_patient = !self.has_come(after(starved, TIER_PATIENCE));
         let will_return = |lane: &Lane| lane.live.paying.is_some() && lane.value() >= need;
-        if is_patient && self.held_lanes().any(will_return) {
+        if is_patient && self.held_lanes().any(|it| will_return(it.1)) {
             return self.wait_for_calls(tick, since, need);
         }
 
@@ -172,7 +207,7 @@ impl Purses {
             return self.close_until(&others, wanted.saturating_sub(soon));
         }
 
-        let in_one_lane = self.lanes.shelf(Shelf::Ready, 0).next_back().map_or(0, |it| it.0);
+        let in_one_lane = self.lanes.fitting(0).map(|it| it.0).max().unwrap_or(0);
         let unclosed = means.in_one_purse.soon.max(means.common).max(in_one_lane);
         if self.lower_reserve(need, within_reach.saturating_sub(pages).max(unclosed)) {
             return Progress::Done;
@@ -189,8 +224,8 @@ impl Purses {
         Progress::Done
     }
 
-    fn held_lanes(&self) -> impl Iterator<Item = &Lane> {
-        self.held.keys().flat_map(|id| self.lanes.at(Place::Held(*id))).map(|(_, lane)| lane)
+    pub(super) fn held_lanes(&self) -> impl Iterator<Item = (Key, &Lane)> {
+        self.held.keys().flat_map(|id| self.lanes.at(Place::Held(*id)))
     }
 
     /// What closing a purse costs besides its merges: a move, and one more merge.

@@ -102,6 +102,8 @@ pub struct Spent {
     pub ticket: TicketId,
     /// `None` if another copy of the wallet spent it.
     pub own: Option<Own>,
+    /// A call may have won the ticket at its home and run, and then lost it to this spend (H10).
+    pub may_hide_a_run: bool,
 }
 
 /// The spend of this device's that was accepted.
@@ -134,6 +136,8 @@ pub(super) struct Spending {
     pub label: Label,
     /// Once it has begun.
     pub salt: Option<Salt>,
+    /// A gateway has answered it with 200.
+    pub is_answered: bool,
     /// The source of a hold, which is kept for the second half.
     pub source: Option<Key>,
     /// The lanes that it opens.
@@ -160,7 +164,7 @@ impl Purses {
         key: Key,
         purpose: Purpose,
         reserve: u64,
-        send: Option<Send>,
+        mut send: Option<Send>,
     ) -> Draft {
         let (lane, scene) = (&self.lanes[key], &self.scene);
         let left = lane.value().checked_sub(reserve + send.as_ref().map_or(0, Send::total));
@@ -179,13 +183,15 @@ impl Purses {
             digest: Element::default(),
             label: Label::default(),
             salt: None,
+            is_answered: false,
             source: None,
             opens: if let Some(Send::Split { count, .. }) = send { count.into() } else { 0 },
             yields: (0, 0),
             filing: None,
         };
         let job = self.start(Task::Spend(key, spending));
-        let (next_home, page) = (0, None);
+        let most = left.unwrap_or_default() + reserve.nanos();
+        let (next_home, page) = (self.give_homes(key, purpose, &mut send, most), None);
         Draft {
             job,
             purpose,
@@ -221,6 +227,12 @@ impl Purses {
         let job = draft.job;
         self.effects.push(Effect::Spend(draft));
         self.spending(job).expect("it has just started")
+    }
+
+    /// Gives a free lane its next ticket.
+    pub(super) fn turn(&mut self, key: Key) -> &mut Spending {
+        let is_shown = self.lanes[key].attempts.iter().any(|it| it.purpose.is_call());
+        self.built_in(key, if is_shown { Purpose::Cancel } else { Purpose::Renew }, None)
     }
 
     pub(super) fn split(
@@ -302,10 +314,11 @@ impl Purses {
         true
     }
 
-    /// Takes in what a gateway has said of a filing. Call it before the job's end.
-    pub fn filed(&mut self, job: JobId, outcome: FilingOutcome) {
-        if let Some(filing) = self.spending(job).and_then(|it| it.filing.as_mut()) {
-            filing.outcome = Some(outcome);
+    /// Takes in that a built-in call was answered with 200, and what was said of its page. Call it before the job's end.
+    pub fn answered(&mut self, job: JobId, outcome: Option<FilingOutcome>) {
+        if let Some(spending) = self.spending(job) {
+            spending.is_answered = true;
+            spending.filing.iter_mut().for_each(|filing| filing.outcome = outcome);
         }
     }
 }

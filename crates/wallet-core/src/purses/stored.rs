@@ -216,6 +216,7 @@ impl Purses {
         // This device may not have followed their draws yet.
         let tick = self.tick();
         self.catch_up(tick);
+        self.take_in_returns();
         self.is_stirred = true;
         Ok(())
     }

@@ -74,12 +74,13 @@ impl Purses {
 
     /// The lanes that jobs are opening for calls of `need`.
     pub(super) fn coming(&self, need: u64) -> usize {
-        self.jobs.built_ins().filter(|(_, it)| it.yields.0 == need).map(|(_, it)| it.yields.1).sum()
+        let jobs = self.jobs.built_ins().filter(|(_, it)| it.yields.0 == need);
+        jobs.filter(|(key, _)| !self.is_aside(&self.lanes[*key])).map(|(_, it)| it.yields.1).sum()
     }
 
     /// How many of `wanted` lanes are neither ready nor coming.
     pub(super) fn lacking(&self, need: u64, wanted: usize) -> usize {
-        match wanted - self.lanes.shelf(Shelf::Ready, need).take(wanted).count() {
+        match wanted - self.lanes.fitting(need).take(wanted).count() {
             0 => 0,
             unready => unready.saturating_sub(self.coming(need)),
         }
@@ -90,12 +91,61 @@ impl Purses {
         let (paying, spare) = (self.lanes.paying(), 1 + self.lanes.paying() / 4);
         let is_rich =
             || self.at_hand() / (4 * (paying + spare) as u64) >= least(need).saturating_mul(2);
-        if self.calls.waiting() == 0 && self.lacking(need, spare) > 0 && is_rich() {
+        if self.calls.waiting() > 0 {
+            return;
+        }
+        if self.scene.homes.are_in_use() {
+            // A lane is locked until its ticket is back from far away, long after its call's answer.
+            let spare =
+                spare + if self.scene.homes.stays_near { limits::NEAR_LANES / 2 } else { 1 };
+            let ready = self.lanes.shelf(Shelf::Ready, need).take(spare).count();
+            let lacking = (spare - ready).saturating_sub(self.coming(need));
+            if lacking > 0 && is_rich() && !self.open_at_homes(need, lacking) && paying > 1 {
+                self.draw(need, spare);
+            }
+        } else if self.lacking(need, spare) > 0 && is_rich() {
             self.multiply(need, spare, false);
             if paying > 1 && self.lacking(need, spare) > 0 {
                 self.draw(need, spare);
             }
         }
+    }
+
+    /// Starts one renewal or split that gives calls of `need` lanes with homes. False if only a new purse could.
+    fn open_at_homes(&mut self, need: u64, lacking: usize) -> bool {
+        let room = |key: Key| self.room_at_homes(&self.lanes[key]);
+        let whole = |shelf| {
+            let fitting = self.lanes.shelf(shelf, least(need) + self.scene.cost(0));
+            fitting.take(2 * limits::DRAW_LANES).find(|it| it.0 <= room(it.1)).map(|it| it.1)
+        };
+        let wanted = lacking.max(if self.scene.homes.stays_near { limits::NEAR_LANES } else { 2 });
+        let plan = |key: Key| {
+            let most = power_of_two_within((room(key) / self.smallest(need).max(1)) as usize);
+            let (count, each) =
+                self.plan_split(key, need, wanted.min(most)).filter(|_| most > 0)?;
+            Some(((count, each.min(room(key) / count as u64)), key))
+        };
+        let large = |shelf| self.lanes.shelf(shelf, 2 * least(need)).rev().take(limits::DRAW_LANES);
+        // The last lane that is ready stays, for the next call.
+        let has_others = self.lanes.shelf(Shelf::Ready, need).nth(1).is_some();
+        let lanes = large(Shelf::Spare).chain(large(Shelf::Ready).filter(|_| has_others));
+        let split = lanes.map(|it| it.1).chain(self.free_heads()).filter_map(plan).max();
+        match (whole(Shelf::Dull), split, whole(Shelf::Spare)) {
+            (Some(key), ..) | (_, None, Some(key)) => self.turn(key).yields = (need, 1),
+            (_, Some((split, key)), _) => {
+                self.split(key, Purpose::Split, split, Mark::SamePurse).yields = (need, split.0);
+            }
+            _ => return self.coming(need) > 0,
+        }
+        true
+    }
+
+    fn free_heads(&self) -> impl Iterator<Item = Key> {
+        let heads = self.held.keys().filter_map(|id| self.lanes.head_of(*id, Place::Held(*id)));
+        heads.filter(|key| {
+            self.lanes[*key].is_free(&self.scene)
+                && self.scene.is_current(self.lanes[*key].tip.born())
+        })
     }
 
     /// Starts renewals and splits in the held purses, until `wanted` lanes are ready or coming.
@@ -118,20 +168,14 @@ impl Purses {
                 (need, split.0 + 1);
             return Some(split.0 + 1);
         }
-        let is_shown = self.lanes[smallest].attempts.iter().any(|it| it.purpose.is_call());
-        let purpose = if is_shown { Purpose::Cancel } else { Purpose::Renew };
-        self.built_in(smallest, purpose, None).yields = (need, 1);
+        self.turn(smallest).yields = (need, 1);
         Some(1)
     }
 
     fn split_a_head(&mut self, need: u64, lacking: usize) -> Option<usize> {
         // A burst arrives call by call, and has mostly grown by the time that a split is back.
         let expected = if self.stays { self.lanes.paying().max(3) } else { 0 };
-        let heads = self.held.keys().filter_map(|id| self.lanes.head_of(*id, Place::Held(*id)));
-        let usable = heads.filter(|key| {
-            self.lanes[*key].is_free(&self.scene)
-                && self.scene.is_current(self.lanes[*key].tip.born())
-        });
+        let usable = self.free_heads();
         let splits =
             usable.filter_map(|key| Some((self.plan_split(key, need, lacking + expected)?, key)));
         let (split, key) = splits.max()?;
@@ -143,7 +187,8 @@ impl Purses {
         let (split, key) = {
             // The largest may be in a purse that is full.
             let large =
-                self.lanes.shelf(Shelf::Ready, 2 * least(need)).rev().take(2 * limits::DRAW_LANES);
+                |shelf| self.lanes.shelf(shelf, 2 * least(need)).rev().take(2 * limits::DRAW_LANES);
+            let large = large(Shelf::Spare).chain(large(Shelf::Ready));
             large.filter_map(|(_, key)| Some((self.plan_split(key, need, lacking)?, key))).next()?
         };
         self.split(key, Purpose::Split, split, Mark::SamePurse).yields = (need, split.0 + 1);
@@ -175,10 +220,21 @@ impl Purses {
             false => (0, 1),
         };
         let value = lane.value().checked_sub(kept + self.scene.cost(0))?;
-        let affordable = (value / (least(need) + lane_fee).max(1)).checked_sub(own_share)?;
+        let affordable =
+            (value / (self.smallest(need) + lane_fee).max(1)).checked_sub(own_share)?;
         let count = power_of_two_within(affordable.min(most as u64) as usize) as u64;
         let each = (value - lane_fee * count).checked_div(count + own_share)?;
         (count > 0).then(|| (count as usize, each.min(self.lane_size(need))))
+    }
+
+    /// The smallest lane that is worth opening now. Each costs three spends once it is worn, so a device that has
+    /// many and keeps no call waiting would rather draw again.
+    fn smallest(&self, need: u64) -> u64 {
+        let size = self.lane_size(need);
+        let can_wait = self.calls.waiting() == 0
+            && self.lanes.len() >= limits::MANY_LANES
+            && self.lanes.sum(Place::Common).value / limits::DRAW_SHARE >= size;
+        least(need).max(if can_wait { size / 2 } else { 0 })
     }
 
     /// Large enough for many calls, for as long as most of the money stays out of the lanes that calls lock.
@@ -195,6 +251,7 @@ impl Purses {
             let is_of_use = matches!(lane.place, Place::Held(_))
                 && lane.live.call.is_none()
                 && lane.live.pause.setbacks == 0
+                && !self.is_aside(lane)
                 && (spending.opens == 0 || self.room_in(lane.place) > 0);
             let given = spending.yields.0.saturating_mul(2 * spending.yields.1 as u64);
             is_of_use.then(|| lane.value().saturating_sub(given) / (2 * need).max(1))

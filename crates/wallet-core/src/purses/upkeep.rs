@@ -16,6 +16,7 @@ impl Purses {
     pub(super) fn tend(&mut self) {
         self.file_due_pages(true);
         self.merge_worn();
+        self.leave_closed_homes();
         if std::mem::take(&mut self.is_stirred) {
             self.upkeep(self.scene.period_start());
             self.merge_idle();
@@ -24,6 +25,9 @@ impl Purses {
                 self.held.is_empty() && self.closings.is_empty() && self.wishes.is_empty();
             if is_without && !self.common.live.has_drawn && self.calls.waiting() == 0 {
                 self.draw(0, 0);
+            }
+            if self.calls.waiting() == 0 && self.wishes.is_empty() {
+                self.move_in();
             }
             self.wake(after(self.now, limits::TENDING));
         }

@@ -9,7 +9,7 @@ pub mod slots;
 pub mod steps;
 
 use quietmeter_credit::TicketId;
-use quietmeter_protocol::{Epoch, Generation, Money, Schedule};
+use quietmeter_protocol::{Epoch, Generation, HomeList, Money, Schedule};
 use serde::{Deserialize, Serialize};
 
 use self::history::{Event, History};
@@ -51,6 +51,13 @@ pub struct State {
     pub rival_notices: Option<String>,
     #[serde(default, skip_serializing_if = "Once::is_empty")]
     pub once: Once,
+    /// Every home that it has seen listed. A note at any other cannot be read (N11).
+    #[serde(default, skip_serializing_if = "lists_none")]
+    pub homes: HomeList,
+}
+
+fn lists_none(list: &HomeList) -> bool {
+    list.homes.is_empty()
 }
 
 impl State {
@@ -67,6 +74,7 @@ impl State {
             schedule: Schedule::default(),
             rival_notices: None,
             once: Once::default(),
+            homes: HomeList::default(),
         }
     }
 

@@ -104,11 +104,12 @@ pub fn between(before: &State, after: &State, clock: Reading) -> Option<Vec<u8>>
         schedule,
         notes_since,
         rival_notices,
+        homes,
     } = after;
     let is_the_rest_alike = (lanes, deposits, head, fork)
         == (&before.lanes, &before.deposits, &before.head, &before.fork)
-        && (schedule, notes_since, rival_notices)
-            == (&before.schedule, &before.notes_since, &before.rival_notices);
+        && (schedule, notes_since, rival_notices, homes)
+            == (&before.schedule, &before.notes_since, &before.rival_notices, &before.homes);
     if slots.ids().next().is_none() || !is_the_rest_alike {
         return None;
     }

@@ -219,14 +219,23 @@ impl Gateways {
         Ok(known.1.clone())
     }
 
+    /// The route as the last request found it.
+    pub fn last_way(&self) -> Arc<Way> {
+        self.way.lock().1.clone()
+    }
+
     /// The hops to try for a request that is no spend.
     pub fn shuffled(&self) -> Result<Round> {
         Ok(Round::new(self.way()?.in_order(None)))
     }
 
-    /// The same for a spend, which first tries the names of its sector.
-    pub fn for_spend(&self, nullifier: Nullifier) -> Result<Round> {
-        Ok(Round::new(self.way()?.in_order(Some(nullifier.sector()))))
+    /// The same for a spend, which first tries the names of its sector, and the relays in its home's `region` (H12).
+    pub fn for_spend(&self, nullifier: Nullifier, region: Option<&str>) -> Result<Round> {
+        let mut hops = self.way()?.in_order(Some(nullifier.sector()));
+        if let Some(region) = region {
+            hops.sort_by_cached_key(|it| !(it.is_in(region) && it.is_hurried && !it.is_shunned()));
+        }
+        Ok(Round::new(hops))
     }
 
     async fn open(&self, to: &Hop, bytes: usize) -> Result<Connection, Miss> {

@@ -192,6 +192,12 @@ impl Route {
         Ok(())
     }
 
+    /// The region in which the deployment lists the relay at `address`.
+    pub fn region_of(&self, address: &Address) -> Option<&str> {
+        let list = self.relays.as_ref().filter(|_| self.is_relayed())?;
+        list.relays.iter().find(|relay| is_at(relay, address))?.region.as_deref()
+    }
+
     pub fn is_relayed(&self) -> bool {
         matches!(self.via, Via::Listed | Via::Chosen(_))
     }

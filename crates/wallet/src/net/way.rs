@@ -29,6 +29,8 @@ pub(crate) struct Hop {
     pub is_hurried: bool,
     /// See [`RoundTrips::rank`](super::near::RoundTrips::rank). All have 0 unless the owner stays near.
     pub rank: u32,
+    /// Where the deployment lists it, if it is a relay.
+    pub region: Option<Arc<str>>,
     /// Shared by all of a wallet's relays. A gateway, or anyone behind a SOCKS5 proxy, is not shown what
     /// the wallet fetched last.
     pub known: Option<Arc<Known>>,
@@ -41,6 +43,14 @@ impl Hop {
     pub fn failed(&self) {
         *self.failed_at.lock() = Some(Instant::now());
         self.known.iter().for_each(|known| known.forget());
+    }
+
+    pub fn is_shunned(&self) -> bool {
+        self.failed_at.lock().is_some_and(|at| at.elapsed() < limits::SHUNNED)
+    }
+
+    pub fn is_in(&self, region: &str) -> bool {
+        self.region.as_deref() == Some(region)
     }
 
     pub fn answered(&self) {
@@ -94,6 +104,7 @@ impl Way {
             let failed_at = Arc::default();
             let rank = route.near.as_ref().map_or(0, |near| near.rank(url, &route.urls()));
             let hop = |address| {
+                let region = route.region_of(&address).map(Into::into);
                 let (address, connector) = (Arc::new(address), connector.clone());
                 let pool = || Pool::new(connector.clone(), Arc::clone(&address));
                 let (relay, failed_at) = (route.is_relayed().then(pool), Arc::clone(&failed_at));
@@ -104,6 +115,7 @@ impl Way {
                     hedge,
                     is_hurried: false,
                     rank,
+                    region,
                     known: known.clone(),
                     failed_at,
                 }
@@ -119,6 +131,10 @@ impl Way {
             return Err(Error::Input("name at least one gateway's URL".into()));
         }
         Ok(Self { route: route.clone(), connector, urls })
+    }
+
+    pub fn hops_in(&self, region: &str) -> impl Iterator<Item = &Hop> {
+        self.urls.iter().map(|names| &names[0]).filter(move |hop| hop.is_in(region))
     }
 
     /// In random order within a rank, since a favourite would mark this wallet's calls. Failed ones come last.

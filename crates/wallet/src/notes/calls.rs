@@ -96,8 +96,9 @@ impl Device {
 impl Booking {
     /// `None` if the lane can no longer pay for the call.
     pub async fn prove<'a>(&mut self, request: &'a Request) -> Result<Option<Signed<'a>>> {
+        let is_first = self.first.is_some();
         let Some((job, draft)) = self.next(Purses::again).await? else { return Ok(None) };
-        spends::prove(&job, draft, request).await.map(Some)
+        Ok(Some(Signed { is_first, ..spends::prove(&job, draft, request).await? }))
     }
 
     /// Spends the lane's ticket on a built-in call, unless another spend of it gets there first.

@@ -21,10 +21,10 @@ use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::chores;
 use super::job::Job;
 use super::keys::Keys;
 use super::saving::Unsaved;
+use super::{chores, homes};
 use crate::clock::now;
 use crate::disk::files::Name;
 use crate::home::Home;
@@ -348,6 +348,7 @@ fn scene(
         fee,
         lane_fee,
         room: home.options.max_day.map_or(Money::MAX, room),
+        homes: homes::usable(&state.homes, &home.gateways.last_way()),
     }
 }
 

@@ -59,10 +59,16 @@ impl Job {
             *cause = match error {
                 Error::Unsettled => Cause::Unreachable,
                 _ if error.code() == Some(Code::ShardUnavailable) => Cause::Unreachable,
+                _ if error.code() == Some(Code::TicketBarred) => Cause::Barred,
                 _ if error.is_worth_retrying() => Cause::Passing,
                 _ => Cause::Lasting,
             };
         }
+    }
+
+    /// Has its ticket's home set aside, while its spend is still being offered.
+    pub fn missed(&self) {
+        self.device.act(|inner, now| inner.purses.missed(self.id, now));
     }
 
     /// Makes its spend durable (C11). If this returns false, the spend must not leave.
@@ -85,11 +91,10 @@ impl Job {
         }
     }
 
-    /// Takes in the body of the reply to a built-in call, which may say what became of its page.
+    /// Takes in the body of a built-in call's 200, which may say what became of its page.
     pub fn heard(&self, body: &[u8]) {
-        if let Ok(FilingReply { outcome, .. }) = serde_json::from_slice(body) {
-            self.device.act(|inner, _| inner.purses.filed(self.id, outcome));
-        }
+        let outcome = serde_json::from_slice(body).ok().map(|it: FilingReply| it.outcome);
+        self.device.peek(|inner| inner.purses.answered(self.id, outcome));
     }
 
     pub(super) fn paid_out(&self, payout: PaidOut) {
@@ -125,8 +130,15 @@ impl Job {
     ) -> Result<(Option<Spent>, impl Future<Output = Result<Funds>> + use<>)> {
         let (wallet, slot) = (&self.device.wallet, self.device.slot.clone());
         let (keys, refund) = (wallet.home.note_keys(generation).await?, ticket.refund);
-        let notes =
-            compute(move || slot.keys.read(&keys, (spent, nullifier), &ticket, proved_in)).await?;
+        slot.keys.learn(&wallet.home.state.snapshot().await?.homes);
+        let read = move || slot.keys.read(&keys, (spent, nullifier), &ticket, proved_in);
+        let mut notes = compute(read.clone()).await;
+        // Another copy may have chosen a home that this one has yet to hear of (N11).
+        if notes.is_err() {
+            self.device.slot.keys.learn(&Box::pin(wallet.home.fetch_homes()).await?);
+            notes = compute(read).await;
+        }
+        let notes = notes?;
         let settle = |inner: &mut Inner, id, now| {
             inner.settled += 1;
             inner.unsaved.remarks = remarks.map(|remarks| (spent, remarks));

@@ -1,6 +1,9 @@
 //! The wallet's keys for notes, and the way between the purses' plain values and the cryptography's.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
+use parking_lot::Mutex;
 use quietmeter_credit::tree::Path;
 use quietmeter_credit::{TicketId, WalletSecret};
 use quietmeter_notes as crypto;
@@ -8,7 +11,7 @@ use quietmeter_notes::{
     Account, Address, Crossing, Entry, Homes, Plan, PublicKeys, Unreadable, Use,
 };
 use quietmeter_protocol::{
-    DeploymentId, Epoch, Height, Home, Nullifier, RefundTicket, SchnorrTicket,
+    DeploymentId, Epoch, Height, Home, HomeList, Nullifier, RefundTicket, SchnorrTicket,
 };
 use quietmeter_wallet_core::error::{Error, Result};
 use quietmeter_wallet_core::purses::{
@@ -31,12 +34,23 @@ pub(crate) struct Keys {
     secret: WalletSecret,
     pub account: Account,
     pub pages: PageKeys,
+    /// Worked out for the longest list so far, which had so many names.
+    homes: Mutex<(usize, Arc<Homes>)>,
 }
 
 impl Keys {
     pub fn of(secret: &WalletSecret, deployment: &DeploymentId) -> Self {
         let account = Account::of(secret, deployment);
-        Self { secret: secret.clone(), pages: PageKeys::new(account.key()), account }
+        let (pages, homes) = (PageKeys::new(account.key()), Mutex::default());
+        Self { secret: secret.clone(), pages, account, homes }
+    }
+
+    /// Has notes at these homes read from now on. A wallet's list only grows.
+    pub fn learn(&self, list: &HomeList) {
+        let mut known = self.homes.lock();
+        if list.homes.len() > known.0 {
+            *known = (list.homes.len(), Homes::new(list.homes.iter().map(|it| it.name)).into());
+        }
     }
 
     /// That of a deposit's ticket, or of a gate.
@@ -126,7 +140,8 @@ impl Keys {
         ticket: &RefundTicket,
         proved_in: Option<Epoch>,
     ) -> Result<Notes> {
-        let (homes, proved_in) = (&Homes::default(), proved_in.unwrap_or(ticket.refund.epoch));
+        let (homes, proved_in) =
+            (&self.homes.lock().1.clone(), proved_in.unwrap_or(ticket.refund.epoch));
         let settled =
             self.account.settle_returned(keys, spent, nullifier, ticket, homes, proved_in);
         let crypto::Settled { next, lanes, transfer, lead, .. } = settled.map_err(|flaw| {

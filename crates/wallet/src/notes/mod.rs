@@ -7,6 +7,7 @@ pub mod calls;
 mod chores;
 pub mod device;
 pub mod goals;
+mod homes;
 pub mod job;
 mod keys;
 pub mod payouts;

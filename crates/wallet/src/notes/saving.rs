@@ -62,7 +62,8 @@ impl Unsaved {
         self.batch.records.extend(records.iter().map(|(key, it)| (*key, Some(it.clone().into()))));
     }
 
-    pub fn spent(&mut self, Spent { ticket, own }: Spent, fee: Money) {
+    pub fn spent(&mut self, Spent { ticket, own, may_hide_a_run }: Spent, fee: Money) {
+        self.batch.news.extend(may_hide_a_run.then_some(News::MayHaveRun(ticket)));
         let said = self.remarks.take_if(|it| it.0 == ticket);
         let (remarks, is_just_sent) = said.map(|it| (it.1, true)).unwrap_or_default();
         // Another slot may have made that spend, and only it knows the charge.

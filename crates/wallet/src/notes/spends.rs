@@ -23,6 +23,8 @@ pub(crate) async fn prove<'a>(
     let (height, tree) = wallet.trees.proof_for(&job.device, &state, &draft, floor).await?;
     let (ticket, purpose) = (draft.funds.ticket(), draft.purpose.into());
     let generation = (state.generation() > 0).then_some(draft.generation);
+    let listed = draft.funds.home().try_into().ok().and_then(|name| state.homes.get(name));
+    let region = listed.map(|home| home.region.clone());
     let digest = request.digest(&home.identity.id);
     let prove = move || {
         let plan = slot.keys.plan(&draft, floor, height)?;
@@ -32,5 +34,13 @@ pub(crate) async fn prove<'a>(
     let spend = compute(prove).await?;
     let book = Book::Purses(job.clone());
     let sent = Sent { ticket, claim: spend.claim, generation, purpose, book };
-    Ok(Signed { wallet: wallet.clone(), request, sent, spend, drafted: None })
+    Ok(Signed {
+        wallet: wallet.clone(),
+        request,
+        sent,
+        spend,
+        drafted: None,
+        region,
+        is_first: false,
+    })
 }

@@ -422,7 +422,11 @@ impl Answer {
         if settled.own.is_some_and(|own| own.purpose.is_call()) {
             self.wallet.warnings.about_funds(&self.wallet.home, funds, claim.reserve);
         }
-        let charge = claim.reserve.saturating_sub(ticket.refund.amount);
+        // A call that has started at its home is free if another spend of its ticket wins the spread shard (H5).
+        let is_own = ticket.refund.salt == claim.salt
+            || settled.own.is_some_and(|own| own.purpose.is_call());
+        let refunded = if is_own { ticket.refund.amount } else { claim.reserve };
+        let charge = claim.reserve.saturating_sub(refunded);
         self.payment = Payment::Done(Box::new((
             Receipt {
                 reserve: claim.reserve,

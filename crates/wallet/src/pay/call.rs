@@ -53,13 +53,15 @@ pub(crate) async fn pay(
                 return Ok(Answer::new(wallet, reply, Some(sent)).await.holding(held, is_a_models));
             }
             Outcome::Settled(settled, delivery) => {
-                if settled.charge_for(payer.digest) == Some(Money::ZERO) {
+                let charge = settled.charge_for(payer.digest);
+                if charge == Some(Money::ZERO) {
                     wallet.home.options.say("the call was cut off and refunded in full");
                 }
                 delivery.inspect(|delivery| call.ended(delivery));
                 match payer.is_charged_as_unrun(&settled, held.fee).await {
                     true => call.turned_back(),
-                    false => call.charged(settled.charge_for(payer.digest)),
+                    false if settled.may_hide_a_run && charge.is_none() => call.shut_out(),
+                    false => call.charged(charge),
                 }
             }
             Outcome::Overtaken => call.overtaken(),
@@ -146,8 +148,9 @@ impl<'a> Payer<'a> {
         }
     }
 
-    async fn offer(&self, held: &mut Held) -> Outcome {
+    async fn offer(&mut self, held: &mut Held) -> Outcome {
         let signed = held.prove(self.wallet, &self.request, self.purpose).await;
+        self.patience.has_met_a_home |= matches!(&signed, Ok(Some(it)) if it.region.is_some());
         offer(signed, held.fee, self.guest, IfRunning::Wait).await
     }
 

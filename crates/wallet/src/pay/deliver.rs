@@ -85,10 +85,20 @@ pub(crate) async fn offer(
     };
     let Signed { wallet, request, sent, .. } = &signed;
     let delivery = Mutex::new(Delivery::new(sent.ticket, sent.claim.salt, now()));
-    let (request, (offered_to, rises)) = (Mutex::new((*request).clone()), Default::default());
+    let (request, (offered_to, rises, unreached)) =
+        (Mutex::new((*request).clone()), Default::default());
     let pursuit = Pursuit::paid(wallet, sent.clone(), fee, sent.purpose.is_call());
-    let courier =
-        Courier { signed, guest, if_running, delivery, offered_to, request, rises, pursuit };
+    let courier = Courier {
+        signed,
+        guest,
+        if_running,
+        delivery,
+        offered_to,
+        request,
+        rises,
+        unreached,
+        pursuit,
+    };
     let outcome = Box::pin(courier.run()).await;
     if let Ok(Outcome::Answered(reply, sent)) = outcome {
         return Outcome::Answered(courier.pursuit.follow(reply), sent);
@@ -113,7 +123,9 @@ pub(crate) async fn built_in(
     }
     match offer(prove.await, fee, None, if_running).await {
         Outcome::Answered(reply, sent) => {
-            sent.heard(&reply.start);
+            if reply.head.status == StatusCode::OK {
+                sent.heard(&reply.start);
+            }
             Answer::new(wallet, reply, Some(sent)).await.settled().await.map(Some)
         }
         Outcome::Settled(decided, _) => Ok(Some(decided)),
@@ -134,6 +146,8 @@ struct Courier<'a> {
     request: Mutex<Request>,
     /// How many gateways have asked for higher ones.
     rises: AtomicUsize,
+    /// How many hops could not be connected to before it left.
+    unreached: AtomicUsize,
     pursuit: Pursuit,
 }
 
@@ -162,10 +176,14 @@ impl Courier<'_> {
     }
 
     async fn persist<'a>(&'a self, overdue: &Overdue<'a>) -> Result<Outcome> {
-        let Signed { wallet, spend, .. } = &self.signed;
-        let round = || wallet.home.gateways.for_spend(spend.claim.nullifier);
+        let Signed { wallet, spend, region, .. } = &self.signed;
+        let round = || wallet.home.gateways.for_spend(spend.claim.nullifier, region.as_deref());
         let attempt = |hop| async move {
-            self.try_at(&hop, overdue).await.map_or_else(|cause| Ok(Err(cause)), |it| it.map(Ok))
+            match self.try_at(&hop, overdue).await {
+                Ok(Err(miss)) if self.takes_a_detour(&miss) => Ok(Ok(Outcome::Overtaken)),
+                Ok(tried) => tried.map(Ok),
+                Err(cause) => Ok(Err(cause)),
+            }
         };
         match persist(round, attempt, |asked| self.delivery().pause(asked, now())).await {
             Ok(outcome) => outcome,
@@ -175,6 +193,28 @@ impl Courier<'_> {
             }
             Err(cause) => Err(cause),
         }
+    }
+
+    /// Tells the purses if the ticket's home seems lost (H12). Returns whether the call can still go round it. Once
+    /// its spend has left by another region, it would have to wait until that home is closed.
+    fn takes_a_detour(&self, miss: &Miss) -> bool {
+        let Signed { wallet, sent, region: Some(region), is_first, .. } = &self.signed else {
+            return false;
+        };
+        let has_left = self.delivery().has_left();
+        let seems_lost = match miss {
+            Miss::Refused(detail, _) => {
+                matches!(detail.code, Code::ShardUnavailable | Code::Overloaded)
+            }
+            _ => {
+                let relays = wallet.home.gateways.last_way().hops_in(region).count();
+                has_left || self.unreached.fetch_add(1, Relaxed) + 1 >= relays
+            }
+        };
+        if seems_lost {
+            sent.missed();
+        }
+        seems_lost && *is_first && !has_left
     }
 
     /// The inner error is this hop's alone, and the outer one ends the delivery.

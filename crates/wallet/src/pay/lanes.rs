@@ -137,7 +137,15 @@ pub(super) async fn prove<'a>(
     let generation = scene.name_of(draft.generation);
     let sent = Sent { ticket, claim: spend.claim, generation, purpose, book: Book::Lanes };
     let drafted = Some(Drafted { state, draft });
-    Ok(Some(Signed { wallet: wallet.clone(), request, sent, spend, drafted }))
+    Ok(Some(Signed {
+        wallet: wallet.clone(),
+        request,
+        sent,
+        spend,
+        drafted,
+        region: None,
+        is_first: false,
+    }))
 }
 
 fn drafted<'a>(signed: &'a Signed) -> &'a Drafted {

@@ -83,6 +83,10 @@ pub(crate) struct Signed<'a> {
     pub spend: Spend,
     /// Only lanes need this.
     pub drafted: Option<Drafted>,
+    /// That of its ticket's home, if it has one.
+    pub region: Option<String>,
+    /// It is a call's first spend of this ticket, so the call can take another lane for as long as this has not left.
+    pub is_first: bool,
 }
 
 /// What is needed to settle a spend.
@@ -110,6 +114,8 @@ pub(crate) struct Decided {
     pub own: Option<Charged>,
     /// What the second half of a merge of lanes needs.
     pub hold: Option<Hold>,
+    /// See [`Spent::may_hide_a_run`].
+    pub may_hide_a_run: bool,
 }
 
 /// The wallet's own spend that was accepted.
@@ -282,7 +288,14 @@ impl Sent {
         Ok(())
     }
 
-    /// Takes in the body of the reply to a built-in call, before its refund ticket.
+    /// For an offer that a ticket's home may have let down.
+    pub fn missed(&self) {
+        if let Book::Purses(job) = &self.book {
+            job.missed();
+        }
+    }
+
+    /// Takes in the body of a built-in call's 200, before its refund ticket.
     pub fn heard(&self, body: &[u8]) {
         if let Book::Purses(job) = &self.book {
             job.heard(body);
@@ -339,18 +352,18 @@ impl From<Settled> for Decided {
     fn from(Settled { own, hold, .. }: Settled) -> Self {
         let own =
             own.map(|(it, charge)| Charged { purpose: it.purpose, digest: it.digest, charge });
-        Self { own, hold }
+        Self { own, hold, may_hide_a_run: false }
     }
 }
 
 impl From<Spent> for Decided {
-    fn from(Spent { own, .. }: Spent) -> Self {
+    fn from(Spent { own, may_hide_a_run, .. }: Spent) -> Self {
         let own = own.map(|it| Charged {
             purpose: it.purpose.into(),
             digest: it.digest,
             charge: it.charge,
         });
-        Self { own, hold: None }
+        Self { own, hold: None, may_hide_a_run }
     }
 }
 

@@ -18,6 +18,7 @@ pub(crate) struct Patience {
     successes: usize,
     has_met_stale_root: bool,
     switches: usize,
+    pub has_met_a_home: bool,
 }
 
 impl Patience {
@@ -34,7 +35,8 @@ impl Patience {
         // The wait for the next scheduled heads may have taken all the time, and they deserve a try.
         let has_new_root = cause.code() == Some(Code::StaleRoot)
             && !std::mem::replace(&mut self.has_met_stale_root, true);
-        if !cause.is_worth_retrying() || (since.elapsed() > limits::RETRY_TIME && !has_new_root) {
+        let time = if self.has_met_a_home { limits::HOME_RETRY_TIME } else { limits::RETRY_TIME };
+        if !cause.is_worth_retrying() || (since.elapsed() > time && !has_new_root) {
             return Err(cause);
         }
         self.successes = 0;

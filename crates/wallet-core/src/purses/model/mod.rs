@@ -5,6 +5,7 @@
 
 mod counts;
 mod device;
+mod homes;
 mod payouts;
 mod scenarios;
 mod store;
@@ -22,6 +23,9 @@ pub enum Mistake {
     FilesWithoutAFloor,
     FollowsPastItsHead,
     ForgetsOpenSpends,
+    GivesAllAHome,
+    HoldsForASourceWithAHome,
+    KeepsToAFailedHome,
     PaysOutBeforeThePage,
     ReadsARestsOldPages,
     ReusesALookedUpTicket,
@@ -30,7 +34,9 @@ pub enum Mistake {
     SpendsAHeldLane,
     TakesAnUnknownSourceForDust,
     TakesAnyPageForFiled,
+    TrustsALongLookback,
     TrustsAnOldCopy,
+    TrustsAnyCancel,
     WaitsForEver,
 }
 
@@ -70,6 +76,8 @@ fn the_storms_catch_each_planted_mistake() {
         SpendsAHeldLane,
         TakesAnUnknownSourceForDust,
         TakesAnyPageForFiled,
+        TrustsAnyCancel,
+        HoldsForASourceWithAHome,
         WaitsForEver,
     ];
     let missed = mistakes.into_iter().filter(|mistake| {

@@ -13,12 +13,12 @@ use crate::lanes::Refusal;
 use crate::purses::note::{MOST, money};
 use crate::purses::*;
 
-const FEE: u64 = 1000;
-const CENT: u64 = 10_000_000;
-const DOLLAR: u64 = 100 * CENT;
+pub const FEE: u64 = 1000;
+pub const CENT: u64 = 10_000_000;
+pub const DOLLAR: u64 = 100 * CENT;
 
 /// One device that knows of one deposit, and has done nothing yet.
-fn funded(amount: u64, stays: bool) -> World {
+pub fn funded(amount: u64, stays: bool) -> World {
     let mut world = World::new(1, 365, FEE, None);
     world.deposit(amount, 0);
     world.start(0, Records::new(), None, (false, stays));
@@ -28,7 +28,7 @@ fn funded(amount: u64, stays: bool) -> World {
 
 impl World {
     /// Asks for calls of these tiers at once, and gives the round trips that each waited for its lane.
-    fn waits(&mut self, at: usize, tiers: &[u64]) -> Vec<usize> {
+    pub fn waits(&mut self, at: usize, tiers: &[u64]) -> Vec<usize> {
         for tier in tiers {
             let digest = self.number();
             self.call(at, demand(*tier, *tier, digest), FEE);
@@ -46,20 +46,20 @@ impl World {
         panic!("calls are still waiting");
     }
 
-    fn finish(&mut self) {
+    pub fn finish(&mut self) {
         assert!(self.run_until(|it| {
             it.devices.iter().all(|it| it.calls.is_empty() && it.purses.is_quiet())
         }));
         assert_eq!(self.store.fault, None);
     }
 
-    fn pay(&mut self, at: usize, tier: u64) -> usize {
+    pub fn pay(&mut self, at: usize, tier: u64) -> usize {
         let wait = self.waits(at, &[tier])[0];
         self.finish();
         wait
     }
 
-    fn sleep(&mut self, epochs: u32) {
+    pub fn sleep(&mut self, epochs: u32) {
         (0..epochs).for_each(|_| self.store.next_epoch());
         self.now += u64::from(epochs) * 86_400_000;
         (0..self.devices.len()).for_each(|at| self.refresh(at));
@@ -75,7 +75,7 @@ impl World {
         self.store.spends.get(&purpose).copied().unwrap_or(0)
     }
 
-    fn left(&self) -> u64 {
+    pub fn left(&self) -> u64 {
         self.store.leaves.values().sum::<u64>() - self.store.charged - self.store.paid_out()
     }
 
@@ -114,7 +114,7 @@ impl World {
     }
 
     /// What the secret alone finds, less what was lost.
-    fn restore(&mut self) -> u64 {
+    pub fn restore(&mut self) -> u64 {
         let at = self.devices.len();
         self.devices.iter_mut().for_each(|it| it.speed = 0);
         self.start(at, Records::new(), None, (true, false));
@@ -730,4 +730,44 @@ fn a_slot_learns_from_one_that_it_adopts_that_a_payout_has_come_back() {
     world.devices[0].purses.adopt(records).unwrap();
     let totals = world.devices[0].purses.totals();
     assert_eq!((totals.withdrawn, totals.balance), (0, world.left()));
+}
+
+#[test]
+fn so_does_a_slot_that_has_not_read_that_payouts_page() {
+    let mut world = funded(20 * DOLLAR, false);
+    world.pay(0, CENT);
+    let early = world.snapshot(0);
+    world.voucher(Some(DOLLAR), "a", None);
+    world.bill(true);
+    assert!(world.reach(0, Goal::Check { is_thorough: true }));
+    let records = world.snapshot(0);
+    world.start(0, Purses::seed(early).unwrap().into_iter().collect(), None, (false, false));
+    world.devices[0].purses.adopt(records).unwrap();
+    assert!(world.reach(0, Goal::Check { is_thorough: false }));
+    let totals = world.devices[0].purses.totals();
+    assert_eq!((totals.withdrawn, totals.balance), (0, world.left()));
+}
+
+#[test]
+fn a_busy_wallet_makes_few_built_in_calls() {
+    // Each call is charged this many thousandths of its reserve, and 64 run at once.
+    for (dollars, share, most_in_a_thousand) in [(20, 7, 8), (20, 40, 30), (200, 400, 50)] {
+        for has_homes in [false, true] {
+            let mut world = funded(dollars * DOLLAR, true);
+            has_homes.then(|| world.store.found_a_home());
+            world.refresh(0);
+            while world.store.paid.len() < 12_000 {
+                if world.devices[0].calls.len() < 64 {
+                    let digest = world.number();
+                    world.call(0, demand(CENT, CENT, digest), CENT * share / 1000);
+                    world.poll(0);
+                }
+                world.step();
+                let time = world.pick(&[0, 0, 0, 1]);
+                world.pass(time);
+            }
+            let built_in = world.store.spends.values().sum::<u64>() - world.spends(Purpose::Call);
+            assert!(built_in <= 12 * most_in_a_thousand, "{share}: {:?}", world.store.spends);
+        }
+    }
 }

@@ -7,6 +7,7 @@ use quietmeter_protocol::{
     Claim, Element, Epoch, FilingOutcome, Money, Nullifier, Payee, Refund, Schedule,
 };
 
+use super::homes::{self, AtHome};
 use super::payouts::Payout;
 use crate::purses::note::{MOST, money};
 use crate::purses::*;
@@ -30,7 +31,10 @@ pub struct Record {
 
 #[derive(Clone, Debug)]
 pub enum Answer {
-    Settled(Refund, Box<Notes>, Option<FilingOutcome>),
+    /// With what was said of a page, if the spend itself was answered with 200.
+    Settled(Refund, Box<Notes>, Option<Option<FilingOutcome>>),
+    /// Its gateway has died.
+    Lost,
     /// The spend is accepted, and its call has begun.
     Started,
     Running,
@@ -59,6 +63,10 @@ pub struct Store {
     /// The shard that is down. Pages have the last.
     pub down: Option<u64>,
     pub refuses_pages: bool,
+    /// The homes that nothing reaches.
+    pub silent: BTreeSet<u64>,
+    pub at_homes: homes::Records,
+    pub jobs_run: BTreeSet<u64>,
     pub fault: Option<String>,
 }
 
@@ -74,7 +82,15 @@ impl Store {
     pub fn new(lifetime: Epoch, fee: u64) -> Self {
         let (fee, lane_fee, schedule) = (money(fee), money(fee / 4), Schedule::default());
         Self {
-            scene: Scene { epoch: 40, lifetime, schedule, fee, lane_fee, room: Money::MAX },
+            scene: Scene {
+                epoch: 40,
+                lifetime,
+                schedule,
+                fee,
+                lane_fee,
+                room: Money::MAX,
+                homes: Homes::default(),
+            },
             leaves: BTreeMap::new(),
             unspent: BTreeMap::new(),
             sent: BTreeSet::new(),
@@ -88,6 +104,9 @@ impl Store {
             spends: BTreeMap::new(),
             down: None,
             refuses_pages: false,
+            silent: BTreeSet::new(),
+            at_homes: BTreeMap::new(),
+            jobs_run: BTreeSet::new(),
             fault: None,
         }
     }
@@ -144,7 +163,7 @@ impl Store {
     pub fn answer(
         &self,
         Record { packet, charge }: &Record,
-        outcome: Option<FilingOutcome>,
+        outcome: Option<Option<FilingOutcome>>,
     ) -> Answer {
         let (Packet { draft, claim, .. }, Some(charge)) = (packet, charge) else {
             return Answer::Running;
@@ -185,6 +204,13 @@ impl Store {
         if is_stale || draft.reserve.nanos() < price {
             return Answer::Refused(Cause::Passing);
         }
+        let is_barred = match self.at_home(&packet, (is_lost, is_filed)) {
+            AtHome::Ends(answer) => return answer,
+            at_home => matches!(at_home, AtHome::Barred),
+        };
+        if draft.funds.home() == 0 {
+            self.run(&packet);
+        }
         self.verify(draft);
         *self.spends.entry(draft.purpose).or_default() += 1;
         let outcome =
@@ -195,11 +221,11 @@ impl Store {
             return self.voucher(ticket, packet.payee);
         }
         self.running.insert(ticket);
-        if is_call {
+        if is_call && !is_barred {
             return Answer::Started;
         }
-        self.settle(ticket, price);
-        self.answer(&self.records[&ticket], outcome)
+        self.settle(ticket, if is_call { 0 } else { price });
+        self.answer(&self.records[&ticket], Some(outcome).filter(|_| !is_barred))
     }
 
     fn file(
@@ -296,15 +322,15 @@ fn value_of(draft: &Draft) -> u64 {
 }
 
 fn notes_of(draft: &Draft, charge: u64) -> Notes {
-    let note = |ticket, amount| {
+    let note = |ticket, amount, home| {
         let (nullifier, born, opening) = (nullifier(ticket), draft.named, opening());
-        Note { ticket, nullifier, amount, born, home: 0, opening }
+        Note { ticket, nullifier, amount, born, home, opening }
     };
     let transfer = |to, amount| Some(Transfer { to, amount, opening: opening() });
     let (lanes, transfer, lead) = match &draft.send {
         None => (Vec::new(), None, None),
-        Some(Send::Split { count, each, first, mark, .. }) => {
-            let lane = |at| note(TicketId::first(first.opened(), first.lane() + at), *each);
+        Some(Send::Split { count, each, first, mark, home }) => {
+            let lane = |at| note(TicketId::first(first.opened(), first.lane() + at), *each, *home);
             ((0..u64::from(*count)).map(lane).collect(), None, Some(Lead::Mark(*mark)))
         }
         Some(Send::Hold { source }) => (
@@ -320,7 +346,12 @@ fn notes_of(draft: &Draft, charge: u64) -> Notes {
         }
     };
     let left = value_of(draft) - charge - draft.send.as_ref().map_or(0, Send::total);
-    Notes { next: note(draft.funds.ticket().next().unwrap(), money(left)), lanes, transfer, lead }
+    Notes {
+        next: note(draft.funds.ticket().next().unwrap(), money(left), draft.next_home),
+        lanes,
+        transfer,
+        lead,
+    }
 }
 
 /// As long as a real one, so that pages cost what they would.

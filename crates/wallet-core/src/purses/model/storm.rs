@@ -43,6 +43,8 @@ pub fn run(seed: u64, mistake: Option<Mistake>) -> Result<BTreeMap<String, u64>,
     let mut world = World::new(seed, LIFETIME, FEES[0], mistake);
     world.luck = world.pick(&[0, 8, 20, 60]);
     world.calls_are_short = false;
+    (0..world.pick(&[0, 1, 3])).for_each(|_| world.store.found_a_home());
+    world.store.scene.homes.stays_near = world.one_in(2);
     if world.one_in(8) {
         world.store.scene.schedule =
             world.store.scene.schedule.clone().then(world.store.scene.epoch).unwrap();
@@ -108,6 +110,18 @@ impl Storm {
                     (Vec::from_iter(world.store.payouts.keys().copied()), world.one_in(2));
                 let ticket = world.pick(&tickets);
                 world.store.bill(ticket, voids);
+            }
+            1410..1440 if !world.store.scene.homes.open.is_empty() => {
+                let home = world.pick(&world.store.scene.homes.open.clone());
+                match world.random.random_range(0..6) {
+                    0 => {
+                        world.note("closed homes");
+                        world.store.close_home(home);
+                        world.store.found_a_home();
+                    }
+                    1 | 2 => _ = world.store.silent.insert(home),
+                    _ => world.store.silent.clear(),
+                }
             }
             132..190 => world.devices[at].speed = world.pick(&[0, 1, 4, 4, 4]),
             190..300 => {
@@ -263,6 +277,7 @@ impl Storm {
             Vec::from_iter(world.devices.iter_mut().map(|it| std::mem::take(&mut it.speed)));
         let (luck, at) = (std::mem::take(&mut world.luck), world.devices.len());
         world.store.down = None;
+        world.store.silent.clone().into_iter().for_each(|home| world.store.close_home(home));
         world.end_calls();
         let is_restored = records.is_none();
         world.start(at, records.unwrap_or_default(), None, (is_restored, false));
@@ -280,6 +295,7 @@ impl Storm {
         // Once the faults end, each device in turn must answer all who wait, and then stop paying fees.
         let world = &mut self.world;
         (world.luck, world.store.down) = (0, None);
+        world.store.silent.clear();
         world.devices.iter_mut().for_each(|it| it.speed = 0);
         let finishes = world.one_in(2);
         for at in (0..world.devices.len()).filter(|_| finishes) {

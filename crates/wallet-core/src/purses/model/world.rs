@@ -8,6 +8,7 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
 use super::device::{Call, Device, Records};
+use super::homes::is_a_job;
 use super::store::{Answer, Packet, Store, nullifier};
 use super::{Mistake, number};
 use crate::Millis;
@@ -451,7 +452,7 @@ impl World {
                     format!("d{at} j{} settled {outcome:?} salt {}", flight.job, refund.salt)
                 });
                 let purses = &mut self.devices[at].purses;
-                outcome.inspect(|outcome| purses.filed(flight.job, *outcome));
+                outcome.inspect(|outcome| purses.answered(flight.job, *outcome));
                 let spent = purses.settled(flight.job, &refund, *notes, self.now).unwrap();
                 if spent.as_ref().is_some_and(|it| it.own.is_none())
                     && !self.keeps_old_heads
@@ -472,6 +473,7 @@ impl World {
                 return self.poll(at);
             }
             Leg::Back(Answer::Refused(cause)) => failed(Reach::Refused, cause),
+            Leg::Back(Answer::Lost) => failed(Reach::InDoubt, Cause::Passing),
             Leg::Back(Answer::NotFound) => Leg::Over(Ending::NotFound),
             Leg::Back(Answer::Running | Answer::Started) => Leg::Over(Ending::Running),
             Leg::Over(ending) => {
@@ -487,11 +489,15 @@ impl World {
         self.flights.push(flight);
     }
 
-    fn begin(&mut self, flight: &Flight, draft: Draft) -> Option<Leg> {
-        let (at, ticket, salt) = (flight.device, draft.funds.ticket(), self.number());
+    pub fn claim(&mut self, draft: &Draft) -> Claim {
+        let (ticket, salt) = (draft.funds.ticket(), self.number());
         let (reserve, epoch, floor) = (draft.reserve, draft.epoch, draft.born);
-        let claim =
-            Claim { nullifier: nullifier(ticket), salt, state: salt.into(), reserve, epoch, floor };
+        Claim { nullifier: nullifier(ticket), salt, state: salt.into(), reserve, epoch, floor }
+    }
+
+    fn begin(&mut self, flight: &Flight, draft: Draft) -> Option<Leg> {
+        let (at, ticket, claim) = (flight.device, draft.funds.ticket(), self.claim(&draft));
+        let salt = claim.salt;
         let device = &mut self.devices[at];
         if !device.purses.begin(flight.job, &claim, self.now) {
             return None;
@@ -530,14 +536,16 @@ impl World {
                     .find(it)
                     .is_some_and(|key| device.purses.lanes[key].open_calls().next().is_some())
             });
+            let was_in_doubt = call.bound.is_some();
             call.bound = call
                 .bound
                 .or(flight.ticket.filter(|_| is_in_doubt && has_left))
                 .filter(|_| spent.is_none());
             call.tries += 1;
-            let ran = spent
-                .and_then(|it| it.charge_for(call.demand.digest))
-                .is_some_and(|it| it.nanos() > 0);
+            let charge = spent.as_ref().and_then(|it| it.charge_for(call.demand.digest));
+            let is_hidden = was_in_doubt && spent.is_some_and(|it| it.may_hide_a_run);
+            let ran = charge.is_some_and(|it| it.nanos() > 0)
+                || is_a_job(id) && (charge.is_some() || is_hidden);
             let (is_over, demand) =
                 (ran || call.demand.is_signed || call.tries > 6, call.demand.clone());
             if let Some(ticket) = call.bound {
