@@ -42,6 +42,14 @@ groups:
         annotations:
           summary: "One more fault could stop some shards"
           runbook: docs/runbook.md#shardsdegraded
+      - alert: RegionHasNoHome
+        expr: >-
+          max(quietmeter_ledger_regions_without_home * quietmeter_ledger_leader) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "A region has lost its home, so its calls wait for far regions"
+          runbook: docs/runbook.md#regionhasnohome
       - alert: LedgerHasNoLeader
         expr: >-
           absent(quietmeter_ledger_leader == 1)

@@ -25,7 +25,7 @@ use std::sync::Arc;
 use anyhow::Context;
 use bytes::Bytes;
 use futures_util::future;
-use quietmeter_ledger_client::{LedgerClient, Peer, Window};
+use quietmeter_ledger_client::{LedgerClient, Peer, SignedHomes, Window};
 use quietmeter_meter::PriceTable;
 use quietmeter_protocol::{Deployment, DeploymentId, page_key, store_key};
 use quietmeter_store_client::StoreClient;
@@ -74,6 +74,7 @@ struct Gateway {
     id: DeploymentId,
     prices: watch::Receiver<Arc<PriceTable>>,
     relays: watch::Receiver<Option<Bytes>>,
+    homes: watch::Receiver<Arc<SignedHomes>>,
     window: watch::Receiver<Arc<Window>>,
     generations: watch::Receiver<Arc<Generations>>,
     keys: keys::Keys,
@@ -126,6 +127,7 @@ pub async fn run(
         (keys::Keys::default(), ledger.clone().with_patience(limits::KEY_POLL));
     let join = async {
         let (window, maps) = tokio::join!(ledger.watch_heads(&deployment), ledger.watch_map());
+        let homes = ledger.watch_homes(maps.clone()).await;
         let config = quietmeter_store_client::Config { credentials, maps, store_key };
         let store = StoreClient::start(config)?;
         store.ready().await;
@@ -153,10 +155,10 @@ pub async fn run(
         };
         loader.load().await?;
         tokio::spawn(ledger.clone().be_present(loader.presence.subscribe()));
-        anyhow::Ok((public, loader))
+        anyhow::Ok((public, loader, homes))
     };
     let Some(joined) = shutdown.run_until_cancelled(join).await else { return Ok(()) };
-    let (public, loader) = joined?;
+    let (public, loader, homes) = joined?;
     let (window, store) = (loader.window.clone(), loader.store.clone());
 
     let (id, stats) = (deployment.id(), Arc::new(stats::Stats::new()));
@@ -178,6 +180,7 @@ pub async fn run(
         id,
         prices: config.prices,
         relays: config.relays,
+        homes,
         window,
         generations: generations.clone(),
         keys,

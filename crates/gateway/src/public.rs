@@ -133,6 +133,9 @@ impl Public {
                 (FRESH_BYTES, Bytes::new())
             }
             api::RELAYS_PATH => (FRESH_BYTES, gateway.relays.borrow().clone().ok_or_else(unknown)?),
+            api::HOMES_PATH => {
+                (FRESH_BYTES, gateway.homes.borrow().document.clone().ok_or_else(unknown)?)
+            }
             api::SIGNED_PRICES_PATH => {
                 (FRESH_BYTES, self.signed(gateway.keys.current()?, prices()))
             }

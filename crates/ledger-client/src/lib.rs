@@ -5,6 +5,7 @@
 
 mod client;
 mod distance;
+mod homes;
 mod keeper;
 pub mod limits;
 mod members;
@@ -17,6 +18,7 @@ mod watch;
 mod witness;
 
 pub use client::{Error, LedgerClient, Peer};
+pub use homes::SignedHomes;
 pub use keeper::{KeeperAnswer, KeeperConfig, KeeperQuestion, News};
 pub use payouts::{
     Closure, IfExpired, PayoutAnswer, PayoutQuestion, PayoutStatus, Redemptions, verdict_as_json,

@@ -17,7 +17,8 @@ use serde::{Deserialize, Serialize};
 use crate::limits::MESSAGE_BYTES;
 use crate::{
     Calendar, CodeState, Deposit, DepositRefusal, KeeperAnswer, KeeperQuestion, PayoutAnswer,
-    PayoutQuestion, Peer, Phase, Presence, Presences, Receipt, Routine, Status, Totals,
+    PayoutQuestion, Peer, Phase, Presence, Presences, Receipt, Routine, SignedHomes, Status,
+    Totals,
 };
 
 pub const PROTOCOL: Protocol = Protocol {
@@ -79,6 +80,8 @@ pub enum Request {
     /// From one process of a gateway, under a number that it drew.
     Present(u64, Presence),
     Presences,
+    /// As `WatchMap`, with the number of the caller's list of homes.
+    WatchHomes(Option<u64>),
 }
 
 impl Request {
@@ -87,7 +90,7 @@ impl Request {
         match self {
             Self::Change(command) => command.format(),
             Self::Keeper(_) | Self::FollowMap(..) | Self::BackupSteps(_) => 4,
-            Self::Present(..) | Self::Presences => 4,
+            Self::Present(..) | Self::Presences | Self::WatchHomes(_) => 4,
             Self::Payouts(PayoutQuestion::Return(..) | PayoutQuestion::ToldBefore(_)) => 4,
             _ => OLDEST_SPOKEN,
         }
@@ -128,6 +131,7 @@ pub enum Success {
     AttestedMap(Box<ShardMap>, Lineage, Heirs, Bytes),
     AttestedDelta(Delta, Lineage, Heirs, Bytes),
     Presences(Presences),
+    Homes(SignedHomes),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, thiserror::Error)]

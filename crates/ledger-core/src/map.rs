@@ -109,6 +109,19 @@ impl State {
         Ok((is_later || shown.forebears.contains(&self.history)).then_some("a restore"))
     }
 
+    /// Why no home may be founded now, if so.
+    pub fn check_fit_for_homes(&self) -> Result<(), &'static str> {
+        if !self.has_notes(self.generation()) {
+            Err("only notes have homes: rotate to a generation of notes first")
+        } else if self.is_recovering() {
+            Err("no home is founded until the restore has finished")
+        } else if !self.map.unfit_for_homes().is_empty() {
+            Err("a store node may be too old to hold a home: `quietmeter status` names it")
+        } else {
+            Ok(())
+        }
+    }
+
     /// What a node commits when it has heard its keepers, after `entry` and before it ends its wait (M3).
     pub fn resumption(&self, entry: Option<&Entry>, date: Duration) -> Vec<Change> {
         let commands = match entry {

@@ -47,6 +47,11 @@ pub struct Args {
     /// How spends are proved: groth16 or notes [default: groth16]
     #[arg(long, value_name = "NAME", value_parser = parse_scheme)]
     scheme: Option<Scheme>,
+    // A call starts after a near round trip. Off as `store.homes` is, and on one machine nothing is far.
+    // Turn it on to try homes. See journal/homes-in-the-map.md.
+    /// Give each region a home. A new cluster then has notes, and enough nodes in each region
+    #[arg(long)]
+    homes: bool,
     /// How long a store node is silent before its shards move [default: 5m]
     #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
     replace_after: Option<Duration>,
@@ -104,6 +109,7 @@ pub async fn run(args: Args, program: Program) -> Result<()> {
     let mut cluster = LocalCluster::launch(&directory, program)?;
     if let Some(started) = stop.run_until_cancelled(cluster.until_serving()).await {
         started?;
+        cluster.operator.send_home_policy().await?;
         if first_start.exists() {
             cluster.operator.open_payouts().await?;
             std::fs::remove_file(first_start)?;
@@ -153,6 +159,11 @@ impl Args {
         set(&mut shape.store.replicas, self.replicas);
         shape.stores = self.stores.map_or(shape.store.replicas.into(), usize::from);
         set(&mut shape.regions, self.regions.map(usize::from));
+        if self.homes {
+            shape = shape.with_homes();
+            set(&mut shape.gateways, self.gateways.map(usize::from));
+            set(&mut shape.stores, self.stores.map(usize::from));
+        }
         set(&mut shape.credit.epoch, self.epoch);
         set(&mut shape.credit.lifetime, self.lifetime);
         shape.credit.scheme = self.scheme;
@@ -193,6 +204,7 @@ impl Args {
         }
         let mut after = before.clone();
         set(&mut after.credit.root_interval, self.root_interval);
+        after.store.homes |= self.homes;
         set(&mut after.store.replace_after, self.replace_after);
         set(&mut after.backend.url.0, Some(self.backend.clone()).filter(|urls| !urls.is_empty()));
         let is_known = |url| before.backend.url.0.contains(url);
@@ -220,7 +232,7 @@ impl Args {
         }
         // A cluster from before there were relays gets one, since wallets now need it.
         if after.listed_relays().is_empty() {
-            local::grow(&mut after, directory, NodeRole::Relay)?;
+            local::grow(&mut after, directory, NodeRole::Relay, None)?;
         }
         if after != before {
             after.write(path)?;

@@ -12,7 +12,7 @@ use parking_lot::{Mutex, RwLock};
 use quietmeter_credit::tree::TileId;
 use quietmeter_mirror::{Following, Source};
 use quietmeter_protocol::api::{self, Code};
-use quietmeter_protocol::{Deployment, DeploymentId, ROOT_WINDOW, RelayList, SignedHead};
+use quietmeter_protocol::{Deployment, DeploymentId, HomeList, ROOT_WINDOW, RelayList, SignedHead};
 use quietmeter_seal::{key_period, verify_prices};
 use tokio::sync::{Semaphore, watch};
 use tokio::time::timeout;
@@ -23,7 +23,7 @@ use crate::limits;
 use crate::link::Link;
 use crate::refusal::{JSON, NO_STORE, Page, Refusal};
 use crate::shares::Holder;
-use crate::view::{Heads, View};
+use crate::view::{Heads, List, View};
 
 const BYTES: &str = "application/octet-stream";
 const LASTING: &str = "public, max-age=31536000, immutable";
@@ -56,9 +56,8 @@ struct Served {
     sealing_key: Option<Bytes>,
     ohttp_keys: Option<Bytes>,
     prices: Option<Bytes>,
-    relays: Option<Bytes>,
-    /// A deployment whose bundles are from before there were relays has no list.
-    lists_no_relays: bool,
+    /// Each [`List`], once a gateway has answered for it. A deployment need not have either.
+    lists: [Option<Option<Bytes>>; 2],
 }
 
 struct Tree {
@@ -111,7 +110,7 @@ impl Cache {
         let (served, deployment) = (self.served.read(), self.gateways.deployment()?);
         let has_documents = self.generations.is_whole(deployment)
             && served.prices.is_some()
-            && (served.relays.is_some() || served.lists_no_relays);
+            && served.lists.iter().all(Option::is_some);
         let is_whole = has_documents && self.tree.get().is_some_and(|it| it.tiles.is_complete());
         is_whole.then(|| deployment.id())
     }
@@ -177,6 +176,9 @@ impl Cache {
         }
         let served = self.served.read();
         let heads = || Some(self.tree.get()?.covered.borrow().as_ref()?.bytes.clone());
+        let list = |list: List| {
+            served.lists[list as usize].clone().map(|it| it.ok_or(Refusal::UNKNOWN)).transpose()
+        };
         let (body, kind) = match path {
             api::HEADS_PATH => (heads(), BYTES),
             api::DEPLOYMENT_PATH => (served.deployment.clone(), JSON),
@@ -185,9 +187,8 @@ impl Cache {
             api::SEALING_KEYS_PATH => (served.sealing_key.clone(), BYTES),
             api::OHTTP_KEYS_PATH => (served.ohttp_keys.clone(), api::OHTTP_KEYS_TYPE),
             api::SIGNED_PRICES_PATH => (served.prices.clone(), BYTES),
-            api::RELAYS_PATH if served.relays.is_some() || !served.lists_no_relays => {
-                (served.relays.clone(), BYTES)
-            }
+            api::RELAYS_PATH => (list(List::Relays)?, BYTES),
+            api::HOMES_PATH => (list(List::Homes)?, BYTES),
             _ => return Err(Refusal::UNKNOWN),
         };
         Ok(Page::new(body.ok_or(LACKING)?, kind, NO_STORE))
@@ -207,12 +208,13 @@ impl Cache {
         let outcome = match errand {
             Errand::Heads => self.fetch_heads(&link, deployment).await,
             Errand::Documents => {
-                let (key, relays, notices) = tokio::join!(
+                let (key, relays, homes, notices) = tokio::join!(
                     self.fetch_key_and_prices(&link, deployment),
-                    self.fetch_relays(&link, deployment),
+                    self.fetch_list(List::Relays, &link, deployment),
+                    self.fetch_list(List::Homes, &link, deployment),
                     self.generations.fetch_notices(&link, deployment)
                 );
-                key.and(relays).and(notices)
+                key.and(relays).and(homes).and(notices)
             }
             Errand::ProvingKeys => self.fetch_proving_keys(&link, deployment).await,
         };
@@ -285,18 +287,33 @@ impl Cache {
         Ok(())
     }
 
-    async fn fetch_relays(&self, link: &Link, deployment: &Deployment) -> Result<()> {
-        let signed = link.get(api::RELAYS_PATH, RelayList::MAX_BYTES, limits::FETCH_TIME).await?;
-        let Some(signed) = signed else {
-            self.served.write().lists_no_relays = true;
+    async fn fetch_list(&self, list: List, link: &Link, deployment: &Deployment) -> Result<()> {
+        let (path, most) = match list {
+            List::Relays => (api::RELAYS_PATH, RelayList::MAX_BYTES),
+            List::Homes => (api::HOMES_PATH, HomeList::MAX_BYTES),
+        };
+        let Some(signed) = link.get(path, most, limits::FETCH_TIME).await? else {
+            self.served.write().lists[list as usize].get_or_insert(None);
             return Ok(());
         };
-        if self.served.read().relays.as_ref() != Some(&signed) {
-            let list = RelayList::verify(&signed, &deployment.id(), &deployment.head_key)
-                .context("a gateway's list of relays is refused")?;
+        let offered = Some(Some(signed.clone()));
+        if self.served.read().lists[list as usize] != offered {
+            let (id, key) = (&deployment.id(), &deployment.head_key);
+            let number = match list {
+                List::Relays => {
+                    RelayList::verify(&signed, id, key)
+                        .context("a gateway's list of relays is refused")?
+                        .number
+                }
+                List::Homes => {
+                    HomeList::verify(&signed, id, key)
+                        .context("a gateway's list of homes is refused")?
+                        .number
+                }
+            };
             let mut view = self.view.lock();
-            if view.offer_relays(list.number) {
-                self.served.write().relays = Some(signed);
+            if view.offer_list(list, number) {
+                self.served.write().lists[list as usize] = offered;
             }
         }
         Ok(())

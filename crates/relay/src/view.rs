@@ -19,6 +19,13 @@ pub struct Heads {
     pub newest: Head,
 }
 
+/// A signed document whose number only rises.
+#[derive(Clone, Copy)]
+pub enum List {
+    Relays,
+    Homes,
+}
+
 struct Shown<T> {
     value: T,
     since: Instant,
@@ -65,7 +72,8 @@ pub struct View {
     breaks_paid_off: Option<Instant>,
     /// With the number of the key that vouches for them.
     prices: Option<Shown<(u64, Bytes)>>,
-    relays: Option<u64>,
+    /// The number of each [`List`].
+    lists: [Option<u64>; 2],
 }
 
 impl View {
@@ -125,9 +133,10 @@ impl View {
             )
     }
 
-    pub fn offer_relays(&mut self, number: u64) -> bool {
-        let is_later = Some(number) > self.relays;
-        self.relays = self.relays.max(Some(number));
+    pub fn offer_list(&mut self, list: List, number: u64) -> bool {
+        let shown = &mut self.lists[list as usize];
+        let is_later = Some(number) > *shown;
+        *shown = Some(number).max(*shown);
         is_later
     }
 }
@@ -211,7 +220,7 @@ mod tests {
     fn the_list_of_relays_never_goes_back() {
         let mut view = View::default();
         assert_eq!(
-            [0, 7, 7, 6, 8].map(|it| view.offer_relays(it)),
+            [0, 7, 7, 6, 8].map(|it| view.offer_list(List::Relays, it)),
             [true, true, false, false, true]
         );
     }

@@ -123,7 +123,7 @@ pub fn progress(map: &ShardMap, liveness: &Liveness) -> Option<Concern> {
         "wait before emptying a disk or restarting a node, or run `quietmeter moves pause`".into();
     let is_copying =
         |(_, shard): (_, &Shard)| shard.seats.iter().any(|it| it.standing == Standing::Copying);
-    (next > 0 || left > 0 && map.shards().any(is_copying)).then_some(Concern {
+    (next > 0 || left > 0 && map.all_shards().any(is_copying)).then_some(Concern {
         severity: Severity::Degraded,
         problem,
         advice,
@@ -197,7 +197,7 @@ fn crowded(map: &ShardMap, shard: &Shard) -> Option<Vec<NodeId>> {
         .find(|together| together.len() >= shard.majority())
 }
 
-fn list(map: &ShardMap, nodes: BTreeSet<NodeId>) -> String {
+pub(crate) fn list(map: &ShardMap, nodes: BTreeSet<NodeId>) -> String {
     const SHOWN: usize = 6;
     let name = |id: &NodeId| map.nodes[id.0 as usize].spec.name.as_str();
     let names = nodes.iter().take(SHOWN).map(name).collect::<Vec<_>>().join(", ");

@@ -252,9 +252,7 @@ impl ShardMap {
                 self.known(*node)?;
                 self.write_off(*node)?
             }
-            Command::SetHomes(policy) => {
-                std::mem::replace(&mut self.homes.policy, policy.clone()) != *policy
-            }
+            Command::SetHomes(policy) => self.homes.set_policy(policy),
             Command::FoundHome { region, after } => self.found_home(region, *after, next)?,
             Command::CloseHome(name) => self.close_home(*name, next),
             Command::AnnounceHomeHorizon(horizon) => self.homes.announce(*horizon),

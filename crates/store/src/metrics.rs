@@ -13,6 +13,7 @@ pub struct Metrics {
     pub peers_down: Gauge,
     pub shards_leaving: Gauge,
     pub shards_aside: Gauge,
+    pub home_shards: Gauge,
     pub damage: Counter,
     pub disk_failures: Counter,
 }
@@ -28,6 +29,7 @@ impl Metrics {
             peers_down: gauge!("quietmeter_store_peers_down"),
             shards_leaving: gauge!("quietmeter_store_shards_leaving"),
             shards_aside: gauge!("quietmeter_store_shards_aside"),
+            home_shards: gauge!("quietmeter_store_home_shards"),
             damage: counter!("quietmeter_store_damage_total"),
             disk_failures: counter!("quietmeter_store_disk_failures_total"),
         }

@@ -360,6 +360,7 @@ impl Serving {
             self.ledger.report_room(usage.sealed_bytes + usage.table_bytes, free);
             record_usage(usage);
             self.metrics.shards_aside.set(self.node.shards_set_aside().count() as f64);
+            self.metrics.home_shards.set(self.node.home_shards() as f64);
         }
         if self.readiness.0 != self.node.attended() {
             self.readiness = (self.node.attended(), self.node.is_ready());

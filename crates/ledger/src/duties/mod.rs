@@ -9,6 +9,7 @@ pub mod calendar;
 pub mod clock;
 pub mod controller;
 pub mod depose;
+mod homes;
 pub mod keepers;
 pub mod pace;
 pub mod scrub;

@@ -19,7 +19,7 @@ use quietmeter_shardmap::Command;
 use quietmeter_transport::{Identity, Role};
 
 use super::deposit::{check_code, deposit};
-use super::{keepers, map, notices, payouts};
+use super::{homes, keepers, map, notices, payouts};
 use crate::disk::{Applied, Reading};
 use crate::duties::controller::liveness;
 use crate::duties::{sealing, witness};
@@ -35,7 +35,7 @@ fn is_allowed(role: Role, request: &Request) -> bool {
         Request::Present(..) => role == Role::Gateway,
         Request::Phase | Request::WatchHeads(_) | Request::Tile(_) | Request::Members => true,
         Request::SealingKeys(_) | Request::ReturnSealingKeys(_) => role == Role::Gateway,
-        Request::WatchNotices(_) => true,
+        Request::WatchNotices(_) | Request::WatchHomes(_) => true,
         Request::Witness(_) => matches!(role, Role::Gateway | Role::Store),
         Request::Keeper(question) => keepers::is_allowed(role, question),
         Request::DiskMark(_) => role == Role::Store,
@@ -148,6 +148,7 @@ pub async fn answer(
         Request::Switch { generation, at_once } => {
             notices::switch(&node, generation, at_once).await.map(Success::Notices)
         }
+        Request::WatchHomes(known) => homes::watch(&node, known).await,
         Request::WatchMap(known) => map::watch(&node, format, known, None).await,
         Request::FollowMap(known, shown) => {
             let shown = witness::check_map(&node, &caller.name, &shown).await?;

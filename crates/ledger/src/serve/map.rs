@@ -63,6 +63,9 @@ pub async fn change(node: &Node, caller: &Identity, command: Command) -> Result<
     if !command.only_describes() {
         replica.check_map_is_open().await?;
     }
+    if matches!(command, Command::FoundHome { .. }) {
+        replica.current().await?.state.check_fit_for_homes().map_err(refused)?;
+    }
     // An operator is answered only once the change is made, and not when it is announced (M4).
     let awaited = matches!(command, Command::Replace { .. } | Command::Reopen { view: 1.., .. });
     let awaited = awaited.then(|| command.clone());

@@ -3,6 +3,7 @@
 pub mod billing;
 mod client;
 mod deposit;
+mod homes;
 mod keepers;
 mod map;
 pub mod marks;

@@ -90,8 +90,13 @@ impl LocalCluster {
 
     /// Puts one more node into the topology and starts it. Returns its name, for `node add`.
     pub fn grow(&mut self, role: NodeRole) -> Result<String> {
+        self.grow_in(role, None)
+    }
+
+    /// Likewise, in the region of this number and not the next in turn.
+    pub fn grow_in(&mut self, role: NodeRole, region: Option<usize>) -> Result<String> {
         let Cluster { directory, mut topology, .. } = self.operator.cluster.clone();
-        let name = shape::grow(&mut topology, &directory, role)?;
+        let name = shape::grow(&mut topology, &directory, role, region)?;
         topology.write(&Cluster::topology_path(&directory))?;
         Cluster::provision(&directory, None)?;
         self.operator = Operator::open(&directory)?;

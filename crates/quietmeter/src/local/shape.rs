@@ -78,6 +78,15 @@ impl Default for Shape {
 }
 
 impl Shape {
+    /// With homes, and in each region a gateway, a relay and enough store nodes for one.
+    pub fn with_homes(mut self) -> Self {
+        (self.store.homes, self.credit.scheme) = (true, Some(Scheme::Notes));
+        self.stores = self.stores.max(self.regions * usize::from(self.store.replicas));
+        self.gateways = self.gateways.max(self.regions);
+        self.relays = self.relays.max(self.regions);
+        self
+    }
+
     /// The same, founded with `scheme`.
     pub fn with(self, scheme: Scheme) -> Self {
         Self { credit: Credit { scheme: Some(scheme), ..self.credit }, ..self }
@@ -111,7 +120,7 @@ impl Shape {
         let mut nodes = Vec::new();
         for (role, count) in roles {
             for index in 0..count {
-                let mut node = node(role, index, self.regions, &mut addresses)?;
+                let mut node = node(role, index, index % self.regions, &mut addresses)?;
                 let serves_calls = matches!(role, NodeRole::Gateway | NodeRole::Backend);
                 node.threads = serves_calls.then_some(self.threads).or(node.threads);
                 let is_public = matches!(role, NodeRole::Gateway | NodeRole::Relay);
@@ -119,6 +128,10 @@ impl Shape {
                 node.calls_per_address = self.calls_per_address.filter(|_| role == NodeRole::Relay);
                 node.memory =
                     self.memory.filter(|_| matches!(role, NodeRole::Gateway | NodeRole::Relay));
+                if self.store.homes && role == NodeRole::Store {
+                    let zone = index / self.regions % usize::from(replicas);
+                    node.zone = Name::try_from(format!("z{zone}")).ok();
+                }
                 nodes.push(node);
             }
         }
@@ -180,10 +193,16 @@ impl Shape {
 }
 
 /// Adds a node to the topology of a local cluster, and returns its name.
-pub(crate) fn grow(topology: &mut Topology, directory: &Path, role: NodeRole) -> Result<String> {
+pub(crate) fn grow(
+    topology: &mut Topology,
+    directory: &Path,
+    role: NodeRole,
+    region: Option<usize>,
+) -> Result<String> {
     let regions = topology.nodes.iter().map(|node| &node.region).collect::<HashSet<_>>().len();
     let mut addresses = ports::reserve(directory, 3)?.into_iter().map(Address::loopback);
-    let node = node(role, topology.with_role(role).count(), regions, &mut addresses)?;
+    let index = topology.with_role(role).count();
+    let node = node(role, index, region.unwrap_or(index % regions), &mut addresses)?;
     let name = node.name.to_string();
     topology.nodes.push(node);
     Ok(name)
@@ -193,12 +212,12 @@ pub(crate) fn grow(topology: &mut Topology, directory: &Path, role: NodeRole) ->
 fn node(
     role: NodeRole,
     index: usize,
-    regions: usize,
+    region: usize,
     addresses: &mut impl Iterator<Item = Address>,
 ) -> Result<Node> {
     let name = |text: String| Name::try_from(text).map_err(|cause| anyhow!(cause));
     let mut address = || addresses.next().expect("enough ports were reserved");
-    let (own, region) = (name(format!("{role}-{index}"))?, name(format!("r{}", index % regions))?);
+    let (own, region) = (name(format!("{role}-{index}"))?, name(format!("r{region}"))?);
     let mut node = Node::new(own, role, region, address(), address());
     node.threads = (role == NodeRole::Relay).then_some(NonZeroUsize::MIN);
     node.billing = (role == NodeRole::Ledger).then(address);

@@ -10,10 +10,11 @@ use quietmeter_ledger_client::{
     CodeState, Deposit, LedgerClient, Pause, Routine, Status, Vouch, Vouching,
 };
 use quietmeter_protocol::{DepositCode, Money};
-use quietmeter_shardmap::{Command as Change, Concern, Duty, Member};
+use quietmeter_shardmap::{Command as Change, Concern, Duty, HomePolicy, Member};
 use quietmeter_transport::Role;
 use serde::Serialize;
 
+use super::homes::HomeCommand;
 use super::payouts::{PayoutsCommand, Redeem};
 use super::status::PATIENCE;
 use super::{Operator, certificates, members};
@@ -125,6 +126,9 @@ pub enum Command {
     /// Hold back or go on with the moves of seats between store nodes
     #[command(subcommand)]
     Moves(MovesCommand),
+    /// List, found and close homes, which let a call start after a near round trip
+    #[command(subcommand)]
+    Home(HomeCommand),
     /// End the ledger's wait for shard 0's store nodes, which keep its record
     #[command(subcommand)]
     Keepers(KeepersCommand),
@@ -208,12 +212,10 @@ impl Command {
             },
             Self::Redeem(redeem) => redeem.run().await,
             Self::Payouts(command) => command.run().await,
-            Self::Status(report) => {
-                report.print(&Operator::open_to_read(&report.at.cluster)?.status().await)
-            }
+            Self::Status(report) => report.print(&report.at.reader()?.status().await),
             Self::Reopen { at, accept_loss } => at.operator()?.reopen(accept_loss).await,
             Self::Audit(report) => {
-                let operator = Operator::open_to_read(&report.at.cluster)?;
+                let operator = report.at.reader()?;
                 let audit = operator.audit().await?;
                 report.print(&audit)?;
                 record(operator, Routine::Audit { passed: audit.check().is_ok() }).await;
@@ -281,6 +283,7 @@ impl Command {
                 rotation.check()
             }
             Self::Node(command) => command.run().await,
+            Self::Home(command) => command.run().await,
             Self::Moves(MovesCommand::Pause(at)) => {
                 at.operator()?.ledger.change_map(Change::Pause(true)).await?;
                 print("moves are paused. Those under way finish, and a dead node is still replaced")
@@ -325,12 +328,17 @@ async fn record(operator: Operator, routine: Routine) {
 }
 
 /// Seats are about to be placed. They are even if the ledger cannot be told, as while it is being upgraded.
-async fn send_round_trips(cluster: &Cluster, ledger: &LedgerClient) -> Result<()> {
+async fn send_distances(cluster: &Cluster, ledger: &LedgerClient) -> Result<()> {
     let trips = cluster.topology.placement().round_trips;
-    if ledger.status().await?.map.round_trips() != trips {
-        let hasty = ledger.clone().with_patience(PATIENCE);
-        if let Err(error) = hasty.change_map(Change::SetRoundTrips(trips)).await {
-            note(format_args!("seats will be placed by the earlier `round_trips`: {error}"));
+    let (map, hasty) = (ledger.status().await?.map, ledger.clone().with_patience(PATIENCE));
+    // Only `home apply` turns homes on or off.
+    let zones = HomePolicy { is_on: map.home_policy().is_on, ..cluster.topology.home_policy() };
+    for (setting, is_news, change) in [
+        ("`round_trips`", map.round_trips() != trips, Change::SetRoundTrips(trips)),
+        ("zones", *map.home_policy() != zones, Change::SetHomes(zones)),
+    ] {
+        if is_news && let Err(error) = hasty.change_map(change).await {
+            note(format_args!("seats will be placed by the earlier {setting}: {error}"));
         }
     }
     Ok(())
@@ -376,11 +384,11 @@ impl NodeCommand {
         match (role, &self) {
             (NodeRole::Store, Self::Add(_)) => {
                 check_seat_for(name, &ledger.status().await?)?;
-                send_round_trips(&cluster, &ledger).await?;
+                send_distances(&cluster, &ledger).await?;
                 change(Change::Add(listed()?.spec())).await?
             }
             (NodeRole::Store, Self::Drain(_)) => {
-                send_round_trips(&cluster, &ledger).await?;
+                send_distances(&cluster, &ledger).await?;
                 change(Change::Drain(member().await?.node)).await?
             }
             (NodeRole::Store, Self::Vouch(_)) => change(Change::Vouch(member().await?)).await?,
@@ -406,6 +414,10 @@ impl NodeCommand {
 impl At {
     pub(super) fn operator(&self) -> Result<Operator> {
         Operator::open(&self.cluster)
+    }
+
+    pub(super) fn reader(&self) -> Result<Operator> {
+        Operator::open_to_read(&self.cluster)
     }
 }
 

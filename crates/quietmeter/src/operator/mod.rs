@@ -4,6 +4,7 @@ mod audit;
 mod certificates;
 mod command;
 mod gateways;
+mod homes;
 mod lag;
 mod members;
 mod page;
@@ -26,6 +27,7 @@ use quietmeter_transport::{Credentials, Role};
 
 pub use audit::Audit;
 pub(crate) use command::Command;
+pub use homes::{HomeStage, HomeStatus};
 pub use revoke::Handover;
 pub use rotate::Rotation;
 pub use status::{NodeState, Status};
@@ -77,6 +79,9 @@ impl Operator {
         let founding = self.ledger.found(self.cluster.topology.placement());
         founding.await.context("founding needs every ledger node running")?;
         self.cluster.mark_founded()?;
+        if self.cluster.topology.home_policy() != Default::default() {
+            self.send_home_policy().await?;
+        }
         Ok(true)
     }
 

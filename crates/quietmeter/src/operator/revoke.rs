@@ -143,9 +143,10 @@ impl Operator {
     fn unaware_among(&self, handed: &[Handed], map: Option<&ShardMap>) -> Unaware {
         let name = |map: &ShardMap, id| map.node(id).expect("it has a seat").spec.name.clone();
         let shards: Vec<Vec<String>> = match map {
-            Some(map) => {
-                map.shards().map(|(_, it)| it.nodes().map(|id| name(map, id)).collect()).collect()
-            }
+            Some(map) => map
+                .all_shards()
+                .map(|(_, it)| it.nodes().map(|id| name(map, id)).collect())
+                .collect(),
             // Any nodes could share a shard.
             None => vec![self.stores(None).map(|it| it.name).collect()],
         };

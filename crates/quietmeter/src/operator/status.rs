@@ -7,13 +7,13 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use quietmeter_deploy::{Name, Node, NodeRole};
 use quietmeter_ledger_client::{Phase, Presences, Status as Reported, Wait};
-use quietmeter_protocol::{Chain, DeploymentId, Epoch, Generation, Height, Root};
+use quietmeter_protocol::{Chain, DeploymentId, Epoch, Generation, Height, Root, Scheme};
 use quietmeter_shardmap::{Concern, Duty, Severity};
 use serde::Serialize;
 
 use super::page::Page;
 use super::revoke::Unaware;
-use super::{Operator, gateways, lag, members, upkeep};
+use super::{HomeStatus, Operator, gateways, lag, members, upkeep};
 use crate::fetch;
 
 pub(super) const PATIENCE: Duration = Duration::from_secs(3);
@@ -39,6 +39,8 @@ pub struct Status {
     pub root: Option<Root>,
     pub deposits: Option<u64>,
     pub shards: Option<Shards>,
+    /// Those that have not closed.
+    pub homes: Vec<HomeStatus>,
     /// Worst first.
     pub attention: Vec<Concern>,
     pub nodes: Vec<NodeStatus>,
@@ -156,6 +158,11 @@ impl Operator {
                 self.generation_concerns(&pages, &processes, schedule, epoch).unwrap_or_default(),
             );
         }
+        if let Some((reported, notices)) = reported.as_ref().zip(notices.as_ref()) {
+            let scheme = notices
+                .scheme(&self.cluster.deployment, notices.schedule().of(reported.head.epoch));
+            attention.extend(self.home_concerns(reported, scheme == Some(Scheme::Notes)));
+        }
         attention.sort_by_key(|concern| concern.severity);
 
         let is_whole = reported.as_ref().is_some_and(|reported| reported.store_is_healthy());
@@ -175,6 +182,7 @@ impl Operator {
                 replicas: map.replicas(),
                 horizon: map.shards().map(|(_, shard)| shard.horizon).min().unwrap_or(0),
             }),
+            homes: map.map(HomeStatus::all_in).unwrap_or_default(),
             attention,
             nodes,
         }
@@ -320,12 +328,16 @@ impl fmt::Display for Status {
             .extend(self.nodes.iter().any(|node| node.role == Relay).then_some((Relay, "relays")));
         write!(f, "\n{:<16}", "ready in")?;
         columns.iter().try_for_each(|(_, title)| write!(f, "{title:>10}"))?;
+        f.write_str(if self.homes.is_empty() { "" } else { "  homes" })?;
         for (region, nodes) in regions {
             write!(f, "\n{region:<16}")?;
             for &(role, _) in &columns {
                 let all = nodes.iter().filter(|node| node.role == role);
                 let ready = all.clone().filter(|node| node.state == NodeState::Ready);
                 write!(f, "{:>10}", format!("{}/{}", ready.count(), all.count()))?;
+            }
+            for home in self.homes.iter().filter(|home| *home.region == **region) {
+                write!(f, "  {} ({})", u64::from(home.name), home.stage)?;
             }
         }
         for concern in &self.attention {

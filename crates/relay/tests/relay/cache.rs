@@ -92,6 +92,7 @@ async fn nothing_that_a_wallet_asks_for_reaches_a_gateway() {
         api::RELAYS_PATH,
         api::DEPLOYMENT_PATH,
         api::NOTICES_PATH,
+        api::HOMES_PATH,
     ];
     let asked = rig.provider.lock().asked.clone();
     assert!(asked.iter().all(|path| scheduled.contains(&path.as_str())), "{asked:?}");

@@ -25,6 +25,14 @@ impl Default for Patience {
     }
 }
 
+impl Patience {
+    /// How long `region` must be healthy, if it has lately lost a home.
+    pub(super) fn after_setbacks(self, map: &ShardMap, region: &str) -> Option<Duration> {
+        let times = map.homes.setbacks.get(region)?;
+        Some(self.refound_after * (1 << (times - 1).min(HOME_DOUBLINGS)))
+    }
+}
+
 /// Plans round after round. A new one begins all its waits again.
 #[derive(Default)]
 pub struct Founder {
@@ -57,8 +65,7 @@ impl Founder {
             map.homes().filter(|(_, it)| !are_wanted || self.is_over(map, liveness, it, now));
         let mut commands = Vec::from_iter(over.map(|(name, _)| Command::CloseHome(name)));
 
-        let serving = map.nodes().filter(|(_, node)| node.duty == Duty::Serving);
-        let regions = BTreeSet::from_iter(serving.map(|(_, node)| &node.spec.region));
+        let regions = regions(map);
         let may_found = are_wanted
             && regions.len() >= HOME_REGIONS
             && map.shards().all(|(_, shard)| shard.open && shard.has_view());
@@ -100,8 +107,8 @@ impl Founder {
 
     /// A first home waits only a moment, for nodes that are still starting.
     fn wait_of(&self, map: &ShardMap, liveness: &Liveness, region: &str) -> Duration {
-        match map.homes.setbacks.get(region) {
-            Some(times) => self.patience.refound_after * (1 << (times - 1).min(HOME_DOUBLINGS)),
+        match self.patience.after_setbacks(map, region) {
+            Some(wait) => wait,
             None if map.homes_in(region).next().is_some() => self.patience.refound_after,
             None if up_in(map, liveness, region) == serving_in(map, region) => Duration::ZERO,
             None => self.patience.close_after,
@@ -110,7 +117,7 @@ impl Founder {
 }
 
 /// A shard that has yet to open needs only its nodes, since the planner replaces any that are down.
-fn has_majority(shard: &Shard, liveness: &Liveness) -> bool {
+pub(super) fn has_majority(shard: &Shard, liveness: &Liveness) -> bool {
     let up = shard.seats.iter().filter(|seat| liveness.is_up(seat.member.node));
     match shard.open {
         true => up.filter(|seat| Seat::votes(seat)).count() >= shard.majority(),
@@ -129,6 +136,12 @@ fn up_in(map: &ShardMap, liveness: &Liveness, region: &str) -> usize {
     map.hosts(region).into_iter().filter(|node| liveness.is_up(*node)).count()
 }
 
-fn serving_in(map: &ShardMap, region: &str) -> usize {
+/// Those with a serving node.
+pub(super) fn regions(map: &ShardMap) -> BTreeSet<&String> {
+    let serving = map.nodes().filter(|(_, node)| node.duty == Duty::Serving);
+    serving.map(|(_, node)| &node.spec.region).collect()
+}
+
+pub(super) fn serving_in(map: &ShardMap, region: &str) -> usize {
     map.nodes().filter(|(_, it)| it.duty == Duty::Serving && it.spec.region == region).count()
 }

@@ -2,6 +2,7 @@
 //!
 //! No money rests on a home, so one that is in doubt is dropped from the map, and never mended.
 
+mod attention;
 mod founder;
 mod list;
 
@@ -10,6 +11,7 @@ use std::collections::BTreeMap;
 use quietmeter_protocol::{Epoch, Home, HomeList, Relay, Sector};
 use serde::{Deserialize, Serialize};
 
+pub use self::attention::home_concerns;
 pub use self::founder::{Founder, Patience};
 use self::list::Listing;
 use crate::limits::{HOME_EPOCHS, HOME_SHARDS, HOMES_PER_REGION};
@@ -55,7 +57,7 @@ pub(crate) struct Homes {
     pub announced: Epoch,
     sites: BTreeMap<Home, Site>,
     /// A watcher's copy has none of the rest.
-    pub policy: HomePolicy,
+    policy: HomePolicy,
     listings: BTreeMap<Home, Listing>,
     /// How often each region has been left with no home. An epoch with an open one forgives one time.
     setbacks: BTreeMap<String, u32>,
@@ -112,6 +114,14 @@ impl Homes {
 
     pub fn for_watchers(&self) -> Self {
         Self { announced: self.announced, sites: self.sites.clone(), ..Self::default() }
+    }
+
+    /// Returns whether it is news. Homes that were turned off return at once.
+    pub fn set_policy(&mut self, policy: &HomePolicy) -> bool {
+        if policy.is_on && !self.policy.is_on {
+            self.setbacks.clear();
+        }
+        std::mem::replace(&mut self.policy, policy.clone()) != *policy
     }
 
     /// Returns whether the horizon rose.

@@ -107,6 +107,11 @@ impl<S: Storage> Node<S> {
         left.filter(move |it| it.is_set_aside(&self.io, &self.map) == are_set_aside).map(|it| it.id)
     }
 
+    /// How many shards of homes it has files of.
+    pub fn home_shards(&self) -> usize {
+        self.replicas.keys().filter(|shard| shard.home() != Home::NONE).count()
+    }
+
     /// The shards whose files this node keeps until their holders have answered.
     pub fn shards_leaving(&self) -> impl Iterator<Item = ShardId> {
         self.former_shards(false)
