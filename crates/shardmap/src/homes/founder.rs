@@ -39,6 +39,8 @@ pub struct Founder {
     patience: Patience,
     /// Since when each home shard has had no majority.
     shut: BTreeMap<ShardId, Duration>,
+    /// When most spread shards last had none.
+    outage: Option<Duration>,
     /// Since when each region that needs a new home has had enough nodes up.
     healthy: BTreeMap<String, Duration>,
 }
@@ -58,6 +60,12 @@ impl Founder {
         are_wanted: bool,
         now: Duration,
     ) -> Vec<Command> {
+        // Then the fault is not one region's, or it is the ledger that hears nothing. Closing would free no
+        // lane, since a barred ticket needs its spread shard.
+        let serving = map.shards().filter(|(_, shard)| has_majority(shard, liveness)).count();
+        if serving * 2 < map.shard_count() as usize {
+            self.outage = Some(now);
+        }
         let shards = map.homes().flat_map(|(_, site)| site.shards());
         let shut = shards.filter(|(_, shard)| !has_majority(shard, liveness));
         self.shut = shut.map(|(id, _)| (id, *self.shut.get(&id).unwrap_or(&now))).collect();
@@ -81,11 +89,6 @@ impl Founder {
         commands
     }
 
-    /// Whether an empty plan will stay empty for as long as the map and the nodes stay as they are.
-    pub fn is_idle(&self) -> bool {
-        self.shut.is_empty() && self.healthy.is_empty()
-    }
-
     fn is_over(&self, map: &ShardMap, liveness: &Liveness, site: &Site, now: Duration) -> bool {
         let wait = self.patience.close_after;
         let is_lost = |(id, shard): (ShardId, &Shard)| {
@@ -99,7 +102,7 @@ impl Founder {
                 && other.is_open()
                 && map.homes.announced >= other.founded + HOME_RETIRES_AFTER
         };
-        site.shards().any(is_lost)
+        self.outage.is_none_or(|at| now >= at + wait) && site.shards().any(is_lost)
             || map.homes_in(&site.region).any(succeeds)
             // Its seats could not leave the nodes that are being drained.
             || serving_in(map, &site.region) < map.replicas()

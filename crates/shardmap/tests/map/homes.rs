@@ -78,7 +78,6 @@ fn only_regions_with_enough_nodes_get_homes_and_none_does_among_two() {
         let mut cluster = Cluster::of(nodes, regions);
         cluster.run(30);
         assert_eq!((cluster.open().len(), cluster.map.homes().count()), (open, open));
-        assert!(cluster.founder.is_idle());
     }
 }
 
@@ -134,6 +133,19 @@ fn a_home_outlasts_one_node_closes_without_two_and_returns_later_each_time() {
     }
     let ahead = Home::try_from(cluster.map.version() + 1).unwrap();
     assert_eq!(cluster.map.home(ahead), HomeState::Unseen);
+}
+
+#[test]
+fn a_ledger_that_hears_no_region_closes_only_the_home_that_stays_silent_afterwards() {
+    let mut cluster = Cluster::of(9, 3);
+    cluster.run(1);
+    cluster.silence(&Vec::from_iter(0..9));
+    cluster.run(60);
+    cluster.liveness.silent.retain(|node, _| node.0 % 3 == 0);
+    cluster.run(9);
+    assert_eq!(cluster.open().len(), 3);
+    cluster.run(1);
+    assert_eq!(cluster.open(), ["r1", "r2"]);
 }
 
 #[test]
