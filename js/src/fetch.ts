@@ -9,6 +9,8 @@ export const BASE_URL = "https://quietmeter.invalid";
 const WITHOUT_BODY = [204, 205, 304];
 
 let count = 0;
+/** Ends the calls whose bodies were dropped unread. */
+const forgotten = new FinalizationRegistry<[Link<Work>, number]>(([link, id]) => void link.call("end", id).catch(() => {}));
 
 /** Only the path and the query of a URL count. The receipt is null if the call was free or refused. */
 export async function pay(link: Link<Work>, input: RequestInfo | URL, init?: RequestInit): Promise<[Response, Promise<Receipt | null>]> {
@@ -47,6 +49,7 @@ export async function pay(link: Link<Work>, input: RequestInfo | URL, init?: Req
     },
     cancel: end,
   });
+  forgotten.register(body, [link, id]);
   const response = new Response(WITHOUT_BODY.includes(head.status) ? null : body, head);
   return [Object.defineProperty(response, "url", { value: request.url }), receipt];
 }

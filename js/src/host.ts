@@ -29,6 +29,7 @@ let around: Surroundings | undefined;
 let timer: ReturnType<typeof setTimeout> | undefined;
 let origin = Date.now() - performance.now();
 let count = 0;
+const running = new Map<Step, number>();
 const exchanges = new Map<number, Exchange>();
 
 export function surround(surroundings: Surroundings): void {
@@ -97,7 +98,15 @@ export function hangUp(number: number): void {
 
 /** Has another instance do a task. Nobody waits for a proof that is made ahead, so that is no event. */
 export async function inProver(step: Step | "prove-ahead", task: Uint8Array, key?: Uint8Array): Promise<Uint8Array> {
-  const tell = (done: boolean) => step === "prove-ahead" || around!.emit({ type: "progress", step, done });
-  tell(false);
-  return around!.inProver(task.slice(), key).finally(() => tell(true));
+  const result = around!.inProver(task.slice(), key);
+  if (step === "prove-ahead") return result;
+  countStep(step, 1);
+  return result.finally(() => countStep(step, -1));
+}
+
+/** Tasks that overlap are one step. */
+function countStep(step: Step, change: number): void {
+  const before = running.get(step) ?? 0;
+  running.set(step, before + change);
+  if (!before || !(before + change)) around!.emit({ type: "progress", step, done: change < 0 });
 }

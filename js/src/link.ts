@@ -60,6 +60,7 @@ export class Link<Theirs extends Functions<Theirs>> {
 
   async #hear(message: Message): Promise<void> {
     const { id } = message;
+    if (this.#end) return;
     if ("name" in message) {
       const own = this.own as Record<string, (...words: never[]) => unknown>;
       try {

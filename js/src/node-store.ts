@@ -21,7 +21,7 @@ export async function erase(directory: string): Promise<void> {
   for (const part of [filesIn, usersIn]) fs.rmSync(part(directory), { recursive: true });
 }
 
-function using<T>(path: string, flags: string, use: (file: number) => T): T {
+function using<T>(path: string, flags: fs.OpenMode, use: (file: number) => T): T {
   const file = fs.openSync(path, flags, 0o600);
   try {
     return use(file);
@@ -52,13 +52,17 @@ export async function openStore(directory: string): Promise<Store> {
       seen.delete(name);
       return fs.rmSync(path, { force: true });
     }
-    if (offset) fs.truncateSync(path, offset);
-    using(offset ? path : draft, offset ? "a" : "w", (file) => {
-      fs.writeFileSync(file, bytes);
+    // Replacing a file makes some file systems sync it, so one that needs no sync is written in place.
+    const isReplaced = !offset && change.isSynced;
+    using(isReplaced ? draft : path, fs.constants.O_WRONLY | fs.constants.O_CREAT, (file) => {
+      for (let at = 0; at < bytes.length; ) at += fs.writeSync(file, bytes, at, bytes.length - at, offset + at);
+      fs.ftruncateSync(file, offset + bytes.length);
       if (change.isSynced) fs.fdatasyncSync(file);
     });
-    if (!offset) fs.renameSync(draft, path);
-    if (!offset && change.isSynced) syncDirectory(files);
+    if (isReplaced) {
+      fs.renameSync(draft, path);
+      syncDirectory(files);
+    }
     seen.set(name, versionOf(path));
   }
 

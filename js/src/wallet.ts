@@ -52,32 +52,33 @@ export class Wallet {
 
   /** Makes a wallet. Have its owner write down its {@link words} before paying in, since a browser may clear its storage. */
   static create(options: Setup & Options): Promise<Wallet> {
-    return Wallet.#start(options, options);
+    return Wallet.#start(options, true);
   }
 
   /** Makes one more device of the wallet that has these words, and finds its money. */
   static async recover({ words, ...options }: Setup & Options & { words: string }): Promise<Wallet> {
-    const wallet = await Wallet.#start(options, options, words ?? "");
+    const wallet = await Wallet.#start(options, true, words ?? "");
     // The wallet exists by now, so it is handed over even if the search fails. The next balance goes on with that.
     await wallet.#step("search", wallet.balance()).catch((cause: Error) => wallet.#emit({ type: "note", message: cause.message }));
     return wallet;
   }
 
   static open(options: Options = {}): Promise<Wallet> {
-    return Wallet.#start(options);
+    return Wallet.#start(options, false);
   }
 
-  static async #start({ onEvent, ...options }: Options, from?: Setup, words?: string): Promise<Wallet> {
-    const storage = platform.storage(options);
+  static async #start(all: Options & Partial<Setup>, isNew: boolean, words?: string): Promise<Wallet> {
+    const { storage: place, onEvent, checkedKeys = [], relays, deployment, onlyTheseRelays, near, ...options } = all;
+    const storage = platform.storage({ storage: place });
     // JSON would turn a cap that is no number into none.
     if (![options.maxCall, options.maxDay].every((cap) => cap === undefined || Number.isInteger(cap))) {
       throw new WalletError("invalid_request", "a cap must be a whole number of nano-dollars");
     }
-    const setup = from && { relays: from.relays, deployment: from.deployment, onlyTheseRelays: from.onlyTheseRelays, near: from.near };
+    const setup = isNew ? { relays, deployment, onlyTheseRelays, near } : undefined;
     const emit = (event: WalletEvent) => onEvent && queueMicrotask(() => onEvent(event));
     const link = startWorkers(() => platform.startWorker(), emit);
     try {
-      return new Wallet(await link.call("open", { storage, options, setup, words }), link, emit);
+      return new Wallet(await link.call("open", { storage, checkedKeys, options, setup, words }), link, emit);
     } catch (cause) {
       await link.close(cause as WalletError);
       throw cause;

@@ -16,8 +16,9 @@ export interface Ground {
 /** With a `setup` the wallet is made, and with `words` too it is recovered. */
 export interface Opening {
   storage: string;
-  options: Omit<Options, "onEvent">;
-  setup?: Setup;
+  checkedKeys: string[];
+  options: Omit<Options, "storage" | "checkedKeys" | "onEvent">;
+  setup?: Partial<Setup>;
   words?: string;
 }
 
@@ -38,10 +39,16 @@ export interface Owner {
 
 export type Work = ReturnType<typeof work>;
 
+/** After so many milliseconds, the owner hears why nothing moves. */
+const LOCK_NEWS = 5000;
+
 /** Has the wallet's work on its files done, one transaction at a time. */
 function transactions(store: Store, owner: Owner): () => void {
   let [last, isWanted] = [Promise.resolve(), false];
+  let timer: ReturnType<typeof setTimeout>;
+  const complain = () => owner.emit({ type: "note", message: "waiting for another tab or process, which has locked the wallet" });
   const transact = async (heldElsewhere: string[]) => {
+    clearTimeout(timer);
     const news = await store.news();
     isWanted = false;
     const [changes, held] = core.transact(news, heldElsewhere) as [Change[], string[]];
@@ -53,7 +60,11 @@ function transactions(store: Store, owner: Owner): () => void {
     if (isWanted) return;
     isWanted = true;
     // After a failure no later one runs, since the files in memory are no longer the store's.
-    last = last.then(() => store.exclusively(transact)).then(core.committed);
+    last = last.then(async () => {
+      timer = setTimeout(complain, LOCK_NEWS);
+      await store.exclusively(transact);
+      core.committed();
+    });
     last.catch((cause) => owner.fail(`the wallet's storage has failed: ${String(cause)}`));
   };
 }
@@ -74,7 +85,7 @@ function work(ground: Ground, owner: Owner) {
       let wantStore = () => {};
       const [store] = await Promise.all([ground.openStore(opening.storage, () => wantStore()), isLoaded]);
       wantStore = transactions(store, owner);
-      surround({ ...owner, turn: core.turn, wantStore, storeId: store.id, checkedKeys: opening.options.checkedKeys ?? [] });
+      surround({ ...owner, turn: core.turn, wantStore, storeId: store.id, checkedKeys: opening.checkedKeys });
       wallet = await core.Wallet.open(JSON.stringify(opening));
       return wallet.deployment();
     },

@@ -1,20 +1,30 @@
-// A wallet's two workers. One runs it, and the other makes the proofs that take seconds, so that answers go on.
+// A wallet's workers. One runs it, and others make the proofs that take seconds, so that answers go on.
 
 import { Link, type Thread } from "./link.js";
 import { WalletError, type WalletEvent } from "./types.js";
 import type { Owner, Work } from "./worker.js";
 
-/** Closing the link stops both. */
+/** The first call after a deposit or a change of key waits for two proofs. */
+const PROVERS = 2;
+
+/** Closing the link stops them all. */
 export function startWorkers(start: () => Thread, emit: (event: WalletEvent) => void): Link<Work> {
-  const [first, second] = [start(), start()];
-  // A proof that no call waits for must not keep a program from ending.
-  const prover = new Link<Work>({ ...second, hold() {} });
-  second.hold(false);
-  const owner: Owner = {
-    emit,
-    fail: (cause) => void link.close(new WalletError("wallet_failed", cause)),
-    inProver: (task, key) => prover.call("prove", task, key),
-  };
-  const link = new Link<Work>({ ...first, stop: () => Promise.all([first.stop(), second.stop()]) }, owner);
+  const [own, provers] = [start(), [] as { thread: Thread; link: Link<Work>; tasks: number }[]];
+
+  async function inProver(task: Uint8Array, key?: Uint8Array): Promise<Uint8Array> {
+    if (provers.length < PROVERS && provers.every(({ tasks }) => tasks > 0)) {
+      const thread = start();
+      provers.push({ thread, link: new Link({ ...thread, hold() {} }), tasks: 0 });
+      // A proof that no call waits for must not keep a program from ending.
+      thread.hold(false);
+    }
+    const prover = provers.reduce((best, other) => (other.tasks < best.tasks ? other : best));
+    prover.tasks++;
+    return prover.link.call("prove", task, key).finally(() => prover.tasks--);
+  }
+
+  const owner: Owner = { emit, inProver, fail: (cause) => void link.close(new WalletError("wallet_failed", cause)) };
+  const stop = () => Promise.all([own.stop(), ...provers.map(({ thread }) => thread.stop())]);
+  const link = new Link<Work>({ ...own, stop }, owner);
   return link;
 }

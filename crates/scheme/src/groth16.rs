@@ -9,7 +9,7 @@ use quietmeter_protocol::{
 };
 use quietmeter_verifier::{Verifier, VerifyingKey};
 
-use crate::keys::{System, malformed};
+use crate::keys::{Basics, System, malformed};
 use crate::{
     Check, Checker, Issue, KeyError, Prepared, Prove, ProveError, Proved, PublicKeys, Recipe,
     SecretKeys, Subject, Tables, Verify, Witness,
@@ -21,6 +21,16 @@ fn verifying_key(setup: &Setup) -> Result<VerifyingKey, KeyError> {
     let key = VerifyingKey::from_bytes(&setup.verifying_key).map_err(malformed)?;
     let fits = key.rows.len() == PUBLIC_INPUTS + 1;
     fits.then_some(key).ok_or_else(|| malformed("a verifying key is for another circuit"))
+}
+
+impl Basics for Groth16 {
+    fn checker(&self, keys: &PublicKeys) -> Result<Checker, KeyError> {
+        Ok(Arc::new(RefundPublicKey::from_bytes(&keys.refund_key).map_err(malformed)?))
+    }
+
+    fn most_proving_key_bytes(&self, _: &PublicKeys) -> Result<usize, KeyError> {
+        Ok(ProvingKey::BYTES)
+    }
 }
 
 impl System for Groth16 {
@@ -60,10 +70,6 @@ impl System for Groth16 {
         })
     }
 
-    fn checker(&self, keys: &PublicKeys) -> Result<Checker, KeyError> {
-        Ok(Arc::new(RefundPublicKey::from_bytes(&keys.refund_key).map_err(malformed)?))
-    }
-
     fn check_setup(&self, keys: &PublicKeys, statement: Statement) -> Result<(), KeyError> {
         verifying_key(keys.setup(statement)?).map(drop)
     }
@@ -75,10 +81,6 @@ impl System for Groth16 {
         tables: Tables,
     ) -> Result<Arc<dyn Verify>, KeyError> {
         Ok(Arc::new(tables.verifier(&verifying_key(keys.public.setup(statement)?)?)))
-    }
-
-    fn most_proving_key_bytes(&self, _: &PublicKeys) -> Result<usize, KeyError> {
-        Ok(ProvingKey::BYTES)
     }
 
     fn check_proving_key(

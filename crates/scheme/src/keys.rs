@@ -73,7 +73,6 @@ pub(crate) trait System: Sync {
     /// For any keys beside the refund key that come from the seed.
     fn check_seed(&self, keys: &SecretKeys) -> Result<(), KeyError>;
     fn issuer(&self, keys: &SecretKeys) -> Box<dyn Issue>;
-    fn checker(&self, keys: &PublicKeys) -> Result<Checker, KeyError>;
 
     fn check_setup(&self, keys: &PublicKeys, statement: Statement) -> Result<(), KeyError>;
     /// It has the seed, since a scheme of keyed signatures verifies with the key that issues.
@@ -84,7 +83,6 @@ pub(crate) trait System: Sync {
         tables: Tables,
     ) -> Result<Arc<dyn Verify>, KeyError>;
 
-    fn most_proving_key_bytes(&self, keys: &PublicKeys) -> Result<usize, KeyError>;
     fn check_proving_key(
         &self,
         keys: &PublicKeys,
@@ -92,6 +90,21 @@ pub(crate) trait System: Sync {
         key: &[u8],
     ) -> Result<(), KeyError>;
     fn prover(&self, keys: &PublicKeys, key: &[u8]) -> Result<Arc<dyn Prove>, KeyError>;
+}
+
+/// The little that every wallet needs of every scheme. Were it part of [`System`], a web page would download the
+/// setups and verifiers too.
+pub(crate) trait Basics {
+    fn checker(&self, keys: &PublicKeys) -> Result<Checker, KeyError>;
+    fn most_proving_key_bytes(&self, keys: &PublicKeys) -> Result<usize, KeyError>;
+}
+
+fn basics(scheme: Scheme) -> Result<&'static dyn Basics, KeyError> {
+    match scheme {
+        Scheme::Groth16 => Ok(&Groth16),
+        Scheme::Notes => Ok(&Notes),
+        Scheme::Unknown => Err(KeyError::UnknownScheme),
+    }
 }
 
 fn system(scheme: Scheme) -> Result<&'static dyn System, KeyError> {
@@ -194,12 +207,12 @@ impl PublicKeys {
 
     /// Making one takes longer than checking a ticket with it.
     pub fn checker(&self) -> Result<Checker, KeyError> {
-        system(self.scheme)?.checker(self)
+        basics(self.scheme)?.checker(self)
     }
 
     /// No proving key of this generation is longer.
     pub fn most_proving_key_bytes(&self) -> Result<usize, KeyError> {
-        system(self.scheme)?.most_proving_key_bytes(self)
+        basics(self.scheme)?.most_proving_key_bytes(self)
     }
 
     /// P3: fails if proofs under `key` could leak a wallet's secrets. It takes seconds, and once is

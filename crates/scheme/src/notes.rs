@@ -8,7 +8,7 @@ use quietmeter_notes::{self as notes, CrossingProver, Issuer, Offer, Prover, Tre
 use quietmeter_protocol::{DecodeError, Proof, Record, RefundTicket, Scheme, Statement};
 use quietmeter_verifier::{Engine, VerifyingKey};
 
-use crate::keys::{System, malformed};
+use crate::keys::{Basics, System, malformed};
 use crate::{
     Check, Checker, Issue, KeyError, Prove, PublicKeys, Recipe, SecretKeys, Subject, Tables, Verify,
 };
@@ -42,6 +42,11 @@ impl PublicKeys {
         self.notes().map(|keys| keys.design()).unwrap_or_default()
     }
 
+    /// [`Self::check_proving_key`], for a program that has no other scheme's provers.
+    pub fn check_key_of_notes(&self, statement: Statement, key: &[u8]) -> Result<(), KeyError> {
+        self.notes().and_then(|_| Notes.check_proving_key(self, statement, key))
+    }
+
     /// `key` is that of [`Statement::Spend`], and must have passed [`Self::check_proving_key`].
     pub fn note_prover(&self, key: &[u8]) -> Result<Prover, KeyError> {
         Prover::new(self.notes()?, key.into()).map_err(malformed)
@@ -64,6 +69,16 @@ impl SecretKeys {
     pub fn notes(&self) -> Result<notes::SecretKeys, KeyError> {
         notes::SecretKeys::new(self.public.notes()?, &self.seed, self.previous.as_deref())
             .map_err(malformed)
+    }
+}
+
+impl Basics for Notes {
+    fn checker(&self, keys: &PublicKeys) -> Result<Checker, KeyError> {
+        Ok(Arc::new(keys.notes()?))
+    }
+
+    fn most_proving_key_bytes(&self, keys: &PublicKeys) -> Result<usize, KeyError> {
+        Ok(keys.notes()?.file_bytes())
     }
 }
 
@@ -98,10 +113,6 @@ impl System for Notes {
         Box::new(Issuer::new(&keys.notes().expect("its seed was checked"), Engine::detect()))
     }
 
-    fn checker(&self, keys: &PublicKeys) -> Result<Checker, KeyError> {
-        Ok(Arc::new(keys.notes()?))
-    }
-
     fn check_setup(&self, keys: &PublicKeys, statement: Statement) -> Result<(), KeyError> {
         match statement {
             Statement::Spend => keys.notes()?.check_setup().map_err(malformed),
@@ -128,10 +139,6 @@ impl System for Notes {
             },
         };
         Ok(Arc::new(verifier.map_err(malformed)?))
-    }
-
-    fn most_proving_key_bytes(&self, keys: &PublicKeys) -> Result<usize, KeyError> {
-        Ok(keys.notes()?.file_bytes())
     }
 
     fn check_proving_key(

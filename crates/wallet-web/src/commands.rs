@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 use wasm_bindgen::prelude::*;
 
 use crate::opening::Wallet;
-use crate::{Failure, as_a_task, bad_input};
+use crate::{Failure, as_a_task, parse};
 
 #[derive(Deserialize)]
 #[serde(tag = "name", rename_all = "camelCase")]
@@ -29,7 +29,7 @@ enum Command {
 impl Wallet {
     /// Takes and gives JSON.
     pub async fn command(&self, command: String) -> Result<String, Failure> {
-        let command = serde_json::from_str(&command).map_err(bad_input)?;
+        let command = parse(&command)?;
         Ok(in_camel_case(as_a_task(obey(self.clone(), command)).await?).to_string())
     }
 }
@@ -44,6 +44,8 @@ async fn obey(
         Command::Words => json!(*wallet.words()?.expose()),
         Command::DepositCode => {
             let code = wallet.deposit_code().await?;
+            // Nobody must pay in where this wallet could not pay for a call.
+            wallet.load_prover().await?;
             let checkout = wallet.provider()?.checkout.map(|link| link.with_code(&code));
             json!({"code": code.to_string(), "checkout": checkout})
         }

@@ -77,6 +77,11 @@ fn bad_input(cause: impl ToString) -> Error {
     Error::Input(cause.to_string())
 }
 
+/// Its errors name no line or column, since the caller never saw the text.
+fn parse<T: serde::de::DeserializeOwned>(json: &str) -> Result<T, Error> {
+    serde_json::from_str(json).and_then(serde_json::from_value).map_err(bad_input)
+}
+
 /// Does `work` among the wallet's tasks.
 async fn as_a_task<T: Send + 'static>(work: impl Future<Output = T> + Send + 'static) -> T {
     run::spawn(work).await.expect("a panic stops the module")

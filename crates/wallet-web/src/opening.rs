@@ -9,7 +9,7 @@ use serde::Deserialize;
 use tokio_util::sync::CancellationToken;
 use wasm_bindgen::prelude::*;
 
-use crate::{Failure, as_a_task, bad_input, say};
+use crate::{Failure, as_a_task, bad_input, parse, say};
 
 #[derive(Deserialize)]
 struct Opening {
@@ -18,8 +18,9 @@ struct Opening {
     words: Option<String>,
 }
 
+/// A cap whose name is mistyped must not pass for none.
 #[derive(Default, Deserialize)]
-#[serde(default, rename_all = "camelCase")]
+#[serde(default, deny_unknown_fields, rename_all = "camelCase")]
 struct Options {
     max_call: Option<Money>,
     max_day: Option<Money>,
@@ -54,8 +55,7 @@ pub struct Wallet {
 impl Wallet {
     /// Takes the JSON of an `Opening`.
     pub async fn open(opening: String) -> Result<Wallet, Failure> {
-        let Opening { options, setup, words } =
-            serde_json::from_str(&opening).map_err(bad_input)?;
+        let Opening { options, setup, words } = parse(&opening)?;
         let words = words.as_deref().map(Words::parse).transpose();
         let words = words.map_err(|cause| Failure::new("bad_words", cause))?;
         let setup = setup.map(Setup::read).transpose()?;

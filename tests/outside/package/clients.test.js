@@ -46,7 +46,7 @@ test("Anthropic's SDK streams, and viem calls", patience, async () => {
   const message = await anthropic.messages.stream(chat("[sim tokens=40]", { max_tokens: 100 })).finalMessage();
   assert.equal(message.usage.output_tokens, 40);
   const viem = createPublicClient({ transport: wallet.transport("/rpc") });
-  assert.equal(typeof (await viem.getBlockNumber()), "bigint");
+  assert.deepEqual(await viem.request({ method: "sim_ping", params: ["0x1"] }), ["0x1"]);
   await assert.rejects(createPublicClient({ transport: wallet.transport("/nowhere") }).getBlockNumber(), { code: "unknown_route" });
   assert.deepEqual((await wallet.history()).filter((it) => it.kind === "call").slice(-2).map((it) => it.path).sort(), ["/rpc", "/v1/messages"]);
 });
@@ -64,12 +64,11 @@ test("an abort stops the call, whose cost is still told", patience, async () => 
 });
 
 test("an answer whose line breaks is resumed, and runs once", patience, async () => {
-  const ask = () => openai.chat.completions.create(chat("[sim tokens=300 mark=cut]", { stream: true })).then(text);
+  const ask = () => openai.chat.completions.create(chat("[sim tokens=1000 mark=cut]", { stream: true })).then(text);
   const whole = await ask();
-  const sent = line.requests.length;
-  line.cut = () => 30_000;
-  assert.equal(await ask().finally(() => (line.cut = () => Infinity)), whole);
-  assert.ok(line.requests.slice(sent).filter(({ method }) => method === "POST").length > 1);
+  line.cuts = 2;
+  assert.equal(await ask(), whole);
+  assert.equal(line.cuts, 0);
   assert.equal(await runs("cut"), 2);
 });
 
@@ -91,6 +90,7 @@ test("bad input gets a clear error, and makes no wallet", patience, async () => 
   await assert.rejects(Wallet.create({ ...setup, storage, deployment: undefined }), { code: "invalid_request", message: /deployment/ });
   await assert.rejects(Wallet.create({ ...setup, storage, deployment: "0".repeat(64) }), { message: new RegExp(setup.deployment) });
   await assert.rejects(Wallet.create({ ...setup, storage, maxDay: NaN }), { code: "invalid_request" });
+  await assert.rejects(Wallet.create({ ...setup, storage, max_day: 5 }), { code: "invalid_request", message: /max_day/ });
   const words = (await wallet.words()).replace(/^\w+/, "zebrra");
   await assert.rejects(Wallet.recover({ ...setup, storage, words }), { code: "bad_words", message: /zebrra/ });
   await assert.rejects(Wallet.erase({ storage: place("w") }), { code: "in_use" });

@@ -7,8 +7,8 @@ import { execPath } from "node:process";
 import { before, test } from "node:test";
 import { promisify } from "node:util";
 
-import { patience, until } from "../cluster.js";
-import { booksAreExact, chat, fund, operate, place, runs, startStack, Wallet } from "./stack.js";
+import { cluster, patience, until } from "../cluster.js";
+import { booksAreExact, chat, fund, hashOf, operate, place, runs, startStack, Wallet } from "./stack.js";
 
 const storage = place("w");
 let setup, words;
@@ -49,15 +49,13 @@ test("the words recover a wallet whose storage is gone", patience, async () => {
   await wallet.close();
 });
 
-test("the money crosses to a new key, which the wallet checks", { timeout: 3 * patience.timeout }, async () => {
-  const steps = new Set();
-  const wallet = await Wallet.open({ storage, onEvent: ({ step, done }) => done && steps.add(step) });
+test("the money crosses to a new key, and a key that nobody has vouched for is checked", { timeout: 2 * patience.timeout }, async () => {
   await operate("rotate", "--now");
-  await until(async () => {
-    await call(wallet, "Hello");
-    return steps.has("check-key");
-  });
+  const [steps, checkedKeys] = [[], [hashOf(`${cluster[1]}/nodes/gateway-0/proving-1.key`)]];
+  const wallet = await Wallet.open({ storage, checkedKeys, onEvent: ({ step, done }) => done && steps.push(step) });
+  await until(() => call(wallet, "Hello").then(() => steps.includes("check-key")));
   await call(wallet, "Hello");
+  assert.equal(steps.filter((step) => step === "check-key").length, 1, "only the gates' key is left to check");
   await booksAreExact(wallet);
   await wallet.close();
 });

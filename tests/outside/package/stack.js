@@ -15,30 +15,37 @@ import { cluster, run, serve, until, wallet as native } from "../cluster.js";
 
 export const { Wallet, dollars } = await import(`${env.QUIETMETER_APP}/index.js`);
 export const place = (name) => `${dirname(cluster[1])}/${name}`;
+export const hashOf = (path) => createHash("sha256").update(readFileSync(path)).digest("hex");
 
 /** Unlike `run`, it lets the line go on meanwhile. */
 export const operate = async (...words) => (await promisify(execFile)(env.QUIETMETER, [...words, ...cluster])).stdout;
 
-/** `line.cut` may say after how many bytes a sealed reply breaks off. */
+/** The next `line.cuts` sealed replies that reach 30 kB break off there. */
 export async function startStack(...options) {
   const gateways = await serve("dev", "--dir", cluster[1], "--scheme", "notes", ...options);
   run(...native, "init", ...gateways);
   const { deployment, relays } = JSON.parse(run(...native, "status", "--json"));
-  const line = { requests: [], cut: () => Infinity };
+  const line = { requests: [], cuts: 0 };
   const server = createServer((asked, reply) => {
     const { method, url, headers } = asked;
     line.requests.push({ method, url, headers });
-    let left = method === "POST" ? line.cut() : Infinity;
+    let left = method === "POST" ? 30_000 : Infinity;
     const onward = request(relays[0].url + url, { method, headers, agent: false }, (answer) => {
       reply.writeHead(answer.statusCode, answer.headers);
-      answer.on("data", (piece) => (left -= piece.length) < 0 && reply.destroy()).on("error", () => reply.destroy()).pipe(reply);
+      answer.on("error", () => reply.destroy()).on("end", () => reply.end());
+      answer.on("data", (piece) => {
+        if ((left -= piece.length) >= 0 || !line.cuts) return reply.write(piece);
+        line.cuts--;
+        answer.removeAllListeners("data").removeAllListeners("end");
+        reply.write(piece.subarray(0, left), () => reply.destroy());
+      });
     });
     asked.pipe(onward.on("error", () => reply.destroy()));
     reply.on("close", () => onward.destroy());
   });
   await once(server.listen(0, "127.0.0.1").unref(), "listening");
   server.on("connection", (socket) => socket.unref());
-  const checkedKeys = [createHash("sha256").update(readFileSync(`${cluster[1]}/proving.key`)).digest("hex")];
+  const checkedKeys = [hashOf(`${cluster[1]}/proving.key`)];
   const setup = { relays: [`http://127.0.0.1:${server.address().port}`], onlyTheseRelays: true, deployment, checkedKeys };
   return { setup, line, relay: relays[0].url };
 }

@@ -16,6 +16,7 @@ use crate::home::{Home, blocking};
 use crate::net::introduce::checked_proving_key;
 use crate::platform::fs;
 use crate::platform::private::Draft;
+use crate::platform::proving::by_groth16;
 
 type Slot = Arc<OnceCell<Prover>>;
 
@@ -76,19 +77,20 @@ impl Provers {
             let name =
                 if generation == 0 { Name::ProvingKey } else { Name::Key(generation, statement) };
             let keys = self.home.keys(generation).await?;
-            blocking(move || {
-                let prover = match (keys.notes().is_ok(), statement) {
-                    (false, _) => keys.prover(&bytes).map(Prover::Groth16),
-                    (true, Statement::Spend) => {
-                        keys.note_prover(&bytes).map(|it| Prover::Notes(it.into()))
-                    }
-                    (true, Statement::Bridge) => {
-                        keys.crossing_prover(&bytes).map(|it| Prover::Crossings(it.into()))
-                    }
-                };
-                prover.map_err(|cause| files.damaged(name, cause))
-            })
-            .await
+            let prover = match (keys.notes().is_ok(), statement) {
+                (false, _) => {
+                    let read =
+                        async { Ok::<_, Error>(blocking(move || keys.prover(&bytes)).await) };
+                    by_groth16(read).await?.map(Prover::Groth16)
+                }
+                (true, Statement::Spend) => blocking(move || keys.note_prover(&bytes))
+                    .await
+                    .map(|it| Prover::Notes(it.into())),
+                (true, Statement::Bridge) => blocking(move || keys.crossing_prover(&bytes))
+                    .await
+                    .map(|it| Prover::Crossings(it.into())),
+            };
+            prover.map_err(|cause| files.damaged(name, cause))
         };
         slot.get_or_try_init(load).await.cloned()
     }

@@ -87,7 +87,7 @@ impl Trees {
             let slot = wallet.slot.get().cloned();
             let device = slot.map(|slot| Device { wallet: wallet.clone(), slot });
             if device.is_some_and(|it| it.peek(|inner| inner.purses.has_old_money())) {
-                let _ = provers.of_crossings(generation).await;
+                let _ = proving::ready_to_cross(wallet, generation).await;
             }
         };
         if !tokio::join!(provers.of_notes(generation), for_the_gates).0?.needs_tree_proof() {

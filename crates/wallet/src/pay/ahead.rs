@@ -11,6 +11,7 @@ use quietmeter_wallet_core::stored::State;
 
 use super::caps::decide;
 use super::jobs::{self, Next};
+use crate::platform::proving::by_groth16;
 use crate::wallet::Wallet;
 
 /// Makes one proof or does one job, and returns false if none is due.
@@ -25,7 +26,11 @@ pub(crate) async fn work(wallet: &Wallet) -> Result<bool> {
     {
         return Ok(false);
     }
-    let fee = wallet.up_to_date().await?.base_fee();
+    by_groth16(get_ready_for(wallet, expected)).await
+}
+
+async fn get_ready_for(wallet: &Wallet, expected: Vec<Expected>) -> Result<bool> {
+    let (fee, proofs) = (wallet.up_to_date().await?.base_fee(), &wallet.proofs);
     if open_a_lane(wallet, fee, expected.clone()).await? {
         return Ok(true);
     }

@@ -26,6 +26,7 @@ use crate::home::joined;
 use crate::limits;
 use crate::net::gateways::{Closed, Found, Sought};
 use crate::notes::bridge;
+use crate::platform::proving::by_groth16;
 use crate::platform::{Instant, sleep, timeout};
 use crate::wallet::Wallet;
 
@@ -228,7 +229,13 @@ pub(crate) async fn built_in(
     if_running: IfRunning,
 ) -> Result<Option<Decided>> {
     let request = Request::built_in(wallet.home.state.snapshot().await?.lanes.spends_a_gate(step));
-    deliver::built_in(wallet, fee, lanes::prove(wallet, step, fee, &request), if_running).await
+    deliver::built_in(
+        wallet,
+        fee,
+        by_groth16(lanes::prove(wallet, step, fee, &request)),
+        if_running,
+    )
+    .await
 }
 
 /// The first and the last epoch to search.

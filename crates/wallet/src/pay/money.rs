@@ -32,6 +32,7 @@ use crate::notes::calls::{Booking, Offer};
 use crate::notes::device::Device;
 use crate::notes::goals;
 use crate::notes::job::Job;
+use crate::platform::proving::by_groth16;
 use crate::platform::{Instant, sleep, timeout};
 use crate::wallet::Wallet;
 use crate::warnings::Funds;
@@ -151,13 +152,13 @@ impl Search {
     ) -> Result<Found> {
         let state = wallet.home.state.snapshot().await?;
         if !state.pays_by_notes() {
-            return Box::pin(lanes::search(wallet, self, need, patience)).await;
+            return Box::pin(by_groth16(lanes::search(wallet, self, need, patience))).await;
         }
         // The lanes' money crosses first. While that has to wait, the purses may have enough.
         let scene = || jobs::scene(wallet, &state, need.prices.base_fee());
         let mut may_yet_cross = !state.lanes.is_blank() && state.lanes.hold_up_notes(&scene());
         if may_yet_cross && !self.among_lanes.as_ref().is_some_and(|it| it.has_waited) {
-            match Box::pin(lanes::search(wallet, self, need, patience)).await? {
+            match Box::pin(by_groth16(lanes::search(wallet, self, need, patience))).await? {
                 Found::Short => may_yet_cross = false,
                 found => return Ok(found),
             }
@@ -211,7 +212,7 @@ impl Held {
             Lane::Booked(booking) => booking.prove(request).await,
             Lane::Leased { id, .. } => {
                 let step = Step::Pay { lane: *id, reserve: self.reserve, purpose };
-                lanes::prove(wallet, step, self.fee, request).await
+                by_groth16(lanes::prove(wallet, step, self.fee, request)).await
             }
         }
     }

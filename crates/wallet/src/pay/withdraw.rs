@@ -32,6 +32,7 @@ use crate::disk::leases::Lease;
 use crate::limits;
 use crate::net::gateways::{Found, Sought, refusal_in, stranger};
 use crate::notes::{device, payouts};
+use crate::platform::proving::by_groth16;
 use crate::platform::{Instant, sleep, timeout};
 use crate::wallet::Wallet;
 
@@ -388,8 +389,13 @@ impl Wallet {
 
     async fn prove(&self, ticket: TicketId, request: &Request, fee: Money) -> Outcome {
         let step = Step::PayOut { lane: lane_of(ticket) };
-        let outcome =
-            offer(lanes::prove(self, step, fee, request).await, fee, None, IfRunning::Wait).await;
+        let outcome = offer(
+            by_groth16(lanes::prove(self, step, fee, request)).await,
+            fee,
+            None,
+            IfRunning::Wait,
+        )
+        .await;
         if matches!(outcome, Outcome::Settled(..) | Outcome::Overtaken) {
             // A gateway also says that a ticket was paid out when the root is stale.
             self.forget();

@@ -18,6 +18,16 @@ static AHEAD: LazyLock<ThreadPool> = LazyLock::new(|| {
     ThreadPoolBuilder::new().num_threads(1).build().expect("the system has threads")
 });
 
+/// Marks `work` that takes proofs of the first scheme.
+pub(crate) fn by_groth16<F>(work: F) -> F {
+    work
+}
+
+/// Has at hand what [`prove_crossing`] needs.
+pub(crate) async fn ready_to_cross(wallet: &Wallet, generation: Generation) -> Result<()> {
+    wallet.proofs.provers.of_crossings(generation).await.map(drop)
+}
+
 pub(crate) async fn prove_standing(
     wallet: &Wallet,
     generation: Generation,

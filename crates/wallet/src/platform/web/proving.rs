@@ -3,6 +3,8 @@
 //! That worker has an instance of this module too. It is sent a key only when it says that it lacks one.
 
 use std::collections::BTreeMap;
+use std::future::{Ready, ready};
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use bytes::Bytes;
 use js_sys::Uint8Array;
@@ -11,7 +13,7 @@ use quietmeter_credit::tree::Path;
 use quietmeter_credit::{Membership, TicketId, WalletSecret};
 use quietmeter_notes::{Crossing, Prover, Standing, TreeProof};
 use quietmeter_protocol::{
-    Deployment, Epoch, Generation, Money, Notices, SchnorrTicket, Statement,
+    Deployment, Epoch, Generation, Money, Notices, Scheme, SchnorrTicket, Statement,
 };
 use quietmeter_scheme::PublicKeys;
 use quietmeter_wallet_core::error::{Error, Result};
@@ -40,6 +42,23 @@ enum Work {
     Granted(Vec<u8>, Path),
     Deposit([u8; 32], TicketId, Path, [Epoch; 2]),
     Crossing([u8; 32], TicketId, Path, [Epoch; 2], Money, Box<Option<(TicketId, SchnorrTicket)>>),
+}
+
+/// Refuses work that takes proofs of the first scheme. Each would take seconds, and all pages would download its code.
+pub(crate) fn by_groth16<T>(_: impl Future<Output = Result<T>>) -> Ready<Result<T>> {
+    let advice = "this package pays only by notes. Use `quietmeter wallet` with a provider that has none, \
+        or to bring credit from before them across";
+    ready(Err(Error::Input(advice.into())))
+}
+
+/// Has at hand what [`prove_crossing`] needs.
+pub(crate) async fn ready_to_cross(wallet: &Wallet, generation: Generation) -> Result<()> {
+    static READY: AtomicU32 = AtomicU32::new(0);
+    if READY.load(Relaxed) != generation {
+        wallet.proofs.provers.keep(generation, Statement::Bridge).await?;
+        READY.store(generation, Relaxed);
+    }
+    Ok(())
 }
 
 pub(crate) async fn prove_standing(
@@ -96,7 +115,9 @@ pub(crate) async fn check_key(
     key: Bytes,
 ) -> Result<()> {
     let setup = notices.setup(deployment, generation, statement).expect("it is announced");
-    if host::is_key_checked(&hex::encode(setup.proving_key_sha256)) {
+    // A wallet keeps the key of generation 0 even if it makes no proof with that.
+    let is_used = notices.scheme(deployment, generation) == Some(Scheme::Notes);
+    if !is_used || host::is_key_checked(&hex::encode(setup.proving_key_sha256)) {
         return Ok(());
     }
     let work = Work::Check { is_of_the_bridge: statement == Statement::Bridge };
@@ -125,7 +146,7 @@ pub fn work_as_prover(task: &[u8], key: Option<&[u8]>) -> anyhow::Result<Vec<u8>
     let standing = match work {
         Work::Check { is_of_the_bridge } => {
             let statement = if is_of_the_bridge { Statement::Bridge } else { Statement::Spend };
-            keys.check_proving_key(statement, key.expect("it comes with its check"))?;
+            keys.check_key_of_notes(statement, key.expect("it comes with its check"))?;
             return Ok(Vec::new());
         }
         Work::Crossing(secret, deposit_ticket, path, [switch, epoch], sent, old) => {
