@@ -107,7 +107,10 @@ pub fn reconcile(state: &mut State, totals: &Totals, now: &Reading) {
         less => Some(PayoutNews::Lapsed(None, less.unsigned_abs())),
     };
     unheard.inspect(|news| enter_payout(state, news, totals.withdrawn, now));
+    let dust = totals.dust.saturating_sub(state.slots.books.paged_dust);
+    enter(state, &News::Lost { expired: 0, unresolved: 0, dust }, 0, now);
     let books = &mut state.slots.books;
+    books.paged_dust += dust;
     let unbooked = totals.expired.saturating_sub(books.expired);
     let missing = books.held - (totals.balance + totals.pending + unbooked) as i64;
     books.held -= missing;

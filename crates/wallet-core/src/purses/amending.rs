@@ -22,6 +22,8 @@ pub(super) struct Amendment {
     deposits: Vec<(TicketId, Money)>,
     /// Each purse that it strikes out, with the rest that takes its place.
     closed: Vec<(PurseId, Option<Listed>)>,
+    /// What is left in those that have no rest.
+    dust: u64,
     /// The lanes that those bring, with where they are.
     lanes: Vec<(Place, Tip)>,
     /// Gates, each with the lane that gets it.
@@ -110,6 +112,7 @@ impl Purses {
     }
 
     fn amend(&self, listing: &mut Listing, amendment: &Amendment) {
+        listing.dust += amendment.dust;
         listing.leaves.extend(amendment.deposits.iter().copied());
         for (purse, rest) in &amendment.closed {
             match rest {
@@ -180,7 +183,9 @@ impl Purses {
                 deposits.push((deposit, leaf));
             }
         }
-        Amendment { deposits, closed, ..amendment }
+        let whole = closed.iter().filter(|it| it.1.is_none());
+        let dust = whole.map(|it| self.lanes.sum(Place::Closing(it.0)).value).sum();
+        Amendment { deposits, closed, dust, ..amendment }
     }
 
     /// Files the next page, with these gifts of gates or this binding. `None` if no lane can pay for it, or it would
@@ -301,9 +306,7 @@ impl Purses {
                 self.put(Place::Common, tip, false);
             }
         }
-        for (purse, rest) in amendment.closed {
-            self.struck_out(purse, rest.is_none());
-        }
+        amendment.closed.into_iter().for_each(|(purse, _)| self.struck_out(purse));
     }
 }
 

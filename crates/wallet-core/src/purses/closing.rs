@@ -176,9 +176,7 @@ impl Purses {
     }
 
     /// For when a page has listed what a closing moved.
-    pub(super) fn struck_out(&mut self, purse: PurseId, is_whole: bool) {
-        let dust = if is_whole { self.lanes.sum(Place::Closing(purse)).value } else { 0 };
-        self.report_loss(purse, 0, 0, dust);
+    pub(super) fn struck_out(&mut self, purse: PurseId) {
         self.discard(purse);
         self.lose(purse);
         self.surveyed.remove(&purse);
@@ -419,9 +417,7 @@ impl Purses {
         if lanes().all(|it| self.is_dust(it)) || planted!(self, DropsABusyLane) {
             return None;
         }
-        let counts = |lane: &&Lane| {
-            !lane.is_still() || scene.is_alive(lane.tip.born()) && !self.is_dust(lane)
-        };
+        let counts = |lane: &&Lane| !lane.is_still() || scene.is_alive(lane.tip.born());
         let returned = self.lanes.sum(Place::Returning(purse)).value;
         let most = match self.common.listing.purses.get(&purse) {
             // A lane that is not followed to its end may have been sent more.

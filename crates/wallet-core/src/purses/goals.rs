@@ -325,7 +325,10 @@ impl Purses {
         for purse in purses.get_or_insert_with(|| listed.keys().copied().collect()).clone() {
             if self.held.contains_key(&purse) {
                 self.close_own(purse);
-            } else if self.others().any(|(id, it)| id == purse && self.may_hold_money(it)) {
+            } else if self
+                .others()
+                .any(|(id, it)| id == purse && (self.may_hold_money(it) || it.most > 0))
+            {
                 self.close_other(purse);
             }
         }

@@ -97,6 +97,8 @@ pub(super) struct Listing {
     pub withdrawn: u64,
     /// The part of those whose fate was never learnt.
     pub in_doubt: u64,
+    /// What has been dropped from the common purse or left in closed ones, since it was too small to move.
+    pub dust: u64,
 }
 
 impl Listing {

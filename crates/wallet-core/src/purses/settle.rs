@@ -358,7 +358,11 @@ impl Purses {
         }
         let unresolved = if has_expired { lane.reserved() } else { 0 };
         let rest = lane.value() - unresolved;
-        let (expired, dust) = if has_expired { (rest, 0) } else { (0, rest) };
+        let (expired, mut dust) = if has_expired { (rest, 0) } else { (0, rest) };
+        // Every device may drop this lane, or take a page that lacks it, so its dust is counted on the pages.
+        if lane.place == Place::Common {
+            self.edit_common().listing.dust += std::mem::take(&mut dust);
+        }
         self.report_loss(lane.ticket(), expired, unresolved, dust);
     }
 

@@ -16,6 +16,8 @@ pub struct Totals {
     /// The part of the balance that is in purses which others hold. They may have spent some of it.
     pub elsewhere: u64,
     pub expired: u64,
+    /// What the common pages count as too small to move. A holder reports its own purses' dust as it drops it.
+    pub dust: u64,
     /// Every payout that has not come back.
     pub withdrawn: u64,
     /// The part of that which may have lapsed or been voided, and which nobody can be asked about.
@@ -47,6 +49,7 @@ impl Totals {
 
         let listing = &view.common.listing;
         (totals.withdrawn, totals.withdrawn_in_doubt) = (listing.withdrawn, listing.in_doubt);
+        totals.dust = listing.dust;
         for (ticket, payout) in &listing.payouts {
             let amount = payout.note.amount.nanos();
             let known = slots.iter().filter_map(|it| it.common.listing.payouts.get(ticket));

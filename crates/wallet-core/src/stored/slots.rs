@@ -43,6 +43,9 @@ pub struct Books {
     pub expired: u64,
     pub dust: u64,
     pub unresolved: u64,
+    /// The part of that dust which the common pages count.
+    #[serde(default)]
+    pub paged_dust: u64,
     /// And as paid out.
     #[serde(default)]
     pub withdrawn: u64,

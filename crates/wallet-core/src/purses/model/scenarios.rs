@@ -771,3 +771,18 @@ fn a_busy_wallet_makes_few_built_in_calls() {
         }
     }
 }
+
+#[test]
+fn the_dust_of_a_closed_purse_is_counted_once_by_every_copy() {
+    let mut world = funded(20 * DOLLAR, false);
+    world.pay(0, CENT);
+    // A move whose gateway dies is refunded in full, so its fee stays behind.
+    world.store.refunds = Some(Purpose::Return);
+    assert!(world.reach(0, Goal::Gather));
+    world.restore();
+    for device in &world.devices {
+        let Totals { balance, dust, .. } = device.purses.totals();
+        assert_eq!(dust, FEE + FEE / 4);
+        assert!(device.speed == 0 || balance + dust == world.left());
+    }
+}

@@ -63,6 +63,8 @@ pub struct Store {
     /// The shard that is down. Pages have the last.
     pub down: Option<u64>,
     pub refuses_pages: bool,
+    /// The built-in calls that are refunded in full, as when their gateway dies.
+    pub refunds: Option<Purpose>,
     /// The homes that nothing reaches.
     pub silent: BTreeSet<u64>,
     pub at_homes: homes::Records,
@@ -104,6 +106,7 @@ impl Store {
             spends: BTreeMap::new(),
             down: None,
             refuses_pages: false,
+            refunds: None,
             silent: BTreeSet::new(),
             at_homes: BTreeMap::new(),
             jobs_run: BTreeSet::new(),
@@ -224,7 +227,10 @@ impl Store {
         if is_call && !is_barred {
             return Answer::Started;
         }
-        self.settle(ticket, if is_call { 0 } else { price });
+        self.settle(
+            ticket,
+            if is_call || self.refunds == Some(packet.draft.purpose) { 0 } else { price },
+        );
         self.answer(&self.records[&ticket], Some(outcome).filter(|_| !is_barred))
     }
 

@@ -44,6 +44,7 @@ pub fn run(seed: u64, mistake: Option<Mistake>) -> Result<BTreeMap<String, u64>,
     world.luck = world.pick(&[0, 8, 20, 60]);
     world.calls_are_short = false;
     (0..world.pick(&[0, 1, 3])).for_each(|_| world.store.found_a_home());
+    world.store.refunds = world.pick(&[None, None, Some(Purpose::Merge), Some(Purpose::Return)]);
     world.store.scene.homes.stays_near = world.one_in(2);
     if world.one_in(8) {
         world.store.scene.schedule =
