@@ -266,7 +266,8 @@ impl Purses {
     /// No ticket that this looks up pays for a call, unless it `is_thorough`.
     fn check(&mut self, since: Tick, is_thorough: bool) -> Progress {
         let is_due = move |lane: &Lane| {
-            matches!(lane.place, Place::Held(_)) && (is_thorough || lane.is_head())
+            matches!(lane.place, Place::Held(_))
+                && (is_thorough || lane.is_head() || !lane.attempts.is_empty())
         };
         let own = self.look_once(since, |lane| {
             is_due(lane) || matches!(lane.place, Place::Arriving(..)) && !lane.tip.is_entry()
