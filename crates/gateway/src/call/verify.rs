@@ -206,9 +206,12 @@ impl Verifiers {
     }
 
     /// Whether a sealed request from `source` should be refused unopened. Opening those whose proofs
-    /// will be refused would take the processor from those that are not.
+    /// or claims will be refused would take the processor from those that are not.
     pub fn sheds_unseen(&self, source: &Source) -> bool {
-        self.queue.lock().batches[usize::from(self.is_second(source))].sheds_unseen(Instant::now())
+        // All generations share one client of the store.
+        self.eras.get(0).is_some_and(|era| era.store.is_behind())
+            || self.queue.lock().batches[usize::from(self.is_second(source))]
+                .sheds_unseen(Instant::now())
     }
 
     fn is_second(&self, source: &Source) -> bool {
