@@ -7,7 +7,9 @@
 
 use std::time::{Duration, Instant};
 
-use crate::limits::{ADMISSION_PERIOD, BESIEGED, LATE_PERIODS, PROBING_PERIODS};
+use crate::limits::{
+    ADMISSION_PERIOD, BESIEGED, LATE_PERIODS, PROBING_PERIODS, WARY_PERIODS, WARY_SHARE,
+};
 
 pub struct Admission {
     /// The limit is never lower. So few calls are not why anything is late.
@@ -80,6 +82,9 @@ impl Admission {
         let streak = |count: u32, goes_on| if goes_on { count.saturating_add(1) } else { 0 };
         (self.late, self.prompt) = (streak(self.late, is_late), streak(self.prompt, !is_late));
         (self.late == 1).then(|| self.too_many = open);
+        if last.refused > 0 && WARY_SHARE.contains(&(open as f64 / self.too_many as f64)) {
+            self.prompt = self.prompt.min(PROBING_PERIODS + WARY_PERIODS);
+        }
         // Steps are shares of the calls that ended, so they suit short calls too. After a rush none may
         // end for a while.
         let ended = (last.open + last.admitted).saturating_sub(open);
@@ -130,18 +135,20 @@ mod tests {
     }
 
     /// Streams of 2 to 30 s, 10.3 on average, share a line. `rate` and `room`, in streams, are by the
-    /// second. What the line cannot carry waits.
+    /// second. What the line cannot carry waits. A stream's first quarter second brings no event.
     fn run(rate: usize, room: impl Fn(u32) -> usize) -> Vec<Second> {
         let (mut random, start) = (StdRng::seed_from_u64(1), Instant::now());
         let (mut admission, mut ends) = (Admission::new(64, start), BinaryHeap::new());
         let (mut seconds, mut backlog, mut lateness) =
             (vec![Second::default(); 120], 0, Duration::ZERO);
+        let mut silent = [0; 25];
         for tick in 0..12_000 {
             let (now, room) = (start + TICK * tick, room(tick / 100));
             let second = &mut seconds[tick as usize / 100];
             while ends.peek().is_some_and(|Reverse(end)| *end <= now) {
                 ends.pop();
             }
+            let before = ends.len();
             for _ in 0..rate / 100 {
                 if admission.admits(ends.len(), now, || lateness) {
                     let lasts = 2.0 * 15f64.powf(random.random());
@@ -150,7 +157,8 @@ mod tests {
                     second.refused += 1;
                 }
             }
-            backlog = (backlog + ends.len()).saturating_sub(room);
+            silent[tick as usize % 25] = ends.len() - before;
+            backlog = (backlog + ends.len()).saturating_sub(room + silent.iter().sum::<usize>());
             let wait = TICK.mul_f64(backlog as f64 / room.max(1) as f64);
             lateness += TICK * u32::from(wait > TICK / 2);
             (second.open, second.longest_wait) = (ends.len(), second.longest_wait.max(wait));
