@@ -1,7 +1,7 @@
 //! The newest bytes of a reply, with each event kept as its difference from an earlier one.
 //!
 //! The events of a stream are the same JSON but for a word and a few counts, so a chat of 80 kB takes
-//! about 6. No buffer here ever moves, and each is wiped when it goes.
+//! about 4. No buffer here ever moves, and each is wiped when it goes.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -16,6 +16,9 @@ const NUMBER_BYTES: usize = 3;
 /// A shorter copy could take more room than its bytes, with the number that the next run needs.
 const SHORTEST_COPY: usize = 3 * NUMBER_BYTES + 1;
 
+/// So many of a block's last copies can be repeated in one byte. No copy is that short.
+const RECENT_COPIES: usize = 8;
+
 /// Bytes are added at the end, and dropped from the start a block at a time.
 #[derive(Default)]
 pub struct Tail {
@@ -28,12 +31,26 @@ pub struct Tail {
 /// Some bytes of the reply, which can be read without any other block.
 struct Block {
     /// Runs of the reply. Each is twice its length and then its bytes, or one more than twice its
-    /// length and then the place in this code where the same bytes stand.
+    /// length and then the place in this code where the same bytes stand. A length below
+    /// [`RECENT_COPIES`] is no length, and names one of those.
     code: Vec<u8>,
     /// Of what the code stands for.
     length: u64,
     /// Where the event stands that the next is compared with.
     pattern: Range<usize>,
+    recent: Recent,
+}
+
+/// The places and lengths of the last copies that were written out, newest first.
+#[derive(Clone, Copy, Default)]
+struct Recent([(u16, u16); RECENT_COPIES]);
+
+impl Recent {
+    fn add(&mut self, from: usize, length: usize) {
+        const { assert!(TAIL_BLOCK_BYTES <= u16::MAX as usize && RECENT_COPIES <= SHORTEST_COPY) }
+        self.0.copy_within(..RECENT_COPIES - 1, 1);
+        self.0[0] = (from as u16, length as u16);
+    }
 }
 
 impl Tail {
@@ -65,7 +82,7 @@ impl Tail {
                     .next_power_of_two()
                     .clamp(start, end);
                 let code = Vec::with_capacity(usual.max(length + NUMBER_BYTES));
-                let block = Block { code, length: 0, pattern: 0..0 };
+                let block = Block::new(code, 0);
                 self.memory += block.memory();
                 self.blocks.push_back(block);
             }
@@ -123,7 +140,7 @@ impl Tail {
     pub fn put_blocks(&mut self, mut code: &[u8], sizes: &[(usize, u64)]) {
         for &(size, length) in sizes {
             let code = code.split_off(..size).expect("it was taken from here").into();
-            let block = Block { code, length, pattern: 0..0 };
+            let block = Block::new(code, length);
             self.memory += block.memory();
             self.blocks.push_back(block);
         }
@@ -151,6 +168,10 @@ impl Tail {
 }
 
 impl Block {
+    fn new(code: Vec<u8>, length: u64) -> Self {
+        Self { code, length, pattern: 0..0, recent: Recent::default() }
+    }
+
     fn memory(&self) -> usize {
         size_of::<Self>() + self.code.capacity()
     }
@@ -175,17 +196,25 @@ impl Block {
         }
     }
 
+    fn put_copy(&mut self, from: usize, length: usize) {
+        if let Some(at) = self.recent.0.iter().position(|it| *it == (from as u16, length as u16)) {
+            return self.put_number(2 * at + 1);
+        }
+        self.put_number(2 * length + 1);
+        self.put_number(from);
+        self.recent.add(from, length);
+    }
+
     /// Walks the event and the pattern side by side. Where they differ, each is in a value of JSON,
     /// so they are likely to agree again from their next quotes on.
     fn put_event(&mut self, event: &[u8]) {
         let (before, Range { start: mut from, end }) = (self.code.len(), self.pattern.clone());
-        let (mut at, mut written) = (0, 0);
+        let (mut at, mut written, recent) = (0, 0, self.recent);
         while at < event.len() && from < end {
             let same = common_length(&event[at..], &self.code[from..end]);
             if same >= SHORTEST_COPY {
                 self.put_bytes(&event[written..at]);
-                self.put_number(2 * same + 1);
-                self.put_number(from);
+                self.put_copy(from, same);
                 written = at + same;
             }
             at += same + until_quote(&event[at + same..]);
@@ -194,6 +223,7 @@ impl Block {
         self.put_bytes(&event[written..]);
         if 2 * (self.code.len() - before) > event.len() {
             self.code.truncate(before);
+            self.recent = recent;
             self.put_bytes(event);
             // A keep-alive would make a poor pattern.
             if 4 * event.len() > self.pattern.len() {
@@ -203,13 +233,15 @@ impl Block {
     }
 
     fn runs(&self) -> impl Iterator<Item = &[u8]> {
-        let mut rest = &self.code[..];
+        let (mut rest, mut recent) = (&self.code[..], Recent::default());
         std::iter::from_fn(move || {
             let number = take_number(&mut rest)?;
-            match number % 2 {
-                0 => rest.split_off(..number / 2),
-                _ => Some(&self.code[take_number(&mut rest)?..][..number / 2]),
-            }
+            let (from, length) = match (number % 2, number / 2) {
+                (0, length) => return rest.split_off(..length),
+                (_, at @ ..RECENT_COPIES) => recent.0[at],
+                (_, length) => (recent.add(take_number(&mut rest)?, length), recent.0[0]).1,
+            };
+            Some(&self.code[from.into()..][..length.into()])
         })
     }
 }
@@ -263,7 +295,7 @@ mod tests {
                 ",\"usage\":{{\"prompt_tokens\":8000,\"total_tokens\":8{n:03},\"completion_tokens\":{n}}}"
             )
         };
-        for (has_counts, most) in [(false, 7 << 10), (true, 17 << 10)] {
+        for (has_counts, most) in [(false, 5 << 10), (true, 13 << 10)] {
             let mut tail = Tail::default();
             for number in 0..310 {
                 let more = if has_counts { counts(number) } else { String::new() };
