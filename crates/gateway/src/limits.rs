@@ -250,8 +250,8 @@ pub const ADMISSION_PERIOD: Duration = Duration::from_millis(100);
 pub const LATE_PERIODS: u32 = 4;
 /// It rises slowly for so many after streams were late, and ever faster for as many again. Then it goes.
 pub const PROBING_PERIODS: u32 = 40;
-/// Around the number of calls that was last too many, it rises only as it does so many periods after those.
-pub const WARY_SHARE: Range<f64> = 0.95..1.02;
+/// Up to this share of the calls that last were too many, it speeds up for only so many periods.
+pub const WARY_SHARE: f64 = 1.02;
 pub const WARY_PERIODS: u32 = 6;
 /// Past so many refusals for each call that is let in, long requests are refused unopened.
 pub const BESIEGED: usize = 2;

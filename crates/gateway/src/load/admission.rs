@@ -82,7 +82,7 @@ impl Admission {
         let streak = |count: u32, goes_on| if goes_on { count.saturating_add(1) } else { 0 };
         (self.late, self.prompt) = (streak(self.late, is_late), streak(self.prompt, !is_late));
         (self.late == 1).then(|| self.too_many = open);
-        if last.refused > 0 && WARY_SHARE.contains(&(open as f64 / self.too_many as f64)) {
+        if last.refused > 0 && (open as f64) < WARY_SHARE * self.too_many as f64 {
             self.prompt = self.prompt.min(PROBING_PERIODS + WARY_PERIODS);
         }
         // Steps are shares of the calls that ended, so they suit short calls too. After a rush none may
