@@ -59,6 +59,7 @@ enum Event {
     Ambush,
     /// A wallet offers this ticket once more.
     Spend(usize),
+    Cancel(usize),
     RollRegionBack,
     ConfirmMaps,
     /// These three come again and again, until healing begins.
@@ -283,6 +284,7 @@ impl World {
             Event::ConfirmMaps => self.confirm_maps(),
             _ if self.healing => {}
             Event::Spend(ticket) => self.spend(ticket)?,
+            Event::Cancel(ticket) => self.cancel(ticket)?,
             Event::RollRegionBack => self.roll_region_back(),
             Event::Work => {
                 self.work()?;

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use quietmeter_protocol::{Element, Home, Money, Sector};
 use quietmeter_shardmap::{Command, NodeId, NodeSpec, ShardId, ShardMap, Topology};
 use quietmeter_store_core::{
-    Coordinator, Effect, HomeKey, Homed, Job, Key, Kind, Outcome, ReplicaAnswer, Reply, Request,
-    Slot, Terms, Tick, Unavailable, Work,
+    Accepted, Ballot, Coordinator, Effect, HomeKey, Homed, Job, Key, Kind, Outcome, Question,
+    ReplicaAnswer, Reply, Request, Settlement, Slot, Terms, Tick, Unavailable, Work,
 };
 
 /// A gateway whose home grants every claim at once.
@@ -16,7 +16,7 @@ struct Gateway {
     home: Home,
     now: Tick,
     jobs: Job,
-    /// What the replicas of the spread shard say, if anything.
+    /// What the replicas of the spread shard say to anything but an accept, if they answer.
     spread: Option<ReplicaAnswer>,
     sent: Vec<Request>,
 }
@@ -69,6 +69,10 @@ impl Gateway {
             terms,
             homed,
         );
+        self.outcome()
+    }
+
+    fn outcome(&mut self) -> Option<Outcome> {
         let mut told = None;
         loop {
             let effects = Vec::from_iter(self.coordinator.effects());
@@ -85,9 +89,10 @@ impl Gateway {
     }
 
     fn answer(&mut self, from: NodeId, request: Request) {
-        if let Request::Ask { tag, slot, .. } = request {
-            let at_home = (slot.shard.home() == self.home).then_some(ReplicaAnswer::Yes);
-            if let Some(answer) = at_home.or(self.spread.clone()) {
+        if let Request::Ask { tag, slot, ref question } = request {
+            let agrees =
+                slot.shard.home() == self.home || matches!(question, Question::Accept { .. });
+            if let Some(answer) = agrees.then_some(ReplicaAnswer::Yes).or(self.spread.clone()) {
                 self.coordinator.on_reply(
                     self.now,
                     from,
@@ -170,4 +175,24 @@ fn a_closing_is_heeded_five_seconds_after_it_was_heard_of() {
     assert!(matches!(gateway.call(), Some(Outcome::Unavailable(Unavailable::HomeClosing))));
     gateway.pass(1);
     assert!(matches!(gateway.call(), Some(Outcome::Barred(None))));
+}
+
+#[test]
+fn a_call_that_lost_its_second_claim_is_charged_unless_a_replica_has_accepted_something_else() {
+    let settle = |accepted: Option<Settlement>| {
+        let mut gateway = Gateway { spread: Some(ReplicaAnswer::Busy), ..Gateway::new() };
+        let Some(Outcome::Won(permit)) = gateway.call() else { panic!("it did not start") };
+        let accepted =
+            accepted.map(|settlement| Accepted { ballot: Ballot::default(), settlement });
+        gateway.spread = Some(ReplicaAnswer::Promised(accepted));
+        gateway.coordinator.settle(0, Job::MAX, permit, Money::MAX, 0);
+        let Some(Outcome::Settled(decided)) = gateway.outcome() else {
+            panic!("it was not settled")
+        };
+        decided
+    };
+    let own = settle(None);
+    assert_eq!(own.charge, Money::MAX);
+    let cancel = Settlement { salt: 1, ..own };
+    assert_eq!(settle(Some(cancel.clone())), cancel);
 }

@@ -1,12 +1,13 @@
 //! What wallets do with tickets that have homes, and what each outcome must be (H3 to H6, H10).
 
 use quietmeter_protocol::{Element, Home, Money, Sector};
+use quietmeter_shardmap::Command;
 use quietmeter_store_core::{
     HomeKey, Homed, Kind, Outcome, Settlement, Slot, Terms, Unavailable, Work,
 };
 
 use crate::checker::{Checker, Verdict, charge, ensure};
-use crate::profile::Weather;
+use crate::profile::{Fault, Weather};
 use crate::world::process::Pid;
 use crate::world::wallets::Errand;
 use crate::world::{Event, World};
@@ -37,9 +38,10 @@ pub(in crate::world) struct Offer {
 }
 
 impl World {
-    /// Mostly an open one. A wallet may also name a closed one, or any number.
+    /// Mostly one that some gateway takes for open. A wallet may also name a closed one, or any number.
     pub(in crate::world) fn choose_home(&mut self, ticket: usize) {
-        let open = self.served_map().homes().filter(|(_, site)| site.is_open());
+        let gateway = self.dice.pick(&self.gateways);
+        let open = self.process(gateway).map.homes().filter(|(_, site)| site.is_open());
         let open = Vec::from_iter(open.map(|(name, _)| name));
         let names = match self.dice.below(20) {
             0 => Vec::new(),
@@ -88,6 +90,25 @@ impl World {
         if self.dice.percent(40) {
             self.repeat(2 * (self.profile.distance + self.profile.latency), Event::Spend(ticket));
         }
+        self.offer(ticket, terms, work)
+    }
+
+    /// A cheat tries to cancel a call that has just started. Its home may close at that very moment.
+    fn perhaps_pounce(&mut self, ticket: usize) {
+        if self.healing || self.dice.percent(50) {
+            return;
+        }
+        if self.profile.faults.contains(&Fault::CloseHome) && self.dice.percent(15) {
+            let home = self.resident(ticket).home;
+            self.apply(&Command::CloseHome(home));
+        }
+        for within in [1, 2 * self.profile.latency, self.profile.distance, self.profile.call] {
+            self.repeat(within, Event::Cancel(ticket));
+        }
+    }
+
+    pub(in crate::world) fn cancel(&mut self, ticket: usize) -> Verdict {
+        let (terms, work) = self.prove(ticket, false);
         self.offer(ticket, terms, work)
     }
 
@@ -152,6 +173,7 @@ impl World {
                         format!("ticket {ticket}'s built-in call did not wait")
                     })?;
                     self.checker.tickets[ticket].owed.push((terms.clone(), charge(ticket)));
+                    self.perhaps_pounce(ticket);
                 } else {
                     self.checker.ran(ticket, terms.clone(), signed)?;
                 }
