@@ -84,8 +84,11 @@ impl Call<'_> {
         }
 
         let was_offered = self.lane.offered().is_some();
-        let unproved =
-            mint.bind(self.lane.offer(mint, terms, hashes), &head, target, &self.order.body);
+        let (homes, region) = &worker.shared.homes;
+        self.lane.move_to(homes.any(region.as_deref()));
+        let unproved = mint
+            .bind(self.lane.offer(mint, terms, hashes), &head, target, &self.order.body)
+            .at(self.lane.home());
         let sector = self.lane.nullifier().sector();
         let mut aim = worker.shared.balancer.aim(sector);
         let spend: HeaderValue = worker.proofs.run(unproved).await.to_authorization().try_into()?;

@@ -103,6 +103,7 @@ impl Load {
         };
         let shared = Arc::new(Shared {
             relays,
+            homes: (crate::Homes::follow(&operator).await, options.region.clone()),
             clock: Clock::of(topology),
             head: worker::follow_heads(
                 operator.ledger.watch_heads(&deployment).await,

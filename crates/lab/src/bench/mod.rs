@@ -35,7 +35,7 @@ use anyhow::{Result, ensure};
 use quietmeter::local::{LocalCluster, Program, Server, Shape};
 use quietmeter::operator::Operator;
 use quietmeter::process;
-use quietmeter_deploy::{Credit, NodeRole, Tls, Topology, files, parse_scheme};
+use quietmeter_deploy::{Credit, NodeRole, Store, Tls, Topology, files, parse_scheme};
 use quietmeter_protocol::Scheme;
 
 use crate::{Mint, Testbed, eventually};
@@ -123,6 +123,9 @@ pub struct Args {
     /// How spends are proved: groth16 or notes
     #[arg(long, value_name = "NAME", value_parser = parse_scheme, conflicts_with = "cluster")]
     scheme: Option<Scheme>,
+    /// Give each region a home, and each ticket one of those. It needs notes, and 3 --stores in each of 3 --regions
+    #[arg(long, conflicts_with = "cluster")]
+    homes: bool,
     /// With notes, only a deposit's first spend proves anything against the tree
     #[arg(long, conflicts_with = "cluster")]
     proves_entries_only: bool,
@@ -195,6 +198,7 @@ impl Args {
             gateways,
             stores: self.stores,
             regions: self.regions,
+            store: Store { homes: self.homes, ..Shape::default().store },
             credit: Credit {
                 scheme: self.scheme,
                 proves_entries_only: self.proves_entries_only,

@@ -48,6 +48,8 @@ const HEAD_AGE: Duration = Duration::from_millis(400);
 pub struct Shared {
     pub workload: Workload,
     pub mint: Arc<Mint>,
+    /// Each ticket gets one, of this region if the calls go to only one.
+    pub homes: (crate::Homes, Option<String>),
     pub deployment: Deployment,
     pub prices: PriceTable,
     pub balancer: Balancer,
