@@ -62,7 +62,7 @@ impl Payouts {
                     operator.ledger.set_payouts(PayoutSetting::Resume { redemptions }).await;
                 if matches!(&resumed, Err(Error::Refused(why)) if why.contains("quietmeter rotate"))
                 {
-                    operator.rotate_servers(false).await?;
+                    operator.rotate(false).await?;
                 }
                 anyhow::Ok(resumed?)
             };

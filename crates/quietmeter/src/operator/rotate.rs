@@ -32,6 +32,8 @@ pub struct Rotation {
     pub generation: Generation,
     pub first_epoch: Epoch,
     pub has_begun: bool,
+    /// The topology asks for notes, and this generation was announced before it did.
+    is_short_of_notes: bool,
     roll: Roll,
     /// A revoked gateway is not on the roll, which holds only if the store refuses it.
     unaware: Unaware,
@@ -53,25 +55,24 @@ impl Operator {
     ///
     /// `at_once` is for a theft. It waits for nothing, and goes on to a generation whose seed had not
     /// left `secrets/` before, passing through any that was on its way.
+    ///
+    /// Generations are announced one ahead, so the way to notes leads through one more of the old scheme.
+    /// This goes on from there, if that has begun.
     pub async fn rotate(&self, at_once: bool) -> Result<Rotation> {
-        let first = self.cluster.deployment.scheme();
-        let schemes = [first, self.cluster.topology.credit.scheme.unwrap_or(first)];
-        ensure!(
-            schemes[0] == Scheme::Notes || schemes[1] != Scheme::Notes,
-            "a deployment cannot change to notes yet, so nothing was changed"
-        );
-        self.rotate_servers(at_once).await
+        loop {
+            let rotation = self.switch(at_once).await?;
+            if !(rotation.has_begun && rotation.is_short_of_notes) {
+                return Ok(rotation);
+            }
+        }
     }
 
-    /// The same, whether or not wallets can follow.
-    pub async fn rotate_servers(&self, at_once: bool) -> Result<Rotation> {
+    async fn switch(&self, at_once: bool) -> Result<Rotation> {
         let offline = Offline::open(&self.cluster.directory);
         let offline = offline.context("the next generation's seed comes from secrets/")?;
         let known = self.checked(self.ledger.offer_notices(&Chain::default()).await?)?;
         let current = known.schedule().of(self.ledger.head().await?.epoch);
-        if self.cluster.topology.credit.scheme == Some(Scheme::Notes)
-            && known.scheme(&self.cluster.deployment, known.announced()) != Some(Scheme::Notes)
-        {
+        if self.is_short_of_notes(&known, known.announced()) {
             self.check_all_know_notes().await?;
         }
         let mut generation = current + 1;
@@ -110,19 +111,21 @@ impl Operator {
         let notices = release(&self.checked(chain)?)?;
         let first_epoch =
             notices.schedule().first_epoch(generation).context("no switch was set")?;
+        let set = Rotation {
+            generation,
+            first_epoch,
+            has_begun: false,
+            is_short_of_notes: self.is_short_of_notes(&notices, generation),
+            roll: Roll::default(),
+            unaware: Unaware::default(),
+        };
 
         let epoch = Duration::from_millis(self.cluster.deployment.epoch_ms);
         let until = Instant::now()
             + if epoch <= SHORT_EPOCH { epoch + GATEWAYS_TIME } else { Duration::ZERO };
         while self.ledger.head().await?.epoch < first_epoch {
             if Instant::now() >= until {
-                return Ok(Rotation {
-                    generation,
-                    first_epoch,
-                    has_begun: false,
-                    roll: Roll::default(),
-                    unaware: Unaware::default(),
-                });
+                return Ok(set);
             }
             sleep(POLL).await;
         }
@@ -130,7 +133,12 @@ impl Operator {
         let roll = self.roll_until(generation, generation, is_over).await?;
         let map = self.ledger.clone().with_patience(PATIENCE).status().await.ok().map(|it| it.map);
         let unaware = self.unaware_stores(map.as_ref()).await;
-        Ok(Rotation { generation, first_epoch, has_begun: true, roll, unaware })
+        Ok(Rotation { has_begun: true, roll, unaware, ..set })
+    }
+
+    fn is_short_of_notes(&self, notices: &Notices, generation: Generation) -> bool {
+        self.cluster.topology.credit.scheme == Some(Scheme::Notes)
+            && notices.scheme(&self.cluster.deployment, generation) != Some(Scheme::Notes)
     }
 
     /// A notice cannot be taken back, and an older node would stop serving at its switch.
@@ -274,6 +282,11 @@ impl fmt::Display for Rotation {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { generation, first_epoch, .. } = self;
         match self.has_begun {
+            false if self.is_short_of_notes => write!(
+                f,
+                "generation {generation} will begin with the next epoch, {first_epoch}. It was \
+                 announced without notes, so run this again once it has begun"
+            ),
             false => {
                 write!(f, "generation {generation} will begin with the next epoch, {first_epoch}")
             }

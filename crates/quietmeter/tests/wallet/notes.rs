@@ -118,10 +118,10 @@ async fn copies_get_one_voucher_for_a_reference() -> Result<()> {
     Ok(())
 }
 
-/// Has the next generation begin at once. The first was announced with the deployment, and later ones use notes.
+/// Has a new generation of notes begin at once.
 async fn rotate(testbed: &mut Testbed) -> Result<()> {
     testbed.operator.cluster.topology.credit.scheme = Some(Scheme::Notes);
-    testbed.operator.rotate_servers(true).await?.check()?;
+    testbed.operator.rotate(true).await?.check()?;
     until_gateways_are_current(testbed).await
 }
 
@@ -150,7 +150,6 @@ async fn lanes_cross_into_purses_and_those_cross_again_also_from_backups() -> Re
     pay(&wallet, "before the switch").await?;
     drop(wallet);
 
-    rotate(&mut testbed).await?;
     rotate(&mut testbed).await?;
     assert_has_crossed(&dir, 3 * DOLLAR).await?;
     testbed.operator.deposit(late, "4".parse()?).await?;
@@ -201,7 +200,6 @@ async fn a_spend_is_on_disk_before_a_gateway_sees_it() -> Result<()> {
 #[tokio::test]
 async fn apps_go_on_through_the_change_to_notes_and_the_next_rotation() -> Result<()> {
     let mut testbed = common::start(Shape::default().with(Scheme::Groth16)).await;
-    rotate(&mut testbed).await?;
     let (wallet, cli) = (testbed.wallet("w", "20").await?, Cli(testbed.scratch("w")));
     let (_proxy, url) = cli.serve("127.0.0.1:0", &[]).await?;
     let (answered, is_over) = (&AtomicUsize::new(0), &AtomicBool::new(false));

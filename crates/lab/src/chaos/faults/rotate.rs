@@ -22,7 +22,7 @@ impl Faults {
         record(history, Kind::Rotate { at_once }, &[]);
         // On a task of its own, since it makes keys for a second or two.
         let rotating = tokio::spawn(async move {
-            while operator.rotate_servers(at_once).await.is_err() {
+            while operator.rotate(at_once).await.is_err() {
                 tokio::time::sleep(Duration::from_secs(1)).await;
             }
         });

@@ -67,7 +67,7 @@ async fn a_returned_payout_names_one_epoch_at_every_gateway_with_or_without_the_
     assert!((asked_in - 1..testbed.head().await?.epoch).contains(&first));
 
     epochs_pass(&testbed, 2).await?;
-    let last = operator.rotate_servers(true).await?.first_epoch - 1;
+    let last = operator.rotate(true).await?.first_epoch - 1;
     for name in ["gateway-0", "gateway-1"] {
         let copied =
             async || Ok(testbed.metric(name, "quietmeter_gateway_copied_redemptions").await.ok());
@@ -134,7 +134,7 @@ async fn after_the_lists_are_lost_a_payout_returns_in_its_own_epoch_once_no_gate
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn two_rotations_take_a_cluster_to_notes_and_its_earlier_spends_keep_their_tickets()
+async fn one_command_takes_a_cluster_to_notes_and_its_earlier_spends_keep_their_tickets()
 -> Result<()> {
     let credit = Credit { root_interval: Duration::from_millis(20), ..Credit::default() };
     let mut testbed =
@@ -142,9 +142,13 @@ async fn two_rotations_take_a_cluster_to_notes_and_its_earlier_spends_keep_their
     testbed.operator.cluster.topology.credit.scheme = Some(Scheme::Notes);
     let (operator, gateway, body) = (&testbed.operator, &testbed.gateways()[0], &chat("hello"));
     let (mut lane, mut served) = (testbed.lanes(1).await?.remove(0), Vec::new());
-    for generation in 0..3 {
+    for generation in [0, 2] {
         if generation > 0 {
-            operator.rotate_servers(true).await?.check()?;
+            let planned = operator.rotate(false).await?.to_string();
+            assert!(planned.ends_with("run this again once it has begun"), "{planned}");
+            let rotation = operator.rotate(true).await?;
+            rotation.check()?;
+            assert_eq!(rotation.generation, generation);
             let chain = operator.ledger.offer_notices(&Chain::default()).await?;
             testbed.mint.learn(&chain.verify(&operator.cluster.deployment)?)?;
         }
