@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use quietmeter_credit::Form;
-use quietmeter_protocol::{Commitment, Epoch};
+use quietmeter_protocol::{Commitment, Epoch, Scheme};
 use quietmeter_wallet_core::deposits::{Code, Deposits, Pass};
 use rayon::prelude::*;
 
@@ -29,12 +29,14 @@ impl Codes {
     ) -> (Self, Pass) {
         let (home, deposits) = (home.clone(), deposits.clone());
         blocking(move || {
-            let own = pass
-                .offered
-                .iter()
-                .map(|code| (home.identity.commitment(*code, notes_since), *code));
+            let secret = &home.identity.secret;
+            let own = pass.offered.iter().flat_map(|&(epoch, number)| {
+                let ticket = secret.deposit_ticket(epoch, number);
+                forms(&home, epoch, notes_since)
+                    .map(move |form| (secret.commitment_in(form, ticket), (epoch, number)))
+            });
             let mut codes: Vec<_> = own.collect();
-            for (epoch, commitments) in windows(&home, &pass.windows, notes_since) {
+            for ((epoch, _), commitments) in windows(&home, &pass.windows, notes_since) {
                 codes.extend(commitments.into_iter().zip((0..).map(|number| (epoch, number))));
             }
             codes.retain(|(_, code)| !deposits.is_funded(*code));
@@ -53,8 +55,19 @@ impl Codes {
     }
 }
 
-/// For each epoch, the commitments of its codes from number 0 on.
-type Cache = BTreeMap<Epoch, Vec<Commitment>>;
+/// Those that a code of `epoch` may have. A release from before notes goes on making the direct form (N17).
+fn forms(
+    home: &Home,
+    epoch: Epoch,
+    notes_since: Option<Epoch>,
+) -> impl Iterator<Item = Form> + use<> {
+    let own = Form::of(epoch, notes_since);
+    let has_old_wallets = home.identity.deployment.scheme() == Scheme::Groth16;
+    [own].into_iter().chain((has_old_wallets && own != Form::Direct).then_some(Form::Direct))
+}
+
+/// For each epoch, with and without stubs, the commitments of its codes from number 0 on.
+type Cache = BTreeMap<(Epoch, bool), Vec<Commitment>>;
 
 /// At least as many commitments of each epoch as `widths` asks for.
 fn windows(home: &Home, widths: &BTreeMap<Epoch, u32>, notes_since: Option<Epoch>) -> Cache {
@@ -64,21 +77,24 @@ fn windows(home: &Home, widths: &BTreeMap<Epoch, u32>, notes_since: Option<Epoch
     let cached = home.files.load(Name::CodeCache).ok();
     let cached = cached.and_then(|contents| postcard::from_bytes(&contents.body).ok());
     let (mut cache, mut grew): (Cache, _) = (cached.unwrap_or_default(), false);
-    cache.retain(|epoch, _| widths.contains_key(epoch));
-    if let many @ 128.. = widths.len() - cache.len() {
+    cache.retain(|(epoch, _), _| widths.contains_key(epoch));
+    if let many @ 128.. = widths.len().saturating_sub(cache.len()) {
         home.options.say(format_args!("working out the deposit codes of {many} epochs"));
     }
     for (&epoch, &width) in widths {
-        let known = cache.entry(epoch).or_default();
-        let missing = known.len() as u32..width;
-        grew |= !missing.is_empty();
-        let (secret, form) = (&home.identity.secret, Form::of(epoch, notes_since));
-        let batch =
-            |first: u32| secret.commitments_of(form, epoch, first..width.min(first + BATCH));
-        known.par_extend(missing.into_par_iter().step_by(BATCH as usize).flat_map_iter(batch));
+        for form in forms(home, epoch, notes_since) {
+            let known = cache.entry((epoch, form == Form::Stubbed)).or_default();
+            let missing = known.len() as u32..width;
+            grew |= !missing.is_empty();
+            let secret = &home.identity.secret;
+            let batch =
+                |first: u32| secret.commitments_of(form, epoch, first..width.min(first + BATCH));
+            known.par_extend(missing.into_par_iter().step_by(BATCH as usize).flat_map_iter(batch));
+        }
     }
     if grew {
-        let newest: BTreeMap<_, _> = cache.iter().rev().take(limits::CACHED_EPOCHS).collect();
+        let from = widths.keys().nth_back(limits::CACHED_EPOCHS - 1).copied().unwrap_or(0);
+        let newest = BTreeMap::from_iter(cache.range((from, false)..));
         let bytes = postcard::to_stdvec(&newest).expect("its lengths are known");
         // Without the file, the next pass only takes longer.
         let _ = home.state.locked(|| home.files.write(Name::CodeCache, |_| bytes));
