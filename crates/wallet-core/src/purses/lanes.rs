@@ -357,7 +357,10 @@ impl Lanes {
     /// Whether gateways would refuse its open calls by now.
     fn is_too_late(&self, lane: &Lane) -> bool {
         let last = lane.open_calls().map(|attempt| attempt.epoch).max();
-        last.is_some_and(|epoch| self.scene.epoch > epoch.saturating_add(1))
+        last.is_some_and(|epoch| {
+            self.scene.epoch > epoch.saturating_add(1)
+                || self.scene.generation() > self.scene.schedule.of(epoch)
+        })
     }
 
     pub fn insert(&mut self, key: Key, mut lane: Lane) {
