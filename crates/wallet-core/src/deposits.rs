@@ -291,6 +291,11 @@ impl Deposits {
         self.paths.iter().filter(|(it, _)| !found.contains(it)).map(|(_, ticket)| *ticket).collect()
     }
 
+    /// Whether it has had deposits, and a restored ledger has none of them. No spend can then be proved.
+    pub fn are_all_lost(&self) -> bool {
+        !self.paths.is_empty() && self.tracker.deposits().next().is_none()
+    }
+
     /// The ticket of the deposit whose leaf a spend must be proved under, if not any will do (C12, K6).
     pub fn leaf_for(&self, draft: &Draft) -> Option<TicketId> {
         let has_the_gate = |funded: &TicketId| funded.gate(draft.born) == Some(draft.ticket);

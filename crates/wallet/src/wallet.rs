@@ -488,7 +488,7 @@ impl Wallet {
             ));
         }
         let purses = goals::totals(&self.home, &state)?;
-        let reclaim = state.lanes.time_to_reclaim(epoch, deployment.lifetime());
+        let reclaim = money::time_to_reclaim(&self.home, &state)?;
         let last_epoch =
             totals.last_epoch.into_iter().chain(reclaim.as_ref().map(|it| *it.end())).min();
         let date = self.dates(epoch);
@@ -501,7 +501,7 @@ impl Wallet {
             expired: totals.expired,
             unresolved: totals.unresolved,
             out_of_reach: totals.out_of_reach,
-            unfunded: state.lanes.unfunded(),
+            unfunded: state.lanes.unfunded() + purses.unfunded,
             lanes: totals.lanes,
             last_epoch,
             expires_at: last_epoch.map(&date),
@@ -580,7 +580,7 @@ impl Wallet {
         }
         let upkeep = |lanes: &Lanes, scene: &Scene| lanes.upkeep(false, scene);
         let (fees, left) = jobs::work_and_measure(self, upkeep, Lanes::passed_over).await;
-        let fees = fees?.len() + goals::pursue(self, Goal::Upkeep).await?.all;
+        let fees = fees?.len() + goals::pursue(self, Goal::Upkeep).await?.base_fees;
         self.none_left(left).await.map(|()| fees)
     }
 
@@ -598,8 +598,16 @@ impl Wallet {
         let left = self.none_left(left);
         match fees {
             Ok(fees) => {
-                let fees = fees.len() + goals::pursue(self, Goal::Renew).await?.all;
-                left.await.map(|()| fees)
+                let fees = fees.len() + goals::pursue(self, Goal::Renew).await?.base_fees;
+                left.await?;
+                let state = self.home.state.snapshot().await?;
+                let purses = goals::totals(&self.home, &state)?;
+                match purses.reclaim {
+                    Some((from, _)) if from <= began.1 => {
+                        Err(Error::NotRenewed(purses.unreclaimed))
+                    }
+                    _ => Ok(fees),
+                }
             }
             Err(Error::InProgress) => left.await.and(Err(Error::InProgress)),
             Err(cause) => Err(cause),
@@ -607,10 +615,10 @@ impl Wallet {
     }
 
     /// Brings the money of all purses together, also that of other copies of the wallet, so that the balance is
-    /// exact. Returns the number of built-in calls paid for. The provider can link the last calls of those copies.
+    /// exact. Returns the number of base fees paid. The provider can link the last calls of those copies.
     pub async fn gather(&self) -> Result<usize> {
         self.ledger.find_deposits().await?;
-        let fees = self.upkeep().await? + goals::pursue(self, Goal::Gather).await?.all;
+        let fees = self.upkeep().await? + goals::pursue(self, Goal::Gather).await?.base_fees;
         goals::check(self).await.map(|_| fees)
     }
 
@@ -618,11 +626,8 @@ impl Wallet {
     #[doc(hidden)]
     pub async fn reclaim(&self) -> Result<Option<Reclaim>> {
         let state = self.home.state.snapshot().await?;
-        let (epoch, lifetime) = (state.deposits.epoch(), self.home.identity.deployment.lifetime());
-        Ok(state
-            .lanes
-            .time_to_reclaim(epoch, lifetime)
-            .map(|it| Reclaim::of(it, self.dates(epoch))))
+        let epochs = money::time_to_reclaim(&self.home, &state)?;
+        Ok(epochs.map(|it| Reclaim::of(it, self.dates(state.deposits.epoch()))))
     }
 
     /// Fails if there is any `unrenewed` money.

@@ -112,7 +112,8 @@ pub fn reconcile(state: &mut State, totals: &Totals, now: &Reading) {
     let books = &mut state.slots.books;
     books.paged_dust += dust;
     let unbooked = totals.expired.saturating_sub(books.expired);
-    let missing = books.held - (totals.balance + totals.pending + unbooked) as i64;
+    let missing =
+        books.held - (totals.balance + totals.pending + totals.unfunded + unbooked) as i64;
     books.held -= missing;
     // Pages can show money that the lanes of an older generation had to write off.
     let event = match missing {

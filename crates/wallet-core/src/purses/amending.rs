@@ -81,7 +81,7 @@ impl Purses {
     }
 
     fn may_be_listed(&self, lane: &Lane) -> bool {
-        self.scene.is_alive(lane.tip.born()) && !lane.needs_entering()
+        self.scene.is_alive(lane.tip.born()) && !lane.needs_entering() && !self.is_unfunded(lane)
     }
 
     /// Spends the entries that pay for no page. They take nothing else with them.
@@ -92,6 +92,7 @@ impl Purses {
         let entries = lanes.filter(|(_, it)| {
             (it.needs_entering() || it.place == Place::Common && it.tip.is_entry())
                 && self.scene.is_worth_moving(&it.tip)
+                && !self.is_unfunded(it)
         });
         let mut progress = Progress::Done;
         for key in Vec::from_iter(entries.map(|(key, _)| key)) {

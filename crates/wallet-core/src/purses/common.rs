@@ -82,6 +82,8 @@ pub(super) struct Live {
     pub has_drawn: bool,
     /// The payouts that an adopted slot has seen come back, with their notes.
     pub returned: BTreeMap<PurseId, Note>,
+    /// The deposits that a restored ledger lacks.
+    pub lost: Vec<TicketId>,
 }
 
 impl Common {
@@ -106,6 +108,10 @@ impl Purses {
         {
             return;
         }
+        // Billing has entered a lost deposit again, with another amount.
+        for (_, other) in self.arrivals().into_iter().filter(|it| it.0 == deposit) {
+            self.abandon(Place::Arriving(deposit, other));
+        }
         let funds = match bridged {
             Some(Bridged { gate, sent, opening }) => {
                 Funds::Bridge { ticket: gate, deposit, amount: sent, opening }
@@ -115,6 +121,16 @@ impl Purses {
         self.put(place, funds.into(), true);
         self.suspect_expired_lanes();
         (self.common.live.has_drawn, self.is_stirred) = (false, true);
+    }
+
+    /// Takes in which deposits a restored ledger lacks. Billing may enter them again, so none is dropped.
+    pub fn lack(&mut self, lost: Vec<TicketId>) {
+        (self.common.live.lost, self.is_stirred) = (lost, true);
+    }
+
+    /// Whether its next spend would need the leaf of such a deposit.
+    pub(super) fn is_unfunded(&self, lane: &Lane) -> bool {
+        lane.tip.funds.leaf().is_some_and(|it| self.common.live.lost.contains(&it))
     }
 
     pub(super) fn lists(&self, deposit: TicketId) -> bool {

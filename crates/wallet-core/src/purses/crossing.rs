@@ -16,6 +16,7 @@ use super::pace::Progress;
 use super::pages::{Gate, Listed};
 use super::{Funds, Key, Lead, Mark, Notes, Purpose, Purses, Send, Transfer, limits};
 use crate::after;
+use crate::lanes::Remainder;
 
 /// The smallest of `gates` that has room for `amount`, or else the largest. They are in order of size.
 fn choose(gates: &mut Vec<(u64, TicketId)>, amount: u64) -> Option<(u64, TicketId)> {
@@ -48,6 +49,27 @@ impl Purses {
     /// Whether some money has yet to cross into this generation.
     pub fn has_old_money(&self) -> bool {
         !self.old_generations().is_empty()
+    }
+
+    /// What has yet to reach the current generation, if anything has.
+    pub fn remainder(&self) -> Option<Remainder> {
+        let is_a_gate = |it: &Lane| {
+            matches!(it.tip.funds, Funds::Gate { .. }) && self.scene.is_worth_moving(&it.tip)
+        };
+        if !self.has_old_money() && !self.lanes.at(Place::Common).any(|it| is_a_gate(it.1)) {
+            return None;
+        }
+        let others = self.others().filter(|it| !self.scene.is_current(it.1.born));
+        let mut rest = Remainder { amount: others.map(|it| it.1.most).sum(), lanes: 0, open: 0 };
+        for (_, lane) in self.lanes.iter().filter(|it| it.1.place != Place::Loose) {
+            if is_a_gate(lane) || !self.scene.is_current(lane.tip.born()) {
+                rest.amount += lane.value();
+                rest.lanes += 1;
+                rest.open +=
+                    usize::from(lane.place == Place::Payout || lane.open_calls().next().is_some());
+            }
+        }
+        Some(rest)
     }
 
     /// The next step for the oldest generation whose money can move.

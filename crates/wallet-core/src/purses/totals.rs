@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use quietmeter_protocol::Epoch;
+use quietmeter_protocol::{Epoch, void_ages};
 
 use super::lanes::{Lane, Place};
 use super::{Purses, Scene};
@@ -18,6 +18,8 @@ pub struct Totals {
     pub expired: u64,
     /// What the common pages count as too small to move. A holder reports its own purses' dust as it drops it.
     pub dust: u64,
+    /// What cannot be spent because a restored ledger lacks its deposit.
+    pub unfunded: u64,
     /// Every payout that has not come back.
     pub withdrawn: u64,
     /// The part of that which may have lapsed or been voided, and which nobody can be asked about.
@@ -27,6 +29,8 @@ pub struct Totals {
     pub lanes: usize,
     /// The last epoch in which all of the balance can be spent.
     pub last_epoch: Option<Epoch>,
+    /// The first and last of the next epochs in which a look-up would void a payout (W6).
+    pub reclaim: Option<(Epoch, Epoch)>,
 }
 
 impl Totals {
@@ -45,7 +49,7 @@ impl Totals {
         let Some(view) = slots.iter().rev().max_by_key(progress) else { return Self::default() };
         let (mut totals, scene) =
             (Self { expired: view.common.expired, ..Self::default() }, &view.scene);
-        view.lanes.at(Place::Common).for_each(|it| totals.add(it.1, scene));
+        view.lanes.at(Place::Common).for_each(|it| totals.add(it.1, view));
 
         let listing = &view.common.listing;
         (totals.withdrawn, totals.withdrawn_in_doubt) = (listing.withdrawn, listing.in_doubt);
@@ -56,6 +60,7 @@ impl Totals {
             match known.into_iter().find(|it| it.paid.is_some()) {
                 Some(paid) => {
                     totals.withdrawn += amount;
+                    paid.paid.inspect(|it| totals.reclaims(it.epoch, scene));
                     totals.unreclaimed += if view.is_voidable(paid) { amount } else { 0 };
                 }
                 None => totals.pending += amount,
@@ -67,7 +72,7 @@ impl Totals {
             for (place, _) in slot.lanes.places() {
                 if matches!(place, Place::Arriving(it, _) if !view.lists(it) && deposits.insert(it))
                 {
-                    slot.lanes.at(place).for_each(|it| totals.add(it.1, scene));
+                    slot.lanes.at(place).for_each(|it| totals.add(it.1, view));
                 }
             }
         }
@@ -84,7 +89,7 @@ impl Totals {
                     places
                         .into_iter()
                         .flat_map(|it| slot.lanes.at(it))
-                        .for_each(|it| totals.add(it.1, scene));
+                        .for_each(|it| totals.add(it.1, view));
                 }
                 None if listed.most > 0 => {
                     totals.balance += listed.most;
@@ -97,7 +102,19 @@ impl Totals {
         totals
     }
 
-    fn add(&mut self, lane: &Lane, scene: &Scene) {
+    fn reclaims(&mut self, made: Epoch, scene: &Scene) {
+        let ages = void_ages(scene.lifetime);
+        let span = (made.saturating_add(ages.start), made.saturating_add(ages.end) - 1);
+        if span.0.max(scene.epoch) <= span.1 {
+            self.reclaim = self.reclaim.into_iter().chain([span]).min();
+        }
+    }
+
+    fn add(&mut self, lane: &Lane, view: &Purses) {
+        let scene = &view.scene;
+        if view.is_unfunded(lane) {
+            return self.unfunded += lane.value();
+        }
         let pending = lane.open_attempts().map(|it| it.reserve.nanos()).max().unwrap_or(0);
         let may_be_renewed = lane.is_unchecked && pending > 0;
         if !scene.is_alive(lane.tip.born()) && !may_be_renewed {

@@ -11,6 +11,7 @@ use quietmeter_wallet_core::stored::State;
 
 use crate::clock::wall;
 use crate::limits;
+use crate::notes::device::Device;
 use crate::pay::background::until_next_fetch;
 use crate::pay::jobs;
 use crate::platform::{Instant, sleep};
@@ -24,6 +25,8 @@ pub(crate) struct Crossing {
     caught_up_in: Mutex<Generation>,
     /// When the owner last heard of the crossing that is under way.
     reported: Mutex<Option<Instant>>,
+    /// Whether the owner has heard that purses are crossing, and not yet that they have.
+    are_purses_crossing: Mutex<bool>,
 }
 
 impl Crossing {
@@ -76,13 +79,32 @@ pub(crate) async fn report(wallet: &Wallet, fee: Money) -> Result<()> {
             *reported = Some(Instant::now());
         }
         (None, Some(_)) if !state.is_behind() => {
-            options.say("the balance has moved to the new refund key");
-            wallet.proofs.provers.drop_all_before(scene.generation());
+            conclude(wallet, scene.generation());
             *reported = None;
         }
         _ => {}
     }
     Ok(())
+}
+
+/// The same for purses. Call before and after each of their built-in calls.
+pub(crate) fn report_on_purses(device: &Device) {
+    let (wallet, options) = (&device.wallet, &device.wallet.home.options);
+    let mut are_crossing = wallet.crossing.are_purses_crossing.lock();
+    let (remainder, generation) = device.remainder();
+    match (remainder, std::mem::replace(&mut *are_crossing, remainder.is_some())) {
+        (Some(remainder), false) => options.say(format_args!(
+            "the provider has changed its refund key. Moving to the new one: {}",
+            describe(remainder)
+        )),
+        (None, true) => conclude(wallet, generation),
+        _ => {}
+    }
+}
+
+fn conclude(wallet: &Wallet, generation: Generation) {
+    wallet.home.options.say("the balance has moved to the new refund key");
+    wallet.proofs.provers.drop_all_before(generation);
 }
 
 fn describe(Remainder { amount, lanes, open }: Remainder) -> String {

@@ -16,6 +16,7 @@ use tokio::sync::oneshot;
 use super::device::Device;
 use super::job::Job;
 use super::{payouts, spends};
+use crate::generations::crossing::report_on_purses;
 use crate::net::gateways::{Found, Sought};
 use crate::pay::deliver::{self, IfRunning};
 use crate::pay::money::Decided;
@@ -82,7 +83,10 @@ pub(crate) async fn built_in(
         None => Request::built_in(matches!(draft.funds, Funds::Gate { .. } | Funds::Bridge { .. })),
     };
     let prove = async { spends::prove(job, draft, &request).await.map(Some) };
-    deliver::built_in(wallet, fee, prove, if_running).await
+    report_on_purses(&job.device);
+    deliver::built_in(wallet, fee, prove, if_running)
+        .await
+        .inspect(|_| report_on_purses(&job.device))
 }
 
 async fn look(

@@ -7,8 +7,9 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use quietmeter_meter::PriceTable;
-use quietmeter_protocol::{Epoch, Money};
+use quietmeter_protocol::{Epoch, Generation, Money};
 use quietmeter_wallet_core::error::{Error, Result};
+use quietmeter_wallet_core::lanes::Remainder;
 use quietmeter_wallet_core::notes::books::News;
 use quietmeter_wallet_core::notes::fundings;
 use quietmeter_wallet_core::purses::{
@@ -77,7 +78,8 @@ pub(super) struct Inner {
 /// The built-in calls that this process has paid for.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Fees {
-    pub all: usize,
+    /// What they have cost, in nano-dollars.
+    pub paid: u64,
     pub cancels: usize,
 }
 
@@ -130,6 +132,7 @@ impl Device {
                 inner.scene = scene;
             }
             if std::mem::replace(&mut inner.funded, paths) != paths {
+                inner.purses.lack(state.deposits.lost());
                 fundings(state).for_each(|funding| inner.purses.fund(funding));
             }
         });
@@ -151,9 +154,10 @@ impl Device {
             let waiter = match effect {
                 Effect::Spent(spent) => {
                     let purpose = spent.own.as_ref().map(|own| own.purpose);
-                    inner.fees.all += usize::from(
-                        purpose.is_some_and(|it| !it.is_call() && it != Purpose::Payout),
-                    );
+                    let own = spent.own.as_ref();
+                    let built_in =
+                        own.filter(|it| !it.purpose.is_call() && it.purpose != Purpose::Payout);
+                    inner.fees.paid += built_in.map_or(0, |it| it.charge.nanos());
                     inner.fees.cancels += usize::from(purpose == Some(Purpose::Cancel));
                     let fee = inner.scene.fee;
                     inner.unsaved.spent(spent, fee);
@@ -233,6 +237,11 @@ impl Device {
             inner.last_id
         });
         Asker { device: self.clone(), id }
+    }
+
+    /// What has yet to reach the current generation, with that generation.
+    pub fn remainder(&self) -> (Option<Remainder>, Generation) {
+        self.peek(|inner| (inner.purses.remainder(), inner.scene.schedule.of(inner.scene.epoch)))
     }
 
     /// Why the work has failed that a call or a goal was waiting for.
@@ -359,6 +368,12 @@ fn damaged(home: &Home) -> Error {
 /// The purses of every slot as `state` has them, to be read and not used.
 pub(crate) fn saved(home: &Home, state: &State) -> Result<Vec<Purses>> {
     let scene = scene(home, state, None, (Money::ZERO, Money::ZERO));
-    let open = |id| Purses::open(setup(home, false), scene.clone(), state.slots.records(id), now());
-    state.slots.ids().map(|id| open(id).map_err(|_| damaged(home))).collect()
+    let open = |id| {
+        let purses =
+            Purses::open(setup(home, false), scene.clone(), state.slots.records(id), now());
+        let mut purses = purses.map_err(|_| damaged(home))?;
+        purses.lack(state.deposits.lost());
+        Ok(purses)
+    };
+    state.slots.ids().map(open).collect()
 }

@@ -10,18 +10,26 @@ use quietmeter_wallet_core::notes::books;
 use quietmeter_wallet_core::purses::{Goal, Totals};
 use quietmeter_wallet_core::stored::State;
 
-use super::device::{self, Device, Fees, Inner, Told};
+use super::device::{self, Device, Inner, Told};
 use crate::clock::reading;
 use crate::home::Home;
 use crate::limits;
 use crate::platform::timeout;
 use crate::wallet::Wallet;
 
+/// What a goal has cost.
+#[derive(Default)]
+pub(crate) struct Paid {
+    /// Rounded up.
+    pub base_fees: usize,
+    pub cancels: usize,
+}
+
 /// Works until `goal` is met and saved, with all the money that no other process has. It does nothing before
 /// the first generation of notes.
-pub(crate) async fn pursue(wallet: &Wallet, goal: Goal) -> Result<Fees> {
+pub(crate) async fn pursue(wallet: &Wallet, goal: Goal) -> Result<Paid> {
     if !wallet.home.state.snapshot().await?.pays_by_notes() {
-        return Ok(Fees::default());
+        return Ok(Paid::default());
     }
     // Its caller has fetched what heads and prices it needs, and each spend does.
     let device = Device::of(wallet, &*wallet.prices.get(Duration::MAX).await?).await?;
@@ -33,7 +41,7 @@ pub(crate) async fn pursue(wallet: &Wallet, goal: Goal) -> Result<Fees> {
 }
 
 impl Device {
-    async fn pursue(&self, goal: Goal) -> Result<Fees> {
+    async fn pursue(&self, goal: Goal) -> Result<Paid> {
         let (before, asker) = (self.peek(|inner| inner.fees), self.asker());
         let told = asker.ask(|purses, now| purses.want(asker.id, goal, now));
         let told = self.while_it_moves(told).await;
@@ -44,8 +52,9 @@ impl Device {
             None if goal != Goal::Renew => return Err(Error::InProgress),
             None => return Err(Error::NotRenewed(self.peek(|it| it.purses.totals().balance))),
         }
-        let after = self.peek(|inner| inner.fees);
-        Ok(Fees { all: after.all - before.all, cancels: after.cancels - before.cancels })
+        let (after, fee) = self.peek(|inner| (inner.fees, inner.scene.fee.nanos().max(1)));
+        let base_fees = (after.paid - before.paid).div_ceil(fee) as usize;
+        Ok(Paid { base_fees, cancels: after.cancels - before.cancels })
     }
 
     /// `None` once no spend has been settled for [`limits::SETTLE_TIME`], as when a long call is in the way.
@@ -98,7 +107,16 @@ pub(crate) async fn check(wallet: &Wallet) -> Result<u64> {
 
 /// Those of all slots together.
 pub(crate) fn totals(home: &Home, state: &State) -> Result<Totals> {
-    Ok(Totals::of(&Vec::from_iter(&device::saved(home, state)?)))
+    let totals = Totals::of(&Vec::from_iter(&device::saved(home, state)?));
+    Ok(match state.deposits.are_all_lost() {
+        true => Totals {
+            balance: 0,
+            elsewhere: 0,
+            unfunded: totals.unfunded + totals.balance,
+            ..totals
+        },
+        false => totals,
+    })
 }
 
 /// Whether some slot has yet to see `ticket` decided.

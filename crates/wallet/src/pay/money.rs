@@ -4,11 +4,14 @@
 //! A call [searches](Search) for a lane and [holds](Held) it. Each spend of that lane is [signed](Signed), saved,
 //! [sent](Sent) and then [decided](Decided). Delivery, resuming and paying once know no more than that.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use quietmeter_credit::TicketId;
 use quietmeter_meter::PriceTable;
-use quietmeter_protocol::{Claim, Element, Generation, Money, PayoutClaim, RefundTicket, Spend};
+use quietmeter_protocol::{
+    Claim, Element, Epoch, Generation, Money, PayoutClaim, RefundTicket, Spend,
+};
 use quietmeter_wallet_core::Millis;
 use quietmeter_wallet_core::delivery::Delivery;
 use quietmeter_wallet_core::error::{Error, Result};
@@ -162,6 +165,9 @@ impl Search {
                 Found::Short => may_yet_cross = false,
                 found => return Ok(found),
             }
+        }
+        if state.deposits.are_all_lost() {
+            return Ok(Found::Short);
         }
         self.among_lanes = None;
         let Need { request, digest, purpose, price, tier, prices } = need;
@@ -386,4 +392,12 @@ pub(crate) fn totals(home: &Home, state: &State) -> Result<Totals> {
         last_epoch: lanes.last_epoch.into_iter().chain(purses.last_epoch).min(),
         ..lanes
     })
+}
+
+/// The next epochs in which the wallet must run to be sure of a payout that nobody has redeemed.
+pub(crate) fn time_to_reclaim(home: &Home, state: &State) -> Result<Option<RangeInclusive<Epoch>>> {
+    let lanes =
+        state.lanes.time_to_reclaim(state.deposits.epoch(), home.identity.deployment.lifetime());
+    let purses = goals::totals(home, state)?.reclaim.map(|(from, until)| from..=until);
+    Ok(lanes.into_iter().chain(purses).min_by_key(|it| *it.end()))
 }
