@@ -76,6 +76,7 @@ Each was written at the time, so its figures are of that day's build. The [manua
 - [The gateway's own HTTP/1.1, and what a stream costs](gateway-http.md). Our own framing, so that an open stream holds little.
 - [Batches, pauses and handshakes in the gateway](gateway-cost.md). When to verify, and how long to wait for more.
 - [One budget for each call](rounds.md). Calls go through the gateway in rounds, in place of a timer at each stage.
+- [Notes by default](notes-by-default.md). What the older tests found in them, and the way from Groth16.
 - [Serving notes](notes-at-the-gateway.md). Long tickets, the price of a lane, announced checkpoints, and who may change the scheme.
 - [A busy gateway: handshakes, streams and stalls](busy-gateway.md). Where its time goes, and which changes were kept.
 - [What a stream costs](gathering.md). Passing on several events in one write.

@@ -61,8 +61,6 @@ pub struct Credit {
     pub root_interval: Duration,
     #[serde(with = "field::tiers")]
     pub reserve_tiers: Vec<Money>,
-    // With notes a spend costs a wallet milliseconds, and not hundreds. Off until they have passed
-    // every fault check. See journal/notes-at-the-gateway.md.
     /// That of a new deployment, and the one that `rotate` moves to. With none, a new deployment has
     /// [`Self::NEW_SCHEME`], and one that exists keeps its own.
     #[serde(deserialize_with = "field::scheme")]
@@ -95,7 +93,7 @@ impl Default for Credit {
 
 impl Credit {
     /// What a deployment begins with if its topology names no scheme.
-    pub const NEW_SCHEME: Scheme = Scheme::Groth16;
+    pub const NEW_SCHEME: Scheme = Scheme::Notes;
 
     /// The menu of floors: the ordinary one, one for a short absence, and the whole lifetime.
     pub fn lookbacks(&self) -> Vec<Epoch> {

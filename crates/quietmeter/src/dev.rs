@@ -44,7 +44,7 @@ pub struct Args {
     /// The least time between two roots [default: 2s]
     #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
     root_interval: Option<Duration>,
-    /// How spends are proved: groth16 or notes [default: groth16]
+    /// How spends are proved: notes, or groth16 as in release 0.3.1 [default: notes]
     #[arg(long, value_name = "NAME", value_parser = parse_scheme)]
     scheme: Option<Scheme>,
     // A call starts after a near round trip. Off as `store.homes` is, and on one machine nothing is far.

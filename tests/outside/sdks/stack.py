@@ -108,8 +108,7 @@ class Stack(ExitStack):
 
         fees = [entry["amount"] for entry in history if entry["kind"] == "fee"]
         calls = [entry["amount"] for entry in history if entry["kind"] == "call"]
-        # With notes, a page or a split costs more than the base fee.
-        assert "QUIETMETER_SCHEME" in os.environ or set(fees) <= {BASE_FEE}, f"fees of {fees}"
+        assert all(BASE_FEE <= fee <= 1100 * BASE_FEE and fee % (BASE_FEE // 4) == 0 for fee in fees), fees
         total = sum(calls) + sum(fees)
         assert balance == DEPOSIT - total, f"a balance of {balance} after charges of {total}"
         books = [audit[name] for name in ("deposited", "charged", "spends", "open_claims")]

@@ -120,7 +120,7 @@ pub struct Args {
     stores: usize,
     #[arg(long, value_name = "N", default_value_t = 3)]
     regions: usize,
-    /// How spends are proved: groth16 or notes
+    /// How spends are proved: groth16 or notes [default: notes]
     #[arg(long, value_name = "NAME", value_parser = parse_scheme, conflicts_with = "cluster")]
     scheme: Option<Scheme>,
     /// Give each region a home, and each ticket one of those. It needs notes, and 3 --stores in each of 3 --regions

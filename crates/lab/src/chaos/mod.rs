@@ -74,7 +74,7 @@ pub struct Args {
     /// Put the forged wallets this far from the relays and gateways, as a round trip
     #[arg(long, value_name = "D", value_parser = humantime::parse_duration, default_value = "0s")]
     client_distance: Duration,
-    /// How spends are proved: groth16 or notes
+    /// How spends are proved: groth16 or notes [default: notes]
     #[arg(long, value_name = "NAME", value_parser = parse_scheme, conflicts_with = "cluster")]
     scheme: Option<Scheme>,
     /// Three regions with a home each, and notes. Most tickets get a home

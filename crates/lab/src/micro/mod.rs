@@ -23,7 +23,7 @@ pub struct Args {
     #[arg(long, value_name = "STEP", value_delimiter = ',')]
     only: Vec<Step>,
     /// The one that `verify`, `sign` and `forge` are of: groth16 or notes
-    #[arg(long, value_name = "NAME", value_parser = parse_scheme, default_value = "groth16")]
+    #[arg(long, value_name = "NAME", value_parser = parse_scheme, default_value = "notes")]
     scheme: Scheme,
     /// With notes, only a deposit's first spend proves anything against the tree
     #[arg(long)]

@@ -38,7 +38,7 @@ pub struct Args {
     /// Of credit, in epochs
     #[arg(long, value_name = "N", default_value_t = 8)]
     lifetime: Epoch,
-    /// How spends are proved: groth16 or notes
+    /// How spends are proved: groth16 or notes [default: notes]
     #[arg(long, value_name = "NAME", value_parser = parse_scheme)]
     scheme: Option<Scheme>,
     /// Calls a second

@@ -16,7 +16,7 @@ use quietmeter_protocol::api::{
     Code, ErrorBody, HEADS_PATH, PAYOUT_PATH, REFUNDS_PATH, SLIPS_PATH,
 };
 use quietmeter_protocol::{
-    Claim, Filing, Head, Money, Page, PageName, PayoutReply, ROOT_WINDOW, SignedHead,
+    Claim, Filing, Head, Money, Page, PageName, PayoutReply, ROOT_WINDOW, Scheme, SignedHead,
 };
 use serde_json::json;
 
@@ -284,7 +284,7 @@ async fn a_rush_of_deposits_leaves_an_earlier_root_in_the_window() -> Result<()>
 
 #[tokio::test]
 async fn a_ticket_files_two_free_slips_and_a_payout_sixteen() -> Result<()> {
-    let testbed = common::start(Shape::default()).await;
+    let testbed = common::start(Shape::default().with(Scheme::Groth16)).await;
     let claim = testbed.spend(&mut testbed.lanes(1).await?[0], "").await?.claim;
     until_gateways_are_current(&testbed).await?;
     let (head, gateways) = (testbed.head().await?, testbed.gateways());
@@ -388,7 +388,7 @@ async fn one_claim_that_is_proved_for_a_call_and_a_payout_gets_only_one_of_them(
 #[tokio::test]
 async fn a_tally_buys_one_page_however_many_epochs_pass() -> Result<()> {
     let credit = Credit { epoch: Duration::from_secs(4), ..Credit::default() };
-    let testbed = common::start(Shape { credit, ..Shape::default() }).await;
+    let testbed = common::start(Shape { credit, ..Shape::default() }.with(Scheme::Groth16)).await;
     testbed.operator.open_payouts().await?;
     let claim = testbed.spend(&mut testbed.lanes(1).await?[0], "").await?.claim;
     let (url, mut filed, mut next) = (format!("{}{SLIPS_PATH}", testbed.gateways()[0]), 0, 0);

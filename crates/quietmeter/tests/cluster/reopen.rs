@@ -9,6 +9,7 @@ use anyhow::{Result, ensure};
 use futures_util::future::{join_all, try_join_all};
 use quietmeter::local::{self, Program, Shape};
 use quietmeter_lab::{CHAT, Testbed, chat, eventually};
+use quietmeter_protocol::Scheme;
 use quietmeter_wallet::{Request, Wallet};
 use serde_json::json;
 
@@ -29,13 +30,17 @@ async fn pay(wallet: &Wallet, request: Request) -> Result<u64> {
 }
 
 /// Each call costs about half of what is left, and the cheapest calls on sale take the rest.
-async fn spend_everything(wallet: &Wallet) -> Result<()> {
+async fn spend_everything(wallet: &Wallet, scheme: Scheme) -> Result<()> {
     // In nano-dollars, by the sample prices.
     const TOKEN: u64 = 4000;
     const BASE_FEE: u64 = 1000;
     const PING: u64 = 10_000;
     let (before, mut charged, mut calls) = (wallet.balance().await?.balance, 0, 0);
-    while let left @ BASE_FEE.. = wallet.balance().await?.balance {
+    // Purses pay for pages as they close, and keep the price of some more.
+    let (least, fees) = if scheme == Scheme::Notes { (1000, 2000) } else { (1, 20) };
+    while let left = wallet.balance().await?.balance
+        && left >= least * BASE_FEE
+    {
         let (tokens, pings) = (left / TOKEN / 2, (left - BASE_FEE) / PING);
         let ping = json!({ "jsonrpc": "2.0", "id": 1, "method": "sim_ping" });
         let request = if tokens > 50 {
@@ -50,13 +55,12 @@ async fn spend_everything(wallet: &Wallet) -> Result<()> {
     let left = wallet.balance().await?;
     println!("{calls} calls were charged {charged} of {before} nano-dollars");
     assert_eq!([left.pending, left.expired, left.unresolved], [0; 3]);
-    assert!(before - charged < 20 * BASE_FEE, "all but the fees of a few merges bought calls");
+    assert!(before - charged < fees * BASE_FEE, "all but the fees of a few merges bought calls");
     Ok(())
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn wallets_keep_their_money_and_copied_spends_stay_spent() -> Result<()> {
-    let mut testbed = common::start(Shape::default()).await;
+async fn wallets_keep_their_money_and_copied_spends_stay_spent(scheme: Scheme) -> Result<()> {
+    let mut testbed = common::start(Shape::default().with(scheme)).await;
     let wallets = [testbed.wallet("one", "1").await?, testbed.wallet("other", "1").await?];
     let (gateway, body, mut early) =
         (testbed.gateways().remove(0), chat("[sim mark=early]"), vec![]);
@@ -121,6 +125,10 @@ async fn wallets_keep_their_money_and_copied_spends_stay_spent() -> Result<()> {
         let most_spent = 100_000 * (paid.load(Ordering::Relaxed) as u64 + 4);
         assert!(balance.await?.balance >= 1_000_000_000 - most_spent);
     }
-    try_join_all(wallets.iter().map(spend_everything)).await?;
+    try_join_all(wallets.iter().map(|it| spend_everything(it, scheme))).await?;
     Ok(())
 }
+common::under_each_scheme!(
+    wallets_keep_their_money_and_copied_spends_stay_spent,
+    flavor = "multi_thread"
+);

@@ -534,7 +534,8 @@ async fn a_head_that_no_gateway_takes_is_refused_before_it_is_paid_for() -> Resu
                 str::from_utf8(refusal.body())?.contains("path and headers are at most 16 KiB")
             );
         }
-        assert_eq!(app.0.balance().await?.pending, 0);
+        let is_settled = async || Ok((app.0.balance().await?.pending == 0).then_some(()));
+        eventually("nothing is pending", is_settled).await?;
         let unsent = app.to("/jobs").header("cookie", &long);
         assert_eq!(rig.exchange(unsent, "", whole(200, &[], "")).await?.1.status(), 200);
     }

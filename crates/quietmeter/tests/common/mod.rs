@@ -43,3 +43,24 @@ pub async fn mint(testbed: &Testbed) -> Result<()> {
     claimed.settle(claim.reserve).await?;
     Ok(())
 }
+
+/// Makes two tests of a function that takes a scheme. Other tests run on the default, unless they are about
+/// what only the lanes of Groth16 do.
+#[allow(unused_macros, reason = "not every suite needs it")]
+macro_rules! under_each_scheme {
+    ($test:ident $(, flavor = $flavor:literal)?) => {
+        mod $test {
+            #[tokio::test($(flavor = $flavor)?)]
+            async fn groth16() -> anyhow::Result<()> {
+                super::$test(quietmeter_protocol::Scheme::Groth16).await
+            }
+
+            #[tokio::test($(flavor = $flavor)?)]
+            async fn notes() -> anyhow::Result<()> {
+                super::$test(quietmeter_protocol::Scheme::Notes).await
+            }
+        }
+    };
+}
+#[allow(unused_imports, reason = "not every suite needs it")]
+pub(crate) use under_each_scheme;

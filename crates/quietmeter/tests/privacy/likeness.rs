@@ -3,7 +3,7 @@
 use anyhow::Result;
 use quietmeter_lab::CHAT;
 use quietmeter_protocol::api::{BUILT_IN_PATH, HEADS_PATH, PRICES_PATH, REFUNDS_PATH, TILES_PATH};
-use quietmeter_protocol::{Money, Spend};
+use quietmeter_protocol::{Money, Scheme, Spend};
 
 use crate::fields::{Fields, SAMPLES, assert_alike};
 use crate::tap::{Connection, Tap};
@@ -12,7 +12,7 @@ use crate::{common, short_epochs, stop_time};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn no_field_tells_two_wallets_apart() -> Result<()> {
-    let mut testbed = common::start(short_epochs()).await;
+    let mut testbed = common::start(short_epochs().with(Scheme::Groth16)).await;
     let tap = Tap::new(&testbed)?;
     let [(first, ours), (second, theirs)] =
         [tap.line(PYTHON.urls).await?, tap.line(NODE.urls).await?];
@@ -74,6 +74,37 @@ async fn no_field_tells_two_wallets_apart() -> Result<()> {
     old.ask(&proxy, CHAT, PYTHON.chat).await?;
     let found = chat_only(&lines[0].take()).telling_apart(&chat_only(&sent[1]));
     assert!(found[&format!("POST {CHAT}: body")].contains("ann"));
+    Ok(())
+}
+
+/// A built-in call shows its shape, and a root whether a deposit is under a minute old (N14, N16).
+#[tokio::test(flavor = "multi_thread")]
+async fn nor_does_any_field_of_a_call_that_is_paid_by_notes() -> Result<()> {
+    let mut testbed = common::start(short_epochs().with(Scheme::Notes)).await;
+    let tap = Tap::new(&testbed)?;
+    let [(first, ours), (second, theirs)] =
+        [tap.line(PYTHON.urls).await?, tap.line(NODE.urls).await?];
+    let [old, young] = old_and_young(&testbed, [first, second]).await?;
+    stop_time(&mut testbed);
+    let calls = || {
+        [&ours, &theirs].map(|line| {
+            let is_a_call = |it: &Connection| it.request.starts_with(b"POST /v1/");
+            Vec::from_iter(line.take().into_iter().filter(is_a_call))
+        })
+    };
+    calls();
+    tokio::try_join!(old.use_commands(), young.use_commands())?;
+    tokio::try_join!(old.use_proxy(), young.use_proxy())?;
+    let fields = |sent: &[Connection]| Fields::of(sent).only(|name| !name.ends_with("root"));
+    let [sent, theirs] = calls();
+    let (ours, theirs) = (fields(&sent), fields(&theirs));
+    assert_alike(&ours, &theirs);
+    assert!(ours.samples("proof").min(theirs.samples("proof")) >= SAMPLES);
+    for (field, plant) in PLANTS.into_iter().filter(|it| ["proof", "token"].contains(&it.0)) {
+        let mut leaky = sent.clone();
+        leaky.iter_mut().for_each(plant);
+        assert!(fields(&leaky).telling_apart(&theirs).contains_key(field), "{field}");
+    }
     Ok(())
 }
 

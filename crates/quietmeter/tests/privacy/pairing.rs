@@ -34,7 +34,7 @@ type Truths = BTreeMap<Key, Truth>;
 /// Real wallets and nodes with their default settings, in traffic too thin to close a batch.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_minute_after_a_call_no_disk_of_a_cluster_places_it() -> Result<()> {
-    let mut testbed = common::start(short_epochs()).await;
+    let mut testbed = common::start(short_epochs().with(Scheme::Groth16)).await;
     let tap = Tap::new(&testbed)?;
     let wallets = try_join_all(DEPOSITS.map(async |amount| {
         let (setup, sent) = tap.line(URLS).await?;

@@ -8,11 +8,11 @@ use futures_util::future::try_join_all;
 use quietmeter::fetch;
 use quietmeter::local::Shape;
 use quietmeter_lab::{CHAT, chat, eventually};
-use quietmeter_protocol::Resume;
 use quietmeter_protocol::api::{
     BUILT_IN_PATH, HEADS_PATH, REFUNDS_PATH, RESUME_PATH, SEALING_KEYS_PATH, SIGNED_PRICES_PATH,
     STOP_PATH, TILES_PATH,
 };
+use quietmeter_protocol::{Resume, Scheme};
 use quietmeter_seal::{OpeningKey, Request};
 use quietmeter_wallet::{Setup, Wallet};
 
@@ -46,7 +46,9 @@ impl Arrival {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_gateway_cannot_tell_two_wallets_apart_and_a_relay_cannot_read_them() -> Result<()> {
-    let mut testbed = common::start(Shape { gateways: 1, relays: 0, ..short_epochs() }).await;
+    let mut testbed =
+        common::start(Shape { gateways: 1, relays: 0, ..short_epochs() }.with(Scheme::Groth16))
+            .await;
     let (gateway, deployment) =
         (&testbed.gateways()[0], testbed.operator.cluster.deployment.clone());
     let at_gateway = Spy::before(gateway, Manner::Unchanged).await?;
@@ -90,10 +92,10 @@ async fn a_gateway_cannot_tell_two_wallets_apart_and_a_relay_cannot_read_them() 
     Ok(())
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_resume_or_a_stop_names_its_own_call_and_nothing_else() -> Result<()> {
+async fn a_resume_or_a_stop_names_its_own_call_and_nothing_else(scheme: Scheme) -> Result<()> {
     const CALLS: usize = 6;
-    let testbed = common::start(Shape { gateways: 1, relays: 0, ..Shape::default() }).await;
+    let testbed =
+        common::start(Shape { gateways: 1, relays: 0, ..Shape::default() }.with(scheme)).await;
     let (gateway, deployment) = (&testbed.gateways()[0], &testbed.operator.cluster.deployment);
     let (_relay, relay) = relay_to(gateway).await?;
     let at_relay = Spy::before(&relay, Manner::Unchanged).await?;
@@ -130,7 +132,9 @@ async fn a_resume_or_a_stop_names_its_own_call_and_nothing_else() -> Result<()> 
 
     // To the relay they look like any short call, and each is sealed anew.
     let shape = |it: &Exchange| (it.head_and_sector().0, it.body.concat().len());
-    assert_eq!(BTreeSet::from_iter(sent.iter().map(shape)).len(), 1);
+    let is_a_split = |it: &&Arrival| it.inner.spend().is_some_and(|spend| spend.lanes() > 1);
+    let others = arrivals.iter().filter(|it| !is_a_split(it));
+    assert_eq!(BTreeSet::from_iter(others.map(|it| shape(&it.outer))).len(), 1);
     let exchanges = sent.iter().map(|it| it.body.concat()[8..40].to_vec());
     assert_eq!(BTreeSet::from_iter(exchanges).len(), sent.len());
 
@@ -145,6 +149,10 @@ async fn a_resume_or_a_stop_names_its_own_call_and_nothing_else() -> Result<()> 
     assert_eq!(calls_kept_apart(&Vec::from_iter(inside.iter().map(names_another))), None);
     Ok(())
 }
+common::under_each_scheme!(
+    a_resume_or_a_stop_names_its_own_call_and_nothing_else,
+    flavor = "multi_thread"
+);
 
 /// How many calls were resumed and stopped, if each has a token of its own, counts its turns by itself,
 /// and says nothing more in those requests.

@@ -17,7 +17,7 @@ use super::*;
 async fn a_saved_wallet_file_copied_over_a_new_one_finds_its_money() -> Result<()> {
     let testbed = common::start(Shape::default()).await;
     let saved = testbed.wallet("saved", "1").await?;
-    let left = DOLLAR - FEE - pay(&saved, "first").await?.charge.nanos();
+    let left = DOLLAR - pay(&saved, "first").await?.charge.nanos() - fees_paid(&saved).await?;
     until_gateways_are_current(&testbed).await?;
     let cli = Cli(testbed.scratch("new"));
     Wallet::init(&cli.0, Setup::new(testbed.gateways())).await?;
@@ -162,7 +162,8 @@ async fn a_process_that_is_suspended_with_the_lock_is_named() -> Result<()> {
 
 #[tokio::test]
 async fn backups_hand_out_codes_of_their_own_and_the_secret_alone_finds_them_all() -> Result<()> {
-    let testbed = common::start(Shape::default()).await;
+    let mut testbed = common::start(Shape::default().with(Scheme::Groth16)).await;
+    notes::rotate(&mut testbed).await?;
     let original = Wallet::init(&testbed.scratch("w"), Setup::new(testbed.gateways())).await?;
     let mut codes = BTreeSet::new();
     for number in 0..8 {
@@ -173,7 +174,8 @@ async fn backups_hand_out_codes_of_their_own_and_the_secret_alone_finds_them_all
     // Four repeats among eight have odds of under one in 500 million.
     assert!(codes.len() > 4, "{codes:?}");
 
-    // Release 0.2.0 counted upwards, and could leave up to 255 codes in a row unfunded.
+    // Release 0.2.0 counted upwards, and could leave up to 255 codes in a row unfunded. Like any release
+    // before notes, it keeps to the old form of code.
     let text = fs::read_to_string(testbed.scratch("w/wallet"))?;
     let secret = hex::FromHex::from_hex(&text.split(r#""secret":""#).nth(1).unwrap()[..64])?;
     let (secret, epoch) = (WalletSecret::from_bytes(&secret).unwrap(), testbed.head().await?.epoch);

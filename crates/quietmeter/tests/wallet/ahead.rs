@@ -4,15 +4,16 @@ use std::collections::BTreeSet;
 
 use futures_util::future::try_join_all;
 use quietmeter::local::Shape;
-use quietmeter_protocol::api::{BUILT_IN_PATH, REFUNDS_PATH};
+use quietmeter_protocol::api::{BUILT_IN_PATH, PAGES_PATH, REFUNDS_PATH};
 use quietmeter_wallet::Options;
 
-use super::stand_in::{StandIn, spend_in};
+use super::stand_in::{StandIn, call_in, spend_in};
 use super::*;
 
-#[tokio::test]
-async fn working_ahead_shows_no_ticket_before_its_spend_and_marks_no_spend() -> Result<()> {
-    let testbed = common::start(Shape::default()).await;
+async fn working_ahead_shows_no_ticket_before_its_spend_and_marks_no_spend(
+    scheme: Scheme,
+) -> Result<()> {
+    let testbed = common::start(Shape::default().with(scheme)).await;
     let stand_in = StandIn::to(&testbed.gateways()[0]).await?;
     let cold = wallet_via(&testbed, "w", &[&stand_in.url]).await?;
     until_gateways_are_current(&testbed).await?;
@@ -25,7 +26,9 @@ async fn working_ahead_shows_no_ticket_before_its_spend_and_marks_no_spend() -> 
             pay(&wallet, "alike").await?;
             Ok((fees(&wallet).await? >= 3).then_some(()))
         };
-        eventually("a second lane is opened", has_two).await?;
+        if scheme == Scheme::Groth16 {
+            eventually("a second lane is opened", has_two).await?;
+        }
         for together in [1, 1, 6, 6, 1] {
             try_join_all((0..together).map(|_| pay(&wallet, "alike"))).await?;
         }
@@ -45,12 +48,15 @@ async fn working_ahead_shows_no_ticket_before_its_spend_and_marks_no_spend() -> 
     });
     let random = Vec::from_iter(random);
     assert_eq!(BTreeSet::from_iter(&random).len(), random.len(), "two spends share something");
-    // All else is the same as in the call that was made with no work ahead, or is the base fee.
+    // All else is the same as in the call that was made with no work ahead, or is the fee.
     let head = testbed.head().await?;
-    let first = spends[1].1.claim;
+    let first = seen.iter().find_map(|it| call_in(&it.request)).context("no call")?.claim;
     for (seen, spend) in &spends {
-        let is_built_in = seen.request.uri() == BUILT_IN_PATH;
-        let reserve = if is_built_in { FEE } else { first.reserve.nanos() };
+        let reserve = match seen.request.uri().path() {
+            BUILT_IN_PATH => FEE + FEE / 4 * spend.lanes() as u64,
+            PAGES_PATH => PAGE,
+            _ => first.reserve.nanos(),
+        };
         let claim = spend.claim;
         assert_eq!(
             (claim.reserve.nanos(), claim.epoch, claim.floor),
@@ -60,3 +66,4 @@ async fn working_ahead_shows_no_ticket_before_its_spend_and_marks_no_spend() -> 
     }
     assert_books_balance(&testbed, &wallet).await
 }
+common::under_each_scheme!(working_ahead_shows_no_ticket_before_its_spend_and_marks_no_spend);

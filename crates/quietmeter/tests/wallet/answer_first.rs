@@ -83,7 +83,8 @@ async fn a_proxy_that_dies_between_an_answer_and_its_ticket_loses_nothing() -> R
     let (_proxy, url) = cli.serve(&address, &[]).await?;
     let again = tokio::time::timeout(AT_LAST, as_an_sdk(&url, path, &body, 0)).await??;
     assert_eq!((again.status().as_u16(), testbed.runs("echo").await?), (200, 2));
-    assert_eq!(wallet.balance().await?.pending, 0);
+    let is_settled = async || Ok((wallet.balance().await?.pending == 0).then_some(()));
+    eventually("nothing is pending", is_settled).await?;
     let charges: Vec<_> = calls_in(&wallet).await?.iter().map(|it| it.amount).collect();
     assert_eq!(charges, [FEE + 1_000_000; 2]);
     assert_books_balance(&testbed, &wallet).await

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures_util::future::{join_all, try_join_all};
 use quietmeter::local::Shape;
-use quietmeter_protocol::api::{BUILT_IN_PATH, PRICES_PATH};
+use quietmeter_protocol::api::PRICES_PATH;
 use quietmeter_wallet::{Error, Options};
 use tokio::time::timeout;
 
@@ -133,9 +133,8 @@ async fn calls_share_a_failed_fetch_of_the_prices() -> Result<()> {
     Ok(())
 }
 
-#[tokio::test]
-async fn a_call_does_not_try_every_lane_while_no_spend_is_answered() -> Result<()> {
-    let testbed = common::start(Shape::default()).await;
+async fn a_call_does_not_try_every_lane_while_no_spend_is_answered(scheme: Scheme) -> Result<()> {
+    let testbed = common::start(Shape::default().with(scheme)).await;
     let stand_in = StandIn::to(&testbed.gateways()[0]).await?;
     let wallet = wallet_via(&testbed, "w", &[&stand_in.url]).await?;
     for _ in 0..7 {
@@ -143,7 +142,7 @@ async fn a_call_does_not_try_every_lane_while_no_spend_is_answered() -> Result<(
     }
     let has_all = async || Ok((wallet.balance().await?.lanes == 8).then_some(()));
     eventually("the deposits arrive", has_all).await?;
-    stand_in.rule(|it| if it.uri() == BUILT_IN_PATH { Act::LoseRequest } else { Act::Pass });
+    stand_in.rule(|it| if spend_in(it).is_some() { Act::LoseRequest } else { Act::Pass });
     // Its tier is all that a lane holds, so it needs a merge first.
     let dear = Request::post("/v1/images/generations", r#"{"model":"sim","prompt":"a","n":10}"#)?;
     let failure: Error = timeout(AT_LAST, wallet.call(&dear)).await?.err().context("served")?;
@@ -152,3 +151,4 @@ async fn a_call_does_not_try_every_lane_while_no_spend_is_answered() -> Result<(
     assert!(BTreeSet::from_iter(spends.map(|it| it.claim.nullifier.0.to_string())).len() <= 2);
     Ok(())
 }
+common::under_each_scheme!(a_call_does_not_try_every_lane_while_no_spend_is_answered);

@@ -27,7 +27,7 @@ async fn one_dollar_pays_for_many_dollars_of_reserves_down_to_the_last_cent() ->
             *served += stand_in.take().iter().filter_map(|seen| call_in(&seen.request)).count();
         }
     }
-    assert_eq!(fees(&wallet).await?, opening_fees(), "only the deposit is renewed");
+    assert_eq!(fees(&wallet).await?, OPENING_FEES, "only the first call needs any");
     assert_books_balance(&testbed, &wallet).await?;
 
     // Neither deposit covers the call, and both together do not reach its tier.
@@ -40,7 +40,7 @@ async fn one_dollar_pays_for_many_dollars_of_reserves_down_to_the_last_cent() ->
     answer.bytes().await?;
     let (charge, left) = (answer.receipt().await?.charge.nanos(), small.balance().await?.balance);
     assert!(charge > 19_600_000);
-    assert_eq!(left + charge + 2 * FEE, 20_000_000);
+    assert_eq!(left + charge + fees_paid(&small).await?, 20_000_000);
     Ok(())
 }
 
@@ -65,7 +65,7 @@ async fn signed_spends_wait_side_by_side_until_sent_or_cancelled() -> Result<()>
         signed.push(cli.run(&["sign", CHAT, "--data", &body]).await?.trim().to_owned());
     }
     let (balance, pending) = cli.balance().await?;
-    assert_eq!((balance + pending + 3 * FEE, pending), (DOLLAR, 30_000_000));
+    assert_eq!((balance + pending + PAGE + 3 * FEE, pending), (DOLLAR, 30_000_000));
     assert!(cli.call("while three are out").await?.contains("choices"));
     until_gateways_are_current(&testbed).await?;
     assert_eq!(post(&gateways[0], &body, &[("authorization", &signed[1])]).await?.status(), 200);
@@ -89,9 +89,8 @@ async fn signed_spends_wait_side_by_side_until_sent_or_cancelled() -> Result<()>
     assert_books_balance(&testbed, &Wallet::open(&cli.0)?).await
 }
 
-#[tokio::test]
-async fn processes_on_one_directory_never_take_the_same_ticket() -> Result<()> {
-    let testbed = common::start(Shape::default()).await;
+async fn processes_on_one_directory_never_take_the_same_ticket(scheme: Scheme) -> Result<()> {
+    let testbed = common::start(Shape::default().with(scheme)).await;
     let stand_in = StandIn::to(&testbed.gateways()[0]).await?;
     let (wallet, cli) =
         (wallet_via(&testbed, "w", &[&stand_in.url]).await?, Cli(testbed.scratch("w")));
@@ -100,8 +99,9 @@ async fn processes_on_one_directory_never_take_the_same_ticket() -> Result<()> {
     codes.sort();
     codes.dedup();
     assert_eq!((testbed.runs("each").await?, codes.len()), (8, 8));
-    let spends: Vec<_> =
-        stand_in.take().iter().filter_map(|seen| spend_in(&seen.request)).collect();
+    // Their draws can meet in the common purse, which pays for no call (F3).
+    let counted = if scheme == Scheme::Notes { call_in } else { spend_in };
+    let spends: Vec<_> = stand_in.take().iter().filter_map(|seen| counted(&seen.request)).collect();
     assert!(
         spends
             .iter()
@@ -109,10 +109,10 @@ async fn processes_on_one_directory_never_take_the_same_ticket() -> Result<()> {
     );
     assert_books_balance(&testbed, &wallet).await
 }
+common::under_each_scheme!(processes_on_one_directory_never_take_the_same_ticket);
 
-#[tokio::test]
-async fn a_backup_catches_up_by_itself_and_so_does_the_original() -> Result<()> {
-    let testbed = common::start(Shape::default()).await;
+async fn a_backup_catches_up_by_itself_and_so_does_the_original(scheme: Scheme) -> Result<()> {
+    let testbed = common::start(Shape::default().with(scheme)).await;
     let original = Wallet::init(&testbed.scratch("w"), Setup::new(testbed.gateways())).await?;
     let backup = |name| copy(&testbed.scratch("w"), &testbed.scratch(name));
     backup("empty")?;
@@ -149,10 +149,10 @@ async fn a_backup_catches_up_by_itself_and_so_does_the_original() -> Result<()> 
     try_join_all((0..8).map(|_| pay(&original, "[sim delay=300ms]"))).await?;
     assert_books_balance(&testbed, &original).await
 }
+common::under_each_scheme!(a_backup_catches_up_by_itself_and_so_does_the_original);
 
-#[tokio::test]
-async fn a_damaged_file_is_named_and_loses_nothing() -> Result<()> {
-    let testbed = common::start(Shape::default()).await;
+async fn a_damaged_file_is_named_and_loses_nothing(scheme: Scheme) -> Result<()> {
+    let testbed = common::start(Shape::default().with(scheme)).await;
     let (wallet, cli) = (testbed.wallet("w", "1").await?, Cli(testbed.scratch("w")));
     pay(&wallet, "first").await?;
     until_gateways_are_current(&testbed).await?;
@@ -161,9 +161,11 @@ async fn a_damaged_file_is_named_and_loses_nothing() -> Result<()> {
         let path = cli.0.join(name);
         assert_eq!(path.metadata()?.permissions().mode() & 0o777, 0o600);
         let good = std::fs::read(&path)?;
+        // A crash can cut the last of the steps that follow, so that is no damage.
+        let end = good.windows(6).position(|it| it == b"\nstep ").unwrap_or(good.len());
         let mut flipped = good.clone();
-        flipped[good.len() / 2] ^= 1;
-        for bad in [&flipped, &good[..good.len() - 1], &[]] {
+        flipped[end / 2] ^= 1;
+        for bad in [&flipped, &good[..end - 1], &[]] {
             std::fs::write(&path, bad)?;
             assert_fails_with(cli.call("never").await, &format!("{name} is damaged"));
         }
@@ -177,11 +179,11 @@ async fn a_damaged_file_is_named_and_loses_nothing() -> Result<()> {
     cli.call("repaired").await?;
     assert_books_balance(&testbed, &wallet).await
 }
+common::under_each_scheme!(a_damaged_file_is_named_and_loses_nothing);
 
-#[tokio::test]
-async fn credit_survives_any_sleep_within_its_lifetime_and_no_longer() -> Result<()> {
+async fn credit_survives_any_sleep_within_its_lifetime_and_no_longer(scheme: Scheme) -> Result<()> {
     let credit = Credit { epoch: Duration::from_secs(1), lifetime: 20, ..Credit::default() };
-    let testbed = common::start(Shape { credit, ..Shape::default() }).await;
+    let testbed = common::start(Shape { credit, ..Shape::default() }.with(scheme)).await;
     let until_epoch = async |epoch| {
         eventually("the epoch comes", async || {
             Ok((testbed.head().await?.epoch >= epoch).then_some(()))
@@ -209,10 +211,12 @@ async fn credit_survives_any_sleep_within_its_lifetime_and_no_longer() -> Result
         }
     })
     .await?;
+    drop(wallet);
     until_epoch(spend.claim.epoch + 5).await?;
     assert!(sleeper.run(&["balance"]).await?.contains("expires 20"));
     let charge = spend.claim.reserve.nanos() - ticket.refund.amount.nanos();
-    assert_eq!(sleeper.balance().await?, (DOLLAR - FEE * fees(&wallet).await? as u64 - charge, 0));
+    let fees = fees_paid(&Wallet::open(&sleeper.0)?).await?;
+    assert_eq!(sleeper.balance().await?, (DOLLAR - fees - charge, 0));
     sleeper.call("awake").await?;
 
     until_epoch(last_epoch + 3).await?;
@@ -221,3 +225,4 @@ async fn credit_survives_any_sleep_within_its_lifetime_and_no_longer() -> Result
     assert_eq!((balance.balance, balance.expired), (0, DOLLAR));
     served.call("renewed meanwhile").await.map(drop)
 }
+common::under_each_scheme!(credit_survives_any_sleep_within_its_lifetime_and_no_longer);

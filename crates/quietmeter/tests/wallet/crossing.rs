@@ -7,8 +7,8 @@ use futures_util::future::try_join_all;
 use quietmeter::local::Shape;
 use quietmeter_deploy::{Bundle, Credit};
 use quietmeter_protocol::api::{BRIDGE_PATH, BUILT_IN_PATH, NOTICES_PATH, TILES_PATH, key_path};
-use quietmeter_protocol::{Generation, Notices, Statement};
-use quietmeter_wallet::{Error, Options};
+use quietmeter_protocol::{Generation, Notices, Spend, Statement};
+use quietmeter_wallet::{Error, Options, Purpose};
 
 use super::stand_in::{Act, StandIn, spend_in};
 use super::*;
@@ -27,10 +27,10 @@ pub async fn rotate_now(testbed: &Testbed) -> Result<()> {
     until_gateways_are_current(testbed).await
 }
 
-/// The wallet's saved state.
+/// The wallet's state as it was last saved whole.
 fn state(dir: &Path) -> Result<Value> {
     let text = std::fs::read_to_string(dir.join("state"))?;
-    Ok(serde_json::from_str(text.splitn(3, '\n').last().context("it is empty")?)?)
+    Ok(serde_json::from_str(text.lines().find(|it| it.starts_with('{')).context("it is empty")?)?)
 }
 
 /// Waits until the wallet in `dir` has seen a head of `generation`, and returns its balance.
@@ -69,6 +69,11 @@ async fn assert_crosses(
     Ok(balance.balance)
 }
 
+async fn has_sent_to_a_gate(wallet: &Wallet) -> Result<bool> {
+    let crossing = Event::Fee { purpose: Purpose::Cross };
+    Ok(wallet.history().await?.iter().any(|it| it.event == crossing))
+}
+
 async fn top_up(testbed: &Testbed, wallet: &Wallet, amount: &str) -> Result<()> {
     let before = wallet.balance().await?.balance;
     fund(testbed, wallet, amount).await?;
@@ -78,7 +83,7 @@ async fn top_up(testbed: &Testbed, wallet: &Wallet, amount: &str) -> Result<()> 
 
 #[tokio::test(flavor = "multi_thread")]
 async fn after_an_emergency_every_wallet_has_its_balance_less_the_fees() -> Result<()> {
-    let testbed = common::start(Shape::default()).await;
+    let testbed = common::start(Shape::default().with(Scheme::Groth16)).await;
     let dir = |name| testbed.scratch(name);
     let names = ["sleeper", "lost", "late"];
     let [sleeper, lost, late] =
@@ -120,34 +125,24 @@ async fn after_an_emergency_every_wallet_has_its_balance_less_the_fees() -> Resu
     Ok(())
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn several_deposits_in_64_lanes_cross_although_the_wallet_is_killed_again_and_again()
--> Result<()> {
-    let testbed = common::start(Shape::default()).await;
-    let stand_in = StandIn::to(&testbed.gateways()[0]).await?;
-    let (wallet, cli) =
-        (wallet_via(&testbed, "w", &[&stand_in.url]).await?, Cli(testbed.scratch("w")));
-    for amount in ["20", "5"] {
-        top_up(&testbed, &wallet, amount).await?;
-    }
-    // A spend that is signed and never sent keeps its lane.
-    while wallet.balance().await?.lanes < 64 {
-        let request = Request::post(CHAT, chat("never sent"))?;
-        try_join_all((0..8).map(|_| wallet.sign(&request))).await?;
-    }
-    let before = wallet.balance().await?;
-    let paid = fees(&wallet).await?;
-    rotate_now(&testbed).await?;
-
-    // Each process dies at a spend of its own: before that arrives, or before its refund does.
+/// Runs `renew` until it ends by itself. Each other process dies at a gate, or at a spend after the first few
+/// that are `spared`: before that arrives, or before its refund does.
+async fn renew_amid_kills(
+    cli: &Cli,
+    stand_in: &StandIn,
+    generation: Generation,
+    spared: usize,
+) -> Result<()> {
     let (mut kills, mut gates_cut, mut said) = (0, 0, String::new());
     let done = loop {
         let (arrived, mut arrivals) = tokio::sync::mpsc::unbounded_channel();
         let (mut spends, cuts_a_gate) = (0, gates_cut < 3);
         stand_in.rule(move |request| {
             spends += usize::from(spend_in(request).is_some());
-            let is_gate = request.uri() == BRIDGE_PATH;
-            let is_due = spends > 24 && request.uri() == BUILT_IN_PATH || is_gate && cuts_a_gate;
+            let is_last = |it: Spend| it.proof.of_notes().is_some() == (generation > 1);
+            let is_gate = request.uri() == BRIDGE_PATH && spend_in(request).is_some_and(is_last);
+            let is_due =
+                spends > spared && request.uri() == BUILT_IN_PATH || is_gate && cuts_a_gate;
             if !is_due {
                 return Act::Pass;
             }
@@ -169,22 +164,48 @@ async fn several_deposits_in_64_lanes_cross_although_the_wallet_is_killed_again_
             break status;
         }
     };
-    assert!(done.success() && kills >= 6 && gates_cut == 3, "{kills} kills: {said}");
-    for words in
-        ["changed its refund key", "lanes", "the bridge to generation 1 cannot leak", "has moved"]
-    {
+    assert!(
+        done.success() && kills >= if generation == 1 { 6 } else { 4 } && gates_cut == 3,
+        "{kills} kills: {said}"
+    );
+    let checked = format!("the bridge to generation {generation} cannot leak");
+    // With notes, the last process may find that nothing is left to move.
+    let end = if generation == 1 { "has moved" } else { "" };
+    for words in ["changed its refund key", "to go, in ", &checked, end] {
         assert!(said.contains(words), "`{words}` is not in: {said}");
     }
     stand_in.rule(|_| Act::Pass);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn several_deposits_in_64_lanes_cross_although_the_wallet_is_killed_again_and_again()
+-> Result<()> {
+    let testbed = common::start(Shape::default().with(Scheme::Groth16)).await;
+    let stand_in = StandIn::to(&testbed.gateways()[0]).await?;
+    let (wallet, cli) =
+        (wallet_via(&testbed, "w", &[&stand_in.url]).await?, Cli(testbed.scratch("w")));
+    for amount in ["20", "5"] {
+        top_up(&testbed, &wallet, amount).await?;
+    }
+    // A spend that is signed and never sent keeps its lane.
+    while wallet.balance().await?.lanes < 64 {
+        let request = Request::post(CHAT, chat("never sent"))?;
+        try_join_all((0..8).map(|_| wallet.sign(&request))).await?;
+    }
+    let before = wallet.balance().await?;
+    let paid = fees(&wallet).await?;
+    rotate_now(&testbed).await?;
+
+    renew_amid_kills(&cli, &stand_in, 1, 24).await?;
     let held = before.balance + before.pending - (fees(&wallet).await? - paid) as u64 * FEE;
     assert_crosses(1, &cli.0, held, 0).await?;
     assert_books_balance(&testbed, &wallet).await
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_planned_rotation_under_load_and_faults_fails_no_call() -> Result<()> {
+async fn a_planned_rotation_under_load_and_faults_fails_no_call(scheme: Scheme) -> Result<()> {
     let credit = Credit { epoch: Duration::from_secs(8), ..Credit::default() };
-    let mut testbed = common::start(Shape { credit, ..Shape::default() }).await;
+    let mut testbed = common::start(Shape { credit, ..Shape::default() }.with(scheme)).await;
     let (wallet, cli) = (testbed.wallet("w", "5").await?, Cli(testbed.scratch("w")));
     let (_proxy, url) = cli.serve("127.0.0.1:0", &[]).await?;
     let (answered, is_over) = (AtomicUsize::new(0), AtomicBool::new(false));
@@ -216,7 +237,7 @@ async fn a_planned_rotation_under_load_and_faults_fails_no_call() -> Result<()> 
         rotate(&testbed, &[]).await?;
         testbed.process("store-0").start()?;
         testbed.process("ledger-0").start()?;
-        let has_crossed = async || Ok(state(&cli.0)?["state"]["lanes"].get("used_gates").map(drop));
+        let has_crossed = async || Ok(has_sent_to_a_gate(&wallet).await?.then_some(()));
         eventually("the wallet crosses", has_crossed).await?;
         more_calls().await?;
         is_over.store(true, Ordering::Relaxed);
@@ -229,13 +250,16 @@ async fn a_planned_rotation_under_load_and_faults_fails_no_call() -> Result<()> 
     testbed.until_healthy().await?;
     assert_books_balance(&testbed, &wallet).await
 }
+common::under_each_scheme!(
+    a_planned_rotation_under_load_and_faults_fails_no_call,
+    flavor = "multi_thread"
+);
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_crossing_waits_for_a_running_call_and_voids_a_signed_one() -> Result<()> {
-    let testbed = common::start(Shape::default()).await;
+async fn a_crossing_waits_for_a_running_call_and_voids_a_signed_one(scheme: Scheme) -> Result<()> {
+    let testbed = common::start(Shape::default().with(scheme)).await;
     let wallet = testbed.wallet("w", "1").await?;
     let (request, gateway) = (Request::post(CHAT, chat("signed"))?, &testbed.gateways()[0]);
-    let send = async |spend: quietmeter_wallet::Spend| {
+    let send = async |spend: Spend| {
         let authorization = spend.to_authorization();
         anyhow::Ok(
             post(gateway, &chat("signed"), &[("authorization", &authorization)]).await?.status(),
@@ -251,15 +275,19 @@ async fn a_crossing_waits_for_a_running_call_and_voids_a_signed_one() -> Result<
 
     balance_in(1, &testbed.scratch("w")).await?;
     wallet.upkeep().await?;
-    assert!(state(&testbed.scratch("w"))?["state"]["lanes"].get("used_gates").is_none());
+    assert!(!has_sent_to_a_gate(&wallet).await?);
     long.abort();
     assert_eq!(send(wallet.sign(&request).await?).await?, 200);
     assert_books_balance(&testbed, &wallet).await
 }
+common::under_each_scheme!(
+    a_crossing_waits_for_a_running_call_and_voids_a_signed_one,
+    flavor = "multi_thread"
+);
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_snapshot_finds_the_deposits_of_its_original_before_it_picks_a_gate() -> Result<()> {
-    let testbed = common::start(Shape::default()).await;
+    let testbed = common::start(Shape::default().with(Scheme::Groth16)).await;
     let echo = async |wallet: &Wallet| {
         let mut answer = wallet.call(&Request::post("/echo", "all of it")?).await?;
         answer.bytes().await?;
@@ -295,7 +323,7 @@ async fn a_snapshot_finds_the_deposits_of_its_original_before_it_picks_a_gate() 
 
 #[tokio::test(flavor = "multi_thread")]
 async fn paths_that_an_earlier_release_dropped_are_found_by_a_scan() -> Result<()> {
-    let testbed = common::start(Shape::default()).await;
+    let testbed = common::start(Shape::default().with(Scheme::Groth16)).await;
     let (wallet, dir) = (testbed.wallet("w", "1").await?, testbed.scratch("w"));
     let mut held = DOLLAR;
     for amount in [3, 2] {
@@ -321,7 +349,7 @@ async fn paths_that_an_earlier_release_dropped_are_found_by_a_scan() -> Result<(
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_new_key_is_checked_and_a_rival_notice_halts_the_wallet() -> Result<()> {
-    let testbed = common::start(Shape::default()).await;
+    let testbed = common::start(Shape::default().with(Scheme::Groth16)).await;
     let stand_in = StandIn::to(&testbed.gateways()[0]).await?;
     let (wallet, dir) = (wallet_via(&testbed, "w", &[&stand_in.url]).await?, testbed.scratch("w"));
     let held = DOLLAR - FEE - pay(&wallet, "before").await?.charge.nanos();
@@ -404,9 +432,10 @@ async fn a_proxy_starts_offline_without_the_new_proving_key() -> Result<()> {
     eventually("the proxy pays", pays).await
 }
 
-#[tokio::test]
-async fn a_crossing_reads_the_deposits_of_others_only_once_it_meets_another_copy() -> Result<()> {
-    let testbed = common::start(Shape::default()).await;
+async fn a_crossing_reads_the_deposits_of_others_only_once_it_meets_another_copy(
+    scheme: Scheme,
+) -> Result<()> {
+    let testbed = common::start(Shape::default().with(scheme)).await;
     let stand_in = StandIn::to(&testbed.gateways()[0]).await?;
     let original = wallet_via(&testbed, "original", &[&stand_in.url]).await?;
     pay(&original, "first").await?;
@@ -434,3 +463,4 @@ async fn a_crossing_reads_the_deposits_of_others_only_once_it_meets_another_copy
     assert!(original.balance().await?.balance > 3 * DOLLAR - DOLLAR / 100);
     Ok(())
 }
+common::under_each_scheme!(a_crossing_reads_the_deposits_of_others_only_once_it_meets_another_copy);

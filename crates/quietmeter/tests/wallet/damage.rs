@@ -15,9 +15,9 @@ use super::*;
 
 const LIFETIME: u32 = 30;
 
-async fn short_lived_credit() -> Testbed {
+async fn short_lived_credit(scheme: Scheme) -> Testbed {
     let credit = Credit { epoch: Duration::from_secs(1), lifetime: LIFETIME, ..Credit::default() };
-    common::start(Shape { credit, ..Shape::default() }).await
+    common::start(Shape { credit, ..Shape::default() }.with(scheme)).await
 }
 
 fn files_in(dir: &Path) -> Result<Vec<String>> {
@@ -98,7 +98,7 @@ async fn as_advised(cli: &Cli, command: &[&str], backup: Option<&[u8]>) -> Resul
 #[ignore = "tests/run runs it apart from the others"]
 async fn whatever_befalls_one_file_the_advice_leads_back_to_the_right_balance() -> Result<()> {
     use Harm::*;
-    let testbed = short_lived_credit().await;
+    let testbed = short_lived_credit(Scheme::Notes).await;
     used_wallet(&testbed, "another", "7").await?;
     let (mut wallet, cli) = (used_wallet(&testbed, "w", "1").await?, Cli(testbed.scratch("w")));
     copy_all(&cli.0, &testbed.scratch("older"))?;
@@ -159,7 +159,7 @@ async fn whatever_befalls_one_file_the_advice_leads_back_to_the_right_balance() 
 #[tokio::test]
 #[ignore = "tests/run runs it apart from the others"]
 async fn money_that_may_be_out_of_reach_is_reported_until_it_is_found_or_given_up() -> Result<()> {
-    let testbed = short_lived_credit().await;
+    let testbed = short_lived_credit(Scheme::Groth16).await;
     let at = |name| testbed.scratch(name);
     let sleeper = testbed.wallet("sleeper", "1").await?;
     let uncollected = sleeper.sign(&Request::post(CHAT, chat("uncollected"))?).await?;
@@ -209,7 +209,7 @@ async fn money_that_may_be_out_of_reach_is_reported_until_it_is_found_or_given_u
 #[tokio::test]
 #[ignore = "tests/run runs it apart from the others"]
 async fn repair_goes_on_from_the_copy_that_has_not_lost_track() -> Result<()> {
-    let testbed = short_lived_credit().await;
+    let testbed = short_lived_credit(Scheme::Groth16).await;
     let (original, cli) = (testbed.wallet("original", "100").await?, Cli(testbed.scratch("w")));
     copy_all(&testbed.scratch("original"), &cli.0)?;
     let restored = Wallet::open(&cli.0)?;

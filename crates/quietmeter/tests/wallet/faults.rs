@@ -40,7 +40,7 @@ async fn lost_messages_never_make_a_call_pay_twice() -> Result<()> {
     stand_in.next_spend(Act::LoseAnswer);
     let lost = wallet.call(&Request::post(CHAT, chat("[sim mark=reply]"))?).await;
     assert!(matches!(lost, Err(Error::AnswerLost(_))));
-    assert_eq!((testbed.runs("reply").await?, fees(&wallet).await?), (1, opening_fees()));
+    assert_eq!((testbed.runs("reply").await?, fees(&wallet).await?), (1, OPENING_FEES));
     assert_books_balance(&testbed, &wallet).await
 }
 
@@ -80,7 +80,7 @@ async fn a_call_outlives_its_gateway_and_is_charged_once() -> Result<()> {
     let charged = fees_paid(&wallet).await? + receipt.charge.nanos();
     assert_eq!(
         (testbed.operator.audit().await?.charged, fees(&wallet).await?),
-        (charged.into(), opening_fees())
+        (charged.into(), OPENING_FEES)
     );
     assert_books_balance(&testbed, &wallet).await
 }
@@ -122,7 +122,7 @@ async fn an_answer_ends_when_its_gateway_falls_silent_for_good() -> Result<()> {
 
 #[tokio::test]
 async fn a_lane_on_a_dead_shard_does_not_block_the_others() -> Result<()> {
-    let testbed = common::start(Shape::default()).await;
+    let testbed = common::start(Shape::default().with(Scheme::Groth16)).await;
     let stand_in = StandIn::to(&testbed.gateways()[0]).await?;
     let wallet = wallet_via(&testbed, "w", &[&stand_in.url]).await?;
     let refusal = || {
@@ -153,7 +153,7 @@ async fn a_lane_on_a_dead_shard_does_not_block_the_others() -> Result<()> {
 
 #[tokio::test]
 async fn a_spend_is_on_disk_before_a_gateway_sees_it() -> Result<()> {
-    let testbed = common::start(Shape::default()).await;
+    let testbed = common::start(Shape::default().with(Scheme::Groth16)).await;
     let stand_in = StandIn::to(&testbed.gateways()[0]).await?;
     let wallet = wallet_via(&testbed, "w", &[&stand_in.url]).await?;
     let (state, (report, saved)) = (testbed.scratch("w").join("state"), std::sync::mpsc::channel());

@@ -49,13 +49,14 @@ async fn start_stores(testbed: &mut Testbed) -> Result<()> {
     testbed.until_healthy().await
 }
 
-#[tokio::test]
-async fn a_call_that_is_refused_for_a_while_does_not_move_to_a_second_ticket() -> Result<()> {
-    let mut testbed = common::start(Shape::default()).await;
+async fn a_call_that_is_refused_for_a_while_does_not_move_to_a_second_ticket(
+    scheme: Scheme,
+) -> Result<()> {
+    let mut testbed = common::start(Shape::default().with(scheme)).await;
     let wallet = testbed.wallet("w", "1").await?;
     pay(&wallet, "renews the deposit").await?;
     fund(&testbed, &wallet, "1").await?;
-    let has_two = async || Ok((wallet.balance().await?.lanes == 2).then_some(()));
+    let has_two = async || Ok((wallet.balance().await?.lanes >= 2).then_some(()));
     eventually("the wallet has a second lane", has_two).await?;
     let mut hoard = Hoard::new(&testbed).await?;
     kill_stores(&mut testbed);
@@ -70,6 +71,7 @@ async fn a_call_that_is_refused_for_a_while_does_not_move_to_a_second_ticket() -
     assert!(runs == 1 || runs == 0 && outcome.is_err(), "{runs} runs after {outcome:?}");
     assert_books_balance(&testbed, &wallet).await
 }
+common::under_each_scheme!(a_call_that_is_refused_for_a_while_does_not_move_to_a_second_ticket);
 
 #[tokio::test]
 async fn a_call_that_was_reported_as_refused_cannot_run_later() -> Result<()> {
@@ -82,7 +84,7 @@ async fn a_call_that_was_reported_as_refused_cannot_run_later() -> Result<()> {
     assert!(matches!(refused, Err(Error::PriceRise { .. })));
     reprice(&testbed, ("$0.009", "$0.00099"), 990_000).await?;
     hoard.deliver_all().await?;
-    assert_eq!((testbed.all_runs().await?, fees(&wallet).await?), (0, 2));
+    assert_eq!((testbed.all_runs().await?, fees(&wallet).await?), (0, OPENING_FEES + 1));
     assert_books_balance(&testbed, &wallet).await
 }
 
@@ -160,6 +162,6 @@ async fn closing_a_ticket_is_tried_again_while_the_call_has_time() -> Result<()>
     });
     let refused = wallet.call(&Request::post("/echo", "never")?).await.map(drop);
     assert!(matches!(refused, Err(Error::PriceRise { .. })), "{refused:?}");
-    assert_eq!((testbed.all_runs().await?, fees(&wallet).await?), (1, 2));
+    assert_eq!((testbed.all_runs().await?, fees(&wallet).await?), (1, OPENING_FEES + 1));
     assert_books_balance(&testbed, &wallet).await
 }

@@ -60,6 +60,7 @@ use bytes::Bytes;
 use http::Response;
 use quietmeter::fetch;
 use quietmeter_lab::{CHAT, Testbed, chat, eventually};
+use quietmeter_protocol::Scheme;
 use quietmeter_wallet::{Event, Receipt, Request, Setup, Wallet};
 use serde_json::Value;
 use tokio::io::{AsyncBufReadExt, BufReader};
@@ -69,6 +70,10 @@ use common::until_gateways_are_current;
 
 const DOLLAR: u64 = 1_000_000_000;
 const FEE: u64 = 1_000;
+/// The price of the page that takes in a deposit.
+const PAGE: u64 = 10 * FEE;
+/// The built-in calls before a deposit's first call: that page, and a draw.
+const OPENING_FEES: usize = 2;
 
 /// `quietmeter wallet` on one directory.
 struct Cli(PathBuf);
@@ -150,16 +155,6 @@ async fn fees_paid(wallet: &Wallet) -> Result<u64> {
     Ok(history.iter().filter(|it| matches!(it.event, Event::Fee { .. })).map(|it| it.amount).sum())
 }
 
-/// Whether `QUIETMETER_SCHEME` has founded every test's cluster with notes.
-fn by_notes() -> bool {
-    std::env::var("QUIETMETER_SCHEME").is_ok_and(|it| it == "notes")
-}
-
-/// The built-in calls before a deposit's first call: a page and a draw, or else a renewal.
-fn opening_fees() -> usize {
-    1 + usize::from(by_notes())
-}
-
 /// Once nothing is pending, the balance, the history and the audit agree to the nano-dollar.
 /// The cluster must have served no other wallet.
 async fn assert_books_balance(testbed: &Testbed, wallet: &Wallet) -> Result<()> {
@@ -206,6 +201,25 @@ fn copy(from: &Path, to: &Path) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// Keeps the very files, with their inodes and birth times, as a disk snapshot does. The result puts them back.
+fn snapshot(dir: &Path) -> Result<impl FnOnce() -> Result<()> + use<>> {
+    let mut kept = Vec::new();
+    for name in ["state", "state.spare"].into_iter().filter(|it| dir.join(it).exists()) {
+        let (file, link) = (dir.join(name), dir.with_extension(name));
+        std::fs::hard_link(&file, &link)?;
+        kept.push((std::fs::read(&file)?, file, link));
+    }
+    Ok(move || {
+        for (bytes, file, link) in kept {
+            // The wallet may have appended to it meanwhile.
+            std::fs::write(&link, bytes)?;
+            std::fs::remove_file(&file)?;
+            std::fs::rename(link, file)?;
+        }
+        Ok(())
+    })
 }
 
 #[track_caller]

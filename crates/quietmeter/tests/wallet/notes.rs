@@ -1,4 +1,4 @@
-//! A deployment that begins with notes. With `QUIETMETER_SCHEME=notes` the other modules run on one too.
+//! What only a wallet of notes does, and the change to notes.
 
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
@@ -8,7 +8,6 @@ use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use futures_util::future::try_join_all;
 use quietmeter::local::Shape;
 use quietmeter_deploy::Credit;
-use quietmeter_protocol::Scheme;
 use quietmeter_wallet::Entry;
 
 use super::stand_in::{Act, StandIn, spend_in};
@@ -119,7 +118,7 @@ async fn copies_get_one_voucher_for_a_reference() -> Result<()> {
 }
 
 /// Has a new generation of notes begin at once.
-async fn rotate(testbed: &mut Testbed) -> Result<()> {
+pub async fn rotate(testbed: &mut Testbed) -> Result<()> {
     testbed.operator.cluster.topology.credit.scheme = Some(Scheme::Notes);
     testbed.operator.rotate(true).await?.check()?;
     until_gateways_are_current(testbed).await

@@ -18,7 +18,7 @@ fn looked_up(stand_in: &StandIn) -> BTreeSet<String> {
 
 #[tokio::test]
 async fn balance_notices_a_restored_snapshot_by_asking_about_one_ticket() -> Result<()> {
-    let testbed = common::start(Shape::default()).await;
+    let testbed = common::start(Shape::default().with(Scheme::Groth16)).await;
     let stand_in = StandIn::to(&testbed.gateways()[0]).await?;
     let (wallet, cli) =
         (wallet_via(&testbed, "w", &[&stand_in.url]).await?, Cli(testbed.scratch("w")));
@@ -47,9 +47,10 @@ async fn balance_notices_a_restored_snapshot_by_asking_about_one_ticket() -> Res
     assert_books_balance(&testbed, &wallet).await
 }
 
-#[tokio::test]
-async fn the_ticket_that_balance_shows_after_a_deposit_pays_for_no_call() -> Result<()> {
-    let testbed = common::start(Shape::default()).await;
+async fn the_ticket_that_balance_shows_after_a_deposit_pays_for_no_call(
+    scheme: Scheme,
+) -> Result<()> {
+    let testbed = common::start(Shape::default().with(scheme)).await;
     let stand_in = StandIn::to(&testbed.gateways()[0]).await?;
     let wallet = wallet_via(&testbed, "w", &[&stand_in.url]).await?;
     until_gateways_are_current(&testbed).await?;
@@ -57,13 +58,15 @@ async fn the_ticket_that_balance_shows_after_a_deposit_pays_for_no_call() -> Res
     let shown = Vec::from_iter(looked_up(&stand_in));
     pay(&wallet, "first").await?;
     let call = stand_in.take().iter().find_map(|seen| stand_in::call_in(&seen.request)).unwrap();
-    assert!(matches!(&shown[..], [only] if !only.contains(&call.claim.nullifier.0.to_string())));
+    assert_eq!(shown.len(), usize::from(scheme == Scheme::Groth16));
+    assert!(!shown.concat().contains(&call.claim.nullifier.0.to_string()));
     Ok(())
 }
+common::under_each_scheme!(the_ticket_that_balance_shows_after_a_deposit_pays_for_no_call);
 
 #[tokio::test]
 async fn balance_notices_that_a_copy_has_been_used_or_is_in_use() -> Result<()> {
-    let testbed = common::start(Shape::default()).await;
+    let testbed = common::start(Shape::default().with(Scheme::Groth16)).await;
     let original = testbed.wallet("w", "1").await?;
     try_join_all((0..4).map(|_| pay(&original, "[sim delay=300ms]"))).await?;
     let before = original.balance().await?.balance;

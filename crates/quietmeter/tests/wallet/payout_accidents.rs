@@ -9,8 +9,8 @@ use quietmeter_protocol::api::{HEADS_PATH, PAYOUT_PATH, REFUNDS_PATH};
 use serde_json::json;
 
 use super::payouts::{
-    CENT, add_up, fails, operator, paying, redeem, restore_ledger, restore_ledger_restarting,
-    restore_without_lists, withdraw,
+    CENT, add_up, fails, operator, paying, paying_by, redeem, restore_ledger,
+    restore_ledger_restarting, restore_without_lists, withdraw,
 };
 use super::stand_in::{Act, StandIn, spend_in};
 use super::*;
@@ -20,8 +20,8 @@ fn refusal(code: &str, retryable: bool) -> Bytes {
 }
 
 /// A cluster, and a wallet with $1 that calls it by way of a stand-in.
-async fn behind_a_stand_in() -> Result<(Testbed, StandIn, Wallet, Cli)> {
-    let testbed = paying().await?;
+async fn behind_a_stand_in(scheme: Scheme) -> Result<(Testbed, StandIn, Wallet, Cli)> {
+    let testbed = paying_by(scheme).await?;
     let stand_in = StandIn::to(&testbed.gateways()[0]).await?;
     let wallet = wallet_via(&testbed, "w", &[&stand_in.url]).await?;
     let cli = Cli(testbed.scratch("w"));
@@ -59,16 +59,22 @@ pub fn kill_the_ledger(testbed: &mut Testbed) {
     }
 }
 
-pub async fn with_a_lifetime_of(lifetime: u32) -> Result<Testbed> {
+/// The least deposit from which $1 can be withdrawn. Purses keep the price of some pages (F10).
+pub fn just_enough(scheme: Scheme) -> &'static str {
+    if scheme == Scheme::Notes { "1.001" } else { "1" }
+}
+
+pub async fn with_a_lifetime_of(lifetime: u32, scheme: Scheme) -> Result<Testbed> {
     let credit = Credit { epoch: Duration::from_secs(4), lifetime, ..Credit::default() };
-    let testbed = common::start(Shape { credit, ..Shape::default() }).await;
+    let testbed = common::start(Shape { credit, ..Shape::default() }.with(scheme)).await;
     testbed.operator.open_payouts().await?;
     Ok(testbed)
 }
 
-#[tokio::test]
-async fn a_payout_that_is_refused_for_now_and_made_all_the_same_is_not_made_again() -> Result<()> {
-    let (testbed, stand_in, _, cli) = behind_a_stand_in().await?;
+async fn a_payout_that_is_refused_for_now_and_made_all_the_same_is_not_made_again(
+    scheme: Scheme,
+) -> Result<()> {
+    let (testbed, stand_in, wallet, cli) = behind_a_stand_in(scheme).await?;
     let stalled = |reply: &mut Response<Bytes>| {
         *reply = Response::builder().status(503).body(refusal("shard_unavailable", true)).unwrap();
     };
@@ -80,13 +86,17 @@ async fn a_payout_that_is_refused_for_now_and_made_all_the_same_is_not_made_agai
     stand_in.rule(|_| Act::Pass);
     withdraw(&cli, "0.40", "r-1").await?;
     assert_eq!(testbed.operator.audit().await?.paid_out, (40 * CENT).into());
-    assert_eq!(figures(&cli, &[]).await?, [60 * CENT - FEE, 40 * CENT]);
+    assert_eq!(figures(&cli, &[]).await?, [60 * CENT - fees_paid(&wallet).await?, 40 * CENT]);
     Ok(())
 }
+common::under_each_scheme!(
+    a_payout_that_is_refused_for_now_and_made_all_the_same_is_not_made_again
+);
 
-#[tokio::test]
-async fn a_payout_keeps_every_reference_and_instead_of_never_makes_a_new_one() -> Result<()> {
-    let (testbed, stand_in, _, cli) = behind_a_stand_in().await?;
+async fn a_payout_keeps_every_reference_and_instead_of_never_makes_a_new_one(
+    scheme: Scheme,
+) -> Result<()> {
+    let (testbed, stand_in, _, cli) = behind_a_stand_in(scheme).await?;
     let first = withdraw(&cli, "0.20", "r-1").await?;
     fails(instead_of(&cli, "0.02", "r-2", "r-1").await, "is of $0.20");
     let mut refused = Some(Act::Reply(400, refusal("invalid_request", false)));
@@ -107,10 +117,12 @@ async fn a_payout_keeps_every_reference_and_instead_of_never_makes_a_new_one() -
     assert_eq!(testbed.operator.audit().await?.paid_out, 0);
     Ok(())
 }
+common::under_each_scheme!(a_payout_keeps_every_reference_and_instead_of_never_makes_a_new_one);
 
-#[tokio::test]
-async fn a_restored_wallet_knows_which_payout_is_whose_redeemed_or_not() -> Result<()> {
-    let (testbed, _stand_in, _, cli) = behind_a_stand_in().await?;
+async fn a_restored_wallet_knows_which_payout_is_whose_redeemed_or_not(
+    scheme: Scheme,
+) -> Result<()> {
+    let (testbed, _stand_in, _, cli) = behind_a_stand_in(scheme).await?;
     cli.balance().await?;
     let restored = backup_of(&testbed, &cli, "backup")?;
     let mut vouchers = Vec::new();
@@ -128,26 +140,28 @@ async fn a_restored_wallet_knows_which_payout_is_whose_redeemed_or_not() -> Resu
     assert_eq!(add_up(&testbed, &Wallet::open(&restored.0)?).await?, 50 * CENT);
     Ok(())
 }
+common::under_each_scheme!(a_restored_wallet_knows_which_payout_is_whose_redeemed_or_not);
 
-#[tokio::test]
-async fn a_restored_wallet_books_a_redeemed_payout_as_withdrawn() -> Result<()> {
-    let (testbed, _stand_in, _, cli) = behind_a_stand_in().await?;
+async fn a_restored_wallet_books_a_redeemed_payout_as_withdrawn(scheme: Scheme) -> Result<()> {
+    let (testbed, _stand_in, wallet, cli) = behind_a_stand_in(scheme).await?;
     cli.balance().await?;
     let restored = backup_of(&testbed, &cli, "backup")?;
     redeem(&testbed, &withdraw(&cli, "0.40", "r-1").await?).await?;
-    assert_eq!(figures(&restored, &[]).await?, [60 * CENT - FEE, 40 * CENT]);
+    assert_eq!(figures(&restored, &[]).await?, [60 * CENT - fees_paid(&wallet).await?, 40 * CENT]);
     Ok(())
 }
+common::under_each_scheme!(a_restored_wallet_books_a_redeemed_payout_as_withdrawn);
 
-#[tokio::test]
-async fn a_false_paid_out_takes_no_lane_and_shows_no_other_ticket() -> Result<()> {
+async fn a_false_paid_out_takes_no_lane_and_shows_no_other_ticket(scheme: Scheme) -> Result<()> {
     let is_a_look = |request: &http::Request<Bytes>| request.uri().path().starts_with(REFUNDS_PATH);
     for in_a_look_up in [false, true] {
         // A wallet for each, since `balance` also asks about a ticket whose spend was refused, for any reason.
-        let (testbed, stand_in, wallet, cli) = behind_a_stand_in().await?;
+        let (testbed, stand_in, wallet, cli) = behind_a_stand_in(scheme).await?;
         fund(&testbed, &wallet, "2").await?;
         cli.call("first").await?;
+        stand_in.take();
         let before = figures(&cli, &[]).await?;
+        let usual = stand_in.take().iter().filter(|it| is_a_look(&it.request)).count();
         let mut lie = Some(Act::Reply(409, refusal("paid_out", false)));
         stand_in.take();
         stand_in.rule(move |request| {
@@ -162,35 +176,47 @@ async fn a_false_paid_out_takes_no_lane_and_shows_no_other_ticket() -> Result<()
         let shown = std::collections::BTreeSet::from_iter(
             seen.map(|it| it.request.uri().path().to_owned()),
         );
-        assert!(shown.len() <= 1, "{shown:?}");
-        assert_eq!(figures(&cli, &[]).await?, before);
+        assert!(
+            shown.len() <= if scheme == Scheme::Notes && in_a_look_up { usual } else { 1 },
+            "{shown:?}"
+        );
+        // Purses take an answer that they cannot believe for none, so its spend stays open.
+        let open = if scheme == Scheme::Notes && !in_a_look_up { CENT } else { 0 };
+        assert_eq!(figures(&cli, &[]).await?, [before[0] - open, 0]);
+        assert_eq!(cli.balance().await?.1, open);
     }
     Ok(())
 }
+common::under_each_scheme!(a_false_paid_out_takes_no_lane_and_shows_no_other_ticket);
 
-#[tokio::test]
-async fn all_is_never_a_part_and_a_failure_names_its_cause() -> Result<()> {
-    let (testbed, stand_in, wallet, cli) = behind_a_stand_in().await?;
+async fn all_is_never_a_part_and_a_failure_names_its_cause(scheme: Scheme) -> Result<()> {
+    let (testbed, stand_in, wallet, cli) = behind_a_stand_in(scheme).await?;
     fund(&testbed, &wallet, "2").await?;
     cli.run(&["sign", CHAT, "--data", &chat("never sent")]).await?;
-    for amount in ["all", "2.50"] {
-        fails(withdraw(&cli, amount, "r-1").await, "held up by spends");
+    let (most, cause) = match scheme {
+        Scheme::Notes => ("2.99", "reserved by spends"),
+        _ => ("2.50", "held up by spends"),
+    };
+    for amount in ["all", most] {
+        fails(withdraw(&cli, amount, "r-1").await, cause);
     }
     stand_in.rule(|request| match request.uri().path().starts_with(REFUNDS_PATH) {
         true => Act::Reply(503, refusal("shard_unavailable", true)),
         false => Act::Pass,
     });
-    fails(withdraw(&cli, "2.50", "r-1").await, "shard_unavailable");
+    fails(withdraw(&cli, most, "r-1").await, "shard_unavailable");
     stand_in.rule(|_| Act::Pass);
     cli.run(&["cancel"]).await?;
     withdraw(&cli, "all", "r-1").await?;
     assert_eq!(add_up(&testbed, &wallet).await?, 299 * CENT);
     Ok(())
 }
+common::under_each_scheme!(all_is_never_a_part_and_a_failure_names_its_cause);
 
-#[tokio::test]
-async fn a_withdrawal_that_meets_a_rotation_crosses_and_goes_on() -> Result<()> {
-    let (testbed, stand_in, wallet, cli) = behind_a_stand_in().await?;
+async fn a_withdrawal_that_meets_a_rotation_crosses_and_goes_on(scheme: Scheme) -> Result<()> {
+    let (testbed, stand_in, wallet, cli) = behind_a_stand_in(scheme).await?;
+    let cents = if scheme == Scheme::Notes { 99 } else { 100 };
+    let amount = &format!("{}.{:02}", cents / 100, cents % 100);
     let is_a_payout = |it: &http::Request<Bytes>| it.uri() == PAYOUT_PATH && spend_in(it).is_some();
     let (frozen, mut is_frozen) = tokio::sync::watch::channel(false);
     stand_in.rule(move |request| match is_a_payout(request) && !frozen.send_replace(true) {
@@ -198,7 +224,7 @@ async fn a_withdrawal_that_meets_a_rotation_crosses_and_goes_on() -> Result<()> 
         false => Act::Pass,
     });
     let mut killed =
-        cli.command(&["withdraw", "1", "--payee", "r-1"]).stderr(Stdio::null()).spawn()?;
+        cli.command(&["withdraw", amount, "--payee", "r-1"]).stderr(Stdio::null()).spawn()?;
     is_frozen.wait_for(|it| *it).await?;
     let is_saved = async || Ok((cli.balance().await?.1 > 0).then_some(()));
     eventually("the payout is begun", is_saved).await?;
@@ -219,16 +245,17 @@ async fn a_withdrawal_that_meets_a_rotation_crosses_and_goes_on() -> Result<()> 
         until_gateways_are_current(&testbed).await?;
         anyhow::Ok(switched.send(true)?)
     };
-    let (voucher, ()) = tokio::try_join!(withdraw(&cli, "1", "r-1"), switch)?;
+    let (voucher, ()) = tokio::try_join!(withdraw(&cli, amount, "r-1"), switch)?;
     assert_eq!(redeem(&testbed, &voucher).await?["status"], "redeemed");
-    assert_eq!(add_up(&testbed, &wallet).await?, DOLLAR);
+    assert_eq!(add_up(&testbed, &wallet).await?, cents * CENT);
     Ok(())
 }
+common::under_each_scheme!(a_withdrawal_that_meets_a_rotation_crosses_and_goes_on);
 
-#[tokio::test]
-async fn a_voided_voucher_returns_to_its_wallet_and_is_never_paid_even_after_a_restore()
--> Result<()> {
-    let mut testbed = paying().await?;
+async fn a_voided_voucher_returns_to_its_wallet_and_is_never_paid_even_after_a_restore(
+    scheme: Scheme,
+) -> Result<()> {
+    let mut testbed = paying_by(scheme).await?;
     let (wallet, cli) = (testbed.wallet("w", "1").await?, Cli(testbed.scratch("w")));
     let (backup, voids) = (testbed.scratch("ledger.backup"), testbed.scratch("voided.txt"));
     let [backup, voids] = [&backup, &voids].map(|path| path.to_str().unwrap());
@@ -259,11 +286,14 @@ async fn a_voided_voucher_returns_to_its_wallet_and_is_never_paid_even_after_a_r
     assert_eq!(add_up(&testbed, &wallet).await?, 90 * CENT);
     Ok(())
 }
+common::under_each_scheme!(
+    a_voided_voucher_returns_to_its_wallet_and_is_never_paid_even_after_a_restore
+);
 
-#[tokio::test]
-async fn a_voucher_that_is_never_redeemed_comes_back_and_no_restore_lets_it_be_paid() -> Result<()>
-{
-    let mut testbed = with_a_lifetime_of(12).await?;
+async fn a_voucher_that_is_never_redeemed_comes_back_and_no_restore_lets_it_be_paid(
+    scheme: Scheme,
+) -> Result<()> {
+    let mut testbed = with_a_lifetime_of(12, scheme).await?;
     let (_, cli) = (testbed.wallet("w", "1").await?, Cli(testbed.scratch("w")));
     let backup = testbed.scratch("ledger.backup").to_str().unwrap().to_owned();
     operator(&testbed, &["backup", &backup]).await?;
@@ -291,10 +321,14 @@ async fn a_voucher_that_is_never_redeemed_comes_back_and_no_restore_lets_it_be_p
     fails(redeem(&testbed, &voucher).await, "lapsed");
     Ok(())
 }
+common::under_each_scheme!(
+    a_voucher_that_is_never_redeemed_comes_back_and_no_restore_lets_it_be_paid
+);
 
-#[tokio::test]
-async fn a_voucher_that_may_be_too_old_to_come_back_is_not_voided_unasked() -> Result<()> {
-    let testbed = with_a_lifetime_of(4).await?;
+async fn a_voucher_that_may_be_too_old_to_come_back_is_not_voided_unasked(
+    scheme: Scheme,
+) -> Result<()> {
+    let testbed = with_a_lifetime_of(4, scheme).await?;
     let (_, cli) = (testbed.wallet("w", "1").await?, Cli(testbed.scratch("w")));
     let mut vouchers = Vec::new();
     for payee in ["r-1", "r-2"] {
@@ -311,11 +345,11 @@ async fn a_voucher_that_may_be_too_old_to_come_back_is_not_voided_unasked() -> R
     assert!(operator(&testbed, &["payouts", "void", &vouchers[1]]).await?.starts_with("voided"));
     Ok(())
 }
+common::under_each_scheme!(a_voucher_that_may_be_too_old_to_come_back_is_not_voided_unasked);
 
-#[tokio::test]
-async fn a_renewal_fails_if_it_cannot_take_back_a_payout_that_is_due() -> Result<()> {
-    let mut testbed = with_a_lifetime_of(16).await?;
-    let (_, cli) = (testbed.wallet("w", "1").await?, Cli(testbed.scratch("w")));
+async fn a_renewal_fails_if_it_cannot_take_back_a_payout_that_is_due(scheme: Scheme) -> Result<()> {
+    let mut testbed = with_a_lifetime_of(16, scheme).await?;
+    let (_, cli) = (testbed.wallet("w", just_enough(scheme)).await?, Cli(testbed.scratch("w")));
     eventually("a payout", async || Ok(withdraw(&cli, "1", "r-1").await.ok())).await?;
     let due = testbed.head().await?.epoch + 8;
     // The wallet learns the epoch from the relay, which follows the gateways.
@@ -333,10 +367,10 @@ async fn a_renewal_fails_if_it_cannot_take_back_a_payout_that_is_due() -> Result
     fails(cli.run(&["renew"]).await, "$1.00 is not renewed yet");
     Ok(())
 }
+common::under_each_scheme!(a_renewal_fails_if_it_cannot_take_back_a_payout_that_is_due);
 
-#[tokio::test]
-async fn an_early_renewal_does_not_hide_the_deadline_of_a_payout() -> Result<()> {
-    let testbed = with_a_lifetime_of(1000).await?;
+async fn an_early_renewal_does_not_hide_the_deadline_of_a_payout(scheme: Scheme) -> Result<()> {
+    let testbed = with_a_lifetime_of(1000, scheme).await?;
     let (wallet, cli) = (testbed.wallet("w", "1").await?, Cli(testbed.scratch("w")));
     // An epoch may turn under any command.
     eventually("a payout", async || Ok(withdraw(&cli, "0.90", "r-1").await.ok())).await?;
@@ -353,10 +387,12 @@ async fn an_early_renewal_does_not_hide_the_deadline_of_a_payout() -> Result<()>
     }
     Ok(())
 }
+common::under_each_scheme!(an_early_renewal_does_not_hide_the_deadline_of_a_payout);
 
-#[tokio::test]
-async fn a_payout_that_the_store_has_forgotten_comes_back_and_a_backup_learns_that() -> Result<()> {
-    let testbed = with_a_lifetime_of(4).await?;
+async fn a_payout_that_the_store_has_forgotten_comes_back_and_a_backup_learns_that(
+    scheme: Scheme,
+) -> Result<()> {
+    let testbed = with_a_lifetime_of(4, scheme).await?;
     let (_, cli) = (testbed.wallet("w", "1").await?, Cli(testbed.scratch("w")));
     let mut vouchers = Vec::new();
     for (amount, payee) in [("0.60", "r-1"), ("0.30", "r-2")] {
@@ -383,6 +419,9 @@ async fn a_payout_that_the_store_has_forgotten_comes_back_and_a_backup_learns_th
     }
     Ok(())
 }
+common::under_each_scheme!(
+    a_payout_that_the_store_has_forgotten_comes_back_and_a_backup_learns_that
+);
 
 /// Where the ended generation's redemptions outlast the ledger.
 #[derive(Clone, Copy, PartialEq)]
@@ -394,8 +433,11 @@ enum OnDisk {
 
 /// Billing sends two redemptions and hears no answer. Only the first arrives. The key is then rotated, the
 /// wallet takes both refund tickets, and the ledger is restored from before all that, or from a late backup.
-async fn with_two_redemptions_in_doubt(on_disk: OnDisk) -> Result<(Testbed, Wallet, [String; 2])> {
-    let mut testbed = paying().await?;
+async fn with_two_redemptions_in_doubt(
+    on_disk: OnDisk,
+    scheme: Scheme,
+) -> Result<(Testbed, Wallet, [String; 2])> {
+    let mut testbed = paying_by(scheme).await?;
     let (wallet, cli) = (testbed.wallet("w", "1").await?, Cli(testbed.scratch("w")));
     let backup = testbed.scratch("ledger.backup").to_str().unwrap().to_owned();
     operator(&testbed, &["backup", &backup]).await?;
@@ -422,7 +464,7 @@ async fn replay_both(testbed: &Testbed, wallet: &Wallet, vouchers: &[String; 2])
     let sent = testbed.scratch("sent.txt");
     std::fs::write(&sent, vouchers.concat())?;
     let replayed = operator(testbed, &["payouts", "replay", sent.to_str().unwrap()]).await;
-    fails(replayed, "was not taken: this voucher has lapsed");
+    fails(replayed, &format!("line 2 of {} was not taken", sent.display()));
     operator(testbed, &["payouts", "resume", "--redemptions", "1"]).await?;
     assert_eq!(redeem(testbed, &vouchers[0]).await?["status"], "already_redeemed");
     fails(redeem(testbed, &vouchers[1]).await, "lapsed");
@@ -430,23 +472,30 @@ async fn replay_both(testbed: &Testbed, wallet: &Wallet, vouchers: &[String; 2])
     Ok(())
 }
 
-#[tokio::test]
-async fn a_backup_from_after_a_switch_keeps_a_refunded_voucher_from_being_replayed() -> Result<()> {
-    let (testbed, wallet, vouchers) = with_two_redemptions_in_doubt(OnDisk::InALateBackup).await?;
+async fn a_backup_from_after_a_switch_keeps_a_refunded_voucher_from_being_replayed(
+    scheme: Scheme,
+) -> Result<()> {
+    let (testbed, wallet, vouchers) =
+        with_two_redemptions_in_doubt(OnDisk::InALateBackup, scheme).await?;
     replay_both(&testbed, &wallet, &vouchers).await
 }
+common::under_each_scheme!(
+    a_backup_from_after_a_switch_keeps_a_refunded_voucher_from_being_replayed
+);
 
-#[tokio::test]
-async fn store_nodes_keep_a_refunded_voucher_from_being_replayed() -> Result<()> {
-    let (testbed, wallet, vouchers) = with_two_redemptions_in_doubt(OnDisk::AtStoreNodes).await?;
+async fn store_nodes_keep_a_refunded_voucher_from_being_replayed(scheme: Scheme) -> Result<()> {
+    let (testbed, wallet, vouchers) =
+        with_two_redemptions_in_doubt(OnDisk::AtStoreNodes, scheme).await?;
     replay_both(&testbed, &wallet, &vouchers).await
 }
+common::under_each_scheme!(store_nodes_keep_a_refunded_voucher_from_being_replayed);
 
 #[tokio::test]
 #[should_panic(expected = "a refunded voucher is paid too")]
 async fn a_refunded_voucher_is_not_replayed_when_every_list_of_redemptions_is_lost() {
     let replayed = async {
-        let (testbed, _, [_, refunded]) = with_two_redemptions_in_doubt(OnDisk::Nowhere).await?;
+        let (testbed, _, [_, refunded]) =
+            with_two_redemptions_in_doubt(OnDisk::Nowhere, Scheme::Notes).await?;
         anyhow::Ok(testbed.operator.ledger.replay(&[refunded.parse()?]).await?)
     };
     assert!(replayed.await.unwrap()[0].is_err(), "a refunded voucher is paid too");
@@ -454,7 +503,8 @@ async fn a_refunded_voucher_is_not_replayed_when_every_list_of_redemptions_is_lo
 
 #[tokio::test]
 async fn billing_replays_a_redemption_whose_answer_was_lost_if_the_lists_are_lost() -> Result<()> {
-    let (testbed, wallet, [arrived, _]) = with_two_redemptions_in_doubt(OnDisk::Nowhere).await?;
+    let (testbed, wallet, [arrived, _]) =
+        with_two_redemptions_in_doubt(OnDisk::Nowhere, Scheme::Notes).await?;
     let sent = testbed.scratch("sent.txt");
     std::fs::write(&sent, &arrived)?;
     let replayed = operator(&testbed, &["payouts", "replay", sent.to_str().unwrap()]).await?;
@@ -480,10 +530,10 @@ async fn a_wallet_with_a_payout_catches_up_and_pays_while_the_ledger_is_down() -
     Ok(())
 }
 
-#[tokio::test]
-async fn a_wallet_whose_payouts_were_redeemed_or_lapsed_crosses_while_the_ledger_is_down()
--> Result<()> {
-    let mut testbed = paying().await?;
+async fn a_wallet_whose_payouts_were_redeemed_or_lapsed_crosses_while_the_ledger_is_down(
+    scheme: Scheme,
+) -> Result<()> {
+    let mut testbed = paying_by(scheme).await?;
     let (_, cli) = (testbed.wallet("w", "1").await?, Cli(testbed.scratch("w")));
     withdraw(&cli, "0.20", "never redeemed").await?;
     redeem(&testbed, &withdraw(&cli, "0.40", "r-1").await?).await?;
@@ -495,3 +545,6 @@ async fn a_wallet_whose_payouts_were_redeemed_or_lapsed_crosses_while_the_ledger
     assert_eq!(figures(&cli, &[]).await?[1], 40 * CENT);
     Ok(())
 }
+common::under_each_scheme!(
+    a_wallet_whose_payouts_were_redeemed_or_lapsed_crosses_while_the_ledger_is_down
+);

@@ -7,20 +7,12 @@ use quietmeter_wallet::limits::ROUTINE_LEAVES;
 use super::payout_accidents::{
     backup_of, figures, instead_of, kill_the_ledger, until_gateways_have_copied_one,
 };
-use super::payouts::{CENT, fails, operator, paying, redeem, withdraw};
+use super::payouts::{CENT, fails, operator, paying_by, redeem, withdraw};
 use super::stand_in::{Act, StandIn};
 use super::*;
 
-/// Keeps the very file, with its inode and birth time, as a disk snapshot does. The result puts it back.
-fn snapshot(testbed: &Testbed, cli: &Cli) -> Result<impl FnOnce() -> Result<()> + use<>> {
-    let (state, kept) = (cli.0.join("state"), testbed.scratch("snapshot"));
-    std::fs::hard_link(&state, &kept)?;
-    Ok(move || Ok(std::fs::rename(kept, state)?))
-}
-
-#[tokio::test]
-async fn a_restored_wallet_knows_a_payout_by_its_second_reference() -> Result<()> {
-    let testbed = paying().await?;
+async fn a_restored_wallet_knows_a_payout_by_its_second_reference(scheme: Scheme) -> Result<()> {
+    let testbed = paying_by(scheme).await?;
     let (_, cli) = (testbed.wallet("w", "1").await?, Cli(testbed.scratch("w")));
     let [early, late] = [backup_of(&testbed, &cli, "early")?, backup_of(&testbed, &cli, "late")?];
     let first = withdraw(&cli, "0.10", "typo").await?;
@@ -44,12 +36,14 @@ async fn a_restored_wallet_knows_a_payout_by_its_second_reference() -> Result<()
     assert_eq!(figures(&early, &[]).await?[1], 20 * CENT);
     Ok(())
 }
+common::under_each_scheme!(a_restored_wallet_knows_a_payout_by_its_second_reference);
 
-#[tokio::test]
-async fn a_snapshot_with_a_larger_deposit_since_finds_the_payout_that_it_missed() -> Result<()> {
-    let testbed = paying().await?;
+async fn a_snapshot_with_a_larger_deposit_since_finds_the_payout_that_it_missed(
+    scheme: Scheme,
+) -> Result<()> {
+    let testbed = paying_by(scheme).await?;
     let (wallet, cli) = (testbed.wallet("w", "1").await?, Cli(testbed.scratch("w")));
-    let put_back = snapshot(&testbed, &cli)?;
+    let put_back = snapshot(&cli.0)?;
     let voucher = withdraw(&cli, "0.40", "r-1").await?;
     put_back()?;
     fund(&testbed, &wallet, "5").await?;
@@ -58,13 +52,13 @@ async fn a_snapshot_with_a_larger_deposit_since_finds_the_payout_that_it_missed(
     assert_eq!(testbed.operator.audit().await?.paid_out, (40 * CENT).into());
     Ok(())
 }
+common::under_each_scheme!(a_snapshot_with_a_larger_deposit_since_finds_the_payout_that_it_missed);
 
-#[tokio::test]
-async fn a_snapshot_finds_a_payout_from_a_deposit_that_it_never_saw() -> Result<()> {
-    let testbed = paying().await?;
+async fn a_snapshot_finds_a_payout_from_a_deposit_that_it_never_saw(scheme: Scheme) -> Result<()> {
+    let testbed = paying_by(scheme).await?;
     let wallet = Wallet::init(&testbed.scratch("w"), Setup::new(testbed.gateways())).await?;
     let (cli, known) = (Cli(testbed.scratch("w")), wallet.deposit_code().await?);
-    let put_back = snapshot(&testbed, &cli)?;
+    let put_back = snapshot(&cli.0)?;
     fund(&testbed, &wallet, "1").await?;
     until_gateways_are_current(&testbed).await?;
     let voucher = withdraw(&cli, "0.40", "r-1").await?;
@@ -77,13 +71,15 @@ async fn a_snapshot_finds_a_payout_from_a_deposit_that_it_never_saw() -> Result<
     assert_eq!(testbed.operator.audit().await?.paid_out, (40 * CENT).into());
     Ok(())
 }
+common::under_each_scheme!(a_snapshot_finds_a_payout_from_a_deposit_that_it_never_saw);
 
-#[tokio::test]
-async fn a_snapshot_from_between_two_references_withdraws_nothing_more() -> Result<()> {
-    let testbed = paying().await?;
+async fn a_snapshot_from_between_two_references_withdraws_nothing_more(
+    scheme: Scheme,
+) -> Result<()> {
+    let testbed = paying_by(scheme).await?;
     let (_, cli) = (testbed.wallet("w", "1").await?, Cli(testbed.scratch("w")));
     withdraw(&cli, "0.10", "typo").await?;
-    let put_back = snapshot(&testbed, &cli)?;
+    let put_back = snapshot(&cli.0)?;
     let second = instead_of(&cli, "0.10", "r-1", "typo").await?;
     put_back()?;
     assert_eq!(withdraw(&cli, "0.10", "r-1").await?, second);
@@ -91,19 +87,20 @@ async fn a_snapshot_from_between_two_references_withdraws_nothing_more() -> Resu
     assert_eq!(testbed.operator.audit().await?.paid_out, (10 * CENT).into());
     Ok(())
 }
+common::under_each_scheme!(a_snapshot_from_between_two_references_withdraws_nothing_more);
 
 #[tokio::test]
 async fn an_emptied_snapshot_from_between_two_references_withdraws_nothing_more() -> Result<()> {
-    let testbed = paying().await?;
+    let testbed = paying_by(Scheme::Groth16).await?;
     let (wallet, cli) = (testbed.wallet("w", "1").await?, Cli(testbed.scratch("w")));
     withdraw(&cli, "1", "typo").await?;
-    let put_back = snapshot(&testbed, &cli)?;
+    let put_back = snapshot(&cli.0)?;
     let second = instead_of(&cli, "1", "r-1", "typo").await?;
     put_back()?;
     fund(&testbed, &wallet, "5").await?;
     until_gateways_are_current(&testbed).await?;
     fails(withdraw(&cli, "2", "r-1").await, "is of $1.00");
-    let put_back = snapshot(&testbed, &cli)?;
+    let put_back = snapshot(&cli.0)?;
     for amount in ["all", "1"] {
         assert_eq!(withdraw(&cli, amount, "r-1").await?, second);
     }
@@ -116,7 +113,7 @@ async fn an_emptied_snapshot_from_between_two_references_withdraws_nothing_more(
 
 #[tokio::test]
 async fn an_emptied_wallet_withdraws_the_same_amount_again_unasked() -> Result<()> {
-    let testbed = paying().await?;
+    let testbed = paying_by(Scheme::Groth16).await?;
     let (wallet, cli) = (testbed.wallet("w", "1").await?, Cli(testbed.scratch("w")));
     withdraw(&cli, "1", "r-1").await?;
     fund(&testbed, &wallet, "1").await?;
@@ -126,14 +123,14 @@ async fn an_emptied_wallet_withdraws_the_same_amount_again_unasked() -> Result<(
     Ok(())
 }
 
-#[tokio::test]
-async fn a_snapshot_from_before_a_void_finds_the_payout_that_was_made_from_its_money() -> Result<()>
-{
-    let testbed = paying().await?;
+async fn a_snapshot_from_before_a_void_finds_the_payout_that_was_made_from_its_money(
+    scheme: Scheme,
+) -> Result<()> {
+    let testbed = paying_by(scheme).await?;
     let (_, cli) = (testbed.wallet("w", "30").await?, Cli(testbed.scratch("w")));
     let first = withdraw(&cli, "8", "r-1").await?;
     cli.call("hello").await?;
-    let put_back = snapshot(&testbed, &cli)?;
+    let put_back = snapshot(&cli.0)?;
     operator(&testbed, &["payouts", "void", &first]).await?;
     assert_eq!(figures(&cli, &["--catch-up"]).await?[1], 0);
     redeem(&testbed, &withdraw(&cli, "8", "r-2").await?).await?;
@@ -143,14 +140,17 @@ async fn a_snapshot_from_before_a_void_finds_the_payout_that_was_made_from_its_m
     fails(again, "redeemed already");
     Ok(())
 }
+common::under_each_scheme!(
+    a_snapshot_from_before_a_void_finds_the_payout_that_was_made_from_its_money
+);
 
 #[tokio::test]
 async fn an_emptied_snapshot_that_closed_its_payout_without_the_ledger_knows_its_second_reference()
 -> Result<()> {
-    let mut testbed = paying().await?;
+    let mut testbed = paying_by(Scheme::Groth16).await?;
     let (wallet, cli) = (testbed.wallet("w", "8").await?, Cli(testbed.scratch("w")));
     withdraw(&cli, "8", "r-1").await?;
-    let put_back = snapshot(&testbed, &cli)?;
+    let put_back = snapshot(&cli.0)?;
     redeem(&testbed, &instead_of(&cli, "8", "r-2", "r-1").await?).await?;
     put_back()?;
     operator(&testbed, &["rotate", "--now"]).await?;
@@ -171,9 +171,10 @@ async fn an_emptied_snapshot_that_closed_its_payout_without_the_ledger_knows_its
 }
 
 /// Each takes a deposit of its own, so no spend of one gives it away to the other.
-#[tokio::test]
-async fn of_two_copies_that_have_both_found_a_reference_unused_one_withdraws() -> Result<()> {
-    let testbed = paying().await?;
+async fn of_two_copies_that_have_both_found_a_reference_unused_one_withdraws(
+    scheme: Scheme,
+) -> Result<()> {
+    let testbed = paying_by(scheme).await?;
     let stand_in = StandIn::to(&testbed.gateways()[0]).await?;
     let (wallet, one) =
         (wallet_via(&testbed, "w", &[&stand_in.url]).await?, Cli(testbed.scratch("w")));
@@ -182,7 +183,7 @@ async fn of_two_copies_that_have_both_found_a_reference_unused_one_withdraws() -
     let other = backup_of(&testbed, &one, "other")?;
     let slips = tokio::sync::watch::Sender::new(0);
     stand_in.rule(move |request| {
-        if request.uri() != SLIPS_PATH {
+        if ![SLIPS_PATH, PAGES_PATH].contains(&request.uri().path()) {
             return Act::Pass;
         }
         slips.send_modify(|sent| *sent += 1);
@@ -195,10 +196,11 @@ async fn of_two_copies_that_have_both_found_a_reference_unused_one_withdraws() -
     assert_eq!(testbed.operator.audit().await?.paid_out, paid.into());
     Ok(())
 }
+common::under_each_scheme!(of_two_copies_that_have_both_found_a_reference_unused_one_withdraws);
 
 #[tokio::test]
 async fn nothing_leaves_while_slips_fail_and_all_of_a_deposit_can_leave_afterwards() -> Result<()> {
-    let testbed = paying().await?;
+    let testbed = paying_by(Scheme::Groth16).await?;
     let stand_in = StandIn::to(&testbed.gateways()[0]).await?;
     let (_, cli) = (wallet_via(&testbed, "w", &[&stand_in.url]).await?, Cli(testbed.scratch("w")));
     let garbled = |reply: &mut Response<Bytes>| *reply.body_mut() = "{".into();
@@ -217,7 +219,7 @@ async fn nothing_leaves_while_slips_fail_and_all_of_a_deposit_can_leave_afterwar
 
 #[tokio::test]
 async fn a_withdrawal_that_is_killed_while_its_slip_is_out_holds_up_nothing() -> Result<()> {
-    let testbed = paying().await?;
+    let testbed = paying_by(Scheme::Groth16).await?;
     let stand_in = StandIn::to(&testbed.gateways()[0]).await?;
     let (_, cli) = (wallet_via(&testbed, "w", &[&stand_in.url]).await?, Cli(testbed.scratch("w")));
     until_gateways_are_current(&testbed).await?;
@@ -241,7 +243,7 @@ async fn a_withdrawal_passes_over_gateways_without_pages_or_says_that_they_await
 -> Result<()> {
     const OF_0_3_1: &str = r#"{"error":{"code":"unknown_route","retryable":false,
         "message":"a gateway has no such route of its own"}}"#;
-    let testbed = paying().await?;
+    let testbed = paying_by(Scheme::Groth16).await?;
     let without = async |name: &str, path: &'static str| {
         let stand_in = StandIn::to(&testbed.gateways()[0]).await?;
         let (_, cli) =

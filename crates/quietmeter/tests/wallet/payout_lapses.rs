@@ -2,12 +2,13 @@
 
 use quietmeter_deploy::NodeRole;
 use quietmeter_protocol::api::{ErrorBody, PAYOUT_PATH, REFUNDS_PATH};
-use quietmeter_protocol::{Epoch, RefundTicket};
+use quietmeter_protocol::{Epoch, Money, RefundTicket};
 
 use super::payout_accidents::{
-    backup_of, figures, kill_the_ledger, until_gateways_have_copied_one, with_a_lifetime_of,
+    backup_of, figures, just_enough, kill_the_ledger, until_gateways_have_copied_one,
+    with_a_lifetime_of,
 };
-use super::payouts::{CENT, fails, operator, paying, redeem, withdraw};
+use super::payouts::{CENT, fails, operator, paying_by, redeem, withdraw};
 use super::stand_in::{Act, StandIn, spend_in};
 use super::*;
 
@@ -27,9 +28,12 @@ async fn pay_out(cli: &Cli, amount: &str, payee: &str) -> Result<String> {
 }
 
 /// A wallet withdraws all that it has, and next runs when that payout is past its lifetime.
-async fn comes_back_after(close: impl AsyncFnOnce(&Testbed, &str) -> Result<String>) -> Result<()> {
-    let testbed = with_a_lifetime_of(LIFETIME).await?;
-    let (_, cli) = (testbed.wallet("w", "1").await?, Cli(testbed.scratch("w")));
+async fn comes_back_after(
+    scheme: Scheme,
+    close: impl AsyncFnOnce(&Testbed, &str) -> Result<String>,
+) -> Result<()> {
+    let testbed = with_a_lifetime_of(LIFETIME, scheme).await?;
+    let (_, cli) = (testbed.wallet("w", just_enough(scheme)).await?, Cli(testbed.scratch("w")));
     let voucher = pay_out(&cli, "1", "r-1").await?;
     let (backup, made) = (backup_of(&testbed, &cli, "backup")?, testbed.head().await?.epoch);
     until_epoch(&testbed, made + 6).await?;
@@ -40,24 +44,27 @@ async fn comes_back_after(close: impl AsyncFnOnce(&Testbed, &str) -> Result<Stri
     eventually("a paid call", async || Ok(cli.call("with the payout").await.ok())).await?;
     let [balance, withdrawn] =
         eventually("the backup", async || Ok(figures(&backup, &[]).await.ok())).await?;
-    assert!(balance < DOLLAR && withdrawn == 0, "{balance} and {withdrawn}");
+    let deposit = just_enough(scheme).parse::<Money>()?.nanos();
+    assert!(balance < deposit && withdrawn == 0, "{balance} and {withdrawn}");
     fails(redeem(&testbed, &voucher).await, "lapsed");
     assert_eq!(testbed.operator.audit().await?.paid_out, 0);
     Ok(())
 }
 
-#[tokio::test]
-async fn a_voided_payout_comes_back_after_its_lifetime() -> Result<()> {
-    comes_back_after(async |testbed, voucher| {
+async fn a_voided_payout_comes_back_after_its_lifetime(scheme: Scheme) -> Result<()> {
+    comes_back_after(scheme, async |testbed, voucher| {
         operator(testbed, &["payouts", "void", voucher, "--even-if-expired"]).await
     })
     .await
 }
+common::under_each_scheme!(a_voided_payout_comes_back_after_its_lifetime);
 
-#[tokio::test]
-async fn a_payout_that_lapsed_at_a_switch_comes_back_after_its_lifetime() -> Result<()> {
-    comes_back_after(async |testbed, _| operator(testbed, &["rotate", "--now"]).await).await
+async fn a_payout_that_lapsed_at_a_switch_comes_back_after_its_lifetime(
+    scheme: Scheme,
+) -> Result<()> {
+    comes_back_after(scheme, async |testbed, _| operator(testbed, &["rotate", "--now"]).await).await
 }
+common::under_each_scheme!(a_payout_that_lapsed_at_a_switch_comes_back_after_its_lifetime);
 
 async fn start_the_ledger(testbed: &mut Testbed) -> Result<()> {
     for node in testbed.operator.cluster.topology.clone().with_role(NodeRole::Ledger) {
@@ -72,7 +79,7 @@ fn is_a_look_up(request: &http::Request<Bytes>) -> bool {
 
 /// A wallet behind a stand-in that has withdrawn all of its $1, and the voucher.
 async fn emptied() -> Result<(Testbed, StandIn, Cli, String)> {
-    let testbed = paying().await?;
+    let testbed = paying_by(Scheme::Groth16).await?;
     let stand_in = StandIn::to(&testbed.gateways()[0]).await?;
     wallet_via(&testbed, "w", &[&stand_in.url]).await?;
     let cli = Cli(testbed.scratch("w"));
@@ -139,16 +146,16 @@ async fn ticket_at(url: &str) -> Result<RefundTicket> {
     eventually("a refund ticket", async || Ok(fetch::ticket(&fetch::get(url).await?).ok())).await
 }
 
-#[tokio::test]
-async fn a_counterfoil_gets_the_ticket_that_was_given_before_with_or_without_the_ledger()
--> Result<()> {
-    let mut testbed = with_a_lifetime_of(LIFETIME).await?;
+async fn a_counterfoil_gets_the_ticket_that_was_given_before_with_or_without_the_ledger(
+    scheme: Scheme,
+) -> Result<()> {
+    let mut testbed = with_a_lifetime_of(LIFETIME, scheme).await?;
     let gateway = testbed.gateways()[0].clone();
     let stand_in = StandIn::to(&gateway).await?;
     wallet_via(&testbed, "w", &[&stand_in.url]).await?;
     let cli = Cli(testbed.scratch("w"));
     redeem(&testbed, &pay_out(&cli, "0.10", "paid").await?).await?;
-    let (mut payouts, mut made) = (Vec::new(), 0);
+    let (mut payouts, mut given, mut made) = (Vec::new(), Vec::new(), 0);
     for payee in ["voided", "lapsed", "lapsed without the ledger", "not asked about"] {
         let voucher = pay_out(&cli, "0.10", &payee.replace(' ', "-")).await?;
         let seen = stand_in.take().into_iter().filter(|it| it.request.uri() == PAYOUT_PATH);
@@ -161,7 +168,7 @@ async fn a_counterfoil_gets_the_ticket_that_was_given_before_with_or_without_the
         let counterfoil = refusal.error.payout.and_then(|it| it.counterfoil).unwrap();
         if payee == "voided" {
             operator(&testbed, &["payouts", "void", &voucher]).await?;
-            ticket_at(&url).await?;
+            given.push(ticket_at(&url).await?);
         }
         payouts.push((format!("{url}&counterfoil={counterfoil}"), url, counterfoil.payout().epoch));
     }
@@ -169,17 +176,24 @@ async fn a_counterfoil_gets_the_ticket_that_was_given_before_with_or_without_the
     operator(&testbed, &["rotate", "--now"]).await?;
     until_gateways_are_current(&testbed).await?;
     until_gateways_have_copied_one(&testbed).await?;
-    ticket_at(&payouts[1].1).await?;
+    given.push(ticket_at(&payouts[1].1).await?);
     kill_the_ledger(&mut testbed);
-    ticket_at(&payouts[2].1).await?;
+    given.push(ticket_at(&payouts[2].1).await?);
     start_the_ledger(&mut testbed).await?;
     until_epoch(&testbed, made + LIFETIME).await?;
     let mut are_renewed = Vec::new();
     for (by_counterfoil, _, epoch) in &payouts {
         let ticket = ticket_at(by_counterfoil).await?;
         assert_eq!(ticket_at(by_counterfoil).await?, ticket);
+        assert!(given.get(are_renewed.len()).is_none_or(|it| *it == ticket));
         are_renewed.push(ticket.refund.epoch != *epoch);
     }
-    assert_eq!(are_renewed, [false, false, false, true]);
+    // With notes, a payout that has lapsed is of its generation's last epoch whenever it is asked for (W12).
+    let by_notes = scheme == Scheme::Notes;
+    assert_eq!(are_renewed[1..], [by_notes, by_notes, true]);
+    assert!(by_notes || !are_renewed[0]);
     Ok(())
 }
+common::under_each_scheme!(
+    a_counterfoil_gets_the_ticket_that_was_given_before_with_or_without_the_ledger
+);

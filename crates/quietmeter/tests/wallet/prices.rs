@@ -147,7 +147,7 @@ async fn no_rise_hides_behind_something_new_in_the_request() -> Result<()> {
 async fn renewals_go_on_under_their_cap_when_the_base_fee_has_risen() -> Result<()> {
     let epoch = std::time::Duration::from_secs(1);
     let credit = quietmeter_deploy::Credit { epoch, lifetime: 60, ..Default::default() };
-    let testbed = common::start(Shape { credit, ..Shape::default() }).await;
+    let testbed = common::start(Shape { credit, ..Shape::default() }.with(Scheme::Groth16)).await;
     testbed.wallet("w", "1").await?;
     let said = Arc::new(Mutex::new(String::new()));
     let open = || {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use quietmeter::local::Shape;
 use quietmeter_credit::tree::{Frontier, Tiles};
-use quietmeter_deploy::Bundle;
+use quietmeter_deploy::{Bundle, Credit};
 use quietmeter_protocol::api::{
     BUILT_IN_PATH, HEADS_PATH, PRICES_PATH, REFUND_HEADER, REFUNDS_PATH, TILES_PATH,
 };
@@ -49,9 +49,9 @@ async fn height_used(wallet: &Wallet, stand_in: &StandIn) -> Result<Height> {
 }
 
 /// Under a checkpoint with one leaf, a spend would name its depositor.
-#[tokio::test]
-async fn a_checkpoint_that_is_held_back_is_not_used() -> Result<()> {
-    let testbed = common::start(Shape::default()).await;
+async fn a_checkpoint_that_is_held_back_is_not_used(scheme: Scheme) -> Result<()> {
+    let credit = Credit { root_interval: Duration::from_millis(20), ..Credit::default() };
+    let testbed = common::start(Shape { credit, ..Shape::default() }.with(scheme)).await;
     let stand_in = StandIn::to(&testbed.gateways()[0]).await?;
     let wallet = running(&testbed, &stand_in).await?;
     let checkpoint = testbed.head().await?.height;
@@ -66,7 +66,7 @@ async fn a_checkpoint_that_is_held_back_is_not_used() -> Result<()> {
     })
     .await?;
 
-    for _ in 0..16 {
+    for _ in 0..if scheme == Scheme::Notes { 40 } else { 16 } {
         grow(&testbed, 1).await?;
     }
     let newest = testbed.head().await?;
@@ -76,6 +76,7 @@ async fn a_checkpoint_that_is_held_back_is_not_used() -> Result<()> {
     }
     Ok(())
 }
+common::under_each_scheme!(a_checkpoint_that_is_held_back_is_not_used);
 
 /// With the newer leaves altered, only the owners of older ones could prove under it.
 #[tokio::test]
@@ -176,9 +177,10 @@ async fn a_wallet_that_fell_back_goes_on_once_another_process_has_seen_a_newer_h
 
 /// A wallet that took its own old spend for another copy's would look up all of its lanes in a row,
 /// and so link the next call of each.
-#[tokio::test]
-async fn a_spend_accepted_after_many_refusals_is_known_as_the_wallets_own() -> Result<()> {
-    let testbed = common::start(Shape::default()).await;
+async fn a_spend_accepted_after_many_refusals_is_known_as_the_wallets_own(
+    scheme: Scheme,
+) -> Result<()> {
+    let testbed = common::start(Shape::default().with(scheme)).await;
     let gateway = &testbed.gateways()[0];
     let stand_in = StandIn::to(gateway).await?;
     let wallet = wallet_via(&testbed, "w", &[&stand_in.url]).await?;
@@ -204,16 +206,24 @@ async fn a_spend_accepted_after_many_refusals_is_known_as_the_wallets_own() -> R
     stand_in.take();
     pay(&wallet, "next").await?;
     let look_up = |seen: &stand_in::Seen| seen.request.uri().path().starts_with(REFUNDS_PATH);
-    assert_eq!(stand_in.take().iter().filter(|seen| look_up(seen)).count(), 0);
+    // Purses ask about the refused spends once those have taken every lane.
+    let shown = Vec::from_iter(refused.lock().unwrap().iter().filter_map(spend_in));
+    for seen in stand_in.take().iter().filter(|seen| look_up(seen)) {
+        let is_it = |it: &quietmeter_protocol::Spend| {
+            seen.request.uri().path().ends_with(&it.claim.nullifier.0.to_string())
+        };
+        assert!(scheme == Scheme::Notes && shown.iter().any(is_it));
+    }
     assert!(wallet.history().await?.iter().all(|entry| entry.event != Event::OtherCopy));
     assert_books_balance(&testbed, &wallet).await
 }
+common::under_each_scheme!(a_spend_accepted_after_many_refusals_is_known_as_the_wallets_own);
 
 /// A sealed state is a sum, so whoever holds the refund key can take from it without reading it.
 #[tokio::test]
 async fn a_state_that_the_provider_has_altered_is_refused_in_another_copys_spend_too() -> Result<()>
 {
-    let testbed = common::start(Shape::default()).await;
+    let testbed = common::start(Shape::default().with(Scheme::Groth16)).await;
     let (gateway, cluster) = (&testbed.gateways()[0], &testbed.operator.cluster);
     let stand_in = StandIn::to(gateway).await?;
     let original = wallet_via(&testbed, "w", &[&stand_in.url]).await?;
@@ -272,7 +282,8 @@ async fn a_gateway_with_prices_of_its_own_is_outvoted_and_reported() -> Result<(
         let seen = odd.take().into_iter().chain(plain.take());
         let reserves: Vec<_> = seen
             .filter(|seen| seen.request.uri() == BUILT_IN_PATH)
-            .map(|seen| spend_in(&seen.request).unwrap().claim.reserve.nanos())
+            .filter_map(|seen| spend_in(&seen.request))
+            .map(|spend| spend.claim.reserve.nanos() - FEE / 4 * spend.lanes() as u64)
             .collect();
         assert!(reserves.iter().all(|reserve| *reserve == FEE), "{reserves:?}");
         Ok((!reserves.is_empty()).then_some(()))
@@ -282,7 +293,7 @@ async fn a_gateway_with_prices_of_its_own_is_outvoted_and_reported() -> Result<(
 
 #[tokio::test]
 async fn a_base_fee_above_the_owners_cap_is_not_paid() -> Result<()> {
-    let testbed = common::start(Shape::default()).await;
+    let testbed = common::start(Shape::default().with(Scheme::Groth16)).await;
     let gateway = &testbed.gateways()[0];
     let stand_in = StandIn::to(gateway).await?;
     let wallet = wallet_via(&testbed, "w", &[&stand_in.url]).await?;
@@ -307,6 +318,17 @@ async fn a_base_fee_above_the_owners_cap_is_not_paid() -> Result<()> {
 }
 
 #[tokio::test]
+async fn nor_do_purses_pay_it() -> Result<()> {
+    let testbed = common::start(Shape::default()).await;
+    drop(testbed.wallet("w", "1").await?);
+    let options = Options { max_call: Some("0.0000009".parse()?), ..Options::default() };
+    let refusal = Wallet::open_with(&testbed.scratch("w"), options)?.upkeep().await;
+    assert!(matches!(refusal, Err(Error::CallCap { .. })), "{refusal:?}");
+    assert_eq!(testbed.operator.audit().await?.charged, 0);
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_backup_with_a_code_and_no_lane_does_not_count_a_deposit_that_was_spent() -> Result<()> {
     let testbed = common::start(Shape::default()).await;
     let original = Wallet::init(&testbed.scratch("w"), Setup::new(testbed.gateways())).await?;
@@ -314,8 +336,9 @@ async fn a_backup_with_a_code_and_no_lane_does_not_count_a_deposit_that_was_spen
     copy(&testbed.scratch("w"), &testbed.scratch("backup"))?;
     testbed.operator.deposit(code, "1".parse()?).await?;
     let charge = pay(&original, "first").await?.charge.nanos();
+    let left = DOLLAR - fees_paid(&original).await? - charge;
     until_gateways_are_current(&testbed).await?;
-    assert_eq!(Cli(testbed.scratch("backup")).balance().await?, (DOLLAR - FEE - charge, 0));
+    assert_eq!(Cli(testbed.scratch("backup")).balance().await?, (left, 0));
     Ok(())
 }
 

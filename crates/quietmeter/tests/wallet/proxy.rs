@@ -49,11 +49,12 @@ async fn sixty_three_calls_pass_one_that_is_stuck() -> Result<()> {
     );
     assert!(fees <= 80, "{fees} fees");
 
-    let (balance, pending) = cli.balance().await?;
-    assert_eq!(
-        (balance + pending + fees_paid(&wallet).await?, pending),
-        (300_000_000, 192_000_000)
-    );
+    eventually("only the calls' reserves are pending", async || {
+        let (balance, pending) = cli.balance().await?;
+        let all = balance + pending + fees_paid(&wallet).await?;
+        Ok(((all, pending) == (300_000_000, 192_000_000)).then_some(()))
+    })
+    .await?;
     let ended = async || {
         let history = wallet.history().await?;
         anyhow::Ok(history.iter().filter(|entry| matches!(entry.event, Event::Call { .. })).count())
@@ -79,7 +80,7 @@ async fn events_are_passed_on_as_they_come_and_without_the_ticket() -> Result<()
     let text = str::from_utf8(reply.body())?;
     assert!(text.ends_with("}\n\ndata: [DONE]\n\n") && !text.contains("quietmeter"), "{text}");
     assert_eq!(reply.headers()["x-accel-buffering"], "no");
-    assert!(matches!(wallet.history().await?.last().unwrap().event, Event::Call { .. }));
+    assert!(wallet.history().await?.iter().any(|it| matches!(it.event, Event::Call { .. })));
 
     // This stream would take a quarter of an hour, so its first events cannot have waited for its end.
     let body = streamed("[sim tokens=900 pace=1s]");
@@ -108,7 +109,7 @@ async fn the_proxy_refuses_pages_keeps_caps_and_queues_for_money() -> Result<()>
         "could spend the balance",
     );
     let options =
-        ["--allow-origin", "https://app.example", "--max-call", "0.02", "--max-day", "$0.025"];
+        ["--allow-origin", "https://app.example", "--max-call", "0.02", "--max-day", "$0.027"];
     let (_proxy, url) = cli.serve("127.0.0.1:0", &options).await?;
     let hello = chat("hello");
     assert!(str::from_utf8(fetch::get(&format!("{url}/v1/models")).await?.body())?.contains("sim"));
@@ -127,12 +128,14 @@ async fn the_proxy_refuses_pages_keeps_caps_and_queues_for_money() -> Result<()>
     let dear = hello.replace("1000", "6000");
     assert_eq!(error_of(&post(&url, &dear, &[]).await?), (402, "cap_reached".into(), "false"));
     assert_eq!(error_of(&post(&url, "[]", &[]).await?), (400, "invalid_request".into(), "false"));
-    assert_eq!(testbed.operator.audit().await?.charged, 0);
+    // The proxy takes a deposit in, and draws a purse, as soon as it sees one.
+    assert!(testbed.operator.audit().await?.charged <= (PAGE + 3 * FEE).into());
+    assert!(!wallet.history().await?.iter().any(|it| matches!(it.event, Event::Call { .. })));
     let allowed = post(&url, &hello, &[("origin", "https://app.example")]).await?;
     assert_eq!(allowed.status(), 200);
     assert_eq!(allowed.headers()["access-control-allow-origin"], "https://app.example");
 
-    // Their reserves are three times the balance and four times the day's cap.
+    // Their reserves are three times the balance and nearly four times the day's cap.
     let slow = chat("[sim delay=100ms]");
     let replies = try_join_all((0..10).map(|_| post(&url, &slow, &[]))).await?;
     assert!(replies.iter().all(|reply| reply.status() == 200));
@@ -141,7 +144,7 @@ async fn the_proxy_refuses_pages_keeps_caps_and_queues_for_money() -> Result<()>
     let refused: Vec<_> =
         replies.iter().filter(|reply| reply.status() != 200).map(error_of).collect();
     assert_eq!(refused, vec![(402, "cap_reached".into(), "false"); 2]);
-    assert!(testbed.operator.audit().await?.charged <= 25_000_000);
+    assert!(testbed.operator.audit().await?.charged <= 27_000_000);
     assert_books_balance(&testbed, &wallet).await
 }
 

@@ -79,15 +79,13 @@ async fn after_a_change_of_key_a_redeemed_reference_keeps_its_voucher_and_a_laps
     let mut testbed = start(Scheme::Groth16).await?;
     let (wallet, cli) = (testbed.wallet("w", "10").await?, Cli(testbed.scratch("w")));
     testbed.operator.cluster.topology.credit.scheme = Some(Scheme::Notes);
-    // The generation that follows was announced with the deployment, and later ones use notes.
-    testbed.operator.rotate_servers(true).await?.check()?;
     for scheme in ["lanes", "notes"] {
         until_gateways_are_current(&testbed).await?;
         let [paid, held] = ["paid", "held"].map(|it| format!("{it}-{scheme}"));
         let voucher = withdraw(&cli, "1", &paid).await?;
         let lapsed = withdraw(&cli, "2", &held).await?;
         assert_eq!(redeem(&testbed, &voucher).await?["status"], "redeemed");
-        testbed.operator.rotate_servers(true).await?.check()?;
+        testbed.operator.rotate(true).await?.check()?;
         until_gateways_are_current(&testbed).await?;
 
         // The library keeps its slot, so each command needs another.

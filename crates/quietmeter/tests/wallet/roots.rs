@@ -43,7 +43,7 @@ async fn next_root(testbed: &Testbed) -> Result<Head> {
 #[tokio::test]
 async fn a_proof_names_the_newest_root_or_if_made_ahead_the_checkpoint() -> Result<()> {
     let credit = Credit { root_interval: Duration::from_millis(20), ..Credit::default() };
-    let testbed = common::start(Shape { credit, ..Shape::default() }).await;
+    let testbed = common::start(Shape { credit, ..Shape::default() }.with(Scheme::Groth16)).await;
     let stand_in = StandIn::to(&testbed.gateways()[0]).await?;
     let wallet = wallet_via(&testbed, "w", &[&stand_in.url]).await?;
     let height_named = async |body: String| {

@@ -13,7 +13,7 @@ use hyper::body::Incoming;
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
 use quietmeter::fetch;
-use quietmeter_protocol::api::{BUILT_IN_PATH, REFUND_HEADER};
+use quietmeter_protocol::api::{BUILT_IN_PATH, PAGES_PATH, REFUND_HEADER};
 use quietmeter_protocol::{RefundTicket, Spend};
 use tokio::net::TcpListener;
 
@@ -58,9 +58,9 @@ pub fn spend_in(request: &Request<Bytes>) -> Option<Spend> {
     Spend::from_authorization(request.headers().get("authorization")?.as_bytes())?.ok()
 }
 
-/// The same, unless it is a built-in call's, such as the renewal before a deposit's first call.
+/// The same, unless it is a built-in call's, such as those before a deposit's first call.
 pub fn call_in(request: &Request<Bytes>) -> Option<Spend> {
-    spend_in(request).filter(|_| request.uri() != BUILT_IN_PATH)
+    spend_in(request).filter(|_| ![BUILT_IN_PATH, PAGES_PATH].contains(&request.uri().path()))
 }
 
 impl StandIn {

@@ -19,8 +19,8 @@ enum Fate {
 }
 
 /// Suspends a call whose spend is on its way, pays for another call, and resumes the first.
-async fn resumed_after_another_call(fate: Fate) -> Result<std::process::Output> {
-    let testbed = common::start(Shape::default()).await;
+async fn resumed_after_another_call(fate: Fate, scheme: Scheme) -> Result<std::process::Output> {
+    let testbed = common::start(Shape::default().with(scheme)).await;
     let (gateway, cli) = (&testbed.gateways()[0], Cli(testbed.scratch("w")));
     let stand_in = StandIn::to(gateway).await?;
     let wallet = wallet_via(&testbed, "w", &[&stand_in.url]).await?;
@@ -53,31 +53,35 @@ async fn resumed_after_another_call(fate: Fate) -> Result<std::process::Output> 
     assert_books_balance(&testbed, &wallet).await.map(|()| output)
 }
 
-#[tokio::test]
-async fn a_suspended_call_gives_up_its_lane_and_keeps_its_answer() -> Result<()> {
-    let output = resumed_after_another_call(Fate::Answered).await?;
+async fn a_suspended_call_gives_up_its_lane_and_keeps_its_answer(scheme: Scheme) -> Result<()> {
+    let output = resumed_after_another_call(Fate::Answered, scheme).await?;
     assert!(output.status.success(), "{output:?}");
     Ok(())
 }
+common::under_each_scheme!(a_suspended_call_gives_up_its_lane_and_keeps_its_answer);
 
-#[tokio::test]
-async fn a_call_whose_refund_another_process_has_collected_is_not_paid_again() -> Result<()> {
-    let output = resumed_after_another_call(Fate::ReplyLost).await?;
-    assert!(String::from_utf8(output.stderr)?.contains("was charged"));
+async fn a_call_whose_refund_another_process_has_collected_is_not_paid_again(
+    scheme: Scheme,
+) -> Result<()> {
+    let output = resumed_after_another_call(Fate::ReplyLost, scheme).await?;
+    assert!(str::from_utf8(&output.stderr)?.contains("was charged"), "{output:?}");
     Ok(())
 }
+common::under_each_scheme!(a_call_whose_refund_another_process_has_collected_is_not_paid_again);
 
-#[tokio::test]
-async fn a_suspended_call_whose_spend_has_not_arrived_gives_up_its_lane() -> Result<()> {
-    let output = resumed_after_another_call(Fate::HeldUp).await?;
+async fn a_suspended_call_whose_spend_has_not_arrived_gives_up_its_lane(
+    scheme: Scheme,
+) -> Result<()> {
+    let output = resumed_after_another_call(Fate::HeldUp, scheme).await?;
     assert!(output.status.success(), "{output:?}");
     Ok(())
 }
+common::under_each_scheme!(a_suspended_call_whose_spend_has_not_arrived_gives_up_its_lane);
 
 /// The test stands for a process that was suspended in its proof: it has the lane's lock, and does nothing.
 #[tokio::test]
 async fn a_process_that_is_suspended_before_it_sends_gives_up_its_lane() -> Result<()> {
-    let testbed = common::start(Shape::default()).await;
+    let testbed = common::start(Shape::default().with(Scheme::Groth16)).await;
     let (wallet, cli) = (testbed.wallet("w", "1").await?, Cli(testbed.scratch("w")));
     cli.call("first").await?;
     let mut locks = Vec::new();

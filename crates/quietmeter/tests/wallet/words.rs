@@ -18,7 +18,7 @@ pub async fn start(scheme: Scheme) -> Testbed {
 /// Has the next generation begin at once. The first was announced with the deployment, and later ones use notes.
 pub async fn rotate(testbed: &mut Testbed) -> Result<()> {
     testbed.operator.cluster.topology.credit.scheme = Some(Scheme::Notes);
-    testbed.operator.rotate_servers(true).await?.check()?;
+    testbed.operator.rotate(true).await?.check()?;
     until_gateways_are_current(testbed).await
 }
 

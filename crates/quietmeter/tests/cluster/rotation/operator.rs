@@ -7,7 +7,7 @@ use anyhow::{Result, ensure};
 use quietmeter::local::Shape;
 use quietmeter_deploy::{Bundle, NodeRole};
 use quietmeter_lab::{CHAT, Testbed};
-use quietmeter_protocol::Statement;
+use quietmeter_protocol::{Scheme, Statement};
 
 use super::spender::Spender;
 use super::{common, quietmeter};
@@ -93,7 +93,7 @@ async fn a_gateway_that_has_not_confirmed_is_named_until_it_has() -> Result<()> 
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_restore_from_before_a_switch_gets_it_back_from_the_store_nodes_alone() -> Result<()> {
-    let mut testbed = common::start(Shape::default()).await;
+    let mut testbed = common::start(Shape::default().with(Scheme::Groth16)).await;
     let (mut spender, backup) = (Spender::new(&testbed), testbed.scratch("backup"));
     quietmeter(&testbed, &["backup", backup.to_str().expect("it is ASCII")]).await?;
     quietmeter(&testbed, &["rotate", "--now"]).await?;

@@ -8,7 +8,7 @@ use quietmeter_credit::TicketId;
 use quietmeter_deploy::Bundle;
 use quietmeter_lab::{CHAT, Testbed, chat, eventually};
 use quietmeter_protocol::api::{BRIDGE_PATH, BUILT_IN_PATH, Code, REFUNDS_PATH};
-use quietmeter_protocol::{Money, RefundTicket, Salt};
+use quietmeter_protocol::{Money, RefundTicket, Salt, Scheme};
 use quietmeter_store_core::{Fetch, Fetched, PeerMessage, Request, Settlement, Slot, Terms};
 use quietmeter_store_link::wire::{Frame, PROTOCOL};
 use quietmeter_transport::{Credentials, Endpoint, Link, Role, connect};
@@ -63,7 +63,7 @@ async fn find(testbed: &Testbed, link: &mut Link, salt: Salt) -> Result<Option<(
 impl Heist {
     /// He makes a slow call of his own, finds its record by its salt, and marks it decided.
     async fn commit() -> Result<Self> {
-        let mut testbed = common::start(Shape::default()).await;
+        let mut testbed = common::start(Shape::default().with(Scheme::Groth16)).await;
         let (gateway, mut spender) = (testbed.gateways().remove(0), Spender::new(&testbed));
         let stolen = Bundle::open(&testbed.operator.cluster.bundle_path(ROBBED))?.credentials()?;
         testbed.process(ROBBED).kill();

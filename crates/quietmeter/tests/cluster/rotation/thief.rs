@@ -11,7 +11,7 @@ use quietmeter_credit::{RefundKey, RefundPublicKey, State, TicketId};
 use quietmeter_deploy::Bundle;
 use quietmeter_lab::{CHAT, Testbed, eventually};
 use quietmeter_protocol::api::{BRIDGE_PATH, BUILT_IN_PATH, Code, NOTICES_PATH, REFUNDS_PATH};
-use quietmeter_protocol::{Claim, Epoch, Money, Notices, Refund, SchnorrTicket, Statement};
+use quietmeter_protocol::{Claim, Epoch, Money, Notices, Refund, Scheme, SchnorrTicket, Statement};
 use quietmeter_store_client::{ClaimOutcome, StoreClient};
 
 use super::spender::{Key, Offer, Spender, dollars};
@@ -108,7 +108,7 @@ pub fn unprovable(offer: Result<Offer>) -> ProveError {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn after_revoke_and_rotate_he_keeps_only_the_face_value_of_his_deposits() -> Result<()> {
-    let testbed = common::start(Shape::default()).await;
+    let testbed = common::start(Shape::default().with(Scheme::Groth16)).await;
     let (honest, mut thief) =
         (testbed.gateways().remove(1), Thief::rob(&testbed, "gateway-0").await?);
     let look_up = async |claim: &Claim, query: &str| {
@@ -229,7 +229,7 @@ async fn after_revoke_and_rotate_he_keeps_only_the_face_value_of_his_deposits() 
 /// Generations have separate records, so only the proofs can keep a ticket out of one of them.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_ticket_that_is_offered_in_both_generations_at_once_is_accepted_once() -> Result<()> {
-    let testbed = common::start(Shape::default()).await;
+    let testbed = common::start(Shape::default().with(Scheme::Groth16)).await;
     let (gateways, mut spender) = (testbed.gateways(), Spender::new(&testbed));
     let before = spender.deposit(&testbed, 1, "1").await?;
     testbed.operator.rotate(true).await?.check()?;

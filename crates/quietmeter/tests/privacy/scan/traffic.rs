@@ -72,7 +72,10 @@ impl Run {
         alter(&mut spend);
         self.marks.add(Kind::Root, head.root.0.as_bytes());
         self.marks.add(Kind::Nullifier, spend.claim.nullifier.0.as_bytes());
-        self.marks.add(Kind::Proof, spend.proof.as_bytes());
+        // With notes, the first point is the new state, which the record keeps.
+        let state = spend.claim.state;
+        let proof = spend.proof.as_bytes();
+        self.marks.add(Kind::Proof, proof.strip_prefix(state.as_bytes()).unwrap_or(proof));
         let header = format!("authorization: {}\r\n", spend.to_authorization());
         Ok(self.request(&format!("POST {target}"), &header, body))
     }
