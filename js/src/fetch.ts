@@ -12,8 +12,15 @@ let count = 0;
 /** Ends the calls whose bodies were dropped unread. */
 const forgotten = new FinalizationRegistry<[Link<Work>, number]>(([link, id]) => void link.call("end", id).catch(() => {}));
 
-/** Only the path and the query of a URL count. The receipt is null if the call was free or refused. */
-export async function pay(link: Link<Work>, input: RequestInfo | URL, init?: RequestInit): Promise<[Response, Promise<Receipt | null>]> {
+export interface Call {
+  response: Response;
+  /** Null if the call was free or refused. */
+  receipt: Promise<Receipt | null>;
+  bookmark: string | null;
+}
+
+/** Only the path and the query of a URL count. */
+export async function pay(link: Link<Work>, input: RequestInfo | URL, init?: RequestInit): Promise<Call> {
   const request = new Request(input instanceof Request ? input : new URL(input, BASE_URL), init);
   // Node.js stops telling a request's own signal once that request has been collected.
   const signal = init?.signal ?? (input instanceof Request ? input.signal : undefined);
@@ -51,5 +58,5 @@ export async function pay(link: Link<Work>, input: RequestInfo | URL, init?: Req
   });
   forgotten.register(body, [link, id]);
   const response = new Response(WITHOUT_BODY.includes(head.status) ? null : body, head);
-  return [Object.defineProperty(response, "url", { value: request.url }), receipt];
+  return { response: Object.defineProperty(response, "url", { value: request.url }), receipt, bookmark: head.bookmark };
 }

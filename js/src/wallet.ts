@@ -1,6 +1,6 @@
 // The wallet as programs see it. All of its work is done in a worker.
 
-import { BASE_URL, pay } from "./fetch.js";
+import { BASE_URL, type Call, pay } from "./fetch.js";
 import type { Link, Thread } from "./link.js";
 import type { Balance, DepositCode, Entry, Model, Options, Place, Price, Quote, Receipt, Setup, Status, Step, WalletEvent } from "./types.js";
 import { WalletError } from "./types.js";
@@ -32,7 +32,7 @@ export function dollars(nanos: number): string {
 export class Wallet {
   /** For the clients that are given {@link fetch}. OpenAI's wants "/v1" after it. */
   readonly baseURL = BASE_URL;
-  readonly #receipts = new WeakMap<Response, Promise<Receipt | null>>();
+  readonly #calls = new WeakMap<Response, Call>();
   readonly #link: Link<Work>;
   readonly #emit: (event: WalletEvent) => void;
 
@@ -90,18 +90,34 @@ export class Wallet {
    * The wallet's own refusals come as replies with a JSON error, such as 402 for lack of funds.
    */
   readonly fetch: typeof fetch = async (input, init) => {
-    const [response, due] = await pay(this.#link, input, init);
-    const path = new URL(response.url).pathname;
-    this.#receipts.set(response, due);
-    due.then((receipt) => receipt && this.#emit({ type: "receipt", path, receipt }), () => {});
-    return response;
+    const call = await pay(this.#link, input, init);
+    const path = new URL(call.response.url).pathname;
+    this.#calls.set(call.response, call);
+    call.receipt.then((receipt) => receipt && this.#emit({ type: "receipt", path, receipt }), () => {});
+    return call.response;
   };
 
   /** What a reply of {@link fetch} has cost, once its body has been read or cancelled. */
   async receipt(response: Response): Promise<Receipt> {
-    const receipt = await this.#receipts.get(response);
+    const receipt = await this.#calls.get(response)?.receipt;
     if (receipt) return receipt;
     throw new WalletError("no_receipt", "that call was free or refused, or its refund is late. The history gets every charge");
+  }
+
+  /** What {@link resume} needs, if the reply is a model's stream. Whoever has it can read that answer. */
+  bookmark(response: Response): string | undefined {
+    return this.#calls.get(response)?.bookmark ?? undefined;
+  }
+
+  /**
+   * Gets a stream again from its first byte, at no further cost, up to 30 s after its tab or process has gone.
+   * The reply has a new bookmark and no receipt. Its charge reaches the history with the next {@link balance}.
+   */
+  async resume(bookmark: string, { signal }: { signal?: AbortSignal } = {}): Promise<Response> {
+    const response = await this.fetch("/quietmeter/bookmark", { method: "POST", body: bookmark, signal });
+    if (response.ok) return response;
+    const { error } = (await response.json()) as { error: { code: string; message: string } };
+    throw new WalletError(error.code, error.message);
   }
 
   /** For viem's clients, on the provider's route for JSON-RPC. */

@@ -26,6 +26,7 @@ export interface Head {
   status: number;
   statusText: string;
   headers: [string, string][];
+  bookmark: string | null;
 }
 
 /** What a wallet's worker asks of the thread that has started it. */

@@ -4,7 +4,7 @@ use std::cell::Cell;
 
 use futures_util::{StreamExt, stream};
 use js_sys::Uint8Array;
-use quietmeter_wallet::hosting::{Content, Refusal, run};
+use quietmeter_wallet::hosting::{Bookmark, Content, Refusal, run};
 use quietmeter_wallet::http::response::Parts;
 use quietmeter_wallet::http::{self, Request};
 use quietmeter_wallet::{Bytes, Error, Receipt};
@@ -15,6 +15,9 @@ use wasm_bindgen::prelude::*;
 
 use crate::opening::Wallet;
 use crate::{Failure, bad_input};
+
+/// A request for it has a bookmark as its body, and never leaves the wallet.
+const RESUME_PATH: &str = "/quietmeter/bookmark";
 
 /// Some bytes of a body, its end, or why it broke off.
 type Piece = Result<Option<Bytes>, Error>;
@@ -52,6 +55,10 @@ async fn carry(
     receipt: oneshot::Sender<Receipt>,
 ) {
     let served = match request {
+        Ok(request) if request.uri() == RESUME_PATH => {
+            let bookmark = Bookmark(String::from_utf8_lossy(request.body()).into());
+            wallet.desk.resume(&bookmark).await.map(|response| (response, None))
+        }
         Ok(request) => wallet.desk.serve(request, Some(receipt)).await,
         Err(cause) => Err(Refusal::of(bad_input(cause), &wallet.inner)),
     };
@@ -79,7 +86,7 @@ fn stopped() -> Failure {
 impl Call {
     /// The JSON of a `Head`. Call it once.
     pub async fn head(&self) -> Result<String, Failure> {
-        let Parts { status, headers, .. } =
+        let Parts { status, headers, extensions, .. } =
             self.head.take().expect("it is asked for once").await.map_err(|_| stopped())?;
         // `fetch` takes a header's bytes for Latin-1.
         let text = |value: &http::HeaderValue| {
@@ -88,7 +95,13 @@ impl Call {
         let headers =
             Vec::from_iter(headers.iter().map(|(name, value)| (name.as_str(), text(value))));
         let reason = status.canonical_reason().unwrap_or_default();
-        Ok(json!({"status": status.as_u16(), "statusText": reason, "headers": headers}).to_string())
+        let head = json!({
+            "status": status.as_u16(),
+            "statusText": reason,
+            "headers": headers,
+            "bookmark": extensions.get().map(|Bookmark(text)| text),
+        });
+        Ok(head.to_string())
     }
 
     /// Nothing at the end.

@@ -14,6 +14,7 @@ use crate::disk::files::Files;
 use crate::disk::identity::Identity;
 use crate::home::Home;
 pub use crate::home::blocking;
+pub use crate::pay::bookmark::Bookmark;
 pub use crate::pay::once::{Guest, Host, Stay};
 #[cfg(unix)]
 pub use crate::platform::hold_little_unsent;

@@ -8,6 +8,6 @@ const wallet = await Wallet.open({ storage });
 const body = JSON.stringify({ model: "sim", stream: true, messages: [{ role: "user", content }] });
 for (let left = Number(count); left > 0; left--) {
   const response = await wallet.fetch("/v1/chat/completions", { method: "POST", body });
-  stdout.write(response.ok ? "begun\n" : `${await response.clone().text()}\n`);
+  stdout.write(response.ok ? `begun ${wallet.bookmark(response)}\n` : `${await response.clone().text()}\n`);
   await response.text();
 }

@@ -26,12 +26,20 @@ before(async () => {
   await wallet.close();
 }, patience);
 
-test("processes share a wallet, and a killed one's call is collected by the next", patience, async () => {
+test("processes share a wallet, and a killed one's answer is resumed and its refund collected", patience, async () => {
+  const heir = await Wallet.open({ storage });
   const doomed = spawn(execPath, ["caller.js", storage, "[sim tokens=200 pace=50ms mark=killed]", "1"], { stdio: ["ignore", "pipe", "inherit"] });
   const others = [1, 2].map(() => promisify(execFile)(execPath, ["caller.js", storage, "[sim mark=shared]", "20"]));
-  assert.equal(String(await once(doomed.stdout, "data")), "begun\n");
-  doomed.kill("SIGKILL");
-  for (const { stdout } of await Promise.all(others)) assert.equal(stdout, "begun\n".repeat(20));
+  const [, bookmark] = String(await once(doomed.stdout, "data")).match(/^begun (.*)/);
+  await Promise.all([once(doomed, "exit"), doomed.kill("SIGKILL")]);
+  const answer = await (await heir.resume(bookmark)).text();
+  assert.equal(answer.match(/"delta":\{"content":"[^"]/g).length, 200);
+  assert.match(answer, /^data: .*"role":"assistant"[^]*data: \[DONE\]\s*$/);
+  assert.doesNotMatch(answer, /quietmeter-refund/);
+  await assert.rejects(heir.resume(bookmark.replace(/^\w+/, "0".repeat(32))), { code: "answer_lost" });
+  await assert.rejects(heir.resume("nonsense"), { code: "invalid_request" });
+  await heir.close();
+  for (const { stdout } of await Promise.all(others)) assert.match(stdout, /^(begun .*\n){20}$/);
 
   const wallet = await Wallet.open({ storage });
   await booksAreExact(wallet);

@@ -226,6 +226,15 @@ impl Resumption {
         }
     }
 
+    /// In place of an offer: asks for all of an answer that an earlier process had begun to read. That process must
+    /// have used no turn above the one in `left`.
+    pub fn inherit(&mut self, left: Resume, now: Millis) {
+        self.clock.read(now);
+        (self.token, self.turn, self.owner) = (left.token, left.turn, left.gateway);
+        self.read = Some((left.turn, 0));
+        self.search_in(Duration::ZERO);
+    }
+
     /// The call's own request is about to leave, by a hop with this `hedge`. Its upload may be `hidden` for so long.
     pub fn offer(&mut self, hedge: Duration, hidden: Duration, now: Millis) -> Resume {
         self.hidden_until = after(self.clock.read(now), hidden);

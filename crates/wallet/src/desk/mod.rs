@@ -18,6 +18,7 @@ use tokio_util::task::AbortOnDropHandle;
 use self::receipts::Receipts;
 pub use self::refusal::Refusal;
 use crate::home::blocking;
+use crate::pay::bookmark::Bookmark;
 use crate::pay::once::{Guest, Host, Stay};
 use crate::platform::{Instant, timeout};
 use crate::read_ahead::read_ahead;
@@ -100,6 +101,13 @@ impl Desk {
         Ok((response, is_guarded.then_some(stay)))
     }
 
+    /// The whole of a stream that an earlier desk had begun to serve.
+    pub async fn resume(&self, bookmark: &Bookmark) -> Result<Response<Content>, Refusal> {
+        let reply =
+            async { self.pass_on(bookmark.follow(&self.wallet).await?, None, false, None).await };
+        reply.await.map_err(|cause| Refusal::of(cause, &self.wallet))
+    }
+
     /// Passes each piece on as it arrives, unless the reply is [held](Answer::holding_time). If the
     /// app hangs up, dropping the answer hangs up too. The `guest` is cut as its connection is broken.
     async fn pass_on(
@@ -127,6 +135,12 @@ impl Desk {
         }
         let mut response = Response::new(());
         *response.status_mut() = answer.status;
+        // Other streams have ids that only this process could put back.
+        if let Some(bookmark) =
+            answer.bookmark.take().filter(|_| answer.is_free() || answer.is_a_models_stream())
+        {
+            response.extensions_mut().insert(bookmark);
+        }
         *response.headers_mut() = answer.headers.clone();
         response.headers_mut().insert("x-accel-buffering", HeaderValue::from_static("no"));
         let answer = self.receipts.follow(answer, wants_the_cost, receipt, response.headers_mut());

@@ -24,6 +24,7 @@ use crate::clock::now;
 use crate::limits;
 use crate::net::Body;
 use crate::net::gateways::{Found, ticket_in};
+use crate::pay::bookmark::Bookmark;
 use crate::pay::money::{Decided, Held, Sent};
 use crate::pay::pursuit::Pursuit;
 use crate::pay::settlement;
@@ -77,6 +78,7 @@ pub struct Answer {
     pub status: StatusCode,
     /// Those that are safe for an app to see and act on.
     pub headers: HeaderMap,
+    pub(crate) bookmark: Option<Bookmark>,
     wallet: Wallet,
     start: Bytes,
     rest: Option<Body>,
@@ -134,6 +136,9 @@ impl Answer {
                 .and_then(|it| str::from_utf8(it).ok()?.parse::<usize>().ok())
                 .map(|length| length.saturating_sub(reply.start.len())),
             status: reply.head.status,
+            bookmark: is_event_stream(&reply.head.headers)
+                .then(|| Bookmark::of(&reply.head))
+                .flatten(),
             filter: is_event_stream(&reply.head.headers).then(TicketFilter::default),
             cap: CapWatch::new(&reply.head.headers),
             headers: reply.head.headers,

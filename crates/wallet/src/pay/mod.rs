@@ -3,6 +3,7 @@
 mod ahead;
 pub mod answer;
 pub mod background;
+pub mod bookmark;
 pub mod call;
 pub mod caps;
 pub mod deliver;

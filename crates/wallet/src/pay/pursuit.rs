@@ -69,6 +69,18 @@ impl Pursuit {
         Self::new(wallet, Kind::Free, sector, None)
     }
 
+    /// The answer that an earlier process has `left`. Whoever has that one's lane collects the refund.
+    pub async fn inherit(wallet: &Wallet, left: Resume) -> Result<Reply, &'static str> {
+        let mut pursuit = Self::free(wallet, any_sector());
+        pursuit.call.tell(|it, now| it.inherit(left, now));
+        *pursuit.call.hop.lock() = wallet.home.gateways.shuffled().into_iter().flatten().next();
+        loop {
+            if let Got::Answer(reply) = pursuit.tries.get_mut().next().await? {
+                return Ok(pursuit.follow(Reply::begun(*reply)));
+            }
+        }
+    }
+
     fn new(wallet: &Wallet, kind: Kind, sector: Sector, payment: Option<(Sent, Money)>) -> Self {
         let machine = Resumption::new(kind, StdRng::from_rng(&mut rand::rng()), now());
         let call = Arc::new(Call {
@@ -212,7 +224,7 @@ impl Drop for Pursuit {
     }
 }
 
-fn owner_in(headers: &HeaderMap) -> Option<GatewayName> {
+pub(super) fn owner_in(headers: &HeaderMap) -> Option<GatewayName> {
     GatewayName::parse(headers.get(GATEWAY_HEADER)?.as_bytes())
 }
 
