@@ -16,6 +16,7 @@ mod false_relay;
 mod faults;
 mod free_calls;
 mod held_back;
+mod homes;
 mod idle;
 mod lag;
 mod library;
