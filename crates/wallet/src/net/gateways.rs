@@ -229,13 +229,9 @@ impl Gateways {
         Ok(Round::new(self.way()?.in_order(None)))
     }
 
-    /// The same for a spend, which first tries the names of its sector, and the relays in its home's `region` (H12).
+    /// The same for a spend, which first tries the names of its sector, and the relays in its home's `region`.
     pub fn for_spend(&self, nullifier: Nullifier, region: Option<&str>) -> Result<Round> {
-        let mut hops = self.way()?.in_order(Some(nullifier.sector()));
-        if let Some(region) = region {
-            hops.sort_by_cached_key(|it| !(it.is_in(region) && it.is_hurried && !it.is_shunned()));
-        }
-        Ok(Round::new(hops))
+        Ok(Round::new(self.way()?.for_spend(nullifier.sector(), region)))
     }
 
     async fn open(&self, to: &Hop, bytes: usize) -> Result<Connection, Miss> {

@@ -137,6 +137,20 @@ impl Way {
         self.urls.iter().map(|names| &names[0]).filter(move |hop| hop.is_in(region))
     }
 
+    /// The relays in the `region` of a ticket's home come first (H12). While others work, those that have failed are
+    /// left out: the ticket is free once its home is closed, and no round should be waiting for a lost region then.
+    pub fn for_spend(&self, sector: Sector, region: Option<&str>) -> Vec<Hop> {
+        let mut hops = self.in_order(Some(sector));
+        let Some(region) = region else { return hops };
+        let working =
+            Vec::from_iter(hops.extract_if(.., |it| !(it.is_in(region) && it.is_shunned())));
+        let failed = if working.iter().all(Hop::is_shunned) { hops } else { Vec::new() };
+        let mut hops = working;
+        hops.sort_by_key(|it| !(it.is_in(region) && it.is_hurried));
+        hops.extend(failed);
+        hops
+    }
+
     /// In random order within a rank, since a favourite would mark this wallet's calls. Failed ones come last.
     ///
     /// The sector picks a name within a URL, and never the URL: which sectors a gateway got would
@@ -208,6 +222,24 @@ mod tests {
         assert_eq!(seconds.len(), 63);
         let unpaid = (0..5000).map(|_| tried(&way, None).remove(0));
         assert_eq!(unpaid.collect::<BTreeSet<_>>().len(), 64);
+    }
+
+    #[test]
+    fn a_spend_goes_first_by_its_homes_relay_and_leaves_that_out_once_it_has_failed() {
+        let mut way =
+            way(&["http://gateway"], Via::Chosen(vec!["http://a".into(), "http://b".into()]));
+        way.urls[1][0].region = Some("west".into());
+        let orders = || {
+            let order = |_| way.for_spend(Sector::all().next().unwrap(), Some("west"));
+            let hosts =
+                |hops: Vec<Hop>| String::from_iter(hops.iter().map(|it| &it.address.url[7..]));
+            Vec::from_iter(BTreeSet::from_iter((0..100).map(order).map(hosts)))
+        };
+        assert_eq!(orders(), ["baab", "baba"]);
+        way.urls[1][0].failed();
+        assert_eq!(orders(), ["aa"]);
+        way.urls[0][0].failed();
+        assert_eq!(orders(), ["aabb"]);
     }
 
     #[test]

@@ -160,7 +160,8 @@ impl Courier<'_> {
         let (overdue, late_reply) = Overdue::new();
         let offers = async {
             let outcome = self.persist(&overdue).await;
-            if outcome.is_err() {
+            // A barred ticket has no claim on its spread shard, so no gateway that can be reached is running it.
+            if outcome.as_ref().is_err_and(|cause| cause.code() != Some(Code::TicketBarred)) {
                 self.pursuit.lost().await;
             }
             outcome
