@@ -87,7 +87,7 @@ async fn a_stock_nginx_serves_as_a_relay() -> Result<()> {
         let mut answer = wallet.call(&Request::post(CHAT, stream)?).await?;
         assert!(answer.chunk().await?.context("no event")?.starts_with(b"data: "));
         let charged = whole.charge.nanos() + answer.receipt().await?.charge.nanos();
-        assert_eq!(wallet.balance().await?.balance, DOLLAR - FEE - charged);
+        assert_eq!(wallet.balance().await?.balance, DOLLAR - fees_paid(&wallet).await? - charged);
 
         if *rules == shipped {
             nginx.assert_no_logs();

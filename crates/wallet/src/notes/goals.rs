@@ -12,6 +12,7 @@ use quietmeter_wallet_core::stored::State;
 
 use super::device::{self, Device, Inner, Told};
 use crate::clock::reading;
+use crate::generations::crossing::report_on_purses;
 use crate::home::Home;
 use crate::limits;
 use crate::platform::timeout;
@@ -46,6 +47,10 @@ impl Device {
         let told = asker.ask(|purses, now| purses.want(asker.id, goal, now));
         let told = self.while_it_moves(told).await;
         self.save().await?;
+        // The process may end before the last built-in call gets to say so.
+        if matches!(goal, Goal::Upkeep | Goal::Renew | Goal::Gather) {
+            report_on_purses(self);
+        }
         match told {
             Some(Told::Done { is_whole: true }) => {}
             Some(_) => return Err(self.trouble()),
