@@ -115,8 +115,17 @@ impl Call<'_> {
                 ticket
             }
             Outcome::Spent(ticket) if was_retried => {
+                let Shared { workload, prices, .. } = &*worker.shared;
+                let charge = worker.redeem(self.wallet, self.lane, &ticket).await?;
+                if workload.persistent
+                    && charge < prices.base_fee()
+                    && self.lane.balance() >= reserve
+                {
+                    worker.note("paid again after a try that was not billed");
+                    self.token = Token(rand::random());
+                    return Box::pin(self.run()).await;
+                }
                 self.fail("a retry found its first try accepted");
-                worker.redeem(self.wallet, self.lane, &ticket).await?;
                 return Ok(());
             }
             Outcome::Spent(_) => bail!("a fresh ticket was called spent"),

@@ -163,11 +163,17 @@ impl Args {
         shape.tls = workload.tls.then(|| self_signed(certificate.path())).transpose()?;
         eprintln!("starting {} gateways and {} store nodes", shape.gateways, shape.stores);
         let threads = self.relay_threads.or(NonZeroUsize::new((process::cores() / 4).clamp(1, 4)));
-        let widen_relays = |topology: &mut Topology| {
-            let relays = topology.nodes.iter_mut().filter(|node| node.role == NodeRole::Relay);
-            relays.for_each(|relay| relay.threads = threads);
+        let of_all_gateways = NonZeroUsize::new(shape.threads.get() * shape.gateways);
+        let widen = |topology: &mut Topology| {
+            for node in &mut topology.nodes {
+                match node.role {
+                    NodeRole::Relay => node.threads = threads,
+                    NodeRole::Backend => node.threads = of_all_gateways,
+                    _ => {}
+                }
+            }
         };
-        let mut testbed = Testbed::start_with(program, shape, widen_relays).await?;
+        let mut testbed = Testbed::start_with(program, shape, widen).await?;
         let (operator, mint) = (testbed.operator.clone(), testbed.mint.clone());
         let (mut report, charged) =
             self.measure(&operator, mint, workload, Some(&mut testbed)).await?;
