@@ -15,8 +15,6 @@ use crate::load::line::Line;
 const LEAST_FROM_A_BACKLOG: usize = 32;
 /// The verifier works on so many proofs side by side, or on twice as many, and pays for empty places.
 const SIDE_BY_SIDE: usize = 4;
-/// With notes and no IFMA, half of the time of a batch of four is its fixed cost.
-const LEAST_SIZE: usize = 8;
 /// What the size is multiplied by after a batch that took too long, and after a full one that did
 /// not. They balance when one in 17 takes too long.
 const SHRINK: f32 = 0.85;
@@ -78,7 +76,7 @@ impl<T> Batches<T> {
             false if fullness >= 0.75 => GROW,
             _ => 1.0,
         };
-        self.size = (self.size * change).clamp(LEAST_SIZE as f32, BATCH as f32);
+        self.size = (self.size * change).clamp(SIDE_BY_SIDE as f32, BATCH as f32);
     }
 
     /// The proofs that one thread verifies in time.
@@ -146,7 +144,7 @@ mod tests {
             }
             queue.size()
         };
-        assert_eq!(run(40, 4), LEAST_SIZE);
+        assert!(run(40, 4) <= 7);
         assert!((22..=27).contains(&run(200, 1)));
     }
 
