@@ -98,7 +98,7 @@ async fn as_advised(cli: &Cli, command: &[&str], backup: Option<&[u8]>) -> Resul
 #[ignore = "tests/run runs it apart from the others"]
 async fn whatever_befalls_one_file_the_advice_leads_back_to_the_right_balance() -> Result<()> {
     use Harm::*;
-    let testbed = short_lived_credit(Scheme::Notes).await;
+    let testbed = short_lived_credit(Scheme::Groth16).await;
     used_wallet(&testbed, "another", "7").await?;
     let (mut wallet, cli) = (used_wallet(&testbed, "w", "1").await?, Cli(testbed.scratch("w")));
     copy_all(&cli.0, &testbed.scratch("older"))?;
