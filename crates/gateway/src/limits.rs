@@ -125,7 +125,7 @@ pub const OWED_TAIL_BYTES: Range<usize> = 16 << 10..(130 << 10) + 2 * TAIL_BLOCK
 /// While rows are well past their memory, one without a link holds its backend back from this size on.
 pub const CRAMPED_TAIL_BYTES: usize = 64 << 10;
 /// Rows have so many sixteenths of the memory to themselves. What they take beyond that is the callers'.
-pub const ROWS_SIXTEENTHS: usize = 5;
+pub const ROWS_SIXTEENTHS: usize = 4;
 /// A delivered row with a tail up to this size may be packed, and is then counted as so much beside its bytes.
 pub const PACKED_TAIL_BYTES: usize = 48 << 10;
 pub const PACKED_ROW_BYTES: usize = 544;

@@ -35,7 +35,7 @@ use anyhow::{Result, ensure};
 use quietmeter::local::{LocalCluster, Program, Server, Shape};
 use quietmeter::operator::Operator;
 use quietmeter::process;
-use quietmeter_deploy::{Credit, NodeRole, Store, Tls, Topology, files, parse_scheme};
+use quietmeter_deploy::{Credit, Memory, NodeRole, Store, Tls, Topology, files, parse_scheme};
 use quietmeter_protocol::Scheme;
 
 use crate::{Mint, Testbed, eventually};
@@ -132,6 +132,9 @@ pub struct Args {
     /// Threads of each gateway [default: half of the cores, shared among the gateways]
     #[arg(long, value_name = "N")]
     threads: Option<NonZeroUsize>,
+    /// The memory of each gateway and relay [default: 2GiB]
+    #[arg(long, value_name = "SIZE", value_parser = |it: &str| Memory::try_from(it.to_owned()), conflicts_with = "cluster")]
+    memory: Option<Memory>,
 }
 
 pub fn run(args: Args, program: Program) -> Result<()> {
@@ -214,6 +217,7 @@ impl Args {
             // Without running counts, which most servers do not keep.
             server: Server::Other,
             relays: if workload.connections == Connections::Sealed { relays } else { 0 },
+            memory: self.memory,
             threads: self.threads.or(share).unwrap_or(NonZeroUsize::MIN),
             ..Shape::default()
         }
