@@ -28,6 +28,8 @@ UNRUN, SPENDS_PER_CALL = BASE_FEE - 1, 4
 LANE_FEE = BASE_FEE // 4
 NOTE_FEES = {BASE_FEE + LANE_FEE * lanes for lanes in (0, 1, 2, 4, 8, 16, 32, 64)}
 PAGE_FEES = {fee + BASE_FEE * -(-(512 << size) // 62) for fee in NOTE_FEES for size in range(8)}
+CLOSED = {"ticket_barred", "shard_unavailable"}
+COPIED = {"twin", "racer"}
 RETRYABLE = {"shard_unavailable", "root_unknown", "overloaded", "in_progress", "rate_limited"}
 UNSPENT = {"not_spent", "stale_root", "generation_ended", "payment_required"}
 
@@ -76,6 +78,7 @@ class Check:
             {run["number"]: run for run in record["runs"]},
         )
         self.has_notes = record.get("has_notes", False)
+        self.closed_homes = {home["name"] for home in record["homes"] if home["is_closed"]}
         self.is_aging = record["options"]["epoch"] != "1d"
         self.times, self.epochs = (
             [seen["at"] for seen in record["seen"]],
@@ -152,11 +155,14 @@ class Check:
             self.count["(tickets raced with two proofs)"] += (
                 len({it["tag"] for it in tries if it["kind"] == "race"}) > 1
             )
-            racers = [it for it in tries if it["kind"] == "race"]
+            racers, home = [it for it in tries if it["kind"] == "race"], spend_of(tries[0]["spend"]).home
+            final = {"already_spent", "backend_failed", *["ticket_barred"] * bool(home)}
+            home and self.count_race(racers, runs)
             if (
                 len(racers) > 2
                 and not self.during(racers[0]["sent"] - 1, racers[0]["ended"])
                 and not any(it["code"] in UNSPENT for it in racers)
+                and not (home in self.closed_homes and all(it["code"] in CLOSED for it in racers))
             ):
                 require(
                     "3 one racer wins",
@@ -168,7 +174,7 @@ class Check:
                     require(
                         "10 refusals say whether to retry",
                         (it["code"] in RETRYABLE) == it["retryable"] == ("retry-after" in it["headers"])
-                        and it["code"] in RETRYABLE | UNSPENT | {"already_spent", "backend_failed"},
+                        and it["code"] in RETRYABLE | UNSPENT | final,
                         lambda: f"{name} {it['kind']}: {it['status']} {it['note']}",
                     )
                 if it["code"] == "shard_unavailable" and not any(
@@ -188,7 +194,10 @@ class Check:
                     is_own = spend_of(it["spend"]).epoch >= max(spend_of(x["spend"]).epoch for x in tries)
                     require(
                         "13 an accepted spend is never called unspent",
-                        it["code"] not in UNSPENT or not is_own,
+                        it["code"] not in UNSPENT
+                        or not is_own
+                        or home
+                        and self.is_uncharged(it, runs[0], tickets),
                         lambda: (
                             f"{name} {it['kind']} got {it['code']} at {it['gateway']} {self.named(it['sent'], it['ended'])}; it ran at {runs[0]['at']:.1f}"
                         ),
@@ -229,7 +238,7 @@ class Check:
             if not own:  # the wallet took the spend back
                 require(
                     "33 a ticket charges what was metered",
-                    not runs or ticket.refund,
+                    not runs or ticket.refund or home and self.is_costly(runs[0]["at"], runs[0]["at"] + 2),
                     f"{name} ran, and was settled for another spend",
                 )
                 continue
@@ -279,27 +288,48 @@ class Check:
                 f"{spend[:3]} was stale at {it['gateway']}, at height {height} of epoch {epoch}",
             )
 
+    def is_uncharged(self, asked, run, tickets):
+        """A call with a home starts before its spread shard knows of it, and only a fault keeps it so (H8)."""
+        return not any(it["ended"] < asked["sent"] for it in tickets) and (
+            asked["sent"] < run["at"] + 2 or self.is_costly(run["at"], run["at"] + 2)
+        )
+
+    def count_race(self, racers, runs):
+        """Of a ticket with a home. These show that a run has tried what it was meant to."""
+        self.count["(tickets with homes that ran)"] += bool(runs)
+        close = [(a, b) for a, b in itertools.permutations(racers, 2) if abs(a["sent"] - b["sent"]) < 0.001]
+        self.count["(tickets with homes raced within 1 ms)"] += bool(close)
+        self.count["(tickets with homes raced within 1 ms, across a cut)"] += any(
+            (a["gateway"], b["gateway"]) in f["edges"] and f["held"] < a["sent"] < f["lifted"]
+            for a, b in close
+            for f in self.faults
+        )
+
     def majorities(self):
         """Between a request's first leaving and its run, its gateway must have been able to ask, and hear from, a majority."""
         first = {}
         for it in self.r["spends"] + self.r["calls"]:
             first[it["tag"]] = min(first.get(it["tag"], 1e9), it["sent"])
+        regions = {home["name"]: home["region"] for home in self.r["homes"]}
+        region_of = {it["tag"]: regions.get(spend_of(it["spend"]).home) for it in self.r["spends"]}
         holding = [f for f in self.faults if f["held"] and (f["edges"] or f["down"])]
         for run in (run for run in self.r["runs"] if run["tag"] in first):
             firm, gateway = (
                 [f for f in holding if f["held"] < first[run["tag"]] and run["at"] < (f["lifted"] or 1e9)],
                 run["gateway"],
             )
+            region = region_of.get(run["tag"])
+            stores = [s for s in self.r["stores"] if not region or self.r["regions"][s] == region]
             lost = {
                 s
-                for s in self.r["stores"]
+                for s in stores
                 for f in firm
                 if s in f["down"] or (gateway, s) in f["edges"] or (s, gateway) in f["edges"]
             }
             self.count["(runs beside an unreachable store)"] += bool(lost)
             self.require(
                 "9 no majority, no run",
-                len(self.r["stores"]) - len(lost) > self.r["options"]["replicas"] // 2,
+                len(stores) - len(lost) > self.r["options"]["replicas"] // 2,
                 f"{run} without {lost}",
             )
         self.count["(refusals for want of a majority)"] = sum(
@@ -364,7 +394,7 @@ class Check:
             f"{name}: {unrun} such charges for {len(left)} calls",
         )
         # Its copy has a history of its own. Both only sign, so their tickets show the same.
-        if name == "twin":
+        if name in COPIED:
             return
         runs = sum(len(self.runs[tag]) for tag in {it["tag"] for it in sent})
         # A run may also be refunded in full to the spend that was to take it back.
@@ -628,7 +658,7 @@ class Check:
             self.require(
                 "47 a wallet adds up",
                 missing == spent
-                or name == "twin"
+                or name in COPIED
                 and self.ticket_charges[name] <= missing
                 and (self.is_aging or (missing - self.ticket_charges[name]) % unit == 0),
                 f"{name} deposited {self.deposited[name]}, was charged {spent}, is off by {missing - spent}, and shows {balance}",
@@ -1114,6 +1144,7 @@ def judge(record, evidence=None):
             [print("    " + str(detail)[:900]) for _, detail in group[:4]]
             len(group) > 4 and print(f"    and {len(group) - 4} more")
     is_void = not all(caught.values()) or len(record["runs"]) < 12
+    is_void |= bool(options.get("homes")) and not check.count["(tickets with homes that ran)"]
     evidence and (check.breaches or is_void) and print("the evidence is in", evidence)
     print(
         f"FAIL: {len(check.breaches)} breaches"

@@ -96,7 +96,7 @@ def b64(raw):
     return base64.urlsafe_b64encode(raw).decode().rstrip("=")
 
 
-Spend = collections.namedtuple("Spend", "height epoch floor nullifier salt state reserve")
+Spend = collections.namedtuple("Spend", "height epoch floor nullifier salt state reserve home", defaults=[0])
 Ticket = collections.namedtuple("Ticket", "nullifier salt state refund epoch signature")
 SPEND_OF_NOTES, TICKET_OF_NOTES = 3, 2
 
@@ -109,7 +109,9 @@ def spend_of(header):
         return Spend(*struct.unpack_from("<xQII32sQ32sQ", raw))
     salt, epoch, floor, name, shape, reserve = struct.unpack_from("<xQII32sB8xQ", raw)
     height, state = struct.unpack_from("<Q32s", raw, 66) if shape & 4 else (None, raw[66:98])
-    return Spend(height, epoch, floor, notes.nullifier(name, shape & 3), salt, state, reserve)
+    return Spend(
+        height, epoch, floor, notes.nullifier(name, shape & 3), salt, state, reserve, notes.number(raw[51:58])
+    )
 
 
 @functools.cache
@@ -493,6 +495,7 @@ class World:
         disks=False,
         prices=PRICES,
         credit="",
+        store="",
         program=BINARY,
     ):
         self.program = program
@@ -522,7 +525,7 @@ class World:
         self.region = {name: f"r{int(name.split('-')[1]) % regions}" for name in self.nodes}
         text = (
             f'version = 1\nprices = "prices.toml"\n[backend]\nurl = "http://{ROUTER}:8000"\n[credit]\nepoch = "{epoch}"\nlifetime = {lifetime}\n'
-            f'root_interval = "{root_interval}"\n{credit}[store]\nreplicas = {replicas}\nreplace_after = "{replace_after}"\n'
+            f'root_interval = "{root_interval}"\n{credit}[store]\nreplicas = {replicas}\nreplace_after = "{replace_after}"\n{store}'
         )
         self.head, self.device = text, disks and root / "device.so"
         disks and subprocess.run(
@@ -692,6 +695,11 @@ class World:
             (h, r, s, e, g)
             for h, r, s, g, e in (struct.unpack_from("<xQ32sIII", raw, i) for i in range(0, len(raw), 125))
         ]
+
+    def homes(self, name=None):
+        """All that were ever listed, as a gateway or relay has them."""
+        got = ask(self.at(name or self.gateways[0]), OWN + "homes", patience=2)
+        return json.loads(got["raw"][1:-64])["homes"] if got["status"] == 200 and got["clean"] else []
 
     def billing(self, ledger, path, content, patience=10):
         got = ask(self.at(ledger, 7002), path, json.dumps(content), tls=self.tls, patience=patience)
