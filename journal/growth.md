@@ -48,6 +48,8 @@ On that machine, with 70 ms to every node, a new node took 697 MB in 15.6 s, cou
 
 `tests/grow` took one cluster through 6, 24, 96 and 200 processes in 18, 32, 32 and 56 s. Through 29 kills, stops and freezes all 7,027 calls ran once, and the audit matched the wallets exactly.
 Draining 194 nodes took 311 s under a load of 275, mostly for the last four shards. We take that for the five minutes' rest after six benchings: a benched node asks to return at once, and a slow ledger lets it.
+Its pause doubles only if the next benching comes within 32 s, while the ledger counts benchings for five minutes. So a node that the map shows to be drained, or to have an heir, now stays benched for 4 s unless its shard lacks a majority.
+A flag on the benching itself would have needed a new field in views, which 0.3.1 reads too.
 
 ## Not built
 

@@ -119,8 +119,17 @@ pub fn progress(map: &ShardMap, liveness: &Liveness) -> Option<Concern> {
         };
         problem += &format!("; {} have moved, and at that rate it takes {time} more", run.moved);
     }
-    let advice =
-        "wait before emptying a disk or restarting a node, or run `quietmeter moves pause`".into();
+    let mut advice =
+        "wait before emptying a disk or restarting a node, or run `quietmeter moves pause`"
+            .to_owned();
+    let copying =
+        BTreeSet::from_iter(map.heirs().values().filter(|it| !it.is_ready).map(|it| it.to));
+    if !copying.is_empty() {
+        let copying = list(map, copying);
+        advice += &format!(
+            "; if none moves, check that {copying} can reach the other store nodes, or drain them"
+        );
+    }
     let is_copying =
         |(_, shard): (_, &Shard)| shard.seats.iter().any(|it| it.standing == Standing::Copying);
     (next > 0 || left > 0 && map.all_shards().any(is_copying)).then_some(Concern {

@@ -182,6 +182,8 @@ pub const BENCH_BEHIND: Tick = 5_000;
 /// A replica that is soon benched again waits before it returns, doubling up to the last of these.
 pub const FIRST_BENCH_PAUSE: Tick = 1_000;
 pub const LAST_BENCH_PAUSE: Tick = 16_000;
+/// One whose seat is to move waits at least this long, so that a slow ledger can give the seat away (S17).
+pub const MOVING_BENCH_PAUSE: Tick = 4_000;
 /// A newcomer that has caught up waits this long for the ledger to give it its vote, and then asks its peers.
 pub const RETURN_PATIENCE: Tick = 2_000;
 

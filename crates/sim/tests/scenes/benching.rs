@@ -233,6 +233,15 @@ fn a_node_that_cannot_reach_one_peer_is_drained_all_the_same() {
 }
 
 #[test]
+fn a_ledger_that_plans_only_every_three_seconds_moves_a_seat_with_one_benching() {
+    let (mut stage, mut mover) = (Stage::new(3, 1), Mover::default());
+    stage.map.apply(&Command::Drain(NodeId(0))).unwrap();
+    assert!(!stage.drain_for(&mut mover, &[X, Y, Z, 3], 500));
+    stage.talk(&[X, Y, Z, 3], 2_500);
+    assert!(stage.drain_for(&mut mover, &[X, Y, Z, 3], 500));
+}
+
+#[test]
 fn a_drain_goes_on_as_soon_as_a_peer_that_crashed_is_back() {
     let (mut stage, mut mover) = (Stage::new(3, 1), Mover::default());
     stage.map.apply(&Command::Drain(NodeId(0))).unwrap();

@@ -10,6 +10,7 @@ use super::io::Io;
 use super::replica::{Replica, Role};
 use crate::limits::{
     BENCH_BEHIND, BENCH_UNREACHABLE, COVER_LEASE, FIRST_BENCH_PAUSE, LAST_BENCH_PAUSE,
+    MOVING_BENCH_PAUSE,
 };
 use crate::{Coordinator, Damaged, Key, Record, Storage, Tick, Trust, rules};
 
@@ -23,6 +24,8 @@ pub(super) struct Benching {
     returns_at: Option<Tick>,
     /// When it was last benched, and for how long it will stay if that soon happens again.
     flapping: Option<(Tick, Tick)>,
+    /// The map has this node drained, or names an heir to this seat.
+    pub is_to_move: bool,
 }
 
 impl Replica {
@@ -134,6 +137,7 @@ impl Benching {
         *self.returns_at.get_or_insert_with(|| {
             let recent = self.flapping.filter(|(last, _)| now < last + 2 * LAST_BENCH_PAUSE);
             let pause = recent.map_or(0, |(_, pause)| pause);
+            let pause = if self.is_to_move { pause.max(MOVING_BENCH_PAUSE) } else { pause };
             self.flapping = Some((now, (2 * pause).clamp(FIRST_BENCH_PAUSE, LAST_BENCH_PAUSE)));
             now + pause
         })

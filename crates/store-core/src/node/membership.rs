@@ -5,7 +5,7 @@ mod notes;
 use std::collections::btree_map::Entry;
 use std::sync::Arc;
 
-use quietmeter_shardmap::{Command, Member, Outlook, ShardMap, Standing};
+use quietmeter_shardmap::{Command, Duty, Member, Outlook, ShardMap, Standing};
 
 pub(super) use self::notes::Stop;
 pub use self::notes::noted_milestone;
@@ -99,6 +99,7 @@ impl<S: Storage> Node<S> {
                 entry.insert(Replica::new(now, shard, view.clone(), Saved::default()));
             }
         }
+        let is_drained = self.map.node(id).is_some_and(|node| node.duty == Duty::Draining);
         for (&shard, replica) in &mut self.replicas {
             let Some(view) = self.map.shard(shard) else { continue };
             replica.adopt(&mut self.io, me, view);
@@ -107,6 +108,8 @@ impl<S: Storage> Node<S> {
             {
                 replica.follow_members(&mut self.io);
             }
+            replica.benching.is_to_move =
+                is_drained || self.map.heirs().get(&shard).is_some_and(|heir| heir.from == id);
             replica.is_outdated &= !me.is_some_and(|me| view.is_reopened_from(me));
             if let Some(seat) = view.seat_of(id) {
                 replica.heed_vouch(seat);
