@@ -16,6 +16,17 @@ tests:
       - {expr: *firing, eval_time: 20m, exp_samples: []}
       - {expr: *firing, eval_time: 30m, exp_samples: [{labels: '{alertname="NoGatewayServes"}', value: 1}]}
 
+  - name: a home that returns after its ten minutes raises nothing, and one that stays away does
+    interval: 1m
+    input_series:
+      - {series: 'quietmeter_ready{instance="g"}', values: 1x50}
+      - {series: 'quietmeter_info{instance="g",role="gateway"}', values: 1x50}
+      - {series: 'quietmeter_ledger_leader{instance="l"}', values: 1x50}
+      - {series: 'quietmeter_ledger_regions_without_home{instance="l"}', values: 1x12 0x10 1x26}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 12m, exp_samples: []}
+      - {expr: *firing, eval_time: 45m, exp_samples: [{labels: '{alertname="RegionHasNoHome"}', value: 1}]}
+
   - name: slow troubles
     interval: 1m
     input_series:

@@ -8,7 +8,7 @@ use quietmeter::local::{Program, Shape};
 use quietmeter_deploy::{Cluster, NodeRole};
 use quietmeter_lab::{Testbed, eventually};
 use quietmeter_protocol::api::HOMES_PATH;
-use quietmeter_protocol::{Home, HomeList};
+use quietmeter_protocol::{Home, HomeList, Scheme};
 use rustix::process::Signal;
 
 use crate::common;
@@ -143,4 +143,17 @@ async fn homes_outlast_a_rotation_prune_early_and_go_when_turned_off() -> Result
     assert!(run(&testbed, "status")?.contains("quietmeter home apply"));
     run(&testbed, "home apply")?;
     list_at(&testbed, "gateway-0", (2, 2)).await.map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn homes_wait_for_a_generation_of_notes() -> Result<()> {
+    let testbed = common::start(one_home().with(Scheme::Groth16)).await;
+    assert!(run(&testbed, "status")?.contains("homes wait for a generation of notes"));
+    assert!(run(&testbed, "home found r0").is_err_and(|it| it.to_string().contains("only notes")));
+
+    let mut topology = testbed.operator.cluster.topology.clone();
+    topology.credit.scheme = Some(Scheme::Notes);
+    topology.write(&Cluster::topology_path(testbed.directory()))?;
+    run(&testbed, "rotate --now")?;
+    list_at(&testbed, "gateway-0", (1, 0)).await.map(drop)
 }

@@ -121,11 +121,17 @@ impl Founder {
 
 /// A shard that has yet to open needs only its nodes, since the planner replaces any that are down.
 pub(super) fn has_majority(shard: &Shard, liveness: &Liveness) -> bool {
-    let up = shard.seats.iter().filter(|seat| liveness.is_up(seat.member.node));
-    match shard.open {
-        true => up.filter(|seat| Seat::votes(seat)).count() >= shard.majority(),
-        false => up.count() == shard.seats.len(),
+    if !shard.open {
+        return shard.nodes().all(|node| liveness.is_up(node));
     }
+    let is_voter = |seat: &Seat| seat.votes() && liveness.is_up(seat.member.node);
+    let voters = || (0..shard.seats.len()).filter(|at| is_voter(&shard.seats[*at]));
+    let misses = |one: usize, other: usize| shard.seats[one].misses >> other & 1 == 1;
+    // The ledger may hear a node that serves nobody. Such a node is missed, and reports nothing itself.
+    let is_believed =
+        |one: &usize| voters().all(|other| !misses(other, *one) || misses(*one, other));
+    let reached_by = |one| voters().filter(|other| !misses(one, *other)).count();
+    voters().filter(is_believed).any(|one| reached_by(one) >= shard.majority())
 }
 
 /// Whether the region could hold a home, and has none, or only one that it has outgrown.

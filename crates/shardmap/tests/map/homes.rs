@@ -149,6 +149,39 @@ fn a_ledger_that_hears_no_region_closes_only_the_home_that_stays_silent_afterwar
 }
 
 #[test]
+fn a_home_closes_if_no_replica_reaches_a_majority_though_the_ledger_hears_them_all() {
+    // One link is cut; all are; two nodes have stopped serving and reporting.
+    for (missed, open) in [([0b010, 0b001, 0], 3), ([0b110, 0b101, 0b011], 2), ([0b110, 0, 0], 2)] {
+        let mut cluster = Cluster::of(9, 3);
+        cluster.run(1);
+        let id = ShardId::at_home(cluster.map.home_of("r0"), 0);
+        let members = cluster.map.shard(id).unwrap().view().members;
+        // They repeat it in each new view.
+        for (&member, misses) in members.iter().zip(missed).cycle().take(9) {
+            let view = cluster.map.shard(id).unwrap().view_number;
+            let shards = vec![(id, view, Outlook { misses, ..Outlook::default() })];
+            cluster.apply(Command::Observe { member, shards });
+        }
+        cluster.run(11);
+        assert_eq!(cluster.open().len(), open, "{missed:?}");
+    }
+}
+
+#[test]
+fn a_node_that_may_run_the_last_release_is_named_and_gets_no_seat_in_a_home() {
+    let mut cluster = Cluster::of(9, 3);
+    for node in ids(&cluster.map) {
+        cluster.apply(Command::Measured { node, room: Room { used: 0, free: 1 << 40 } });
+    }
+    cluster.run(1);
+    cluster.add(9, 0);
+    cluster.run(20);
+    assert_eq!(cluster.map.unfit_for_homes(), [NodeId(9)].into());
+    assert!(!cluster.seats(cluster.map.home_of("r0")).concat().contains(&9));
+    assert_eq!(cluster.map.clone().without_lineage().homes().count(), 0);
+}
+
+#[test]
 fn nodes_that_are_up_and_cannot_rejoin_close_their_home_and_nobody_can_vouch_for_it() {
     let mut cluster = Cluster::of(9, 3);
     cluster.run(1);
