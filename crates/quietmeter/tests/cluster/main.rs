@@ -11,6 +11,7 @@ mod floods;
 mod frozen_gateway;
 mod frozen_ledger;
 mod gateway;
+mod home_calls;
 mod home_lives;
 mod ledger;
 mod ledger_disks;

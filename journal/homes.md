@@ -1,0 +1,69 @@
+# Homes: start nearby, keep the money far away
+
+## The problem
+
+With six regions, `tests/far-wait` showed a call waiting 191 ms beyond a direct one. [Answering first](answer-first.md) took away one far round trip, and left 98 ms.
+That is the claim, which must reach a majority before the backend runs. In one region the same call waits about 15 ms.
+
+A majority in one region would be quick, but a fire there would lose signed tickets. So the claim's two jobs were split. A [home](../docs/homes.md) says who may run.
+The spread shard, by its old rules, says what is signed.
+
+## Options that lost
+
+| Option | Why |
+|---|---|
+| Claim and settle at home, with late copies, learners, or two far seats of five | A destroyed region loses signed tickets, so its money freezes or mints |
+| One claim, at the home, whose winner owns ballot 0 on the spread shard | This was the first design, and it broke in eight ways. In its model two old disks at a home mint, closing a live home takes the charges of running calls, and a cancel hides a run. A free replay of an old ticket leaves a claim that no mark can close. A closed home can never say "not spent", so a wallet's copies cannot catch up |
+| A vote or a witness in the nearest other region | Every claim waits 25 to 70 ms |
+| Claim the next ticket ahead of its call | The gateway then accepts on its own knowledge, and the timing links calls |
+| Send both claims at once | A loser's stray claim on the spread shard is swept, and the winner's call is free |
+| Pass over a home that is only silent | A cancel overtakes the winner that the gateway cannot see |
+| Run a closed home's tickets elsewhere | They run twice |
+| Three bits of home in the nullifier | Six regions leave one spare name, and entries have random bits there |
+
+The second design was modelled for one ticket, in 69 million states, with the spread shard as one register. That left out five replicas, benching, restores and all timing.
+So the rules were written once, in the store's coordinator, and the simulator ran them before any gateway did.
+
+## Where the code departs from the design
+
+| The design | The code | Why |
+|---|---|---|
+| A started call that loses its second claim is free. That claim tries for 60 s | The claim has its usual 3 s. If it is not won, the call keeps its home's lease, and settles by both phases of Paxos with its own charge | A rejoin can pin a claim, so restarting one store node would have made calls free, which the manual rules out. Ballot 0 is the only one that is reserved. Under any other, a proposer that finds nothing accepted may choose, and the home has already made this one the only runner |
+| A home that is silent or busy gives a refusal | The gateway first looks the ticket up on the spread shard | A repeat of a settled spend would have been refused for as long as its region was away, against promise 4. An answer that had lost its head could not have been resumed |
+| Any winner names its call on the spread shard | Only one that has started | A gateway keeps one name for each slot. A renewal two epochs later can win the home again, and its end would have removed the name of a long call |
+
+## Holes that the simulator found
+
+**A renewal replaced a running call's grant, and the ticket ran twice.** A key can be settled twice at a home, as a page's name can. So home records were at first given the pages' rule, S23,
+in which a claim replaces an undecided record from before its floor. One seed of the first 300, with five replicas:
+
+1. A paid call of epoch 10 is granted by three replicas, and starts.
+2. A renewal of epoch 12, with floor 11, replaces two of those grants. It fails to win, and releases them.
+3. Another proof of epoch 10 finds three empty replicas, and starts too.
+
+The model had kept undecided records in place, so it could not show this. The code does so now, and takes only the search before filing a mark from the pages.
+
+**A look-up refunded a call between its prepare and its accept.** It took one seed in 1,500. Overloaded replicas refused the second claim, so no claim had brought a lease.
+The call ended within 5 ms, long before its first heartbeat, and its prepare left a record that looked like an orphan's. A gateway now names the call as soon as that claim has failed.
+
+## Planted mistakes
+
+`quietmeter-lab planted home` has 19. With cancels sent only at random, 264 seeds missed five of them: heeding a closing at once, starting on an old map, settling the home after a failed second claim,
+not naming the call, and overriding an accepted settlement. The window is one far trip long, and nothing was aimed at it. Cheats now send four cancels behind half of the early starts, and the home may close at that instant.
+The first four are then caught at seeds 1, 68, 389 and 667 of the range.
+
+Using ballot 0 without having won, and overriding an accepted settlement, would both mint. Neither shows in 700 seeds, since a rival's accept must be caught before its mark. A scripted schedule has them.
+
+These traps were known from the design, and each has its place in the rules:
+
+- A restore takes the highest horizon that any disk shows. A home's would expire all credit over three epochs old. The simulator checks every map for that.
+- Raising a paid call's floor to the home's horizon runs it twice.
+- A ping does not show that a shard works, since nodes answer while they cannot vote.
+- Anyone can overload the queues of wide searches, and would so switch early starts off.
+- A wallet can bar its own ticket, by naming a closed home. It must not get a record for nothing.
+- A wallet reads any charge for its paid call as a run, so a barred one pays no fee.
+
+## What chaos checks differently
+
+For tickets with a home only: `not_spent` after an answer with no ticket is no longer forgetting (H8). A renewal with a long lookback does not count as a second serving (H10).
+A cancel's fee beside a run counts as a free call, which is wrong in a calm. A closed home excuses `shard_unavailable` for 5 s. Runs, tickets and the audit are checked as before.
