@@ -10,6 +10,7 @@ use quietmeter_protocol::{DeploymentId, Dollars, Epoch, Generation, Head, Money}
 use crate::heads::{Fork, Lag, to_hex};
 use crate::keyring::KeyBreaks;
 use crate::limits;
+use crate::purses::NotAllowed;
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -148,12 +149,30 @@ pub enum Error {
     #[error("{0}")]
     InsufficientFunds(Shortfall),
     #[error(
+        "insufficient funds: this call could cost {price}, and the allowance has {} left. Its owner can top it up",
+        Dollars((*.balance).into())
+    )]
+    AllowanceSpent { price: Money, balance: u64 },
+    #[error("the owner has taken this allowance back")]
+    AllowanceEnded,
+    #[error(
+        "the provider has changed its refund key, so this allowance waits until its owner's wallet makes a \
+         call, serves or runs `renew`"
+    )]
+    AllowanceWaits,
+    #[error("this wallet holds an allowance, and only the owner's wallet can do that")]
+    NotTheOwner,
+    #[error(transparent)]
+    NotAllowed(#[from] NotAllowed),
+    #[error(
         "this call could cost {price}, above the cap of {cap} for one call. Raise --max-call{}",
         cheaper(*.is_mostly_output)
     )]
     CallCap { price: Money, cap: Money, is_mostly_output: bool },
     #[error("this call could cost {price}, and {} of today's cap of {cap} is spent. Wait for midnight UTC, or raise --max-day", Dollars((*.spent).into()))]
     DayCap { price: Money, spent: u64, cap: Money },
+    #[error("this call could cost {price}, and {} of this caller's cap of {cap} is spent. The wallet's owner can raise it", Dollars((*.spent).into()))]
+    OwnCap { price: Money, spent: u64, cap: Money },
     #[error(
         "{} codes of this epoch are unfunded. Fund one of them, or wait for the next epoch",
         limits::CODE_GAP
@@ -302,7 +321,7 @@ impl Error {
         match self {
             Self::Unreachable(_) | Self::QueueFull | Self::NoProgress => true,
             Self::Distrusted(_) | Self::HeadAhead { .. } | Self::NoNotice(_) => true,
-            Self::KeyBreaks => true,
+            Self::KeyBreaks | Self::AllowanceWaits => true,
             Self::Refused(detail) => detail.retryable || self.is_outdated(),
             _ => false,
         }

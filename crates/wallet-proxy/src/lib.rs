@@ -6,4 +6,4 @@ pub mod cli;
 mod serve;
 mod unix;
 
-pub use serve::{Access, Proxy};
+pub use serve::{Access, Proxy, Token};

@@ -56,9 +56,11 @@ pub use quietmeter_wallet_core::consent::Price;
 pub use quietmeter_wallet_core::error::{Error, Shortfall};
 pub use quietmeter_wallet_core::lanes::Purpose;
 pub use quietmeter_wallet_core::options::Options;
+pub use quietmeter_wallet_core::purses::{AllowanceStatus, NotAllowed};
 pub use quietmeter_wallet_core::stored::history::{Entry, Event};
 pub use quietmeter_wallet_core::words::{BadWords, Mistyped, Words};
 
+pub use disk::holding::Allowance;
 pub use net::relays::{RelayInUse, Status};
 pub use net::route::Setup;
 pub use pay::answer::{Answer, Receipt};

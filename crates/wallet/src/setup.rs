@@ -12,6 +12,7 @@ use quietmeter_wallet_core::stored::State;
 use quietmeter_wallet_core::words::Words;
 
 use crate::disk::files::{Files, Name};
+use crate::disk::holding::Holding;
 use crate::disk::identity::Identity;
 use crate::disk::lock::Lock;
 use crate::disk::state_file::{self, Saved};
@@ -20,10 +21,18 @@ use crate::ledger::heads;
 use crate::net::introduce::Introduction;
 use crate::net::route::Setup;
 
-/// Writes the files of a new wallet in `dir`, or with `words` those of one more device.
+/// Where a wallet's money is to come from.
+#[derive(Clone, Copy)]
+pub(crate) enum Origin<'a> {
+    NewSecret,
+    Words(&'a Words),
+    Allowance(&'a Holding),
+}
+
+/// Writes the files of a wallet in `dir`.
 pub(crate) async fn create(
     dir: &Path,
-    words: Option<&Words>,
+    origin: Origin<'_>,
     setup: &Setup,
     options: &Options,
 ) -> Result<()> {
@@ -38,11 +47,12 @@ pub(crate) async fn create(
     let window = heads::fetch(&gateways, &deployment).await??;
     let head = window.newest().head();
     let now = Mark { epoch: head.epoch, frontier: heads::frontier(&gateways, head).await? };
-    let (secret, state, created) = match words {
-        Some(words) => (words.secret().clone(), State::recovered(), Mark::default()),
-        None => (WalletSecret::random(), State::new(&now), now),
+    let (secret, holding, state, created) = match origin {
+        Origin::NewSecret => (WalletSecret::random(), None, State::new(&now), now),
+        Origin::Words(words) => (words.secret().clone(), None, State::recovered(), Mark::default()),
+        Origin::Allowance(it) => (it.stand_in(), Some(it.clone()), it.first_state(), it.created()),
     };
-    let identity = Identity { secret, deployment, id, refund_key, route, created };
+    let identity = Identity { secret, holding, deployment, id, refund_key, route, created };
     // Without this head, the next gateway's could be older than the tree that the wallet starts at.
     let head = Some(to_hex(window.newest()));
     let mut lock = Lock::new(&files, options);

@@ -30,6 +30,7 @@ use tokio_util::task::TaskTracker;
 
 use crate::clock::{now, wall};
 use crate::disk::history;
+use crate::disk::holding::Allowance;
 use crate::disk::identity::Identity;
 use crate::disk::tickets_due::TicketsDue;
 use crate::generations::crossing::Crossing;
@@ -44,9 +45,11 @@ use crate::notes::trees::Trees;
 use crate::pay::answer::Answer;
 use crate::pay::once::{Caller, Guest};
 use crate::pay::proofs::Proofs;
+use crate::pay::tabs::Cap;
 use crate::pay::{background, call, caps, free, jobs, money};
 use crate::platform::{sleep, timeout};
 use crate::prices::Prices;
+use crate::setup::Origin;
 use crate::warnings::Warnings;
 
 /// What to ask of a deployment.
@@ -76,6 +79,8 @@ pub struct Balance {
     pub elsewhere: u64,
     /// The reserves of open spends.
     pub pending: u64,
+    /// The most that is left in allowances, as [`Wallet::allowances`] or the upkeep last found.
+    pub allowed: u64,
     /// Payouts that have not lapsed.
     pub withdrawn: u64,
     /// The part of that which may have lapsed or been voided after all. The provider has forgotten those
@@ -128,7 +133,7 @@ pub struct Quote {
 
 /// A handle on a wallet's directory. Clones share their work, and other processes may use it too.
 #[derive(Clone)]
-pub struct Wallet(pub(crate) Arc<Inner>);
+pub struct Wallet(pub(crate) Arc<Inner>, pub(crate) Option<Arc<Cap>>);
 
 #[doc(hidden)]
 pub struct Inner {
@@ -138,6 +143,8 @@ pub struct Inner {
     pub(crate) proofs: Proofs,
     /// This process's purses, once it has needed any.
     pub(crate) slot: OnceCell<Arc<Slot>>,
+    /// Taken by each order about allowances.
+    pub(crate) ordering: tokio::sync::Mutex<()>,
     pub(crate) trees: Trees,
     pub(crate) crossing: Crossing,
     pub(crate) warnings: Warnings,
@@ -172,7 +179,7 @@ impl Wallet {
 
     /// Makes a wallet in `dir`, pinned to the deployment behind the gateways (P3).
     pub async fn init_with(dir: &Path, setup: Setup, options: Options) -> Result<Self> {
-        Self::create(dir, None, setup, options).await
+        Self::create(dir, Origin::NewSecret, setup, options).await
     }
 
     /// [`Self::recover_with`] the default options.
@@ -188,16 +195,32 @@ impl Wallet {
         setup: Setup,
         options: Options,
     ) -> Result<Self> {
-        Self::create(dir, Some(words), setup, options).await
+        Self::create(dir, Origin::Words(words), setup, options).await
+    }
+
+    /// [`Self::accept_with`] the default options, and the owner's way to the deployment.
+    pub async fn accept(dir: &Path, allowance: &Allowance) -> Result<Self> {
+        Self::accept_with(dir, allowance, Setup::default(), Options::default()).await
+    }
+
+    /// Makes a wallet in `dir` that spends an `allowance`. What `setup` leaves open is as its owner has it.
+    pub async fn accept_with(
+        dir: &Path,
+        allowance: &Allowance,
+        setup: Setup,
+        options: Options,
+    ) -> Result<Self> {
+        Self::create(dir, Origin::Allowance(&allowance.holding), allowance.setup(setup), options)
+            .await
     }
 
     async fn create(
         dir: &Path,
-        words: Option<&Words>,
+        origin: Origin<'_>,
         setup: Setup,
         options: Options,
     ) -> Result<Self> {
-        crate::setup::create(dir, words, &setup, &options).await?;
+        crate::setup::create(dir, origin, &setup, &options).await?;
         let dir = dir.to_owned();
         let wallet = blocking(move || Self::open_with(&dir, options)).await?;
         // Rises are measured from these, or failing that from the first that a later command sees.
@@ -232,11 +255,12 @@ impl Wallet {
             Identity::check_public(files, &home.options)
         })?;
         let (ledger, prices) = (Ledger::new(home.clone()), Prices::new(home.clone()));
-        Ok(Self(Arc::new(Inner {
+        let inner = Inner {
             ledger,
             prices,
             proofs: Proofs::new(home.clone()),
             slot: OnceCell::new(),
+            ordering: Default::default(),
             trees: Trees::new(),
             crossing: Crossing::default(),
             warnings: Warnings::default(),
@@ -246,7 +270,8 @@ impl Wallet {
             conversations: Conversations::default(),
             shared_salt: rand::random(),
             home,
-        })))
+        };
+        Ok(Self(Arc::new(inner), None))
     }
 
     /// With these and the provider's URL, [`Self::recover`] finds all of the money.
@@ -432,6 +457,7 @@ impl Wallet {
 
     /// A code that has never been funded, for the operator's billing.
     pub async fn deposit_code(&self) -> Result<DepositCode> {
+        self.home.identity.check_is_the_owner()?;
         self.ledger.refresh(Duration::ZERO).await?;
         let offer = |state: &mut State| {
             let code = state.deposits.offer(&mut rand::rng()).ok_or(Error::TooManyCodes)?;
@@ -496,6 +522,7 @@ impl Wallet {
             balance: totals.balance,
             elsewhere: purses.elsewhere,
             pending: totals.pending,
+            allowed: purses.allowed,
             withdrawn: state.lanes.withdrawn() + purses.withdrawn,
             withdrawn_in_doubt: state.lanes.withdrawn_in_doubt() + purses.withdrawn_in_doubt,
             expired: totals.expired,

@@ -52,7 +52,13 @@ impl Warnings {
 
     /// Call it after each call. It speaks once, and again only after a deposit.
     pub fn about_funds(&self, home: &Home, funds: Funds, reserve: Money) {
-        if self.is_news(funds, reserve) {
+        let is_news = self.is_news(funds, reserve);
+        if is_news && home.identity.holding.is_some() {
+            home.options.say(format_args!(
+                "the allowance is running low: {} is left",
+                Dollars(funds.left.into())
+            ));
+        } else if is_news {
             let link = home.where_to_pay().map_or(String::new(), |link| format!(". {link}"));
             home.options.say(format_args!(
                 "credit is running low: {} is left. Deposit to a new code from \

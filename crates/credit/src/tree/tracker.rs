@@ -46,6 +46,12 @@ impl Tracker {
         self.deposits.iter().map(|tracked| (tracked.branch.index, tracked.leaf))
     }
 
+    /// The same view with no other deposit than the one to `commitment`.
+    pub fn only(&self, commitment: Commitment) -> Self {
+        let kept = self.deposits.iter().filter(|tracked| tracked.leaf.commitment == commitment);
+        Self { frontier: self.frontier.clone(), deposits: kept.cloned().collect() }
+    }
+
     /// Takes over the deposits that `other` found, as when a restored wallet scans again from an
     /// older frontier. Both must have reached the same tree.
     pub fn absorb(&mut self, other: Tracker) -> Result<(), TreeError> {

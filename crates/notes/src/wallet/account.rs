@@ -6,6 +6,7 @@ use quietmeter_protocol::notes::{MEMO_BYTES, Sending, Stream, Word};
 use quietmeter_protocol::{DeploymentId, Epoch, Home, Nullifier};
 use zeroize::Zeroizing;
 
+use super::Note;
 use crate::group::{Draw, Generator, Point, Scalar};
 
 /// It reads every state that was written under it, and so can spend what they hold.
@@ -51,6 +52,21 @@ impl Account {
     pub fn allowance(&self, number: u64) -> Self {
         let key = Stream::of("allowance", &[&*self.key, &number.to_le_bytes()]).bytes();
         Self { key: Zeroizing::new(key), owner: self.owner.clone() }
+    }
+
+    /// N18: a note of that allowance, to be spent under this account. Its holder may have chosen its lane's number
+    /// to match one of this account's, so it gets one that the holder cannot work out.
+    pub fn taken_from(&self, number: u64, note: &Note) -> Note {
+        let lane = Stream::of(
+            "taken",
+            &[&*self.key, &number.to_le_bytes(), note.nullifier().0.as_bytes()],
+        )
+        .bytes();
+        let mut ticket = TicketId::first(note.born, u64::from_le_bytes(lane)).to_bytes();
+        ticket[..4].copy_from_slice(&note.ticket().index().to_le_bytes());
+        let mut taken = note.clone();
+        taken.address.ticket = TicketId::from_bytes(ticket);
+        taken
     }
 
     /// That of an allowance's holder, from what it was given.

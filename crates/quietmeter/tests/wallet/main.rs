@@ -2,6 +2,7 @@
 
 mod accidents;
 mod ahead;
+mod allowances;
 mod answer_first;
 mod apps;
 mod caps;
@@ -51,6 +52,7 @@ mod socks;
 mod stand_in;
 mod surroundings;
 mod suspended;
+mod token_caps;
 mod words;
 
 use std::path::{Path, PathBuf};

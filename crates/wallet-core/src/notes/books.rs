@@ -37,7 +37,7 @@ impl From<Purpose> for Fee {
             Purpose::Signed => Self::Signed,
             Purpose::Enter | Purpose::Renew => Self::Renew,
             Purpose::Draw | Purpose::Split => Self::Split,
-            Purpose::Merge | Purpose::Return => Self::Merge,
+            Purpose::Merge | Purpose::Return | Purpose::TakeBack => Self::Merge,
             Purpose::Cancel => Self::Cancel,
             Purpose::Page => Self::Page,
             Purpose::Cross => Self::Cross,
@@ -53,6 +53,7 @@ pub fn enter(state: &mut State, news: &News, withdrawn: u64, now: &Reading) {
         News::Spent { ticket, ref own, remarks, is_unrun } => {
             let ran = Some((own.salt, own.charge)).filter(|_| !is_unrun);
             once.handle(now.steady, Input::Decided(ticket, ran));
+            history.tabs.decided(ticket, Some((own.salt, own.charge)));
             let event = match own.purpose {
                 Purpose::Payout => return,
                 purpose if purpose.is_call() => Event::Call { path: own.label.path.clone() },
@@ -97,6 +98,20 @@ fn enter_payout(state: &mut State, news: &PayoutNews, withdrawn: u64, now: &Read
     books.withdrawn = books.withdrawn.saturating_add_signed(change);
     books.held -= change;
     state.history.record(event, change.unsigned_abs(), now);
+}
+
+/// Enters what has gone into allowances and come out of them, by the `totals` of all slots. For a holder, what comes
+/// in is a deposit.
+pub fn enter_allowances(state: &mut State, totals: &Totals, is_a_holder: bool, now: &Reading) {
+    let (books, sums) = (&mut state.slots.books, [totals.granted, totals.received]);
+    let received = if is_a_holder { Event::Deposit } else { Event::TakenBack };
+    for (at, event) in [Event::Allowed, received].into_iter().enumerate() {
+        if let amount @ 1.. = sums[at].saturating_sub(books.allowances.unwrap_or_default()[at]) {
+            books.allowances.get_or_insert_default()[at] = sums[at];
+            books.held += if event.is_credit() { amount as i64 } else { -(amount as i64) };
+            state.history.record(event, amount, now);
+        }
+    }
 }
 
 /// Enters what other copies of the wallet have spent, by the `totals` of all slots just after a check.

@@ -11,8 +11,8 @@ use crate::stored::State;
 
 /// Whether credit could expire without this built-in call. A page renews the record that finds it (F7).
 pub fn keeps_credit_alive(draft: &Draft) -> bool {
-    use Purpose::{Cancel, Cross, Enter, Page, Renew, Return};
-    matches!(draft.purpose, Enter | Renew | Cancel | Page | Return | Cross)
+    use Purpose::{Cancel, Cross, Enter, Page, Renew, Return, TakeBack};
+    matches!(draft.purpose, Enter | Renew | Cancel | Page | Return | Cross | TakeBack)
         || matches!(draft.send, Some(Send::Merge { .. }))
         || draft.named < draft.epoch
 }
@@ -20,6 +20,10 @@ pub fn keeps_credit_alive(draft: &Draft) -> bool {
 /// The deposits whose money is in purses, or on its way there.
 pub fn fundings(state: &State) -> impl Iterator<Item = Funding> {
     state.deposits.leaves().into_iter().filter_map(|(deposit, leaf)| {
+        // An allowance's holder follows a leaf that is not its own.
+        if deposit.index() > 0 {
+            return None;
+        }
         if state.is_of_notes(deposit.opened()) {
             return Some(Funding { deposit, leaf, bridged: None });
         }

@@ -4,6 +4,7 @@ use quietmeter_credit::TicketId;
 use quietmeter_protocol::{Epoch, FilingOutcome, Money};
 use rand::RngExt;
 
+use super::allowances::Changes;
 use super::jobs::Cause;
 use super::lanes::{Lane, Place};
 use super::note::{MOST, Tip, lane_of};
@@ -29,6 +30,7 @@ pub(super) struct Amendment {
     /// Gates, each with the lane that gets it.
     gifts: Vec<(TicketId, TicketId)>,
     binding: Option<([u8; 16], Reference)>,
+    allowances: Changes,
 }
 
 impl Amendment {
@@ -45,6 +47,7 @@ impl Amendment {
             && self.deposits.is_empty()
             && self.gifts.is_empty()
             && self.binding.is_none()
+            && self.allowances.is_empty()
     }
 }
 
@@ -64,6 +67,7 @@ impl Purses {
     pub(super) fn tend_common(&mut self) -> Progress {
         let moving =
             Progress::of([self.advance_closings(), self.enter(), self.reclaim(), self.cross()]);
+        let moving = moving.max(self.tend_allowances(moving));
         let is_worth_a_page = |(deposit, leaf): (TicketId, Money)| {
             let mut lanes = self.lanes.at(Place::Arriving(deposit, leaf));
             lanes.any(|(_, it)| it.value() > self.common_page_cost() && self.may_be_listed(it))
@@ -114,6 +118,7 @@ impl Purses {
 
     fn amend(&self, listing: &mut Listing, amendment: &Amendment) {
         listing.dust += amendment.dust;
+        self.amend_allowances(&mut listing.allowances, &amendment.allowances);
         listing.leaves.extend(amendment.deposits.iter().copied());
         for (purse, rest) in &amendment.closed {
             match rest {
@@ -186,7 +191,9 @@ impl Purses {
         }
         let whole = closed.iter().filter(|it| it.1.is_none());
         let dust = whole.map(|it| self.lanes.sum(Place::Closing(it.0)).value).sum();
-        Amendment { deposits, closed, dust, ..amendment }
+        let allowances = self.changes_to_allowances(&deposits);
+        amendment.lanes.extend(allowances.freed.iter().map(|it| (Place::Loose, it.clone().into())));
+        Amendment { deposits, closed, dust, allowances, ..amendment }
     }
 
     /// Files the next page, with these gifts of gates or this binding. `None` if no lane can pay for it, or it would
@@ -211,6 +218,7 @@ impl Purses {
         if amendment.is_empty()
             && self.common.spends < limits::COMMON_SPENDS
             && !self.is_page_stale()
+            && !self.has_to_end()
         {
             return None;
         }

@@ -326,6 +326,11 @@ impl Purses {
         lane.is_some_and(|lane| lane.attempts.iter().any(|attempt| attempt.salt == salt))
     }
 
+    /// Whether a call that this device has paid for with `ticket` can still be charged.
+    pub fn has_a_call_open(&self, ticket: TicketId) -> bool {
+        self.lanes.find(ticket).is_some_and(|key| self.lanes[key].open_calls().next().is_some())
+    }
+
     /// The next ticket of each lane.
     pub fn tickets(&self) -> impl Iterator<Item = TicketId> {
         self.lanes.iter().map(|(_, lane)| lane.ticket())

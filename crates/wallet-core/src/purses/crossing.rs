@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 
 use quietmeter_credit::TicketId;
-use quietmeter_protocol::Generation;
+use quietmeter_protocol::{Epoch, Generation};
 
 use super::amending::Amendment;
 use super::lanes::{Lane, Place};
@@ -22,6 +22,11 @@ use crate::lanes::Remainder;
 fn choose(gates: &mut Vec<(u64, TicketId)>, amount: u64) -> Option<(u64, TicketId)> {
     let at = gates.iter().position(|it| it.0 >= amount).or(gates.len().checked_sub(1))?;
     Some(gates.remove(at))
+}
+
+/// Money that has come from an allowance has none, nor has that which has gone into one.
+fn gate_of(listed: TicketId, switch: Epoch) -> Option<TicketId> {
+    listed.gate(switch).filter(|_| listed.index() == 0)
 }
 
 impl Purses {
@@ -39,6 +44,7 @@ impl Purses {
         let births = lanes
             .map(|it| it.tip.born())
             .chain(purses.map(|it| it.born))
+            .chain(self.common.listing.allowances.births())
             .chain(self.common.listing.payouts.keys().map(|it| it.opened()));
         births
             .filter(|born| !self.scene.is_current(*born))
@@ -120,6 +126,11 @@ impl Purses {
         if is_closing && !planted!(self, CrossesBeforeAllIsGathered) {
             return Progress::Blocked;
         }
+        if self.common.listing.allowances.births().any(is_of_it)
+            && !planted!(self, CrossesBeforeARecall)
+        {
+            return Progress::Blocked;
+        }
         self.merge_all(Place::Common, |lane| is_of_it(lane.tip.born()));
         let lanes = self.lanes.at(Place::Common).filter(|it| is_of_it(it.1.tip.born()));
         let progress = Progress::of(lanes.clone().map(|it| self.progress_of(it.1)));
@@ -141,7 +152,7 @@ impl Purses {
             let all = listing
                 .leaves
                 .iter()
-                .filter_map(|(it, leaf)| Some((leaf.nanos().min(MOST), it.gate(switch)?)));
+                .filter_map(|(it, leaf)| Some((leaf.nanos().min(MOST), gate_of(*it, switch)?)));
             let worthy =
                 all.filter(|it| it.0 > scene.merge_cost() && listing.gates.get(&it.1) == state);
             let mut gates = Vec::from_iter(worthy);
@@ -171,7 +182,12 @@ impl Purses {
     }
 
     fn deposit_of(&self, gate: TicketId) -> Option<TicketId> {
-        self.common.listing.leaves.keys().find(|it| it.gate(gate.opened()) == Some(gate)).copied()
+        self.common
+            .listing
+            .leaves
+            .keys()
+            .find(|it| gate_of(**it, gate.opened()) == Some(gate))
+            .copied()
     }
 
     /// False if this sends to the gate of a deposit that only a later page lists.

@@ -7,7 +7,7 @@ use super::lanes::{Lane, Place};
 use super::note::MOST;
 use super::pace::{Backoff, Progress};
 use super::withdrawing::{Withdrawal, Withdrawn};
-use super::{CallId, Effect, Purpose, PurseId, Purses, Tick};
+use super::{AllowanceOrder, CallId, Effect, Purpose, PurseId, Purses, Tick};
 use crate::{Millis, after};
 
 /// Names the upkeep that a call has begun.
@@ -22,7 +22,9 @@ pub enum Goal {
     Collect,
     /// Collects, and finds out what other copies have done. It pays no fee. If it `is_thorough` it looks
     /// up every lane, and each then needs a built-in call before it pays for another.
-    Check { is_thorough: bool },
+    Check {
+        is_thorough: bool,
+    },
     /// A thorough check that also follows others' purses, which links the calls that their pages lack.
     Count,
     /// Takes back the spends that have not arrived.
@@ -31,6 +33,7 @@ pub enum Goal {
     Renew,
     /// Closes every purse, so that the balance is exact.
     Gather,
+    Allowances(AllowanceOrder),
 }
 
 #[derive(Clone, Debug)]
@@ -50,12 +53,18 @@ pub(super) struct Wish {
 
 impl Wish {
     pub fn may_pay(&self) -> bool {
-        !matches!(self.aim, Aim::Goal(Goal::Collect | Goal::Check { .. } | Goal::Count, _))
+        match self.aim {
+            Aim::Goal(Goal::Allowances(order), _) => order.may_pay(),
+            Aim::Goal(Goal::Collect | Goal::Check { .. } | Goal::Count, _) => false,
+            _ => true,
+        }
     }
 
     /// Whether it needs all of the money, whatever has to be looked up for that.
     pub fn insists(&self) -> bool {
-        self.is(Goal::Gather) || self.is(Goal::Renew) || matches!(self.aim, Aim::Withdraw(_))
+        self.is(Goal::Gather)
+            || self.is(Goal::Renew)
+            || matches!(self.aim, Aim::Withdraw(_) | Aim::Goal(Goal::Allowances(_), _))
     }
 
     fn is(&self, goal: Goal) -> bool {
@@ -165,6 +174,7 @@ impl Purses {
             },
             Goal::Renew => self.renew_all(tick, epoch),
             Goal::Gather => self.gather(purses, tick),
+            Goal::Allowances(order) => self.pursue_allowances(order, purses, tick),
         }
     }
 
@@ -264,7 +274,7 @@ impl Purses {
     }
 
     /// No ticket that this looks up pays for a call, unless it `is_thorough`.
-    fn check(&mut self, since: Tick, is_thorough: bool) -> Progress {
+    pub(super) fn check(&mut self, since: Tick, is_thorough: bool) -> Progress {
         let is_due = move |lane: &Lane| {
             matches!(lane.place, Place::Held(_))
                 && (is_thorough || lane.is_head() || !lane.attempts.is_empty())
@@ -290,6 +300,10 @@ impl Purses {
         let is_open = self.lanes.iter().any(|it| is_open(it.1)) || !self.searches.is_empty();
         let surveys = others.into_iter().map(|purse| self.survey(purse, since));
         Progress::of(surveys.chain([own, Progress::working_if(is_open), payouts]))
+    }
+
+    pub(super) fn has_a_wish_from(&self, tick: Tick) -> bool {
+        self.wishes.values().any(|it| it.tick == tick)
     }
 
     pub(super) fn is_counting(&self) -> bool {

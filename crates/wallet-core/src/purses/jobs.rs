@@ -230,6 +230,10 @@ impl Purses {
     /// Takes in the end of a job that brought no refund ticket and no page.
     pub fn ended(&mut self, id: JobId, ending: Ending, now: Millis) {
         self.now = now;
+        let failure = if let Ending::Failed { cause, .. } = ending { Some(cause) } else { None };
+        if let Some(visitor) = self.visitor_after(id, failure) {
+            return visitor.ended(id, ending, now);
+        }
         if let Some(job) = self.take(id) {
             self.end(job, ending);
         }

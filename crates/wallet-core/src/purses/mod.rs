@@ -19,6 +19,7 @@ macro_rules! planted {
     }};
 }
 
+mod allowances;
 mod amending;
 mod calls;
 mod closing;
@@ -58,6 +59,7 @@ use quietmeter_protocol::{Counterfoil, Epoch, Generation, Money, Nullifier, Paye
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
+pub use self::allowances::{AllowanceId, AllowanceOrder, AllowanceStatus, NotAllowed};
 use self::calls::Calls;
 pub use self::calls::{Closing, Demand, Unpaid};
 use self::closing::Closure;
@@ -168,6 +170,7 @@ pub struct Purses {
     /// When the newest search for each purse's last page began.
     surveyed: BTreeMap<PurseId, Tick>,
     counts: BTreeMap<PurseId, Count>,
+    allowances: allowances::Live,
     adopted_at: Option<Millis>,
     trouble: Trouble,
     homes: homes::Live,
@@ -203,6 +206,7 @@ impl Purses {
             searches: BTreeMap::new(),
             surveyed: BTreeMap::new(),
             counts: BTreeMap::new(),
+            allowances: allowances::Live::default(),
             adopted_at: None,
             trouble: Trouble::default(),
             homes: homes::Live::default(),
@@ -269,6 +273,7 @@ impl Purses {
             self.attend(|_| true);
             self.read_pages();
         }
+        self.poll_visitors();
     }
 
     /// When to [poll](Self::poll) again if nothing else happens.

@@ -9,6 +9,7 @@ use quietmeter_protocol::{Epoch, Filing, Money, Page, PageName};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
+use super::allowances::Allowances;
 use super::limits::TIP_BYTES;
 use super::note::{Address, Tip};
 use super::payouts::{Payout, Reference};
@@ -86,7 +87,8 @@ pub(super) struct Sheet {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Listing {
     pub purses: BTreeMap<PurseId, Listed>,
-    /// The deposits whose money has been taken in, with their amounts.
+    /// The deposits whose money has been taken in, with their amounts. A ticket that is not its lane's first stands
+    /// for a note from another account.
     pub leaves: BTreeMap<TicketId, Money>,
     /// Expired deposits that were opened before this epoch may have been left out, for room.
     pub whole_from: Epoch,
@@ -99,6 +101,7 @@ pub(super) struct Listing {
     pub in_doubt: u64,
     /// What has been dropped from the common purse or left in closed ones, since it was too small to move.
     pub dust: u64,
+    pub allowances: Box<Allowances>,
 }
 
 impl Listing {
@@ -106,6 +109,7 @@ impl Listing {
     pub fn bytes(&self) -> usize {
         let rests = self.purses.values().map(Listed::lanes).sum::<usize>();
         (rests + 2 * self.payouts.len()) * TIP_BYTES
+            + self.allowances.bytes()
             + 24 * (self.leaves.len() + self.gates.len())
             + 44 * self.references.len()
     }

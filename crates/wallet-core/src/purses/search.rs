@@ -190,6 +190,9 @@ impl Purses {
     /// there is no page is `None`.
     pub fn page_read(&mut self, job: JobId, page: Option<(Epoch, Vec<u8>)>, now: Millis) {
         self.now = now;
+        if let Some(visitor) = self.visitor_for_page(job, page.as_ref()) {
+            return visitor.page_read(job, page, now);
+        }
         let Some(job) = self.take(job) else { return };
         let texts = page.map(|(epoch, text)| match text.is_empty() {
             true => Ok((epoch, None)),

@@ -47,6 +47,9 @@ impl Purses {
         now: Millis,
     ) -> Result<Option<Spent>, Mismatch> {
         self.now = now;
+        if let Some(visitor) = self.visitor_for_notes(id, &notes) {
+            return visitor.settled(id, refund, notes, now);
+        }
         let Some(job) = self.take(id) else { return Ok(None) };
         let own = match &job.task {
             Task::Spend(key, _) | Task::Look(key) => self.own_spend(*key, refund, &notes),
@@ -213,6 +216,8 @@ impl Purses {
             notes.lanes.first().map(|head| head.ticket).filter(|_| purpose == Some(Purpose::Draw));
         if let (Some(address), true) = (address, goes_on && place == Place::Common) {
             self.list_purse(address, &notes);
+            let granted = notes.lanes.first().filter(|_| notes.mark() == Some(Mark::Grant));
+            granted.inspect(|note| self.was_set_aside(note, has_won));
         }
         if let Some(purse) = drawn.filter(|_| notes.mark() == Some(Mark::NewPurse)) {
             self.take_purse(purse, &notes.lanes);

@@ -5,13 +5,13 @@ use quietmeter_protocol::{Claim, Element, Epoch, FilingOutcome, Generation, Mone
 use serde::{Deserialize, Serialize};
 
 use super::amending::Amendment;
-use super::jobs::{Job, Task};
+use super::jobs::{Cause, Job, Task};
 use super::lanes::{Attempt, Place};
 use super::note::{MOST, money};
 use super::{Effect, Funds, JobId, Key, Mark, Note, Paper, Purses, Transfer};
 use crate::{Millis, limits};
 
-/// What a spend is for. All but the first two and the last are built-in calls.
+/// What a spend is for. All but calls and payouts are built-in calls.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Purpose {
     Call,
@@ -32,6 +32,8 @@ pub enum Purpose {
     Cross,
     /// Turns its whole lane into a voucher.
     Payout,
+    /// Spends an allowance's note under its owner's key (L5).
+    TakeBack,
 }
 
 impl Purpose {
@@ -270,6 +272,9 @@ impl Purses {
     #[must_use]
     pub fn begin(&mut self, job: JobId, claim: &Claim, now: Millis) -> bool {
         self.now = now;
+        if let Some(visitor) = self.visitor_mut(job) {
+            return visitor.begin(job, claim, now);
+        }
         let Some(Job { task: Task::Spend(key, spending), .. }) = self.jobs.get(job) else {
             return false;
         };
@@ -316,6 +321,10 @@ impl Purses {
 
     /// Takes in that a built-in call was answered with 200, and what was said of its page. Call it before the job's end.
     pub fn answered(&mut self, job: JobId, outcome: Option<FilingOutcome>) {
+        let failure = (outcome == Some(FilingOutcome::Unknown)).then_some(Cause::Passing);
+        if let Some(visitor) = self.visitor_after(job, failure) {
+            return visitor.answered(job, outcome);
+        }
         if let Some(spending) = self.spending(job) {
             spending.is_answered = true;
             spending.filing.iter_mut().for_each(|filing| filing.outcome = outcome);

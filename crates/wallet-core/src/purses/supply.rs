@@ -22,6 +22,7 @@ impl Purses {
     /// Gives lanes to the calls that wait, and starts what the others need.
     pub(super) fn serve(&mut self) {
         if self.calls.waiting() > 0 {
+            self.stop_calls_if_ended();
             self.keep_within_the_cap();
             let (favoured, mut needs) = (self.calls.favoured, self.calls.needs());
             let tick = |it: &Self, need| it.calls.oldest(need).map(|(_, call)| call.tick);
@@ -267,6 +268,7 @@ impl Purses {
         }
         let scene = &self.scene;
         let is_full = self.common.listing.purses.len() >= limits::PURSES
+            || self.is_ended()
             || self.lanes.len() + limits::DRAW_LANES > limits::DEVICE_LANES;
         let free = self.lanes.at(Place::Common).filter(|(_, lane)| {
             lane.is_free(scene) && !lane.tip.is_entry() && scene.is_current(lane.tip.born())

@@ -26,6 +26,11 @@ pub struct Totals {
     pub withdrawn_in_doubt: u64,
     /// The part that a look-up would have brought back by now, had the ledger answered.
     pub unreclaimed: u64,
+    /// All that has been put into allowances, and all that has come from another account.
+    pub granted: u64,
+    pub received: u64,
+    /// The most that is left in allowances. It is no part of the balance.
+    pub allowed: u64,
     pub lanes: usize,
     /// The last epoch in which all of the balance can be spent.
     pub last_epoch: Option<Epoch>,
@@ -54,6 +59,11 @@ impl Totals {
         let listing = &view.common.listing;
         (totals.withdrawn, totals.withdrawn_in_doubt) = (listing.withdrawn, listing.in_doubt);
         totals.dust = listing.dust;
+        let received = listing.leaves.iter().filter(|it| it.0.index() > 0);
+        (totals.granted, totals.received) =
+            (listing.allowances.granted, received.map(|it| it.1.nanos()).sum());
+        totals.allowed = listing.allowances.left();
+        totals.balance += listing.allowances.set_aside();
         for (ticket, payout) in &listing.payouts {
             let amount = payout.note.amount.nanos();
             let known = slots.iter().filter_map(|it| it.common.listing.payouts.get(ticket));
@@ -70,8 +80,11 @@ impl Totals {
         let mut deposits = BTreeSet::new();
         for slot in [view].into_iter().chain(slots) {
             for (place, _) in slot.lanes.places() {
-                if matches!(place, Place::Arriving(it, _) if !view.lists(it) && deposits.insert(it))
+                if let Place::Arriving(it, amount) = place
+                    && !view.lists(it)
+                    && deposits.insert(it)
                 {
+                    totals.received += if it.index() > 0 { amount.nanos() } else { 0 };
                     slot.lanes.at(place).for_each(|it| totals.add(it.1, view));
                 }
             }

@@ -8,6 +8,7 @@ use quietmeter_protocol::Payee;
 use serde::{Deserialize, Serialize};
 
 use super::reading::Reading;
+use super::tabs::Tabs;
 use crate::lanes::{Lanes, Millis, Purpose};
 
 const DAY_MS: u64 = 86_400_000;
@@ -41,6 +42,14 @@ pub struct Remarks {
     pub tokens: Option<Tokens>,
 }
 
+impl Event {
+    /// Whether its amount adds to the balance.
+    pub fn is_credit(&self) -> bool {
+        use Event::*;
+        matches!(self, Deposit | Lapsed { .. } | Recovered | CarriedOver | TakenBack)
+    }
+}
+
 impl Entry {
     fn new(at: u64, event: Event, amount: u64) -> Self {
         let (estimated, model, input_tokens, output_tokens) = Default::default();
@@ -48,12 +57,7 @@ impl Entry {
     }
 
     fn change(&self) -> i64 {
-        match self.event {
-            Event::Deposit | Event::Lapsed { .. } | Event::Recovered | Event::CarriedOver => {
-                self.amount as i64
-            }
-            _ => -(self.amount as i64),
-        }
+        if self.event.is_credit() { self.amount as i64 } else { -(self.amount as i64) }
     }
 }
 
@@ -75,6 +79,10 @@ pub enum Event {
     Recovered,
     /// All that another copy of the wallet was charged, as found by catching up.
     OtherCopy,
+    /// Money that went into an allowance.
+    Allowed,
+    /// Money that came back from one.
+    TakenBack,
     /// Money that left as a voucher. The payee is unknown if another copy of the wallet chose it.
     Payout {
         payee: Option<Payee>,
@@ -103,6 +111,8 @@ pub struct History {
     /// When the day of the last charge ends on the steady clock, and what was charged on it. So
     /// setting the date neither starts a new day nor brings back an old one.
     today: (Millis, u64),
+    #[serde(default, skip_serializing_if = "Tabs::is_empty")]
+    pub tabs: Tabs,
 }
 
 impl History {
@@ -178,7 +188,7 @@ impl History {
     }
 
     pub(super) fn without_entries(&self) -> Self {
-        Self { recent: Vec::new(), ..*self }
+        Self { recent: Vec::new(), tabs: self.tabs.clone(), ..*self }
     }
 
     /// It grows with each entry.

@@ -7,6 +7,7 @@ pub mod old_calls;
 pub mod reading;
 pub mod slots;
 pub mod steps;
+pub mod tabs;
 
 use quietmeter_credit::TicketId;
 use quietmeter_protocol::{Epoch, Generation, HomeList, Money, Schedule};

@@ -49,6 +49,9 @@ pub struct Books {
     /// And as paid out.
     #[serde(default)]
     pub withdrawn: u64,
+    /// And as put into allowances, and as received from another account.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub allowances: Option<[u64; 2]>,
     /// The reserves of each slot's open calls, which count against the cap for a day.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     reserved: BTreeMap<SlotId, u64>,

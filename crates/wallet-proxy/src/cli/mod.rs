@@ -1,9 +1,11 @@
 //! `quietmeter wallet`. Results go to stdout, and progress to stderr.
 
+mod allowances;
 mod call;
 mod news;
 mod proxy;
 mod show;
+mod tokens;
 mod words;
 
 use std::ffi::OsString;
@@ -108,6 +110,8 @@ enum Command {
         #[arg(long, hide = true)]
         new: bool,
     },
+    #[command(flatten)]
+    Allowances(allowances::Command),
     /// Take back spends that were signed and never arrived
     Cancel,
     /// Give all the credit a whole lifetime from now, for a base fee a lane
@@ -311,6 +315,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
             let which = instead_of.map_or(WhichPayout::Any, WhichPayout::InsteadOf);
             print(open(options)?.withdraw_as(amount, &payee, which).await?)
         }
+        Command::Allowances(command) => command.run(dir, options).await,
         Command::Cancel => {
             print(format_args!("spends taken back: {}", open(options)?.cancel().await?))
         }

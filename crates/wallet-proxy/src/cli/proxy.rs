@@ -2,17 +2,17 @@
 
 use std::ffi::OsString;
 use std::io::ErrorKind;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
-use anyhow::Context;
 use quietmeter_wallet::Wallet;
 use tokio::process::Command;
 
 use super::news::Queued;
+use super::tokens::{new_token, tokens_in};
 use super::{print, say, upkeep};
 use crate::serve::knows_users;
 use crate::unix::{Signals, Witness, allow_huge_pages, nth_signal};
-use crate::{Access, Proxy};
+use crate::{Access, Proxy, Token};
 
 #[derive(Debug, clap::Args)]
 pub(super) struct ServeArgs {
@@ -28,7 +28,8 @@ pub(super) struct ServeArgs {
     /// Let --listen name any address, as apps in containers need. The traffic is not encrypted
     #[arg(long, requires_all = ["token_file", "max_day"])]
     allow_remote: bool,
-    /// Serve the apps of any user that give this file's contents as their API key, and no others. A missing file is made
+    /// Serve the apps of any user that give one of this file's tokens as their API key, and no others. Each line has a
+    /// token, and may add its cap in dollars. A missing file is made
     #[arg(long, value_name = "FILE")]
     token_file: Option<PathBuf>,
 }
@@ -38,9 +39,9 @@ impl ServeArgs {
         let _news = Queued::start();
         let own = || (!knows_users()).then(|| wallet.dir().join("token"));
         let token_file = self.token_file.or_else(own);
-        let token = token_file.as_deref().map(token_in).transpose()?;
-        let access = Access { origins: self.allow_origin, token, remote: self.allow_remote };
-        let (proxy, url) = listen(wallet, &self.listen, &access).await?;
+        let tokens = token_file.as_deref().map(tokens_in).transpose()?.unwrap_or_default();
+        let access = Access { origins: self.allow_origin, token: None, remote: self.allow_remote };
+        let (proxy, url) = listen(wallet, &self.listen, &access, &tokens).await?;
         let (first, second) = (nth_signal(1)?, nth_signal(2)?);
         print(format_args!("ready {url}"))?;
         let key = match token_file {
@@ -59,27 +60,18 @@ impl ServeArgs {
     }
 }
 
-fn new_token() -> String {
-    format!("qm-{}", hex::encode(rand::random::<[u8; 24]>()))
-}
-
-fn token_in(file: &Path) -> anyhow::Result<String> {
-    if !file.exists() {
-        quietmeter_files::create(file, new_token() + "\n")
-            .with_context(|| format!("cannot make {}", file.display()))?;
-    }
-    let text =
-        std::fs::read_to_string(file).with_context(|| format!("cannot read {}", file.display()))?;
-    Ok(text.trim_start_matches('\u{feff}').trim().to_owned())
-}
-
-async fn listen(wallet: Wallet, address: &str, access: &Access) -> anyhow::Result<(Proxy, String)> {
+async fn listen(
+    wallet: Wallet,
+    address: &str,
+    access: &Access,
+    tokens: &[Token],
+) -> anyhow::Result<(Proxy, String)> {
     allow_huge_pages(false);
     // A key that must first be fetched is fetched when the network is back. A bad one stops the start.
     if let Some(cause) = wallet.load_prover().await.err().filter(|it| !it.is_transient()) {
         return Err(cause.into());
     }
-    let proxy = Proxy::bind_with(wallet, address, access).await?;
+    let proxy = Proxy::bind_for(wallet, address, access, tokens).await?;
     let url = format!("http://{}", proxy.address());
     Ok((proxy, url))
 }
@@ -88,7 +80,7 @@ async fn listen(wallet: Wallet, address: &str, access: &Access) -> anyhow::Resul
 pub(super) async fn run(wallet: Wallet, words: &[OsString]) -> anyhow::Result<i32> {
     let (token, _news) = (new_token(), Queued::start());
     let access = Access { token: Some(token.clone()), ..Access::default() };
-    let (mut proxy, url) = listen(wallet.clone(), "127.0.0.1:0", &access).await?;
+    let (mut proxy, url) = listen(wallet.clone(), "127.0.0.1:0", &access, &[]).await?;
     // Many clients send no key, such as Ethereum's.
     proxy.serve_one_app();
     let mut command = Command::new(&words[0]);

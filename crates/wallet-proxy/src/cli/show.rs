@@ -54,6 +54,9 @@ fn print_balance(balance: Balance, deployment: &Deployment, json: bool) -> anyho
     }
     print(format_args!("balance {}", Dollars(balance.balance.into())))?;
     print(format_args!("pending {}", Dollars(balance.pending.into())))?;
+    if balance.allowed > 0 {
+        print(format_args!("allowances up to {}", Dollars(balance.allowed.into())))?;
+    }
     if balance.withdrawn > 0 {
         print(format_args!("withdrawn {}", Dollars(balance.withdrawn.into())))?;
     }
@@ -135,6 +138,8 @@ pub(super) fn show_entry(entry: &Entry) -> anyhow::Result<()> {
         Event::Fee { purpose } => ('-', format!("fee {purpose:?}").to_lowercase()),
         Event::Payout { payee } => ('-', format!("payout{}", to(payee))),
         Event::Lapsed { payee } => ('+', format!("lapsed payout{}", to(payee))),
+        Event::Allowed => ('-', "put into an allowance".to_owned()),
+        Event::TakenBack => ('+', "taken back from an allowance".to_owned()),
         Event::Expired => ('-', "expired".to_owned()),
         Event::CarriedOver => ('+', "carried over".to_owned()),
         Event::Recovered => ('+', "found again".to_owned()),

@@ -9,7 +9,7 @@ use http::header::{
 };
 use http::uri::Authority;
 use http::{HeaderMap, HeaderName, HeaderValue, StatusCode, Uri};
-use quietmeter_wallet::limits;
+use quietmeter_wallet::{Money, limits};
 use quietmeter_wallet_core::error::{Error, Result};
 use tokio::net::TcpStream;
 
@@ -28,10 +28,19 @@ pub struct Access {
     pub remote: bool,
 }
 
+/// One of several API keys that a proxy takes.
+#[derive(Clone)]
+pub struct Token {
+    /// What its app gives as the API key.
+    pub key: String,
+    /// The most that its calls may be charged in all, over every run of the proxy.
+    pub cap: Option<Money>,
+}
+
 pub(super) struct Guard {
     origins: Vec<String>,
     /// Hashes are compared in constant time.
-    token: Option<blake3::Hash>,
+    tokens: Vec<blake3::Hash>,
     /// Programs of this process's user need no token.
     pub admits_own_user: bool,
 }
@@ -84,17 +93,17 @@ fn names_loopback(headers: &HeaderMap) -> bool {
 }
 
 impl Guard {
-    pub fn new(Access { origins, token, .. }: &Access) -> Result<Self> {
+    pub fn new(origins: &[String], tokens: &[Token]) -> Result<Self> {
         let is_fit = |token: &str| {
             token.len() >= limits::TOKEN_BYTES && token.bytes().all(|it| it.is_ascii_graphic())
         };
-        if token.as_deref().is_some_and(|token| !is_fit(token)) {
+        if !tokens.iter().all(|token| is_fit(&token.key)) {
             return Err(Error::Input(format!(
                 "a token is one word of at least {} letters, digits and signs",
                 limits::TOKEN_BYTES
             )));
         }
-        if token.is_none() && !knows_users() {
+        if tokens.is_empty() && !knows_users() {
             let cause = "this system does not say which user a connection is from, so the proxy needs a token";
             return Err(Error::Input(cause.into()));
         }
@@ -108,24 +117,26 @@ impl Guard {
         };
         Ok(Self {
             origins: origins.iter().map(origin).collect::<Result<_>>()?,
-            token: token.as_ref().map(|token| blake3::hash(token.as_bytes())),
-            admits_own_user: token.is_none(),
+            tokens: tokens.iter().map(|token| blake3::hash(token.key.as_bytes())).collect(),
+            admits_own_user: tokens.is_empty(),
         })
     }
 
     /// OpenAI's SDKs give their key as a bearer token, Anthropic's as `x-api-key`, and Azure's as `api-key`.
-    pub fn check_token(&self, headers: &HeaderMap, peer: Peer) -> Result<(), Refusal> {
+    /// Returns the place of that token, if one was needed.
+    pub fn check_token(&self, headers: &HeaderMap, peer: Peer) -> Result<Option<usize>, Refusal> {
         let names = [AUTHORIZATION.as_str(), "x-api-key", "api-key"];
         let values = names.into_iter().flat_map(|name| headers.get_all(name));
-        let mut keys = values.filter_map(|value| value.as_bytes().rsplit(|it| *it == b' ').next());
-        if keys.any(|key| Some(blake3::hash(key)) == self.token) {
-            return Ok(());
+        let keys = values.filter_map(|value| value.as_bytes().rsplit(|it| *it == b' ').next());
+        let place = |key| self.tokens.iter().position(|token| *token == key);
+        if let Some(place) = keys.map(blake3::hash).find_map(place) {
+            return Ok(Some(place));
         }
         let advice = match self.admits_own_user {
             false => "give the token in the wallet's --token-file as the API key",
             // The user's browser is one of those programs, and `admit` has let any name pass.
-            true if names_loopback(headers) && peer.is_own_user() => return Ok(()),
-            true if self.token.is_none() => {
+            true if names_loopback(headers) && peer.is_own_user() => return Ok(None),
+            true if self.tokens.is_empty() => {
                 "this wallet serves only the user who runs it. To let others spend, start it with \
                  --token-file FILE, and have them give that token as the API key"
             }
@@ -138,7 +149,7 @@ impl Guard {
     pub fn admit(&self, headers: &HeaderMap) -> Result<HeaderMap, Refusal> {
         let refuse = |code, message: &str| Err(Refusal::new(StatusCode::FORBIDDEN, code, message));
         // A container calls its host by another name, and a page cannot know the token.
-        if self.token.is_none() && !names_loopback(headers) {
+        if self.tokens.is_empty() && !names_loopback(headers) {
             return refuse("host_not_allowed", "the wallet answers only as localhost or 127.0.0.1");
         }
         let allowed = |origin: &HeaderValue| {
@@ -183,7 +194,7 @@ mod tests {
     use super::*;
 
     fn allowing(origin: &str) -> Result<Guard> {
-        Guard::new(&Access { origins: vec![origin.into()], ..Access::default() })
+        Guard::new(&[origin.into()], &[])
     }
 
     #[test]

@@ -25,8 +25,8 @@ use tokio::task::JoinSet;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
-pub use self::guard::Access;
 pub(crate) use self::guard::knows_users;
+pub use self::guard::{Access, Token};
 use self::guard::{Guard, Peer};
 use self::outlet::{Backlog, Escort};
 
@@ -41,6 +41,8 @@ pub struct Proxy {
 struct Handler {
     wallet: Wallet,
     guard: Guard,
+    /// The handle that each of the guard's tokens pays through.
+    payers: Vec<Wallet>,
     desk: Desk,
 }
 
@@ -63,14 +65,30 @@ impl Proxy {
 
     /// Listens for those whom `access` lets in.
     pub async fn bind_with(wallet: Wallet, address: &str, access: &Access) -> Result<Self> {
-        let guard = Guard::new(access)?;
+        Self::bind_for(wallet, address, access, &[]).await
+    }
+
+    /// The same, and for the apps that give one of these further `tokens`.
+    pub async fn bind_for(
+        wallet: Wallet,
+        address: &str,
+        access: &Access,
+        tokens: &[Token],
+    ) -> Result<Self> {
+        let uncapped = access.token.clone().map(|key| Token { key, cap: None });
+        let tokens = Vec::from_iter(tokens.iter().cloned().chain(uncapped));
+        let guard = Guard::new(&access.origins, &tokens)?;
+        let payer = |Token { key, cap }: &Token| {
+            let name = hex::encode(&blake3::derive_key("quietmeter token 1", key.as_bytes())[..8]);
+            cap.map_or_else(|| wallet.clone(), |cap| wallet.capped(&name, cap))
+        };
+        let payers = tokens.iter().map(payer).collect();
         let bad = |cause: &dyn std::fmt::Display| {
             Error::Input(format!("cannot listen on {address}: {cause}"))
         };
         let found = tokio::net::lookup_host(address).await.map_err(|cause| bad(&cause))?;
         let mut found: Vec<SocketAddr> = found.collect();
-        let is_guarded =
-            access.remote && access.token.is_some() && wallet.options().max_day.is_some();
+        let is_guarded = access.remote && !tokens.is_empty() && wallet.options().max_day.is_some();
         if !is_guarded && !found.iter().all(|address| address.ip().is_loopback()) {
             return Err(bad(
                 &"anyone who could reach it could spend the balance. Use 127.0.0.1, or \
@@ -83,7 +101,7 @@ impl Proxy {
         let may_return = found.iter().all(|address| address.port() != 0);
         let host = Host::new(&wallet, may_return, true);
         let _ = host.take_over().await.inspect_err(|cause| wallet.options().say(cause));
-        let handler = Handler { desk: Desk::new(&wallet, host), wallet, guard };
+        let handler = Handler { desk: Desk::new(&wallet, host), wallet, guard, payers };
         Ok(Self { listener, handler: Arc::new(handler) })
     }
 
@@ -165,19 +183,26 @@ impl Handler {
             Ok(cors) => cors,
             Err(refusal) => return refusal.into_response().map(whole),
         };
-        let mut response = if request.method() == Method::OPTIONS && !cors.is_empty() {
+        let is_a_preflight = request.method() == Method::OPTIONS && !cors.is_empty();
+        let token =
+            if is_a_preflight { Ok(None) } else { self.guard.check_token(request.headers(), peer) };
+        let payer =
+            token.as_ref().ok().and_then(|it| self.payers.get((*it)?)).unwrap_or(&self.wallet);
+        let mut response = if is_a_preflight {
             let mut preflight = Response::new(whole(Bytes::new()));
             *preflight.status_mut() = StatusCode::NO_CONTENT;
             preflight
-        } else if let Err(refusal) = self.guard.check_token(request.headers(), peer) {
+        } else if let Err(refusal) = token {
             refusal.into_response().map(whole)
         } else if let Some(receipt) = self.desk.receipt_at(request.uri().path()).await {
             receipt.map(whole)
         } else if request.headers().get(UPGRADE).is_some_and(is_websocket) {
-            let reply = socket::accept(&self.wallet, request.map(drop)).await;
+            let reply = socket::accept(payer, request.map(drop)).await;
             reply.unwrap_or_else(Refusal::into_response).map(whole)
         } else {
-            self.forward(request, backlog).await.unwrap_or_else(|it| it.into_response().map(whole))
+            self.forward(payer, request, backlog)
+                .await
+                .unwrap_or_else(|it| it.into_response().map(whole))
         };
         response.headers_mut().extend(cors);
         response
@@ -185,11 +210,12 @@ impl Handler {
 
     async fn forward(
         &self,
+        payer: &Wallet,
         request: http::Request<Incoming>,
         backlog: Backlog,
     ) -> Result<Response<Body>, Refusal> {
         let request = read(request).await.map_err(|cause| Refusal::of(cause, &self.wallet))?;
-        let (response, stay) = self.desk.serve(request, None).await?;
+        let (response, stay) = self.desk.through(payer).serve(request, None).await?;
         // A paid reply states no length, so the app has it whole only with the last chunk or the close.
         let end = stream::iter(stay.as_ref().map(|_| backlog.clone()));
         let end = end.filter_map(|backlog| async move {

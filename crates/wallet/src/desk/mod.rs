@@ -49,6 +49,11 @@ impl Desk {
         Self { wallet: wallet.clone(), receipts: Arc::default(), host }
     }
 
+    /// The same desk, for apps whose calls go through another handle on its wallet.
+    pub fn through(&self, wallet: &Wallet) -> Self {
+        Self { wallet: wallet.clone(), receipts: self.receipts.clone(), host: self.host.clone() }
+    }
+
     /// `None` unless `path` asks for a receipt.
     pub async fn receipt_at(&self, path: &str) -> Option<Response<Bytes>> {
         self.receipts.answer(path).await

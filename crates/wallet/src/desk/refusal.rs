@@ -93,8 +93,13 @@ impl Refusal {
                 gateways(Code::InvalidRequest)
             }
             Error::TooLarge => gateways(Code::TooLarge),
-            Error::InsufficientFunds(_) => (402, json!("insufficient_funds")),
-            Error::CallCap { .. } | Error::DayCap { .. } => (402, json!("cap_reached")),
+            Error::AllowanceWaits => (503, json!("allowance_waits")),
+            Error::InsufficientFunds(_) | Error::AllowanceSpent { .. } | Error::AllowanceEnded => {
+                (402, json!("insufficient_funds"))
+            }
+            Error::CallCap { .. } | Error::DayCap { .. } | Error::OwnCap { .. } => {
+                (402, json!("cap_reached"))
+            }
             Error::PriceRise { .. } => (402, json!("price_rise")),
             Error::QueueFull | Error::Busy => (429, json!("wallet_busy")),
             Error::Unreachable(_) | Error::Distrusted(_) | Error::NoProgress => {

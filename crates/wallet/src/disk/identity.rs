@@ -6,14 +6,15 @@ use quietmeter_scheme::{Checker, PublicKeys};
 use quietmeter_wallet_core::deposits::{Code, Mark};
 use quietmeter_wallet_core::error::{Error, Result};
 use quietmeter_wallet_core::options::Options;
-use quietmeter_wallet_core::salts;
 use quietmeter_wallet_core::stored::envelope::{Contents, Owner};
 use quietmeter_wallet_core::words::Words;
+use quietmeter_wallet_core::{salts, stored};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use zeroize::Zeroizing;
 
 use crate::disk::files::{Files, Name};
+use crate::disk::holding::Holding;
 use crate::net::route::Route;
 
 /// All of the file `wallet` but the secret.
@@ -22,12 +23,16 @@ struct Public {
     deployment: Deployment,
     route: Route,
     created: Mark,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    is_a_holders: bool,
 }
 
 #[derive(Serialize, Deserialize)]
 struct Stored {
     #[serde(with = "hex")]
     secret: [u8; 32],
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    holding: Option<Holding>,
     #[serde(flatten)]
     public: Public,
 }
@@ -40,6 +45,8 @@ impl Drop for Stored {
 
 pub(crate) struct Identity {
     pub secret: WalletSecret,
+    /// Of a wallet that spends an allowance. Its secret then has no money.
+    pub holding: Option<Holding>,
     pub deployment: Deployment,
     pub id: DeploymentId,
     pub refund_key: Checker,
@@ -74,7 +81,7 @@ impl Identity {
         let stored: Stored = files.parse(Name::Wallet, contents)?;
         let secret = WalletSecret::from_bytes(&stored.secret)
             .ok_or_else(|| files.damaged(Name::Wallet, "its secret is out of range"))?;
-        Self::join(files, secret, &stored.public)
+        Ok(Self { holding: stored.holding.clone(), ..Self::join(files, secret, &stored.public)? })
     }
 
     fn join(files: &Files, secret: WalletSecret, public: &Public) -> Result<Self> {
@@ -83,6 +90,7 @@ impl Identity {
         deployment.check().map_err(|cause| damaged(cause.to_string()))?;
         Ok(Self {
             secret,
+            holding: None,
             id: deployment.id(),
             refund_key: PublicKeys::first(&deployment)
                 .checker()
@@ -117,7 +125,7 @@ impl Identity {
                 })
             })
         })?;
-        Self::join(files, secret, &public).ok()
+        Self::join(files, secret, &public).ok().filter(|_| !public.is_a_holders)
     }
 
     /// The highest floor on the deployment's menu that a ticket born in `born` can use (P2).
@@ -135,7 +143,18 @@ impl Identity {
     }
 
     pub fn words(&self) -> Result<Words> {
-        Ok(Words::of(&self.secret))
+        self.check_is_the_owner().map(|()| Words::of(&self.secret))
+    }
+
+    pub fn check_is_the_owner(&self) -> Result<()> {
+        self.holding.as_ref().map_or(Ok(()), |_| Err(Error::NotTheOwner))
+    }
+
+    /// A state that knows of no money yet.
+    pub fn first_state(&self) -> stored::State {
+        self.holding
+            .as_ref()
+            .map_or_else(|| stored::State::new(&self.created), Holding::first_state)
     }
 
     pub fn owner(&self) -> Owner {
@@ -144,13 +163,22 @@ impl Identity {
 
     fn public(&self) -> Public {
         let (deployment, route) = (self.deployment.clone(), self.route.clone());
-        Public { deployment, route, created: self.created.clone() }
+        Public {
+            deployment,
+            route,
+            created: self.created.clone(),
+            is_a_holders: self.holding.is_some(),
+        }
     }
 
     /// Call while the state is locked.
     pub fn save(&self, files: &Files) -> Result<()> {
         let files = files.of(self.owner());
-        let stored = Stored { secret: *self.secret.to_bytes(), public: self.public() };
+        let stored = Stored {
+            secret: *self.secret.to_bytes(),
+            holding: self.holding.clone(),
+            public: self.public(),
+        };
         let json = Zeroizing::new(serde_json::to_vec(&stored).expect("it has no maps"));
         files.write(Name::Wallet, |_| json)?;
         self.save_public(&files)

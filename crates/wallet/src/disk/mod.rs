@@ -2,6 +2,7 @@
 
 pub mod files;
 pub mod history;
+pub mod holding;
 pub mod identity;
 pub mod leases;
 pub mod lock;

@@ -98,7 +98,7 @@ fn repair_state(home: &Home) -> Result<Option<String>> {
         let kept = files.keep(Name::State)?;
         let (source, mut state, rescan) = match best {
             Some((path, state)) => (path.display().to_string(), state, Rescan::SinceCopied),
-            None => ("the secret".into(), State::new(&home.identity.created), Rescan::Everything),
+            None => ("the secret".into(), home.identity.first_state(), Rescan::Everything),
         };
         state.saves = saves;
         state.fall_behind(rescan);

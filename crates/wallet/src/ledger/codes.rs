@@ -71,7 +71,7 @@ type Cache = BTreeMap<(Epoch, bool), Vec<Commitment>>;
 
 /// At least as many commitments of each epoch as `widths` asks for.
 fn windows(home: &Home, widths: &BTreeMap<Epoch, u32>, notes_since: Option<Epoch>) -> Cache {
-    if widths.is_empty() {
+    if widths.is_empty() || home.identity.holding.is_some() {
         return Cache::new();
     }
     let cached = home.files.load(Name::CodeCache).ok();

@@ -320,7 +320,8 @@ impl Ledger {
     /// Has all leaves searched from now on, if some were passed over and the purses show another device.
     pub async fn notice_other_devices(&self) -> Result<()> {
         let state = self.home.state.snapshot().await?;
-        if state.deposits.is_shared() || state.deposits.has_searched_all() {
+        let has_no_codes = self.home.identity.holding.is_some();
+        if has_no_codes || state.deposits.is_shared() || state.deposits.has_searched_all() {
             return Ok(());
         }
         match goals::totals(&self.home, &state)?.elsewhere {

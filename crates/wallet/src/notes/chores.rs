@@ -69,14 +69,14 @@ pub(crate) async fn built_in(
     draft: Draft,
     if_running: IfRunning,
 ) -> Result<Option<Decided>> {
-    let Device { wallet, slot } = &job.device;
+    let wallet = &job.device.wallet;
     let prices = Device::up_to_date(wallet).await?.1;
     let fee = job.device.peek(|inner| inner.scene.fee);
     wallet.prices.consent.check_fee(&prices, fee, keeps_credit_alive(&draft)).await?;
     let request = match &draft.page {
         Some(paper) => {
             let deployment = &wallet.home.identity.deployment;
-            let mut filing = slot.keys.pages.filing(paper);
+            let mut filing = job.keys.pages.filing(paper);
             filing.floor = deployment.page_floor(draft.epoch, filing.floor);
             Request::new(Method::POST, PAGES_PATH, &HeaderMap::new(), filing.to_bytes().into())?
         }
@@ -95,9 +95,9 @@ async fn look(
     (from, to): (Epoch, Epoch),
     counterfoil: Option<Counterfoil>,
 ) -> Result<()> {
-    let Device { wallet, slot } = &job.device;
+    let wallet = &job.device.wallet;
     let (home, state) = (&wallet.home, wallet.home.state.snapshot().await?);
-    let nullifier = nullifier.unwrap_or_else(|| slot.keys.nullifier_of_entry(ticket));
+    let nullifier = nullifier.unwrap_or_else(|| job.keys.nullifier_of_entry(ticket));
     let sought = Sought { nullifier, generation: (state.generation() > 0).then_some(generation) };
     // A range of its own would tell the ticket's age (P2).
     let from = if to > from + 1 { home.identity.floor(&state.schedule, from, to) } else { from };
@@ -121,11 +121,15 @@ async fn look(
 }
 
 async fn read(job: &Job, id: PageId, from: Epoch) -> Result<()> {
-    let Device { wallet, slot } = &job.device;
+    let wallet = &job.device.wallet;
+    // Under an old head, a visitor could take an honest holder for a hostile one.
+    if job.keys.are_a_visitors() {
+        Device::up_to_date(wallet).await?;
+    }
     let (home, epoch) = (&wallet.home, job.device.peek(|inner| inner.scene.epoch));
     let from = home.identity.deployment.page_floor(epoch, from);
-    let filed = home.gateways.read_page(slot.keys.pages.name(&id), from).await?;
-    let text = filed.map(|it| (it.epoch, slot.keys.pages.open(&id, &it.page).unwrap_or_default()));
+    let filed = home.gateways.read_page(job.keys.pages.name(&id), from).await?;
+    let text = filed.map(|it| (it.epoch, job.keys.pages.open(&id, &it.page).unwrap_or_default()));
     job.end_by(|inner, job, now| inner.purses.page_read(job, text, now));
     Ok(())
 }

@@ -45,7 +45,7 @@ pub(crate) struct Device {
 /// It is this process's until the wallet is dropped.
 pub(crate) struct Slot {
     pub id: SlotId,
-    pub keys: Keys,
+    pub keys: Arc<Keys>,
     inner: Mutex<Inner>,
     _lock: File,
 }
@@ -225,7 +225,7 @@ impl Device {
         let ring = async move {
             sleep(elapsed(now(), at).max(Duration::from_millis(1))).await;
             if let Some((wallet, slot)) = wallet.upgrade().zip(slot.upgrade()) {
-                Self { wallet: Wallet(wallet), slot }.act(|inner, _| inner.timer = None);
+                Self { wallet: Wallet(wallet, None), slot }.act(|inner, _| inner.timer = None);
             }
         };
         inner.timer = Some((at, AbortOnDropHandle::new(runtime.spawn(ring))));
@@ -308,7 +308,7 @@ impl Slot {
             chores: HashMap::new(),
             timer: None,
         };
-        let keys = Keys::of(&home.identity.secret, &home.identity.id);
+        let keys = Keys::of(&home.identity).into();
         Ok(Self { id, keys, inner: inner.into(), _lock: lock })
     }
 }

@@ -105,9 +105,16 @@ pub(crate) async fn check(wallet: &Wallet) -> Result<u64> {
     let reconcile = move |state: &mut State| {
         state.slots.books.may_be_stale &= !is_thorough;
         state.slots.books.must_count &= !counts;
+        enter_allowances(&home, state)?;
         totals(&home, state).map(|totals| books::reconcile(state, &totals, &reading()))
     };
     wallet.home.state.change(reconcile).await.map(|()| counted)
+}
+
+pub(super) fn enter_allowances(home: &Home, state: &mut State) -> Result<()> {
+    let is_a_holder = home.identity.holding.is_some();
+    totals(home, state)
+        .map(|totals| books::enter_allowances(state, &totals, is_a_holder, &reading()))
 }
 
 /// Those of all slots together.

@@ -1,5 +1,7 @@
 //! One piece of the purses' work, which ends exactly once however its task does.
 
+use std::sync::Arc;
+
 use parking_lot::Mutex;
 use quietmeter_credit::TicketId;
 use quietmeter_protocol::api::Code;
@@ -12,14 +14,18 @@ use quietmeter_wallet_core::purses::{Cause, Ending, JobId, PaidOut, Reach, Spent
 use quietmeter_wallet_core::stored::history::Remarks;
 
 use super::device::{Device, Inner};
+use super::keys::{FOREIGN, Keys};
 use super::saving::Leaving;
 use crate::pay::once::Guest;
+use crate::pay::tabs::Room;
 use crate::platform::compute;
 use crate::warnings::Funds;
 
 pub(crate) struct Job {
     pub device: Device,
     pub(super) id: JobId,
+    /// The wallet's, or those of an allowance that it is visiting.
+    pub(super) keys: Arc<Keys>,
     /// What the purses hear if this is dropped now. `None` once they have heard.
     ending: Mutex<Option<Ending>>,
 }
@@ -27,7 +33,10 @@ pub(crate) struct Job {
 impl Job {
     pub(super) fn new(device: &Device, id: JobId) -> Self {
         let ending = Some(Ending::Failed { reach: Reach::NeverLeft, cause: Cause::Passing });
-        Self { device: device.clone(), id, ending: ending.into() }
+        let (own, allowance) =
+            (&device.slot.keys, device.peek(|inner| inner.purses.allowance_of(id)));
+        let keys = allowance.map_or_else(|| own.clone(), |it| own.visiting(it).into());
+        Self { device: device.clone(), id, keys, ending: ending.into() }
     }
 
     /// Has `end` tell the purses, unless they have heard of the job's end already.
@@ -53,8 +62,16 @@ impl Job {
         }
     }
 
+    /// For a visitor's job that has met a false note, or a spend that it cannot read.
+    pub(super) fn disbelieve(&self) {
+        self.device.peek(|inner| inner.purses.disbelieve(self.id));
+    }
+
     /// Notes why it has failed.
     pub fn failed(&self, error: &Error) {
+        if matches!(error, Error::BadTicket(FOREIGN)) || error.code() == Some(Code::InvalidSpend) {
+            self.disbelieve();
+        }
         if let Some(Ending::Failed { cause, .. }) = &mut *self.ending.lock() {
             *cause = match error {
                 Error::Unsettled => Cause::Unreachable,
@@ -77,8 +94,9 @@ impl Job {
         (ticket, claim): (TicketId, &Claim),
         is_a_call: bool,
         guest: Option<&Guest>,
+        room: Option<Arc<Room>>,
     ) -> Result<bool> {
-        let spend = Leaving { ticket, salt: claim.salt, is_a_call, guest: guest.cloned() };
+        let spend = Leaving { ticket, claim: *claim, is_a_call, guest: guest.cloned(), room };
         let saved = self.device.act(|inner, now| {
             inner.purses.begin(self.id, claim, now).then(|| inner.unsaved.wait(Some(spend)))
         });
@@ -128,21 +146,35 @@ impl Job {
         (ticket, proved_in): (RefundTicket, Option<Epoch>),
         remarks: Option<Remarks>,
     ) -> Result<(Option<Spent>, impl Future<Output = Result<Funds>> + use<>)> {
-        let (wallet, slot) = (&self.device.wallet, self.device.slot.clone());
+        let (wallet, own) = (&self.device.wallet, self.keys.clone());
         let (keys, refund) = (wallet.home.note_keys(generation).await?, ticket.refund);
-        slot.keys.learn(&wallet.home.state.snapshot().await?.homes);
-        let read = move || slot.keys.read(&keys, (spent, nullifier), &ticket, proved_in);
+        let is_an_allowances = own.are_a_visitors() || wallet.home.identity.holding.is_some();
+        let kept = is_an_allowances.then(|| (keys.clone(), ticket.clone()));
+        own.learn(&wallet.home.state.snapshot().await?.homes);
+        let read = move || own.read(&keys, (spent, nullifier), &ticket, proved_in);
         let mut notes = compute(read.clone()).await;
         // Another copy may have chosen a home that this one has yet to hear of (N11).
         if notes.is_err() {
-            self.device.slot.keys.learn(&Box::pin(wallet.home.fetch_homes()).await?);
+            self.keys.learn(&Box::pin(wallet.home.fetch_homes()).await?);
             notes = compute(read).await;
         }
-        let notes = notes?;
+        let takeable = || self.device.peek(|inner| inner.purses.takeable(self.id).cloned());
+        let notes = match (notes, kept) {
+            (Err(Error::BadTicket(FOREIGN)), Some((keys, ticket)))
+                if let Some(note) = takeable() =>
+            {
+                Err(self.keys.read_as_taken(&keys, &note, &ticket))
+            }
+            (notes, _) => Ok(notes?),
+        };
         let settle = |inner: &mut Inner, id, now| {
             inner.settled += 1;
             inner.unsaved.remarks = remarks.map(|remarks| (spent, remarks));
-            inner.purses.settled(id, &refund, notes, now)
+            match notes {
+                Ok(notes) => return inner.purses.settled(id, &refund, notes, now),
+                Err(next) => inner.purses.was_taken(id, next, now),
+            }
+            Ok(None)
         };
         let settled = self.end_by(settle).transpose();
         let settled = settled.map_err(|_| Error::BadTicket("it does not match the spend"))?;

@@ -10,16 +10,20 @@ use quietmeter_notes as crypto;
 use quietmeter_notes::{
     Account, Address, Crossing, Entry, Homes, Plan, PublicKeys, Unreadable, Use,
 };
-use quietmeter_protocol::{
-    DeploymentId, Epoch, Height, Home, HomeList, Nullifier, RefundTicket, SchnorrTicket,
-};
+use quietmeter_protocol::{Epoch, Height, Home, HomeList, Nullifier, RefundTicket, SchnorrTicket};
 use quietmeter_wallet_core::error::{Error, Result};
 use quietmeter_wallet_core::purses::{
     Draft, Funds, Lead, Mark, Note, Notes, Opening, PageKeys, Purpose, Send, Transfer,
 };
 
+use crate::disk::holding::Holding;
+use crate::disk::identity::Identity;
+
 /// What a payout's salt has in place of an amount. Zeros would pass for a spend that leaves nothing.
 const PAYOUT: [u8; 7] = *b"paidout";
+
+/// What is wrong with a refund ticket that is signed, and does not open.
+pub(super) const FOREIGN: &str = "its state is not this wallet's, or has been altered";
 
 const MARKS: [(Mark, Use); 6] = [
     (Mark::SamePurse, Use::SamePurse),
@@ -35,14 +39,71 @@ pub(crate) struct Keys {
     pub account: Account,
     pub pages: PageKeys,
     /// Worked out for the longest list so far, which had so many names.
-    homes: Mutex<(usize, Arc<Homes>)>,
+    homes: Arc<Mutex<(usize, Arc<Homes>)>>,
+    /// Of a visit to an allowance: what its key is derived from, and its owner's account.
+    visit: Option<(u64, Account)>,
 }
 
 impl Keys {
-    pub fn of(secret: &WalletSecret, deployment: &DeploymentId) -> Self {
-        let account = Account::of(secret, deployment);
-        let (pages, homes) = (PageKeys::new(account.key()), Mutex::default());
-        Self { secret: secret.clone(), pages, account, homes }
+    pub fn of(Identity { secret, holding, id, .. }: &Identity) -> Self {
+        let account = holding.as_ref().map_or_else(|| Account::of(secret, id), Holding::account);
+        Self {
+            secret: secret.clone(),
+            pages: PageKeys::new(account.key()),
+            account,
+            visit: None,
+            homes: Arc::default(),
+        }
+    }
+
+    /// Those of a visit to an allowance. They lack the secret, so nothing that a holder writes can spend a deposit.
+    pub fn visiting(&self, allowance: u64) -> Self {
+        let (account, visit) =
+            (self.account.allowance(allowance), Some((allowance, self.account.clone())));
+        let secret = WalletSecret::from_bytes(&[0; 32]).expect("it is below the modulus");
+        Self {
+            secret,
+            pages: PageKeys::new(account.key()),
+            account,
+            visit,
+            homes: self.homes.clone(),
+        }
+    }
+
+    pub fn are_a_visitors(&self) -> bool {
+        self.visit.is_some()
+    }
+
+    /// The one that a spend of `draft` is written under.
+    pub fn account_for(&self, draft: &Draft) -> &Account {
+        self.visit
+            .as_ref()
+            .filter(|_| draft.purpose == Purpose::TakeBack)
+            .map_or(&self.account, |it| &it.1)
+    }
+
+    /// A visitor's notes come from a holder's pages, which may say one thing and have another in the opening.
+    fn note_for(&self, purpose: Purpose, note: &Note) -> Result<crypto::Note> {
+        match (opened(note)?, &self.visit) {
+            (opened, Some(_)) if plain(&opened) != *note => Err(unreadable()),
+            (opened, Some((key, owner))) if purpose == Purpose::TakeBack => {
+                Ok(owner.taken_from(*key, &opened))
+            }
+            (opened, _) => Ok(opened),
+        }
+    }
+
+    /// The owner's new note, if `ticket` is that of a visit's spend which took `note` back.
+    pub fn read_as_taken(
+        &self,
+        keys: &PublicKeys,
+        note: &Note,
+        ticket: &RefundTicket,
+    ) -> Option<Note> {
+        let (owner, taken) =
+            (&self.visit.as_ref()?.1, self.note_for(Purpose::TakeBack, note).ok()?);
+        let settled = owner.settle(keys, taken.ticket(), note.nullifier, ticket, &Homes::default());
+        Some(plain(&settled.ok()?.next))
     }
 
     /// Has notes at these homes read from now on. A wallet's list only grows.
@@ -61,7 +122,7 @@ impl Keys {
     pub fn plan(&self, draft: &Draft, floor: Epoch, height: Height) -> Result<Plan> {
         let (secret, &Draft { epoch, named, reserve, .. }) = (&self.secret, draft);
         let funds = match draft.funds {
-            Funds::Note(ref note) => crypto::Funds::Note(opened(note)?),
+            Funds::Note(ref note) => crypto::Funds::Note(self.note_for(draft.purpose, note)?),
             Funds::Deposit { ticket, amount } => {
                 crypto::Funds::Entry(Entry::deposit(secret, ticket, amount))
             }
@@ -147,7 +208,7 @@ impl Keys {
         let crypto::Settled { next, lanes, transfer, lead, .. } = settled.map_err(|flaw| {
             Error::BadTicket(match flaw {
                 Unreadable::Forged => "it is for another spend, or its signature is wrong",
-                Unreadable::Foreign => "its state is not this wallet's, or has been altered",
+                Unreadable::Foreign => FOREIGN,
             })
         })?;
         let transfer = transfer.map(|it| Transfer {

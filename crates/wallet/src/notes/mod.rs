@@ -2,6 +2,7 @@
 //!
 //! Only [`crate::pay::money`], the wallet's commands and a crossing come here.
 
+mod allowances;
 pub mod bridge;
 pub mod calls;
 mod chores;

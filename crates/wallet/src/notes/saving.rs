@@ -4,10 +4,10 @@ use std::mem::take;
 use std::sync::Arc;
 
 use quietmeter_credit::TicketId;
-use quietmeter_protocol::{Money, Salt};
+use quietmeter_protocol::{Claim, Money};
 use quietmeter_wallet_core::error::Result;
 use quietmeter_wallet_core::notes::books::{self, News};
-use quietmeter_wallet_core::purses::Spent;
+use quietmeter_wallet_core::purses::{Purpose, Spent};
 use quietmeter_wallet_core::stored::State;
 use quietmeter_wallet_core::stored::history::Remarks;
 use quietmeter_wallet_core::stored::slots::{Changes, Key, SlotId};
@@ -20,6 +20,7 @@ use crate::home::Home;
 use crate::pay::caps;
 use crate::pay::once::Guest;
 use crate::pay::settlement::says_unrun;
+use crate::pay::tabs::Room;
 use crate::platform::fs::File;
 use crate::warnings::Funds;
 
@@ -46,9 +47,10 @@ struct Batch {
 /// A spend that waits for the write.
 pub(super) struct Leaving {
     pub ticket: TicketId,
-    pub salt: Salt,
+    pub claim: Claim,
     pub is_a_call: bool,
     pub guest: Option<Guest>,
+    pub room: Option<Arc<Room>>,
 }
 
 #[derive(Clone, Copy)]
@@ -159,6 +161,12 @@ impl Batch {
         self.adopted.iter().for_each(|(other, _)| state.slots.remove(*other));
         let has_a_payout = self.news.iter().any(|news| matches!(news, News::Payout(_)));
         let withdrawn = if has_a_payout { goals::totals(home, state)?.withdrawn } else { 0 };
+        // A holder learns of a top-up before it draws on that.
+        let is_a_draw =
+            |news: &News| matches!(news, News::Spent { own, .. } if own.purpose == Purpose::Draw);
+        if home.identity.holding.is_some() && self.news.iter().any(is_a_draw) {
+            goals::enter_allowances(home, state)?;
+        }
         let now = reading();
         self.news.iter().for_each(|news| books::enter(state, news, withdrawn, &now));
         Ok(())
@@ -173,7 +181,12 @@ impl Leaving {
         if is_capped && state.slots.reserved_besides(None) > caps::room(cap, state, now()).nanos() {
             return Ok(false);
         }
-        self.guest.iter().try_for_each(|it| it.spends(&mut state.once, self.ticket, self.salt))?;
+        if self.room.is_some_and(|it| !it.admit(state, self.ticket, &self.claim)) {
+            return Ok(false);
+        }
+        self.guest
+            .iter()
+            .try_for_each(|it| it.spends(&mut state.once, self.ticket, self.claim.salt))?;
         Ok(true)
     }
 }

@@ -16,7 +16,7 @@ pub(crate) async fn prove<'a>(
     draft: Draft,
     request: &'a Request,
 ) -> Result<Signed<'a>> {
-    let (wallet, slot) = (&job.device.wallet, job.device.slot.clone());
+    let (wallet, keys) = (&job.device.wallet, job.keys.clone());
     let (home, state) = (&wallet.home, wallet.ledger.with_the_path_of(draft.funds.leaf()).await?);
     let floor = home.identity.floor(&state.schedule, draft.born, draft.epoch);
     let prover = wallet.proofs.provers.of_notes(draft.generation).await?;
@@ -25,13 +25,20 @@ pub(crate) async fn prove<'a>(
     let generation = (state.generation() > 0).then_some(draft.generation);
     let listed = draft.funds.home().try_into().ok().and_then(|name| state.homes.get(name));
     let region = listed.map(|home| home.region.clone());
+    // Gateways would call a home that was never listed unavailable for ever.
+    if job.keys.are_a_visitors() && draft.funds.home() != 0 && listed.is_none() {
+        let homes = Box::pin(home.fetch_homes()).await?;
+        if draft.funds.home().try_into().ok().and_then(|name| homes.get(name)).is_none() {
+            job.disbelieve();
+        }
+    }
     let digest = request.digest(&home.identity.id);
     let prove = move || {
-        let plan = slot.keys.plan(&draft, floor, height)?;
-        let proved = prover.draft(&slot.keys.account, &plan, tree.as_deref());
+        let plan = keys.plan(&draft, floor, height)?;
+        let proved = prover.draft(keys.account_for(&draft), &plan, tree.as_deref());
         Ok::<Spend, Error>(proved.map_err(|it| Error::Proof(it.to_string()))?.finish(digest))
     };
-    let spend = compute(prove).await?;
+    let spend = compute(prove).await.inspect_err(|_| job.disbelieve())?;
     let book = Book::Purses(job.clone());
     let sent = Sent { ticket, claim: spend.claim, generation, purpose, book };
     Ok(Signed {
@@ -42,5 +49,6 @@ pub(crate) async fn prove<'a>(
         drafted: None,
         region,
         is_first: false,
+        room: None,
     })
 }

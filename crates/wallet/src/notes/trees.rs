@@ -149,7 +149,10 @@ async fn obtain(
         return Ok(Arc::new(kept));
     }
     let (ticket, path) = state.deposits.path(None, &tree).ok_or_else(|| lost(&home))?;
-    let standing = Standing::Member { secret: home.identity.secret.clone(), ticket, path };
+    let standing = match &home.identity.holding {
+        Some(holding) => Standing::Granted { membership: holding.membership(), path },
+        None => Standing::Member { secret: home.identity.secret.clone(), ticket, path },
+    };
     let work = proving::prove_standing(&wallet, generation, standing, is_ahead).await?;
     // The work must not keep a wallet open that its owner has dropped.
     drop(wallet);

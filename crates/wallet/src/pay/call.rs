@@ -13,11 +13,13 @@ use quietmeter_wallet_core::request::Request;
 use super::answer::Answer;
 use super::caps::tier_for;
 use super::deliver::{IfRunning, Outcome, offer};
-use super::money::{self, Decided, Found, Held, Need, Search};
+use super::money::{self, Decided, Found, Held, Need, Search, Signed};
 use super::once::{Caller, Guest, close};
 use super::patience::Patience;
 use super::settlement::says_unrun;
+use super::tabs::Room;
 use crate::limits;
+use crate::notes::device::Device;
 use crate::platform::{Instant, sleep};
 use crate::wallet::Wallet;
 
@@ -108,6 +110,7 @@ pub(crate) async fn sign(wallet: &Wallet, request: &Request) -> Result<Spend> {
     loop {
         let mut held = payer.find_lane().await?;
         if let Some(signed) = held.prove(wallet, request, Purpose::Signed).await?
+            && let signed = (Signed { room: payer.room.clone(), ..signed })
             && signed.save(None).await?
         {
             signed.sent.leaves(&wallet.home);
@@ -124,6 +127,7 @@ struct Payer<'a> {
     digest: Element,
     purpose: Purpose,
     patience: Patience,
+    room: Option<Arc<Room>>,
     /// The table that it was last priced by. The owner has consented to that cost.
     quoted: Option<(Arc<PriceTable>, Cost)>,
 }
@@ -144,6 +148,7 @@ impl<'a> Payer<'a> {
             digest,
             purpose,
             patience: Patience::default(),
+            room: Room::of(wallet),
             quoted: None,
         }
     }
@@ -151,6 +156,7 @@ impl<'a> Payer<'a> {
     async fn offer(&mut self, held: &mut Held) -> Outcome {
         let signed = held.prove(self.wallet, &self.request, self.purpose).await;
         self.patience.has_met_a_home |= matches!(&signed, Ok(Some(it)) if it.region.is_some());
+        let signed = signed.map(|it| it.map(|it| Signed { room: self.room.clone(), ..it }));
         offer(signed, held.fee, self.guest, IfRunning::Wait).await
     }
 
@@ -210,6 +216,14 @@ impl<'a> Payer<'a> {
             search.turn().await;
             let (cost, prices) = self.quote_patiently(&search).await?;
             let (request, price, tier) = (&self.request, cost.price, reserve_for(wallet, cost)?);
+            let tier = match &self.room {
+                Some(room) => Box::pin(room.find(wallet, price, tier)).await?,
+                None => Some(tier),
+            };
+            let Some(tier) = tier else {
+                search.step_aside();
+                continue;
+            };
             let need = Need { request, digest, purpose, price, tier, prices: &prices };
             match (search.step(wallet, need, &mut self.patience).await?, deposits) {
                 (Found::Lane(held), _) => return Ok(held),
@@ -245,6 +259,9 @@ async fn shortfall(wallet: &Wallet, Cost { price, is_mostly_output }: Cost) -> R
     let (home, lifetime) = (&wallet.home, wallet.home.identity.deployment.lifetime());
     let Totals { balance, pending, expired, out_of_reach, .. } =
         money::totals(home, &*home.state.snapshot().await?)?;
+    if home.identity.holding.is_some() {
+        return Ok(Device::up_to_date(wallet).await?.0.shortfall_of_a_holder(price, balance));
+    }
     let shortfall =
         Shortfall { price, is_mostly_output, balance, pending, expired, out_of_reach, lifetime };
     Ok(Error::InsufficientFunds(shortfall))

@@ -15,7 +15,7 @@ pub(crate) fn tier_for(wallet: &Wallet, price: Money) -> Money {
     at_most(wallet.home.options.max_call.unwrap_or(Money::MAX), price, tier)
 }
 
-fn at_most(most: Money, price: Money, tier: Option<Money>) -> Money {
+pub(super) fn at_most(most: Money, price: Money, tier: Option<Money>) -> Money {
     let tier = tier.filter(|tier| *tier <= most);
     tier.or_else(|| round_reserves(price, most).next()).unwrap_or(price)
 }

@@ -145,6 +145,7 @@ pub(super) async fn prove<'a>(
         drafted,
         region: None,
         is_first: false,
+        room: None,
     }))
 }
 
@@ -158,10 +159,12 @@ pub(super) async fn save(signed: &Signed<'_>, guest: Option<&Guest>) -> Result<b
     let (path, digest) = (request.path().to_owned(), request.digest(&home.identity.id));
     let (model, cap) = (request.model(), home.options.max_day);
     let (leases, guest) = (home.lane_leases.clone(), guest.cloned());
+    let room = signed.room.clone();
     let begin = move |state: &mut State| {
         state.check_not_halted()?;
         let has_begun = !leases.is_taken_over(lane_of(draft.ticket))
             && caps::allows(cap, state, &draft, now())
+            && room.is_none_or(|it| it.admit(state, draft.ticket, &claim))
             && state.lanes.begin(&draft, claim, (&path, model, digest), now());
         if let Some(guest) = guest.filter(|_| has_begun) {
             guest.spends(&mut state.once, draft.ticket, claim.salt)?;

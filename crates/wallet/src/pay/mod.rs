@@ -16,5 +16,6 @@ pub mod patience;
 pub mod proofs;
 mod pursuit;
 pub mod settlement;
+pub mod tabs;
 mod takeover;
 pub mod withdraw;

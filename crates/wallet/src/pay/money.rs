@@ -25,6 +25,7 @@ use super::deliver::IfRunning;
 use super::lanes::{self, Drafted, Queuing};
 use super::once::Guest;
 use super::patience::Patience;
+use super::tabs::Room;
 use super::{caps, jobs, settlement};
 use crate::clock::now;
 use crate::disk::leases::Lease;
@@ -91,6 +92,8 @@ pub(crate) struct Signed<'a> {
     pub region: Option<String>,
     /// It is a call's first spend of this ticket, so the call can take another lane for as long as this has not left.
     pub is_first: bool,
+    /// If its caller has a cap of its own.
+    pub room: Option<Arc<Room>>,
 }
 
 /// What is needed to settle a spend.
@@ -249,7 +252,9 @@ impl Signed<'_> {
         let Sent { ticket, claim, purpose, book, .. } = &self.sent;
         match book {
             Book::Lanes => lanes::save(self, guest).await,
-            Book::Purses(job) => job.save((*ticket, claim), purpose.is_call(), guest).await,
+            Book::Purses(job) => {
+                job.save((*ticket, claim), purpose.is_call(), guest, self.room.clone()).await
+            }
         }
     }
 

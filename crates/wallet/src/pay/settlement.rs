@@ -88,6 +88,7 @@ pub(crate) async fn absorb(
             .is_some_and(|((_, charge), fee)| says_unrun(*charge, fee));
         let news = if is_unrun { &Settled::default() } else { &settled };
         state.once.handle(now(), Input::decided(spent, news));
+        state.history.tabs.decided(spent, settled.own.as_ref().map(|it| (salt, it.1)));
         let paid_for = settled.own.as_ref().filter(|(it, _)| it.purpose != Purpose::Payout);
         if let Some((attempt, charge)) = paid_for {
             let event = match attempt.purpose {

@@ -64,6 +64,7 @@ impl Wallet {
         payee: &Payee,
         which: WhichPayout,
     ) -> Result<Voucher> {
+        self.home.identity.check_is_the_owner()?;
         let is_whole =
             |it: Money| it > Money::ZERO && it.nanos().is_multiple_of(PAYOUT_UNIT.nanos());
         if !amount.is_none_or(is_whole) {

@@ -3,6 +3,7 @@
 //! The cryptography is left out: the model store knows what every ticket holds, and panics at a spend that
 //! no proof could be made for. `QUIETMETER_SEEDS=100000` runs more seeds, and `QUIETMETER_SEED=N` one, with a trace.
 
+mod allowances;
 mod counts;
 mod device;
 mod homes;
@@ -37,6 +38,15 @@ pub enum Mistake {
     TrustsALongLookback,
     TrustsAnOldCopy,
     TrustsAnyCancel,
+    // Those of allowances.
+    CrossesBeforeARecall,
+    EndsDespiteATopUp,
+    ForgetsATakenLane,
+    NeglectsAllowances,
+    OverlooksTakenLanes,
+    OwesEarlierRecalls,
+    TrustsAHolder,
+    WritesOffAtAnyFailure,
     WaitsForEver,
 }
 

@@ -56,6 +56,8 @@ pub struct Store {
     pub running: BTreeSet<TicketId>,
     pub pages: BTreeMap<PageId, (Epoch, Vec<u8>)>,
     pub payouts: BTreeMap<TicketId, Payout>,
+    /// The tickets that have been settled, in their order.
+    pub settled: Vec<TicketId>,
     pub charged: u64,
     /// The calls that have been charged for.
     pub paid: BTreeSet<u64>,
@@ -101,6 +103,7 @@ impl Store {
             running: BTreeSet::new(),
             pages: BTreeMap::new(),
             payouts: BTreeMap::new(),
+            settled: Vec::new(),
             charged: 0,
             paid: BTreeSet::new(),
             spends: BTreeMap::new(),
@@ -250,7 +253,7 @@ impl Store {
             } else {
                 id.plus(1)
             });
-            if (is_second || is_forked) && *id != PageId::FIRST {
+            if (is_second || is_forked) && !matches!(id, PageId::Common { number: 0, .. }) {
                 self.blame("a page was filed twice");
             }
         }
@@ -314,6 +317,7 @@ impl Store {
                 .filter(|it| it.amount > Money::ZERO)
                 .map(|it| (it.to, it.amount.nanos(), ticket)),
         );
+        self.settled.push(ticket);
         self.charged += charge;
         if call.is_some_and(|call| charge > 0 && !self.paid.insert(call)) {
             self.blame("a call was paid twice");
@@ -321,13 +325,13 @@ impl Store {
     }
 }
 
-fn value_of(draft: &Draft) -> u64 {
+pub fn value_of(draft: &Draft) -> u64 {
     let tip =
         note::Tip { funds: draft.funds.clone(), incoming: draft.incoming.clone(), hold: None };
     tip.value()
 }
 
-fn notes_of(draft: &Draft, charge: u64) -> Notes {
+pub fn notes_of(draft: &Draft, charge: u64) -> Notes {
     let note = |ticket, amount, home| {
         let (nullifier, born, opening) = (nullifier(ticket), draft.named, opening());
         Note { ticket, nullifier, amount, born, home, opening }

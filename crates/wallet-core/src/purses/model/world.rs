@@ -7,6 +7,7 @@ use quietmeter_protocol::{Claim, Element, Epoch, Payee};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
+use super::allowances::{Accounts, name_of};
 use super::device::{Call, Device, Records};
 use super::homes::is_a_job;
 use super::store::{Answer, Packet, Store, nullifier};
@@ -47,6 +48,7 @@ pub struct World {
     pub store: Store,
     pub devices: Vec<Device>,
     pub deposits: Vec<Funding>,
+    pub accounts: Accounts,
     pub created: Epoch,
     flights: Vec<Flight>,
     /// Spends that a relay holds back, or that someone else is to send.
@@ -75,6 +77,7 @@ impl World {
             store,
             devices: Vec::new(),
             deposits: Vec::new(),
+            accounts: Accounts::default(),
             flights: Vec::new(),
             held_back: Vec::new(),
             shown: BTreeMap::new(),
@@ -285,7 +288,12 @@ impl World {
                     assert!(named.is_none_or(|it| it == nullifier(ticket)));
                     self.fly(at, job, None, Leg::Look(ticket, (from, to), counterfoil.is_some()));
                 }
-                Effect::Read { job, page, from } => self.fly(at, job, None, Leg::Read(page, from)),
+                Effect::Read { job, page, from } => self.fly(
+                    at,
+                    job,
+                    None,
+                    Leg::Read(name_of(page, self.account_of(at, job)), from),
+                ),
                 Effect::WantsMore { job } => self.fly(at, job, None, Leg::Over(Ending::NotFound)),
                 Effect::Unpaid { call, why } => {
                     device.calls.remove(&call);
@@ -404,6 +412,9 @@ impl World {
             Leg::Proving(_) if goes_wrong && self.one_in(4) => {
                 failed(Reach::NeverLeft, Cause::Passing)
             }
+            Leg::Proving(draft) if !self.can_prove(at, &draft) => {
+                failed(Reach::NeverLeft, Cause::Lasting)
+            }
             Leg::Proving(draft) => match self.begin(&flight, *draft) {
                 Some(leg) => leg,
                 None => return self.go_on(&flight, None, None),
@@ -447,6 +458,11 @@ impl World {
                 Leg::Back(self.store.look(ticket, epochs, has_counterfoil))
             }
             Leg::Read(page, from) => Leg::Back(self.store.read(page, from)),
+            Leg::Back(Answer::Settled(refund, notes, _))
+                if !self.can_read(at, flight.job, &refund, &notes) =>
+            {
+                return self.go_on(&flight, None, None);
+            }
             Leg::Back(Answer::Settled(refund, notes, outcome)) => {
                 self.trace(|| {
                     format!("d{at} j{} settled {outcome:?} salt {}", flight.job, refund.salt)
@@ -495,7 +511,7 @@ impl World {
         Claim { nullifier: nullifier(ticket), salt, state: salt.into(), reserve, epoch, floor }
     }
 
-    fn begin(&mut self, flight: &Flight, draft: Draft) -> Option<Leg> {
+    fn begin(&mut self, flight: &Flight, mut draft: Draft) -> Option<Leg> {
         let (at, ticket, claim) = (flight.device, draft.funds.ticket(), self.claim(&draft));
         let salt = claim.salt;
         let device = &mut self.devices[at];
@@ -504,10 +520,11 @@ impl World {
         }
         device.sync_all();
         let call = flight.call.filter(|_| draft.purpose.is_call());
-        let lane = &device.purses.lanes[device.purses.lanes.find(ticket).unwrap()];
-        let request = call.map(|_| lane.attempts.last().unwrap().digest);
+        let lane = || &device.purses.lanes[device.purses.lanes.find(ticket).unwrap()];
+        let request = call.map(|_| lane().attempts.last().unwrap().digest);
         self.trace(|| format!("d{at} j{} leaves with salt {salt}", flight.job));
         self.show(at, ticket, request);
+        self.write_under_its_key(at, &mut draft, salt);
         let packet = Packet { draft, claim, call, payee: flight.payee.clone() };
         if packet.draft.purpose == Purpose::Signed {
             self.held_back.push(packet);

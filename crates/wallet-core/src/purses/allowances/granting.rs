@@ -1,0 +1,223 @@
+//! Putting money into an allowance: a split sets a lane aside, and a page binds it (L2).
+
+use quietmeter_credit::TicketId;
+use quietmeter_protocol::Money;
+
+use super::{ALLOWANCES, Allowance, AllowanceId, Allowances, NotAllowed};
+use crate::purses::lanes::Place;
+use crate::purses::note::{MOST, money};
+use crate::purses::pace::Progress;
+use crate::purses::{Mark, Note, Purpose, Purses, Tick, limits};
+
+/// The grant that this device is making.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Grant {
+    /// When the owner ordered it. `None` if it is owed.
+    order: Option<Tick>,
+    to: Option<AllowanceId>,
+    amount: u64,
+    /// The lane that this device has split off for it.
+    ticket: Option<TicketId>,
+    /// What pages had bound when this device last knew that none binds that lane.
+    granted: u64,
+    closed_own: usize,
+}
+
+impl Grant {
+    fn new(order: Option<Tick>, to: Option<AllowanceId>, amount: u64) -> Self {
+        Self { order, to, amount, ticket: None, granted: 0, closed_own: 0 }
+    }
+}
+
+impl Purses {
+    /// An allowance needs pages, a draw and a closing.
+    fn least_grant(&self) -> u64 {
+        4 * limits::PAGES_KEPT * self.scene.page_cost(4 * limits::TIP_BYTES)
+    }
+
+    pub(super) fn allow(
+        &mut self,
+        amount: Money,
+        to: Option<AllowanceId>,
+        since: Tick,
+    ) -> Progress {
+        let tending = self.tend_common();
+        match self.outcome_since(since) {
+            Some(Ok(number)) => {
+                let allowance = self.book().open.get(&number);
+                return Progress::working_if(allowance.is_some_and(|it| self.has_to_deliver(it)));
+            }
+            Some(Err(_)) => return Progress::Done,
+            None => {}
+        }
+        self.allowances.grant.get_or_insert(Grant::new(Some(since), to, amount.nanos()));
+        let is_its_turn = self.allowances.grant.is_some_and(|it| it.order == Some(since));
+        if is_its_turn && let Some(outcome) = self.advance_grant(tending) {
+            (self.allowances.grant, self.allowances.outcome) = (None, Some((since, outcome)));
+            self.tick();
+        }
+        Progress::Working
+    }
+
+    pub(super) fn grant_what_is_owed(&mut self, crossing: Progress) -> Progress {
+        let grant = self.allowances.grant;
+        self.allowances.grant =
+            grant.filter(|it| it.order.is_none_or(|since| self.has_a_wish_from(since)));
+        let owed = self.book().open.iter().find(|it| it.1.owed >= self.least_grant());
+        let owed = owed.map(|(number, it)| Grant::new(None, Some(*number), it.owed));
+        self.allowances.grant = self.allowances.grant.or(owed);
+        if self.allowances.grant.is_none_or(|it| it.order.is_some()) {
+            return Progress::Done;
+        }
+        match self.advance_grant(crossing) {
+            None if crossing == Progress::Blocked || self.calls.waiting() > 0 => Progress::Blocked,
+            None => Progress::Working,
+            Some(outcome) => {
+                self.allowances.grant = None;
+                // Another may be owed.
+                let has_more = outcome != Err(NotAllowed::Short);
+                self.is_stirred |= has_more;
+                has_more.then(|| self.tick());
+                Progress::Done
+            }
+        }
+    }
+
+    /// `None` while it goes on. The money that is on its way to the common purse is `moving`.
+    fn advance_grant(&mut self, moving: Progress) -> Option<Result<AllowanceId, NotAllowed>> {
+        let (mut grant, book) = (self.allowances.grant?, self.book());
+        if let Some(ticket) = grant.ticket {
+            let has_it = |it: &Allowance| {
+                it.last == ticket || it.undelivered.iter().any(|it| it.ticket == ticket)
+            };
+            if let Some((number, _)) = book.open.iter().find(|it| has_it(it.1)) {
+                return Some(Ok(*number));
+            }
+            if book.set_aside.iter().any(|it| it.ticket == ticket) {
+                self.allowances.grant = Some(Grant { granted: book.granted, ..grant });
+                let is_paid = self.is_filing_common() || self.payer(0) != Err(None);
+                return (!is_paid).then_some(Err(NotAllowed::Short));
+            }
+            // Another's page has freed it, unless this device's own was filed and has been overtaken since.
+            if book.granted != grant.granted && self.lanes.head_of(ticket, Place::Common).is_none()
+            {
+                return Some(Err(NotAllowed::InDoubt));
+            }
+        }
+        (grant.ticket, grant.granted) = (None, book.granted);
+        match grant.to.map(|number| (number, book.open.get(&number))) {
+            None if book.open.len() >= ALLOWANCES => return Some(Err(NotAllowed::TooMany)),
+            Some((number, None)) => return Some(Err(NotAllowed::Unknown(number))),
+            Some((number, Some(it))) if grant.order.is_none() && it.owed < grant.amount => {
+                return Some(Ok(number));
+            }
+            Some((number, Some(it))) if it.is_altered && grant.order.is_some() => {
+                return Some(Err(NotAllowed::Altered(number)));
+            }
+            _ if grant.amount < self.least_grant().max(1) => {
+                return Some(Err(NotAllowed::TooSmall(money(self.least_grant().clamp(1, MOST)))));
+            }
+            _ => {}
+        }
+        let must_wait = moving == Progress::Working
+            || moving == Progress::Blocked && self.has_old_money()
+            || self.jobs.count(Purpose::Draw) > 0
+            || !book.set_aside.is_empty();
+        let is_short = !must_wait && !self.split_for(&mut grant);
+        self.allowances.grant = Some(grant);
+        is_short.then_some(Err(NotAllowed::Short))
+    }
+
+    /// Takes a step towards the split. False if there is too little money.
+    fn split_for(&mut self, grant: &mut Grant) -> bool {
+        let kept = self.scene.cost(1) + 2 * self.kept_in_common();
+        if grant.amount > MOST / 2 {
+            return false;
+        }
+        if self.in_common() < grant.amount + kept {
+            let held = self.held.len();
+            // Calls would draw again whatever it closed.
+            if self.calls.waiting() > 0
+                || grant.closed_own <= limits::OWN_CLOSINGS
+                    && self.close_for(grant.amount + kept) != Progress::Done
+            {
+                grant.closed_own += usize::from(self.held.len() < held);
+                return true;
+            }
+            // The fees of a crossing may have come out of what is owed.
+            let most = self.in_common().saturating_sub(kept);
+            if grant.order.is_some() || most < self.least_grant().max(1) {
+                return false;
+            }
+            grant.amount = most;
+        }
+        let scene = &self.scene;
+        let lane = self.lanes.at(Place::Common).find(|(_, it)| {
+            it.is_free(scene)
+                && !it.tip.is_entry()
+                && scene.is_current(it.tip.born())
+                && it.value() >= grant.amount + kept
+        });
+        match lane.map(|it| it.0) {
+            Some(key) => {
+                self.split(key, Purpose::Draw, (1, grant.amount), Mark::Grant);
+                true
+            }
+            None => self.merge_common() == Progress::Working,
+        }
+    }
+
+    /// For each split with [`Mark::Grant`] that is followed. This device `has_won` it just now, or not.
+    pub(in crate::purses) fn was_set_aside(&mut self, note: &Note, has_won: bool) {
+        self.edit_book().set_aside.push(note.clone());
+        let grant = self.allowances.grant.as_mut().filter(|it| it.amount == note.amount.nanos());
+        if let Some(grant) = grant.filter(|_| has_won) {
+            grant.ticket.get_or_insert(note.ticket);
+        }
+    }
+
+    /// The grant that the next page can bind, with its lane.
+    pub(super) fn binding(&self) -> Option<(Grant, Note)> {
+        let (grant, book) = (self.allowances.grant?, self.book());
+        let note = book.set_aside.iter().find(|it| Some(it.ticket) == grant.ticket)?;
+        let generation = self.scene.schedule.of(note.born);
+        let fits = |it: &Allowance| {
+            let is_owed = it.owed >= grant.amount;
+            it.born.map_or(it.generation <= generation, |born| {
+                self.scene.schedule.of(born) == generation
+            }) && (grant.order.is_some() || is_owed)
+        };
+        let may_bind = grant
+            .to
+            .map_or(book.open.len() < ALLOWANCES, |it| book.open.get(&it).is_some_and(fits));
+        (may_bind && self.scene.is_current(note.born)).then(|| (grant, note.clone()))
+    }
+
+    pub(super) fn bind_grant(&self, book: &mut Allowances, grant: &Grant, note: &Note) {
+        assert_eq!(grant.amount, note.amount.nanos(), "a holder gets what was ordered");
+        book.set_aside.retain(|it| it != note);
+        book.granted += grant.amount;
+        book.last += u32::from(grant.to.is_none());
+        // Numbers begin again after a lifetime with no page, and an old holder must not have a new one's key.
+        let key = u64::from_le_bytes(note.nullifier.0.as_bytes().as_chunks().0[0]);
+        let allowance = book.open.entry(grant.to.unwrap_or(book.last)).or_insert(Allowance {
+            key,
+            allowed: 0,
+            left: 0,
+            last: note.ticket,
+            undelivered: Vec::new(),
+            born: None,
+            generation: 0,
+            owed: 0,
+            tended: note.born,
+            is_altered: false,
+        });
+        match grant.order {
+            Some(_) => allowance.allowed += grant.amount,
+            None => allowance.owed = 0,
+        }
+        (allowance.last, allowance.born) = (note.ticket, Some(note.born));
+        allowance.left += grant.amount;
+        allowance.undelivered.push(note.clone());
+    }
+}

@@ -1,0 +1,298 @@
+//! The owner's visits to its allowances (L3, L6).
+//!
+//! A *visitor* is a second [`Purses`] under the allowance's key. It is never saved, and shares no lane with the owner's.
+//! So whatever a holder writes, all that reaches the owner is notes that were read under the owner's own key.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use quietmeter_credit::TicketId;
+use quietmeter_protocol::Epoch;
+use rand::RngExt;
+
+use super::{Allowance, AllowanceId, AllowanceOrder, Errand, Report, receipt_of, vetting};
+use crate::purses::jobs::Cause;
+use crate::purses::pace::{Backoff, Progress};
+use crate::purses::stored::decode;
+use crate::purses::{Damaged, Effect, Ending, Goal, JobId, Note, Notes, Purses, Setup, Tick};
+
+/// Visitors number their jobs from here on, each in a range of its own.
+const FIRST_JOB: JobId = 1 << 63;
+const JOB_BITS: u32 = 32;
+/// How many visitors in a row must find an allowance altered. One could have met a faulty gateway.
+const STRIKES: u8 = 3;
+/// The answers that one visitor takes in. An honest fleet's purses need far fewer.
+const ANSWERS: u32 = if cfg!(test) { 2_000 } else { 200_000 };
+
+#[derive(Debug, Default)]
+pub(super) struct Visits {
+    under_way: BTreeMap<AllowanceId, Visit>,
+    begun: u64,
+    /// When each allowance's last whole visit began.
+    last: BTreeMap<AllowanceId, Tick>,
+    pauses: BTreeMap<AllowanceId, Backoff>,
+    /// The grants that a visit has set out to deliver. One that is too small for a page stays undelivered.
+    tried: BTreeSet<TicketId>,
+}
+
+#[derive(Debug)]
+struct Visit {
+    errand: Errand,
+    began: Tick,
+    epoch: Epoch,
+    key: u64,
+    /// The allowance's newest grant then.
+    last: TicketId,
+    visitor: Purses,
+    taken: Vec<Note>,
+    answers: u32,
+    /// It has met what no honest holder leaves behind.
+    is_altered: bool,
+    /// Why a job of it has failed, if not through the holder's doing.
+    failure: Option<Cause>,
+    strikes: u8,
+}
+
+impl Purses {
+    fn visit_of(&self, job: JobId) -> Option<&Visit> {
+        let mut visits = self.allowances.visits.under_way.values();
+        visits.find(|it| it.visitor.ticks >> JOB_BITS == job >> JOB_BITS)
+    }
+
+    fn visit_mut(&mut self, job: JobId) -> Option<&mut Visit> {
+        let mut visits = self.allowances.visits.under_way.values_mut();
+        visits.find(|it| it.visitor.ticks >> JOB_BITS == job >> JOB_BITS)
+    }
+
+    /// What the key is derived from under which a job is to be done, if that is an allowance's.
+    pub fn allowance_of(&self, job: JobId) -> Option<u64> {
+        self.visit_of(job).map(|it| it.key)
+    }
+
+    pub(in crate::purses) fn visitor(&self, job: JobId) -> Option<&Self> {
+        self.visit_of(job).map(|it| &it.visitor)
+    }
+
+    pub(in crate::purses) fn visitor_mut(&mut self, job: JobId) -> Option<&mut Self> {
+        self.visit_mut(job).map(|it| &mut it.visitor)
+    }
+
+    /// The visitor whose job has been answered, if the answer `is_fit` to give it.
+    fn visitor_if(&mut self, job: JobId, is_fit: impl FnOnce() -> bool) -> Option<&mut Self> {
+        let is_trusting = planted!(self, TrustsAHolder);
+        let visit = self.visit_mut(job)?;
+        visit.answers += 1;
+        visit.is_altered |= !is_trusting && (visit.answers > ANSWERS || !is_fit());
+        (!visit.is_altered).then_some(&mut visit.visitor)
+    }
+
+    pub(in crate::purses) fn visitor_for_notes(
+        &mut self,
+        job: JobId,
+        notes: &Notes,
+    ) -> Option<&mut Self> {
+        self.visitor_if(job, || vetting::are_fit_notes(notes))
+    }
+
+    pub(in crate::purses) fn visitor_for_page(
+        &mut self,
+        job: JobId,
+        page: Option<&(Epoch, Vec<u8>)>,
+    ) -> Option<&mut Self> {
+        // Its holder may have a later release.
+        if page.is_some_and(|it| matches!(decode::<()>(&it.1), Err(Damaged::Version(_)))) {
+            self.visitor_after(job, Some(Cause::Lasting));
+        }
+        self.visitor_if(job, || {
+            page.is_none_or(|(epoch, text)| vetting::is_a_fit_page(*epoch, text))
+        })
+    }
+
+    /// The visitor whose job may have met a `failure` of the provider's or this machine's.
+    pub(in crate::purses) fn visitor_after(
+        &mut self,
+        job: JobId,
+        failure: Option<Cause>,
+    ) -> Option<&mut Self> {
+        let visit = self.visit_mut(job)?;
+        visit.failure = failure.or(visit.failure);
+        Some(&mut visit.visitor)
+    }
+
+    /// Call before the end of a job whose note is false, or whose refund ticket cannot be read.
+    pub fn disbelieve(&mut self, job: JobId) {
+        self.visit_mut(job).into_iter().for_each(|visit| visit.is_altered = true);
+    }
+
+    /// Takes in a note that a visit has put under the owner's key.
+    pub(super) fn brought(&mut self, job: JobId, note: Note) {
+        self.receive(&note);
+        let taken = &mut self.visit_mut(job).expect("it is a visitor's").taken;
+        taken.retain(|it| it.ticket != note.ticket);
+        taken.push(note);
+    }
+
+    /// Begins a visit, unless one with such an errand is under way.
+    pub(super) fn visit(&mut self, number: AllowanceId, errand: Errand) -> Progress {
+        let visits = &self.allowances.visits;
+        match visits.under_way.get(&number).filter(|it| it.errand >= errand) {
+            Some(visit) if visit.visitor.allowances.run.is_blocked => return Progress::Blocked,
+            Some(_) => {}
+            None => {
+                if self.is_over(visits.pauses.get(&number).copied().unwrap_or_default()) {
+                    self.begin_visit(number, errand, 0);
+                }
+            }
+        }
+        Progress::Working
+    }
+
+    fn begin_visit(&mut self, number: AllowanceId, errand: Errand, strikes: u8) {
+        let Some(Allowance { key, last, undelivered, .. }) = self.book().open.get(&number).cloned()
+        else {
+            return;
+        };
+        let setup = Setup {
+            created: None,
+            stays: false,
+            patience: self.patience,
+            seed: self.random.random(),
+        };
+        let (mut visitor, began) = (Self::new(setup, self.scene.clone(), self.now), self.tick());
+        self.allowances.visits.begun += 1;
+        visitor.ticks = FIRST_JOB + (self.allowances.visits.begun << JOB_BITS);
+        #[cfg(test)]
+        (visitor.mistake = self.mistake);
+        undelivered.iter().for_each(|note| visitor.receive(note));
+        visitor.want(0, Goal::Allowances(AllowanceOrder::Run(errand)), self.now);
+        let (taken, answers, is_altered, failure) = Default::default();
+        let visit = Visit {
+            errand,
+            began,
+            epoch: self.scene.epoch,
+            key,
+            last,
+            visitor,
+            taken,
+            answers,
+            is_altered,
+            failure,
+            strikes,
+        };
+        self.allowances.visits.under_way.insert(number, visit);
+    }
+
+    pub(super) fn has_to_deliver(&self, allowance: &Allowance) -> bool {
+        let is_tried = self.allowances.visits.tried.contains(&allowance.last);
+        !allowance.undelivered.is_empty() && !allowance.is_altered && !is_tried
+    }
+
+    pub(super) fn make_due_visits(&mut self) -> Progress {
+        let due = |(number, it): (&AllowanceId, &Allowance)| {
+            let (scene, born) = (&self.scene, it.born?);
+            let is_ageing = it.tended < scene.period_start()
+                && !it.is_altered
+                && !planted!(self, NeglectsAllowances);
+            match scene.schedule.of(born) {
+                _ if self.allowances.reports.contains_key(number) => None,
+                generation if generation < scene.generation() => {
+                    Some((*number, Errand::Recall(generation)))
+                }
+                _ if self.calls.waiting() > 0 => None,
+                _ => (is_ageing || self.has_to_deliver(it)).then_some((*number, Errand::Tend)),
+            }
+        };
+        let due = Vec::from_iter(self.book().open.iter().filter_map(due));
+        Progress::of(due.into_iter().map(|(number, errand)| self.visit(number, errand)))
+    }
+
+    pub(super) fn count_allowances(&mut self, since: Tick) -> Progress {
+        let mut due = Vec::from_iter(self.book().open.keys().copied());
+        due.retain(|number| self.allowances.visits.last.get(number) < Some(&since));
+        Progress::of(due.into_iter().map(|number| self.visit(number, Errand::Count)))
+    }
+
+    /// Takes each visit one step on, and passes its jobs to the driver.
+    pub(in crate::purses) fn poll_visitors(&mut self) {
+        let now = self.now;
+        for (number, mut visit) in std::mem::take(&mut self.allowances.visits.under_way) {
+            visit.is_altered |= !vetting::are_fit_lanes(&visit.visitor);
+            let (visitor, mut end) = (&mut visit.visitor, visit.is_altered.then_some(false));
+            let was_blocked = visitor.allowances.run.is_blocked;
+            visitor.observe(self.scene.clone());
+            for effect in if end.is_none() { visitor.poll(now) } else { Vec::new() } {
+                match effect {
+                    Effect::Spend(_) | Effect::Look { .. } | Effect::Read { .. } => {
+                        self.effects.push(effect)
+                    }
+                    Effect::WantsMore { job } => {
+                        visitor.ended(job, Ending::NotFound, now);
+                        self.tick();
+                    }
+                    Effect::Stop { .. } => {
+                        visit.failure = Some(Cause::Unreachable);
+                        self.effects.push(effect);
+                    }
+                    Effect::Done { is_whole, .. } => end = Some(is_whole),
+                    _ => {}
+                }
+            }
+            if end.is_some() || was_blocked != visitor.allowances.run.is_blocked {
+                self.is_stirred = true;
+                self.tick();
+            }
+            match end {
+                Some(is_whole) => self.end_visit(number, visit, is_whole),
+                None => {
+                    visitor.wake_at().inspect(|at| self.wake(*at));
+                    self.allowances.visits.under_way.insert(number, visit);
+                }
+            }
+        }
+    }
+
+    fn end_visit(&mut self, number: AllowanceId, visit: Visit, is_whole: bool) {
+        let Visit {
+            epoch: then,
+            errand,
+            began,
+            last,
+            visitor,
+            taken,
+            is_altered,
+            failure,
+            strikes,
+            ..
+        } = visit;
+        let (now, epoch) = (self.now, self.scene.epoch);
+        // A visit that fails with no job failing has been led in circles, unless its head was old.
+        let failure = failure.or((then != epoch).then_some(Cause::Passing));
+        match failure.filter(|_| !is_altered && !planted!(self, WritesOffAtAnyFailure)) {
+            _ if is_whole => {}
+            Some(cause) => {
+                self.allowances.visits.pauses.entry(number).or_default().fail(now);
+                return self.fail(cause, matches!(errand, Errand::Recall(_)));
+            }
+            None if strikes + 1 < STRIKES => return self.begin_visit(number, errand, strikes + 1),
+            None => {}
+        }
+        let visits = &mut self.allowances.visits;
+        visits.pauses.remove(&number);
+        visits.last.insert(number, began);
+        visits.tried.extend((errand >= Errand::Tend).then_some(last));
+        let Some(allowance) = self.edit_book().open.get_mut(&number) else { return };
+        allowance.is_altered = !is_whole;
+        allowance.undelivered.retain(|note| !visitor.lists(receipt_of(note)));
+        if is_whole && allowance.last == last {
+            let totals = visitor.totals();
+            allowance.left = (totals.balance + totals.pending).min(allowance.allowed);
+        }
+        let recalled = match errand {
+            _ if visitor.allowances.run.is_ending => None,
+            Errand::Count => return,
+            Errand::Tend => return allowance.tended = epoch,
+            Errand::Recall(generation) => is_whole.then_some(generation),
+            Errand::End => None,
+        };
+        self.allowances.reports.insert(number, Report { last, recalled, taken });
+    }
+}

@@ -1,0 +1,171 @@
+//! What an owner and its holders see with no faults.
+
+use crate::purses::model::Mistake;
+use crate::purses::model::device::Records;
+use crate::purses::model::storm::demand;
+use crate::purses::model::world::World;
+use crate::purses::*;
+
+const CENT: u64 = 10_000_000;
+const DOLLAR: u64 = 100 * CENT;
+const TAKE_BACK: Goal = Goal::Allowances(AllowanceOrder::TakeBack(1));
+
+/// An owner with $20 who has allowed `amount` to so many workers, and the allowance's key.
+fn allowed(amount: u64, workers: usize, mistake: Option<Mistake>) -> (World, u64) {
+    let mut world = World::new(1, 365, 1000, mistake);
+    world.deposit(20 * DOLLAR, 0);
+    world.start(0, Records::new(), None, (false, false));
+    world.fund(0);
+    assert_eq!(world.allow(amount, None), Ok(1));
+    let key = world.devices[0].purses.allowances()[0].key;
+    (1..=workers).for_each(|at| world.start_holder(at, key, true));
+    (world, key)
+}
+
+impl World {
+    fn allow(&mut self, amount: u64, to: Option<AllowanceId>) -> Result<AllowanceId, NotAllowed> {
+        let order = self.order_of(amount, to);
+        assert!(self.reach(0, order));
+        self.devices[0].purses.take_outcome().unwrap()
+    }
+
+    fn can_pay(&mut self, at: usize, price: u64) -> bool {
+        let (paid, digest) = (self.store.paid.len(), self.number());
+        self.call(at, demand(price, price, digest), price);
+        self.poll(at);
+        assert!(self.run_until(|it| it.devices[at].calls.is_empty()));
+        self.count_notes();
+        assert_eq!(self.store.fault, None);
+        self.store.paid.len() > paid
+    }
+
+    fn change_keys(&mut self) {
+        let scene = &mut self.store.scene;
+        scene.schedule = scene.schedule.clone().then(scene.epoch + 1).unwrap();
+        self.store.next_epoch();
+        (0..self.devices.len()).for_each(|at| self.refresh(at));
+    }
+
+    #[track_caller]
+    fn assert_the_owner_has_all(&self) {
+        let (purses, left) = (&self.devices[0].purses, 20 * DOLLAR - self.store.charged);
+        assert!(
+            (left - CENT / 100..=left).contains(&purses.totals().balance),
+            "{:?}",
+            purses.totals()
+        );
+        assert_eq!(purses.allowances(), []);
+    }
+}
+
+#[test]
+fn workers_spend_an_allowance_and_its_top_up_and_no_more() {
+    let (mut world, _) = allowed(5 * DOLLAR, 3, None);
+    let spend =
+        |world: &mut World| (0..12).filter(|it| world.can_pay(1 + it % 3, 99 * CENT)).count();
+    assert_eq!(spend(&mut world), 5);
+    assert_eq!(world.allow(2 * DOLLAR, Some(1)), Ok(1));
+    assert_eq!(spend(&mut world), 2);
+    assert_eq!(world.allow(14 * DOLLAR, None), Err(NotAllowed::Short));
+    assert_eq!(world.allow(DOLLAR, Some(2)), Err(NotAllowed::Unknown(2)));
+    assert!(matches!(world.allow(1000, None), Err(NotAllowed::TooSmall(_))));
+    assert!(world.reach(0, TAKE_BACK));
+    world.assert_the_owner_has_all();
+}
+
+#[test]
+fn taking_back_stops_workers_that_never_pause() {
+    let (mut world, _) = allowed(5 * DOLLAR, 4, None);
+    let mut goal = None;
+    for round in 0..1500 {
+        for at in 1..=4 {
+            if world.devices[at].calls.is_empty() {
+                let digest = world.number();
+                world.call(at, demand(CENT, CENT, digest), 1000);
+                world.poll(at);
+            }
+        }
+        if round == 100 {
+            goal = Some(world.want(0, TAKE_BACK));
+            world.poll(0);
+        }
+        world.round();
+    }
+    assert_eq!(world.devices[0].goals[&goal.unwrap()], Some(true));
+    assert!(world.store.paid.len() > 100 && !world.can_pay(1, CENT));
+    world.assert_the_owner_has_all();
+}
+
+#[test]
+fn after_a_change_of_key_the_owner_grants_the_remainder_again() {
+    for amount in [5 * DOLLAR, 20 * DOLLAR - CENT / 10] {
+        let (mut world, _) = allowed(amount, 1, None);
+        assert!(world.can_pay(1, DOLLAR));
+        for switches in [1, 2] {
+            (0..switches).for_each(|_| world.change_keys());
+            assert!(!world.can_pay(1, CENT));
+            assert!(world.reach(0, Goal::Upkeep) && world.can_pay(1, DOLLAR));
+        }
+        assert!(!world.can_pay(1, amount - 3 * DOLLAR) && world.can_pay(1, amount - 301 * CENT));
+    }
+}
+
+#[test]
+fn a_page_cannot_have_the_owner_spend_its_deposit_for_the_holder() {
+    for mistake in [None, Some(Mistake::TrustsAHolder)] {
+        let (mut world, key) = allowed(5 * DOLLAR, 0, mistake);
+        world.deposit(7 * DOLLAR, 0);
+        world.forge_a_page(key, 0);
+        assert!(world.reach(0, TAKE_BACK));
+        world.count_notes();
+        assert_eq!(world.store.fault.as_deref(), mistake.map(|_| "a holder got the owner's money"));
+    }
+}
+
+#[test]
+fn no_trick_of_a_holder_keeps_the_owner_from_crossing() {
+    for trick in 0..23 {
+        let (mut world, key) = allowed(5 * DOLLAR, 0, None);
+        match trick {
+            ..17 => world.forge_a_page(key, trick),
+            _ => world.misspend(key, trick - 17),
+        }
+        world.change_keys();
+        assert!(world.can_pay(0, 14 * DOLLAR), "{trick}");
+    }
+}
+
+#[test]
+fn money_is_found_whose_takers_all_lost_their_disks() {
+    for mistake in [None, Some(Mistake::ForgetsATakenLane), Some(Mistake::OverlooksTakenLanes)] {
+        let is_found = |seed| {
+            let (mut world, _) = allowed(5 * DOLLAR, 0, mistake);
+            // Its page says that the first was delivered.
+            assert_eq!(world.allow(CENT / 2, None), Ok(2));
+            let lose_the_disk = |world: &mut World, goal| {
+                world.start(0, Records::new(), None, (true, false));
+                world.want(0, goal);
+                world.poll(0);
+            };
+            lose_the_disk(&mut world, TAKE_BACK);
+            while !world.store.spends.contains_key(&Purpose::TakeBack) {
+                world.step();
+            }
+            // A top-up pays for one more of the allowance's pages, which lacks the lane that was taken.
+            let top_up = world.order_of(DOLLAR, Some(1));
+            lose_the_disk(&mut world, top_up);
+            world.random = rand::SeedableRng::seed_from_u64(seed);
+            let pages = |it: &World| {
+                it.store.pages.keys().filter(|it| matches!(it, PageId::Common { .. })).count()
+            };
+            let before = pages(&world);
+            while pages(&world) < before + 2 {
+                world.step();
+            }
+            lose_the_disk(&mut world, Goal::Collect);
+            assert!(world.reach(0, TAKE_BACK));
+            world.devices[0].purses.totals().balance > 20 * DOLLAR - CENT
+        };
+        assert_eq!((0..200).all(is_found), mistake.is_none(), "{mistake:?}");
+    }
+}

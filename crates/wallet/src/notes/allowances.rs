@@ -1,0 +1,146 @@
+//! The owner's commands for allowances. `docs/allowances.md` is the manual.
+
+use quietmeter_notes::Account;
+use quietmeter_protocol::Money;
+use quietmeter_wallet_core::error::{Error, Result};
+use quietmeter_wallet_core::purses::{AllowanceOrder, AllowanceStatus, Goal, NotAllowed};
+
+use super::device::Device;
+use super::goals;
+use crate::disk::holding::{Allowance, Holding};
+use crate::net::route::Via;
+use crate::wallet::Wallet;
+
+impl Wallet {
+    /// Makes an allowance of `amount`, which leaves the balance. Its holder [accepts](Self::accept) it.
+    pub async fn allow(&self, amount: Money) -> Result<Allowance> {
+        self.ledger.find_deposits().await?;
+        self.holding(0).await?;
+        let number = self.order(AllowanceOrder::Allow(amount, None)).await?;
+        self.file_of(number.ok_or(Error::InProgress)?).await
+    }
+
+    /// Adds to an allowance. Its holders find the money when they next lack some.
+    pub async fn top_up(&self, number: u32, amount: Money) -> Result<()> {
+        self.order(AllowanceOrder::Allow(amount, Some(number))).await.map(drop)
+    }
+
+    /// The allowances of all devices with these words, and what their pages show to be left. It spends nothing.
+    pub async fn allowances(&self) -> Result<Vec<AllowanceStatus>> {
+        self.order(AllowanceOrder::Count).await?;
+        Ok(self.known_allowances())
+    }
+
+    /// Another copy of what [`Self::allow`] gave.
+    pub async fn allowance(&self, number: u32) -> Result<Allowance> {
+        self.balance().await?;
+        self.file_of(number).await
+    }
+
+    /// Stops an allowance's holders, waits for their calls, and returns the nano-dollars that have come back.
+    pub async fn take_back(&self, number: u32) -> Result<u64> {
+        let received = async || {
+            goals::totals(&self.home, &*self.home.state.snapshot().await?).map(|it| it.received)
+        };
+        self.balance().await?;
+        let before = received().await?;
+        self.order(AllowanceOrder::TakeBack(number)).await?;
+        Ok(received().await?.saturating_sub(before))
+    }
+
+    /// Forgets an allowance that cannot be taken back. Its holders keep what is left, until the next change of key.
+    pub async fn write_off(&self, number: u32) -> Result<()> {
+        self.order(AllowanceOrder::WriteOff(number)).await.map(drop)
+    }
+
+    /// Returns the number of the allowance that it was about.
+    async fn order(&self, order: AllowanceOrder) -> Result<Option<u32>> {
+        self.home.identity.check_is_the_owner()?;
+        let _turn = self.ordering.lock().await;
+        self.ledger.find_deposits().await?;
+        let state = self.home.state.snapshot().await?;
+        if !state.pays_by_notes() {
+            return Err(needs_notes());
+        }
+        if !state.lanes.is_blank() && matches!(order, AllowanceOrder::Allow(..)) {
+            self.upkeep().await?;
+        }
+        let device = Device::up_to_date(self).await?.0;
+        device.peek(|inner| inner.purses.take_outcome());
+        let done = goals::pursue(self, Goal::Allowances(order)).await;
+        let outcome = device.peek(|inner| inner.purses.take_outcome()).transpose()?;
+        let home = self.home.clone();
+        // If this fails, the next balance makes the entry.
+        let _ = self.home.state.change(move |state| goals::enter_allowances(&home, state)).await;
+        match (done, outcome) {
+            // An error would have the owner order it again.
+            (Err(cause), Some(number)) if matches!(order, AllowanceOrder::Allow(..)) => self.home.options.say(
+                format_args!("the money reaches allowance {number} once this wallet next makes a call or renews: {cause}"),
+            ),
+            (done, _) => drop(done?),
+        }
+        Ok(outcome)
+    }
+
+    fn known_allowances(&self) -> Vec<AllowanceStatus> {
+        let device =
+            self.slot.get().map(|slot| Device { wallet: self.clone(), slot: slot.clone() });
+        device.map_or_else(Vec::new, |it| it.peek(|inner| inner.purses.allowances()))
+    }
+
+    async fn file_of(&self, number: u32) -> Result<Allowance> {
+        let status = self.known_allowances().into_iter().find(|it| it.number == number);
+        let holding = self.holding(status.ok_or(NotAllowed::Unknown(number))?.key).await?;
+        let route = &self.home.gateways.way()?.route;
+        // With a relay's URL and the deployment's id, no gateway sees the holder's address.
+        let (urls, relays) = match &route.via {
+            Via::Chosen(relays) => (route.gateways.clone(), relays.clone()),
+            _ => (route.urls().into_iter().map(Into::into).collect(), Vec::new()),
+        };
+        let direct = !route.is_relayed() && route.socks5.is_none();
+        Ok(Allowance { number, deployment: self.deployment_id(), urls, relays, direct, holding })
+    }
+
+    /// For the allowance whose key is derived from `key`. All holders learn the same deposit.
+    async fn holding(&self, key: u64) -> Result<Holding> {
+        let (identity, state) = (&self.home.identity, self.home.state.snapshot().await?);
+        identity.check_is_the_owner()?;
+        if !state.pays_by_notes() {
+            return Err(needs_notes());
+        }
+        let (secret, deposits) = (&identity.secret, &state.deposits);
+        let is_funded =
+            |commitment| deposits.tracker.deposits().any(|it| it.1.commitment == commitment);
+        let mut memberships = deposits.paths.iter().map(|(_, ticket)| secret.membership(*ticket));
+        let Some(membership) = memberships.find(|it| is_funded(it.commitment())) else {
+            let cause = "an allowance needs one deposit whose code was made since the provider began to use notes. \
+                Deposit any amount to a new code from `quietmeter wallet deposit-code`";
+            return Err(if deposits.paths.is_empty() {
+                NotAllowed::Short.into()
+            } else {
+                Error::Input(cause.into())
+            });
+        };
+        let account = Account::of(secret, &identity.id).allowance(key);
+        Ok(Holding::new(&account, &membership, &deposits.tracker, deposits.epoch()))
+    }
+}
+
+impl Device {
+    /// Why an allowance with this `balance` cannot pay for a call.
+    pub fn shortfall_of_a_holder(&self, price: Money, balance: u64) -> Error {
+        self.peek(|inner| match &inner.purses {
+            purses if purses.is_ended() => Error::AllowanceEnded,
+            purses if purses.awaits_its_owner() => Error::AllowanceWaits,
+            _ => Error::AllowanceSpent { price, balance },
+        })
+    }
+}
+
+fn needs_notes() -> Error {
+    Error::Input(
+        "allowances need a provider that uses notes, and this one does not yet. Give the agent a capped token of \
+         `serve --token-file` instead"
+            .into(),
+    )
+}

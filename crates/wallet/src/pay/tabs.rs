@@ -1,0 +1,112 @@
+//! The cap of one caller among several, such as the app behind one of a proxy's tokens.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
+use quietmeter_credit::TicketId;
+use quietmeter_protocol::{Claim, Money};
+use quietmeter_wallet_core::elapsed;
+use quietmeter_wallet_core::error::{Error, Result};
+use quietmeter_wallet_core::lanes::lane_of;
+use quietmeter_wallet_core::purses::Goal;
+use quietmeter_wallet_core::stored::State;
+
+use super::caps::at_most;
+use crate::clock::now;
+use crate::limits;
+use crate::notes::{device, goals};
+use crate::platform::sleep;
+use crate::wallet::Wallet;
+
+pub(crate) struct Cap {
+    name: String,
+    amount: Money,
+    /// The reserves of this process's calls that have room, and no saved spend yet.
+    promised: AtomicU64,
+    tidied_at: AtomicU64,
+}
+
+/// One call's room under a cap, until its spend is saved or this is dropped.
+pub(crate) struct Room {
+    cap: Arc<Cap>,
+    promised: AtomicU64,
+}
+
+impl Wallet {
+    /// A handle whose calls and sessions are charged no more than `cap` in all. What has been charged under each
+    /// `name` is saved with the wallet, so a later process goes on from there, and may give a higher cap.
+    pub fn capped(&self, name: &str, cap: Money) -> Self {
+        let cap = Cap { name: name.into(), amount: cap, promised: 0.into(), tidied_at: 0.into() };
+        Self(self.0.clone(), Some(cap.into()))
+    }
+}
+
+impl Room {
+    /// `None` unless `wallet` is [capped](Wallet::capped).
+    pub fn of(wallet: &Wallet) -> Option<Arc<Self>> {
+        Some(Self { cap: wallet.1.clone()?, promised: 0.into() }.into())
+    }
+
+    /// What a call of this price and tier may reserve. Open reserves are mostly refunded, so they do not refuse it:
+    /// it gets `None` after a moment, and asks again.
+    pub async fn find(&self, wallet: &Wallet, price: Money, tier: Money) -> Result<Option<Money>> {
+        self.give_up();
+        let (Cap { name, amount, promised, tidied_at }, state) =
+            (&*self.cap, wallet.home.state.snapshot().await?);
+        let (spent, open) = (state.history.tabs.charged(name), state.history.tabs.reserved(name));
+        let room = amount.saturating_sub(Money::from_nanos(spent).unwrap_or(Money::MAX));
+        if price > room {
+            return Err(Error::OwnCap { price, spent, cap: *amount });
+        }
+        let reserve = at_most(room, price, Some(tier));
+        let add =
+            |others: u64| Some(others + reserve.nanos()).filter(|all| all + open <= room.nanos());
+        if promised.fetch_update(Relaxed, Relaxed, add).is_ok() {
+            self.promised.store(reserve.nanos(), Relaxed);
+            return Ok(Some(reserve));
+        }
+        let renew = |at| Some(now()).filter(|now| elapsed(at, *now) > limits::LOOK_AGAIN);
+        match tidied_at.fetch_update(Relaxed, Relaxed, renew) {
+            Ok(_) => tidy(wallet).await?,
+            Err(_) => sleep(limits::POLL).await,
+        }
+        Ok(None)
+    }
+
+    /// Whether a spend may leave. Other processes may have the same cap, so this is asked in the write that saves it.
+    pub fn admit(&self, state: &mut State, ticket: TicketId, claim: &Claim) -> bool {
+        self.give_up();
+        state.history.tabs.admit(
+            &self.cap.name,
+            self.cap.amount,
+            (ticket, claim.salt, claim.reserve),
+        )
+    }
+
+    fn give_up(&self) {
+        self.cap.promised.fetch_sub(self.promised.swap(0, Relaxed), Relaxed);
+    }
+}
+
+impl Drop for Room {
+    fn drop(&mut self) {
+        self.give_up();
+    }
+}
+
+/// Collects the spends that nobody attends to, and forgets those that can no longer be charged.
+async fn tidy(wallet: &Wallet) -> Result<()> {
+    // One that cannot be collected now stays reserved.
+    let _ = goals::pursue(wallet, Goal::Collect).await;
+    let home = wallet.home.clone();
+    let tidy = move |state: &mut State| {
+        let (slots, lanes) = (device::saved(&home, state)?, &state.lanes);
+        state.history.tabs.keep(|ticket| {
+            lanes.is_next(ticket) && lanes.reserved(|lane| lane == lane_of(ticket)) > 0
+                || slots.iter().any(|purses| purses.has_a_call_open(ticket))
+        });
+        Ok(())
+    };
+    wallet.home.state.change(tidy).await
+}
