@@ -14,6 +14,9 @@ const NAMES: Record<Entry["kind"], string> = {
   other_copy: "Spent on another device",
   payout: "Paid out",
   lapsed: "Payout returned",
+  carried_over: "Carried over",
+  allowed: "Put into an allowance",
+  taken_back: "Back from an allowance",
 };
 
 type Line = Entry & { isGain: boolean; balance: number };
@@ -22,7 +25,7 @@ type Line = Entry & { isGain: boolean; balance: number };
 export async function readHistory(wallet: Wallet): Promise<Line[]> {
   let balance = 0;
   return (await wallet.history()).map((entry) => {
-    const isGain = ["deposit", "recovered", "lapsed"].includes(entry.kind);
+    const isGain = ["deposit", "recovered", "lapsed", "carried_over", "taken_back"].includes(entry.kind);
     balance += isGain ? entry.amount : -entry.amount;
     return { ...entry, isGain, balance };
   });

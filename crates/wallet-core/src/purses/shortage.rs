@@ -252,7 +252,11 @@ impl Purses {
 
     /// The most that closing each of the others' purses can bring, oldest first.
     fn others_by_age(&self) -> Vec<(u64, PurseId)> {
-        self.others().map(|(id, it)| (it.most.saturating_sub(self.toll()), id)).collect()
+        let mut others =
+            Vec::from_iter(self.others().map(|(id, it)| (it.most.saturating_sub(self.toll()), id)));
+        // Of those of one epoch, the richest is the likeliest to have lanes that no call needs.
+        others.sort_by_key(|(most, id)| (id.opened(), Reverse(*most)));
+        others
     }
 
     /// Closes one of these purses, and as many more, in their order, as bring `amount`.

@@ -293,6 +293,12 @@ impl Purses {
         let share = self.lanes.sum(Place::Common).value / limits::DRAW_SHARE;
         // A split's count is a power of two, so up to half of a lane is left over.
         let ample = (2 * wanted).min(spare - spare / 3).max(wanted + wanted / 7);
+        // What one device takes to spare, another may lack. That one would then close its purse.
+        let for_class = |(need, lanes): &(u64, usize)| {
+            least(*need).saturating_mul((*lanes).min(limits::PURSE_LANES) as u64)
+        };
+        let bare = classes.iter().map(for_class).fold(0, u64::saturating_add).min(MOST);
+        let ample = if self.others().next().is_some() { ample.min(bare + bare / 7) } else { ample };
         let amount = share.max(ample + for_head).max(2 * each).min(spare);
         let split = match [8, 4, 2].into_iter().find(|count| amount / count >= each) {
             Some(count) => (count as usize, amount / count),

@@ -77,7 +77,7 @@ impl Wallet {
             (Err(cause), Some(number)) if matches!(order, AllowanceOrder::Allow(..)) => self.home.options.say(
                 format_args!("the money reaches allowance {number} once this wallet next makes a call or renews: {cause}"),
             ),
-            (done, _) => drop(done?),
+            (done, _) => _ = done?,
         }
         Ok(outcome)
     }

@@ -9,6 +9,7 @@ mod device;
 mod homes;
 mod payouts;
 mod scenarios;
+mod sharing;
 mod store;
 mod storm;
 mod world;

@@ -1,0 +1,47 @@
+//! Devices that share a deposit, against wallets that each have an equal part of it.
+
+use super::device::Records;
+use super::storm::demand;
+use super::world::World;
+
+const CENT: u64 = 10_000_000;
+
+/// The calls that each device makes, with so many agents. A call runs for 20 round trips.
+fn calls_of(devices: usize, agents: usize, tier: u64) -> Vec<usize> {
+    let (mut world, mut made) = (World::new(1, 365, 1000, None), vec![0; devices]);
+    world.calls_are_short = false;
+    world.deposit(250 * CENT * devices as u64, 0);
+    for at in 0..devices {
+        world.start(at, Records::new(), None, (true, true));
+        world.fund(at);
+    }
+    for round in 1..=1000 {
+        for (at, made) in made.iter_mut().enumerate() {
+            while world.devices[at].calls.len() < agents {
+                let digest = world.number();
+                world.call(at, demand(tier / 2, tier, digest), 60_000);
+                *made += 1;
+            }
+            world.poll(at);
+            assert_eq!(world.devices[at].unpaid, []);
+        }
+        world.round();
+        if round % 20 == 0 {
+            world.end_calls();
+        }
+    }
+    assert_eq!(world.store.fault, None);
+    made
+}
+
+#[test]
+fn eight_devices_make_four_fifths_of_the_calls_of_eight_wallets() {
+    let loads = [(1, 1), (32, 1), (1, 30), (8, 10), (32, 3), (2, 30), (4, 30), (1, 100)];
+    let starves = |&(agents, cents): &(usize, u64)| {
+        let (alone, shared) =
+            (calls_of(1, agents, cents * CENT)[0], calls_of(8, agents, cents * CENT));
+        println!("{agents} agents that reserve {cents} cents: {alone} alone, and {shared:?}");
+        5 * shared.iter().sum::<usize>() < 4 * 8 * alone || shared.iter().any(|it| 2 * it < alone)
+    };
+    assert_eq!(Vec::from_iter(loads.into_iter().filter(starves)), []);
+}
