@@ -29,6 +29,8 @@ pub const REASK: Tick = 25;
 /// How often an attempt that tied with a rival tries afresh.
 pub const MAX_TIES: u32 = 4;
 
+/// A home's share of a claim's [`DEADLINE`]. The spread shard has the rest.
+pub const HOME_DEADLINE: Tick = 2_000;
 /// A call starts on its home's grant only this soon after the ledger confirmed the map (H4).
 pub const MAP_CONFIRMED_WITHIN: Tick = 1_500;
 /// And only while no second claim on its spread shard is older than this.

@@ -282,8 +282,10 @@ async fn launch(args: &Args, program: Program, directory: &Path) -> Result<Fault
     // Spends are sealed within seconds, and pruned after a little over a minute.
     let (epoch, root_interval) = (Duration::from_secs(2), Duration::from_millis(200));
     let replicas = usize::from(args.replicas);
+    // A region keeps its home through a drain only if it has a node to spare.
+    let spare = usize::from(!matches!(args.faults, Scope::Regions));
     let (regions, stores) =
-        if args.homes { (3, 3 * replicas) } else { (replicas + 1, replicas + 1) };
+        if args.homes { (3, 3 * (replicas + spare)) } else { (replicas + 1, replicas + 1) };
     let shape = Shape {
         gateways: 3,
         relays: 2,

@@ -19,6 +19,7 @@ struct Gateway {
     /// What the replicas of the spread shard say to anything but an accept, if they answer.
     spread: Option<ReplicaAnswer>,
     sent: Vec<Request>,
+    is_cut_off: bool,
 }
 
 impl Gateway {
@@ -38,7 +39,16 @@ impl Gateway {
         let (coordinator, home) =
             (Coordinator::new([0; 32], Arc::new(map.clone())), map.home_of("r0"));
         let spread = Some(ReplicaAnswer::Yes);
-        let mut it = Self { coordinator, map, home, now: 0, jobs: 0, spread, sent: Vec::new() };
+        let mut it = Self {
+            coordinator,
+            map,
+            home,
+            now: 0,
+            jobs: 0,
+            spread,
+            sent: Vec::new(),
+            is_cut_off: false,
+        };
         it.pass(0);
         it
     }
@@ -89,7 +99,9 @@ impl Gateway {
     }
 
     fn answer(&mut self, from: NodeId, request: Request) {
-        if let Request::Ask { tag, slot, ref question } = request {
+        if let Request::Ask { tag, slot, ref question } = request
+            && !self.is_cut_off
+        {
             let agrees =
                 slot.shard.home() == self.home || matches!(question, Question::Accept { .. });
             if let Some(answer) = agrees.then_some(ReplicaAnswer::Yes).or(self.spread.clone()) {
@@ -195,4 +207,17 @@ fn a_call_that_lost_its_second_claim_is_charged_unless_a_replica_has_accepted_so
     assert_eq!(own.charge, Money::MAX);
     let cancel = Settlement { salt: 1, ..own };
     assert_eq!(settle(Some(cancel.clone())), cancel);
+}
+
+#[test]
+fn a_silent_home_and_a_silent_spread_shard_refuse_within_three_seconds_together() {
+    let mut gateway = Gateway { is_cut_off: true, ..Gateway::new() };
+    let mut told = gateway.call();
+    while told.is_none() {
+        gateway.now = gateway.coordinator.next_tick().unwrap();
+        gateway.coordinator.tick(gateway.now);
+        told = gateway.outcome();
+    }
+    assert!(matches!(told, Some(Outcome::Unavailable(Unavailable::NoMajority))));
+    assert_eq!(gateway.now, 3_000);
 }

@@ -296,8 +296,9 @@ impl Coordinator {
         }
     }
 
-    fn file(&mut self, operation: Box<Operation>, next: Next) {
+    fn file(&mut self, mut operation: Box<Operation>, next: Next) {
         let Next::Finish(outcome) = next else {
+            operation.wake_in_time();
             self.due = self.due.min(operation.due);
             self.operations.insert(operation.tag, operation);
             return;

@@ -47,6 +47,8 @@ pub(super) struct Operation {
     pub tag: Tag,
     pub due: Tick,
     pub begun: Tick,
+    /// When its caller must have an answer, if that is sooner than usual.
+    until: Tick,
     purpose: Purpose,
     question: Question,
     asked_at: Tick,
@@ -75,6 +77,7 @@ impl Operation {
             due: wire.now,
             purpose,
             begun: wire.now,
+            until: Tick::MAX,
             question,
             asked_at: wire.now,
             slack: 0,
@@ -155,7 +158,19 @@ impl Operation {
     }
 
     fn deadline(&self) -> Tick {
-        if self.is_settling() { SETTLE_DEADLINE } else { DEADLINE }
+        if self.is_settling() { SETTLE_DEADLINE } else { DEADLINE.min(self.until - self.begun) }
+    }
+
+    /// Shortens a claim or a look-up that a caller waits for.
+    pub fn end_by(&mut self, until: Tick) {
+        if self.purpose == Purpose::Tell {
+            self.until = until.max(self.begun + RESEND);
+        }
+    }
+
+    /// Comes before each wait.
+    pub fn wake_in_time(&mut self) {
+        self.due = self.due.min(self.until);
     }
 
     pub fn awaits(&self, node: NodeId) -> bool {
@@ -390,7 +405,8 @@ impl Operation {
     /// The question cannot be carried.
     fn refused(&mut self, wire: &mut Wire) -> Next {
         let rival = self.rival_in_deadlock();
-        if rival.is_some_and(|it| it < self.tag) && wire.now - self.begun < DEADLINE - RESEND {
+        if rival.is_some_and(|it| it < self.tag) && wire.now - self.begun < self.deadline() - RESEND
+        {
             return self.stand_fast(wire);
         }
         self.setbacks += 1;

@@ -13,7 +13,7 @@ use rustc_hash::FxHashMap;
 use self::closings::Closings;
 use self::health::Health;
 use super::operation::Operation;
-use crate::limits::{HAND_OVER_SLACK, MAP_CONFIRMED_WITHIN};
+use crate::limits::{DEADLINE, HAND_OVER_SLACK, HOME_DEADLINE, MAP_CONFIRMED_WITHIN};
 use crate::{
     Coordinator, HomeKey, Job, Kind, Outcome, Permit, Question, Request, Slot, Terms, Tick,
     Unavailable,
@@ -76,6 +76,7 @@ pub(super) struct Homes {
 /// One offer of a spend.
 struct Passage {
     id: Job,
+    begun: Tick,
     /// On the spread shard.
     slot: Slot,
     terms: Terms,
@@ -140,7 +141,15 @@ impl Coordinator {
         }
         let Homed { home, key, work } = homed;
         let blank = work.blank(&terms);
-        let it = Box::new(Passage { id: job, slot, terms, work, stage: Stage::AtHome, home: None });
+        let it = Box::new(Passage {
+            id: job,
+            begun: now,
+            slot,
+            terms,
+            work,
+            stage: Stage::AtHome,
+            home: None,
+        });
         self.homes.closings.note(now, &self.wire.map);
         if let Some(cause) = self.homes.health.refusal(now, &self.wire, slot.shard) {
             // To win the home now would only bar the ticket.
@@ -194,6 +203,8 @@ impl Coordinator {
     ) {
         self.wire.now = now;
         let mut operation = make(&mut self.wire, &it);
+        let is_at_home = matches!(stage, Stage::AtHome);
+        operation.end_by(it.begun + if is_at_home { HOME_DEADLINE } else { DEADLINE });
         (it.stage, operation.passage) = (stage, Some(it.id));
         self.homes.passages.insert(it.id, it);
         self.begin(now, |_| operation);
