@@ -46,13 +46,16 @@ The model had kept undecided records in place, so it could not show this. The co
 **A look-up refunded a call between its prepare and its accept.** It took one seed in 1,500. Overloaded replicas refused the second claim, so no claim had brought a lease.
 The call ended within 5 ms, long before its first heartbeat, and its prepare left a record that looked like an orphan's. A gateway now names the call as soon as that claim has failed.
 
+**A refusal took 6 s.** This one came from the recorder of promises, on real processes. The claim at the home and the step after it had 3 s each. They now share that time.
+
 ## Planted mistakes
 
 `quietmeter-lab planted home` has 19. With cancels sent only at random, 264 seeds missed five of them: heeding a closing at once, starting on an old map, settling the home after a failed second claim,
 not naming the call, and overriding an accepted settlement. The window is one far trip long, and nothing was aimed at it. Cheats now send four cancels behind half of the early starts, and the home may close at that instant.
 The first four are then caught at seeds 1, 68, 389 and 667 of the range.
 
-Using ballot 0 without having won, and overriding an accepted settlement, would both mint. Neither shows in 700 seeds, since a rival's accept must be caught before its mark. A scripted schedule has them.
+Using ballot 0 without having won, and overriding an accepted settlement, would both mint. Neither shows in 700 seeds, since a rival's accept must be caught before its mark. A scripted schedule is written for them, but has not been run with either planted.
+The other 17 were seen caught, in one build with a switch for each.
 
 These traps were known from the design, and each has its place in the rules:
 
@@ -67,3 +70,15 @@ These traps were known from the design, and each has its place in the rules:
 
 For tickets with a home only: `not_spent` after an answer with no ticket is no longer forgetting (H8). A renewal with a long lookback does not count as a second serving (H10).
 A cancel's fee beside a run counts as a free call, which is wrong in a calm. A closed home excuses `shard_unavailable` for 5 s. Runs, tickets and the audit are checked as before.
+
+## What has been run
+
+| Check | Outcome |
+|---|---|
+| The simulator, 1,000 seeds, and 700 after the last change | No violation, in 19,753 early starts, 583 failed second claims and 4,212 closings. One ticket ran twice at a home that was rolled back unseen, and had one settlement |
+| `chaos --homes`, 2 minutes | None, in 1,398 calls at homes |
+| With `--faults survived`, 21 of its faults | None, in 5,945. No home closed |
+| With `--faults regions`, three runs | None, in 2,246, with five closings and 45 races across a cut |
+| With `--replicas 5`, and with `--faults rotations` | **Neither finished.** A drain left a region too small for a home, `status` rightly said so, and the lab waited in vain for a quiet cluster. No ticket ran twice or was signed twice until then. The lab now gives each region a spare node, and these have not been run since |
+
+One seed with the whole ledger never healed after a restore, in a build with an unrelated mistake planted. It was not traced, and may be the known stall of those seeds.
