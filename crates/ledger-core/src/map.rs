@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use quietmeter_protocol::{Deployment, DeploymentId, Document, HeadKey};
-use quietmeter_shardmap::{Command, Version};
+use quietmeter_shardmap::{Command, Liveness, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::keeping::{Entry, Hearing, KEPT_SINCE};
@@ -110,12 +110,12 @@ impl State {
     }
 
     /// Why no home may be founded now, if so.
-    pub fn check_fit_for_homes(&self) -> Result<(), &'static str> {
+    pub fn check_fit_for_homes(&self, liveness: &Liveness) -> Result<(), &'static str> {
         if !self.has_notes(self.generation()) {
             Err("only notes have homes: rotate to a generation of notes first")
         } else if self.is_recovering() {
             Err("no home is founded until the restore has finished")
-        } else if !self.map.unfit_for_homes().is_empty() {
+        } else if !self.map.unfit_for_homes(liveness).is_empty() {
             Err("a store node may be too old to hold a home: `quietmeter status` names it")
         } else {
             Ok(())

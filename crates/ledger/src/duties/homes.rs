@@ -13,7 +13,7 @@ pub async fn tend(replica: &Replica, founder: &mut Founder, liveness: &Liveness,
     let state = &replica.applied().state;
     report(Some(state));
     let mut commands = founder.plan(&state.map, liveness, are_wanted(state), now);
-    let may_found = state.check_fit_for_homes().is_ok();
+    let may_found = state.check_fit_for_homes(liveness).is_ok();
     commands.retain(|command| may_found || !matches!(command, Command::FoundHome { .. }));
     if commands.is_empty() {
         return;

@@ -1,5 +1,7 @@
 //! Serving and changing the shard map.
 
+use std::time::Duration;
+
 use quietmeter_ledger_client::limits::WATCH_HOLD;
 use quietmeter_ledger_client::message::{Failure, Format, Response, Success};
 use quietmeter_ledger_core::keeping::{Hearing, KEPT_SINCE};
@@ -12,6 +14,7 @@ use quietmeter_transport::Identity;
 use super::client::news;
 use crate::disk::Applied;
 use crate::duties::calendar::date;
+use crate::duties::controller::liveness;
 use crate::limits::{KEPT_WITHIN, PEER_CALL, VERSIONS_AHEAD};
 use crate::node::Node;
 use crate::raft::peers::{mismatch, refused, unavailable};
@@ -64,7 +67,9 @@ pub async fn change(node: &Node, caller: &Identity, command: Command) -> Result<
         replica.check_map_is_open().await?;
     }
     if matches!(command, Command::FoundHome { .. }) {
-        replica.current().await?.state.check_fit_for_homes().map_err(refused)?;
+        let state = &replica.current().await?.state;
+        let liveness = liveness(node, replica, &state.map, Duration::MAX).await;
+        state.check_fit_for_homes(&liveness).map_err(refused)?;
     }
     // An operator is answered only once the change is made, and not when it is announced (M4).
     let awaited = matches!(command, Command::Replace { .. } | Command::Reopen { view: 1.., .. });

@@ -4,16 +4,19 @@ use std::collections::BTreeSet;
 
 use quietmeter_protocol::Home;
 
-use super::founder::{has_majority, regions, serving_in};
+use super::founder::{has_majority, regions, serving_in, up_in};
 use crate::attention::list;
 use crate::limits::HOME_REGIONS;
 use crate::{Concern, Duty, Liveness, NodeId, Patience, Severity, ShardMap};
 
 impl ShardMap {
-    /// The serving nodes that may run 0.3.1, which cannot hold a home. Any later release reports its disk.
-    pub fn unfit_for_homes(&self) -> BTreeSet<NodeId> {
+    /// The serving nodes that are up, and may run 0.3.1. No home is founded while there is one.
+    pub fn unfit_for_homes(&self, liveness: &Liveness) -> BTreeSet<NodeId> {
         let serving = self.nodes().filter(|(_, it)| it.duty == Duty::Serving && it.incarnation > 0);
-        serving.map(|(id, _)| id).filter(|id| self.room(*id).is_none()).collect()
+        serving
+            .map(|(id, _)| id)
+            .filter(|id| liveness.is_up(*id) && self.room(*id).is_none())
+            .collect()
     }
 
     /// The regions that are large enough for a home, and have no open one.
@@ -48,7 +51,7 @@ pub fn home_concerns(map: &ShardMap, liveness: &Liveness, has_notes: bool) -> Ve
             add(Severity::Degraded, format!("{home} lacks the votes of {nodes}"), advice);
         }
     }
-    let (regions, unfit) = (regions(map), map.unfit_for_homes());
+    let (regions, unfit) = (regions(map), map.unfit_for_homes(liveness));
     if !map.homes.policy.is_on || map.is_restoring() {
     } else if !has_notes {
         let advice = "set `credit.scheme = \"notes\"`, and run `quietmeter rotate`";
@@ -61,13 +64,19 @@ pub fn home_concerns(map: &ShardMap, liveness: &Liveness, has_notes: bool) -> Ve
             if !unfit.is_empty() {
                 let nodes = list(map, unfit.clone());
                 let problem = format!("{region} gets no home while {nodes} may run an old release");
-                add(Severity::Note, problem, "upgrade, start or drain those nodes");
+                add(Severity::Note, problem, "upgrade or drain those nodes");
             } else if let Some(wait) = Patience::default().after_setbacks(map, region) {
                 let advice = format!(
                     "it gets a new one after {} healthy minutes, or by `quietmeter home found {region}`",
                     wait.as_secs() / 60
                 );
                 add(Severity::Note, format!("{region} has lost its home"), &advice);
+            } else if up_in(map, liveness, region) < map.replicas() {
+                add(
+                    Severity::Note,
+                    format!("{region} has too few nodes up for a home"),
+                    "start them",
+                );
             } else {
                 add(Severity::Degraded, format!("{region} is about to get a home"), "wait");
             }

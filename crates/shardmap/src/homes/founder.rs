@@ -141,7 +141,7 @@ fn needs_home(map: &ShardMap, liveness: &Liveness, region: &str) -> bool {
         && map.homes_in(region).all(|site| site.shards.len() * HOME_OUTGROWN <= due)
 }
 
-fn up_in(map: &ShardMap, liveness: &Liveness, region: &str) -> usize {
+pub(super) fn up_in(map: &ShardMap, liveness: &Liveness, region: &str) -> usize {
     map.hosts(region).into_iter().filter(|node| liveness.is_up(*node)).count()
 }
 

@@ -194,11 +194,13 @@ impl ShardMap {
         &self.homes.policy
     }
 
-    /// The nodes of `region` that have started, and are not being drained.
+    /// The nodes of `region` that may be given a seat in a home.
     pub(crate) fn hosts(&self, region: &str) -> Vec<NodeId> {
         let here = self.nodes().filter(|(_, node)| node.spec.region == region);
         let hosts = here.filter(|(_, node)| node.duty == Duty::Serving && node.incarnation > 0);
-        hosts.map(|(id, _)| id).collect()
+        // One that has not reported its disk, as others have, may run 0.3.1. It would never take its seats.
+        let is_fit = |id: &NodeId| self.room(*id).is_some() || self.moves.rooms.is_empty();
+        hosts.map(|(id, _)| id).filter(is_fit).collect()
     }
 
     /// The nodes' zones, between which seats are spread as they otherwise are between regions.

@@ -11,8 +11,6 @@ impl Planner<'_> {
     pub(super) fn tend_home(&mut self, site: &Site, is_calm: bool) {
         let (zones, mut hosts) = (self.map.zones(), self.map.hosts(&site.region));
         hosts.retain(|node| self.targets.contains(node) && !self.is_full(*node));
-        // One that alone has not reported its disk may run 0.3.1, and would never take the seat.
-        hosts.retain(|node| self.map.room(*node).is_some() || self.map.moves.rooms.is_empty());
         let mut loads = vec![0_usize; self.map.nodes.len()];
         for seat in site.shards().flat_map(|(_, shard)| &shard.seats) {
             let node = seat.member.node.0 as usize;

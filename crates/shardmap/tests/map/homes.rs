@@ -176,7 +176,8 @@ fn a_node_that_may_run_the_last_release_is_named_and_gets_no_seat_in_a_home() {
     cluster.run(1);
     cluster.add(9, 0);
     cluster.run(20);
-    assert_eq!(cluster.map.unfit_for_homes(), [NodeId(9)].into());
+    assert_eq!(cluster.map.unfit_for_homes(&dead([])), [NodeId(9)].into());
+    assert!(cluster.map.unfit_for_homes(&dead([9])).is_empty());
     assert!(!cluster.seats(cluster.map.home_of("r0")).concat().contains(&9));
     assert_eq!(cluster.map.clone().without_lineage().homes().count(), 0);
 }
