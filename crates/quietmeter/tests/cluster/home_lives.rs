@@ -52,6 +52,10 @@ async fn until_it_holds(testbed: &Testbed, name: &str, home_shards: usize) -> Re
     .await
 }
 
+async fn until_status_says(testbed: &Testbed, words: &str) -> Result<()> {
+    eventually(words, async || Ok(run(testbed, "status")?.contains(words).then_some(()))).await
+}
+
 fn open_in(list: &HomeList) -> Vec<Home> {
     list.open().map(|home| home.name).collect()
 }
@@ -59,7 +63,7 @@ fn open_in(list: &HomeList) -> Vec<Home> {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_region_that_is_cut_off_loses_its_home_deletes_it_and_can_have_another() -> Result<()> {
     let mut testbed = common::start(one_home()).await;
-    assert!(run(&testbed, "status")?.contains("r1 is too small for a home"));
+    until_status_says(&testbed, "r1 is too small for a home").await?;
     let first = open_in(&list_at(&testbed, "relay-0", (1, 0)).await?);
     until_it_holds(&testbed, "store-6", 12).await?;
 
@@ -74,7 +78,7 @@ async fn a_region_that_is_cut_off_loses_its_home_deletes_it_and_can_have_another
     for name in ["store-0", "store-6"] {
         until_it_holds(&testbed, name, 0).await?;
     }
-    assert!(run(&testbed, "status")?.contains("r0 has lost its home"));
+    until_status_says(&testbed, "r0 has lost its home").await?;
 
     assert!(run(&testbed, "home found r1").is_err() && run(&testbed, "home close r0").is_err());
     run(&testbed, "home found r0")?;
@@ -140,7 +144,7 @@ async fn homes_outlast_a_rotation_prune_early_and_go_when_turned_off() -> Result
     list_at(&testbed, "gateway-0", (2, 1)).await?;
     topology.store.homes = false;
     topology.write(&path)?;
-    assert!(run(&testbed, "status")?.contains("quietmeter home apply"));
+    until_status_says(&testbed, "quietmeter home apply").await?;
     run(&testbed, "home apply")?;
     list_at(&testbed, "gateway-0", (2, 2)).await.map(drop)
 }
@@ -148,7 +152,7 @@ async fn homes_outlast_a_rotation_prune_early_and_go_when_turned_off() -> Result
 #[tokio::test(flavor = "multi_thread")]
 async fn homes_wait_for_a_generation_of_notes() -> Result<()> {
     let testbed = common::start(one_home().with(Scheme::Groth16)).await;
-    assert!(run(&testbed, "status")?.contains("homes wait for a generation of notes"));
+    until_status_says(&testbed, "homes wait for a generation of notes").await?;
     assert!(run(&testbed, "home found r0").is_err_and(|it| it.to_string().contains("only notes")));
 
     let mut topology = testbed.operator.cluster.topology.clone();
