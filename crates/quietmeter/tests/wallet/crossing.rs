@@ -179,6 +179,32 @@ async fn renew_amid_kills(
 }
 
 #[tokio::test(flavor = "multi_thread")]
+#[ignore = "gates of notes enter side by side, so a run can meet too few of them"]
+async fn money_crosses_into_notes_and_on_although_the_wallet_is_killed_again_and_again()
+-> Result<()> {
+    let mut testbed = common::start(Shape::default().with(Scheme::Groth16)).await;
+    let stand_in = StandIn::to(&testbed.gateways()[0]).await?;
+    let cli = Cli(testbed.scratch("w"));
+    wallet_via(&testbed, "w", &[&stand_in.url]).await?;
+    for amount in ["20", "5", "2"] {
+        top_up(&testbed, &Wallet::open(&cli.0)?, amount).await?;
+    }
+    for generation in [2, 3] {
+        cli.call("before the switch").await?;
+        cli.run(&["sign", CHAT, "--data", &chat("never sent")]).await?;
+        notes::rotate(&mut testbed).await?;
+        renew_amid_kills(&cli, &stand_in, generation, 3).await?;
+    }
+    // Only the current generation's money can be withdrawn.
+    let wallet = Wallet::open(&cli.0)?;
+    testbed.operator.open_payouts().await?;
+    let payee = "all".parse()?;
+    let all = eventually("a payout", async || Ok(wallet.withdraw(None, &payee).await.ok())).await?;
+    assert_eq!(all.amount(), "27.99".parse()?);
+    payouts::add_up(&testbed, &wallet).await.map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn several_deposits_in_64_lanes_cross_although_the_wallet_is_killed_again_and_again()
 -> Result<()> {
     let testbed = common::start(Shape::default().with(Scheme::Groth16)).await;
@@ -347,12 +373,12 @@ async fn paths_that_an_earlier_release_dropped_are_found_by_a_scan() -> Result<(
     assert_crosses(1, &dir, held, 10).await.map(drop)
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_new_key_is_checked_and_a_rival_notice_halts_the_wallet() -> Result<()> {
-    let testbed = common::start(Shape::default().with(Scheme::Groth16)).await;
+async fn a_new_key_is_checked_and_a_rival_notice_halts_the_wallet(scheme: Scheme) -> Result<()> {
+    let testbed = common::start(Shape::default().with(scheme)).await;
     let stand_in = StandIn::to(&testbed.gateways()[0]).await?;
     let (wallet, dir) = (wallet_via(&testbed, "w", &[&stand_in.url]).await?, testbed.scratch("w"));
     let held = DOLLAR - FEE - pay(&wallet, "before").await?.charge.nanos();
+    drop(wallet);
     let get = async |path: &str| {
         anyhow::Ok(
             fetch::get(&format!("{}{path}", testbed.gateways()[0])).await?.into_body().to_vec(),
@@ -384,14 +410,22 @@ async fn a_new_key_is_checked_and_a_rival_notice_halts_the_wallet() -> Result<()
     assert_fails_with(pay(&Wallet::open(&dir)?, "another key").await, "the proving key is refused");
     assert!(!dir.join("bridge-key-1").exists());
     stand_in.rule(|_| Act::Pass);
-    let held = assert_crosses(1, &dir, held - FEE, 1).await?;
+    let crosses = async |held, fees| match scheme {
+        Scheme::Notes => notes::assert_has_crossed(&dir, DOLLAR).await.map(|()| held),
+        _ => assert_crosses(1, &dir, held, fees).await,
+    };
+    let held = crosses(held - FEE, 1).await?;
 
     // Both can be fetched again, so neither needs a repair.
     for name in ["proving-key-1", "notices"] {
         std::fs::write(dir.join(name), "damaged")?;
     }
-    assert_crosses(1, &dir, held, 0).await.map(drop)
+    crosses(held, 0).await.map(drop)
 }
+common::under_each_scheme!(
+    a_new_key_is_checked_and_a_rival_notice_halts_the_wallet,
+    flavor = "multi_thread"
+);
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_altered_proving_key_is_fetched_from_another_source() -> Result<()> {
@@ -415,6 +449,20 @@ async fn an_altered_proving_key_is_fetched_from_another_source() -> Result<()> {
     }
     pay(&Wallet::open(&testbed.scratch("w"))?, "after").await?;
     assert!(liar.get().is_some());
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_command_says_when_purses_have_crossed_and_deletes_the_key_of_the_gates() -> Result<()> {
+    let testbed = common::start(Shape::default()).await;
+    drop(testbed.wallet("w", "1").await?);
+    let cli = Cli(testbed.scratch("w"));
+    cli.run(&["renew"]).await?;
+    rotate_now(&testbed).await?;
+    balance_in(1, &cli.0).await?;
+    let said = String::from_utf8(cli.command(&["renew"]).output().await?.stderr)?;
+    assert!(said.contains("$0.99999 to go, in 1 lane") && said.contains("has moved"), "{said}");
+    assert!(cli.0.join("proving-key-1").exists() && !cli.0.join("bridge-key-1").exists());
     Ok(())
 }
 

@@ -152,6 +152,22 @@ async fn a_lane_on_a_dead_shard_does_not_block_the_others() -> Result<()> {
 }
 
 #[tokio::test]
+async fn nor_does_one_of_a_purse() -> Result<()> {
+    let testbed = common::start(Shape::default()).await;
+    let stand_in = StandIn::to(&testbed.gateways()[0]).await?;
+    let wallet = wallet_via(&testbed, "w", &[&stand_in.url]).await?;
+    let down = r#"{"error":{"code":"shard_unavailable","message":"down","retryable":true}}"#;
+    let mut stuck = None;
+    stand_in.rule(move |request| match call_in(request).map(|spend| spend.claim.nullifier) {
+        Some(it) if *stuck.get_or_insert(it) == it => Act::Reply(503, down.into()),
+        _ => Act::Pass,
+    });
+    pay(&wallet, "by another lane").await?;
+    stand_in.rule(|_| Act::Pass);
+    assert_books_balance(&testbed, &wallet).await
+}
+
+#[tokio::test]
 async fn a_spend_is_on_disk_before_a_gateway_sees_it() -> Result<()> {
     let testbed = common::start(Shape::default().with(Scheme::Groth16)).await;
     let stand_in = StandIn::to(&testbed.gateways()[0]).await?;

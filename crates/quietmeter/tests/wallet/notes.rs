@@ -125,7 +125,7 @@ pub async fn rotate(testbed: &mut Testbed) -> Result<()> {
 }
 
 /// Pays, and checks that no more than fees is gone of `deposited`.
-async fn assert_has_crossed(dir: &Path, deposited: u64) -> Result<()> {
+pub async fn assert_has_crossed(dir: &Path, deposited: u64) -> Result<()> {
     let wallet = Wallet::open(dir)?;
     assert!(pay(&wallet, "after the switch").await?.ticket.schnorr().is_none());
     wallet.gather().await?;

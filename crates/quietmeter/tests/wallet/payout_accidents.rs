@@ -460,11 +460,16 @@ async fn with_two_redemptions_in_doubt(
 }
 
 /// Billing replays both vouchers, as it must. Only the one that had arrived may be paid.
-async fn replay_both(testbed: &Testbed, wallet: &Wallet, vouchers: &[String; 2]) -> Result<()> {
+async fn replay_both(
+    testbed: &Testbed,
+    wallet: &Wallet,
+    vouchers: &[String; 2],
+    cause: &str,
+) -> Result<()> {
     let sent = testbed.scratch("sent.txt");
     std::fs::write(&sent, vouchers.concat())?;
     let replayed = operator(testbed, &["payouts", "replay", sent.to_str().unwrap()]).await;
-    fails(replayed, &format!("line 2 of {} was not taken", sent.display()));
+    fails(replayed, &format!("line 2 of {} was not taken: {cause}", sent.display()));
     operator(testbed, &["payouts", "resume", "--redemptions", "1"]).await?;
     assert_eq!(redeem(testbed, &vouchers[0]).await?["status"], "already_redeemed");
     fails(redeem(testbed, &vouchers[1]).await, "lapsed");
@@ -477,7 +482,7 @@ async fn a_backup_from_after_a_switch_keeps_a_refunded_voucher_from_being_replay
 ) -> Result<()> {
     let (testbed, wallet, vouchers) =
         with_two_redemptions_in_doubt(OnDisk::InALateBackup, scheme).await?;
-    replay_both(&testbed, &wallet, &vouchers).await
+    replay_both(&testbed, &wallet, &vouchers, "this voucher has lapsed").await
 }
 common::under_each_scheme!(
     a_backup_from_after_a_switch_keeps_a_refunded_voucher_from_being_replayed
@@ -486,7 +491,13 @@ common::under_each_scheme!(
 async fn store_nodes_keep_a_refunded_voucher_from_being_replayed(scheme: Scheme) -> Result<()> {
     let (testbed, wallet, vouchers) =
         with_two_redemptions_in_doubt(OnDisk::AtStoreNodes, scheme).await?;
-    replay_both(&testbed, &wallet, &vouchers).await
+    // With notes the ledger keeps no list of lapses (W12).
+    let cause = if scheme == Scheme::Notes {
+        "the ledger awaits no replay"
+    } else {
+        "this voucher has lapsed"
+    };
+    replay_both(&testbed, &wallet, &vouchers, cause).await
 }
 common::under_each_scheme!(store_nodes_keep_a_refunded_voucher_from_being_replayed);
 

@@ -9,7 +9,7 @@ use rustix::process::{Pid, kill_process};
 use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpStream};
 
-use super::stand_in::{Act, StandIn, call_in};
+use super::stand_in::{Act, StandIn, spend_in};
 use super::*;
 
 const PAGE: &str = "<html>Sign in to use this network</html>";
@@ -70,7 +70,7 @@ async fn a_running_proxy_takes_a_new_route_with_its_next_connection() -> Result<
     cli.run(&["gateways", "http://gateway.invalid", "--socks5", &socks5]).await?;
     direct.take();
     assert_eq!(post(&url, &chat("after"), &[]).await?.status(), 200);
-    let spends = |at: &StandIn| at.take().iter().filter_map(|seen| call_in(&seen.request)).count();
+    let spends = |at: &StandIn| at.take().iter().filter_map(|seen| spend_in(&seen.request)).count();
     assert_eq!((spends(&direct), spends(&tunnelled).min(1)), (0, 1));
     Ok(())
 }
