@@ -327,7 +327,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         }
         Command::Gather => {
             let wallet = open(options)?;
-            say(&format!("built-in calls paid for: {}", wallet.gather().await?));
+            say(&format!("base fees paid: {}", wallet.gather().await?));
             show_balance(&wallet, wallet.balance().await?, false)
         }
         Command::History { json } => {
