@@ -57,6 +57,9 @@ A node's description is stored with postcard in logs, backups and every store no
 | **From `found`, `node add` and `home apply`** | One copy, in the map. `status` says when the topology differs |
 
 A node of 0.3.1 is sent a map without homes, and would never found its seat. Every later node reports its disk's room, so no new message was needed to tell the two apart.
+At first any such node held back all homes. But a restore forgets the reports, and a node that was written off never sends one. Now only a node that is up holds them back, and one that is down just gets no seat.
+
+The test of zones passed twice with zones switched off. Placement deals six nodes out as the first, third and fifth, and both regular layouts of three zones fit that by chance.
 
 ## A wrong guess: blank records as pages
 

@@ -84,12 +84,13 @@ fn only_regions_with_enough_nodes_get_homes_and_none_does_among_two() {
 #[test]
 fn a_homes_seats_are_even_in_its_region_and_in_different_zones() {
     let mut cluster = Cluster::of(18, 3);
-    let zones = (0..18).map(|node| (format!("store-{node}"), (node / 3 % 3).to_string())).collect();
+    let zone = |node: u32| [0, 1, 0, 2, 1, 2][node as usize / 3];
+    let zones = (0..18).map(|node| (format!("store-{node}"), zone(node).to_string())).collect();
     cluster.apply(Command::SetHomes(HomePolicy { is_on: true, zones }));
     cluster.run(1);
     let seats = cluster.seats(cluster.map.home_of("r1"));
     for nodes in &seats {
-        assert_eq!(BTreeSet::from_iter(nodes.iter().map(|node| node / 3 % 3)).len(), 3);
+        assert_eq!(BTreeSet::from_iter(nodes.iter().map(|node| zone(*node))).len(), 3);
     }
     for node in (1..18).step_by(3) {
         assert_eq!(seats.iter().filter(|nodes| nodes.contains(&node)).count(), 12);
