@@ -82,3 +82,13 @@ A cancel's fee beside a run counts as a free call, which is wrong in a calm. A c
 | With `--replicas 5`, and with `--faults rotations` | **Neither finished.** A drain left a region too small for a home, `status` rightly said so, and the lab waited in vain for a quiet cluster. No ticket ran twice or was signed twice until then. The lab now gives each region a spare node, and these have not been run since |
 
 One seed with the whole ledger never healed after a restore, in a build with an unrelated mistake planted. It was not traced, and may be the known stall of those seeds.
+
+The recorder of promises ran six times with homes, amid cuts, a destroyed region, a restore and a rotation. Nothing ran twice, and the books were exact. On a starved machine two runs broke time limits,
+and once a destroyed region's home was still open after 30 s.
+
+## The decision
+
+Homes meet the goal for the wait, from the remotest region too: see [the figures](../docs/homes.md#what-they-gain-and-cost). The worst of the six runs had a p99 of 18 ms.
+The design expected a call that was offered to a lost region to wait 15 s. It waits 25 to 28 s, and the difference has not been traced.
+
+They stay off by default until chaos has passed with five replicas and with rotations.
