@@ -71,6 +71,7 @@ Each was written at the time, so its figures are of that day's build. The [manua
 - [One epoch for a returned payout](returned-payouts.md). The rule for generations of notes, checked in every order of events.
 - [How the wallet resumes an answer](wallet-resume.md). Four holes in the first rules, and why a suspended caller needs no worker.
 - [The wallet in three crates](layout.md). A core, a driver and the proxy.
+- [Homes in the wallet](homes-in-the-wallet.md). Which tickets get one, lanes for calls with no pause, and losing a region.
 - [Purses and pages](purses.md). The wallet's money with notes, where the plan changed, and what its model found.
 - [Words and devices](words.md). An exact balance from the words, and why devices starved.
 - [Allowances](allowances.md). An account that the owner visits, what hostile holders did to it, and caps for tokens.

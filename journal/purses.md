@@ -83,3 +83,21 @@ Paying for a purse's page from any lane loses no money either. It lets an old co
 ## Not built
 
 Homes other than 0, though notes and drafts carry one. Grants to allowances, though their mark is read and passed over. A gate passes under 2^48 nano-dollars, so a larger bridged deposit cannot cross a second time.
+
+## A busy wallet's extra spends
+
+A busy proxy had made 6% more spends than calls. In the model, with 64 calls at once, nearly all were merges of worn lanes, at three spends for each pair. Their number follows from the size of the lanes:
+to keep spares, a head with $3 was split 64 ways, while the common purse had $150. A device with 48 lanes and no waiting call now opens none below half of the usual size, and draws instead.
+
+| Deposit, and each call's charge of a 1 cent reserve | Built-in calls for 12,000 calls, before | After | With homes, before | After |
+|---|---|---|---|---|
+| $20, 0.7% | 123 | 69 | 121 | 58 |
+| $20, 4% | 441 | 220 | 410 | 311 |
+| $200, 40% | 1,784 | 348 | 738 | 505 |
+
+Merging worn lanes into the head would save one spend in three, but only one at a time, and pages would wait for it. It was not built.
+
+## Dust
+
+A built-in call whose gateway dies is refunded in full, so a merge or a return can leave its own fee behind. Only the device that heard its page was filed reported that dust. After a lost answer, the history called it another copy's spending,
+which reads as a stolen secret. Booking every small gap as dust would have hidden a real copy's fees. The common pages now carry the sum, so every device agrees on it.
