@@ -155,5 +155,5 @@ pub const NEAR_MARGIN: Duration = Duration::from_millis(8);
 pub const KNOWN_PAGES: usize = 16;
 /// The new homes in one region that a list may bring before the owner is told.
 pub const NEW_HOMES: usize = 2;
-/// [`RETRY_TIME`] for a call that a home may have. A lost one is closed, and its tickets freed, within about 15 s.
-pub const HOME_RETRY_TIME: Duration = Duration::from_secs(25);
+/// [`RETRY_TIME`] for a call that a home may have. A lost one is closed, and its tickets freed, within half a minute.
+pub const HOME_RETRY_TIME: Duration = Duration::from_secs(45);
