@@ -31,5 +31,20 @@ The first run passed every storm and proved nothing, since the model's store dro
 
 ## Losing a region
 
-`tests/far-wait --homes loss` found what the model has no time for. Calls that had been sent to the lost region took 37 s, where the home closes in 15. They went on hoping for an answer on the dead connection for 30 s,
+`tests/far-wait --homes loss` found what the model has no time for. Calls that had been sent to the lost region took 37 s, where the plan says 15. They went on hoping for an answer on the dead connection for 30 s,
 and each round of offers waited up to 17 s to connect to the dead relay. `ticket_barred` now ends the first, and a round leaves that relay out.
+They now take 25 to 28 s. The other 10 s were not traced, and the two figures come from different machines.
+
+## Figures
+
+Milliseconds beyond a direct call, as the range of three runs of `tests/far-wait --homes lone flow loss --calls 24`, on 32 idle cores. With so few calls, p99 is about the longest.
+
+| | Calls | Most central region: p50 | p99 | Remotest: p50 | p99 |
+|---|---|---|---|---|---|
+| A lone call, near | 24 | 11 to 14 | 13 to 18 | 11 to 13 | 14 |
+| A stream's first byte | 24 | 12 to 13 | 13 to 15 | 12 to 14 | 14 to 17 |
+| Calls with no pause | 120 | 11 to 14 | 14 to 15 | 11 to 14 | 14 to 17 |
+| Begun over 3 s after the user's region is lost, near | 105 | 76 to 79 | 80 to 249 | 83 to 84 | 289 to 307 |
+| The same by default | 105 | 100 to 102 | 163 to 233 | 174 to 181 | 189 to 215 |
+
+None of the 1,440 calls around a loss failed. Drafting spends ahead could save about 2 ms of these 12, and was not built.

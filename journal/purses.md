@@ -101,3 +101,8 @@ Merging worn lanes into the head would save one spend in three, but only one at 
 
 A built-in call whose gateway dies is refunded in full, so a merge or a return can leave its own fee behind. Only the device that heard its page was filed reported that dust. After a lost answer, the history called it another copy's spending,
 which reads as a stolen secret. Booking every small gap as dust would have hidden a real copy's fees. The common pages now carry the sum, so every device agrees on it.
+
+## Longer runs
+
+With homes and jobs that hang, 12,000 seeds found one fault. `gather` passed over a rest that was too small to move, and the balance kept its upper bound. It now closes every purse that may hold anything.
+A run of 100,000 was stopped before it had reported. The model of crossings into notes held on 30,000 seeds.
