@@ -31,3 +31,10 @@ A call with *another* type is still refused, since that is how an app pointed at
 | Conversations | In the tab's session storage | Beside the wallet, where they would outlast the tab on a shared machine |
 | Deposit codes | An unpaid one is shown again | One for each visit, since the wallet searches for every code that it has made |
 | Frames | Refused | Letting other sites pay through a frame. Browsers give a frame other storage for each site, so that needs an allowance for each, and a way to grant one |
+
+## What the browser showed
+
+The first run in Chromium had exact books through two tabs, a crash and cleared storage. It also showed that a reload lost the rest of a paid answer, while the gateway kept
+the model running for 30 s in case the reader came back. The page now keeps the package's bookmark with the conversation, and does come back.
+
+Screenshots at 360 pixels showed what no check of widths did: the 24 words in one long column, and the model's name cut to "sir".

@@ -7,6 +7,9 @@ import type { Site } from "./site.js";
 
 interface Turn extends Message {
   isRunning?: boolean;
+  /** With which a running answer is fetched again after a reload. */
+  bookmark?: string | undefined;
+  wasResumed?: boolean;
   /** Nano-dollars. */
   cost?: number;
   problem?: string;
@@ -27,11 +30,9 @@ export class Chat {
     this.#wallet = wallet;
     this.#key = `${site.storage}/chat`;
     this.#turns = JSON.parse(sessionStorage.getItem(this.#key) ?? "[]") as Turn[];
-    for (const turn of this.#turns.filter((it) => it.isRunning)) {
-      turn.isRunning = false;
-      turn.problem = "A reload cut this answer short. History shows what it cost.";
-    }
     this.#draw();
+    const cut = this.#turns.find((turn) => turn.isRunning);
+    if (cut) this.#resume(cut).catch(report);
     byId("composer").onsubmit = (event): void => {
       event.preventDefault();
       if (this.#running) this.#running.abort();
@@ -81,18 +82,37 @@ export class Chat {
     const answered = this.#turns.filter((turn, at) => (turn.role === "user" ? this.#turns[at + 1] : turn)?.content);
     const [question, answer]: [Turn, Turn] = [{ role: "user", content }, { role: "assistant", content: "", isRunning: true }];
     const messages = [...answered, question].map((turn) => ({ role: turn.role, content: turn.content }));
-    const { signal } = (this.#running = new AbortController());
     this.#turns.push(question, answer);
     this.#prompt.value = "";
-    this.#draw();
-    this.#list.scrollTop = this.#list.scrollHeight;
-
-    let reply: Response | undefined;
-    try {
+    await this.#follow(answer, async (signal) => {
       if (!this.#models.length) await this.#loadModels();
       const model = this.#models[this.#choice.selectedIndex];
       if (!model) throw new Error("this provider sells no model to chat with");
-      reply = await ask(this.#wallet, model, messages, Number(byId<HTMLSelectElement>("length").value), signal);
+      return ask(this.#wallet, model, messages, Number(byId<HTMLSelectElement>("length").value), signal);
+    });
+    if (!answer.content) this.#prompt.value ||= content;
+  }
+
+  #resume(answer: Turn): Promise<void> {
+    answer.wasResumed = true;
+    return this.#follow(answer, async (signal) => {
+      const reply = answer.bookmark && (await this.#wallet.resume(answer.bookmark, { signal }).catch(() => undefined));
+      if (!reply) throw new Error("a reload cut this answer short.");
+      // It comes again from its first byte.
+      answer.content = "";
+      return reply;
+    });
+  }
+
+  async #follow(answer: Turn, begin: (signal: AbortSignal) => Promise<Response>): Promise<void> {
+    const { signal } = (this.#running = new AbortController());
+    this.#draw();
+    this.#list.scrollTop = this.#list.scrollHeight;
+    let reply: Response | undefined;
+    try {
+      reply = await begin(signal);
+      answer.bookmark = this.#wallet.bookmark(reply);
+      this.#draw();
       await readAnswer(reply, (piece) => {
         const text = answer.content ? piece : piece.trimStart();
         answer.content += piece;
@@ -101,7 +121,6 @@ export class Chat {
     } catch (error) {
       answer.code = error instanceof Refused ? error.code : undefined;
       answer.problem = signal.aborted ? "Stopped." : messageOf(error);
-      if (!answer.content) this.#prompt.value ||= content;
     }
     [answer.isRunning, this.#running] = [false, undefined];
     this.#draw();
@@ -139,6 +158,7 @@ export class Chat {
     }
     if (turn.code === "price_rise") item.append(button("Accept the new prices", () => this.#acceptPrices(turn)));
     if (turn.cost !== undefined) item.append(make("small", "cost", `Cost ${dollars(turn.cost)}`));
+    else if (turn.wasResumed && !turn.isRunning) item.append(make("small", "cost", "History has its cost"));
     return item;
   }
 

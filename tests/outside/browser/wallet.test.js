@@ -152,13 +152,23 @@ test("two tabs pay at once", patience, async () => {
   await other.close();
 });
 
-test("a reload in mid-call keeps the conversation and gets the refund", patience, async () => {
-  const answer = await send(page, SLOW);
-  await answer.getByText(/\w/).waitFor();
+test("an answer goes on after a reload, and is paid for once", patience, async () => {
+  const calls = async () => {
+    await press(page, "History");
+    const balance = await page.locator("#balance").textContent();
+    await page.locator("#entries tr").first().getByText(balance, { exact: true }).waitFor();
+    const count = await page.locator("#entries tr", { hasText: "Answer from" }).count();
+    await press(page, "Chat");
+    return count;
+  };
+  const before = await calls();
+  const answer = await send(page, "[sim tokens=100 pace=100ms]");
+  await answer.getByText(/\w/).first().waitFor();
   await page.reload();
-  await answer.getByText("A reload cut this answer short").waitFor();
-  assert.match(await answer.locator(".text").textContent(), /\w/);
+  await answer.locator(".cost").waitFor();
+  assert.equal((await answer.locator(".text").textContent()).split(" ").length, 100);
   await assertExactBooks(page);
+  assert.equal(await calls(), before + 1);
 });
 
 test("the next tab collects the refund of one that was killed in mid-call", patience, async () => {
