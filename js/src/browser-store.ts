@@ -59,22 +59,23 @@ export async function openStore(name: string, changed: () => void): Promise<Stor
   const [held, prefix] = [new Map<string, () => void>(), lockName(name, "file ")];
   let seen: IDBValidKey = 0;
 
+  async function news(): Promise<Change[]> {
+    const [log, unseen] = [database.transaction(LOG).objectStore(LOG), IDBKeyRange.lowerBound(seen, true)];
+    const [keys, changes] = await Promise.all([result(log.getAllKeys(unseen)), result(log.getAll(unseen))]);
+    seen = keys.at(-1) ?? seen;
+    return changes as Change[];
+  }
+
+  async function heldElsewhere(): Promise<string[]> {
+    const names = ((await navigator.locks.query()).held ?? []).map((lock) => lock.name ?? "");
+    return names.filter((it) => it.startsWith(prefix)).map((it) => it.slice(prefix.length)).filter((it) => !held.has(it));
+  }
+
   return {
     id: name,
 
     async exclusively(work) {
-      await navigator.locks.request(lockName(name, "store"), async () => {
-        const names = ((await navigator.locks.query()).held ?? []).map((lock) => lock.name ?? "");
-        const files = names.filter((it) => it.startsWith(prefix)).map((it) => it.slice(prefix.length));
-        await work(files.filter((it) => !held.has(it)));
-      });
-    },
-
-    async news() {
-      const [log, unseen] = [database.transaction(LOG).objectStore(LOG), IDBKeyRange.lowerBound(seen, true)];
-      const [keys, changes] = await Promise.all([result(log.getAllKeys(unseen)), result(log.getAll(unseen))]);
-      seen = keys.at(-1) ?? seen;
-      return changes as Change[];
+      await navigator.locks.request(lockName(name, "store"), async () => work(...(await Promise.all([news(), heldElsewhere()]))));
     },
 
     async write(changes) {

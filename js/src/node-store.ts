@@ -78,8 +78,7 @@ export async function openStore(directory: string): Promise<Store> {
 
   return {
     id: String(fs.statSync(files, { bigint: true }).ino),
-    exclusively: (work) => locks.exclusively(work),
-    news: () => Promise.resolve([...news()]),
+    exclusively: (work) => locks.exclusively((heldElsewhere) => work([...news()], heldElsewhere)),
     write: (changes) => Promise.resolve(changes.forEach(write)),
     hold: (names) => Promise.resolve(locks.hold(names)),
   };

@@ -12,10 +12,11 @@ export interface Change {
 export interface Store {
   /** It differs in a copy, so that the wallet notices a restored backup. */
   readonly id: string;
-  /** Does `work` while no other tab does any. It is told the names that others hold. All else is called inside it. */
-  exclusively(work: (heldElsewhere: string[]) => Promise<void>): Promise<void>;
-  /** What others have written since the last time, in order. */
-  news(): Promise<Change[]>;
+  /**
+   * Does `work` while no other tab does any. It is told what others have written since the last time, in order, and
+   * the names that they hold. All else is called inside it.
+   */
+  exclusively(work: (news: Change[], heldElsewhere: string[]) => Promise<void>): Promise<void>;
   /** A crash leaves some first changes made, and all of them once this has returned. */
   write(changes: Change[]): Promise<void>;
   /** Holds just these names, until the next time or the end of this tab. */

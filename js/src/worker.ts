@@ -48,9 +48,8 @@ function transactions(store: Store, owner: Owner): () => void {
   let [last, isWanted] = [Promise.resolve(), false];
   let timer: ReturnType<typeof setTimeout>;
   const complain = () => owner.emit({ type: "note", message: "waiting for another tab or process, which has locked the wallet" });
-  const transact = async (heldElsewhere: string[]) => {
+  const transact = async (news: Change[], heldElsewhere: string[]) => {
     clearTimeout(timer);
-    const news = await store.news();
     isWanted = false;
     const [changes, held] = core.transact(news, heldElsewhere) as [Change[], string[]];
     if (changes.length) await store.write(changes);

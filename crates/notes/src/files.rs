@@ -97,12 +97,24 @@ impl PublicKeys {
     /// N12: fails if spends made with this file could leak a wallet's secrets. It takes seconds, and
     /// once is enough for the same bytes.
     pub fn check_file(&self, file: &[u8]) -> Result<(), KeyError> {
+        let part = |number| self.check_part(file, number);
+        let (tables, (member, deposit)) =
+            rayon::join(|| part(2), || rayon::join(|| part(0), || part(1)));
+        let verdicts: [_; Self::PARTS] = [tables, member, deposit];
+        verdicts.into_iter().collect()
+    }
+
+    /// The file of spends has a key for each statement, and the tables.
+    pub const PARTS: usize = STATEMENTS.len() + 1;
+
+    /// One of the [`Self::PARTS`] of [`Self::check_file`], for a caller whose threads share no memory.
+    pub fn check_part(&self, file: &[u8], number: usize) -> Result<(), KeyError> {
         let parts = self.split(file)?;
-        let tables =
-            || parts.tables.iter().zip(&self.pinned().tables).all(|(it, key)| it.holds(key));
-        let key = |which| Ok::<_, KeyError>(self.tree_key(&parts, which)?.check()?);
-        let (tables, (member, deposit)) = rayon::join(tables, || rayon::join(|| key(0), || key(1)));
-        tables.then_some(()).ok_or(KeyError::FalseTable).and(member).and(deposit)
+        if number < STATEMENTS.len() {
+            return Ok(self.tree_key(&parts, number)?.check()?);
+        }
+        let hold = parts.tables.iter().zip(&self.pinned().tables).all(|(it, key)| it.holds(key));
+        hold.then_some(()).ok_or(KeyError::FalseTable)
     }
 
     pub(crate) fn split<'a>(&self, file: &'a [u8]) -> Result<SpendFile<'a>, KeyError> {

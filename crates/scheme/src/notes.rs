@@ -42,9 +42,9 @@ impl PublicKeys {
         self.notes().map(|keys| keys.design()).unwrap_or_default()
     }
 
-    /// [`Self::check_proving_key`], for a program that has no other scheme's provers.
-    pub fn check_key_of_notes(&self, statement: Statement, key: &[u8]) -> Result<(), KeyError> {
-        self.notes().and_then(|_| Notes.check_proving_key(self, statement, key))
+    /// [`Self::check_proving_key`] of [`Statement::Bridge`], for a program that has no other scheme's provers.
+    pub fn check_crossing_key(&self, key: &[u8]) -> Result<(), KeyError> {
+        self.notes().and_then(|_| Notes.check_proving_key(self, Statement::Bridge, key))
     }
 
     /// `key` is that of [`Statement::Spend`], and must have passed [`Self::check_proving_key`].

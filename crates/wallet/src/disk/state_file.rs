@@ -26,7 +26,7 @@ use crate::disk::lock::Lock;
 use crate::disk::{history, old_calls};
 use crate::limits;
 use crate::platform::fs::File;
-use crate::platform::{FileId, Version, spawn_blocking};
+use crate::platform::{FileExt, FileId, Version, spawn_blocking};
 
 /// The contents of a state file.
 #[derive(Serialize, Deserialize)]
@@ -90,7 +90,21 @@ struct Cached {
     /// How many more bytes of steps the file takes before it is replaced.
     room: usize,
     /// While it is open, no newer file can be given its inode.
-    _file: File,
+    file: File,
+    length: u64,
+}
+
+impl Cached {
+    /// The state and the room that is left, if other processes have only added whole steps to the same file.
+    /// Reading all of it again would make two that take turns several times slower.
+    fn with_new_steps(&self, file: &File) -> Option<(State, usize)> {
+        let added = usize::try_from(file.metadata().ok()?.len().checked_sub(self.length)?).ok()?;
+        let room = self.room.checked_sub(added).filter(|_| added > 0)?;
+        (FileId::of(file)? == FileId::of(&self.file)?).then_some(())?;
+        let (mut state, mut steps) = (State::clone(&self.state), vec![0; added]);
+        file.read_exact_at(&mut steps, self.length).ok()?;
+        (steps::replay(&mut state, &steps, &reading()) == End::Whole).then_some((state, room))
+    }
 }
 
 /// The state that was last read or saved, for those who would otherwise wait for a save to end.
@@ -330,6 +344,9 @@ impl StateFile {
             return Ok(self.publish(cached));
         }
         let file = self.files.open(Name::State)?;
+        if let Some((state, room)) = cached.as_ref().and_then(|it| it.with_new_steps(&file)) {
+            return self.remember(cached, state, file, room);
+        }
         let contents = self.files.read(Name::State, &file)?;
         // A step cannot follow an earlier format, or white space that an editor has added.
         let length = envelope::length(self.files.owner(), &contents.body);
@@ -395,8 +412,13 @@ impl StateFile {
         room: usize,
     ) -> Result<Arc<State>> {
         let found = file.metadata().map_err(failed("read", &self.files.path(Name::State)))?;
-        let kept =
-            Cached { state: Arc::new(state), version: Version::of(&found), room, _file: file };
+        let kept = Cached {
+            state: Arc::new(state),
+            version: Version::of(&found),
+            room,
+            file,
+            length: found.len(),
+        };
         Ok(self.publish(cached.insert(kept)))
     }
 

@@ -37,7 +37,8 @@ struct Task {
 
 #[derive(Serialize, Deserialize)]
 enum Work {
-    Check { is_of_the_bridge: bool },
+    CheckPart(usize),
+    CheckCrossings,
     Member([u8; 32], TicketId, Path),
     Granted(Vec<u8>, Path),
     Deposit([u8; 32], TicketId, Path, [Epoch; 2]),
@@ -120,17 +121,34 @@ pub(crate) async fn check_key(
     if !is_used || host::is_key_checked(&hex::encode(setup.proving_key_sha256)) {
         return Ok(());
     }
-    let work = Work::Check { is_of_the_bridge: statement == Statement::Bridge };
-    let task =
-        Task { deployment: deployment.clone(), notices: notices.to_bytes(), generation, work };
-    task.send("check-key", Some(&key)).await.map(drop).map_err(Error::ProvingKey)
+    let all = match statement {
+        Statement::Spend => (0..quietmeter_notes::PublicKeys::PARTS).map(Work::CheckPart).collect(),
+        Statement::Bridge => vec![Work::CheckCrossings],
+    };
+    let task = |work| Task {
+        deployment: deployment.clone(),
+        notices: notices.to_bytes(),
+        generation,
+        work,
+    };
+    let checks =
+        Vec::from_iter(all.into_iter().map(|work| task(work).send("check-key", Some(&key))));
+    for check in checks {
+        check.await.map_err(Error::ProvingKey)?;
+    }
+    Ok(())
 }
 
 impl Task {
-    async fn send(&self, step: &str, key: Option<&[u8]>) -> Result<Vec<u8>, String> {
+    /// It leaves at once, before the result is awaited.
+    fn send(
+        &self,
+        step: &str,
+        key: Option<&[u8]>,
+    ) -> impl Future<Output = Result<Vec<u8>, String>> + use<> {
         let task = Zeroizing::new(serde_json::to_vec(self).expect("it is plain data"));
         let read = |result| Uint8Array::from(result).to_vec();
-        awaited(host::in_prover(step, &task, key.map(Into::into)), read).await
+        awaited(host::in_prover(step, &task, key.map(Into::into)), read)
     }
 }
 
@@ -144,9 +162,12 @@ pub fn work_as_prover(task: &[u8], key: Option<&[u8]>) -> anyhow::Result<Vec<u8>
     let keys = PublicKeys::of(&deployment, &notices, generation).expect("it is announced");
     let read = |secret| WalletSecret::from_bytes(&secret).expect("it was one");
     let standing = match work {
-        Work::Check { is_of_the_bridge } => {
-            let statement = if is_of_the_bridge { Statement::Bridge } else { Statement::Spend };
-            keys.check_key_of_notes(statement, key.expect("it comes with its check"))?;
+        Work::CheckPart(number) => {
+            keys.notes()?.check_part(key.unwrap_or_default(), number)?;
+            return Ok(Vec::new());
+        }
+        Work::CheckCrossings => {
+            keys.check_crossing_key(key.unwrap_or_default())?;
             return Ok(Vec::new());
         }
         Work::Crossing(secret, deposit_ticket, path, [switch, epoch], sent, old) => {
