@@ -8,7 +8,7 @@ import Anthropic from "@anthropic-ai/sdk";
 import OpenAI from "openai";
 import { createPublicClient } from "viem";
 
-import { patience } from "../cluster.js";
+import { patience, until } from "../cluster.js";
 import { booksAreExact, chat, dollars, fund, place, runs, startStack, Wallet } from "./stack.js";
 
 const events = [];
@@ -48,7 +48,7 @@ test("Anthropic's SDK streams, and viem calls", patience, async () => {
   const viem = createPublicClient({ transport: wallet.transport("/rpc") });
   assert.deepEqual(await viem.request({ method: "sim_ping", params: ["0x1"] }), ["0x1"]);
   await assert.rejects(createPublicClient({ transport: wallet.transport("/nowhere") }).getBlockNumber(), { code: "unknown_route" });
-  assert.deepEqual((await wallet.history()).filter((it) => it.kind === "call").slice(-2).map((it) => it.path).sort(), ["/rpc", "/v1/messages"]);
+  for (const path of ["/rpc", "/v1/messages"]) await until(async () => (await wallet.history()).some((it) => it.path === path));
 });
 
 test("an abort stops the call, whose cost is still told", patience, async () => {

@@ -29,9 +29,11 @@ before(async () => {
 test("processes share a wallet, and a killed one's answer is resumed and its refund collected", patience, async () => {
   const heir = await Wallet.open({ storage });
   const doomed = spawn(execPath, ["caller.js", storage, "[sim tokens=200 pace=50ms mark=killed]", "1"], { stdio: ["ignore", "pipe", "inherit"] });
+  const hasGone = once(doomed, "exit");
   const others = [1, 2].map(() => promisify(execFile)(execPath, ["caller.js", storage, "[sim mark=shared]", "20"]));
   const [, bookmark] = String(await once(doomed.stdout, "data")).match(/^begun (.*)/);
-  await Promise.all([once(doomed, "exit"), doomed.kill("SIGKILL")]);
+  doomed.kill("SIGKILL");
+  await hasGone;
   const answer = await (await heir.resume(bookmark)).text();
   assert.equal(answer.match(/"delta":\{"content":"[^"]/g).length, 200);
   assert.match(answer, /^data: .*"role":"assistant"[^]*data: \[DONE\]\s*$/);
@@ -45,6 +47,16 @@ test("processes share a wallet, and a killed one's answer is resumed and its ref
   await booksAreExact(wallet);
   assert.equal((await wallet.history()).filter(({ kind }) => kind === "call").length, 41);
   assert.deepEqual([await runs("killed"), await runs("shared")], [1, 40]);
+  await wallet.close();
+});
+
+test("a process that cannot write sends no spend", patience, async () => {
+  const caller = [execPath, "caller.js", storage, "[sim mark=unsaved]", "1"];
+  await assert.rejects(promisify(execFile)("sh", ["-c", 'ulimit -f 1 && exec "$@"', "sh", ...caller]), { stderr: /storage has failed.*EFBIG/ });
+  assert.equal(await runs("unsaved"), 0);
+  const wallet = await Wallet.open({ storage });
+  await call(wallet, "Hello");
+  await booksAreExact(wallet);
   await wallet.close();
 });
 

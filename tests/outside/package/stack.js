@@ -43,6 +43,7 @@ export async function startStack(...options) {
     asked.pipe(onward.on("error", () => reply.destroy()));
     reply.on("close", () => onward.destroy());
   });
+  server.keepAliveTimeout = 0;
   await once(server.listen(0, "127.0.0.1").unref(), "listening");
   server.on("connection", (socket) => socket.unref());
   const checkedKeys = [hashOf(`${cluster[1]}/proving.key`)];
