@@ -5,7 +5,7 @@ that adds at most 50 ms to a warm call. [The manual](../docs/javascript.md) has 
 
 ## One driver or two
 
-`wallet-core` already built for WebAssembly, so the first idea was a thin second driver over it. Reading the native driver ended that idea. Its 13,000 lines are not plumbing.
+`wallet-core` already built for WebAssembly, so the first idea was a thin second driver over it. Reading the native driver ended that idea. Its 12,000 lines are not plumbing.
 They decide which relay comes next, which root a spend names, when heads are fetched, what a refusal means, when a spend may leave, and how a copy is noticed.
 Most of those are privacy rules, and a second driver that differed in any of them would mark its users.
 
@@ -43,8 +43,27 @@ So each process listens on a socket in the directory, which limits the length of
 
 ## Proofs
 
-A spend takes about 10 ms, and is made in the wallet's own worker. A tree proof takes over 2 s, about every 30 s, and would stall every stream, so it goes to another worker.
-The first call after a deposit needs two. A second prover took that wait from 5.0 s to 3.4 s.
+A spend takes milliseconds, and is made in the wallet's own worker. A tree proof takes over 2 s, about every 30 s, and would stall every stream, so it goes to another worker.
+The first call after a deposit needs two. A second prover took that wait from 5.0 s to 3.4 s, in one run of each.
+
+Checking a key took 62 and 71 s in one worker, where 30 had been guessed. Its three parts now go to both provers. The only run since was on a starved machine, and took 162 s, so the gain is not known.
+
+## Where a warm call's time goes
+
+All times here are from an overloaded machine, so only their shares mean much. In a profile of 200 calls in Node.js, the wallet's worker was busy for 79 ms of each.
+The spend's proof took 28 of those, syncs 11, a rename 5, and sealing, reading the refund ticket and messages between threads 4 each.
+The rename replaced a file that needs no sync, and that is now written in place.
+
+Two tabs that took turns waited 116 ms a call, against 21 for one. The likely cause was that each parsed all of the state's steps whenever the other had added one, as native processes did too.
+Both now read only the new steps. That has not been timed.
+
+Node.js met the goal of 50 ms. Chromium's median was 81 ms and its least 41, so there the goal is not shown. The next step is to draft the next spend ahead, which would take
+about two thirds of the proof off the call's path.
+
+## Faults
+
+Beside the tests, one run killed 40 processes at random moments, four at a time on one directory, against a cluster with homes turned on. The backend ran 58 calls, the history had 58, and the books were exact,
+also for a copy of the directory. Another opened a wallet at a provider without notes, which was refused a deposit code, and then paid once that provider had changed to notes.
 
 ## Size
 
