@@ -10,7 +10,7 @@ The history lacked that draw's fee, yet another process had later closed the pur
 
 **Cause.** A gateway that cannot settle in time answers a built-in call with 200 and no ticket. For a split or a page, the wallet read that body whole, found no ticket, and took the reply for a stranger's.
 But its head had marked the link as carrying an answer, and nothing closed that link. The next offer heard `in_progress` or `already_spent`, and waited until no link could bring the answer, which was never.
-A body that broke off did the same.
+A body that broke off did the same. Behind a stand-in that took the ticket out of one draw's answer, the old build was still waiting after 70 s, and the new one paid in 0.5 s.
 
 **Fixes.**
 
@@ -25,5 +25,5 @@ Three other proxies took 57 to 114 s. They were fetching and checking 12.5 MB of
 
 - **A restored copy's history was $3.89 short.** The test copied the state without the `history` file. With lanes it had never made 32 entries, so none had been filed away. The first guess, a half-followed merge, came from
   reading the gap as twice some amount. The sum itself, -$2.1007, was plainly the last two payouts and their fees. A history that lacks entries now begins with `carried_over`.
-- **A redeemed reference was refused after a rotation.** A slot that adopted another dropped its vouchers if it reviewed its payouts before it had read the page that lists them. It now keeps them for a lifetime,
+- **A redeemed reference was refused after a rotation.** That run was not traced. By the code, a slot that adopted another dropped its vouchers if it reviewed its payouts before it had read the page that lists them. It now keeps them for a lifetime,
   and `withdraw` also looks in other processes' slots. References from before notes are decided by the lanes' own rules, up to the point where those would make a new payout.
