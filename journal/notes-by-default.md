@@ -37,14 +37,22 @@ Each generation is announced one ahead, so a deployment's next one is always Gro
 
 Three failures had been left untraced:
 
-- `a_snapshot_from_before_a_void…` took its snapshot with a hard link. With notes the wallet appends to its state, so the snapshot went on with it, and four other tests passed for the same wrong reason. The helper now keeps the bytes too.
+- `a_snapshot_from_before_a_void…` took its snapshot with a hard link. With notes the wallet appends to its state, so the snapshot went on with it, and three other tests passed for the same wrong reason. The helper now keeps the bytes too.
 - `a_call_does_not_try_every_lane…` lost only `noop`. A page goes by another route, so the deposits entered, and the merges then began side by side. With every spend lost, the wallet tries two tickets at most.
-- `ten_thousand_calls_with_kills` had only passed the time that it was given.
+- `ten_thousand_calls_with_kills` had run out of the 400 s that it was given. It was not run again. Its short form, `killing_the_wallet_loses_nothing`, passes.
+
+## From the last release's data
+
+`tests/upgrade OLD NEW wallets_into_notes` made six wallets with 0.3.1, rolled the nodes, and rotated three times while eight apps called. All 1,537 calls were answered and ran once, and the wallets held what the audit left, less dust.
+
+By hand, a wallet of 0.3.1 slept for two thirds of its lifetime across both switches, and then crossed whole. A backup from before notes that was older than a lifetime found all of its money in the pages.
 
 ## What stays weaker with notes
 
 - `balance` looks up only tickets that pay for no call. So it does not notice calls that a disk snapshot has missed, as the spot check of lanes did. `--catch-up` does.
 - A whole deposit cannot be withdrawn, since a page must bind the reference first. The last $0.0002 or so buys no call either.
+- That old backup calls what was spent since "out of reach", and `balance` fails until `repair --accept-loss`. It cannot tell that from a loss.
+- A spend takes 2.5 kB of a request's 16 KiB head, where it took 0.6.
 - If an old and a new copy of a wallet pick the same number for a code in one epoch, the ledger takes both, and only one can enter. It needs 0.3.1 in use after the switch.
 
 ## Cached keys for tests
@@ -62,3 +70,6 @@ So a test with one call pays 3 s more, and one with many pays less. The wallet's
 ## Which scheme a test runs on
 
 A test that names none runs on the default. One that is about lanes, slips or proofs made ahead names Groth16. `under_each_scheme!` runs the payouts, crossings and renewals on both, since each has two implementations.
+
+These are on Groth16 only because nobody has moved them yet: the thieves of `rotation/`, the guessers on a real disk, the likeness of sealed calls, the harms to a wallet's files, and the gateway's own rig.
+With that rig on notes, 141 of its 145 tests passed. Three assumed a larger deposit or a shorter spend. In the fourth a stream was closed for room where it should have been refused, on an overloaded machine, and that was not traced.
