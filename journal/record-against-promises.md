@@ -76,3 +76,64 @@ A proxy that was killed 157 times ran none of 4,900 jobs twice. It did tell twel
 
 A storm that was to cross from the first scheme to notes ran at a load average of 260, and ended before its first rotation. Two of its wallets took over the 60 s of rule 58 to pay again, and no audit ended during it.
 Starvation is the likely cause, but that was not shown. So no storm has yet crossed the bridge into notes.
+
+## Before notes became the default
+
+The recorder gained three things. With `--old`, the last release founds the cluster, pays, withdraws, rotates and is killed in mid-call, and this one takes over its files. After each run, five wallets are recovered from their words.
+And each lull records how long each process waited for a core. That excuses nothing, but it tells a hang from a busy machine. The runs below used a debug build, at load averages of 75 to 440 on 32 cores.
+
+| Run | Seed | Result |
+|---|---|---|
+| Payouts and rotations | 646186 | A wallet took 60.4 s to pay again, since the relays took 28 and 45 s to fetch their key files |
+| The same, once [the hang](bugs/ticketless-split-hangs-calls.md) was fixed | 646186 | Held, through three rotations. The relays were not yet fixed |
+| Five replicas, with kills and backups | 163534 | Held |
+| Design B, with payouts and a rotation | 786323 | Held |
+| From 0.3.1's data into notes, with backups and a sleeping wallet | 206419, 125843 | Held |
+| The same | 395633 | Three frozen store nodes died of the SIGHUP that the kernel sent when the recorder's shell ended. All else held |
+| Fourteen operations, among them a restore, a reopening and a revocation | 21050 | The books were exact. Two scenes broke on limits that the manual states |
+| Five replicas, small balances, kills and rotations | 840168 | Two wallets each lacked 1,250 nano-dollars, and blamed another copy |
+| The same after that fix | 840168 | The books were exact. Three limits on waiting broke. Each store node ran for 17 s of one lull's 165, and waited 142 for a core |
+| Epochs of 5 s, with rotations | 676030 | One refusal of 211 took 5.1 s. Its gateway waited 21 s for each second that it ran |
+
+**A failure under load was no mere starvation.** The first run missed its limit by 0.4 s, which looked like noise. But a relay fetched each generation's 12.5 MB through a window of 128 KiB, so the load only stood in for distance.
+With a round trip of 100 ms, a restarted relay took 33 s to be ready. It now takes 4 s.
+
+The 1,250 nano-dollars were the dust of a closed purse, which the common pages now count.
+The two scenes are known issues. A wallet does not fall back over 25 s of lost roots, under either scheme, and after a clean stop the ledger waits for all its keepers. Neither scene was changed.
+
+## With homes
+
+`--homes` gives each of three regions a relay and a home. One scene signs 24 tickets, every other one twice, and sends each to all regions at one moment, most of them just as a region is cut off.
+The recorder counts the tickets whose offers left within a millisecond for both sides of a cut. A run of a signed spend must have had a majority of its own home.
+Four rules follow [the manual](../docs/homes.md), only for tickets with a home. `ticket_barred` is a refusal, and a closed home's race has no winner. Amid a fault, a cancel may overtake a call that has run.
+And a look-up may miss such a call, if nobody has seen its ticket, for 2 s or amid a fault.
+
+| Run | Seed | Result |
+|---|---|---|
+| Proofs raced across a cut | 211925 | Held. Nine tickets met the cut within a millisecond |
+| A storm | 403346 | Two refusals took 5.0 and 6.1 s, since the home and the spread shard each had 3 s |
+| The same with one deadline for both, through two rotations | 403346 | Held |
+| A region cut off, mute or destroyed, and the ledger's leader cut from the store | 585879 | At a load of up to 440, limits on waiting broke, and a destroyed region's home was still listed as open after 30 s |
+| The same on a later build, at a load of 180 | 585879 | Held |
+| A restore, a rotation, orphans, two power cuts and a revocation | Not kept | Starved store nodes refused calls with no fault, one answer was free, and `payouts resume` did not succeed within 20 s. A relay kept the heads of its revoked gateway |
+| A restore and a rotation | 348533 | Held |
+
+In all of them no ticket ran twice, each had one refund ticket, and the books were exact.
+The late closing was not traced. Alone, a lost region's home closed within 13 s. The relay's stale heads need no homes, and are a known issue.
+In the first storm only three raced tickets had a home, since a wallet that only signs keeps opening new lanes. It now collects its refunds, and the second storm had 42.
+
+## By hand
+
+A model that wrote none of the product tried these as a user.
+
+| Part | Tried | Result |
+|---|---|---|
+| Words | Numbered, in two columns, with commas, cut to four letters, mistyped and 8 MB long, and `recover` killed at four moments | The exact balance, or an error that names the mistake |
+| Devices | The OpenAI SDK through copies of one wallet, with kills, payouts and four rotations | 815 calls ran once, and each copy was exact |
+| A wallet's files, with notes | 40 harms | The balance was exact each time, after `repair` at most |
+| The npm package | Ten kills beside a native wallet of the same words, a rotation, and bad options | The books were exact. A misspelt cap was ignored |
+| An allowance of $0.02 | Three workers with kills and old snapshots, then a top-up, a rotation and a killed `take-back` | They spent $0.0188 before the top-up, and nothing ran after the end. Four calls got 402 in place of 503 during the rotation |
+| A token capped at $0.01 | Two proxies, killed again and again | It spent $0.0096 |
+
+The same model read each fault test that changed. Five had become less strict: a history's sum took an entry that made up any difference, the reconciliation took any multiple of a quarter fee,
+two tests of a change of route ignored built-in calls, and a refused replay needed no cause. All five were restored.
