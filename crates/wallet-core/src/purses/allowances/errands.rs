@@ -52,7 +52,15 @@ impl Purses {
 
     /// Whether it has money from before a change of key, which only the owner can move.
     pub fn awaits_its_owner(&self) -> bool {
-        self.has_old_money()
+        // A recall has taken it, and no grant of this generation has come yet.
+        let mut grants = self.common.listing.leaves.keys();
+        let is_granted = grants.any(|it| self.scene.is_current(it.opened()));
+        let is_owed = self
+            .book()
+            .taken
+            .last()
+            .is_some_and(|it| it.amount.nanos() > self.least_grant() + self.scene.cost(0));
+        self.has_old_money() || is_owed && !is_granted
     }
 
     pub(in crate::purses) fn stop_calls_if_ended(&mut self) {

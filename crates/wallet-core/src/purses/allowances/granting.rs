@@ -31,7 +31,7 @@ impl Grant {
 
 impl Purses {
     /// An allowance needs pages, a draw and a closing.
-    fn least_grant(&self) -> u64 {
+    pub(super) fn least_grant(&self) -> u64 {
         4 * limits::PAGES_KEPT * self.scene.page_cost(4 * limits::TIP_BYTES)
     }
 

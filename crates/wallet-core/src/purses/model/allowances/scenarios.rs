@@ -169,3 +169,20 @@ fn money_is_found_whose_takers_all_lost_their_disks() {
         assert_eq!((0..200).all(is_found), mistake.is_none(), "{mistake:?}");
     }
 }
+
+#[test]
+fn a_holder_knows_to_wait_at_every_step_of_a_change_of_key() {
+    let (mut world, _) = allowed(5 * DOLLAR, 1, None);
+    assert!(world.can_pay(1, CENT));
+    world.change_keys();
+    let upkeep = world.want(0, Goal::Upkeep);
+    world.poll(0);
+    while world.devices[0].goals[&upkeep].is_none() {
+        world.devices[0].speed = 0;
+        assert!(world.can_pay(1, CENT) || world.devices[1].purses.awaits_its_owner());
+        world.devices[0].speed = 4;
+        world.round();
+    }
+    assert!(world.can_pay(1, CENT));
+    assert!(!world.can_pay(1, 6 * DOLLAR) && !world.devices[1].purses.awaits_its_owner());
+}
