@@ -93,7 +93,7 @@ And each lull records how long each process waited for a core. That excuses noth
 | Fourteen operations, among them a restore, a reopening and a revocation | 21050 | The books were exact. Two scenes broke on limits that the manual states |
 | Five replicas, small balances, kills and rotations | 840168 | Two wallets each lacked 1,250 nano-dollars, and blamed another copy |
 | The same after that fix | 840168 | The books were exact. Three limits on waiting broke. Each store node ran for 17 s of one lull's 165, and waited 142 for a core |
-| Epochs of 5 s, with rotations | 676030 | One refusal of 211 took 5.1 s. Its gateway waited 21 s for each second that it ran |
+| Epochs of 5 s, with rotations | 676030 | One refusal of 211 took 5.1 s. In the next lull its gateway ran for 1 s, and waited 21 for a core |
 
 **A failure under load was no mere starvation.** The first run missed its limit by 0.4 s, which looked like noise. But a relay fetched each generation's 12.5 MB through a window of 128 KiB, so the load only stood in for distance.
 With a round trip of 100 ms, a restarted relay took 33 s to be ready. It now takes 4 s.
@@ -115,7 +115,7 @@ And a look-up may miss such a call, if nobody has seen its ticket, for 2 s or am
 | The same with one deadline for both, through two rotations | 403346 | Held |
 | A region cut off, mute or destroyed, and the ledger's leader cut from the store | 585879 | At a load of up to 440, limits on waiting broke, and a destroyed region's home was still listed as open after 30 s |
 | The same on a later build, at a load of 180 | 585879 | Held |
-| A restore, a rotation, orphans, two power cuts and a revocation | Not kept | Starved store nodes refused calls with no fault, one answer was free, and `payouts resume` did not succeed within 20 s. A relay kept the heads of its revoked gateway |
+| A restore, a rotation, orphans, two power cuts and a revocation | 380658 | Starved store nodes refused calls with no fault, one answer was free, and `payouts resume` did not succeed within 20 s. A relay kept the heads of its revoked gateway |
 | A restore and a rotation | 348533 | Held |
 
 In all of them no ticket ran twice, each had one refund ticket, and the books were exact.
@@ -132,7 +132,7 @@ A model that wrote none of the product tried these as a user.
 | Devices | The OpenAI SDK through copies of one wallet, with kills, payouts and four rotations | 815 calls ran once, and each copy was exact |
 | A wallet's files, with notes | 40 harms | The balance was exact each time, after `repair` at most |
 | The npm package | Ten kills beside a native wallet of the same words, a rotation, and bad options | The books were exact. A misspelt cap was ignored |
-| An allowance of $0.02 | Three workers with kills and old snapshots, then a top-up, a rotation and a killed `take-back` | They spent $0.0188 before the top-up, and nothing ran after the end. Four calls got 402 in place of 503 during the rotation |
+| An allowance of $0.02 | Three workers with kills and old snapshots, then a top-up, a rotation and a killed `take-back` | They spent $0.0188 before the top-up, and nothing ran after the end. Four calls got 402 in place of 503 during the rotation, which has since been fixed |
 | A token capped at $0.01 | Two proxies, killed again and again | It spent $0.0096 |
 
 The same model read each fault test that changed. Five had become less strict: a history's sum took an entry that made up any difference, the reconciliation took any multiple of a quarter fee,
