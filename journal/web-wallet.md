@@ -38,3 +38,7 @@ The first run in Chromium had exact books through two tabs, a crash and cleared 
 the model running for 30 s in case the reader came back. The page now keeps the package's bookmark with the conversation, and does come back.
 
 Screenshots at 360 pixels showed what no check of widths did: the 24 words in one long column, and the model's name cut to "sir".
+
+Later, answers began to stop after two to eight seconds. The first guess was that another tab had collected a live spend. In fact the package had begun to end a call once its body
+was collected as garbage, so that a dropped body would not hold a reserve. Chromium finalized a stream that was still being piped, and Node.js never did. Four of four slow answers were cut with that
+and none without, so it is gone: an app must read or cancel each body.

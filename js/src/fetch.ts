@@ -9,8 +9,6 @@ export const BASE_URL = "https://quietmeter.invalid";
 const WITHOUT_BODY = [204, 205, 304];
 
 let count = 0;
-/** Ends the calls whose bodies were dropped unread. */
-const forgotten = new FinalizationRegistry<[Link<Work>, number]>(([link, id]) => void link.call("end", id).catch(() => {}));
 
 export interface Call {
   response: Response;
@@ -56,7 +54,6 @@ export async function pay(link: Link<Work>, input: RequestInfo | URL, init?: Req
     },
     cancel: end,
   });
-  forgotten.register(body, [link, id]);
   const response = new Response(WITHOUT_BODY.includes(head.status) ? null : body, head);
   return { response: Object.defineProperty(response, "url", { value: request.url }), receipt, bookmark: head.bookmark };
 }
