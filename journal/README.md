@@ -92,6 +92,7 @@ Each was written at the time, so its figures are of that day's build. The [manua
 - [Getting real clients to a sector's gateway](routing-clients.md). By balancer or by DNS name, and never by the wallet's list.
 - [Keeping an answer past its connection](rows.md). Rows, tails, and the links between gateways.
 - [Admitting streams](admitting-streams.md). A limit on open calls that lateness moves, and queues that shed once they stand.
+- [What notes cost a gateway](cost-of-notes.md). Signing on threads of its own, batches of four, and why the relay stays as it is.
 - [What a chat costs](cost-of-a-chat.md). A cheaper load, the profile at thousands of chats a second, and what is left above the floor.
 - [Steady streams in a table, and counting what they hold](table-of-streams.md). Counting what streams hold, and who gives way.
 
@@ -150,6 +151,7 @@ Each was written at the time, so its figures are of that day's build. The [manua
 - [The baseline, and how load is measured](baseline.md). Waits count from when a call was due.
 - [Speed against `baseline`](speed-against-baseline.md). What was tried on the way to 0.1.0.
 - [The figures of 0.2.0](figures-of-0.2.0.md). What that release published.
+- [The figures of the first scheme](figures-of-groth16.md). Calls, proofs and wallets, while every spend was a Groth16 proof.
 - [Earlier figures for capacity](earlier-capacity.md). Measurements of the store that the manual no longer shows.
 - [0.2.0 at full size](full-size-of-0.2.0.md). Its figures on 255 machines, with direct calls.
 - [Going to full size](full-size.md). 250,000 calls a second, and what broke on the way.

@@ -29,7 +29,7 @@ libcrux now erases its keys, which was [the reason against it](rounds.md#left). 
 
 ## Figures
 
-All are single runs on 32 idle virtual cores of Zen 3, with Groth16. No idle machine with IFMA could be had. [The manual](../docs/performance.md#chat-against-031-and-past-capacity) has those against 0.3.1:
+All are single runs on 32 idle virtual cores of Zen 3, with Groth16. No idle machine with IFMA could be had. [Another page](figures-of-groth16.md#chat-against-031-and-past-capacity) has those against 0.3.1:
 a chat costs the provider 0.80 of what it did, where the aim was 0.5 with IFMA, and a short call 1.05. Three runs in turn at 6,000 short calls a second gave 1,043 µs against 1,045, so most or all of [the 18%](cost-of-ending-losses.md) is gone, or was the machine's.
 
 | With the cheap load, past the relay, eight threads | Before these changes and [admission](admitting-streams.md) | After, but for ML-KEM |

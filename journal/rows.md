@@ -64,6 +64,12 @@ It begins only when rows have half of their room. A long stream is owed what it 
 
 Calls grow after they are let in. No reservation was built for that, since a stream that ends frees 13 KiB and is packed, and a quarter of the callers' half is slack. Past the slack, tails are still cut.
 
+I expected a packed chat to take 2 KiB, and 5,200 a second to fit the default. Offered that, a gateway served 4,111 and refused the rest at its door. Its rows took 890 MB, or about 4 KiB for a packed one, since each of the load's events has its time in it.
+Rows then had five sixteenths to themselves, and the process took 92% of its `memory`. A flood on top would have passed it, so they now have four.
+A tail also names a repeated copy in one byte and not four. By count that takes such an event from 22 bytes to 14.
+
+The first fix still failed its test. It owed a tail two blocks of 64 KiB, and an answer of 110 kB lay in three, of which the last was nearly empty. Blocks now have 16 KiB at most.
+
 ## Wrong guesses
 
 - **That one limit could cover sent and unsent bytes.** The row's model lost answers with no pressure at all: until a gateway notices a break, the call writes on, and those unsent bytes pushed out sent ones that had not arrived. The limit now counts only what has been sent. The same slip kept the search for room from ever reaching its goal.

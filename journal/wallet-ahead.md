@@ -1,7 +1,7 @@
 # Working ahead
 
 In 0.2.0 each of an agent's calls waited for its proof, and 300 short calls opened 300 lanes on 400 threads. `quietmeter-lab wallet` plays such scenes with any
-release's binary, and the [figures](../docs/performance.md#the-wallet) are in the manual.
+release's binary, and the [figures](figures-of-groth16.md#the-wallet) are in the manual.
 
 ## The statement stays
 

@@ -57,3 +57,17 @@ In three slow runs, 7,000 to 16,000 claims took over a second, and up to 6,800 e
 **Test.** `a_client_is_behind_only_while_its_thread_leaves_a_crowd_of_jobs_untaken` came with its code. Only the script shows the effect.
 
 **Cost.** A lock for each batch of claims, and a look at a count for each call. In the runs that took turns, a tenth fewer calls were served in all.
+
+## Refusing took all of the time
+
+On an idle machine p99 was still 1.9 to 8.2 s. That refusal comes after the seal is opened, and opening 3,000 a second is the whole quarter of a core. So the client stayed behind for as long as it was behind.
+
+**Wrong guess.** I first had the relay send a gateway only twice as many calls as it takes, judged by its plain 503s. Alone, that changed nothing: p99 was 8.1 and 3.5 s, and the gateway still refused 58,000 of 60,000.
+Those refusals were sealed, and the relay took them for answers.
+
+**Fix.** While the client is behind, requests are refused unopened, which the relay can see. It counts short and longer requests apart, so that a gateway which is full of chat still gets its resumes.
+It ignores refusals of requests over 64 KiB, which a caller can cause at will. The spares' rule was not reused, since it aims at one refusal in 33, and a gateway's queues grow long again at so few.
+
+**Result.** With both, in four runs with Groth16, p99 was 2.5 to 3.4 s. The gateway refused 21,000 and the relay 30,000, and 32,000 to 35,000 calls were served, against 26,000. The second change was not run alone.
+
+**Test.** `a_gateway_gets_twice_what_it_takes_and_all_again_soon_after_it_has_room` came with its code.
