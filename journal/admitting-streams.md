@@ -68,15 +68,35 @@ memory while each held a window, and 36,759 calls that had not paid yet were clo
 That was not enough: over two minutes it served 1,695 a second and closed 416,434. From the code I blamed the window of 256 KiB that any request counts as if it takes two reads. With that counted as what had arrived,
 it served 2,385 and closed as many. Only then did I read the budget's own figures, and 390 MB were still held with no call left. **The load had opened some 500 connections,** one for each call that came during a
 handshake, and each counts as a relay's link. With that mended too, it served 4,896 a second for two minutes and closed none. What the two changes to counting gain by themselves is not known.
-A gateway whose budget is full for any cause still closes new requests in place of refusing them at the door.
+
+The door now counts relays' links and [kept answers](rows.md#rows-that-went-early) too. Requests that wait for memory hold some, so only 128 may wait, and one that has to give way gets a 503 and no reset.
+With that, a gateway that was short of memory for a minute refused 74,000 calls at its door and closed none.
 
 Rows did not fit either. At that rate 208,000 of them would stay for their half minute, which is more than their memory with no tail at all, so no answer could have been resumed. Answers that have left whole now
 go early before a running chat loses its newest events.
 
-## What is still missed
+## A narrow line
 
-| Case, on idle Zen 3 | Result | Next |
+TCP fills a deep queue before any write is slow, so the sign for a link came too late. A ping's round trip would see that queue, but also every stall of the relay and of the gateway's own thread.
+The kernel's round trip sees only the network. It includes a peer's delayed acknowledgement, so it counts only while over two full segments are on their way. Its floor is the least of 10 to 20 s, since routes change.
+
+Each row is one run on an idle Zen 3, over a shaped line with room for two thirds. The first had another rate and shaper.
+
+| | Line used | p99 of first bytes; of events, ms |
+|---|--:|--:|
+| Slow writes alone | 95% | 104; 289 |
+| And the round trip | 95% | 39; 86 |
+| And a limit that rises warily until it has passed the last that was too high | 96% | 27; 57 |
+
+The second row swung every 12 s, which the model had not shown. Its streams had sent from their first moment. With a quarter second of silence first, its longest waits were 26 to 38 ms at p99, and 13 with the wary rule.
+Being wary only near the last limit failed after a line had narrowed, and being wary only near the halfway guess failed after a rush.
+
+## When a node fails
+
+[The manual](../docs/performance.md#when-a-node-fails) has the runs. No answer was lost but those of a lost gateway. The first set of runs had a p99 of 10 s before any fault: the lab's backend had one thread for six gateways.
+
+| Still missed | Likely cause | Next |
 |---|---|---|
-| A line with room for two thirds | 95% of it was used and no call was cut, but p99 was 104 ms for first bytes and 289 for events | The shaper's queue was deep, and Reno fills it before a write is slow. The ping that was not built would see that |
-| 3,600 chats a second at three threads | 1,030 were served, at 35 and 62 ms. What fits was not searched for | Refusals take a share of the threads |
-| `sealed-overload-collapses` | p99 was 1.9, 2.2, 4.7 and 8.2 s in four runs, against its 5. Two runs on a busy machine, before the last change, had 4.3 and 4.6 | It stays a known issue. With a quarter of a core the I/O threads never rest, and starve the verifier and the store's client. The relay could send less after a plain 503 |
+| After a relay is killed, new calls take 1 to 3 s at p99 for as long as its streams last | A quarter of all streams resume. They leave the table of steady streams, and most come by a second gateway, so the door refuses new calls | Pump resumed streams from the table, and send a resume to its own gateway |
+| After a gateway is killed, p99 is 153 ms | The other four are then at their capacity | |
+| A relay does not move calls from a full gateway to a spare | It cannot see a sealed refusal. By reading, not by a run | |

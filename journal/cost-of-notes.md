@@ -9,7 +9,7 @@ The [budget of a call](rounds.md) had shrunk the rounds to 3 to 5 ms, and the ba
 
 ## What was tried
 
-Each row is one run of `sealed.toml` at that rate, with 12 threads, on a fresh machine of the same kind. Two runs of one build differed by up to 5% in CPU and 1.2 ms at p99.
+Each row is one run of `sealed.toml` at that rate, with 12 threads, on a fresh machine of the same kind. Runs of one build differed by up to 12% in CPU and 2.3 ms at p99, so the second row's gain in CPU is not shown. Its p99 was 23.3 to 25.6 in six runs.
 
 | | Servers' µs a call | p99, ms | Kept? |
 |---|--:|--:|---|
@@ -50,3 +50,6 @@ So a third of a short call is threads waking each other. Tokio cannot narrow its
 One thread is not the default, since it is slow to take in the wallets of a relay that has died.
 
 A chat is its 155 writes to a socket of its own. Only gathering for longer makes them fewer, and events are already 55 ms late of the 60 allowed. So the relay was left as it is.
+A run with nginx in its place gave no figure.
+
+Runs with IFMA, side by side with 0.3.1, were all void: other work kept that machine seven times over its cores.

@@ -68,6 +68,6 @@ Those refusals were sealed, and the relay took them for answers.
 **Fix.** While the client is behind, requests are refused unopened, which the relay can see. It counts short and longer requests apart, so that a gateway which is full of chat still gets its resumes.
 It ignores refusals of requests over 64 KiB, which a caller can cause at will. The spares' rule was not reused, since it aims at one refusal in 33, and a gateway's queues grow long again at so few.
 
-**Result.** With both, in four runs with Groth16, p99 was 2.5 to 3.4 s. The gateway refused 21,000 and the relay 30,000, and 32,000 to 35,000 calls were served, against 26,000. The second change was not run alone.
+**Result.** With both, in four runs with Groth16, p99 was 2.5 to 3.4 s. The gateway refused 21,000 and the relay 30,000, and 32,000 to 35,000 calls were served, against 26,000. Four runs with notes had 1.9 to 2.8 s. The second change was not run alone.
 
 **Test.** `a_gateway_gets_twice_what_it_takes_and_all_again_soon_after_it_has_room` came with its code.
