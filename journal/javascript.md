@@ -5,14 +5,14 @@ that adds at most 50 ms to a warm call. [The manual](../docs/javascript.md) has 
 
 ## One driver or two
 
-`wallet-core` already built for WebAssembly, so the first idea was a thin second driver over it. Reading the native driver ended that idea. Its 12,000 lines are not plumbing.
+`wallet-core` already built for WebAssembly, so the first idea was a thin second driver over it. Reading the native driver ended that idea. Its 14,000 lines are not plumbing.
 They decide which relay comes next, which root a spend names, when heads are fetched, what a refusal means, when a spend may leave, and how a copy is noticed.
 Most of those are privacy rules, and a second driver that differed in any of them would mark its users.
 
 | Option | New Rust | Rules twice | Size | Later features |
 |---|---|---|---|---|
 | A second driver, after moving the remaining decisions into the core | Guessed at 3,000 lines, and as many moved | Whatever was missed | Smaller; not built | Each is written again |
-| **The same driver, behind a seam** | About 1,400 lines | None | 4.6 MB, or 1.3 with Brotli | Recovery and homes arrived with no change here |
+| **The same driver, behind a seam** | About 1,500 lines | None | 4.6 MB, or 1.3 with Brotli | Recovery and homes arrived with no change here |
 
 The seam is `wallet/src/platform` (clocks, timers, files, threads) and `net/{sockets,fetch}`. Elsewhere almost only `use` lines changed. The proxy's handling of an app's request, with
 its refusals and its guard against repeats, moved to `wallet/src/desk`. The first build that compiled paid for a streamed call.
