@@ -147,7 +147,9 @@ impl Exchange<'_> {
 /// A relay would take a reset for a lost gateway, and its wallet would go looking for the spend.
 impl Drop for Exchange<'_> {
     fn drop(&mut self) {
-        if !self.has_begun && !self.stream.is_read() && self.holder.is_among_paid_calls() {
+        let cx = std::task::Context::from_waker(std::task::Waker::noop());
+        let is_evicted = !self.has_begun && self.holder.poll_evicted(&cx).is_ready();
+        if is_evicted && self.holder.is_among_paid_calls() {
             Refusal::overloaded("memory").send(self.gateway, self).now_or_never();
         }
     }
