@@ -132,8 +132,20 @@ A model that wrote none of the product tried these as a user.
 | Devices | The OpenAI SDK through copies of one wallet, with kills, payouts and four rotations | 815 calls ran once, and each copy was exact |
 | A wallet's files, with notes | 40 harms | The balance was exact each time, after `repair` at most |
 | The npm package | Ten kills beside a native wallet of the same words, a rotation, and bad options | The books were exact. A misspelt cap was ignored |
+| The web wallet | A relay frozen in mid-answer, the store frozen, and a rotation | A whole answer, a refusal, and exact books. The first answer after the rotation took 85 s, at a load of about 170 |
 | An allowance of $0.02 | Three workers with kills and old snapshots, then a top-up, a rotation and a killed `take-back` | They spent $0.0188 before the top-up, and nothing ran after the end. Four calls got 402 in place of 503 during the rotation, which has since been fixed |
 | A token capped at $0.01 | Two proxies, killed again and again | It spent $0.0096 |
 
 The same model read each fault test that changed. Five had become less strict: a history's sum took an entry that made up any difference, the reconciliation took any multiple of a quarter fee,
 two tests of a change of route ignored built-in calls, and a refused replay needed no cause. All five were restored.
+
+## On the release build
+
+Four last storms each had a fresh seed and one rotation, at load averages of 125 to 180.
+
+| Run | Seed | Result |
+|---|---|---|
+| Five replicas, small balances, kills, payouts and backups | 753934 | Held |
+| Epochs of 5 s, with payouts | 665989 | One wallet counted 1,250 nano-dollars as expired, and at once 1,000 as recovered. Its balance and the audit were right, and `expired` was not. That is a known issue, and was not run again |
+| Homes, five replicas, payouts and backups | 775397 | Held |
+| Homes, with epochs of 5 s | 344016 | Held |
