@@ -255,3 +255,4 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [Lists of names mistook work for errors, and errors for work](work-after-error-is-free.md)
 - [A split that was answered without its ticket hung every call](ticketless-split-hangs-calls.md)
 - [A ledger test failed one run in a hundred](founding-before-the-keepers.md)
+- [Chaos found the audit one page's fee too high](fee-after-the-last-balance.md)

@@ -232,9 +232,9 @@ async fn record(args: &Args, program: Program, directory: &Path) -> Result<()> {
     let (struck, paid) = tokio::join!(striking, paying);
     let calm = history.now();
     stop.cancel();
-    let wallet_ends = async {
+    let wallet_ends = async |wallet: &mut HonestWallet| {
         paid?;
-        let paid = pay_honestly(&mut wallet, Instant::now() + 3 * GAP, &history).await?;
+        let paid = pay_honestly(wallet, Instant::now() + 3 * GAP, &history).await?;
         ensure!(paid > 0, "the real wallet cannot pay after healing");
         for Entry { at, event, amount, .. } in wallet.history().await? {
             if matches!(event, WalletEvent::Call { .. } | WalletEvent::Fee { .. }) {
@@ -246,16 +246,14 @@ async fn record(args: &Args, program: Program, directory: &Path) -> Result<()> {
     let finishing = async {
         struck?;
         // The other callers go on to their ends, or each would seem to have lost its refund.
-        if let Err(cause) = wallet_ends.await {
+        if let Err(cause) = wallet_ends(&mut wallet).await {
             history.record(Event::Trouble(format!("{cause:#}")));
         }
         let callers = timeout(HEALS_WITHIN, callers.join_all()).await;
         callers.context("a caller never got its answer")?.into_iter().collect::<Result<()>>()?;
         load.replay_all().await;
         watch.check_all_codes().await;
-        let is_closed =
-            async || Ok(watch::audit(&operator).await.ok().filter(|it| it.open_claims == 0));
-        history.record(Event::Audit(eventually("the audit has no open claim", is_closed).await?));
+        history.record(last_audit(&operator, &mut wallet, &history).await?);
         history.record(Event::Calm(history.since(calm)));
         anyhow::Ok(())
     };
@@ -337,6 +335,23 @@ async fn pay_honestly(wallet: &mut HonestWallet, end: Instant, history: &Recorde
     }
     tally.wrong.into_keys().for_each(|wrong| history.record(Event::Trouble(wrong)));
     Ok(paid)
+}
+
+/// A wallet with purses pays for its upkeep at any time. So an audit counts only if the wallet's
+/// balance was the same before and after it, with nothing pending.
+async fn last_audit(
+    operator: &Operator,
+    wallet: &mut HonestWallet,
+    history: &Recorder,
+) -> Result<Event> {
+    eventually("an audit has no open claim and overlaps no fee", async || {
+        let totals = watch::audit(operator).await.ok().filter(|it| it.open_claims == 0);
+        let now = Instant::now();
+        let charged = wallet.run(now, now).await?.charged;
+        history.record(Event::Wallet { paid: 0, charged, expired: wallet.expired });
+        Ok(totals.filter(|_| charged == 0).map(Event::Audit))
+    })
+    .await
 }
 
 fn failing(cause: &anyhow::Error) -> Failing {
