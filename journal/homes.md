@@ -91,4 +91,8 @@ and once a destroyed region's home was still open after 30 s.
 Homes meet the goal for the wait, from the remotest region too: see [the figures](../docs/homes.md#what-they-gain-and-cost). The worst of the six runs had a p99 of 18 ms.
 The design expected a call that was offered to a lost region to wait 15 s. It waits 25 to 28 s, and the difference has not been traced.
 
+The design also expected the store's CPU to double. At light load it rose by a quarter: 400 to 468 µs a call, against 318 to 357. Bursts gain less than lone calls, and cost more
+built-in calls: 7 to 22 for a fresh burst of 100, against 5. A second such burst had a p99 of 167 and 179 ms in two runs, against 190 to 208.
+First calls, the default wallet and a gateway near its capacity have not been measured with homes.
+
 They stay off by default until chaos has passed with five replicas and with rotations.
