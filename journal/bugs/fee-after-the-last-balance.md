@@ -6,3 +6,4 @@ An open wallet with purses does its upkeep unasked, and with epochs of 2 s that 
 
 So the test was wrong: it compared figures from two moments. It now reads the balance again after the audit, adds any fees, and takes only an audit during which the balance stood still.
 The sum must be as exact as before. Allowing a page's fee of slack was rejected, since that would hide ten lost base fees.
+A reviewer found the same race in the soak, which now does likewise, and in `tests/grow`, which still has it.

@@ -197,6 +197,15 @@ impl Load {
         self.charged
     }
 
+    /// Counts the fees that real wallets have paid for upkeep since they were last asked, and returns them.
+    pub async fn count_late_fees(&mut self) -> Result<u128> {
+        let (before, now) = (self.charged, tokio::time::Instant::now());
+        for wallet in &mut self.honest {
+            self.charged += wallet.run(now, now).await?.charged;
+        }
+        Ok(self.charged - before)
+    }
+
     /// Ends the threads, and keeps their wallets if there is a file for them.
     pub(super) async fn finish(self) -> Result<()> {
         let wallets = try_join_all(self.workers.into_iter().map(Handle::finish)).await?;

@@ -98,8 +98,9 @@ impl Args {
         check_calls(&report)?;
         ensure!(sleeper.wakings > 0, "the wallet never woke");
 
-        let audit = eventually("no claim is open", async || {
-            Ok(Some(operator.audit().await?).filter(|audit| audit.open_claims == 0))
+        let audit = eventually("an audit has no open claim and overlaps no fee", async || {
+            let (audit, fees) = (operator.audit().await?, load.count_late_fees().await?);
+            Ok((audit.open_claims == 0 && fees == 0).then_some(audit))
         });
         let (books, tickets) =
             (audit.await?.charged, load.charged() + replays.charged + sleeper.charged());
