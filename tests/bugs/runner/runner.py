@@ -80,7 +80,6 @@ def run_open(name: str, deadline: float) -> str:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("-j", type=int, default=max(1, len(os.sched_getaffinity(0)) // 2), help="at once")
-    parser.add_argument("--only", choices=["light", "heavy"], help="by heavy.txt")
     parser.add_argument("names", nargs="*")
     options = parser.parse_args()
     scripts, listed = all_scripts(), names_in("open.txt")
@@ -100,8 +99,8 @@ def main() -> None:
 
     verdicts: collections.Counter[str] = collections.Counter()
     in_order = sorted(chosen, key=lambda it: (slow.index(it) if it in slow else len(slow), it))
-    for kind, at_once in ("light", options.j), ("heavy", max(1, options.j // 4)):
-        names = [it for it in in_order if (it in heavy) == (kind == "heavy") and options.only in (None, kind)]
+    for is_heavy, at_once in (False, options.j), (True, max(1, options.j // 4)):
+        names = [it for it in in_order if (it in heavy) == is_heavy]
         with concurrent.futures.ThreadPoolExecutor(at_once) as pool:
             verdicts.update(pool.map(run, names))
     print("; ".join(f"{verdict}: {count}" for verdict, count in sorted(verdicts.items())))
