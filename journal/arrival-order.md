@@ -4,7 +4,7 @@ Promise 5 forbids stored links between nullifiers. Version 0.2.0 kept each settl
 days later, because peers' cursors count arrivals. Its docs called that harmless under load, on the word of a test that paired
 neighbours. That guesser was too weak. One that takes "the next claim after a call's accept, with a slightly larger charge" paired
 half of the calls among 8 wallets (chance is 14%), and ten times chance among 48, where the old one scored chance. Beside the
-ledger's log, the order also tied 9 of 48 deposits to their first spend. Rules O1 to O4 in docs/storage.md are the answer.
+ledger's log, the order also tied 9 of 48 deposits to their first spend. Rules O1 to O4 in docs/spec/disk.md are the answer.
 
 ## Options
 

@@ -23,7 +23,7 @@ what those pages say.
 | Stored state names no payment | Promise 5, P1 | A nullifier's bytes or text in any data file or log, or a deposit's outside the ledger's data |
 | A confirmed deposit is kept, and funded once | C10 | Its code is later usable, or has another index or amount. Two codes share an index. The totals are off |
 | Heads never fork or go back | P3, docs/ledger.md | Two roots at one height. A ledger read or a gateway, even across a restart, is behind its last answer |
-| The cluster heals unaided within the budget | docs/faults.md | `status` is not healthy two minutes after the faults are undone. A node exits or panics |
+| The cluster heals unaided within the budget | docs/spec/faults.md | `status` is not healthy two minutes after the faults are undone. A node exits or panics |
 
 Not checked here: client addresses in stored state (every address is loopback), links between nullifiers, the 10 s for
 an orphan's refund, and "no call refused" for a single store fault. The last two are the simulator's and the bench's.
@@ -130,7 +130,7 @@ The check was repeated with the same six seeds, limits and load, on a busy machi
 
 `quietmeter-lab sim --seeds 0..100000` on d4e249b accepted 3,325,255 spends with no violation (history `a9466a7a5264751d`).
 
-**The list, read again** against the README and docs/faults.md. Each of the five promises has a check. Besides the gaps named
+**The list, read again** against the README and docs/spec/faults.md. Each of the five promises has a check. Besides the gaps named
 under the first table, these are not shown by a chaos run:
 
 | Promise or fault | Why not | Left to |
@@ -156,7 +156,7 @@ The changes since 0.1.0 were read by someone who wrote none of them, and the lis
 | New promise | Source | Checked by |
 |---|---|---|
 | Any gateway serves any spend, whatever its cell | docs/routing.md | Lanes pick gateways at random. `--stores 6` or more makes several cells |
-| Holding back a question costs no answer | docs/store.md | `--distance`. The simulator sends at once, so it is blind to this |
+| Holding back a question costs no answer | docs/spec/store.md | `--distance`. The simulator sends at once, so it is blind to this |
 | A call keeps its charge, though heartbeats now wait | S5 | A whole answer in a calm stretch must not be free. Calm stretches are shorter than a lease, so long calls are still left to other tests |
 | Gathered events and signatures arrive whole | docs/gateway.md | `--lanes 6000`, about 4,000 calls a second. No metric shows that gathering began, and its 50 ms are not judged |
 | Every format of 0.1.0 is read, and its clusters keep one cell | CHANGELOG.md | `tests/upgrade` |
@@ -270,9 +270,9 @@ One new test was racy, as the end of this section tells.
 
 | New promise | Source | Checked by |
 |---|---|---|
-| A replay takes no place in a queue of searches, and no absence is remembered | docs/store.md | `replays.rs`, the disk's `sealing.rs`, and chaos's replays of sealed spends |
-| Wide prepares and accepts have their own queue and limits | docs/store.md | `replays.rs` and the scenes in `costs.rs`. No test fills that queue |
-| A node whose sync hangs confirms nothing more, refuses no call, and goes on afterwards | docs/faults.md | `hangs.rs`. Chaos deals no such fault |
+| A replay takes no place in a queue of searches, and no absence is remembered | docs/spec/store.md | `replays.rs`, the disk's `sealing.rs`, and chaos's replays of sealed spends |
+| Wide prepares and accepts have their own queue and limits | docs/spec/store.md | `replays.rs` and the scenes in `costs.rs`. No test fills that queue |
+| A node whose sync hangs confirms nothing more, refuses no call, and goes on afterwards | docs/spec/faults.md | `hangs.rs`. Chaos deals no such fault |
 | A light load gathers on few threads, and kept connections move between calls | docs/gateway.md | `threads.rs`, and chaos with `--threads` |
 | Strain opens all threads | docs/gateway.md | A unit test of the rule. No test causes the 8 ms or the 512 calls, but the last two chaos runs below widened |
 | A repaired wallet waits for a lagging gateway, and a slow look does not end the wait for a deposit | CHANGELOG.md | `wallet/lag.rs` |
@@ -307,7 +307,7 @@ The two tests of `threads.rs` passed 78 times in 78, 58 of them on two cores. Bo
 on two cores, beside 16 busy loops, it failed 8 times in 351, the last 336 with added logging. Each time it counted too many sealed reads: 1,797 to 2,640,
 where it allows 1,680. No node searched twice for a key. Once one replica has found the settlement, the gateway sends the others a decided mark for each replay.
 A replica whose own search had yet to end read one sealed file for each mark, on its serving thread. No answer was wrong and no renewal was refused, but
-docs/store.md did not count that read.
+docs/spec/store.md did not count that read.
 
 ### Again on c615135
 
@@ -339,7 +339,7 @@ Someone who wrote none of the changes read the manual again, listed what it now 
 | The five promises hold for sealed calls, and an error outside the seal says nothing about the spend | R1, R7 | Chaos seals two requests in three, and counts an outer error as a lost reply |
 | A relay that is well fails no call, also while keys turn and other relays die | docs/relay.md, R4 | `relay_serves`. It judges only calm stretches, which hold 7% of a full run's sealed requests, so `--faults relays` is run too |
 | A running ledger node with a flipped bit funds nothing twice and mends itself, and no intact node gives way | docs/ledger.md | `deposits_kept`, `heads_never_fork`, `no_trouble`. Chaos does not check that a flip was found. The run by hand does |
-| A full disk loses nothing, and its node returns unaided | docs/faults.md | Chaos, by a limit on file size, which is another error than a full disk gives. The run by hand fills real file systems |
+| A full disk loses nothing, and its node returns unaided | docs/spec/faults.md | Chaos, by a limit on file size, which is another error than a full disk gives. The run by hand fills real file systems |
 | A restore from a backup of any age keeps deposits, heads, the epoch and moved seats | S15 | Chaos. It hands `restore` the newest head that it has seen and billing's records. The run by hand gives it neither |
 | Beside a covered seat, a lost disk needs no operator | S12, S13 | The run by hand, `store_faults.rs` and the simulator. Chaos keeps to the older, smaller budget |
 | After a clean stop a majority starts alone | S14 | The run by hand, `returns.rs` and the simulator |

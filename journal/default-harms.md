@@ -67,7 +67,7 @@ looks like any new call, so no wallet can tell that it should not run.
 
 ## A reader that stops
 
-An answer must wait somewhere while nobody reads it. The gateway holds it for ten minutes, and the wallet reads 16 MiB ahead. [Past those it is lost](../docs/resuming.md#what-is-still-lost).
+An answer must wait somewhere while nobody reads it. The gateway holds it for ten minutes, and the wallet reads 16 MiB ahead. [Past those it is lost](../docs/spec/calls.md#what-is-still-lost).
 A second process that reads on into an encrypted file would end that for any pause on a running machine. [A prototype](bugs/suspended-call-blocks-wallet.md) without the encryption kept 32 MB through 75 s.
 
 On a machine that sleeps, nothing reads. A gateway cannot tell that caller from one who will never return, and its room is finite, so every design drops the answer at some time.
@@ -82,6 +82,6 @@ Both are guesses at what only the operator knows. A route could declare what its
 ## A stalled gateway
 
 The store cannot tell a silent gateway from a dead one, and only the gateway knows what a call has cost. After some time the store must decide without it, or a dead gateway's callers never get their lanes back.
-Charging them anything would bill for work that may not have been done. So it refunds, and [a stall that long is free](../docs/faults.md#what-costs-revenue). A longer lease only moves the line, and delays every orphan's refund.
+Charging them anything would bill for work that may not have been done. So it refunds, and [a stall that long is free](../docs/spec/faults.md#what-costs-revenue). A longer lease only moves the line, and delays every orphan's refund.
 
 Paying for a long stream in instalments, each settled by itself, would bound the loss to the open ones. It would cost a proof and a write for each.

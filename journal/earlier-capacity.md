@@ -46,7 +46,7 @@ be sent. So the nodes' own ceiling is higher, and may differ more. Runs of 6 s a
 
 ## What batches cost
 
-Keeping [no order of arrival](../docs/storage.md#no-order-of-arrival) was measured on an otherwise idle 32-core AMD EPYC virtual machine, in turn
+Keeping [no order of arrival](../docs/spec/disk.md#no-order-of-arrival) was measured on an otherwise idle 32-core AMD EPYC virtual machine, in turn
 with commit 881e660, which has no batches. Each run is the mean of four clusters at once, at one node's share of the full load:
 
 ```sh

@@ -22,7 +22,7 @@ most of it. On Zen 3 a flood's batches outlast the latency limit long before the
 
 ## Method
 
-The figures come from release builds. [The lab](../docs/lab.md) checked every answer and ticket, and none was wrong. Server CPU is that of the gateway,
+The figures come from release builds. [The lab](../crates/lab/README.md) checked every answer and ticket, and none was wrong. Server CPU is that of the gateway,
 three store nodes and three ledger nodes. Waits count from when a call was due, so they include up to 4 ms of the load's own lag.
 
 | Machine | AMD EPYC, virtual |

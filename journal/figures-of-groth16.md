@@ -17,7 +17,7 @@ gateway and more so at the relay. The journal has the profiles, for [short calls
 
 ## Method
 
-The figures come from release builds. [The lab](../docs/lab.md) checked every answer and ticket, and none was wrong. Server CPU is that of one gateway,
+The figures come from release builds. [The lab](../crates/lab/README.md) checked every answer and ticket, and none was wrong. Server CPU is that of one gateway,
 three store nodes and three ledger nodes, and the relay's stands apart. Waits count from when a call was due. Both hops use TLS, and the
 gateway speaks HTTP/2 to the backend unless stated. Runs of the baseline took turns with the others.
 
@@ -59,7 +59,7 @@ proofs, 9,000 a second was past the limit of 25 ms in all three runs.
 
 A call gets cheaper as the rate rises, because batches of proofs and disk syncs are shared among more calls. So a few busy gateways cost less than many idle ones.
 
-Killing the relay at 8,000 calls a second on Zen 3 cut about 400 calls, in each of three runs, with callers that did not [resume](../docs/resuming.md). None ran twice or lost its refund, and a real wallet's
+Killing the relay at 8,000 calls a second on Zen 3 cut about 400 calls, in each of three runs, with callers that did not [resume](../docs/spec/calls.md#answers-that-resume). None ran twice or lost its refund, and a real wallet's
 next call took under 0.4 s.
 
 ## Chat against 0.3.1, and past capacity

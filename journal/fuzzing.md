@@ -9,7 +9,7 @@ Done by a model that wrote none of the parsers.
   follows from the change in the bytes, whatever salt or label went into it. No product code has a switch for fuzzing.
 - Private parsers are compiled into the targets by path, so no crate exports more for their sake.
 - "It does not panic" is a weak test of safe Rust. Most targets hold the parser against a second reader, or against itself
-  with the bytes split another way. [The lab's page](../docs/lab.md#fuzzing) lists each property.
+  with the bytes split another way. [The lab's page](../tests/README.md#fuzzing) lists each property.
 
 ## Runs
 

@@ -1,7 +1,7 @@
 # Homes in the wallet
 
-A call by the nearest relay still waited 98 ms for a claim in a far region. A [home](../docs/homes.md) removes that wait, but only for a ticket that was given it one spend earlier.
-So the wallet's problem is to have such a ticket ready for every call, and to lose little when a region goes. The rules are F16 to F18 in [Purses](../docs/purses.md).
+A call by the nearest relay still waited 98 ms for a claim in a far region. A [home](../docs/spec/homes.md) removes that wait, but only for a ticket that was given it one spend earlier.
+So the wallet's problem is to have such a ticket ready for every call, and to lose little when a region goes. The rules are F16 to F18 in [Purses](../docs/spec/wallet.md#purses).
 
 ## Where the plan changed
 

@@ -5,7 +5,7 @@
 With six regions, `tests/far-wait` showed a call waiting 191 ms beyond a direct one. [Answering first](answer-first.md) took away one far round trip, and left 98 ms.
 That is the claim, which must reach a majority before the backend runs. In one region the same call waits about 15 ms.
 
-A majority in one region would be quick, but a fire there would lose signed tickets. So the claim's two jobs were split. A [home](../docs/homes.md) says who may run.
+A majority in one region would be quick, but a fire there would lose signed tickets. So the claim's two jobs were split. A [home](../docs/spec/homes.md) says who may run.
 The spread shard, by its old rules, says what is signed.
 
 ## Options that lost
@@ -88,7 +88,7 @@ and once a destroyed region's home was still open after 30 s.
 
 ## The decision
 
-Homes meet the goal for the wait, from the remotest region too: see [the figures](../docs/homes.md#what-they-gain-and-cost). The worst of the six runs had a p99 of 18 ms.
+Homes meet the goal for the wait, from the remotest region too: see [the figures](../docs/spec/homes.md#what-they-gain-and-cost). The worst of the six runs had a p99 of 18 ms.
 The design expected a call that was offered to a lost region to wait 15 s. It waits 25 to 28 s, and the difference has not been traced.
 
 The design also expected the store's CPU to double. At light load it rose by a quarter: 400 to 468 µs a call, against 318 to 357. Bursts gain less than lone calls, and cost more

@@ -7,7 +7,7 @@ half-second poll took the old map for the newer one, overwrote their views, and 
 were shut for good ([the bug](bugs/rolled-back-ledger-erases-shards.md)).
 
 The root was that a node trusted any map with a higher version, or with its own start in it. A ledger that has gone back makes both. [The keepers](keepers.md) halt such a ledger if it
-has lost anything that they hold. This entry is about the map: what must wait for them, and how the rest can be lost safely. The rules are M1 to M6 of `docs/store.md`.
+has lost anything that they hold. This entry is about the map: what must wait for them, and how the rest can be lost safely. The rules are M1 to M6 of `docs/spec/ledger.md`.
 
 ## What lost before any code
 
@@ -55,7 +55,7 @@ No spend was lost or ran twice. The ledger's books broke in three ways.
 | Found | What happened | End |
 |---|---|---|
 | 2 seeds in 1,000 | One keeper synced facts 20 to 23, which were never kept. The ledger went back to 19, the other two ended its wait, and it confirmed a redemption as fact 21. A restore took the record with 23 facts, and forgot it | Once a restart is kept, facts leap to 2^40 times the number of restarts. Nothing is revealed until a record beyond that is kept. A leap at the restart itself is too little, since a lost fork may have restarted more often |
-| 1 in 3,000 | The old processes of cloned keepers acknowledged facts on disks that were then gone. One could also end a wait, as a keeper that is in step | **Not fixed.** It is an assumption in `docs/faults.md`, and the simulator ends a keeper when it clones its node. A real one exits as soon as it is given a map. Hearing every keeper would close the second way, but then a ledger could never restart beside a dead keeper |
+| 1 in 3,000 | The old processes of cloned keepers acknowledged facts on disks that were then gone. One could also end a wait, as a keeper that is in step | **Not fixed.** It is an assumption in `docs/spec/faults.md`, and the simulator ends a keeper when it clones its node. A real one exits as soon as it is given a map. Hearing every keeper would close the second way, but then a ledger could never restart beside a dead keeper |
 | Once, under a planted mistake that only changed the schedule | A snapshot of an unfinished restore went on after a later restore had confirmed a deposit | The simulator lacked the check of dates that a real node makes. That check also looked only at roots, and now counts deposits too |
 
 A later run of 8,000 seeds, with 33,250 rollbacks, met the third again, and that seed now passes. It lost no spend. Six seeds failed, counted from 1,000,000,000:

@@ -1,6 +1,6 @@
 # A lost node, a dead gateway, and too much load
 
-Three aims, each with a command in [the lab's manual](../docs/lab.md#bench). All were met. Going further than they ask
+Three aims, each with a command in [the lab's manual](../crates/lab/README.md#bench). All were met. Going further than they ask
 found that a gateway shed no load when relaying was its slowest stage, and that is fixed.
 
 Figures are from a quiet 32-core AMD EPYC virtual machine without AVX-512 IFMA, on loopback, with one gateway thread

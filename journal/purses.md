@@ -9,7 +9,7 @@ The old wallet also planned each call by reading all lanes, and saved its whole 
 
 ## What we built
 
-[The rules](../docs/purses.md) are one state machine for each device. What it knows is always some page plus spends followed from there, and all else counts only once the next page has it.
+[The rules](../docs/spec/wallet.md#purses) are one state machine for each device. What it knows is always some page plus spends followed from there, and all else counts only once the next page has it.
 Each step follows afresh from the lanes, so a kill or an old snapshot leaves nothing to undo. Notes are opaque bytes to it, so the model needs no cryptography and the code no type parameter.
 
 | Lanes | The rules' time for a call, in three runs | Written |

@@ -14,8 +14,8 @@ This is the work of a language model that wrote none of the code under test. It 
 | A ticket can always be had | Promise 4 | `no_stranded_refund` | No wallet ends with anything pending |
 | Balances, charges and payouts add up to deposits | Promise 5, W5 | `audit_exact` | For each wallet and against the audit, to the nano-dollar |
 | Stored state names no payment | Promise 5, P1 | Files are searched for nullifiers and deposits | |
-| A fault costs time, and never a right answer | docs/faults.md | `right_answer`, `right_charge` | Each answer is its own call's, and each charge one run's price |
-| An old or empty disk catches up first, and nothing confirmed is lost | docs/faults.md | `never_forgotten`, `deposits_kept` | Disks are emptied, and deposits are made amid faults |
+| A fault costs time, and never a right answer | docs/spec/faults.md | `right_answer`, `right_charge` | Each answer is its own call's, and each charge one run's price |
+| An old or empty disk catches up first, and nothing confirmed is lost | docs/spec/faults.md | `never_forgotten`, `deposits_kept` | Disks are emptied, and deposits are made amid faults |
 | One ticket for a call | C13 | | No call is charged twice, or charged after the app was told to retry it |
 | A voucher is paid once or lapses, and a killed `withdraw` loses nothing | W1 to W3 | `paid_once` | Each `withdraw` is first run under a kill timer. Each voucher is redeemed twice at once |
 | Users keep their money through a switch, less the listed fees | K4, docs/wallet-key-changes.md | The real wallet's balance | Wallets are killed as they cross, and one sleeps through every switch |

@@ -105,7 +105,7 @@ The two scenes are known issues. A wallet does not fall back over 25 s of lost r
 
 `--homes` gives each of three regions a relay and a home. One scene signs 24 tickets, every other one twice, and sends each to all regions at one moment, most of them just as a region is cut off.
 The recorder counts the tickets whose offers left within a millisecond for both sides of a cut. A run of a signed spend must have had a majority of its own home.
-Four rules follow [the manual](../docs/homes.md), only for tickets with a home. `ticket_barred` is a refusal, and a closed home's race has no winner. Amid a fault, a cancel may overtake a call that has run.
+Four rules follow [the manual](../docs/spec/homes.md), only for tickets with a home. `ticket_barred` is a refusal, and a closed home's race has no winner. Amid a fault, a cancel may overtake a call that has run.
 And a look-up may miss such a call, if nobody has seen its ticket, for 2 s or amid a fault.
 
 | Run | Seed | Result |

@@ -3,7 +3,7 @@
 ## The problem
 
 A paid answer lasted only as long as its connection. When a relay was killed, 0 of 8 streams arrived whole, and packet loss did the same. The caller had paid, and could only pay again.
-[Answers that resume](../docs/resuming.md) has the rules that came of this. This page is about the gateway's side.
+[Answers that resume](../docs/spec/calls.md#answers-that-resume) has the rules that came of this. This page is about the gateway's side.
 
 ## Who writes to the caller
 

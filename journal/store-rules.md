@@ -8,7 +8,7 @@ seven things. Each has its argument here, and a check that would catch it being 
 The plan sent nullifiers to replicas and shortened them only when sealing. Then a sealed record cannot be compared with
 a live one without the secret, and a rejoin needs two ways to name a record. Hashing at the gateway gives one 112-bit
 name in all tiers, and store nodes need no secret at all. The gateway knows the nullifier whenever it signs, and the
-sweep never signs. 112 bits leave room for the rest of a sealed record in 64 bytes; the odds are in docs/store.md.
+sweep never signs. 112 bits leave room for the rest of a sealed record in 64 bytes; the odds are in docs/spec/store.md.
 Check: a frozen vector in `crates/store-core/tests/formats.rs`.
 
 ## Ask the nearest majority first (S1, S3)

@@ -1,12 +1,12 @@
 # Making the checks demand service, and not only safety
 
 The checks passed while about 200 bugs were there. They demanded a charge, an answer or a deadline only when nothing at all was wrong,
-though [Faults](../docs/faults.md) promises those through single faults too. A model read them for such excuses, and a model made these changes.
+though [Faults](../docs/spec/faults.md) promises those through single faults too. A model read them for such excuses, and a model made these changes.
 
 ## Chaos
 
 `--faults survived` deals 24 single faults and counts the whole run as calm. It is a scope of its own so that the old seeds keep their faults, and because the usual
-episodes almost never hold one survived fault alone. The rules are in [the lab](../docs/lab.md#chaos). Each has a test that doctors a sound history.
+episodes almost never hold one survived fault alone. The rules are in [the lab](../crates/lab/README.md#chaos). Each has a test that doctors a sound history.
 Its first run found [a bug](bugs/frozen-leader-hides-epoch.md).
 
 - The nodes of 0.3.0 first passed a cut link, which is known to make their calls free. That takes a call that outlasts its lease and a replica that was never asked.

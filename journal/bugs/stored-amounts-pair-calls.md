@@ -22,7 +22,7 @@ were read from a real disk, and the amounts replaced by noise before the guesser
 So the charge alone pairs the calls, and it cannot be masked. An audit adds up whichever records a replica holds, with no nullifiers, and replicas hold different sets until they have copied each other.
 Whoever can total a set of records both with and without one of them has that one's charge, whatever the encoding or key.
 
-**What was built.** Generations of notes mask the reserve, and so the refund (S25). A mask is added, and is too large to wrap. So replicas take a charge off a masked reserve as off any other, and neither the store's
+**What was built.** Generations of notes mask the reserve, and so the refund (S26). A mask is added, and is too large to wrap. So replicas take a charge off a masked reserve as off any other, and neither the store's
 rules nor its formats changed. A mask is also larger than any reserve, so a payout's claim can go without one, and a recovery's refund of that is still read rightly. A sealed refund now takes 56 bits where it took about 30.
 
 On a real cluster, 24 wallets each made 12 calls with a reserve and a size of their own. A record's neighbour on one store's disk was of its wallet:

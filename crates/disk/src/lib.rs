@@ -5,7 +5,7 @@
 //! Open records and each shard's progress stay in memory, and are copied to the start of each log.
 //!
 //! One thread owns the [`Disk`], and takes no lock to read or write it. Other threads sync the log,
-//! write new files and scrub old ones. `docs/storage.md` describes the files and what damage does.
+//! write new files and scrub old ones. `docs/spec/disk.md` describes the files and what damage does.
 
 mod aside;
 mod batch;

@@ -1,4 +1,4 @@
-//! Short slices of chaos. Longer runs are by hand: see docs/lab.md.
+//! Short slices of chaos. Longer runs are by hand: see crates/lab/README.md.
 
 use std::process::Command;
 

@@ -1,4 +1,4 @@
-//! The ledger's part in keeping the shard map true through a rollback (M2 to M5 in `docs/store.md`).
+//! The ledger's part in keeping the shard map true through a rollback (M2 to M5 in `docs/spec/ledger.md`).
 //!
 //! The map itself knows which of its changes wait for the keepers. This makes facts of those, and tells
 //! the map when they are kept.

@@ -7,6 +7,9 @@ use std::process::Command;
 
 use pulldown_cmark::{Event, Options, Parser, Tag, TagEnd};
 
+/// Where the manual's pages are.
+const MANUAL: &[&str] = &["README.md", "docs", "crates/lab/README.md", "tests/README.md"];
+
 /// What one Markdown file offers and refers to.
 #[derive(Default)]
 struct Page {
@@ -74,12 +77,12 @@ fn pages(places: &[&str]) -> BTreeMap<PathBuf, Page> {
 fn code() -> Vec<(PathBuf, String)> {
     let of_page =
         |(path, page): (PathBuf, Page)| page.code.into_iter().map(move |code| (path.clone(), code));
-    pages(&["README.md", "docs"]).into_iter().flat_map(of_page).collect()
+    pages(MANUAL).into_iter().flat_map(of_page).collect()
 }
 
 #[test]
 fn every_link_leads_to_a_file_and_a_heading() {
-    let (pages, mut broken) = (pages(&["README.md", "CHANGELOG.md", "docs", "journal"]), vec![]);
+    let (pages, mut broken) = (pages(&[MANUAL, &["CHANGELOG.md", "journal"]].concat()), vec![]);
     for (path, page) in &pages {
         for link in page.links.iter().filter(|link| !link.contains("://")) {
             let (file, anchor) = link.split_once('#').unwrap_or((link, ""));
@@ -98,6 +101,7 @@ fn every_link_leads_to_a_file_and_a_heading() {
 fn every_page_is_in_its_index() {
     for (index, directory) in [
         ("README.md", "docs"),
+        ("docs/spec/README.md", "docs/spec"),
         ("journal/README.md", "journal"),
         ("journal/bugs/README.md", "journal/bugs"),
     ] {
@@ -137,8 +141,8 @@ fn every_source_path_and_crate_exists() {
 }
 
 #[test]
-fn the_architecture_page_names_every_crate() {
-    let (_, page) = pages(&["docs/architecture.md"]).pop_first().unwrap();
+fn the_specification_names_every_crate() {
+    let (_, page) = pages(&["docs/spec/README.md"]).pop_first().unwrap();
     for entry in fs::read_dir(root().join("crates")).unwrap() {
         let name = entry.unwrap().file_name().into_string().unwrap();
         assert!(page.code.contains(&name), "{name} is missing");
@@ -176,8 +180,7 @@ fn every_command_and_option_exists() {
     assert_eq!(unknown("wallet --dir w cash".split(' ')), Some("cash"));
     assert_eq!(unknown("node drain --force".split(' ')), Some("--force"));
     let (mut checked, mut wrong) = (0, vec![]);
-    // That page's signature tags begin with the same word.
-    for (page, code) in code().into_iter().filter(|(page, _)| !page.ends_with("sealing.md")) {
+    for (page, code) in code() {
         for part in code.split("$(") {
             let Some(arguments) = part.trim().strip_prefix("quietmeter ") else { continue };
             checked += 1;

@@ -2,7 +2,7 @@
 //!
 //! A message is binary HTTP (RFC 9292) inside chunked Oblivious HTTP (RFC 9458 and
 //! draft-ietf-ohai-chunked-ohttp), under HPKE with X-Wing, HKDF-SHA256 and AES-128-GCM. No clock or
-//! socket is involved here. `docs/protocol.md` has the formats.
+//! socket is involved here. `docs/spec/calls.md` has the formats.
 //!
 //! | Side | Sends with | Receives with |
 //! |---|---|---|

@@ -139,7 +139,7 @@ impl StoreClient {
         Self { locator: Locator::new(store_key), has_masks: false, ..self.clone() }
     }
 
-    /// The same, for records whose reserves and refunds are masked (S25). A store key is always used with
+    /// The same, for records whose reserves and refunds are masked (S26). A store key is always used with
     /// masks, or always without.
     pub fn masked_under(&self, store_key: &[u8; 32]) -> Self {
         Self { has_masks: true, ..self.under(store_key) }

@@ -1,4 +1,4 @@
-//! S25: the store sees a call's reserve and refund only with a number added that comes from its nullifier.
+//! S26: the store sees a call's reserve and refund only with a number added that comes from its nullifier.
 //!
 //! Replicas only ever take a charge off a reserve, so they need not know. Nothing is added to a payout,
 //! whose reserve is stored as paid out. A mask is larger than any reserve, which tells the two apart.

@@ -1,4 +1,4 @@
-//! The nullifier store's rules, S1 to S10 of `docs/store.md`, with no clock, socket or disk.
+//! The nullifier store's rules, as in `docs/spec/store.md`, with no clock, socket or disk.
 //!
 //! Two state machines make every decision. A [`Node`] is one store process with all its shards. A
 //! [`Coordinator`] claims, settles and recovers on behalf of a gateway. Whoever drives them passes in

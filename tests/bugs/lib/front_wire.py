@@ -1,4 +1,4 @@
-"""Bare HTTP/2 frames and sealed requests (docs/sealing.md), with the standard library alone."""
+"""Bare HTTP/2 frames and sealed requests (docs/spec/calls.md), with the standard library alone."""
 
 import hashlib
 import hmac

@@ -1,4 +1,4 @@
-//! Answers that outlive their connections. `docs/resuming.md` has the rules.
+//! Answers that outlive their connections. `docs/spec/calls.md` has the rules.
 //!
 //! A call with a token has a *row*, which keeps the head and the newest bytes of its answer. Any
 //! request with that token, at any gateway, can take the rest of the answer or stop the call. Neither a

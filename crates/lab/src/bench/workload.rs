@@ -1,4 +1,4 @@
-//! The workload file: what load to offer. `docs/lab.md` lists its settings.
+//! The workload file: what load to offer. `crates/lab/README.md` lists its settings.
 
 use std::num::NonZeroU16;
 use std::path::Path;

@@ -1,4 +1,4 @@
-//! Seeded faults on a local cluster, kept within the budget of docs/faults.md.
+//! Seeded faults on a local cluster, kept within the budget of docs/spec/faults.md.
 //!
 //! Faults come in episodes: a few at once, which are then undone. One that damages seats opens an
 //! episode only on a cluster that is at rest. All others are free, and also strike nodes that are

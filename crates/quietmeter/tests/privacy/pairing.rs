@@ -158,7 +158,7 @@ fn nor_does_a_disk_place_the_turns_of_conversations_in_thin_or_heavy_traffic() -
     Ok(())
 }
 
-/// Each wallet has a reserve and a size of call of its own. Only the reserves can be hidden (S25).
+/// Each wallet has a reserve and a size of call of its own. Only the reserves can be hidden (S26).
 #[tokio::test(flavor = "multi_thread")]
 async fn with_notes_no_disk_pairs_calls_by_their_reserves() -> Result<()> {
     let pairs_by_reserve = async |scheme: Scheme| {

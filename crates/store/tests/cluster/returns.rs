@@ -356,7 +356,7 @@ async fn files_set_aside_stay_while_no_repair_is_possible_and_go_after_one() {
     assert_refuses_for_a_while(&gateway).await;
     assert!((0..3).all(|index| !cluster.is_ready(index)));
 
-    // The recovery by hand that docs/storage.md describes, on two of the three.
+    // The recovery by hand that docs/spec/disk.md describes, on two of the three.
     for (index, dir) in dirs.iter().enumerate().take(2) {
         cluster.stop_store(index).await;
         let mended = dir.with_extension("mended");

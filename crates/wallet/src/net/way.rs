@@ -137,7 +137,7 @@ impl Way {
         self.urls.iter().map(|names| &names[0]).filter(move |hop| hop.is_in(region))
     }
 
-    /// The relays in the `region` of a ticket's home come first (H12). While others work, those that have failed are
+    /// The relays in the `region` of a ticket's home come first (F17). While others work, those that have failed are
     /// left out: the ticket is free once its home is closed, and no round should be waiting for a lost region then.
     pub fn for_spend(&self, sector: Sector, region: Option<&str>) -> Vec<Hop> {
         let mut hops = self.in_order(Some(sector));

@@ -1,4 +1,4 @@
-//! One fault at a time, of those that docs/faults.md calls survived. The cluster counts as calm
+//! One fault at a time, of those that docs/spec/faults.md calls survived. The cluster counts as calm
 //! throughout, so none of them excuses a refusal or a free answer.
 
 use std::fs;
