@@ -7,6 +7,8 @@ import itertools
 import re
 import socket
 
+from lib import promises_home_rules as home_rules
+from lib.promises_home_rules import COPIED, HomeRules
 from lib.promises_signature import is_signed
 from lib.promises_world import (
     AGENT,
@@ -28,8 +30,6 @@ UNRUN, SPENDS_PER_CALL = BASE_FEE - 1, 4
 LANE_FEE = BASE_FEE // 4
 NOTE_FEES = {BASE_FEE + LANE_FEE * lanes for lanes in (0, 1, 2, 4, 8, 16, 32, 64)}
 PAGE_FEES = {fee + BASE_FEE * -(-(512 << size) // 62) for fee in NOTE_FEES for size in range(8)}
-CLOSED = {"ticket_barred", "shard_unavailable"}
-COPIED = {"twin", "racer"}
 RETRYABLE = {"shard_unavailable", "root_unknown", "overloaded", "in_progress", "rate_limited"}
 UNSPENT = {"not_spent", "stale_root", "generation_ended", "payment_required"}
 
@@ -78,7 +78,7 @@ class Check:
             {run["number"]: run for run in record["runs"]},
         )
         self.has_notes = record.get("has_notes", False)
-        self.closed_homes = {home["name"] for home in record["homes"] if home["is_closed"]}
+        self.homes = HomeRules(self)
         self.is_aging = record["options"]["epoch"] != "1d"
         self.times, self.epochs = (
             [seen["at"] for seen in record["seen"]],
@@ -89,6 +89,7 @@ class Check:
         )  # heads are not followed during the last replays
         for part in (
             self.signed_spends,
+            self.homes.closings,
             self.majorities,
             self.bills,
             self.answers,
@@ -114,10 +115,11 @@ class Check:
 
     def is_costly(self, began, ended):
         """Whether a fault was about that may cost a call its charge."""
-        return any(
-            f["grace"] != ALWAYS and not f["kind"].startswith(("relay", "wallet", "rotation"))
-            for f in self.during(began, ended)
-        )
+        return any(map(self.may_cost, self.during(began, ended)))
+
+    @staticmethod
+    def may_cost(fault):
+        return fault["grace"] != ALWAYS and not fault["kind"].startswith(("relay", "wallet", "rotation"))
 
     def is_kept(self, spend, at):
         """Whether the spend's record is still within the lifetime."""
@@ -162,14 +164,15 @@ class Check:
                 len(racers) > 2
                 and not self.during(racers[0]["sent"] - 1, racers[0]["ended"])
                 and not any(it["code"] in UNSPENT for it in racers)
-                and not (home in self.closed_homes and all(it["code"] in CLOSED for it in racers))
             ):
-                require(
-                    "3 one racer wins",
-                    len(runs) == 1 or self.is_aging and bool(tickets),
-                    f"{name}: {[(it['status'], it['code']) for it in racers]}",
-                )
+                self.race(name, racers, runs, tickets)
             for it in tries:
+                if home and it["code"] == "ticket_barred":
+                    require(
+                        "10 a ticket is barred only for a cause",
+                        it["kind"] != "look-up" and self.homes.may_be_barred(tries, it["ended"]),
+                        lambda: f"{name} {it['kind']} of home {home} {self.named(it['sent'], it['ended'])}",
+                    )
                 if it["status"] >= 400:
                     require(
                         "10 refusals say whether to retry",
@@ -194,10 +197,10 @@ class Check:
                     is_own = spend_of(it["spend"]).epoch >= max(spend_of(x["spend"]).epoch for x in tries)
                     require(
                         "13 an accepted spend is never called unspent",
-                        it["code"] not in UNSPENT
+                        it["code"] not in UNSPENT | {"ticket_barred"}
                         or not is_own
                         or home
-                        and self.is_uncharged(it, runs[0], tickets),
+                        and self.homes.may_seem_unspent(it, runs[0], tries),
                         lambda: (
                             f"{name} {it['kind']} got {it['code']} at {it['gateway']} {self.named(it['sent'], it['ended'])}; it ran at {runs[0]['at']:.1f}"
                         ),
@@ -238,7 +241,7 @@ class Check:
             if not own:  # the wallet took the spend back
                 require(
                     "33 a ticket charges what was metered",
-                    not runs or ticket.refund or home and self.is_costly(runs[0]["at"], runs[0]["at"] + 2),
+                    not runs or ticket.refund or home and self.homes.may_be_overtaken(runs[0], tries),
                     f"{name} ran, and was settled for another spend",
                 )
                 continue
@@ -288,10 +291,17 @@ class Check:
                 f"{spend[:3]} was stale at {it['gateway']}, at height {height} of epoch {epoch}",
             )
 
-    def is_uncharged(self, asked, run, tickets):
-        """A call with a home starts before its spread shard knows of it, and only a fault keeps it so (H8)."""
-        return not any(it["ended"] < asked["sent"] for it in tickets) and (
-            asked["sent"] < run["at"] + 2 or self.is_costly(run["at"], run["at"] + 2)
+    def race(self, name, racers, runs, tickets):
+        """With no fault about."""
+        home, sent = spend_of(racers[0]["spend"]).home, min(it["sent"] for it in racers)
+        detail = f"{name} at {sent:.1f} s: {[(it['status'], it['code']) for it in racers]}"
+        if not self.homes.is_closed(home, sent):
+            return self.require("3 one racer wins", len(runs) == 1 or self.is_aging and bool(tickets), detail)
+        # Its wallet may have taken it back.
+        codes = {"ticket_barred", "already_spent", "in_progress"}
+        codes |= {"shard_unavailable"} if self.homes.may_be_unheeded(home, sent) else set()
+        self.require(
+            "3 a closed home bars every racer", not runs and all(it["code"] in codes for it in racers), detail
         )
 
     def count_race(self, racers, runs):
@@ -1073,6 +1083,7 @@ def plants(r):
                 | more("seen", seen | dict(node="planted", generation=999, at=0)),
             ),
         ]
+    yield from home_rules.plants(r, base)
     if not base.is_aging:
         yield "61 a backup catches up", more("backups", dict(wallet="signer", balance=dict(balance=1)))
     if paid := next(
@@ -1107,11 +1118,11 @@ def judge(record, evidence=None):
     check, options = Check(record), record["options"]
     known = {(promise, str(detail)) for promise, detail in check.breaches}
     caught = {
-        promise: any(
+        f"{promise} (plant {number})": any(
             p == promise and (p, str(d)) not in known
             for p, d in Check(collections.defaultdict(list, record | changes)).breaches
         )
-        for promise, changes in plants(record)
+        for number, (promise, changes) in enumerate(plants(record))
     }
     print(
         f"{options['plan']}, seed {options['seed']}, {options['replicas']} replicas, epochs of {options['epoch']}, load average {record['load'][0]:.0f}:",

@@ -1,4 +1,4 @@
-"""The faults that the recorder adds where each region has a home (docs/homes.md)."""
+"""The faults that the recorder adds where each region has a home (docs/spec/homes.md)."""
 
 import contextlib
 import itertools
@@ -77,6 +77,16 @@ def destroyed(run, kind, region):
             all(home["is_closed"] for home in w.homes(other) if home["region"] == region),
             f"{region}, {now() - began:.0f} s after its loss at {began:.1f} s",
         )
+
+
+def follow_closings(run, gateway):
+    """Notes when any gateway first lists each home as closed."""
+    listed, known = run.w.homes(gateway), {it["home"] for it in run.r["closings"]}
+    for home in listed:
+        if home["is_closed"] and home["name"] not in known:
+            has_heir = any(it["region"] == home["region"] and it["name"] > home["name"] for it in listed)
+            run.r["closings"].append(dict(home=home["name"], at=now(), has_heir=has_heir))
+    run.done.wait(0.3)
 
 
 def found_again(run):

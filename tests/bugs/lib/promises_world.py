@@ -621,6 +621,8 @@ class World:
                 stdout=log,
                 stderr=log,
                 env=env,
+                # Linux shares busy cores among sessions, and each node stands for a machine of its own.
+                start_new_session=True,
             )
 
     def start(self, name):
