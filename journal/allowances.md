@@ -3,7 +3,7 @@
 ## The problem
 
 An agent could be given the whole secret, or a token of a proxy that it had to reach. Neither had a cap of its own. The aim was a file that can spend $5 and no more, on any machine, whatever program runs it.
-[The manual](../docs/allowances.md) has the rules, L1 to L7.
+[The manual](../docs/pay/money.md#allowances) has the rules, L1 to L7.
 
 ## Where the plan changed
 

@@ -40,7 +40,7 @@ Node, which lead with it, needed the second hello. So the gateway reads the hell
 
 Two thirds of an event's cost is inside its `send`, in TCP and in waking the reader. Entering the kernel is about 1%, so we did not
 try io_uring, which would save only that. The way to pay less is to send less often, and a busy thread now
-[gathers a quick stream's events](../docs/gateway.md#streams) for up to 50 ms. The price is that the end of a stream may be that late.
+[gathers a quick stream's events](../docs/spec/gateway.md#under-load) for up to 50 ms. The price is that the end of a stream may be that late.
 
 | | Before | After | nginx |
 |---|---|---|---|

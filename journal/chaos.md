@@ -18,11 +18,11 @@ what those pages say.
 | The ticket is the spend's | S3, S4 | Its fields match no proof that was sent, its signature is false, or it charges another proof than the one that ran |
 | A ticket can always be had | Promise 4, S5 | A lane that keeps asking never gets one. A replay or look-up within the lifetime is denied. A claim stays open in the audit |
 | An expired spend does not run again | S10, C5 | A replay from a pruned epoch reaches the backend |
-| The charge is the usage's price, or nothing | docs/pricing.md | Any other charge for a whole answer, or more than the base fee for a call that the backend never saw |
+| The charge is the usage's price, or nothing | docs/sell/pricing.md | Any other charge for a whole answer, or more than the base fee for a call that the backend never saw |
 | Charges never exceed deposits, and the audit counts each once | Promise 5 | The last audit differs by a nano-dollar from the tickets plus the real wallet's balance |
 | Stored state names no payment | Promise 5, P1 | A nullifier's bytes or text in any data file or log, or a deposit's outside the ledger's data |
 | A confirmed deposit is kept, and funded once | C10 | Its code is later usable, or has another index or amount. Two codes share an index. The totals are off |
-| Heads never fork or go back | P3, docs/ledger.md | Two roots at one height. A ledger read or a gateway, even across a restart, is behind its last answer |
+| Heads never fork or go back | P3, docs/spec/ledger.md | Two roots at one height. A ledger read or a gateway, even across a restart, is behind its last answer |
 | The cluster heals unaided within the budget | docs/spec/faults.md | `status` is not healthy two minutes after the faults are undone. A node exits or panics |
 
 Not checked here: client addresses in stored state (every address is loopback), links between nullifiers, the 10 s for
@@ -145,7 +145,7 @@ under the first table, these are not shown by a chaos run:
 
 | Change | Verdict |
 |---|---|
-| `store_faults.rs` takes an answer whose ticket comes later (75f2af5) | Sound: docs/gateway.md allows it. It counts as a refusal, so the tests that allow none are as strict. The ticket must still come, and a second answer now fails |
+| `store_faults.rs` takes an answer whose ticket comes later (75f2af5) | Sound: docs/spec/gateway.md allows it. It counts as a refusal, so the tests that allow none are as strict. The ticket must still come, and a second answer now fails |
 | Two wallets' look-ups may start at different floors | A real difference, which the threat model states. The exception was wider than that, and was [narrowed](privacy-checks.md#comparing-two-wallets) |
 | The soak judges record counts by their mean | The median was [wrong in both directions](soak.md). The next default run, beside the third hour, passed this and failed on p99 |
 
@@ -155,13 +155,13 @@ The changes since 0.1.0 were read by someone who wrote none of them, and the lis
 
 | New promise | Source | Checked by |
 |---|---|---|
-| Any gateway serves any spend, whatever its cell | docs/routing.md | Lanes pick gateways at random. `--stores 6` or more makes several cells |
+| Any gateway serves any spend, whatever its cell | docs/operate/gateways.md | Lanes pick gateways at random. `--stores 6` or more makes several cells |
 | Holding back a question costs no answer | docs/spec/store.md | `--distance`. The simulator sends at once, so it is blind to this |
 | A call keeps its charge, though heartbeats now wait | S5 | A whole answer in a calm stretch must not be free. Calm stretches are shorter than a lease, so long calls are still left to other tests |
-| Gathered events and signatures arrive whole | docs/gateway.md | `--lanes 6000`, about 4,000 calls a second. No metric shows that gathering began, and its 50 ms are not judged |
+| Gathered events and signatures arrive whole | docs/spec/gateway.md | `--lanes 6000`, about 4,000 calls a second. No metric shows that gathering began, and its 50 ms are not judged |
 | Every format of 0.1.0 is read, and its clusters keep one cell | CHANGELOG.md | `tests/upgrade` |
 | An old gateway cannot misplace nullifiers | [Sectors](sectors.md#old-clusters) | `tests/upgrade` |
-| A detour gets past a frozen gateway | docs/routing.md | `tests/outside/nginx/run`, which passed 12 times of 12 beside the last runs below |
+| A detour gets past a frozen gateway | docs/operate/gateways.md | `tests/outside/nginx/run`, which passed 12 times of 12 beside the last runs below |
 
 Among twelve store nodes, most pairs share no shard, so an ambush now picks nodes that do. With the bug "a replica votes before
 it has caught up" put in, both three-minute runs of that shape failed, with 32 and 7 violations.
@@ -273,8 +273,8 @@ One new test was racy, as the end of this section tells.
 | A replay takes no place in a queue of searches, and no absence is remembered | docs/spec/store.md | `replays.rs`, the disk's `sealing.rs`, and chaos's replays of sealed spends |
 | Wide prepares and accepts have their own queue and limits | docs/spec/store.md | `replays.rs` and the scenes in `costs.rs`. No test fills that queue |
 | A node whose sync hangs confirms nothing more, refuses no call, and goes on afterwards | docs/spec/faults.md | `hangs.rs`. Chaos deals no such fault |
-| A light load gathers on few threads, and kept connections move between calls | docs/gateway.md | `threads.rs`, and chaos with `--threads` |
-| Strain opens all threads | docs/gateway.md | A unit test of the rule. No test causes the 8 ms or the 512 calls, but the last two chaos runs below widened |
+| A light load gathers on few threads, and kept connections move between calls | docs/spec/gateway.md | `threads.rs`, and chaos with `--threads` |
+| Strain opens all threads | docs/spec/gateway.md | A unit test of the rule. No test causes the 8 ms or the 512 calls, but the last two chaos runs below widened |
 | A repaired wallet waits for a lagging gateway, and a slow look does not end the wait for a deposit | CHANGELOG.md | `wallet/lag.rs` |
 
 Chaos gave each gateway two threads, and so one for I/O. It now takes `--threads`, which is all that these release builds add to 3269b16.
@@ -337,8 +337,8 @@ Someone who wrote none of the changes read the manual again, listed what it now 
 | New promise | Source | Checked by |
 |---|---|---|
 | The five promises hold for sealed calls, and an error outside the seal says nothing about the spend | R1, R7 | Chaos seals two requests in three, and counts an outer error as a lost reply |
-| A relay that is well fails no call, also while keys turn and other relays die | docs/relay.md, R4 | `relay_serves`. It judges only calm stretches, which hold 7% of a full run's sealed requests, so `--faults relays` is run too |
-| A running ledger node with a flipped bit funds nothing twice and mends itself, and no intact node gives way | docs/ledger.md | `deposits_kept`, `heads_never_fork`, `no_trouble`. Chaos does not check that a flip was found. The run by hand does |
+| A relay that is well fails no call, also while keys turn and other relays die | docs/spec/gateway.md, R4 | `relay_serves`. It judges only calm stretches, which hold 7% of a full run's sealed requests, so `--faults relays` is run too |
+| A running ledger node with a flipped bit funds nothing twice and mends itself, and no intact node gives way | docs/spec/ledger.md | `deposits_kept`, `heads_never_fork`, `no_trouble`. Chaos does not check that a flip was found. The run by hand does |
 | A full disk loses nothing, and its node returns unaided | docs/spec/faults.md | Chaos, by a limit on file size, which is another error than a full disk gives. The run by hand fills real file systems |
 | A restore from a backup of any age keeps deposits, heads, the epoch and moved seats | S15 | Chaos. It hands `restore` the newest head that it has seen and billing's records. The run by hand gives it neither |
 | Beside a covered seat, a lost disk needs no operator | S12, S13 | The run by hand, `store_faults.rs` and the simulator. Chaos keeps to the older, smaller budget |

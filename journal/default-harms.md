@@ -62,7 +62,7 @@ Prices have no worked design. The same idea should serve: a table takes effect a
 A wallet pays again for a model's call that was refunded in full, as when its gateway died. The model may then run twice, for one charge. That is a choice: on other routes the wallet reports `answer_lost`,
 and it could here. The user would get an error in place of an answer, and would most likely ask again.
 
-A relay can also keep a refused spend and deliver it later. The wallet has that ticket decided before it pays for an identical request, [for ten minutes](../docs/repeats.md#limits). If the late run's gateway dies, it is refunded and the repeat runs too. [Refusing that repeat](paying-once.md#what-it-costs) would make every outage's 503 final. A repeat that differs
+A relay can also keep a refused spend and deliver it later. The wallet has that ticket decided before it pays for an identical request, [for ten minutes](../docs/pay/apps.md#repeats). If the late run's gateway dies, it is refunded and the repeat runs too. [Refusing that repeat](paying-once.md#what-it-costs) would make every outage's 503 final. A repeat that differs
 looks like any new call, so no wallet can tell that it should not run.
 
 ## A reader that stops
@@ -74,7 +74,7 @@ On a machine that sleeps, nothing reads. A gateway cannot tell that caller from 
 
 ## Declared success
 
-The meter still tells a failure inside a 200 by its shape and by English words, and gives the caller the doubt. So [a short, plain answer costs only the base fee](../docs/pricing.md#limits).
+The meter still tells a failure inside a 200 by its shape and by English words, and gives the caller the doubt. So [a short, plain answer costs only the base fee](../docs/sell/pricing.md#what-a-call-is-charged).
 In the other direction, a reply that is no stream, was passed on, and ends with no report costs `max_units`.
 
 Both are guesses at what only the operator knows. A route could declare what its success looks like, and what any unreported reply costs, as it [does for streams](declared-billing.md). The word lists could then go.

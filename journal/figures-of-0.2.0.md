@@ -29,7 +29,7 @@ three store nodes and three ledger nodes. Waits count from when a call was due, 
 |---|---|
 | Idle Zen 5 | 32 vCPUs, with IFMA |
 | Zen 3 | 32 vCPUs, with AVX2 and no IFMA |
-| Small | 8 vCPUs of Zen 5 on shared hosts. On a *quiet* host a cold proof took 87 to 124 ms, and on a *busy* one up to 226. These ran a build whose gateway did not yet [narrow its threads](../docs/gateway.md#threads) |
+| Small | 8 vCPUs of Zen 5 on shared hosts. On a *quiet* host a cold proof took 87 to 124 ms, and on a *busy* one up to 226. These ran a build whose gateway did not yet [narrow its threads](../docs/spec/gateway.md#under-load) |
 
 ## Paid calls
 
@@ -72,7 +72,7 @@ among more calls. So a few busy gateways cost less than many idle ones, and a se
 | 9,000, an event each 500 ms | 19.1, 15.6, 20.2 | 21.3, 27.3, 19.4 | 8.4 to 8.9 | 17.7 |
 | 500, an event each 10 ms | 4.5, 4.7, 4.5 | 16.7, 15.1, 14.0 | 21 | 17.7 |
 
-Quick streams are cheaper because the gateway [passes on several events at once](../docs/gateway.md#streams), and nginx does not.
+Quick streams are cheaper because the gateway [passes on several events at once](../docs/spec/gateway.md#under-load), and nginx does not.
 
 ## A warm wallet
 

@@ -12,8 +12,8 @@ it is 25. [Performance](../docs/performance.md) has the figures for one machine.
 |---|---|
 | Machines | Virtual, on shared AMD EPYC hosts with AVX-512 IFMA: 6 cores for a gateway (`threads = 2`, or 3 with TLS) and its simulated backend, 1 for a store node, 4 for each of 3 ledger nodes, and 4 for each of 48 load machines |
 | Network | Round trips of 60 to 250 ms between regions, added by user-space tunnels that run on the machines' own cores |
-| Deployment | One topology with `round_trips` and five-minute epochs, as in [Operations](../docs/operations.md). Each region had 34 store nodes, and 5 to 12 gateways by its share of the calls |
-| Load | [world.toml](../crates/lab/workloads/world.toml) on kept connections, [by sector](../docs/routing.md). Regions sent 24, 22, 18, 12, 12 and 12% of the calls. Each load machine had one wallet with real proofs, and the other proofs were [forged](../crates/lab/README.md#forged-proofs). The load chose each gateway itself, so no balancer's cost or hop is counted |
+| Deployment | One topology with `round_trips` and five-minute epochs, as in [Operations](../docs/operate/cluster.md). Each region had 34 store nodes, and 5 to 12 gateways by its share of the calls |
+| Load | [world.toml](../crates/lab/workloads/world.toml) on kept connections, [by sector](../docs/operate/gateways.md#routing). Regions sent 24, 22, 18, 12, 12 and 12% of the calls. Each load machine had one wallet with real proofs, and the other proofs were [forged](../crates/lab/README.md#forged-proofs). The load chose each gateway itself, so no balancer's cost or hop is counted |
 | Commands | `quietmeter-lab bench --cluster DIR --region R --workload FILE --rate N --start-at TIME --save FILE` on each load machine, then `merge`. `quietmeter-lab roots` ran beside them |
 
 Each row is a single run unless it says otherwise. Speeds differ by up to twice between hosts and between hours.

@@ -1,7 +1,7 @@
 # The wallet in JavaScript
 
 Nobody could pay without a proxy on Linux or macOS. The aim was one npm package for browsers and Node.js, with no rule written twice, under 1.5 MB compressed,
-that adds at most 50 ms to a warm call. [The manual](../docs/javascript.md) has today's figures.
+that adds at most 50 ms to a warm call. [Its figures](guides.md#the-javascript-package) are from a busy machine.
 
 ## One driver or two
 

@@ -1,7 +1,7 @@
 # Keepers that run twice, accepted losses and abandoned restores
 
 Three ways were left in which a ledger that had gone back could go on as if it had not. In each, two histories looked the same to whoever had to decide. So each fix
-either arranges beforehand that they differ, or refuses. The rules are D5 to D8 of [the manual](../docs/ledger.md#the-keepers).
+either arranges beforehand that they differ, or refuses. The rules are D5 to D8 of [the manual](../docs/spec/ledger.md#the-keepers).
 
 ## A keeper that runs twice
 

@@ -4,7 +4,7 @@
 Each earlier patch had added one more copy that was made a moment later: [milestones](bugs/rolled-back-ledger-redeems-again.md), [gateways' reminders](bugs/replayed-voucher-paid-twice.md), and [a list at each switch](bugs/replay-without-gateways-pays-twice.md).
 Distance stretched that moment. With 1.1 s or more between regions, a gateway signed the refund and ran out of time to fetch its reminder, and 8 of 8 vouchers were both refunded and owed after a restore.
 
-**The choice** is rules D1 to D7 of [the manual](../docs/ledger.md#the-keepers). The reminders, the recaps and both timed ways out of the wait are gone.
+**The choice** is rules D1 to D7 of [the manual](../docs/spec/ledger.md#the-keepers). The reminders, the recaps and both timed ways out of the wait are gone.
 
 ## Options that lost
 

@@ -1,7 +1,7 @@
 # Giving money back
 
 Card payments need a way to return unused credit, and there was none. This is the one place where a mistake turns into cash, so
-the rules ([W1 to W5](../docs/payouts.md#the-rules)) were [modelled](../experiments/generations) before they were built.
+the rules ([W1 to W5](../docs/spec/payouts.md)) were [modelled](../experiments/generations) before they were built.
 
 ## What is not a voucher
 

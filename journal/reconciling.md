@@ -18,8 +18,8 @@ This is the work of a language model that wrote none of the code under test. It 
 | An old or empty disk catches up first, and nothing confirmed is lost | docs/spec/faults.md | `never_forgotten`, `deposits_kept` | Disks are emptied, and deposits are made amid faults |
 | One ticket for a call | C13 | | No call is charged twice, or charged after the app was told to retry it |
 | A voucher is paid once or lapses, and a killed `withdraw` loses nothing | W1 to W3 | `paid_once` | Each `withdraw` is first run under a kill timer. Each voucher is redeemed twice at once |
-| Users keep their money through a switch, less the listed fees | K4, docs/wallet-key-changes.md | The real wallet's balance | Wallets are killed as they cross, and one sleeps through every switch |
-| A planned rotation fails no call for good | docs/wallet-key-changes.md | A gateway's final refusal of the real wallet is a violation | The first rotation has no fault beside it, and no call may fail |
+| Users keep their money through a switch, less the listed fees | K4, docs/spec/wallet.md | The real wallet's balance | Wallets are killed as they cross, and one sleeps through every switch |
+| A planned rotation fails no call for good | docs/spec/wallet.md | A gateway's final refusal of the real wallet is a violation | The first rotation has no fault beside it, and no call may fail |
 
 Neither shows that a sync is durable, that an ended generation buys nothing, that a running call keeps its charge, or P2 to P4 and links between nullifiers.
 Those are left to the simulator, the thief's test and the privacy tests.

@@ -1,7 +1,7 @@
 # One epoch for a returned payout
 
 A voided or lapsed payout comes back as a refund ticket, and that names an epoch. The first scheme gives it the payout's own, or a later one once it has expired. Which of the two is decided by whoever asks first,
-by notes in the store and by records in the ledger, and a wallet whose answer was lost can still lose the money. Generations of notes have one rule instead, [W12](../docs/payouts.md#the-rules).
+by notes in the store and by records in the ledger, and a wallet whose answer was lost can still lose the money. Generations of notes have one rule instead, [W12](../docs/spec/payouts.md).
 
 Two tickets for one payout mint if the older can be filed below the other's floor. So the rule must give one epoch, and stay safe when the ledger has forgotten which.
 

@@ -48,7 +48,7 @@ Any 401 used to count against its server and raise the alert for a refused key. 
 | | With default settings? |
 |---|---|
 | A transcription that reports no seconds costs only the base fee, and the caller picks the model and format. The sample's route has one `unit_price`, so it sells them all. The manual now says to use `variants` | Yes, if the backend has such a model or format |
-| An unknown header that a route lists is sent only if its value is [plain](../docs/other-apis.md#headers): known words, and four digits or a date. That can still show an app's version or settings, and tags a user whose app keeps or echoes so small a number or a date. Up to 32 such headers add up. `accept`, `range` and `content-range` pass with any value | Yes, against a hostile provider, with such an app |
+| An unknown header that a route lists is sent only if its value is [plain](../docs/sell/other-apis.md#headers): known words, and four digits or a date. That can still show an app's version or settings, and tags a user whose app keeps or echoes so small a number or a date. Up to 32 such headers add up. `accept`, `range` and `content-range` pass with any value | Yes, against a hostile provider, with such an app |
 | A voucher that billing turns down stays locked, and one that lapses after the credit's lifetime is lost. The manual now gives billing a way to return it as credit | Only once payouts are on |
 | A redemption whose answer is lost, then a rotation and a restore before billing tries again, can cost one wallet [its payout](payouts.md#the-ledger). Closing it would need the restored ledger to know which refunds gateways signed, and nothing records that | No: it takes a lost ledger within billing's time to retry |
 | A caller who can provoke a 401 or 403 pays nothing. He gets that error's text at most, such as a moderation verdict, for one proof. Only on a backend that needs no key for `GET /v1/models` does a 401 also count against that server's rank and raise the alert for a refused key, and only if no good reply follows before the next check | Yes, but no work is sold |

@@ -31,7 +31,7 @@ nodes in several regions, each of which has served 80,000 calls a second, while 
 verifies far fewer. What remains is that a cell's disks can be made to fill sooner than the others, at the base fee for each 62 bytes.
 
 My first plan had the wallet pick among its list of URLs by sector, which needs no new syntax. That would have linked calls: a
-wallet with an unusual list sends a sector where nobody else does. Hence [one URL for all users](../docs/routing.md).
+wallet with an unusual list sends a sector where nobody else does. Hence [one URL for all users](../docs/operate/gateways.md#routing).
 
 ## Placement
 

@@ -55,7 +55,7 @@ A model that had written none of these changes read them.
 | `tests/reconcile` | Four charges as unrun for each call that met a fault | One for each fault that it met |
 | The recorder's rule 16 | Any `stale_root` whose gateway did not then give its held heads | A later head of that gateway judges it |
 
-The recorder's rule 65 gave a false alarm with `--more prices`, whose rate for cache writes has the gateway [read on](../docs/pricing.md#when-the-caller-leaves). There it now demands just that.
+The recorder's rule 65 gave a false alarm with `--more prices`, whose rate for cache writes has the gateway [read on](../docs/spec/metering.md#when-the-caller-leaves). There it now demands just that.
 
 ## A healthy store node that was found down
 

@@ -1,4 +1,4 @@
-# Scrape each node's admin port as the job `quietmeter`. docs/runbook.md has a section for each alert.
+# Scrape each node's admin port as the job `quietmeter`. docs/recover.md has a section for each alert.
 groups:
   - name: quietmeter
     rules:
@@ -9,7 +9,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} does not answer"
-          runbook: docs/runbook.md#nodedown
+          runbook: docs/recover.md#nodedown
       - alert: NodeNotReady
         expr: >-
           quietmeter_ready == 0
@@ -17,7 +17,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} runs but has not caught up"
-          runbook: docs/runbook.md#nodenotready
+          runbook: docs/recover.md#nodenotready
       - alert: NoGatewayServes
         expr: >-
           absent(quietmeter_ready == 1 and on (instance) quietmeter_info{role="gateway"})
@@ -25,7 +25,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "No gateway is ready, so no call is served"
-          runbook: docs/runbook.md#nogatewayserves
+          runbook: docs/recover.md#nogatewayserves
       - alert: ShardsRefusing
         expr: >-
           max(quietmeter_ledger_store_refusing * quietmeter_ledger_leader) > 0
@@ -33,7 +33,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Some shards have no majority and refuse calls"
-          runbook: docs/runbook.md#shardsrefusing
+          runbook: docs/recover.md#shardsrefusing
       - alert: ShardsDegraded
         expr: >-
           max(quietmeter_ledger_store_degraded * quietmeter_ledger_leader) > 0
@@ -41,7 +41,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "One more fault could stop some shards"
-          runbook: docs/runbook.md#shardsdegraded
+          runbook: docs/recover.md#shardsdegraded
       - alert: RegionHasNoHome
         expr: >-
           max(quietmeter_ledger_regions_without_home * quietmeter_ledger_leader) > 0
@@ -49,7 +49,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "A region has lost its home, so its calls wait for far regions"
-          runbook: docs/runbook.md#regionhasnohome
+          runbook: docs/recover.md#regionhasnohome
       - alert: LedgerHasNoLeader
         expr: >-
           absent(quietmeter_ledger_leader == 1)
@@ -57,7 +57,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The ledger takes no deposits, and no node can start"
-          runbook: docs/runbook.md#ledgerhasnoleader
+          runbook: docs/recover.md#ledgerhasnoleader
       - alert: GatewayBehind
         expr: >-
           quietmeter_gateway_root_height < scalar(max(quietmeter_ledger_root_height offset 1m))
@@ -65,7 +65,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} lacks a root that is over a minute old"
-          runbook: docs/runbook.md#gatewaybehind
+          runbook: docs/recover.md#gatewaybehind
       - alert: GatewayLacksGeneration
         expr: >-
           quietmeter_gateway_generation < scalar(max(quietmeter_ledger_generation))
@@ -74,7 +74,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} has not followed a rotation of the refund key"
-          runbook: docs/runbook.md#gatewaylacksgeneration
+          runbook: docs/recover.md#gatewaylacksgeneration
       - alert: CallsRefused
         expr: >-
           sum by (instance, code) (rate(quietmeter_gateway_refusals_total{code=~"overloaded|shard_unavailable"}[5m]))
@@ -83,7 +83,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} refuses calls as {{ $labels.code }}"
-          runbook: docs/runbook.md#callsrefused
+          runbook: docs/recover.md#callsrefused
       - alert: SlowSync
         expr: >-
           histogram_quantile(0.99, rate(quietmeter_store_sync_seconds_bucket[5m])) > 0.025
@@ -91,7 +91,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The disk of {{ $labels.instance }} is slow"
-          runbook: docs/runbook.md#slowsync
+          runbook: docs/recover.md#slowsync
       - alert: DiskDamaged
         expr: >-
           increase(quietmeter_store_damage_total[1h]) + increase(quietmeter_store_disk_failures_total[1h]) > 0
@@ -100,7 +100,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The disk of {{ $labels.instance }} lost data or failed a write"
-          runbook: docs/runbook.md#diskdamaged
+          runbook: docs/recover.md#diskdamaged
       - alert: DiskKeepsFailing
         expr: >-
           increase(quietmeter_store_damage_total[7d]) + increase(quietmeter_store_disk_failures_total[7d]) > 2.5
@@ -108,7 +108,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has found damage three times or more in a week"
-          runbook: docs/runbook.md#diskkeepsfailing
+          runbook: docs/recover.md#diskkeepsfailing
       - alert: DiskFilling
         expr: >-
           quietmeter_store_disk_free_bytes < 0.15 * quietmeter_store_disk_size_bytes
@@ -120,7 +120,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The disk of {{ $labels.instance }} is running out of room"
-          runbook: docs/runbook.md#diskfilling
+          runbook: docs/recover.md#diskfilling
       - alert: DiskFull
         expr: >-
           quietmeter_store_disk_shortage >= 2 or quietmeter_ledger_disk_full == 1
@@ -128,7 +128,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} refuses new claims for lack of room"
-          runbook: docs/runbook.md#diskfull
+          runbook: docs/recover.md#diskfull
       - alert: BackendDown
         expr: >-
           quietmeter_gateway_backend_up == 0 or quietmeter_gateway_backend_key_refused == 1
@@ -136,7 +136,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} cannot use the backend {{ $labels.backend }} of pool {{ $labels.pool }}"
-          runbook: docs/runbook.md#backenddown
+          runbook: docs/recover.md#backenddown
       - alert: PricesDiffer
         expr: >-
           min(quietmeter_gateway_prices_id) != max(quietmeter_gateway_prices_id)
@@ -144,7 +144,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Gateways have different prices"
-          runbook: docs/runbook.md#pricesdiffer
+          runbook: docs/recover.md#pricesdiffer
       - alert: GatewaysUnlinked
         expr: >-
           quietmeter_gateway_unlinked_gateways > 0
@@ -152,14 +152,14 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} cannot pass a resumed answer on from every gateway"
-          runbook: docs/runbook.md#gatewaysunlinked
+          runbook: docs/recover.md#gatewaysunlinked
       - alert: PaidCallsCut
         expr: >-
           increase(quietmeter_gateway_evictions_total{paid="true"}[15m]) > 0
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} cut paid calls short for lack of memory"
-          runbook: docs/runbook.md#paidcallscut
+          runbook: docs/recover.md#paidcallscut
       - alert: ChargesEstimated
         expr: >-
           sum(rate(quietmeter_gateway_calls_total{basis=~"failed|estimated|overrun|misconfigured|units_.*"}[15m]))
@@ -168,21 +168,21 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Over a tenth of calls are not charged by reported usage"
-          runbook: docs/runbook.md#chargesestimated
+          runbook: docs/recover.md#chargesestimated
       - alert: ChoicesMiscounted
         expr: >-
           sum(increase(quietmeter_gateway_calls_total{basis="miscounted"}[1h])) > 0
         labels: {severity: warning}
         annotations:
           summary: "A backend's counts contradict its model's choice_counts"
-          runbook: docs/runbook.md#choicesmiscounted
+          runbook: docs/recover.md#choicesmiscounted
       - alert: ChargesCapped
         expr: >-
           sum(increase(quietmeter_gateway_capped_charges_total[1h])) > 0
         labels: {severity: warning}
         annotations:
           summary: "Calls cost more than their reserve"
-          runbook: docs/runbook.md#chargescapped
+          runbook: docs/recover.md#chargescapped
       - alert: RelayLacksGateways
         expr: >-
           quietmeter_relay_gateways_reached < quietmeter_relay_gateways
@@ -190,7 +190,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The relay {{ $labels.instance }} cannot use all its gateways"
-          runbook: docs/runbook.md#relaylacksgateways
+          runbook: docs/recover.md#relaylacksgateways
       - alert: ReloadFailed
         expr: >-
           quietmeter_reload_failed == 1
@@ -198,28 +198,28 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} cannot read its new {{ $labels.file }}"
-          runbook: docs/runbook.md#reloadfailed
+          runbook: docs/recover.md#reloadfailed
       - alert: CertificateExpiring
         expr: >-
           quietmeter_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warning}
         annotations:
           summary: "The certificate of {{ $labels.instance }} has under 30 days left"
-          runbook: docs/runbook.md#certificateexpiring
+          runbook: docs/recover.md#certificateexpiring
       - alert: PublicCertificateExpiring
         expr: >-
           quietmeter_public_certificate_expiry_timestamp_seconds - time() < 14 * 86400
         labels: {severity: warning}
         annotations:
           summary: "The public certificate of {{ $labels.instance }} has under 14 days left"
-          runbook: docs/runbook.md#publiccertificateexpiring
+          runbook: docs/recover.md#publiccertificateexpiring
       - alert: BillingCertificateExpiring
         expr: >-
           max(quietmeter_ledger_billing_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
         labels: {severity: warning}
         annotations:
           summary: "Billing's certificate has under 30 days left"
-          runbook: docs/runbook.md#billingcertificateexpiring
+          runbook: docs/recover.md#billingcertificateexpiring
       - alert: CertificateRevoked
         expr: >-
           quietmeter_certificate_revoked == 1
@@ -227,14 +227,14 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} runs with a revoked certificate"
-          runbook: docs/runbook.md#certificaterevoked
+          runbook: docs/recover.md#certificaterevoked
       - alert: AuditFailed
         expr: >-
           max(quietmeter_ledger_audit_failed * quietmeter_ledger_leader) > 0
         labels: {severity: critical}
         annotations:
           summary: "More was charged and paid out than deposited, or redeemed than paid out"
-          runbook: docs/runbook.md#auditfailed
+          runbook: docs/recover.md#auditfailed
       - alert: LedgerAwaitsKeepers
         expr: >-
           max(quietmeter_ledger_awaits_keepers * quietmeter_ledger_leader) > 0
@@ -242,7 +242,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Deposits and payouts wait for the store nodes of shard 0"
-          runbook: docs/runbook.md#ledgerawaitskeepers
+          runbook: docs/recover.md#ledgerawaitskeepers
       - alert: PayoutsPaused
         expr: >-
           max(quietmeter_ledger_payouts_paused * quietmeter_ledger_leader) > 0
@@ -250,18 +250,18 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Payouts are paused since a restore or a reopening"
-          runbook: docs/runbook.md#payoutspaused
+          runbook: docs/recover.md#payoutspaused
       - alert: AuditOverdue
         expr: >-
           max(quietmeter_ledger_audit_age_seconds * quietmeter_ledger_leader) > 2 * 86400
         labels: {severity: warning}
         annotations:
           summary: "No audit has finished for two days"
-          runbook: docs/runbook.md#auditoverdue
+          runbook: docs/recover.md#auditoverdue
       - alert: BackupOld
         expr: >-
           max(quietmeter_ledger_backup_age_seconds * quietmeter_ledger_leader) > 2 * 86400
         labels: {severity: warning}
         annotations:
           summary: "The ledger has not been backed up for two days"
-          runbook: docs/runbook.md#backupold
+          runbook: docs/recover.md#backupold

@@ -1,4 +1,4 @@
-"""Sells Quietmeter credit for card payments through Stripe. docs/payments.md is the manual."""
+"""Sells Quietmeter credit for card payments through Stripe. docs/sell/billing.md is the manual."""
 
 import argparse
 import json

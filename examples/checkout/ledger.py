@@ -1,4 +1,4 @@
-"""A client of the ledger's billing API, which docs/ledger.md specifies."""
+"""A client of the ledger's billing API, which docs/sell/billing.md specifies."""
 
 import tomllib
 from pathlib import Path

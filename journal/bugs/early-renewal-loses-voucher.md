@@ -6,7 +6,7 @@
 
 **Cause.** A payout's refund needs two things that last one lifetime: the store's record, and the payout's own epoch, which the refund ticket names.
 
-**Fix.** Two ways had been ruled out, each for a reason that the other half of this fix removes ([W8](../../docs/payouts.md#the-rules)).
+**Fix.** Two ways had been ruled out, each for a reason that the other half of this fix removes ([W8](../../docs/spec/payouts.md)).
 
 - A refund on sight of the voucher would let the wallet choose its sealed state. So a gateway now hands over the whole record under a keyed hash, as a *counterfoil*, and takes that in place of the store's.
 - A refund of a later epoch would be a second refund ticket, beside the one that a gateway of 0.3.0 signs. But no gateway signs any ticket for a payout until the ledger has closed its id. So the ledger picks the epoch when it closes one,

@@ -21,7 +21,7 @@ away. A look-up that failed ended nothing. The first four bugs want a longer tim
 ## Fix
 
 `net/pulse.rs` watches each socket below TLS, and `pay/watch.rs` decides from that, for offers and answers alike.
-[The manual](../../docs/wallet.md#when-a-wait-ends) has the rules. The less obvious parts:
+[The manual](../../docs/spec/wallet.md#delivering-a-call) has the rules. The less obvious parts:
 
 - An overdue offer stays open beside the next. If the second hears `in_progress` or `already_spent`, the first may be the winner, so nothing is
   saved or reported until the first has ended.

@@ -15,7 +15,7 @@ down would be replayed, and so paid on top of its refund. `payouts replay` now t
 That only moved the doubt to the provider, and did nothing for a billing system that follows the old steps.
 
 **Second fix.** The gateway that signed the ticket knows the fate, and a restore keeps gateways running. We had ruled them out, since a stolen one could add ids. It cannot if the ledger signs each fate that it tells
-([W7](../../docs/payouts.md#the-rules)). Gateways keep those, and hand them back when a change of the shard map turns out to be a restore. That comes before the store nodes have shown, and so before payouts can resume.
+([W7](../../docs/spec/payouts.md)). Gateways keep those, and hand them back when a change of the shard map turns out to be a restore. That comes before the store nodes have shown, and so before payouts can resume.
 It also brings back a forgotten void whose wallet has had the money.
 
 **Tests.** `gateways_remind_a_restored_ledger_of_the_fates_that_wallets_have_had`, and with restarted gateways `billing_replays_a_redemption_whose_answer_was_lost_if_gateways_have_forgotten`.

@@ -6,7 +6,7 @@
 
 **Cause.** A payout may have only one refund ticket, since two of different epochs could each be spent. So the ledger gave a new epoch only to an id that it closed there and then. For one that was closed earlier, it did not know whether a ticket had been signed.
 
-**Fix.** It now knows. No gateway signs until it is told that the id is closed, so the ledger records the first telling, and that decides the epoch ([W9](../../docs/payouts.md#the-rules)). The question of 0.3.0 counts as a telling of the payout's own epoch, so old gateways and wallets work as before.
+**Fix.** It now knows. No gateway signs until it is told that the id is closed, so the ledger records the first telling, and that decides the epoch ([W9](../../docs/spec/payouts.md)). The question of 0.3.0 counts as a telling of the payout's own epoch, so old gateways and wallets work as before.
 Three objections had kept us from this.
 
 | Objection | Answer |

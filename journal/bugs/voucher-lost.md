@@ -6,7 +6,7 @@ Covers `voucher-lost` and `voucher-locked`. Found by a model, in the first indep
 
 **Cause.** Only the end of a generation closed an id unpaid, and the store forgets a payout after a lifetime.
 
-**Fix.** The ledger has voids ([W6](../../docs/payouts.md#the-rules)). One lies among the redemptions, with a mark in place of the payee's hash, so copies, backups, scrubs and the nodes' comparison
+**Fix.** The ledger has voids ([W6](../../docs/spec/payouts.md)). One lies among the redemptions, with a mark in place of the payee's hash, so copies, backups, scrubs and the nodes' comparison
 cover it unchanged. Billing may void any voucher. A gateway voids a payout that is looked up in the second half of its lifetime, and a wallet makes that look-up once. The refund is credit of the payout's epoch, so a later void
 would destroy a good voucher for nothing. Voids come off the audit's `paid_out`, or withdrawing, voiding and withdrawing again would fail it.
 

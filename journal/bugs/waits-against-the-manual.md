@@ -1,6 +1,6 @@
 # The waits of a call, measured against the manual
 
-A model listed the waits of wallet, relay and gateway, and timed calls on a `dev` cluster with each kind of node killed and frozen. [The manual](../../docs/wallet.md#how-long-a-failure-takes) now has the limits and the sums.
+A model listed the waits of wallet, relay and gateway, and timed calls on a `dev` cluster with each kind of node killed and frozen. [The manual](../../docs/pay/apps.md#how-long-a-failure-takes) now has the limits and the sums.
 
 | Found | Done |
 |---|---|

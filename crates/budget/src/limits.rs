@@ -1,4 +1,4 @@
-//! The budget's fixed limits. `docs/gateway.md` states them for operators.
+//! The budget's fixed limits. `docs/spec/gateway.md` states them for operators.
 
 use std::time::Duration;
 

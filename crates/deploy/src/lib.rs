@@ -1,6 +1,6 @@
 //! From one topology file to a cluster directory: keys, certificates and a bundle for each node.
 //!
-//! `docs/operations.md` describes the files.
+//! `docs/operate/cluster.md` describes the files.
 
 mod backends;
 mod bundle;

@@ -1,7 +1,7 @@
 //! The gateway: takes a spend, runs the backend once, and signs the refund.
 //!
 //! A request comes in through `front`, lives in `call` and goes out through `upstream`. A gateway keeps
-//! nothing on disk, so any gateway can take any call and return any refund. `docs/gateway.md`
+//! nothing on disk, so any gateway can take any call and return any refund. `docs/spec/gateway.md`
 //! describes it for operators.
 
 mod call;

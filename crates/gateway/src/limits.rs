@@ -1,4 +1,4 @@
-//! Every limit of the gateway. `docs/gateway.md` states them for operators.
+//! Every limit of the gateway. `docs/spec/gateway.md` states them for operators.
 
 use std::ops::Range;
 use std::time::Duration;

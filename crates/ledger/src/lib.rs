@@ -2,7 +2,7 @@
 //!
 //! Its rules are in [`quietmeter_ledger_core`], and `disk` holds their data. `raft` replicates them, `serve`
 //! answers requests, and `duties` is the work that a node does unasked. `recover` mends one node's file, and
-//! `restore` begins again from a backup. `docs/ledger.md` describes it all for operators.
+//! `restore` begins again from a backup. `docs/spec/ledger.md` describes it all.
 
 mod config;
 mod disk;

@@ -1,7 +1,7 @@
 //! What a call may cost before it runs, and what it did cost afterwards. No I/O happens here.
 //!
 //! A wallet and a gateway both call [`PriceTable::quote`], so they agree on the least reserve.
-//! The gateway then meters the reply with the quote's [`Tariff`]. `docs/pricing.md` has the rules.
+//! The gateway then meters the reply with the quote's [`Tariff`]. `docs/spec/metering.md` has the rules.
 
 mod cache;
 mod calls;

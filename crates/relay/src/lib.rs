@@ -2,7 +2,7 @@
 //!
 //! It carries sealed calls on a few shared connections (`call.rs`), and shows every wallet one copy
 //! of what the provider publishes (`cache.rs`). It holds no secret of the provider's and writes no
-//! file. A caller's address is used in `shares.rs` alone. `docs/relay.md` says how to run one.
+//! file. A caller's address is used in `shares.rs` alone. `docs/operate/relay.md` says how to run one.
 
 mod backlog;
 mod cache;

@@ -1,4 +1,4 @@
-//! Every limit of the relay. `docs/relay.md` states them for operators.
+//! Every limit of the relay. `docs/spec/gateway.md` states them for operators.
 
 use std::time::Duration;
 

@@ -434,7 +434,7 @@ impl Serving {
                 Output::Forked => tracing::error!(
                     "the ledger has lost a change of the shard map that this disk holds, so its disks \
                      were put back to an earlier state: this node takes no map from it. Restore the \
-                     ledger as docs/restore.md says"
+                     ledger as docs/recover.md says"
                 ),
                 Output::Damaged(damaged) => {
                     self.readiness.1 = false;

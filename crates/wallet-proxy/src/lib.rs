@@ -1,6 +1,6 @@
 //! `quietmeter wallet`: the commands, and the local proxy that pays for unmodified apps.
 //!
-//! Both stand on the library `quietmeter-wallet`. `docs/wallet.md` and `docs/apps.md` are the manual.
+//! Both stand on the library `quietmeter-wallet`. `docs/pay/wallet.md` and `docs/pay/apps.md` are the manual.
 
 pub mod cli;
 mod serve;

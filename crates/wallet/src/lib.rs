@@ -17,7 +17,7 @@
 //! in its own signatures.
 //!
 //! Any future here may be dropped, and the process killed, at any moment without losing money.
-//! `docs/wallet.md` is the manual.
+//! `docs/pay/apps.md` is the manual.
 
 // WebAssembly has no use for what serves sockets and threads. The build for Unix finds code that nothing uses.
 #![cfg_attr(target_family = "wasm", allow(dead_code))]

@@ -1,4 +1,4 @@
-//! A session on a provider's WebSocket, paid for by instalments. `docs/sockets.md` has the rules.
+//! A session on a provider's WebSocket, paid for by instalments. `docs/spec/calls.md` has the rules.
 //!
 //! Its opening and each instalment are ordinary calls, so caps, consent to prices and recovery apply to them.
 

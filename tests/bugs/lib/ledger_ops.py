@@ -77,7 +77,7 @@ def lose_ledger(c):
 
 
 def restore(c, file, *flags):
-    """Step 4 of docs/restore.md, up to the command."""
+    """Step 4 of a restore (docs/recover.md), up to the command."""
     first = c.role("ledger")[0]
     return attempt(
         "restore", *first["argv"][2:6], file, *(flags or ("--topology", c.dir / "topology.toml")), timeout=90

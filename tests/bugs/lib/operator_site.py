@@ -1,4 +1,4 @@
-"""A cluster deployed by docs/operations.md on loopback. Each node runs from its own copy of its bundle."""
+"""A cluster deployed by docs/operate/cluster.md on loopback. Each node runs from its own copy of its bundle."""
 
 import contextlib
 import http.client

@@ -1,4 +1,4 @@
-"""A cluster deployed by the steps of docs/operations.md, with certificates and nginx, on loopback."""
+"""A cluster deployed by the steps of docs/operate/cluster.md, with certificates and nginx, on loopback."""
 
 import os
 import shutil
@@ -131,7 +131,7 @@ class Deployed(Cluster):
         return self
 
     def restart(self, n):
-        """As docs/operations.md says: SIGTERM, and start it again."""
+        """As docs/operate/cluster.md says: SIGTERM, and start it again."""
         child = next(it for it in self.children if it.pid == n["pid"])
         child.terminate()
         child.wait(30)

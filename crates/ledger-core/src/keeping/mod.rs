@@ -1,4 +1,4 @@
-//! The ledger reveals only what shard 0's nodes, its *keepers*, have synced (D1 to D8 in `docs/ledger.md`).
+//! The ledger reveals only what shard 0's nodes, its *keepers*, have synced (D1 to D8 in `docs/spec/ledger.md`).
 //!
 //! Raft cannot notice that all of its disks have gone back, and a backup lacks whatever came after it. So
 //! each *fact* also goes to disks that are not the ledger's, and is *kept* once a majority of them has it.

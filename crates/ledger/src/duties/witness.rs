@@ -188,7 +188,7 @@ pub async fn judge(node: &Node, replica: &Replica) {
     let _ = node.rolled_back.set(format!(
         "{witness} holds this ledger's signed record of {lost} that it no longer has, so its disks \
          were put back to an earlier state. Restart no gateway or store node, and restore the ledger \
-         as docs/restore.md says"
+         as docs/recover.md says"
     ));
 }
 

@@ -33,7 +33,7 @@ pub async fn backup(ledger: &LedgerClient, file: &Path) -> anyhow::Result<u64> {
             bail!(
                 "{} holds {lost} that the ledger no longer has, so the ledger's disks were put back \
                  to an earlier state. The file is unchanged: keep it, and restore the ledger as \
-                 docs/restore.md says",
+                 docs/recover.md says",
                 file.display()
             );
         }

@@ -1,4 +1,4 @@
-//! The HTTPS and JSON interface for a billing system. `docs/ledger.md` specifies it.
+//! The HTTPS and JSON interface for a billing system. `docs/sell/billing.md` specifies it.
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;

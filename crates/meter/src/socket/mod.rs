@@ -1,4 +1,4 @@
-//! Sessions on a WebSocket, which are paid for by instalments. `docs/sockets.md` has the rules.
+//! Sessions on a WebSocket, which are paid for by instalments. `docs/spec/calls.md` has the rules.
 
 mod cover;
 mod realtime;

@@ -49,7 +49,7 @@ impl PriceTable {
             routes.find(|it| it.sells_open_streams() && it.unreported_stream.is_none())
         {
             let problem = "say what a stream costs that ends with no report of its units, with \
-                           `unreported_stream = \"base-fee\"` or `\"reserve\"` (docs/other-apis.md)";
+                           `unreported_stream = \"base-fee\"` or `\"reserve\"` (docs/sell/other-apis.md)";
             return Err(TableError::Route { path: route.path.clone(), problem });
         }
         let mut models = self.table.models.iter();
@@ -57,7 +57,7 @@ impl PriceTable {
             models.find(|(_, it)| it.max_choices > 1 && it.choice_counts.is_none())
         {
             let problem = "`max_choices` is above 1, so say whose tokens the backend counts beside \
-                           a choice, with `choice_counts = \"each\"` or `\"total\"` (docs/pricing.md)";
+                           a choice, with `choice_counts = \"each\"` or `\"total\"` (docs/sell/pricing.md)";
             return Err(TableError::Model { name: name.clone(), problem });
         }
         Ok(())

@@ -31,7 +31,7 @@ pub enum TableError {
     Json(#[from] serde_json::Error),
     #[error("the price table has version {0}, which this release does not read")]
     Version(i64),
-    #[error("there is no setting `{0}`. docs/pricing.md lists them all")]
+    #[error("there is no setting `{0}`. docs/sell/pricing.md lists them all")]
     Unknown(String),
     #[error("a model's name with a dot in it needs quotes: write [models.\"{0}\"]")]
     Dotted(String),

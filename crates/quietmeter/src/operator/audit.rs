@@ -96,14 +96,14 @@ impl Audit {
         ensure!(
             spent <= self.deposited,
             "{} more was charged{} than deposited, so credit was minted or the ledger lost deposits: \
-             see docs/runbook.md",
+             see docs/recover.md",
             Dollars(spent - self.deposited),
             if self.paid_out > 0 { " and paid out" } else { "" }
         );
         ensure!(
             self.redeemed <= self.paid_out,
             "{} more was redeemed than paid out, so a voucher was forged or the store lost payouts: \
-             see docs/runbook.md",
+             see docs/recover.md",
             Dollars(self.redeemed - self.paid_out)
         );
         Ok(())

@@ -14,7 +14,7 @@ const BACKEND_GAUGES: [(&str, &str, &str, &str); 2] = [
         " 0",
         "is down for",
         "Start it. If it runs, a gateway's log says why its check fails: see BackendDown in \
-         docs/runbook.md. A pool with no server left answers 502, free of charge.",
+         docs/recover.md. A pool with no server left answers 502, free of charge.",
     ),
     (
         "quietmeter_gateway_backend_key_refused{",

@@ -190,7 +190,7 @@ impl Operator {
 
     fn ledger_down(&self, error: &quietmeter_ledger_client::Error) -> Concern {
         let advice = if self.cluster.is_founded() {
-            "Start any ledger node that is down, and follow LedgerHasNoLeader in docs/runbook.md. \
+            "Start any ledger node that is down, and follow LedgerHasNoLeader in docs/recover.md. \
              Until then no deposit is taken. Restart no other node, since it could not start."
         } else {
             "Start every ledger node, then run `quietmeter found`."
@@ -247,7 +247,7 @@ fn former_shards(pages: &[Page]) -> impl Iterator<Item = Concern> {
         (
             "quietmeter_store_shards_aside",
             "keeping the files of seats that a restore gave to others",
-            "They expire by themselves. See docs/restore.md before you empty such a disk.",
+            "They expire by themselves. See docs/recover.md before you empty such a disk.",
         ),
     ];
     kinds.into_iter().filter_map(|(metric, what, advice)| {
@@ -261,7 +261,7 @@ fn former_shards(pages: &[Page]) -> impl Iterator<Item = Concern> {
 fn ledger_advice(phase: &Phase) -> &'static str {
     match phase {
         Phase::Halted(_) => "Do as the node says. A restart alone mends nothing.",
-        Phase::Rejoining(_) => "If this lasts, follow LedgerHasNoLeader in docs/runbook.md.",
+        Phase::Rejoining(_) => "If this lasts, follow LedgerHasNoLeader in docs/recover.md.",
         Phase::Unfounded => "A new cluster needs `quietmeter found`, and an old one a restore.",
         _ => "Start the other ledger nodes, or check the network between them.",
     }

@@ -30,11 +30,11 @@ pub fn concerns(pages: &[Page], has_seen_audit_fail: bool) -> Vec<Concern> {
         let is_paused = shows(page, "quietmeter_ledger_payouts_paused");
         if shows(page, "quietmeter_ledger_audit_failed") || is_paused && has_seen_audit_fail {
             let problem = "the last audit found more charged than deposited".into();
-            concerns.push(degraded(problem, "Follow AuditFailed in docs/runbook.md."));
+            concerns.push(degraded(problem, "Follow AuditFailed in docs/recover.md."));
         }
         if is_paused {
             let problem = "payouts are paused since a restore or a reopening".into();
-            concerns.push(note(problem, "Follow PayoutsPaused in docs/runbook.md."));
+            concerns.push(note(problem, "Follow PayoutsPaused in docs/recover.md."));
         }
         for routine in ["backup", "audit"] {
             let age = page.figure(&format!("quietmeter_ledger_{routine}_age_seconds"));
@@ -69,7 +69,7 @@ pub fn concerns(pages: &[Page], has_seen_audit_fail: bool) -> Vec<Concern> {
         concerns.extend(page.text.lines().filter_map(unread_file).map(|file| {
             let problem =
                 format!("{} cannot read its new {file}, and uses the old", page.node.name);
-            note(problem, "Its log says why. Follow ReloadFailed in docs/runbook.md.")
+            note(problem, "Its log says why. Follow ReloadFailed in docs/recover.md.")
         }));
     }
     concerns

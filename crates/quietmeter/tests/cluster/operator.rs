@@ -52,7 +52,7 @@ async fn nodes_export_every_metric_that_the_alerts_and_the_dashboard_read() -> R
     let read = |path: &str| {
         files::read_text(&Path::new(env!("CARGO_MANIFEST_DIR")).join("../..").join(path))
     };
-    let (alerts, runbook) = (read("ops/alerts.yml")?, read("docs/runbook.md")?);
+    let (alerts, runbook) = (read("ops/alerts.yml")?, read("docs/recover.md")?);
     for alert in alerts.lines().filter_map(|line| line.trim().strip_prefix("- alert: ")) {
         assert!(runbook.contains(&format!("## {alert}\n")), "{alert} has no runbook");
     }

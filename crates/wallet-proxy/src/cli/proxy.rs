@@ -24,7 +24,7 @@ pub(super) struct ServeArgs {
     allow_origin: Vec<String>,
     // Lets apps in containers pay; nothing to measure. Off because the token and the prompts then
     // cross a network unencrypted. Turn it on only on a private one. No journal entry weighs it:
-    // docs/apps.md has the set-up.
+    // docs/pay/apps.md has the set-up.
     /// Let --listen name any address, as apps in containers need. The traffic is not encrypted
     #[arg(long, requires_all = ["token_file", "max_day"])]
     allow_remote: bool,

@@ -1,4 +1,4 @@
-//! The owner's commands for allowances. `docs/allowances.md` is the manual.
+//! The owner's commands for allowances. `docs/pay/money.md` is the manual.
 
 use quietmeter_notes::Account;
 use quietmeter_protocol::Money;

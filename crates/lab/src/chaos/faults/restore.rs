@@ -1,4 +1,4 @@
-//! Loses every ledger disk while seats move, and restores the ledger as docs/restore.md says.
+//! Loses every ledger disk while seats move, and restores the ledger as docs/recover.md says.
 
 use std::fs;
 use std::path::PathBuf;

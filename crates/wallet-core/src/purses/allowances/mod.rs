@@ -1,4 +1,4 @@
-//! Allowances: money that a holder can spend without the secret (docs/allowances.md).
+//! Allowances: money that a holder can spend without the secret (docs/spec/wallet.md).
 //!
 //! An allowance is an account of its own, with its own key, common purse and pages. Its holders are that account's
 //! devices. The owner [grants](granting) money to it, and [visits](visits) it as one more of its devices, to run an
