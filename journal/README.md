@@ -144,6 +144,7 @@ Each was written at the time, so its figures are of that day's build. The [manua
 - [Fuzzing, bad input and installation](fuzzing.md). How the targets get past checksums, and what they found.
 - [Running the tests side by side](overlapping-tests.md). Nextest, with one test for each core.
 - [A newcomer's trial of the manual](newcomer.md). What a first deployment and the runbook stumbled on, and the words that were changed.
+- [A specification with a reason for each rule](specification.md). What shortened it, and why it is three times its aim.
 - [Four guides in place of 24 pages](guides.md). What shortened them, why they missed their aim, and the figures that left them.
 - [Making the checks strict](stricter-checks.md). What chaos, the reconciliation and the outside checker no longer excuse.
 - [Tests without their fixes](tests-without-fixes.md). Which tests were seen to fail once their fix was taken out.

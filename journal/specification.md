@@ -1,0 +1,27 @@
+# A specification with a reason for each rule
+
+**The problem.** The manual had 93,000 words. Its 164 numbered rules stood on sixteen pages, most of them in table cells, some of over 150 words. About half gave no reason.
+The aim was a specification of 15,000 words in plain sentences, with every rule, limit, wire format and stated weakness kept.
+
+| Option | Outcome |
+|---|---|
+| Each rule as up to three sentences and a reason, with its rare cases after it | Done. It reads better and is no shorter, since the old cells were already packed, and the reasons are new words |
+| Say each fact once | Done. Architecture had the way of a call twice, and the glossary repeated terms that only one page needs |
+| Leave values that only tune a node to each crate's `limits.rs` | Done for the store's pings, dials and shared writes, and for a sealed block's layout |
+| Move what is tested, and how, beside the tests and the lab | Done. That is 7,800 words, which left `docs/` and not the repository |
+| Reach the aim by packing, or by dropping limits and rare cases | Not done. Packing is what had made the old pages hard to read |
+
+**The result is about 46,400 words by `wc -w`, which is three times the aim.** The protocol, notes and the threat model alone have 15,000, nearly all of it formats and what each party learns.
+The specification also took over the rules, wire formats and metering of the pages that [the guides](guides.md) replaced. It can shrink much further only with the product.
+Groth16, slips and the two kinds of returned payout are the largest parts that only older deployments need.
+
+To find lost facts, a script listed each piece of code, number and rule of the old pages that no new page had, and a model went through the list. That cannot see a fact that was only in words.
+A model wrote the missing reasons from the rules around them, so they explain a rule and are no record of why it was chosen.
+
+## What was wrong in the old pages
+
+- Two rules were S25. Masks is now S26.
+- H11 and H12 were cited and stood nowhere. They are F16 and F17.
+- The signed lists of relays and homes had no format, so another client could not have read them.
+- The protocol gave a checkpoint's limit as under 16 roots. With notes it is 40.
+- The table of rights at a store node lacked the observer, who may audit.
