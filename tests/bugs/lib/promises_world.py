@@ -38,7 +38,7 @@ DOLLAR, BASE_FEE, TOKEN = (
     1000,
     10**6,
 )  # An input token costs one nano-dollar, so a charge names the run that reported it.
-ROUTER, CALLER = "10.77.0.1", "10.77.0.59"
+ROUTER, CALLER = "10.92.0.1", "10.92.0.59"
 FORWARDED, AGENT = (
     "203.0.113.199",
     "marked-agent-7f3a",
@@ -218,19 +218,19 @@ class Net:
     def add(self, name):
         pid, n = subprocess.Popen(["unshare", "--net", "sleep", "86400"]).pid, len(self.hosts) + 101
         until(lambda: os.readlink(f"/proc/{pid}/ns/net") != os.readlink("/proc/1/ns/net"), 5, 0.005)
-        self.hosts[name], self.address[name] = pid, f"10.77.{n}.234"
+        self.hosts[name], self.address[name] = pid, f"10.92.{n}.234"
         self.ip(
             None,
             f"link add name v{n} type veth peer name eth0 netns {pid}",
-            f"addr add 10.77.{n}.1/24 dev v{n}",
+            f"addr add 10.92.{n}.1/24 dev v{n}",
             f"link set v{n} up",
         )
         self.ip(
             name,
             "link set lo up",
-            f"addr add 10.77.{n}.234/24 dev eth0",
+            f"addr add 10.92.{n}.234/24 dev eth0",
             "link set eth0 up",
-            f"route add default via 10.77.{n}.1",
+            f"route add default via 10.92.{n}.1",
         )
         return self.address[name]
 
