@@ -110,7 +110,9 @@ pub fn between(before: &State, after: &State, clock: Reading) -> Option<Vec<u8>>
         == (&before.lanes, &before.deposits, &before.head, &before.fork)
         && (schedule, notes_since, rival_notices, homes)
             == (&before.schedule, &before.notes_since, &before.rival_notices, &before.homes);
-    if slots.ids().next().is_none() || !is_the_rest_alike {
+    // Earlier steps would keep the hashes of requests that are no longer guarded.
+    let is_forgetting = once.is_empty() && !before.once.is_empty();
+    if slots.ids().next().is_none() || !is_the_rest_alike || is_forgetting {
         return None;
     }
     let step = Step {
@@ -226,6 +228,19 @@ mod tests {
         let before = run().pop().unwrap().0;
         let after = State { head: Some("00".into()), saves: 5, ..before.clone() };
         assert_eq!(between(&before, &after, clock()), None);
+    }
+
+    #[test]
+    fn so_does_the_end_of_the_last_guarded_request() {
+        let idle = run().pop().unwrap().0;
+        let mut busy = idle.clone();
+        let visit = once::Visit { proxy: 1, number: 0, has_heirs: true };
+        let ticket = quietmeter_credit::TicketId::first(1, 1);
+        let spends = once::Spends { ticket, salts: vec![7], may_repeat: false };
+        let likeness = quietmeter_protocol::Element::from_bytes([0; 32]).unwrap();
+        busy.once.handle(0, once::Input::Spends { visit, likeness, spends });
+        assert!(between(&idle, &busy, clock()).is_some());
+        assert_eq!(between(&busy, &idle, clock()), None);
     }
 
     proptest! {
