@@ -292,8 +292,8 @@ impl Wallet {
         Ok(self.begin_call(&request.0, None).await?.read_ahead())
     }
 
-    /// Waits up to [`limits::STOP_TIME`] for gateways to hear of the calls and answers that were dropped.
-    /// Call it before the program ends, or each may run and be charged for up to 30 s more.
+    /// Waits up to [`limits::STOP_TIME`] for gateways to hear of the calls and answers that were dropped,
+    /// and for the wallet's own spends. Call it before the program ends, or each call may run and be charged for up to 30 s more.
     pub async fn finish_stops(&self) {
         self.pursuits.close();
         let _ = timeout(limits::STOP_TIME, self.pursuits.wait()).await;

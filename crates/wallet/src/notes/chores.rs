@@ -37,7 +37,11 @@ pub(super) fn run(
                 {
                     look(&job, (funds.ticket(), None, generation), (born, epoch), None).await
                 }
-                Effect::Spend(draft) => built_in(&job, draft, IfRunning::StepAside).await.map(drop),
+                Effect::Spend(draft) => {
+                    // A program that ended between saving and sending it would leave its fee pending.
+                    let _counted = device.wallet.pursuits.token();
+                    built_in(&job, draft, IfRunning::StepAside).await.map(drop)
+                }
                 Effect::PayOut { draft, payee } => payouts::pay_out(&job, draft, &payee).await,
                 Effect::Look { ticket, nullifier, generation, from, to, counterfoil, .. } => {
                     look(&job, (ticket, nullifier, generation), (from, to), counterfoil).await
