@@ -143,6 +143,7 @@ Each was written at the time, so its figures are of that day's build. The [manua
 - [Checking the books from outside](reconciling.md). Real wallets through faults and rotations, reconciled to the nano-dollar.
 - [Fuzzing, bad input and installation](fuzzing.md). How the targets get past checksums, and what they found.
 - [Running the tests side by side](overlapping-tests.md). Nextest, with one test for each core.
+- [Tests that fail by chance](tests-that-fail-by-chance.md). How they were found, and the faults behind them.
 - [A newcomer's trial of the manual](newcomer.md). What a first deployment and the runbook stumbled on, and the words that were changed.
 - [A specification with a reason for each rule](specification.md). What shortened it, and why it is three times its aim.
 - [Four guides in place of 24 pages](guides.md). What shortened them, why they missed their aim, and the figures that left them.

@@ -194,14 +194,17 @@ async fn a_spend_accepted_after_many_refusals_is_known_as_the_wallets_own(
         let error = json!({"error": {"code": "stale_root", "message": "", "retryable": false}});
         Act::Reply(400, error.to_string().into())
     });
+    // Each chat has a cache salt of its own, so the wallet would cancel the ticket before a second.
+    let request = Request::post("/echo", "refused")?;
     while refused.lock().unwrap().len() < 20 {
-        assert!(pay(&wallet, "refused").await.is_err());
+        assert!(wallet.call(&request).await.is_err());
     }
 
     let mut first = refused.lock().unwrap()[0].clone();
     *first.uri_mut() = format!("{gateway}{}", first.uri()).parse()?;
     first.headers_mut().remove("te");
-    assert_eq!(fetch::send(first).await?.status(), 200);
+    let reply = fetch::send(first).await?;
+    assert_eq!(reply.status(), 200, "{reply:?} after {:?}", wallet.history().await?);
     stand_in.rule(|_| Act::Pass);
     stand_in.take();
     pay(&wallet, "next").await?;

@@ -1,0 +1,35 @@
+# Tests that fail by chance
+
+## The problem
+
+Once notes were the default, almost every whole run of about 2,060 tests failed one or two, and seldom the same. A wallet with notes draws lanes at random
+and pays fees in the background, so tests no longer decide the order of events.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Retry a failed test | Rejected. Most of these failures were faults of the product, which a retry would have hidden |
+| Have the test step round what it met | Tried for two tests, with the fault listed as open. The next run met one of those faults in a third test |
+| Run the whole suite again and again | One sample takes 20 minutes of 32 cores, so a chance of 1 in 20 goes unseen |
+| Run one test 40 times, 10 at once, on a crowded machine | It showed in 3 minutes, 7 times, a failure that whole runs had shown once |
+| Have a reviewer trace each assertion through the product | Five leads. One test had never failed, and passed for the wrong reason |
+
+The last two were kept.
+
+## What they found
+
+**Hashes of requests stayed in the wallet's state.** With notes, a save appends a step, so removing an entry left it in the earlier steps. Three tests wait until the
+file has no such hash, and all passed: the ledger's head happens to change 30 and 50 s after it starts, and a new head rewrites the file. A slow set-up would have
+made them wait for ever. Now the save that removes the last entry replaces the file. An idle proxy makes that save, so no call waits for it.
+
+**A program could end between saving a spend of its own and sending it.** Its fee then stayed pending for ten minutes. The npm package is most exposed, since it draws
+a purse as it opens and has no `cancel`. `finish_stops` now waits for such spends, within its 3 s. This was found by reading, and has no test of its own.
+
+**A test relied on 20 proofs fitting in 12 s.** It repeats a refused call until one ticket has 20 refused spends. Since each chat got its own cache salt, a second
+try was another request, and the wallet rightly cancelled the ticket first. It now repeats a call to a route without salts.
+
+**A test gave a thawing store the 2 s that `history` waits.** It now reads the history again, but only if the first reading took all of that time.
+
+**Scripts that judge by the clock began beside the heaviest tests.** With other work on the machine too, over 100 processes were waiting for a core, and as many for the
+disk, and two scripts missed their limits. They now run after the tests, which adds about four minutes to CI. Tests whose credit lasts only seconds count as two cores.
