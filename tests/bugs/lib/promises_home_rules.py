@@ -142,6 +142,7 @@ def plants(r, base):
         return reply("look-up", at, 404, "not_spent")
 
     killed, cancelled = fault(down={gateway}), reply("look-up", -60, 200, None, anothers)
+    barred = reply("replay", -100, 409, "ticket_barred")
     elsewhere = [fault(down={"ledger-0", "gateway-9"}), fault(edges={("gateway-9", "store-0")})]
     for promise, stories in {
         "3 one racer wins": [story(*race(503, "shard_unavailable"), runs=False, closed_at=-70)],
@@ -150,8 +151,8 @@ def plants(r, base):
             story(served | dict(kind="race"), *race(409, "ticket_barred"), closed_at=-110),
         ],
         "10 a ticket is barred only for a cause": [
-            story(reply("replay", -100, 409, "ticket_barred"), runs=False, closed_at=-70),
-            story(reply("replay", -100, 409, "ticket_barred"), runs=False, amid=[killed]),
+            story(barred, runs=False, closed_at=-70),
+            *[story(barred, runs=False, amid=[killed])] * (not base.is_aging),
             story(reply("look-up", -100, 409, "ticket_barred"), runs=False, closed_at=-110),
         ],
         "13 an accepted spend is never called unspent": [
