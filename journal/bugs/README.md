@@ -116,6 +116,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A wallet that had ever withdrawn could not cross a switch while the ledger was down](old-payout-needs-ledger.md)
 - [Half of an erased sealing key stayed in a gateway's memory](old-sealing-key-stays-in-memory.md)
 - [A replaced store process took its name back](old-store-ousts-replacement.md)
+- [One code number in two forms lost a deposit](one-code-in-two-forms.md)
 - [One crash while a seat moved shut shards until that node returned](one-crash-during-drain-shuts-shards.md)
 - [One cut link had a running call refunded](one-cut-link-makes-calls-free.md)
 - [Ordinary requests were refused for their characters](ordinary-characters-refused.md)

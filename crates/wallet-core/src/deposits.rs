@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use quietmeter_credit::TicketId;
 use quietmeter_credit::tree::{Frontier, Path, Tracker};
+use quietmeter_credit::{Form, TicketId};
 use quietmeter_protocol::{Commitment, Deployment, Epoch, Head, Height, Money};
 use rand::Rng;
 use rand::seq::IteratorRandom;
@@ -15,6 +15,22 @@ use crate::limits;
 
 /// The epoch of a deposit code, and its number within that epoch.
 pub type Code = (Epoch, u32);
+
+/// Where the numbers of the codes in `form` begin (N17).
+///
+/// A number names a ticket, which can enter only once. The ledger refuses a second deposit to one commitment, but
+/// cannot see that two forms have one ticket. So the forms must share no number.
+pub const fn first_number(form: Form) -> u32 {
+    match form {
+        Form::Direct => 0,
+        Form::Stubbed => 1 << 31,
+    }
+}
+
+/// The one form that a code has.
+pub fn form_of((_, number): Code) -> Form {
+    if number < first_number(Form::Stubbed) { Form::Direct } else { Form::Stubbed }
+}
 
 /// A place in the ledger. The default is its beginning.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -79,7 +95,7 @@ pub struct Pass {
     pub from: Mark,
     /// This copy's own codes to look for.
     pub offered: Vec<Code>,
-    /// For each epoch, the number below which every code is looked for.
+    /// For each epoch, how many codes of each form are looked for, from its first number on.
     pub windows: BTreeMap<Epoch, u32>,
     /// The pass covers every leaf that has not been searched for other copies' codes.
     complete: bool,
@@ -181,26 +197,28 @@ impl Deposits {
         self.funded.iter().filter(move |code| code.0 == epoch).map(|code| code.1)
     }
 
-    /// A code of `epoch` has a number below this. It grows only with deposits, which a search finds
-    /// too, so the secret alone leads to every code that was ever funded.
+    /// A code of `epoch` is among its form's first so many. This grows only with deposits, which a search
+    /// finds too, so the secret alone leads to every code that was ever funded.
     fn window(&self, epoch: Epoch) -> u32 {
         limits::CODE_WINDOW + 2 * self.funded_in(epoch).count() as u32
     }
 
     /// Release 0.2.0 counted upwards, to at most [`limits::CODE_GAP`] past this.
     fn after_funded(&self, epoch: Epoch) -> u32 {
-        self.funded_in(epoch).max().map_or(0, |last| last + 1)
+        let direct = self.funded_in(epoch).filter(|it| form_of((epoch, *it)) == Form::Direct);
+        direct.max().map_or(0, |last| last + 1)
     }
 
     /// Drawn at random, since a backup cannot know which codes were handed out after it was taken.
     /// `None` if too many are unfunded.
-    pub fn offer(&mut self, rng: &mut impl Rng) -> Option<Code> {
+    pub fn offer(&mut self, notes_since: Option<Epoch>, rng: &mut impl Rng) -> Option<Code> {
         let epoch = self.epoch();
         if self.offered.iter().filter(|code| code.0 == epoch).count() >= limits::CODE_GAP as usize {
             return None;
         }
         let used: BTreeSet<_> = self.offered.iter().chain(&self.funded).collect();
-        let free = (0..self.window(epoch)).map(|number| (epoch, number));
+        let first = first_number(Form::of(epoch, notes_since));
+        let free = (first..first + self.window(epoch)).map(|number| (epoch, number));
         let code = free.filter(|code| !used.contains(code)).choose(rng);
         let code = code.expect("the window is wider than the codes in use");
         self.offered.push(code);
@@ -407,20 +425,25 @@ mod tests {
     #[test]
     fn two_copies_seldom_hand_out_the_same_code() {
         // About 4 are expected, and over 40 has odds below one in 10^25.
-        let offer = || blank().offer(&mut rand::rng()).unwrap();
+        let offer = || blank().offer(None, &mut rand::rng()).unwrap();
         let same = (0..4096).filter(|_| offer() == offer());
         assert!(same.count() <= 40);
     }
 
     #[test]
-    fn no_code_is_handed_out_twice_however_many_are_funded() {
-        let (mut deposits, mut seen) = (blank(), BTreeSet::new());
-        for _ in 0..6 {
-            while let Some(code) = deposits.offer(&mut rand::rng()) {
-                assert!(seen.insert(code) && code.1 < deposits.window(7));
+    fn no_number_is_handed_out_twice_however_many_are_funded_or_in_both_forms() {
+        // The first copy is of a release that knows no notes, and neither sees the other's codes.
+        let mut seen = BTreeSet::new();
+        for (notes_since, form) in [(None, Form::Direct), (Some(7), Form::Stubbed)] {
+            let mut deposits = blank();
+            for _ in 0..6 {
+                while let Some(code) = deposits.offer(notes_since, &mut rand::rng()) {
+                    assert!(seen.insert(code) && form_of(code) == form);
+                    assert!(code.1 - first_number(form) < deposits.window(7));
+                }
+                deposits.funded.append(&mut deposits.offered);
             }
-            deposits.funded.append(&mut deposits.offered);
         }
-        assert_eq!(seen.len(), 6 * limits::CODE_GAP as usize);
+        assert_eq!(seen.len(), 12 * limits::CODE_GAP as usize);
     }
 }

@@ -460,12 +460,10 @@ impl Wallet {
         self.home.identity.check_is_the_owner()?;
         self.ledger.refresh(Duration::ZERO).await?;
         let offer = |state: &mut State| {
-            let code = state.deposits.offer(&mut rand::rng()).ok_or(Error::TooManyCodes)?;
-            Ok((code, state.notes_since))
+            state.deposits.offer(state.notes_since, &mut rand::rng()).ok_or(Error::TooManyCodes)
         };
-        let ((code, notes_since), identity) =
-            (self.home.state.change(offer).await?, &self.home.identity);
-        Ok(DepositCode::new(&identity.id, identity.commitment(code, notes_since), code.0))
+        let (code, identity) = (self.home.state.change(offer).await?, &self.home.identity);
+        Ok(DepositCode::new(&identity.id, identity.commitment(code), code.0))
     }
 
     /// Collects waiting deposits and refunds, and adds up. It spends nothing.

@@ -5,9 +5,10 @@ use std::fs::{self, File};
 use std::os::unix::fs::{MetadataExt, chown, symlink};
 
 use quietmeter::local::Shape;
-use quietmeter_credit::WalletSecret;
+use quietmeter_credit::{Form, WalletSecret};
 use quietmeter_protocol::DepositCode;
 use quietmeter_protocol::api::TILES_PATH;
+use quietmeter_wallet::limits::CODE_WINDOW;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::stand_in::{Act, StandIn};
@@ -176,14 +177,9 @@ async fn backups_hand_out_codes_of_their_own_and_the_secret_alone_finds_them_all
 
     // Release 0.2.0 counted upwards, and could leave up to 255 codes in a row unfunded. Like any release
     // before notes, it keeps to the old form of code.
-    let text = fs::read_to_string(testbed.scratch("w/wallet"))?;
-    let secret = hex::FromHex::from_hex(&text.split(r#""secret":""#).nth(1).unwrap()[..64])?;
-    let (secret, epoch) = (WalletSecret::from_bytes(&secret).unwrap(), testbed.head().await?.epoch);
+    let (secret, epoch) = (secret_in(&testbed.scratch("w"))?, testbed.head().await?.epoch);
     for number in (255..2600).step_by(256) {
-        let [old, new] = both_forms(&original, &secret, epoch, number);
-        // One number in both forms is the next test's case.
-        codes.remove(&new.to_string());
-        codes.insert(old.to_string());
+        codes.insert(old_code(&original, &secret, epoch, number).to_string());
     }
     for code in &codes {
         testbed.operator.deposit(code.parse()?, "1".parse()?).await?;
@@ -192,41 +188,52 @@ async fn backups_hand_out_codes_of_their_own_and_the_secret_alone_finds_them_all
 
     let cli = Cli(testbed.scratch("secret alone"));
     fs::create_dir(&cli.0)?;
-    fs::write(cli.0.join("wallet"), text)?;
+    fs::copy(testbed.scratch("w/wallet"), cli.0.join("wallet"))?;
     cli.run(&["repair"]).await?;
     assert_eq!(cli.balance().await?, (codes.len() as u64 * DOLLAR, 0));
     Ok(())
 }
 
-fn both_forms(wallet: &Wallet, secret: &WalletSecret, epoch: u32, number: u32) -> [DepositCode; 2] {
-    [quietmeter_credit::Form::Direct, quietmeter_credit::Form::Stubbed].map(|form| {
-        let commitment = secret.commitment_in(form, secret.deposit_ticket(epoch, number));
-        DepositCode::new(&wallet.deployment_id(), commitment, epoch)
-    })
+fn secret_in(dir: &Path) -> Result<WalletSecret> {
+    let text = fs::read_to_string(dir.join("wallet"))?;
+    let digits = text.split(r#""secret":""#).nth(1).context("it has no secret")?;
+    WalletSecret::from_bytes(&hex::FromHex::from_hex(&digits[..64])?).context("it is too large")
 }
 
-/// A known issue.
+/// As a release from before notes makes it.
+fn old_code(wallet: &Wallet, secret: &WalletSecret, epoch: u32, number: u32) -> DepositCode {
+    let commitment = secret.commitment(secret.deposit_ticket(epoch, number));
+    DepositCode::new(&wallet.deployment_id(), commitment, epoch)
+}
+
 #[tokio::test]
-#[should_panic(expected = "one of the deposits is missing")]
-async fn two_releases_that_draw_the_same_code_number_lose_no_deposit() {
-    let balance = async {
-        let mut testbed = common::start(Shape::default().with(Scheme::Groth16)).await;
-        notes::rotate(&mut testbed).await?;
-        let wallet = Wallet::init(&testbed.scratch("w"), Setup::new(testbed.gateways())).await?;
-        let text = fs::read_to_string(testbed.scratch("w/wallet"))?;
-        let secret = hex::FromHex::from_hex(&text.split(r#""secret":""#).nth(1).unwrap()[..64])?;
-        let secret = WalletSecret::from_bytes(&secret).unwrap();
-        for code in both_forms(&wallet, &secret, testbed.head().await?.epoch, 7) {
-            testbed.operator.deposit(code, "1".parse()?).await?;
-        }
-        until_gateways_are_current(&testbed).await?;
-        let cli = Cli(testbed.scratch("secret alone"));
-        fs::create_dir(&cli.0)?;
-        fs::write(cli.0.join("wallet"), text)?;
-        cli.run(&["repair"]).await?;
-        cli.balance().await
-    };
-    assert_eq!(balance.await.unwrap().0, 2 * DOLLAR, "one of the deposits is missing");
+async fn two_releases_that_draw_the_same_code_number_lose_no_deposit() -> Result<()> {
+    let mut testbed = common::start(Shape::default().with(Scheme::Groth16)).await;
+    notes::rotate(&mut testbed).await?;
+    let (dir, setup) = (testbed.scratch("w"), || Setup::direct(testbed.gateways()));
+    let wallet = Wallet::init(&dir, setup()).await?;
+    copy(&dir, &testbed.scratch("backup"))?;
+    let (new, secret) = (wallet.deposit_code().await?, secret_in(&dir)?);
+    let drawn = [0, 1 << 31].into_iter().find_map(|first| {
+        let window = secret.commitments_of(Form::Stubbed, new.opened, first..first + CODE_WINDOW);
+        window.iter().position(|it| *it == new.commitment)
+    });
+    let old = old_code(&wallet, &secret, new.opened, drawn.context("it is in no window")? as u32);
+    for code in [old, new] {
+        testbed.operator.deposit(code, "1".parse()?).await?;
+    }
+    until_gateways_are_current(&testbed).await?;
+
+    let recovered = Wallet::recover(&testbed.scratch("words"), &wallet.words()?, setup()).await?;
+    for copy in [&wallet, &recovered, &Wallet::open(&testbed.scratch("backup"))?] {
+        assert_eq!(copy.balance().await?.balance, 2 * DOLLAR, "one of the deposits is missing");
+    }
+    // Two leaves of one ticket could both be counted, but only one would enter.
+    testbed.operator.open_payouts().await?;
+    let payee = "all".parse()?;
+    let all = eventually("a payout", async || Ok(wallet.withdraw(None, &payee).await.ok())).await?;
+    assert_eq!(all.amount(), "1.99".parse()?);
+    Ok(())
 }
 
 /// Leaves that never come stand for a link on which they come more slowly than deposits are made.

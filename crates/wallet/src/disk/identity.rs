@@ -1,9 +1,9 @@
 //! A wallet's secret, the one deployment that it is for, and the way there.
 
-use quietmeter_credit::{Form, State, TicketId, WalletSecret};
+use quietmeter_credit::{State, TicketId, WalletSecret};
 use quietmeter_protocol::{Commitment, Deployment, DeploymentId, Epoch, RefundTicket, Schedule};
 use quietmeter_scheme::{Checker, PublicKeys};
-use quietmeter_wallet_core::deposits::{Code, Mark};
+use quietmeter_wallet_core::deposits::{Code, Mark, form_of};
 use quietmeter_wallet_core::error::{Error, Result};
 use quietmeter_wallet_core::options::Options;
 use quietmeter_wallet_core::stored::envelope::{Contents, Owner};
@@ -137,9 +137,8 @@ impl Identity {
         schedule.first_epoch(schedule.of(born)).expect("it has begun").max(*floor)
     }
 
-    pub fn commitment(&self, (opened, number): Code, notes_since: Option<Epoch>) -> Commitment {
-        let ticket = self.secret.deposit_ticket(opened, number);
-        self.secret.commitment_in(Form::of(opened, notes_since), ticket)
+    pub fn commitment(&self, code @ (opened, number): Code) -> Commitment {
+        self.secret.commitment_in(form_of(code), self.secret.deposit_ticket(opened, number))
     }
 
     pub fn words(&self) -> Result<Words> {

@@ -70,11 +70,7 @@ async fn a_wallet_of_0_2_0_keeps_its_money_its_history_and_its_unfunded_code() {
             panic!("one code is unfunded")
         };
         assert_eq!(
-            DepositCode::new(
-                &wallet.home.identity.id,
-                wallet.home.identity.commitment(awaited, None),
-                1
-            ),
+            DepositCode::new(&wallet.home.identity.id, wallet.home.identity.commitment(awaited), 1),
             code
         );
         for (_, ticket) in &deposits.paths {
@@ -111,7 +107,7 @@ async fn a_wallet_of_0_3_0_keeps_its_money_its_voucher_and_its_gates() {
         let [awaited] = state.deposits.pass(&head, &identity.deployment, 1).offered[..] else {
             panic!("one code is unfunded")
         };
-        let code = DepositCode::new(&identity.id, identity.commitment(awaited, None), awaited.0);
+        let code = DepositCode::new(&identity.id, identity.commitment(awaited), awaited.0);
         assert_eq!(code.to_string(), read("unfunded-code"));
         // Release 0.3.0 must refuse it from now on, or it would drop the new fields.
         assert_eq!([version("state"), version("state.spare")], ["4", "4"]);

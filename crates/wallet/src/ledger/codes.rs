@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use quietmeter_credit::Form;
 use quietmeter_protocol::{Commitment, Epoch, Scheme};
-use quietmeter_wallet_core::deposits::{Code, Deposits, Pass};
+use quietmeter_wallet_core::deposits::{Code, Deposits, Pass, first_number, form_of};
 use rayon::prelude::*;
 
 use crate::disk::files::Name;
@@ -29,15 +29,10 @@ impl Codes {
     ) -> (Self, Pass) {
         let (home, deposits) = (home.clone(), deposits.clone());
         blocking(move || {
-            let secret = &home.identity.secret;
-            let own = pass.offered.iter().flat_map(|&(epoch, number)| {
-                let ticket = secret.deposit_ticket(epoch, number);
-                forms(&home, epoch, notes_since)
-                    .map(move |form| (secret.commitment_in(form, ticket), (epoch, number)))
-            });
+            let own = pass.offered.iter().map(|&code| (home.identity.commitment(code), code));
             let mut codes: Vec<_> = own.collect();
-            for ((epoch, _), commitments) in windows(&home, &pass.windows, notes_since) {
-                codes.extend(commitments.into_iter().zip((0..).map(|number| (epoch, number))));
+            for ((epoch, first), commitments) in windows(&home, &pass.windows, notes_since) {
+                codes.extend(commitments.into_iter().zip((first..).map(|number| (epoch, number))));
             }
             codes.retain(|(_, code)| !deposits.is_funded(*code));
             codes.sort_unstable();
@@ -66,8 +61,8 @@ fn forms(
     [own].into_iter().chain((has_old_wallets && own != Form::Direct).then_some(Form::Direct))
 }
 
-/// For each epoch, with and without stubs, the commitments of its codes from number 0 on.
-type Cache = BTreeMap<(Epoch, bool), Vec<Commitment>>;
+/// For the first code of each epoch and form, its commitment and those of the codes that follow it.
+type Cache = BTreeMap<Code, Vec<Commitment>>;
 
 /// At least as many commitments of each epoch as `widths` asks for.
 fn windows(home: &Home, widths: &BTreeMap<Epoch, u32>, notes_since: Option<Epoch>) -> Cache {
@@ -77,24 +72,25 @@ fn windows(home: &Home, widths: &BTreeMap<Epoch, u32>, notes_since: Option<Epoch
     let cached = home.files.load(Name::CodeCache).ok();
     let cached = cached.and_then(|contents| postcard::from_bytes(&contents.body).ok());
     let (mut cache, mut grew): (Cache, _) = (cached.unwrap_or_default(), false);
-    cache.retain(|(epoch, _), _| widths.contains_key(epoch));
+    // The file of release 0.3.1 has other keys, and may still decode.
+    cache.retain(|&code, _| widths.contains_key(&code.0) && code.1 == first_number(form_of(code)));
     if let many @ 128.. = widths.len().saturating_sub(cache.len()) {
         home.options.say(format_args!("working out the deposit codes of {many} epochs"));
     }
     for (&epoch, &width) in widths {
         for form in forms(home, epoch, notes_since) {
-            let known = cache.entry((epoch, form == Form::Stubbed)).or_default();
-            let missing = known.len() as u32..width;
+            let (first, end) = (first_number(form), first_number(form) + width);
+            let known = cache.entry((epoch, first)).or_default();
+            let missing = first + known.len() as u32..end;
             grew |= !missing.is_empty();
             let secret = &home.identity.secret;
-            let batch =
-                |first: u32| secret.commitments_of(form, epoch, first..width.min(first + BATCH));
+            let batch = |from: u32| secret.commitments_of(form, epoch, from..end.min(from + BATCH));
             known.par_extend(missing.into_par_iter().step_by(BATCH as usize).flat_map_iter(batch));
         }
     }
     if grew {
         let from = widths.keys().nth_back(limits::CACHED_EPOCHS - 1).copied().unwrap_or(0);
-        let newest = BTreeMap::from_iter(cache.range((from, false)..));
+        let newest = BTreeMap::from_iter(cache.range((from, 0)..));
         let bytes = postcard::to_stdvec(&newest).expect("its lengths are known");
         // Without the file, the next pass only takes longer.
         let _ = home.state.locked(|| home.files.write(Name::CodeCache, |_| bytes));
