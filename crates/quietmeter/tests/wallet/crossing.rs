@@ -147,7 +147,9 @@ async fn renew_amid_kills(
                 return Act::Pass;
             }
             let _ = arrived.send(is_gate);
-            if kills % 2 == 0 { Act::Freeze } else { Act::LoseReply }
+            // Gates of notes are passed side by side, so one cut that let them arrive could be the last.
+            let arrives = if is_gate && generation > 1 { gates_cut == 2 } else { kills % 2 == 1 };
+            if arrives { Act::LoseReply } else { Act::Freeze }
         });
         let mut renew = cli.command(&["renew"]).stderr(Stdio::piped()).spawn()?;
         let mut stderr = renew.stderr.take().unwrap();
@@ -155,6 +157,9 @@ async fn renew_amid_kills(
             status = renew.wait() => Some(status?),
             Some(is_gate) = arrivals.recv() => {
                 renew.kill().await?;
+                // Dropping the rule ends the arrivals, among which a gate's may not have been the first.
+                stand_in.rule(|_| Act::Freeze);
+                let is_gate = is_gate || std::iter::from_fn(|| arrivals.try_recv().ok()).any(|it| it);
                 (kills, gates_cut) = (kills + 1, gates_cut + usize::from(is_gate));
                 None
             }
@@ -179,7 +184,6 @@ async fn renew_amid_kills(
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "gates of notes enter side by side, so a run can meet too few of them"]
 async fn money_crosses_into_notes_and_on_although_the_wallet_is_killed_again_and_again()
 -> Result<()> {
     let mut testbed = common::start(Shape::default().with(Scheme::Groth16)).await;
