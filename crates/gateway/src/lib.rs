@@ -5,6 +5,7 @@
 //! describes it for operators.
 
 mod call;
+mod current;
 mod exchange;
 mod front;
 mod generations;
@@ -206,9 +207,10 @@ pub async fn run(
     };
     let _keeper = AbortOnDropHandle::new(tokio::spawn(keeping));
     let following = future::join5(
-        future::join3(
+        future::join4(
             confirm_maps(&ledger, &store),
             gateway.stats.follow(gateway.public.shown.clone()),
+            gateway.public.current.follow(&ledger, &gateway.window),
             gateway.stats.follow_prices(gateway.prices.clone()),
         ),
         future::join5(

@@ -316,6 +316,9 @@ pub const PROVING_KEY_BYTES: usize = 16 << 20;
 pub const DECODER_BYTES: usize = 128 << 10;
 /// The most that one read of a body adds to it.
 pub const READ_BYTES: usize = 64 << 10;
+/// How often the ledger is asked to confirm the gateway's heads, and for how long they then count as current.
+pub const CONFIRMING_PERIOD: Duration = Duration::from_secs(5);
+pub const CURRENT_TIME: Duration = Duration::from_secs(15);
 /// How often sources are forgotten and readiness is reviewed.
 pub const TIDYING_PERIOD: Duration = Duration::from_millis(250);
 /// How often a gateway whose claims get no answers, or that has none, tries the store.

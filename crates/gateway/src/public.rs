@@ -19,6 +19,7 @@ use quietmeter_seal::OpeningKey;
 use tokio::sync::watch;
 
 use crate::call::Unfit;
+use crate::current::Current;
 use crate::exchange::{Caller, JSON, NO_STORE, Refusal, ReplyHead, ticketed};
 use crate::http::{Header, RequestHead, header};
 use crate::load::holder::Holder;
@@ -29,6 +30,7 @@ use crate::{Gateway, limits};
 const BYTES: Header = header("content-type", "application/octet-stream");
 const FRESH_JSON: &[Header] = &[JSON, NO_STORE];
 const FRESH_BYTES: &[Header] = &[BYTES, NO_STORE];
+const CURRENT_BYTES: &[Header] = &[BYTES, NO_STORE, header(api::CURRENT_HEADER, "1")];
 const OHTTP_KEYS: &[Header] = &[header("content-type", api::OHTTP_KEYS_TYPE), NO_STORE];
 const LASTING_BYTES: &[Header] =
     &[BYTES, header("cache-control", "public, max-age=31536000, immutable")];
@@ -42,6 +44,7 @@ pub struct Public {
     mirror: Following<Arc<Window>>,
     /// The newest heads whose tiles are held.
     pub shown: watch::Receiver<Option<Arc<Window>>>,
+    pub current: Current,
     tile_fetches: Quota,
     heads: Kept<Window>,
     held_heads: Kept<Window>,
@@ -89,6 +92,7 @@ impl Public {
             ledger,
             mirror,
             shown,
+            current: Current::new(),
             tile_fetches: Quota::new(limits::UNPAID_IN_FLIGHT),
             heads: Kept(None.into()),
             held_heads: Kept(None.into()),
@@ -147,7 +151,8 @@ impl Public {
             }
             api::HEADS_PATH => {
                 let window = self.shown.borrow().clone().expect("it was there at the start");
-                (FRESH_BYTES, self.heads.of(&window, end_to_end))
+                let headers = if self.current.holds() { CURRENT_BYTES } else { FRESH_BYTES };
+                (headers, self.heads.of(&window, end_to_end))
             }
             HELD_HEADS_PATH => {
                 (FRESH_BYTES, self.held_heads.of(&gateway.window.borrow(), end_to_end))

@@ -131,6 +131,8 @@ pub const SECTOR_HEADER: &str = "quietmeter-sector";
 pub const RESUME_HEADER: &str = "quietmeter-resume";
 /// The reply header with the [`GatewayName`](crate::GatewayName) of the gateway that can resume it.
 pub const GATEWAY_HEADER: &str = "quietmeter-gateway";
+/// With the value 1, tells a relay that the ledger has lately confirmed the heads of this gateway.
+pub const CURRENT_HEADER: &str = "quietmeter-current";
 /// With the value 1, asks a balancer for any gateway but that of the spend's sector.
 pub const DETOUR_HEADER: &str = "quietmeter-detour";
 /// How the comment line that carries a refund ticket in an event stream begins.

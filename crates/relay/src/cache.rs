@@ -3,6 +3,7 @@
 //! [`Cache::answer`] only reads. Were a miss to cause a fetch, the provider would learn what one
 //! wallet lacks. The exception is what is too old to be kept, without which that wallet could never pay.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::{Duration, Instant};
 
@@ -23,7 +24,7 @@ use crate::limits;
 use crate::link::Link;
 use crate::refusal::{JSON, NO_STORE, Page, Refusal};
 use crate::shares::Holder;
-use crate::view::{Heads, List, View};
+use crate::view::{Heads, List, View, Witness};
 
 const BYTES: &str = "application/octet-stream";
 const LASTING: &str = "public, max-age=31536000, immutable";
@@ -41,7 +42,7 @@ pub struct Cache {
     tile_recalls: Semaphore,
     key_recalls: Semaphore,
     /// The last thing that went wrong with each kind of fetch, so that it is logged once.
-    troubles: Mutex<[String; 3]>,
+    troubles: Mutex<[String; 4]>,
 }
 
 /// Something that is too old to be kept.
@@ -67,9 +68,10 @@ struct Tree {
     tiles: Following<Heads>,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 enum Errand {
     Heads,
+    SparesHeads,
     Documents,
     ProvingKeys,
 }
@@ -94,11 +96,12 @@ impl Cache {
             troubles,
         });
         tokio::spawn(cache.clone().poll(Errand::Heads, limits::HEADS_GAP));
+        tokio::spawn(cache.clone().poll(Errand::SparesHeads, limits::SPARE_HEADS_GAP));
         tokio::spawn(cache.clone().poll(Errand::Documents, limits::DOCUMENTS_GAP));
         let fetching = cache.clone();
         tokio::spawn(async move {
             loop {
-                fetching.clone().run(Errand::ProvingKeys).await;
+                fetching.clone().run(Errand::ProvingKeys, 0).await;
                 tokio::time::sleep(limits::HEADS_GAP).await;
             }
         });
@@ -194,19 +197,25 @@ impl Cache {
         Ok(Page::new(body.ok_or(LACKING)?, kind, NO_STORE))
     }
 
-    /// Each round goes to a gateway drawn anew and waits for no other, so a frozen one delays nothing.
+    /// Each round goes to a gateway chosen anew and waits for no other, so a frozen one delays nothing.
     async fn poll(self: Arc<Self>, errand: Errand, gap: Duration) {
-        loop {
-            tokio::spawn(self.clone().run(errand));
+        for round in 0.. {
+            tokio::spawn(self.clone().run(errand, round));
             tokio::time::sleep(gap).await;
         }
     }
 
-    async fn run(self: Arc<Self>, errand: Errand) {
-        let link = self.gateways.choose(Wish::default());
+    async fn run(self: Arc<Self>, errand: Errand, round: usize) {
+        let is_spare = errand == Errand::SparesHeads;
+        let link = match errand {
+            Errand::Heads | Errand::SparesHeads => self.gateways.in_turn(is_spare, round),
+            _ => self.gateways.choose(Wish::default()),
+        };
         let Some((link, deployment)) = link.zip(self.gateways.deployment()) else { return };
         let outcome = match errand {
-            Errand::Heads => self.fetch_heads(&link, deployment).await,
+            Errand::Heads | Errand::SparesHeads => {
+                self.fetch_heads(&link, is_spare, deployment).await
+            }
             Errand::Documents => {
                 let (key, relays, homes, notices) = tokio::join!(
                     self.fetch_key_and_prices(&link, deployment),
@@ -228,10 +237,22 @@ impl Cache {
         }
     }
 
-    async fn fetch_heads(&self, link: &Arc<Link>, deployment: &Deployment) -> Result<()> {
+    async fn fetch_heads(
+        &self,
+        link: &Arc<Link>,
+        is_spare: bool,
+        deployment: &Deployment,
+    ) -> Result<()> {
         let asked = Instant::now();
-        let bytes = link.get(api::HEADS_PATH, ROOT_WINDOW * SignedHead::BYTES, limits::FETCH_TIME);
-        let bytes = bytes.await?.context("a gateway serves no heads")?;
+        let most = ROOT_WINDOW * SignedHead::BYTES;
+        let reply = link.get_with_head(api::HEADS_PATH, most, limits::FETCH_TIME);
+        let (fields, bytes) = reply.await?.context("a gateway serves no heads")?;
+        let witness = match fields.text(api::CURRENT_HEADER) {
+            Some("1") => Witness::Current,
+            _ if !is_spare => Witness::Usual,
+            _ if self.gateways.has_only_spares() => Witness::StandIn,
+            _ => Witness::Spare,
+        };
         let took = asked.elapsed();
         let known = self.tree.get().map(|tree| tree.newest.borrow().clone());
         let heads = match known {
@@ -248,7 +269,9 @@ impl Cache {
         };
         // The lock is held until they are handed on, so that two rounds cannot pass each other.
         let mut view = self.view.lock();
-        let is_news = view.offer_heads(heads.newest, Instant::now());
+        let is_news = view.offer_heads(heads.newest, witness, Instant::now());
+        let mark = &link.standing.is_behind;
+        mark.store(view.is_behind(&heads.newest, witness, mark.load(Relaxed), asked), Relaxed);
         if view.shows_heads(&heads.newest) {
             *self.tiles.current.lock() = (Arc::downgrade(link), took);
         }

@@ -1,5 +1,6 @@
 //! The gateways: keeping connections to each, and choosing one for a call.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -29,6 +30,14 @@ struct Gateway {
     origin: Origin,
     links: Vec<ArcSwapOption<Link>>,
     standing: Arc<Standing>,
+}
+
+/// The worst that may be wrong with a gateway that is chosen.
+#[derive(Clone, Copy, PartialEq)]
+enum Borne {
+    Nothing,
+    OldHeads,
+    Lateness,
 }
 
 /// Where a caller would like its call to go. It is a hint, since any gateway serves any spend.
@@ -87,7 +96,10 @@ impl Gateways {
 
     /// How many gateways answer, and how many there are.
     pub fn reached(&self) -> (usize, usize) {
-        (self.all.iter().filter(|gateway| gateway.link(false).is_some()).count(), self.all.len())
+        (
+            self.all.iter().filter(|gateway| gateway.link(Borne::OldHeads).is_some()).count(),
+            self.all.len(),
+        )
     }
 
     /// The link for a request of so many `bytes`, or of more. What a gateway is spared goes to another.
@@ -100,7 +112,7 @@ impl Gateways {
             !Arc::ptr_eq(&link.standing, &first.standing) && link.standing.throttle.admits(bytes)
         };
         let other = self.choose(Wish { is_detour: true, ..wish });
-        other.filter(has_room).or_else(|| self.spare().filter(has_room))
+        other.filter(has_room).or_else(|| self.spare(Borne::Nothing).filter(has_room))
     }
 
     async fn keep_time(self: Arc<Self>) {
@@ -113,22 +125,41 @@ impl Gateways {
     /// Nothing but `wish` and chance goes into the choice, or the connection would name a caller (R2).
     pub fn choose(&self, wish: Wish) -> Option<Arc<Link>> {
         let owner = wish.sector.map(|sector| sector.run_among(self.usual));
-        let own = |may_be_late| self.all[owner?].link(may_be_late);
-        let other = |among: std::ops::Range<usize>, may_be_late| {
+        let own = |fault| self.all[owner?].link(fault);
+        let other = |among: std::ops::Range<usize>, fault| {
             let others = among.filter(|number| Some(*number) != owner);
-            others.filter_map(|number| self.all[number].link(may_be_late)).choose(&mut rand::rng())
+            others.filter_map(|number| self.all[number].link(fault)).choose(&mut rand::rng())
         };
-        let first = if wish.is_detour { None } else { own(false) };
-        first
-            .or_else(|| other(0..self.usual, false))
-            .or_else(|| self.spare())
-            .or_else(|| own(true))
-            .or_else(|| other(0..self.all.len(), true))
+        let prompt = |fault| {
+            let first = if wish.is_detour { None } else { own(fault) };
+            first.or_else(|| other(0..self.usual, fault)).or_else(|| self.spare(fault))
+        };
+        prompt(Borne::Nothing)
+            .or_else(|| prompt(Borne::OldHeads))
+            .or_else(|| own(Borne::Lateness))
+            .or_else(|| other(0..self.all.len(), Borne::Lateness))
     }
 
-    fn spare(&self) -> Option<Arc<Link>> {
+    fn spare(&self, fault: Borne) -> Option<Arc<Link>> {
         let fit = self.all[self.usual..].iter();
-        spares::choose(fit.filter_map(|it| Some((&*it.standing, it.link(false)?))).collect())
+        spares::choose(fit.filter_map(|it| Some((&*it.standing, it.link(fault)?))).collect())
+    }
+
+    /// Whom to ask for heads in this round. Each has its turn, so that one is soon found to be behind,
+    /// or to have caught up.
+    pub fn in_turn(&self, is_spare: bool, round: usize) -> Option<Arc<Link>> {
+        let (usual, spares) = self.all.split_at(self.usual);
+        let among = if is_spare { spares } else { usual };
+        let pick = |fault| {
+            let links = Vec::from_iter(among.iter().filter_map(|it| it.link(fault)));
+            Some(links[round.checked_rem(links.len())?].clone())
+        };
+        pick(Borne::OldHeads).or_else(|| pick(Borne::Lateness))
+    }
+
+    /// Whether the spares stand in for the others, since none of those answers promptly.
+    pub fn has_only_spares(&self) -> bool {
+        self.all[..self.usual].iter().all(|it| it.link(Borne::OldHeads).is_none())
     }
 
     /// By a request, since a ping would reach no further than a balancer.
@@ -137,7 +168,7 @@ impl Gateways {
         loop {
             tokio::time::sleep(limits::TIMING_GAP).await;
             gateway.standing.forgive();
-            if let Some(link) = gateway.link(false) {
+            if let Some(link) = gateway.link(Borne::OldHeads) {
                 let _ = timed_deployment(&link).await;
             }
         }
@@ -185,7 +216,11 @@ impl Gateways {
 
 impl Gateway {
     /// Any of its fit links, each as likely as the next.
-    fn link(&self, may_be_late: bool) -> Option<Arc<Link>> {
+    fn link(&self, fault: Borne) -> Option<Arc<Link>> {
+        if fault == Borne::Nothing && self.standing.is_behind.load(Relaxed) {
+            return None;
+        }
+        let may_be_late = fault == Borne::Lateness;
         let fit =
             |place: &ArcSwapOption<Link>| place.load_full().filter(|it| it.is_fit(may_be_late));
         let drawn = &self.links[rand::random_range(0..self.links.len())];

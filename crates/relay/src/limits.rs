@@ -125,6 +125,13 @@ pub const TICK: Duration = Duration::from_millis(250);
 
 /// How often heads are fetched. It is the relay's part of the 3 s of promise 3.
 pub const HEADS_GAP: Duration = Duration::from_millis(100);
+/// How often a spare is asked too, in case the others are cut off from the ledger.
+pub const SPARE_HEADS_GAP: Duration = Duration::from_millis(250);
+/// A gateway is behind if it lacks a head that another called current so long before.
+pub const BEHIND_TIME: Duration = Duration::from_millis(1500);
+/// For how long such a word is remembered. It is less than [`UNCONFIRMED_TIME`], so that a relay whose
+/// heads only a spare has stays ready when the ledger goes down.
+pub const CURRENT_TIME: Duration = Duration::from_secs(4);
 /// How often the sealing key, the prices and the list of relays are fetched.
 pub const DOCUMENTS_GAP: Duration = Duration::from_millis(500);
 /// Nothing waits for one of those fetches, so a distant gateway can be given long.

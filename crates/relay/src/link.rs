@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use http::Uri;
-use quietmeter_mux::{Client, Error, Stream};
+use quietmeter_mux::{Client, Error, Fields, Stream};
 use quietmeter_protocol::{Sector, api};
 use rustls::pki_types::ServerName;
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -217,11 +217,21 @@ impl Link {
 
     /// The body at `path`, or `None` if the gateway has no such route.
     pub async fn get(&self, path: &str, limit: usize, patience: Duration) -> Result<Option<Bytes>> {
+        Ok(self.get_with_head(path, limit, patience).await?.map(|(_, body)| body))
+    }
+
+    pub async fn get_with_head(
+        &self,
+        path: &str,
+        limit: usize,
+        patience: Duration,
+    ) -> Result<Option<(Fields, Bytes)>> {
         let fetch = async {
             let (mut stream, mut body) = (self.request("GET", path, &[])?, Vec::new());
             // A call's window would cost a key file a hundred round trips.
             stream.widen(limit.try_into()?);
-            match stream.head().await?.status().unwrap_or_default() {
+            let head = stream.head().await?;
+            match head.status().unwrap_or_default() {
                 200 => {}
                 404 => return Ok(None),
                 status => bail!("it answered {status}"),
@@ -229,7 +239,7 @@ impl Link {
             while stream.read(&mut body).await? {
                 ensure!(body.len() <= limit, "it sent over {limit} bytes");
             }
-            Ok(Some(body.into()))
+            Ok(Some((head, body.into())))
         };
         let fetched = timeout(patience, fetch).await.context("it did not answer in time").flatten();
         fetched.with_context(|| format!("cannot get {}{path}", self.origin.url))

@@ -3,8 +3,8 @@
 //! A far link's window opens slowly, and its calls wait for the way as well. But spares have their own
 //! regions to serve, so the nearest may have room for only a part.
 
-use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU32};
 use std::time::Duration;
 
 use rand::seq::IteratorRandom;
@@ -26,11 +26,14 @@ pub struct Standing {
     /// Of the calls that would be its, those that it is offered.
     share: AtomicU32,
     pub throttle: Throttle,
+    /// It lacks heads that wallets are shown, and would refuse their spends.
+    pub is_behind: AtomicBool,
 }
 
 impl Default for Standing {
     fn default() -> Self {
-        Self { round_trip: u32::MAX.into(), share: ALL.into(), throttle: Throttle::default() }
+        let (throttle, is_behind) = Default::default();
+        Self { round_trip: u32::MAX.into(), share: ALL.into(), throttle, is_behind }
     }
 }
 

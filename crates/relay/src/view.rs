@@ -4,6 +4,7 @@
 //! sort wallets by when they read. So a view moves forwards freely, and any other way only rarely.
 //! Nothing here has a clock or a socket.
 
+use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -17,6 +18,19 @@ use crate::limits;
 pub struct Heads {
     pub bytes: Bytes,
     pub newest: Head,
+}
+
+/// Who offers some heads.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Witness {
+    /// A gateway that says that the ledger has lately confirmed them.
+    Current,
+    /// Another of the relay's own.
+    Usual,
+    /// Another that stands in for those, since none of them answers.
+    StandIn,
+    /// Any other. Its heads may be from before a restore, which can look later than the true ones.
+    Spare,
 }
 
 /// A signed document whose number only rises.
@@ -67,6 +81,8 @@ fn offer<T>(
 #[derive(Default)]
 pub struct View {
     heads: Option<Shown<Head>>,
+    /// The heads that have lately been called current, and when, oldest first.
+    current: VecDeque<(Head, Instant)>,
     key: Option<Shown<SealingKey>>,
     /// Each key that is taken out of turn puts this later.
     breaks_paid_off: Option<Instant>,
@@ -77,12 +93,37 @@ pub struct View {
 }
 
 impl View {
-    pub fn offer_heads(&mut self, newest: Head, now: Instant) -> bool {
+    pub fn offer_heads(&mut self, newest: Head, witness: Witness, now: Instant) -> bool {
+        while self.current.pop_front_if(|(_, at)| now - *at >= limits::CURRENT_TIME).is_some() {}
+        match witness {
+            Witness::Current => self.current.push_back((newest, now)),
+            Witness::Usual => {}
+            _ if !self.current.is_empty() => return false,
+            Witness::StandIn => {}
+            // While the ledger is down, it may keep what wallets have already seen.
+            Witness::Spare if self.shows_heads(&newest) => {}
+            Witness::Spare => return false,
+        }
         offer(&mut self.heads, newest, now, |offered, shown| match offered {
             _ if *offered == shown.value => Order::Same,
             _ if offered.may_follow(&shown.value) => Order::Later,
             _ => Order::Other(limits::BREAK_TIME),
         })
+    }
+
+    /// Whether calls should avoid a gateway that has offered `newest`, for which it was `asked` then.
+    /// Only current heads can put it behind, or one that a restore left out would draw all calls.
+    pub fn is_behind(
+        &self,
+        newest: &Head,
+        witness: Witness,
+        was_behind: bool,
+        asked: Instant,
+    ) -> bool {
+        let lacks = |head: &Head| newest.order() < head.order();
+        let stays = was_behind && witness != Witness::Current;
+        self.current.iter().any(|(head, at)| *at + limits::BEHIND_TIME <= asked && lacks(head))
+            || stays && self.heads.as_ref().is_some_and(|shown| lacks(&shown.value))
     }
 
     pub fn is_confirmed(&self, now: Instant) -> bool {
@@ -146,6 +187,7 @@ mod tests {
     use quietmeter_protocol::{DeploymentId, HeadKey, Root};
     use quietmeter_seal::KeySecret;
 
+    use super::Witness::*;
     use super::*;
 
     const HOUR: Duration = Duration::from_secs(3600);
@@ -168,12 +210,45 @@ mod tests {
     #[test]
     fn heads_go_back_or_sideways_only_once_no_gateway_shows_the_present_ones() {
         let (mut view, at) = (View::default(), clock());
-        assert!(view.offer_heads(head(1, 10), at(0)) && view.offer_heads(head(2, 20), at(0)));
-        assert!(!view.offer_heads(head(2, 20), at(20)));
+        assert!(
+            view.offer_heads(head(1, 10), Usual, at(0))
+                && view.offer_heads(head(2, 20), Usual, at(0))
+        );
+        assert!(!view.offer_heads(head(2, 20), Usual, at(20)));
         for other in [head(1, 10), head(2, 21)] {
-            assert!(!view.offer_heads(other, at(49)));
+            assert!(!view.offer_heads(other, Usual, at(49)));
         }
-        assert!(view.offer_heads(head(1, 10), at(50)));
+        assert!(view.offer_heads(head(1, 10), Usual, at(50)));
+    }
+
+    #[test]
+    fn a_current_spare_gives_the_heads_and_takes_the_calls_of_a_gateway_that_is_cut_off() {
+        let (mut view, at, [old, new]) = (View::default(), clock(), [head(1, 10), head(2, 20)]);
+        assert!(view.offer_heads(old, Current, at(0)) && !view.offer_heads(new, Spare, at(0)));
+        assert!(view.offer_heads(new, Current, at(1)));
+        assert_eq!([2, 3].map(|it| view.is_behind(&old, Current, false, at(it))), [false, true]);
+        // Then the ledger goes down.
+        for second in 2..99 {
+            assert!(
+                !view.offer_heads(old, Usual, at(second))
+                    && view.is_behind(&old, Usual, true, at(second))
+            );
+            assert!(!view.offer_heads(new, Spare, at(second)));
+        }
+        assert!(!view.is_behind(&new, Usual, true, at(99)));
+    }
+
+    #[test]
+    fn a_spare_that_missed_a_restore_neither_keeps_its_heads_shown_nor_brings_them_back() {
+        let (mut view, at, [restored, lost]) =
+            (View::default(), clock(), [head(1, 10), head(9, 90)]);
+        assert!(view.offer_heads(lost, Current, at(0)));
+        for second in 1..99 {
+            assert_eq!(view.offer_heads(restored, Current, at(second)), second == 30);
+            assert!([Spare, StandIn].iter().all(|it| !view.offer_heads(lost, *it, at(second))));
+            assert!(second < 4 || !view.is_behind(&restored, Current, true, at(second)));
+        }
+        assert!(!view.offer_heads(lost, Spare, at(999)) && view.shows_heads(&restored));
     }
 
     #[test]
@@ -193,7 +268,7 @@ mod tests {
     #[test]
     fn a_turn_just_after_the_start_and_then_a_restart_of_the_ledger_are_followed_at_once() {
         let (mut view, at) = (View::default(), clock());
-        assert!(view.offer_heads(head(1, 10), at(0)));
+        assert!(view.offer_heads(head(1, 10), Usual, at(0)));
         for (number, second) in [(7, 0), (8, 1), (90, 2)] {
             assert!(view.offer_key(key(number), HOUR, at(second)));
         }

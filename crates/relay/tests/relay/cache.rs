@@ -152,6 +152,31 @@ async fn gateways_that_lag_do_not_hold_back_a_rush_of_deposits() {
 }
 
 #[tokio::test]
+async fn heads_and_calls_go_by_a_spare_while_the_usual_gateway_is_cut_off_from_the_ledger() {
+    let (elsewhere, (arrive, mut arrivals)) = (Provider::new(1), mpsc::unbounded_channel());
+    elsewhere.lock().is_current = true;
+    let spare = Gateway::start(1, elsewhere.clone(), arrive).await;
+    let mut rig = Rig::with(1, |config| config.spares.push(spare.url.clone())).await;
+    let wallet = rig.wallet(1).await;
+    elsewhere.lock().deposit(1);
+    let heads = elsewhere.lock().heads.clone();
+    until("the new head", async || wallet.get(api::HEADS_PATH).await.unwrap() == heads).await;
+    let mut until_a_call_reaches = async |gateway| loop {
+        let _reply = wallet.call("/00", "call");
+        let arrival = tokio::select! { it = rig.arrivals.recv() => it, it = arrivals.recv() => it };
+        let reached = arrival.as_ref().unwrap().gateway;
+        arrival.unwrap().echo().await;
+        if reached == gateway {
+            break;
+        }
+        tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+    };
+    soon(until_a_call_reaches(1)).await;
+    rig.provider.lock().deposit(1);
+    soon(until_a_call_reaches(0)).await;
+}
+
+#[tokio::test]
 async fn a_later_generations_head_is_shown_only_with_its_switch_and_its_keys_are_checked() {
     let mut rig = Rig::start(1).await;
     let wallet = rig.wallet(1).await;

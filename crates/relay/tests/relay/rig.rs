@@ -47,6 +47,8 @@ pub struct Provider {
     /// While this is set, the questions whether a gateway has caught up, which it does not answer.
     pub behind: Option<Vec<SendResponse<Bytes>>>,
     pub withholds_tiles: bool,
+    /// Whether its gateways say that the ledger has confirmed their heads.
+    pub is_current: bool,
     /// How long each page takes.
     pub distance: Duration,
     /// How much longer it takes from some gateways, by their numbers.
@@ -84,6 +86,7 @@ impl Provider {
             behind,
             withholds_tiles,
             distance,
+            is_current: false,
             further: HashMap::new(),
             height,
         };
@@ -190,6 +193,7 @@ impl Gateway {
                     provider.asked.push(request.uri().path().into());
                     let page = provider.page(request.uri().path());
                     let head = Response::builder().status(if page.is_some() { 200 } else { 404 });
+                    let head = head.header(api::CURRENT_HEADER, u16::from(provider.is_current));
                     let answer = move || {
                         if let Ok(mut body) = respond.send_response(head.body(()).unwrap(), false) {
                             _ = body.send_data(page.unwrap_or_default().into(), true);
