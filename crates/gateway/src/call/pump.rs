@@ -10,7 +10,7 @@ use std::task::{Context, Poll, ready};
 use quietmeter_meter::{Flow, StreamMeter};
 use quietmeter_mux::Span;
 
-use crate::exchange::Outlet;
+use crate::exchange::{Outlet, Sealing};
 use crate::http::Fault;
 use crate::limits::{FOOTPRINT_PIECES, GATHERED_BYTES, UNCOUNTED_BYTES};
 use crate::rows::FirstLink;
@@ -35,18 +35,18 @@ impl Metered {
 pub struct Pump {
     pub stream: Box<Metered>,
     pub row: Option<FirstLink>,
-    pub outlet: Outlet,
+    /// `None` once the call has lost its first link, and writes to its row alone.
+    pub outlet: Option<Outlet>,
     /// Where the rest of that lay so many pieces ago.
     footprint: ([Span; 8], u8),
 }
 
-/// A piece at each of its steps. Each is empty between two pieces.
+/// A piece at each of its steps.
 #[derive(Default)]
 pub struct Buffers {
     data: Vec<u8>,
     events: Vec<u8>,
-    padded: Vec<u8>,
-    sealed: Vec<u8>,
+    sealing: Sealing,
 }
 
 /// How far a piece has come.
@@ -61,7 +61,7 @@ impl Piece {
 }
 
 impl Pump {
-    pub fn new(stream: Box<Metered>, row: Option<FirstLink>, outlet: Outlet) -> Self {
+    pub fn new(stream: Box<Metered>, row: Option<FirstLink>, outlet: Option<Outlet>) -> Self {
         Self { stream, row, outlet, footprint: Default::default() }
     }
 
@@ -78,7 +78,7 @@ impl Pump {
             spans[..3].copy_from_slice(&self.stream.answer.spans());
             spans[3..7]
                 .copy_from_slice(&self.row.as_ref().map(FirstLink::spans).unwrap_or_default());
-            spans[7] = self.outlet.spout.span();
+            spans[7] = self.outlet.as_ref().map(|it| it.spout.span()).unwrap_or_default();
         }
         *pieces = (*pieces + 1) % FOOTPRINT_PIECES;
     }
@@ -93,32 +93,23 @@ impl Pump {
         let read = ready!(pin!(self.stream.answer.append_to(&mut buffers.data)).poll(cx));
         let passed =
             read.map_err(|it| Piece::Read(Err(it))).and_then(|()| self.pass_on(buffers, may_wait));
-        [&mut buffers.data, &mut buffers.events, &mut buffers.sealed]
-            .into_iter()
-            .for_each(Vec::clear);
+        [&mut buffers.data, &mut buffers.events].into_iter().for_each(Vec::clear);
         Poll::Ready(passed)
     }
 
     fn pass_on(&mut self, buffers: &mut Buffers, may_wait: bool) -> Result<(), Piece> {
-        let (Self { stream, row, outlet, .. }, Buffers { data, events, padded, sealed }) =
-            (self, buffers);
+        let (Self { stream, row, outlet, .. }, Buffers { data, events, sealing }) = (self, buffers);
         if data.len() >= GATHERED_BYTES || stream.answer.is_done() {
             return Err(Piece::Read(Ok(data.clone())));
         }
         let flow = stream.take(data, events);
         // Only the task counts memory.
         let is_usual = flow == Flow::More && stream.meter.held_bytes() <= UNCOUNTED_BYTES;
-        if !(is_usual && row.as_ref().is_none_or(|row| row.keep(events))) {
+        let keep = if outlet.is_some() { FirstLink::keep } else { FirstLink::try_keep_for_another };
+        if !(is_usual && row.as_ref().is_none_or(|row| keep(row, events))) {
             return Err(Piece::Metered(events.clone(), flow));
         }
-        let mut rest = match &mut outlet.seal {
-            Some(seal) => (seal.piece_into(events, padded, sealed), &sealed[..]).1,
-            None => events,
-        };
-        if outlet.spout.try_send(&mut rest, may_wait) != Ok(true) {
-            outlet.unsent = rest.into();
-            return Err(Piece::NONE);
-        }
-        Ok(())
+        let is_sent = outlet.as_mut().is_none_or(|it| it.send(events, sealing, may_wait));
+        is_sent.then_some(()).ok_or(Piece::NONE)
     }
 }

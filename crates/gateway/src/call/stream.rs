@@ -20,6 +20,7 @@ use super::settle::Payment;
 use crate::exchange::{Caller, Ending, Refusal, Trailers};
 use crate::http::header;
 use crate::limits;
+use crate::rows::FirstLink;
 use crate::upstream::BackendReply;
 
 const EVENT_STREAM: &str = "text/event-stream";
@@ -234,7 +235,8 @@ impl<C: Caller> Forward<'_, C> {
             let later = gather.and_then(|it| it.waker(meter.events(), bytes, gather::longest()));
             if let Some(gather) =
                 gather.filter(|_| later.is_some() && counted(meter.held_bytes(), answer) == 0)
-                && let Some(outlet) = self.caller.lend()
+                && let outlet = self.caller.lend()
+                && (outlet.is_some() || self.row.as_ref().is_some_and(FirstLink::has_lost))
             {
                 gather.lend(Pump::new(stream, self.row.clone(), outlet));
                 (stream, piece) = self.await_pump(gather).await;
@@ -267,7 +269,7 @@ impl<C: Caller> Forward<'_, C> {
             () = self.caller.hung_up() => { self.caller_has_left(); }
         }
         let (Pump { stream, outlet, .. }, piece) = gather.take_back();
-        self.caller.take_back(outlet);
+        outlet.into_iter().for_each(|it| self.caller.take_back(it));
         (stream, piece)
     }
 }

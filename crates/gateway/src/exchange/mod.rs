@@ -71,6 +71,29 @@ pub struct Outlet {
     pub unsent: Vec<u8>,
 }
 
+/// A piece on its way through a seal. Many outlets can share one.
+#[derive(Default)]
+pub struct Sealing {
+    padded: Vec<u8>,
+    sealed: Vec<u8>,
+}
+
+impl Outlet {
+    /// False if some of the piece is left `unsent`. The outlet must then be taken back.
+    pub fn send(&mut self, piece: &[u8], sealing: &mut Sealing, may_wait: bool) -> bool {
+        assert!(self.unsent.is_empty(), "this piece would overtake the last");
+        let Sealing { padded, sealed } = sealing;
+        sealed.clear();
+        let mut rest = match &mut self.seal {
+            Some(seal) => (seal.piece_into(piece, padded, sealed), &sealed[..]).1,
+            None => piece,
+        };
+        let is_sent = self.spout.try_send(&mut rest, may_wait) == Ok(true);
+        self.unsent.extend_from_slice(rest);
+        is_sent
+    }
+}
+
 /// Where one request's reply goes: either [`Caller::reply`], or [`Caller::begin`], any number of
 /// [`Caller::send`] and then [`Caller::end`]. A reply that is begun and not ended reaches the caller
 /// as a broken one.

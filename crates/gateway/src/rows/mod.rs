@@ -10,6 +10,7 @@
 //! | `table` | All rows, their memory and their time |
 //! | `resumable` | The call that writes a row |
 //! | `peers` | The links over which a row is read, here or from another gateway |
+//! | `shortcut` | How a resumed stream's pieces pass the tasks at both ends of such a link |
 //! | this one | The requests that resume and stop |
 
 mod growth;
@@ -17,6 +18,7 @@ mod packed;
 mod peers;
 mod resumable;
 mod row;
+mod shortcut;
 mod table;
 mod tail;
 
@@ -245,12 +247,7 @@ async fn pass_on(mut question: Question, head: Head, offset: u64, caller: &mut i
         // The head leaves by itself, so that a caller on a slow line soon knows that it has the answer.
         caller.send(&[]).await.ok()?;
         loop {
-            let next = tokio::select! {
-                biased;
-                next = question.next() => next?,
-                () = caller.hung_up() => return None,
-            };
-            match next {
+            match question.next_for(caller).await? {
                 (Part::Body(piece), _counted) => {
                     caller.send(&piece).await.ok()?;
                     question.has_passed_on(piece.len());

@@ -24,7 +24,9 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::row::{Part, Row};
+use super::shortcut::{Lent, Tap};
 use super::table::{Entry, Table, now};
+use crate::exchange::Caller;
 use crate::limits;
 use crate::load::holder::{Holder, Memory};
 use crate::sockets::Letter;
@@ -95,6 +97,9 @@ struct Asker {
     /// The other end sends a window's worth at most.
     parts: mpsc::UnboundedSender<(Part, Memory)>,
     holder: Holder,
+    lent: Option<Box<Lent>>,
+    /// The bytes that have been passed on since the other end was last told.
+    passed: usize,
     _cut: DropGuard,
 }
 
@@ -276,7 +281,13 @@ impl Session {
     fn pose(self: Arc<Self>, holder: &Holder, question: impl FnOnce(u64) -> Message) -> Question {
         let ((sender, parts), cut) = (mpsc::unbounded_channel(), CancellationToken::new());
         let number = self.questions.fetch_add(1, Relaxed);
-        let asker = Asker { parts: sender, holder: holder.clone(), _cut: cut.clone().drop_guard() };
+        let asker = Asker {
+            parts: sender,
+            holder: holder.clone(),
+            lent: None,
+            passed: 0,
+            _cut: cut.clone().drop_guard(),
+        };
         self.asked.lock().insert(number, asker);
         self.send(question(number));
         Question { session: self, number, parts, cut }
@@ -298,6 +309,25 @@ impl Session {
         }
     }
 
+    /// False, with nothing sent, if the link's queue is full.
+    pub(super) fn try_answer(self: &Arc<Self>, number: u64, part: Part) -> bool {
+        let message = Message::Answer(number, part);
+        match &self.wire {
+            Some((sender, _)) => sender.send(&message).is_ok(),
+            None => (self.receive(message), true).1,
+        }
+    }
+
+    /// Makes room for so many more `bytes`, once that is worth a message.
+    fn count_passed(self: &Arc<Self>, number: u64, asker: &mut Asker, bytes: usize) {
+        // The other end reads on only while it has room for a whole piece.
+        const { assert!(2 * limits::RESUMED_PIECE_BYTES <= limits::RESUMED_WINDOW_BYTES) }
+        asker.passed += bytes;
+        if asker.passed >= limits::RESUMED_PIECE_BYTES {
+            self.send(Message::Passed(number, std::mem::take(&mut asker.passed) as u32));
+        }
+    }
+
     fn receive(self: &Arc<Self>, message: Message) {
         match message {
             Message::Ask(number, wish, resume) => {
@@ -307,7 +337,13 @@ impl Session {
             }
             Message::Answer(number, part) => {
                 let mut asked = self.asked.lock();
-                let Some(Asker { parts, holder, .. }) = asked.get(&number) else { return };
+                let Some(asker) = asked.get_mut(&number) else { return };
+                let (passed, part) = match &mut asker.lent {
+                    Some(lent) => lent.offer(part),
+                    None => (0, Some(part)),
+                };
+                self.count_passed(number, asker, passed);
+                let (Some(part), Asker { parts, holder, .. }) = (part, asker) else { return };
                 let (mut memory, cuts) =
                     (holder.memory(), matches!(part, Part::Gone | Part::Running { .. }));
                 memory.set(if let Part::Body(piece) = &part { piece.len() } else { 0 });
@@ -348,12 +384,12 @@ impl Session {
         } else {
             let found = entry.change(|row| row.ask(turn, offset, wish == Wish::Await, now()));
             let Part::Taken { .. } = found else { return Some(found) };
-            let (reader, window) =
-                (Reader { table: self.table.clone(), entry, turn }, window.clone());
+            let reader = Reader { table: self.table.clone(), entry, turn };
+            let tap = Arc::new(Tap { session: self.clone(), number, turn, window: window.clone() });
             tokio::spawn(async move {
                 session.answer(number, found).await;
                 let why = tokio::select! {
-                    Err(why) = session.read_out(number, &reader, &window) => why,
+                    Err(why) = session.read_out(&reader.entry, &tap) => why,
                     Err(why) = reader.entry.read(turn, |_| None::<()>) => why,
                 };
                 session.answer(number, why).await
@@ -363,19 +399,14 @@ impl Session {
         None
     }
 
-    async fn read_out(
-        self: &Arc<Self>,
-        number: u64,
-        Reader { entry, turn, .. }: &Reader,
-        window: &Semaphore,
-    ) -> Result<(), Part> {
-        let head = entry.read(*turn, |row| row.head().cloned()).await?;
+    async fn read_out(self: &Arc<Self>, entry: &Entry, tap: &Arc<Tap>) -> Result<(), Part> {
+        let Tap { number, turn, ref window, .. } = **tap;
+        let head = entry.read(turn, |row| row.head().cloned()).await?;
         self.answer(number, Part::Head(head)).await;
         loop {
             // Room first, so that a stalled reader's bytes stay in the row, where they are counted.
             let room = window.acquire_many(limits::RESUMED_PIECE_BYTES as u32).await;
-            let (mut room, part) =
-                (room.expect("it is never closed"), entry.read(*turn, Row::read).await?);
+            let (mut room, part) = (room.expect("it is never closed"), entry.read_on(tap).await?);
             let Part::Body(piece) = &part else { break self.answer(number, part).await };
             room.split(piece.len()).expect("no piece is longer").forget();
             self.answer(number, part).await;
@@ -390,9 +421,32 @@ impl Question {
         self.parts.recv().await
     }
 
+    /// The same for what follows the head, but short pieces may go straight to `caller` meanwhile.
+    /// `None` also if that has left. After `None`, or if this is cancelled, its reply must be broken off.
+    pub async fn next_for(&mut self, caller: &mut impl Caller) -> Option<(Part, Memory)> {
+        // Parts are sent under this lock, so none is waiting once the outlet has been lent.
+        let is_lent = self.session.asked.lock().get_mut(&self.number).is_some_and(|asker| {
+            let outlet = if self.parts.is_empty() { caller.lend() } else { None };
+            asker.lent = outlet.map(|it| Lent::new(it).into());
+            asker.lent.is_some()
+        });
+        let next = tokio::select! {
+            biased;
+            next = self.next() => next?,
+            () = caller.hung_up() => return None,
+        };
+        if is_lent {
+            let lent = self.session.asked.lock().get_mut(&self.number)?.lent.take();
+            caller.take_back(lent.expect("only this takes it").outlet);
+        }
+        Some(next)
+    }
+
     /// Makes room for as many more bytes.
     pub fn has_passed_on(&self, bytes: usize) {
-        self.session.send(Message::Passed(self.number, bytes as u32));
+        if let Some(asker) = self.session.asked.lock().get_mut(&self.number) {
+            self.session.count_passed(self.number, asker, bytes);
+        }
     }
 }
 

@@ -58,9 +58,19 @@ impl FirstLink {
         self.entry.write(|row| row.has_sent_all(self.turn).then(|| keep(row)).is_some())
     }
 
+    /// Whether the answer has left this link, which is for good.
+    pub fn has_lost(&self) -> bool {
+        self.entry.look(|row| !row.is_held_by(self.turn))
+    }
+
+    /// Keeps a piece once this link has gone. False, with nothing kept, if the row is full or closed.
+    pub fn try_keep_for_another(&self, piece: &[u8]) -> bool {
+        self.entry.pass_on(piece)
+    }
+
     /// The memory that keeping a piece touches.
     pub fn spans(&self) -> [Span; 4] {
-        let [block, pattern, end] = self.entry.write(|row| row.spans());
+        let [block, pattern, end] = self.entry.look(Row::spans);
         [Span::of(&*self.entry), block, pattern, end]
     }
 
@@ -86,16 +96,17 @@ impl FirstLink {
     /// Keeps a piece once this link has gone. It waits while the row is full.
     async fn keep_for_another(&self, piece: &[u8], holder: &Holder) -> Result<(), Fault> {
         let (entry, _stall) = (&self.entry, holder.stall());
-        let has_room = entry.until(|row| match row.is_closed() {
-            true => Some(Err(Fault::Closed)),
-            false => row.has_room(entry.allowance(row)).then_some(Ok(())),
-        });
-        tokio::select! {
-            biased;
-            room = has_room => room?,
-            () = holder.must_stop() => return Err((entry.change(Row::close), Fault::NoRoom).1),
+        while !self.try_keep_for_another(piece) {
+            let has_room = entry.until(|row| match row.is_closed() {
+                true => Some(Err(Fault::Closed)),
+                false => row.has_room(entry.allowance(row)).then_some(Ok(())),
+            });
+            tokio::select! {
+                biased;
+                room = has_room => room?,
+                () = holder.must_stop() => return Err((entry.change(Row::close), Fault::NoRoom).1),
+            }
         }
-        entry.write(|row| row.push(piece, entry.allowance(row)));
         Ok(())
     }
 }

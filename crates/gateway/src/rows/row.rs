@@ -231,6 +231,11 @@ impl Row {
         }
     }
 
+    /// Whether the request with this turn has the answer, and has been given all that was pushed.
+    pub fn is_caught_up_by(&self, turn: u32) -> bool {
+        self.is_held_by(turn) && self.sent == self.tail.kept().end
+    }
+
     /// The request with this turn has passed on all that was pushed. False if it has lost the answer.
     pub fn has_sent_all(&mut self, turn: u32) -> bool {
         self.is_held_by(turn).then(|| self.sent = self.tail.kept().end).is_some()

@@ -3,9 +3,9 @@
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, HashMap};
 use std::future::poll_fn;
-use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
 use std::task::{Poll, Waker};
 use std::time::{Duration, Instant};
 
@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use quietmeter_protocol::Token;
 
 use super::row::{Part, Row};
+use super::shortcut::Tap;
 use crate::limits::{
     CRAMPED_TAIL_BYTES, FREE_ROWS_SHARE, FREE_TAIL_BYTES, ROW_SHARDS, SENT_BYTES_SHARE, TAIL_BYTES,
 };
@@ -52,6 +53,8 @@ struct Shared {
     row: Row,
     call: Option<Waker>,
     reader: Option<Waker>,
+    /// That of a reader who waits for the body, and holds none of it.
+    tap: Weak<Tap>,
     /// When its shard will review it.
     review: Option<Instant>,
 }
@@ -94,7 +97,8 @@ impl Table {
         let row = Row::new(turn, is_paid);
         let room = self.rooms[usize::from(is_paid)].clone();
         room.used.fetch_add(row.memory(), Relaxed);
-        let shared = Shared { row, call: None, reader: None, review: None }.into();
+        let shared =
+            Shared { row, call: None, reader: None, tap: Weak::new(), review: None }.into();
         let entry = Arc::new(Entry { token, room, shared });
         entries.insert(token, entry.clone());
         Some(entry)
@@ -287,7 +291,30 @@ impl Entry {
     pub fn write<T>(&self, change: impl FnOnce(&mut Row) -> T) -> T {
         let shared = &mut *self.shared.lock();
         shared.reader.take().into_iter().for_each(Waker::wake);
-        self.counted(&mut shared.row, |row| {
+        self.grow(&mut shared.row, change)
+    }
+
+    /// For a call that has lost its first link: adds a piece to the body, unless the row is full or closed.
+    pub fn pass_on(&self, piece: &[u8]) -> bool {
+        let Shared { row, reader, tap, .. } = &mut *self.shared.lock();
+        let allowance = self.allowance(row);
+        if row.is_closed() || !row.has_room(allowance) {
+            return false;
+        }
+        let tap = tap.upgrade().filter(|tap| row.is_caught_up_by(tap.turn));
+        self.grow(row, |row| row.push(piece, allowance));
+        if !tap.is_some_and(|tap| tap.offer(piece) && row.has_sent_all(tap.turn)) {
+            reader.take().into_iter().for_each(Waker::wake);
+        }
+        true
+    }
+
+    pub fn look<T>(&self, look: impl FnOnce(&Row) -> T) -> T {
+        look(&self.shared.lock().row)
+    }
+
+    fn grow<T>(&self, row: &mut Row, change: impl FnOnce(&mut Row) -> T) -> T {
+        self.counted(row, |row| {
             let (before, outcome) = (row.memory(), change(row));
             if let Some(more @ 1..) = row.memory().checked_sub(before) {
                 row.growth.add(more, now());
@@ -337,16 +364,16 @@ impl Entry {
         turn: u32,
         take: impl Fn(&mut Row) -> Option<T>,
     ) -> Result<T, Part> {
+        poll_fn(|cx| self.shared.lock().poll_read(turn, &take, cx.waker())).await
+    }
+
+    /// The same for what follows the head. While it waits, short pieces go straight to `tap`.
+    pub async fn read_on(&self, tap: &Arc<Tap>) -> Result<Part, Part> {
         poll_fn(|cx| {
-            let Shared { row, call, reader, .. } = &mut *self.shared.lock();
-            if !row.is_held_by(turn) {
-                let why =
-                    if row.is_closed() { Part::Gone } else { Part::Running { is_due: false } };
-                return Poll::Ready(Err(why));
-            }
-            let Some(taken) = take(row) else { return wait(reader, cx.waker()) };
-            call.take().into_iter().for_each(Waker::wake);
-            Poll::Ready(Ok(taken))
+            let mut shared = self.shared.lock();
+            let read = shared.poll_read(tap.turn, Row::read, cx.waker())?;
+            shared.tap = if read.is_pending() { Arc::downgrade(tap) } else { Weak::new() };
+            read.map(Ok)
         })
         .await
     }
@@ -361,6 +388,24 @@ impl Entry {
             Ok(ticket) => ticket.map_or(Part::Gone, Part::Stopped),
             Err(_) => Part::Running { is_due: false },
         }
+    }
+}
+
+impl Shared {
+    fn poll_read<T>(
+        &mut self,
+        turn: u32,
+        take: impl Fn(&mut Row) -> Option<T>,
+        task: &Waker,
+    ) -> Poll<Result<T, Part>> {
+        let Self { row, call, reader, .. } = self;
+        if !row.is_held_by(turn) {
+            let why = if row.is_closed() { Part::Gone } else { Part::Running { is_due: false } };
+            return Poll::Ready(Err(why));
+        }
+        let Some(taken) = take(row) else { return wait(reader, task) };
+        call.take().into_iter().for_each(Waker::wake);
+        Poll::Ready(Ok(taken))
     }
 }
 

@@ -399,6 +399,28 @@ async fn a_busy_gateways_streams_end_break_stop_and_resume_as_a_quiet_ones_do() 
         reply.body.insert_str(0, &got[..7000]);
         assert_eq!(reply.body_without_ticket(), quiet[0].body_without_ticket());
 
+        // Longer than the window between gateways. A narrow one to the caller often leaves a piece half sent.
+        let other = beside(&rig, gateway).await;
+        let detour = Link::with_window(&other, 6000).await;
+        detour.key(&rig).await;
+        let resumes_by = async |link: &Link| {
+            let request = Call::model(CHAT, "[sim pace=2ms tokens=1500]", true);
+            let body = request.body.replace("\"max_tokens\":100", "\"max_tokens\":1500");
+            let (call, mut turns) = Turns::of(&rig, gateway, Call { body, ..request });
+            let (_, got) = first_sealed(2000, wide.begin(key, &call).await).await;
+            let (mut body, reader) = link.begin(key, &turns.next(RESUME_PATH, got.len())).await;
+            let mut sealed = Vec::new();
+            while sealed.len() < 6000 {
+                sealed.extend(soon(body.data()).await.unwrap().unwrap());
+            }
+            body.flow_control().release_capacity(sealed.len()).unwrap();
+            let rest = open(reader, &[sealed, whole(body).await].concat());
+            let all = turns.next(RESUME_PATH, 0).to(gateway).await.body;
+            assert!(got + &rest.body == all && all.ends_with("[DONE]\n\n"));
+            assert!(all.len() > 200_000, "{}", all.len());
+        };
+        join_all([&wide, &narrow, &detour].map(resumes_by)).await;
+
         let long = Call::model("/v1/messages", "[sim pace=8ms tokens=90 stall=600s]", true);
         let (left, (stopped, mut turns)) = (rig.pay(long.clone()), Turns::of(&rig, gateway, long));
         drop(first_sealed(4000, wide.begin(key, &left).await).await);
