@@ -7,6 +7,7 @@
 mod backlog;
 mod cache;
 mod call;
+mod crew;
 mod front;
 mod gateways;
 mod generations;
