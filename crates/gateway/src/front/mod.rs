@@ -150,3 +150,6 @@ async fn read(
     }
     Ok(Request { head, body, memory, in_line: None })
 }
+
+#[cfg(test)]
+mod tests;

@@ -526,6 +526,62 @@ mod tests {
         assert!(table.memory() <= 20_000 && can_resume(&entry, 3, 8900 * length));
     }
 
+    /// Rows that are each owed all that they have: running and delivered chats, and plain answers.
+    fn crowd(table: &Table) -> Vec<(Arc<Entry>, usize)> {
+        let begin = |number: u8| {
+            let size = 100 + 10 * usize::from(number);
+            if number % 3 == 2 {
+                return (row(table, number, 90 * size, 1000), 90 * size);
+            }
+            let entry = chat(table, number);
+            (0..size).for_each(|at| send(&entry, &event(at, 40)));
+            if number % 3 == 1 {
+                entry.write(|row| row.end(Some(Trailers::default()), now()));
+                table.leave(&entry, 1, RESUME_TIME);
+            }
+            (entry, size * event(0, 40).len())
+        };
+        (0..120).map(begin).collect()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_crowd_of_rows_is_held_to_the_bound_at_once_and_no_further_and_the_longest_pay_for_it()
+     {
+        for most in [5 << 20, 4 << 20, 3 << 20] {
+            let table = Table::new();
+            let (rows, whole) = (crowd(&table), table.memory());
+            table.fit(1 << 20, whole);
+            assert!(table.memory() == whole && whole > most, "{} of {whole}", table.memory());
+            table.fit(1 << 20, most);
+            assert!(
+                (most / 4 * 3..=most).contains(&table.memory()),
+                "{} of {most}",
+                table.memory()
+            );
+            let sizes = rows.iter().map(|(entry, _)| entry.look(Row::memory));
+            assert_eq!(table.memory(), sizes.sum::<usize>());
+            assert!(rows.iter().all(|(entry, sent)| can_resume(entry, 2, sent - 500)));
+            assert!(rows[..3].iter().all(|(entry, _)| can_resume(entry, 3, 0)));
+            assert!(rows[117..].iter().all(|(entry, _)| !can_resume(entry, 3, 0)));
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_crowd_of_chats_that_go_on_growing_stays_within_the_bound_and_keeps_its_newest_events()
+     {
+        let (table, most, length) = (Table::new(), 2 << 20, event(0, 40).len());
+        let chats = Vec::from_iter((0..100).map(|number| chat(&table, number)));
+        for at in 0..1000 {
+            let event = event(at, 40);
+            chats.iter().for_each(|entry| send(entry, &event));
+            if at % 10 == 9 {
+                table.fit(most / 2, most);
+                assert!(table.memory() <= most, "{} after {at} events", table.memory());
+            }
+        }
+        assert!(chats.iter().all(|it| can_resume(it, 2, 900 * length) && !can_resume(it, 3, 0)));
+    }
+
     #[test]
     fn answers_that_nobody_fetches_cost_no_paid_chat_its_tail() {
         for first in [100, 200] {

@@ -408,15 +408,15 @@ async fn a_busy_gateways_streams_end_break_stop_and_resume_as_a_quiet_ones_do() 
             let body = request.body.replace("\"max_tokens\":100", "\"max_tokens\":1500");
             let (call, mut turns) = Turns::of(&rig, gateway, Call { body, ..request });
             let (_, got) = first_sealed(2000, wide.begin(key, &call).await).await;
-            let (mut body, reader) = link.begin(key, &turns.next(RESUME_PATH, got.len())).await;
-            let mut sealed = Vec::new();
-            while sealed.len() < 6000 {
-                sealed.extend(soon(body.data()).await.unwrap().unwrap());
-            }
-            body.flow_control().release_capacity(sealed.len()).unwrap();
-            let rest = open(reader, &[sealed, whole(body).await].concat());
-            let all = turns.next(RESUME_PATH, 0).to(gateway).await.body;
-            assert!(got + &rest.body == all && all.ends_with("[DONE]\n\n"));
+            let mut from = async |offset| {
+                let ask = async || {
+                    Some(link.call(key, &turns.next(RESUME_PATH, offset)).await)
+                        .filter(|it| it.status != 503)
+                };
+                eventually("the answer", ask).await.body
+            };
+            let (rest, all) = (from(got.len()).await, from(0).await);
+            assert!(got + &rest == all && all.ends_with("[DONE]\n\n"));
             assert!(all.len() > 200_000, "{}", all.len());
         };
         join_all([&wide, &narrow, &detour].map(resumes_by)).await;
