@@ -241,7 +241,8 @@ pub const SHED_SHARE: usize = 32;
 pub const SHED_UNSEEN_SHARE: usize = 4;
 /// A connection's bytes are queued in the network if its round trip is an eighth and this much longer
 /// than its shortest. That is looked at so often, and the shortest is kept for at least so long.
-pub const QUEUED_TIME: Duration = Duration::from_millis(4);
+/// Busy virtual machines add up to 8 ms with no queue, and gathering leaves events 12 of their 60.
+pub const QUEUED_TIME: Duration = Duration::from_millis(12);
 pub const PATH_LOOKS: Duration = Duration::from_millis(16);
 pub const PATH_MEMORY: Duration = Duration::from_secs(10);
 /// How often the limit on open calls is reviewed.

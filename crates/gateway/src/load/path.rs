@@ -55,7 +55,7 @@ mod tests {
             let round_trip = Duration::from_millis(millis);
             path.is_queued(now, || Some(Flight { round_trip, is_busy }))
         };
-        assert!(!after(PATH_LOOKS, 80, true) && !after(PATH_LOOKS, 90, true));
+        assert!(!after(PATH_LOOKS, 80, true) && !after(PATH_LOOKS, 99, true));
         assert!(!after(PATH_LOOKS, 120, false) && after(PATH_LOOKS, 120, true));
         assert!(after(PATH_MEMORY, 120, true));
         assert!(!after(PATH_MEMORY, 120, true));
