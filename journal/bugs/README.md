@@ -144,6 +144,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [Across a rotation and a restore, a payout was neither paid nor returned](redemption-lost.md)
 - [A refill over a thin link fetched its pages again and again](refill-over-thin-link.md)
 - [After a stall of the store, repeating `withdraw` took the money twice](refused-payout-made-twice.md)
+- [A relay whose gateways were cut off from the ledger showed no new deposit](relay-keeps-stale-heads.md)
 - [A stall between relay and gateway lost paid answers](relay-stall-loses-paid-answers.md)
 - [Relayed calls used up a gateway's descriptors](relayed-calls-use-up-descriptors.md)
 - [A ping did not say which call it was about](relayed-free-call-hangs-behind-balancer.md)
