@@ -3,11 +3,11 @@
 use std::cell::Cell;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail, ensure};
 use bytes::Bytes;
 use http::{HeaderValue, Request, Uri, header};
 use quietmeter_protocol::api::{Code, LAST, REFUNDS_PATH, RESUME_HEADER, TICKET_HEADER};
-use quietmeter_protocol::{GatewayName, Money, RefundTicket, Resume, Token};
+use quietmeter_protocol::{GatewayName, Home, Money, RefundTicket, Resume, Token};
 use quietmeter_transport::Backoff;
 
 use super::balancer::Aim;
@@ -28,6 +28,7 @@ const SILENCE: Duration = Duration::from_secs(20);
 const ROOT_WITHIN: Duration = Duration::from_secs(3);
 const ROOT_POLL: Duration = Duration::from_millis(50);
 const LONGEST_PAUSE: Duration = Duration::from_secs(8);
+const RAN_TWICE: &str = "one spend ran the backend twice";
 
 pub struct Call<'a> {
     pub worker: &'a Worker,
@@ -84,8 +85,7 @@ impl Call<'_> {
         }
 
         let was_offered = self.lane.offered().is_some();
-        let (homes, region) = &worker.shared.homes;
-        self.lane.move_to(homes.any(region.as_deref()));
+        self.lane.move_to(worker.shared.home());
         let unproved = mint
             .bind(self.lane.offer(mint, terms, hashes), &head, target, &self.order.body)
             .at(self.lane.home());
@@ -98,7 +98,11 @@ impl Call<'_> {
         };
         let (outcome, was_retried) = self.insist(first, &mut aim, &spend, published).await?;
         let ticket = match outcome {
-            Outcome::Served(reply) => self.served(aim.gateway, &reply).await?,
+            Outcome::Served(reply) => match self.served(aim.gateway, &reply).await? {
+                Some(ticket) => ticket,
+                None if matches!(twin, Some(Outcome::Served(_))) => bail!(RAN_TWICE),
+                None => return Ok(()),
+            },
             // An earlier arrival's offer was accepted after all, so this one pays with the next ticket.
             Outcome::Spent(ticket) if was_offered => {
                 worker.note("already spent by an earlier try");
@@ -129,6 +133,13 @@ impl Call<'_> {
                 return Ok(());
             }
             Outcome::Spent(_) => bail!("a fresh ticket was called spent"),
+            Outcome::Refused(Code::TicketBarred, ..) if self.lane.home() != Home::NONE => {
+                ensure!(!self.has_open_home(), "a ticket of an open home was barred");
+                worker.note("paid again after its home closed");
+                self.lane.leave_home();
+                self.token = Token(rand::random());
+                return Box::pin(self.run()).await;
+            }
             Outcome::Refused(code, told, message)
                 if code.retryable() || matches!(code, Code::StaleRoot | Code::GenerationEnded) =>
             {
@@ -164,7 +175,7 @@ impl Call<'_> {
             _ => twin,
         };
         match again {
-            Some(Outcome::Served(_)) => bail!("one spend ran the backend twice"),
+            Some(Outcome::Served(_)) => bail!(RAN_TWICE),
             Some(Outcome::Spent(other)) => {
                 ensure!(other == ticket, "one spend got two different tickets");
                 worker.note("repeat got the same ticket");
@@ -239,14 +250,21 @@ impl Call<'_> {
         })
     }
 
-    async fn served(&mut self, gateway: usize, answered: &Answered) -> Result<RefundTicket> {
+    /// Returns no ticket if the call's home closed before any other region had heard of it.
+    async fn served(
+        &mut self,
+        gateway: usize,
+        answered: &Answered,
+    ) -> Result<Option<RefundTicket>> {
         let (worker, Answered { reply, connected }) = (self.worker, answered);
         let (status, expected) = (reply.status, self.order.status());
         ensure!(status == expected, "an honest call got {status}, and not {expected}");
         let hung_up = self.conduct == Conduct::HangUp && status.is_success();
         let is_usual = self.order.reading == Reading::Promptly && self.order.failure.is_none();
         let overhead = (reply.first_byte - self.due).saturating_sub(reply.backend_time);
-        let trip = worker.shared.distances.as_ref().map_or(Duration::ZERO, |distances| {
+        // A ticket with a home needs no far round trip, so none is excused.
+        let distances = worker.shared.distances.as_ref().filter(|_| self.lane.home() == Home::NONE);
+        let trip = distances.map_or(Duration::ZERO, |distances| {
             distances.round_trip(gateway, &self.lane.nullifier())
         }) + worker.shared.client_distance;
         worker.count(self.second, |slice| {
@@ -271,7 +289,8 @@ impl Call<'_> {
             Some(ticket) => ticket,
             None => {
                 worker.note(if hung_up { "hung up" } else { "ticket fetched after the reply" });
-                collect(worker, self.lane).await?.context("a served spend is called unspent")?
+                let Some(ticket) = self.fetch_ticket().await? else { return Ok(None) };
+                ticket
             }
         };
         match worker.redeem(self.wallet, self.lane, &ticket).await? {
@@ -281,7 +300,29 @@ impl Call<'_> {
             charge if hung_up => ensure!(charge < *self.order.charge.end(), "a hang-up cost more"),
             _ => bail!("the charge is not the price of the usage"),
         }
-        Ok(ticket)
+        Ok(Some(ticket))
+    }
+
+    /// For a call that has run. A look-up does not see a claim that only a home holds (H8), so such a
+    /// ticket may be called unspent until its second claim lands or its home closes.
+    async fn fetch_ticket(&self) -> Result<Option<RefundTicket>> {
+        let deadline = Instant::now() + REFUND_WITHIN;
+        loop {
+            if let Some(ticket) = collect(self.worker, self.lane).await? {
+                return Ok(Some(ticket));
+            }
+            let may_be_hidden = self.lane.home() != Home::NONE && Instant::now() < deadline;
+            ensure!(may_be_hidden, "a served spend is called unspent");
+            if !self.has_open_home() {
+                self.worker.note("served by a home that was then lost");
+                return Ok(None);
+            }
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        }
+    }
+
+    fn has_open_home(&self) -> bool {
+        self.worker.shared.homes.0.open(None).contains(&self.lane.home())
     }
 
     pub fn next_turn(&self) -> Resume {

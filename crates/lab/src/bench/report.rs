@@ -112,7 +112,9 @@ pub struct Second {
     pub offered: u64,
     pub paid: u64,
     pub failed: u64,
+    /// Beyond the round trip, and with it.
     pub p99_ms: f64,
+    pub whole_p99_ms: f64,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -144,6 +146,7 @@ impl Report {
             paid: slice.paid,
             failed: slice.failed,
             p99_ms: slice.beyond_trip.millis_at(0.99),
+            whole_p99_ms: slice.overhead.millis_at(0.99),
         });
         Self {
             offered_per_s: round(total.offered as f64 / duration_s),

@@ -13,7 +13,7 @@ use futures_util::StreamExt;
 use http::Request;
 use quietmeter_ledger_client::Window;
 use quietmeter_meter::PriceTable;
-use quietmeter_protocol::{Deployment, Head, Money, RefundTicket, Sector, Spend, Token};
+use quietmeter_protocol::{Deployment, Head, Home, Money, RefundTicket, Sector, Spend, Token};
 use rand_distr::{Distribution, Zipf};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio_util::task::TaskTracker;
@@ -61,6 +61,16 @@ pub struct Shared {
     pub clock: Clock,
     /// The head that every gateway has had time to see, and when the ledger had published it.
     pub head: watch::Receiver<(Head, Instant)>,
+}
+
+impl Shared {
+    /// The home for a new ticket. Like a wallet, it names none in a region whose relays are all lost.
+    pub fn home(&self) -> Home {
+        let (homes, region) = &self.homes;
+        let near = self.relays.as_ref().zip(region.as_deref());
+        let is_lost = near.is_some_and(|(relays, region)| !relays.serve(region));
+        if self.workload.uses_homes && !is_lost { homes.any(region.as_deref()) } else { Home::NONE }
+    }
 }
 
 pub struct Worker {

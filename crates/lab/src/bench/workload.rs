@@ -37,6 +37,8 @@ pub struct Workload {
     pub past_relays: bool,
     /// Whether callers offer their spends again and resume their answers, as wallets do.
     pub persistent: bool,
+    /// Whether tickets name homes, if the cluster has any. One cluster can so be measured both ways.
+    pub uses_homes: bool,
     /// Whether a cluster that the bench starts serves TLS.
     pub tls: bool,
     /// Whether its gateways speak HTTP/2 to the backend.
@@ -71,6 +73,7 @@ impl Default for Workload {
             calls_per_connection: NonZeroU16::MIN,
             past_relays: false,
             persistent: false,
+            uses_homes: true,
             tls: false,
             backend_http2: true,
             latency_limit: Duration::from_millis(25),

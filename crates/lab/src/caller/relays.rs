@@ -95,6 +95,11 @@ impl Relays {
         Ok(Self { all, key })
     }
 
+    /// Whether any relay of this region is ready.
+    pub fn serve(&self, region: &str) -> bool {
+        self.all.iter().any(|relay| *relay.node.region == *region && relay.health.is_ready())
+    }
+
     /// A relay in the region of `gateway`, or any if none there is ready. It is the `shunned` one only
     /// if no other is ready. Where gateways stand in for relays, it is `gateway` itself.
     pub fn near(&self, gateway: &Node, shunned: Option<usize>) -> usize {

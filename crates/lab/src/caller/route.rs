@@ -51,7 +51,7 @@ pub struct Route {
     near_relay: Option<SocketAddr>,
     /// A round trip that is added to the real one.
     distance: Duration,
-    /// How long an HTTP/2 peer may answer no ping.
+    /// How long an HTTP/2 peer may take to accept a connection, or answer no ping.
     silence: Duration,
 }
 
@@ -108,7 +108,8 @@ impl Route {
 
     /// An HTTP/2 connection. `held` is dropped with the socket.
     pub async fn multiplex(&self, held: impl Send + 'static) -> Result<quietmeter_mux::Client> {
-        let socket = match (&self.tls, self.dial().await?) {
+        let socket = tokio::time::timeout(self.silence, self.dial()).await??;
+        let socket = match (&self.tls, socket) {
             (Some((tls, name)), socket) => Either::Left(tls.connect(name.clone(), socket).await?),
             (None, socket) => Either::Right(socket),
         };

@@ -133,6 +133,11 @@ impl Lane {
         }
     }
 
+    /// For a ticket whose home has closed. A real wallet would cancel it, and pay with the next.
+    pub(crate) fn leave_home(&mut self) {
+        self.home = Home::NONE;
+    }
+
     /// That of its ticket. With notes it is known only once the ticket has been offered.
     pub fn nullifier(&self) -> Nullifier {
         self.offers.last().map_or(self.nullifier, |offer| offer.claim.nullifier)
