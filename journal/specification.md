@@ -25,3 +25,26 @@ A model wrote the missing reasons from the rules around them, so they explain a 
 - The signed lists of relays and homes had no format, so another client could not have read them.
 - The protocol gave a checkpoint's limit as under 16 roots. With notes it is 40.
 - The table of rights at a store node lacked the observer, who may audit.
+
+## A second reading
+
+Another model compared the reasons with the designs, the journal and the code's comments. It changed 27 of about 160.
+
+| Rules | What was wrong |
+|---|---|
+| W12 | It promised returned money a whole lifetime, which is false after a switch. The reason is that tickets of two epochs mint |
+| S6 | Spending a ticket again is harmless. The harm of a false "not found" is that a wallet stops following its money |
+| S12 | One voter can rebuild another alone only with three replicas |
+| N15, H8 | Both blamed lost regions. But an entry has no note to fix its home, and a home's records are blank |
+| T5 | T3 already bounds an instalment's time. No reason for the hour was found |
+| N8, H10, O3, O4, S4, S22, D1, F14, M5 | They restated the rule or its effect, and did not say what would break |
+| C9, C11, K3, M3, W1, F5, F6, N17, S5 | They explained one clause, and missed the main danger |
+| H6, N18, S23 | They could be understood only by someone who knew the answer |
+
+The new reasons for S6, F6, N15 and T5 are still inferred, since no record gives one.
+
+The manual also said that a reference allows only eight payouts, and that catching up from a backup links every call since. Both hold only before notes.
+It gave 15 s for a call's wait at a lost home, and double for the store's CPU. Those were the design's guesses, where 25 to 28 s and a quarter more had been measured.
+
+**Repeats were a wrong guess at the length.** A script compared every pair of about 3,400 sentences by their rarer words, and found 266 alike on different pages. Most of the closest hundred were definitions that a guide needs, or no repeats at all.
+Cutting repeats, tuning values and accounts of the code took out about 4,500 words of 72,500, most of all from the gateway and the store.
