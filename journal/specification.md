@@ -28,7 +28,7 @@ A model wrote the missing reasons from the rules around them, so they explain a 
 
 ## A second reading
 
-Another model compared the reasons with the designs, the journal and the code's comments. It changed 27 of about 160.
+Another model compared the reasons with the designs, the journal and the code's comments. It mended the 27 below, of 161, and reworded a dozen more.
 
 | Rules | What was wrong |
 |---|---|
@@ -47,4 +47,4 @@ The manual also said that a reference allows only eight payouts, and that catchi
 It gave 15 s for a call's wait at a lost home, and double for the store's CPU. Those were the design's guesses, where 25 to 28 s and a quarter more had been measured.
 
 **Repeats were a wrong guess at the length.** A script compared every pair of about 3,400 sentences by their rarer words, and found 266 alike on different pages. Most of the closest hundred were definitions that a guide needs, or no repeats at all.
-Cutting repeats, tuning values and accounts of the code took out about 4,500 words of 72,500, most of all from the gateway and the store.
+Cutting repeats, tuning values and accounts of the code took out about 4,000 words of 72,500, most of all from the gateway and the store.
