@@ -24,6 +24,8 @@ pub const RESTART_TIME: Duration = Duration::from_secs(3);
 pub const RETRY_PAUSE: Duration = Duration::from_millis(200);
 /// How often a call may be told that its generation has ended before that time starts to count.
 pub const SWITCHES_PER_CALL: usize = 4;
+/// How often an accepted spend makes up for a proof that was too slow for its root or epoch, in one call.
+pub const STALE_ROOTS_OVERCOME: usize = 8;
 /// Jobs that must succeed in a row before earlier failures stop counting.
 pub const RECOVERED_AFTER: usize = 8;
 /// A proxy that has paid for nothing in this long saves which of its calls have ended.

@@ -139,7 +139,7 @@ pub(crate) async fn work_through(
                 match run(wallet, jobs, fee).await {
                     Ok(paid) => {
                         progressed = Instant::now();
-                        patience.succeeded();
+                        patience.succeeded(&paid);
                         fees.extend(paid);
                     }
                     Err(Error::InProgress) => {}

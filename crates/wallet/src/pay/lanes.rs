@@ -83,7 +83,7 @@ pub(super) async fn search(
                     let cause = "a built-in call went unanswered".into();
                     patience.endure(Error::Unreachable(cause)).await?;
                 }
-                Ok(_) => patience.succeeded(),
+                Ok(paid) => patience.succeeded(&paid),
                 Err(cause) => drop(patience.endure(cause).await?),
             }
         }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use quietmeter_protocol::api::Code;
 use quietmeter_wallet_core::error::{Error, Result};
-use quietmeter_wallet_core::lanes::Job;
+use quietmeter_wallet_core::lanes::{Job, Purpose};
 
 use crate::disk::leases::Lease;
 use crate::limits;
@@ -17,6 +17,7 @@ pub(crate) struct Patience {
     failing_since: Option<Instant>,
     successes: usize,
     has_met_stale_root: bool,
+    stale_roots_overcome: usize,
     switches: usize,
     pub has_met_a_home: bool,
 }
@@ -47,7 +48,15 @@ impl Patience {
     }
 
     /// One success proves little: a look-up that works may alternate with a spend that never does.
-    pub fn succeeded(&mut self) {
+    pub fn succeeded(&mut self, paid: &[Purpose]) {
+        // A spend has come in time since, so the next stale one deserves its try too.
+        if self.has_met_stale_root
+            && !paid.is_empty()
+            && self.stale_roots_overcome < limits::STALE_ROOTS_OVERCOME
+        {
+            self.has_met_stale_root = false;
+            self.stale_roots_overcome += 1;
+        }
         self.successes += 1;
         if self.successes == limits::RECOVERED_AFTER {
             self.failing_since = None;
@@ -90,20 +99,29 @@ mod tests {
 
     use super::*;
 
+    fn refusal(code: Code) -> Error {
+        let (message, price, rates, payout) = Default::default();
+        Error::Refused(ErrorDetail { code, message, retryable: false, price, rates, payout })
+    }
+
+    #[tokio::test]
+    async fn a_slow_crossing_outlasts_a_few_stale_proofs_if_spends_are_accepted_between_them() {
+        for (paid, more) in [(&[Purpose::Renew][..], limits::STALE_ROOTS_OVERCOME), (&[], 0)] {
+            let mut patience = Patience::default();
+            for stale in 0..=more + 1 {
+                patience.failing_since = Instant::now().checked_sub(2 * limits::RETRY_TIME);
+                assert_eq!(patience.endure(refusal(Code::StaleRoot)).await.is_ok(), stale <= more);
+                patience.succeeded(paid);
+            }
+        }
+    }
+
     #[tokio::test]
     async fn a_call_outlasts_a_few_switches_however_long_each_takes() {
         let mut patience = Patience::default();
         for switch in 0..=limits::SWITCHES_PER_CALL {
             patience.failing_since = Instant::now().checked_sub(2 * limits::RETRY_TIME);
-            let (code, message) = (Code::GenerationEnded, String::new());
-            let ended = Error::Refused(ErrorDetail {
-                code,
-                message,
-                retryable: false,
-                price: None,
-                rates: None,
-                payout: None,
-            });
+            let ended = refusal(Code::GenerationEnded);
             assert_eq!(patience.endure(ended).await.is_ok(), switch < limits::SWITCHES_PER_CALL);
         }
     }
