@@ -100,7 +100,8 @@ fn opens_whole(release: &str, audited: (u64, u128), check: impl Fn(&Disk)) {
             }
             all.extend(records);
         }
-        assert_eq!((totals(&all).count, totals(&all).charged), audited);
+        let spends = totals(&all).of_spends();
+        assert_eq!((spends.count, spends.charged), audited);
         assert!(saved.values().all(|saved| saved.progress.whole_since.is_some()));
         check(&rig.disk);
         rig.disk.stop().unwrap();
@@ -126,6 +127,12 @@ fn a_node_that_version_0_3_1_ran_opens_whole_and_is_being_upgraded_until_it_is_t
     let memory = copy_of("0.3.1");
     open(&memory).disk.end_upgrade();
     assert!(!open(&memory).disk.is_being_upgraded());
+}
+
+/// Its wallet paid by notes, so it holds pages too.
+#[test]
+fn a_node_that_version_0_4_0_ran_opens_whole() {
+    opens_whole("0.4.0", (15, 644_250), |disk| assert!(disk.notes().contains_key(&Topic::Stop)));
 }
 
 #[test]

@@ -1,13 +1,15 @@
 //! Ledgers of earlier releases open whole, and take a newer format only when every member can.
 
+use std::collections::BTreeSet;
 use std::fs;
+use std::path::Path;
 use std::time::Duration;
 
 use quietmeter_ledger::{SinceBackup, backup};
 use quietmeter_ledger_client::message::{OLDEST_SPOKEN, PROTOCOL, Request, Response, Success};
 use quietmeter_ledger_client::{Deposit, Error, Peer, Redemption, VoucherRefusal};
 use quietmeter_protocol::{HeadKey, Money};
-use quietmeter_shardmap::NodeId;
+use quietmeter_shardmap::{Layout, NodeId};
 use quietmeter_testkit::{eventually, free_address, until};
 use quietmeter_transport::{Client, Protocol, Role};
 use serde_json::json;
@@ -20,6 +22,7 @@ use crate::harness::{Cluster, DAY_MS};
 use crate::payouts::voucher;
 use crate::restore::signed;
 use crate::rollback::{halted, lose_and_restore};
+use crate::showing::show;
 
 /// Copies of three running nodes of each release, after 300 deposits and one start of `store-0`. Those of
 /// 0.3.0 and their backup also hold a named payment, notices and two redemptions. Never write them again.
@@ -179,39 +182,72 @@ async fn beside_a_member_of_0_3_1_the_ledger_does_all_that_it_did_and_keeps_its_
     until("the upgrade", async || !can_be_read_by_0_3_1(&cluster).await).await;
 }
 
-/// These are from a `dev` cluster that was killed after two deposits. Of its three vouchers the first was
-/// redeemed and the second voided. The milestone is a store node's.
-#[tokio::test]
-async fn all_that_0_3_1_stored_opens_whole_and_cannot_be_put_back_once_more_is_kept() {
-    let path = |name: &str| format!("{FIXTURES}/0.3.1/{name}");
-    let (mut cluster, read) = (released("0.3.1"), |name| fs::read(path(name)).unwrap());
+/// Starts the ledger of a `dev` cluster, with whatever its keepers had. It had two deposits, and of its three
+/// vouchers the first was redeemed and the second voided.
+async fn resumed(release: &str) -> Cluster {
+    let fixture = Path::new(FIXTURES).join(release);
+    let (mut cluster, read) = (released(release), |name| fs::read(fixture.join(name)).unwrap());
     cluster.deployment = serde_json::from_slice(&read("deployment.json")).unwrap();
     cluster.head_key = HeadKey::from_seed(&read("head-seed").try_into().unwrap());
     cluster.stop_keepers();
     cluster.start_all();
-    let operator = cluster.operator();
-    for (number, (_, node)) in operator.status().await.unwrap().map.nodes().enumerate() {
-        cluster.keepers[number].address = Some(node.spec.address.clone());
+    let map = cluster.operator().status().await.unwrap().map;
+    cluster.keepers.resize_with(map.nodes().count(), Default::default);
+    for (number, (_, node)) in map.nodes().enumerate() {
+        let keeper = &mut cluster.keepers[number];
+        for file in fixture.join(&node.spec.name).read_dir().into_iter().flatten().flatten() {
+            fs::copy(file.path(), keeper.disk.path().join(file.file_name())).unwrap();
+        }
+        keeper.address = Some(node.spec.address.clone());
         cluster.start_keeper(number);
     }
     until("the upgrade", async || !can_be_read_by_0_3_1(&cluster).await).await;
+    // The milestone is a store node's.
     let shown = Request::Witness(Some(postcard::from_bytes(&read("milestone")).unwrap()));
     let answer = cluster.client("gateway", Role::Gateway).call(&shown).await;
     assert!(answer.is_ok(), "{answer:?}");
+    cluster
+}
 
-    let vouchers = String::from_utf8(read("vouchers")).unwrap();
+/// Checks the money in a [`resumed`] ledger, and again after a restore from its release's backup.
+async fn check_with_its_backup(cluster: &mut Cluster, release: &str) {
+    let (fixture, operator) = (Path::new(FIXTURES).join(release), cluster.operator());
+    let vouchers = fs::read_to_string(fixture.join("vouchers")).unwrap();
     for last in [Redemption::Redeemed, Redemption::AlreadyRedeemed] {
         assert_eq!(operator.totals().await.unwrap().deposited, 25_000_000_000);
         let verdicts = [Ok(Redemption::AlreadyRedeemed), Err(VoucherRefusal::Lapsed), Ok(last)];
         for (voucher, verdict) in vouchers.lines().zip(verdicts) {
             assert_eq!(operator.redeem(voucher.parse().unwrap()).await.unwrap(), verdict);
         }
-        lose_and_restore(&mut cluster, path("ledger.backup").as_ref()).await;
-        cluster.start_restored().await;
+        lose_and_restore(cluster, &fixture.join("ledger.backup")).await;
+        cluster.start_all();
+        for number in 0..cluster.keepers.len() as u32 {
+            show(cluster, number, Default::default()).await.unwrap();
+        }
     }
+}
+
+/// That cluster was killed.
+#[tokio::test]
+async fn all_that_0_3_1_stored_opens_whole_and_cannot_be_put_back_once_more_is_kept() {
+    let mut cluster = resumed("0.3.1").await;
+    check_with_its_backup(&mut cluster, "0.3.1").await;
     cluster.stop_all().await;
-    (0..3)
-        .for_each(|it| _ = fs::copy(path(&format!("ledger-{it}.redb")), cluster.file(it)).unwrap());
+    for node in 0..3 {
+        fs::copy(format!("{FIXTURES}/0.3.1/ledger-{node}.redb"), cluster.file(node)).unwrap();
+    }
     cluster.start_all();
     halted(&cluster, "a restore").await;
+}
+
+/// That cluster had notes, homes, nine store nodes and one rotation.
+#[tokio::test]
+async fn all_that_0_4_0_stored_opens_whole() {
+    let mut cluster = resumed("0.4.0").await;
+    let map = cluster.operator().status().await.unwrap().map;
+    assert_eq!((map.nodes().count(), map.layout()), (9, Layout { shards: 36, cells: 2 }));
+    let homes = map.homes().filter(|(_, site)| site.is_open());
+    let homes = BTreeSet::from_iter(homes.map(|(_, site)| (&*site.region, site.shards().count())));
+    assert_eq!(homes, [("r0", 12), ("r1", 12), ("r2", 12)].into());
+    check_with_its_backup(&mut cluster, "0.4.0").await;
 }

@@ -1,6 +1,7 @@
 //! The map's rules, its placement and its controller, through the public interface.
 
 mod homes;
+mod released;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
