@@ -13,7 +13,7 @@ use tokio_util::sync::CancellationToken;
 use crate::disk::{Applied, Disk, FILE_NAME, Reading, Trouble};
 use crate::duties::pace::{self, Pace};
 use crate::duties::{
-    agree, calendar, controller, depose, keepers, scrub, sealing, timers, witness,
+    agree, calendar, controller, depose, homes, keepers, scrub, sealing, timers, witness,
 };
 use crate::node::Node;
 use crate::raft::rejoin;
@@ -172,6 +172,7 @@ async fn take_part(node: &Node, ready: &watch::Sender<bool>) -> anyhow::Result<(
             agree::compare_states(replica),
             scrub::scrub(node, replica),
             controller::control(node, replica),
+            homes::tend(node, replica),
             sealing::keep_keys(node, replica),
             migrate::upgrade_when_ready(replica),
             depose::watch_progress(node, replica),

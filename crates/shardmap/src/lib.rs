@@ -27,7 +27,9 @@ pub use attention::{Concern, Severity, concerns, is_healthy, progress};
 pub use bench::{Bench, Outlook};
 pub use command::{Command, Refusal};
 pub use hash::{Layout, StoreKey};
-pub use homes::{Founder, HomePolicy, HomeState, Patience, Site, home_concerns, home_horizon};
+pub use homes::{
+    Founder, HomePolicy, HomeState, Patience, Silences, Site, home_concerns, home_horizon,
+};
 pub use keeping::Lineage;
 pub use liveness::Liveness;
 pub use map::{Delta, Duty, Node, NodeId, ShardMap, SpreadDelta};

@@ -10,12 +10,11 @@ use parking_lot::Mutex;
 use quietmeter_ledger_core::keeping::KEPT_SINCE;
 use quietmeter_ledger_core::state::Change;
 use quietmeter_shardmap::limits::{MAX_NODES, SILENCE};
-use quietmeter_shardmap::{Command, Founder, Liveness, Move, Mover, Severity, ShardMap, concerns};
+use quietmeter_shardmap::{Command, Liveness, Move, Mover, Severity, ShardMap, concerns};
 use tokio::task::spawn_blocking;
 
 use crate::disk::Applied;
 use crate::duties::calendar::date;
-use crate::duties::homes;
 use crate::limits::{CONTROL_EVERY, PEER_POLL};
 use crate::node::Node;
 use crate::raft::peers::{PeerAnswer, PeerRequest};
@@ -75,22 +74,19 @@ pub async fn control(node: &Node, replica: &Replica) {
     // Planning for hundreds of nodes takes too long to repeat while nothing changes.
     let mut at_rest_with = None;
     let (mut mover, began) = (Mover::default(), Instant::now());
-    let mut founder = Founder::default();
     loop {
         tokio::time::sleep(CONTROL_EVERY).await;
         let leading = replica.raft.is_leader() && replica.was_current_within(SILENCE);
         if !leading || last_round.elapsed() > replica.paced(SILENCE) {
-            (listening_since, founder) = (Instant::now(), Founder::default());
+            listening_since = Instant::now();
         }
         last_round = Instant::now();
         if !leading {
             at_rest_with = None;
             report(None);
-            homes::report(None);
         } else if listening_since.elapsed() > SILENCE {
             let map = replica.applied().state.map.clone();
             let liveness = liveness(node, replica, &map, listening_since.elapsed()).await;
-            homes::tend(replica, &mut founder, &liveness, began.elapsed()).await;
             let state = |(id, _)| (liveness.is_up(id), liveness.is_dead(id));
             let facts = Some((map.version(), map.nodes().map(state).collect::<Vec<_>>()));
             if facts != at_rest_with {

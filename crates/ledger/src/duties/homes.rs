@@ -1,17 +1,41 @@
 //! Founds and closes homes as a [`Founder`] says (H7).
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use metrics::{counter, gauge};
 use quietmeter_ledger_core::state::{Change, Outcome, State};
-use quietmeter_shardmap::{Command, Founder, Liveness};
+use quietmeter_shardmap::limits::SILENCE;
+use quietmeter_shardmap::{Command, Founder, Liveness, Silences};
 
+use crate::duties::controller::liveness;
+use crate::limits::CONTROL_EVERY;
+use crate::node::Node;
 use crate::raft::replica::Replica;
 
-/// One round of the leader's controller.
-pub async fn tend(replica: &Replica, founder: &mut Founder, liveness: &Liveness, now: Duration) {
+/// Every node keeps count, since a lost region may take the leader with it. Only the leader acts.
+pub async fn tend(node: &Node, replica: &Replica) {
+    let (mut founder, mut silences) = (Founder::default(), Silences::default());
+    let mut last_round = Instant::now();
+    loop {
+        tokio::time::sleep(CONTROL_EVERY).await;
+        let passed = std::mem::replace(&mut last_round, Instant::now()).elapsed();
+        let is_listening = replica.was_current_within(SILENCE) && passed <= replica.paced(SILENCE);
+        let now = silences.listened(if is_listening { passed } else { Duration::ZERO });
+        let state = &replica.applied().state;
+        report((is_listening && replica.raft.is_leader()).then_some(state));
+        let has_work = are_wanted(state) || state.map.homes().next().is_some();
+        if !has_work {
+            founder = Founder::default();
+        } else if is_listening && now > SILENCE {
+            let mut liveness = liveness(node, replica, &state.map, Duration::MAX).await;
+            silences.discount(&mut liveness);
+            round(replica, &mut founder, &liveness, now).await;
+        }
+    }
+}
+
+async fn round(replica: &Replica, founder: &mut Founder, liveness: &Liveness, now: Duration) {
     let state = &replica.applied().state;
-    report(Some(state));
     let mut commands = founder.plan(&state.map, liveness, are_wanted(state), now);
     let may_found = state.check_fit_for_homes(liveness).is_ok();
     commands.retain(|command| may_found || !matches!(command, Command::FoundHome { .. }));
@@ -23,7 +47,7 @@ pub async fn tend(replica: &Replica, founder: &mut Founder, liveness: &Liveness,
         *founder = Founder::default();
         return;
     }
-    for command in commands {
+    for command in commands.into_iter().take_while(|_| replica.raft.is_leader()) {
         match (replica.commit(Change::Map(command.clone())).await, command) {
             (Ok(Outcome::Map(Ok(home))), Command::FoundHome { region, .. }) => {
                 tracing::info!(home, region, "founded a home")

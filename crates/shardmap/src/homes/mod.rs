@@ -5,6 +5,7 @@
 mod attention;
 mod founder;
 mod list;
+mod silences;
 
 use std::collections::BTreeMap;
 
@@ -14,6 +15,7 @@ use serde::{Deserialize, Serialize};
 pub use self::attention::home_concerns;
 pub use self::founder::{Founder, Patience};
 use self::list::Listing;
+pub use self::silences::Silences;
 use crate::limits::{HOME_EPOCHS, HOME_SHARDS, HOMES_PER_REGION};
 use crate::placement::{self, Regions};
 use crate::{
