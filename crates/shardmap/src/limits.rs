@@ -55,6 +55,8 @@ pub const MOVE_PAUSE: Duration = Duration::from_secs(300);
 pub const HOME_EPOCHS: u32 = 3;
 /// The most shards of one home. Their numbers within it take a byte.
 pub const HOME_SHARDS: usize = 256;
+/// The seats of a home that a node copies at once. Each has a few epochs of blank records.
+pub const HOME_COPIES_PER_NODE: usize = 12;
 /// With fewer regions, no home is founded unasked.
 pub const HOME_REGIONS: usize = 3;
 /// The most that are in the map at once, counting those that are being retired.

@@ -205,6 +205,18 @@ impl ShardMap {
         hosts.map(|(id, _)| id).filter(is_fit).collect()
     }
 
+    /// The homes in which `node` has at least two seats more than another that could take them.
+    pub fn homes_overloading(&self, node: NodeId) -> Vec<Home> {
+        let is_uneven = |site: &Site| {
+            let mut loads = vec![0; self.nodes.len()];
+            site.shards.iter().flat_map(Shard::nodes).for_each(|it| loads[it.0 as usize] += 1);
+            let load = |node: NodeId| loads.get(node.0 as usize).copied().unwrap_or(0);
+            let own = load(node);
+            own > 1 && self.hosts(&site.region).into_iter().any(|other| load(other) + 1 < own)
+        };
+        self.homes().filter(|(_, site)| is_uneven(site)).map(|(name, _)| name).collect()
+    }
+
     /// The nodes' zones, between which seats are spread as they otherwise are between regions.
     pub(crate) fn zones(&self) -> Regions {
         let zones = &self.homes.policy.zones;

@@ -1,9 +1,12 @@
 //! Which seats of homes to move next. They stay in their region, and spread over its zones.
 //!
-//! They hold only a few epochs, so they need no heir (S25).
+//! They hold only a few epochs, so they need no heir (S25). Any one shard's outage closes the home, so to
+//! move them in turn would only prolong that risk.
+
+use std::cmp::Reverse;
 
 use super::Planner;
-use crate::limits::MOVES_PER_PLAN;
+use crate::limits::{HOME_COPIES_PER_NODE, MOVES_PER_PLAN};
 use crate::{Move, NodeId, Site, Standing};
 
 impl Planner<'_> {
@@ -12,10 +15,11 @@ impl Planner<'_> {
         let (zones, mut hosts) = (self.map.zones(), self.map.hosts(&site.region));
         hosts.retain(|node| self.targets.contains(node) && !self.is_full(*node));
         let mut loads = vec![0_usize; self.map.nodes.len()];
+        let mut copies = loads.clone();
         for seat in site.shards().flat_map(|(_, shard)| &shard.seats) {
             let node = seat.member.node.0 as usize;
             loads[node] += 1;
-            self.copies[node] += usize::from(seat.standing == Standing::Copying);
+            copies[node] += usize::from(seat.standing == Standing::Copying);
         }
         // Those that are halfway go first.
         let mut shards = Vec::from_iter(site.shards());
@@ -35,18 +39,23 @@ impl Planner<'_> {
                     || is_tidy && is_better && !(shard.has_benched() && shard.is_active(from));
                 let may_go = self.may_move(shard, from)
                     && (!is_up(from) || self.may_begin(shard))
-                    && !(shard.open && self.is_busy(to));
+                    && !(shard.open && copies[to.0 as usize] >= HOME_COPIES_PER_NODE);
                 let step = self.step(id, from, to).filter(|_| is_due && may_go)?;
                 Some(Move { step, shard: id, from, to })
             };
             // A node that is down goes first, since a move of any other would stop the shard.
-            let mut nodes = Vec::from_iter(shard.nodes());
-            nodes.sort_by_key(|node| (is_up(*node), shard.is_active(*node)));
+            let seated = Vec::from_iter(shard.nodes());
+            let mut nodes = seated.clone();
+            nodes.sort_by_key(|&node| {
+                let load = Reverse(loads[node.0 as usize]);
+                let crowd = Reverse(zones.held(&seated, zones.of(node)));
+                (is_up(node), shard.is_active(node), !self.is_leaving(node), crowd, load)
+            });
             let next = nodes.into_iter().find_map(step_from);
             if let Some(step) = next.filter(|_| self.moves.len() < MOVES_PER_PLAN) {
                 let [from, to] = [step.from, step.to].map(|node| node.0 as usize);
                 (loads[from], loads[to]) = (loads[from] - 1, loads[to] + 1);
-                self.copies[to] += 1;
+                copies[to] += 1;
                 self.moves.push(step);
             }
         }

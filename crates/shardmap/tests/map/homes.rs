@@ -219,6 +219,32 @@ fn a_drained_nodes_seats_stay_in_the_region_or_else_the_home_closes() {
 }
 
 #[test]
+fn a_new_node_gets_its_share_of_a_home_in_one_plan_and_no_seat_moves_twice() {
+    for (zones, share) in [([0, 0, 0, 0], 9), ([0, 1, 0, 2], 12)] {
+        let mut cluster = Cluster::of(9, 3);
+        cluster.run(1);
+        let zones = [0, 3, 6, 9].map(|it| (format!("store-{it}"), zones[it / 3].to_string()));
+        cluster.apply(Command::SetHomes(HomePolicy { is_on: true, zones: zones.into() }));
+        let home = cluster.map.home_of("r0");
+        assert_eq!(cluster.watched.homes_overloading(NodeId(0)), []);
+        cluster.add(9, 0);
+        assert_eq!(cluster.watched.homes_overloading(NodeId(0)), [home]);
+
+        let mut seats = cluster.seats(home);
+        let mut moves = Mover::default().plan(&cluster.map, &cluster.liveness, cluster.now);
+        moves.retain(|it| it.shard.home() == home);
+        assert_eq!(moves.len(), share);
+        for (at, nodes) in (0..).zip(&mut seats) {
+            for step in moves.iter().filter(|it| it.shard == ShardId::at_home(home, at)) {
+                *nodes.iter_mut().find(|it| **it == step.from.0).unwrap() = 9;
+            }
+        }
+        cluster.run(20);
+        assert_eq!(cluster.seats(home), seats);
+    }
+}
+
+#[test]
 fn an_outgrown_home_gets_a_successor_and_closes_two_epochs_later() {
     let mut cluster = Cluster::of(9, 3);
     cluster.run(1);

@@ -24,7 +24,7 @@ pub(super) struct Benching {
     returns_at: Option<Tick>,
     /// When it was last benched, and for how long it will stay if that soon happens again.
     flapping: Option<(Tick, Tick)>,
-    /// The map has this node drained, or names an heir to this seat.
+    /// The map has this node drained, or with too many of this home's seats, or names an heir to this one.
     pub is_to_move: bool,
 }
 

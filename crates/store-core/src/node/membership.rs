@@ -100,6 +100,7 @@ impl<S: Storage> Node<S> {
             }
         }
         let is_drained = self.map.node(id).is_some_and(|node| node.duty == Duty::Draining);
+        let overloading = self.map.homes_overloading(id);
         for (&shard, replica) in &mut self.replicas {
             let Some(view) = self.map.shard(shard) else { continue };
             replica.adopt(&mut self.io, me, view);
@@ -108,8 +109,9 @@ impl<S: Storage> Node<S> {
             {
                 replica.follow_members(&mut self.io);
             }
-            replica.benching.is_to_move =
-                is_drained || self.map.heirs().get(&shard).is_some_and(|heir| heir.from == id);
+            replica.benching.is_to_move = is_drained
+                || overloading.contains(&shard.home())
+                || self.map.heirs().get(&shard).is_some_and(|heir| heir.from == id);
             replica.is_outdated &= !me.is_some_and(|me| view.is_reopened_from(me));
             if let Some(seat) = view.seat_of(id) {
                 replica.heed_vouch(seat);
