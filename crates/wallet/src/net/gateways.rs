@@ -231,7 +231,7 @@ impl Gateways {
 
     /// The same for a spend, which first tries the names of its sector, and the relays in its home's `region`.
     pub fn for_spend(&self, nullifier: Nullifier, region: Option<&str>) -> Result<Round> {
-        Ok(Round::new(self.way()?.for_spend(nullifier.sector(), region)))
+        Ok(Round::new(self.way()?.for_spend(nullifier.sector(), region)).for_a_home_in(region))
     }
 
     async fn open(&self, to: &Hop, bytes: usize) -> Result<Connection, Miss> {

@@ -80,12 +80,17 @@ pub(crate) struct Round {
     /// What a gateway that did answer said or got wrong. It tells more than the silence of others.
     verdict: Option<Error>,
     pause: Option<Duration>,
+    /// The region of the spend's home.
+    home: Option<String>,
 }
 
 impl Iterator for Round {
     type Item = Hop;
 
     fn next(&mut self) -> Option<Hop> {
+        if let (Some(home), Some(Error::Refused(_))) = (&self.home, &self.verdict) {
+            self.untried.retain(|hop| !(hop.is_in(home) && hop.is_shunned()));
+        }
         self.untried.pop_front()
     }
 }
@@ -100,7 +105,14 @@ impl Round {
             may_be_the_network: false,
             verdict: None,
             pause: None,
+            home: None,
         }
+    }
+
+    /// A relay of that `region` which fails gets no second try once a gateway has answered (F17). The round
+    /// would still be connecting to a lost region long after its home had closed.
+    pub fn for_a_home_in(self, region: Option<&str>) -> Self {
+        Self { home: region.map(Into::into), ..self }
     }
 
     pub fn with_last(mut self, suspect: Option<&Hop>) -> Self {

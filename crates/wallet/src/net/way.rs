@@ -183,6 +183,7 @@ mod tests {
     use std::collections::BTreeSet;
 
     use super::*;
+    use crate::net::round::{Miss, Round};
     use crate::net::route::Via;
 
     fn way(urls: &[&str], via: Via) -> Way {
@@ -240,6 +241,29 @@ mod tests {
         assert_eq!(orders(), ["aa"]);
         way.urls[0][0].failed();
         assert_eq!(orders(), ["aabb"]);
+    }
+
+    #[test]
+    fn a_homes_relay_that_fails_amid_a_round_gets_its_patient_try_only_if_no_gateway_has_answered()
+    {
+        for (is_answered, expected) in [(true, "baa"), (false, "baab")] {
+            let mut way =
+                way(&["http://gateway"], Via::Chosen(vec!["http://a".into(), "http://b".into()]));
+            (way.urls[1][0].region, way.urls[1][0].rank) = (Some("west".into()), 1);
+            let hops = way.for_spend(Sector::all().next().unwrap(), Some("west"));
+            let (mut round, mut tried) =
+                (Round::new(hops).for_a_home_in(Some("west")), String::new());
+            while let Some(hop) = round.next() {
+                tried += &hop.address.url[7..];
+                let refusal = r#"{"code": "shard_unavailable", "message": "", "retryable": true}"#;
+                let miss = match is_answered && !hop.is_in("west") {
+                    true => Miss::Refused(serde_json::from_str(refusal).unwrap(), None),
+                    false => "silence".into(),
+                };
+                round.missed(&hop, miss);
+            }
+            assert_eq!(tried, expected);
+        }
     }
 
     #[test]

@@ -196,7 +196,7 @@ impl Courier<'_> {
         }
     }
 
-    /// Tells the purses if the ticket's home seems lost (H12). Returns whether the call can still go round it. Once
+    /// Tells the purses if the ticket's home seems lost (F17). Returns whether the call can still go round it. Once
     /// its spend has left by another region, it would have to wait until that home is closed.
     fn takes_a_detour(&self, miss: &Miss) -> bool {
         let Signed { wallet, sent, region: Some(region), is_first, .. } = &self.signed else {
