@@ -11,6 +11,7 @@ mod deposits;
 mod field;
 pub mod files;
 mod generations;
+mod homes;
 mod keys;
 mod record;
 mod relays;

@@ -11,7 +11,7 @@ use anyhow::{Context, Result, bail, ensure};
 use quietmeter_ledger_client::Peer;
 use quietmeter_protocol::{Checkout, Epoch, Money, Relay, RelayList, Scheme};
 use quietmeter_scheme::{Design, Recipe};
-use quietmeter_shardmap::{HomePolicy, NodeSpec, shards_to_grow};
+use quietmeter_shardmap::{NodeSpec, shards_to_grow};
 use serde::{Deserialize, Serialize};
 
 use crate::{Address, Backend, Deposits, Memory, Name, Pool, Urls, field, files};
@@ -126,12 +126,9 @@ pub struct Store {
     /// How often a store node reads all its files through, looking for damage.
     #[serde(serialize_with = "humantime_serde::serialize", deserialize_with = "field::interval")]
     pub scrub_interval: Duration,
-    // A call then waits for a near round trip, and not a far one. Off because it doubles the store's
-    // CPU, and calls that were offered to a lost region wait. Turn it on where regions are far apart
-    // and users stay near. See journal/homes-in-the-map.md.
-    /// Whether each region gets a home, while spends are notes.
-    #[serde(skip_serializing_if = "std::ops::Not::not")]
-    pub homes: bool,
+    /// Whether each region gets a home, while spends are notes. With none, `found` and `home apply` turn
+    /// them on if the topology [suits them](Topology::suits_homes), and nothing turns them off.
+    pub homes: Option<bool>,
 }
 
 impl Default for Store {
@@ -142,7 +139,7 @@ impl Default for Store {
             // Longer than a reboot, since a replacement copies whole shards.
             replace_after: Duration::from_mins(5),
             scrub_interval: Duration::from_hours(24),
-            homes: false,
+            homes: None,
         }
     }
 }
@@ -387,12 +384,6 @@ impl Topology {
             shards: Some(self.store.shards.map_or(by_default, NonZeroU32::get)),
             round_trips: round_trips.collect(),
         }
-    }
-
-    /// What the ledger founds homes by.
-    pub fn home_policy(&self) -> HomePolicy {
-        let zone = |node: &Node| Some((node.name.to_string(), node.zone.as_ref()?.to_string()));
-        HomePolicy { is_on: self.store.homes, zones: self.nodes.iter().filter_map(zone).collect() }
     }
 
     fn check(&self) -> Result<(), Conflict> {

@@ -47,8 +47,8 @@ pub struct Args {
     /// How spends are proved: notes, or groth16 as in release 0.3.1 [default: notes]
     #[arg(long, value_name = "NAME", value_parser = parse_scheme)]
     scheme: Option<Scheme>,
-    // A call starts after a near round trip. Off as `store.homes` is, and on one machine nothing is far.
-    // Turn it on to try homes. See journal/homes-in-the-map.md.
+    // A call starts after a near round trip. Off because on one machine nothing is far.
+    // Turn it on to try homes. See journal/homes-by-default.md.
     /// Give each region a home. A new cluster then has notes, and enough nodes in each region
     #[arg(long)]
     homes: bool,
@@ -204,7 +204,7 @@ impl Args {
         }
         let mut after = before.clone();
         set(&mut after.credit.root_interval, self.root_interval);
-        after.store.homes |= self.homes;
+        set(&mut after.store.homes, self.homes.then_some(Some(true)));
         set(&mut after.store.replace_after, self.replace_after);
         set(&mut after.backend.url.0, Some(self.backend.clone()).filter(|urls| !urls.is_empty()));
         let is_known = |url| before.backend.url.0.contains(url);

@@ -1,6 +1,7 @@
 //! The sample topology, provisioned as an operator would, and then got wrong in ordinary ways.
 
 mod generations;
+mod homes;
 mod mishaps;
 mod offline;
 

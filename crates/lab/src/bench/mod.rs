@@ -207,7 +207,7 @@ impl Args {
             gateways,
             stores: self.stores,
             regions: self.regions,
-            store: Store { homes: self.homes, ..Shape::default().store },
+            store: Store { homes: self.homes.then_some(true), ..Shape::default().store },
             credit: Credit {
                 scheme: self.scheme,
                 proves_entries_only: self.proves_entries_only,

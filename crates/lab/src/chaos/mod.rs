@@ -302,7 +302,7 @@ async fn launch(args: &Args, program: Program, directory: &Path) -> Result<Fault
             ..Credit::default()
         },
         store: Store {
-            homes: args.homes,
+            homes: args.homes.then_some(true),
             replicas: args.replicas,
             shards: NonZeroU32::new(8).filter(|_| args.stores.is_none()),
             replace_after: faults::REPLACE_AFTER,

@@ -80,7 +80,7 @@ impl Default for Shape {
 impl Shape {
     /// With homes, and in each region a gateway, a relay and enough store nodes for one.
     pub fn with_homes(mut self) -> Self {
-        (self.store.homes, self.credit.scheme) = (true, Some(Scheme::Notes));
+        (self.store.homes, self.credit.scheme) = (Some(true), Some(Scheme::Notes));
         self.stores = self.stores.max(self.regions * usize::from(self.store.replicas));
         self.gateways = self.gateways.max(self.regions);
         self.relays = self.relays.max(self.regions);
@@ -128,7 +128,7 @@ impl Shape {
                 node.calls_per_address = self.calls_per_address.filter(|_| role == NodeRole::Relay);
                 node.memory =
                     self.memory.filter(|_| matches!(role, NodeRole::Gateway | NodeRole::Relay));
-                if self.store.homes && role == NodeRole::Store {
+                if self.store.homes == Some(true) && role == NodeRole::Store {
                     let zone = index / self.regions % usize::from(replicas);
                     node.zone = Name::try_from(format!("z{zone}")).ok();
                 }

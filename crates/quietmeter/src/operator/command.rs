@@ -332,7 +332,8 @@ async fn send_distances(cluster: &Cluster, ledger: &LedgerClient) -> Result<()> 
     let trips = cluster.topology.placement().round_trips;
     let (map, hasty) = (ledger.status().await?.map, ledger.clone().with_patience(PATIENCE));
     // Only `home apply` turns homes on or off.
-    let zones = HomePolicy { is_on: map.home_policy().is_on, ..cluster.topology.home_policy() };
+    let zones =
+        HomePolicy { is_on: map.home_policy().is_on, ..cluster.topology.home_policy(false) };
     for (setting, is_news, change) in [
         ("`round_trips`", map.round_trips() != trips, Change::SetRoundTrips(trips)),
         ("zones", *map.home_policy() != zones, Change::SetHomes(zones)),

@@ -6,7 +6,9 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::Subcommand;
 use quietmeter_ledger_client::Status as Reported;
 use quietmeter_protocol::{Epoch, Home};
-use quietmeter_shardmap::{Command as Change, Concern, HomeState, ShardMap, home_concerns};
+use quietmeter_shardmap::{
+    Command as Change, Concern, HomePolicy, HomeState, ShardMap, home_concerns,
+};
 use serde::Serialize;
 
 use super::Operator;
@@ -101,8 +103,7 @@ impl HomeCommand {
             }
             Self::Apply(at) => {
                 let operator = at.operator()?;
-                operator.send_home_policy().await?;
-                print(match operator.cluster.topology.store.homes {
+                print(match operator.send_home_policy().await? {
                     true => "homes are on; `quietmeter status` follows them",
                     false => "homes are off, and any that are open close now",
                 })
@@ -130,24 +131,29 @@ impl HomeCommand {
 }
 
 impl Operator {
-    /// Tells the ledger what the topology says of homes and zones, if that is news.
-    pub async fn send_home_policy(&self) -> Result<()> {
-        let policy = self.cluster.topology.home_policy();
-        if *self.ledger.status().await?.map.home_policy() != policy {
+    /// For a ledger whose homes `are_on` so far, or not.
+    pub(super) fn home_policy(&self, are_on: bool) -> HomePolicy {
+        let topology = &self.cluster.topology;
+        topology.home_policy(are_on || topology.suits_homes())
+    }
+
+    /// Tells the ledger what the topology says of homes and zones, if that is news. Returns whether homes are on.
+    pub async fn send_home_policy(&self) -> Result<bool> {
+        let map = self.ledger.status().await?.map;
+        let policy @ HomePolicy { is_on, .. } = self.home_policy(map.home_policy().is_on);
+        if *map.home_policy() != policy {
             let sent = self.ledger.change_map(Change::SetHomes(policy)).await;
             sent.context(
                 "the ledger was not told of homes and zones: run `quietmeter home apply`",
             )?;
         }
-        Ok(())
+        Ok(is_on)
     }
 
     /// Founds a home in `region` at once, and returns its name.
     pub async fn found_home(&self, region: &str) -> Result<Home> {
-        ensure!(
-            self.cluster.topology.store.homes,
-            "set `store.homes = true` in the topology first"
-        );
+        let are_on = self.ledger.status().await?.map.home_policy().is_on;
+        ensure!(self.home_policy(are_on).is_on, "set `store.homes = true` in the topology first");
         self.send_home_policy().await?;
         let after = self.ledger.status().await?.map.home_of(region);
         self.ledger.change_map(Change::FoundHome { region: region.into(), after }).await?;
@@ -162,7 +168,8 @@ impl Operator {
     /// `has_notes` is of the present generation.
     pub(super) fn home_concerns(&self, reported: &Reported, has_notes: bool) -> Vec<Concern> {
         let mut concerns = home_concerns(&reported.map, &reported.liveness, has_notes);
-        if *reported.map.home_policy() != self.cluster.topology.home_policy() {
+        let policy = reported.map.home_policy();
+        if *policy != self.cluster.topology.home_policy(policy.is_on) {
             let problem = "the ledger has other zones, or another `store.homes`, than the topology";
             concerns.push(note(problem.into(), "Run `quietmeter home apply`."));
         }

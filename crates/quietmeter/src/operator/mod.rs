@@ -79,7 +79,7 @@ impl Operator {
         let founding = self.ledger.found(self.cluster.topology.placement());
         founding.await.context("founding needs every ledger node running")?;
         self.cluster.mark_founded()?;
-        if self.cluster.topology.home_policy() != Default::default() {
+        if self.home_policy(false) != Default::default() {
             self.send_home_policy().await?;
         }
         Ok(true)

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use quietmeter::fetch;
 use quietmeter::local::{Program, Shape};
-use quietmeter_deploy::{Cluster, NodeRole};
+use quietmeter_deploy::{Cluster, NodeRole, RoundTrip, Topology};
 use quietmeter_lab::{Testbed, eventually};
 use quietmeter_protocol::api::HOMES_PATH;
 use quietmeter_protocol::{Home, HomeList, Scheme};
@@ -142,7 +142,7 @@ async fn homes_outlast_a_rotation_prune_early_and_go_when_turned_off() -> Result
 
     run(&testbed, "home reshape r0")?;
     list_at(&testbed, "gateway-0", (2, 1)).await?;
-    topology.store.homes = false;
+    topology.store.homes = Some(false);
     topology.write(&path)?;
     until_status_says(&testbed, "quietmeter home apply").await?;
     run(&testbed, "home apply")?;
@@ -160,4 +160,29 @@ async fn homes_wait_for_a_generation_of_notes() -> Result<()> {
     topology.write(&Cluster::topology_path(testbed.directory()))?;
     run(&testbed, "rotate --now")?;
     list_at(&testbed, "gateway-0", (1, 0)).await.map(drop)
+}
+
+/// Says nothing of homes, and that two regions are far apart.
+fn spread_out(topology: &mut Topology) {
+    let between = [0, 1].map(|at| topology.nodes[at].region.clone());
+    topology.round_trips = vec![RoundTrip { between, time: Duration::from_millis(20) }];
+    topology.store.homes = None;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn far_regions_get_homes_unasked_at_founding_and_later_only_by_home_apply() -> Result<()> {
+    let program = || Program::at(env!("CARGO_BIN_EXE_quietmeter"));
+    let new = Testbed::start_with(program(), one_home(), spread_out).await?;
+    list_at(&new, "gateway-0", (1, 0)).await?;
+    drop(new);
+
+    let old = Testbed::start_with(program(), one_home(), |it| it.store.homes = None).await?;
+    let mut topology = old.operator.cluster.topology.clone();
+    spread_out(&mut topology);
+    topology.write(&Cluster::topology_path(old.directory()))?;
+    run(&old, "found")?;
+    run(&old, "node add store-0")?;
+    assert!(!old.operator.ledger.status().await?.map.home_policy().is_on);
+    assert!(run(&old, "home apply")?.contains("homes are on"));
+    list_at(&old, "gateway-0", (1, 0)).await.map(drop)
 }
