@@ -42,6 +42,15 @@ fn a_ticket_with_a_home_runs_once_and_gets_one_refund_whatever_befalls_its_regio
     assert!(reached.iter().all(|count| *count >= 20), "{counts:?}");
 }
 
+/// A claim at a home once ran out of time in each: beside a settlement from before its floor, a dead rival's
+/// grants, and a record behind the horizon.
+#[test]
+fn rivals_at_a_home_are_not_told_that_it_has_no_majority() {
+    for seed in [2091, 3787, 4085].map(|it| HOME_SEEDS + it) {
+        assert_eq!(run(seed..seed + 1).violations, []);
+    }
+}
+
 /// In this seed a node starts just after a rollback into a restore, whose first map lacked that node.
 #[test]
 fn a_node_that_starts_during_a_restore_waits_for_a_map_with_its_name() {

@@ -80,6 +80,13 @@ impl Process {
     pub fn clock(&self, now: Tick) -> Tick {
         self.offset + now * self.rate / 100
     }
+
+    /// Has a fast clock go on at the true rate, from what it shows.
+    pub fn stop_gaining(&mut self, now: Tick) {
+        if self.rate > 100 {
+            (self.offset, self.rate) = (self.clock(now) - now, 100);
+        }
+    }
 }
 
 impl World {

@@ -11,7 +11,7 @@ pub(super) struct Evidence {
     /// Each claim, with the replica that showed it, if one did.
     claims: Vec<(Option<NodeId>, Terms)>,
     /// Whether a replica has refused a floor as behind its horizon.
-    has_expired: bool,
+    pub has_expired: bool,
     pub accepted: Option<Accepted>,
     pub highest: Ballot,
     pub running: bool,

@@ -1,6 +1,6 @@
 //! One claim, settling, look-up or recovery, from its first question to its outcome (S1 to S6).
 
-use quietmeter_protocol::{Epoch, Money};
+use quietmeter_protocol::{Epoch, Home, Money};
 use quietmeter_shardmap::{NodeId, ViewNumber};
 
 use super::evidence::Evidence;
@@ -405,8 +405,10 @@ impl Operation {
     /// The question cannot be carried.
     fn refused(&mut self, wire: &mut Wire) -> Next {
         let rival = self.rival_in_deadlock();
-        if rival.is_some_and(|it| it < self.tag) && wire.now - self.begun < self.deadline() - RESEND
-        {
+        // The last round may begin a resend late, which a shortened claim has no time for.
+        let has_time =
+            wire.now - self.begun < self.deadline() - RESEND && wire.now + 2 * RESEND < self.until;
+        if rival.is_some_and(|it| it < self.tag) && has_time {
             return self.stand_fast(wire);
         }
         self.setbacks += 1;
@@ -420,6 +422,16 @@ impl Operation {
             self.evidence = Evidence::default();
             self.pose(wire, Question::Claim(terms));
             return self.back_off(wire);
+        }
+        if self.slot.shard.home() != Home::NONE {
+            // H2: once it is filed, this floor cannot find it. Rivals would finish it again and again.
+            if self.evidence.accepted.as_ref().is_some_and(|it| it.settlement.epoch < terms.floor) {
+                return Next::Finish(Outcome::InProgress);
+            }
+            // No refund rests on the record, so a spend that is too old leaves it to the sweep.
+            if self.evidence.has_expired {
+                return Next::Finish(Outcome::Unavailable(Unavailable::Expired));
+            }
         }
         // The stored claim's floor may be behind the horizon while this spend's is not.
         self.evidence.note_terms(terms);

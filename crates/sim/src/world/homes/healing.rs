@@ -12,6 +12,10 @@ impl World {
     pub(in crate::world) fn heal_homes(&mut self) -> Verdict {
         self.wait_for("each region to have a home", Self::has_all_homes)?;
         self.wait_for("the homes' replicas to agree, and prune", Self::homes_have_converged)?;
+        // On a clock that runs threefold, one round trip can fill the 3 s that both claims share (H3).
+        for (gateway, now) in self.gateways.clone().into_iter().zip(std::iter::repeat(self.now)) {
+            self.process(gateway).stop_gaining(now);
+        }
         self.pass(CLOSING_HEEDED_AFTER + 2 * WATCH_HOLD)?;
         // As a wallet does: it sends its last spend again, and then cancels.
         for cancels in [false, true] {
