@@ -50,8 +50,8 @@ pub struct Callers {
     inbox: Inbox<News>,
     full_since: Option<Instant>,
     senders: HashMap<Caller, Sender>,
-    /// Each store node's newest link.
-    peers: HashMap<NodeId, Caller>,
+    /// Each store node's links, newest last. Of dials that overlap, it may keep one that opened here earlier.
+    peers: HashMap<NodeId, Vec<Caller>>,
     /// The last few fetches of each shard on each peer's link, and when a portion went back for each.
     fetches: HashMap<(Caller, ShardId), VecDeque<Fetch>>,
     _accepting: AbortOnDropHandle<()>,
@@ -99,7 +99,7 @@ impl Callers {
                 News::Opened(caller, node, sender) => {
                     self.senders.insert(caller, sender);
                     if let Some(node) = node {
-                        self.peers.insert(node, caller);
+                        self.peers.entry(node).or_default().push(caller);
                         return Some(Heard::PeerConnected(node));
                     }
                 }
@@ -108,9 +108,8 @@ impl Callers {
                     if node.is_some() {
                         self.fetches.retain(|(link, _), _| *link != caller);
                     }
-                    let is_newest = |node: &_| self.peers.get(node) == Some(&caller);
-                    if let Some(node) = node.filter(is_newest) {
-                        self.peers.remove(&node);
+                    if let Some(links) = node.and_then(|node| self.peers.get_mut(&node)) {
+                        links.retain(|link| *link != caller);
                     }
                 }
             }
@@ -132,8 +131,7 @@ impl Callers {
         node: NodeId,
         message: &PeerMessage,
     ) -> bool {
-        let (&PeerMessage::Fetch { tag, shard, .. }, Some(&caller)) =
-            (message, self.peers.get(&node))
+        let (&PeerMessage::Fetch { tag, shard, .. }, Some(caller)) = (message, self.link_of(node))
         else {
             return true;
         };
@@ -159,9 +157,9 @@ impl Callers {
     pub fn send_portion(&mut self, now: Instant, node: NodeId, message: &PeerMessage) -> bool {
         if let PeerMessage::Fetched { tag, shard, fetched } = message
             && fetched.is_portion()
-            && let Some(caller) = self.peers.get(&node)
-            && let Some(sender) = self.senders.get(caller)
-            && let Some(fetches) = self.fetches.get_mut(&(*caller, *shard))
+            && let Some(caller) = self.link_of(node)
+            && let Some(sender) = self.senders.get(&caller)
+            && let Some(fetches) = self.fetches.get_mut(&(caller, *shard))
             && let Some((_, sent @ None)) = fetches.iter_mut().find(|(asked, _)| asked == tag)
         {
             *sent = sender.send(&Frame::Message(message)).ok().map(|()| now);
@@ -170,8 +168,12 @@ impl Callers {
         false
     }
 
+    fn link_of(&self, node: NodeId) -> Option<Caller> {
+        self.peers.get(&node)?.last().copied()
+    }
+
     pub fn send_to_peer(&self, node: NodeId, message: PeerMessage) {
-        let link = self.peers.get(&node).and_then(|caller| self.senders.get(caller));
+        let link = self.link_of(node).and_then(|caller| self.senders.get(&caller));
         link.map(|sender| sender.send(&Frame::Message(message)));
     }
 }

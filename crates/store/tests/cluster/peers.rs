@@ -5,7 +5,7 @@ use quietmeter_shardmap::ShardId;
 use quietmeter_store_core::{PeerMessage, Question, ReplicaAnswer, Request, Slot, Terms};
 use quietmeter_store_link::wire::{Frame, PROTOCOL};
 use quietmeter_testkit::until;
-use quietmeter_transport::{Endpoint, Role, connect};
+use quietmeter_transport::{Endpoint, Link, Role, connect};
 
 use crate::support::calls::{fresh_claim, money};
 use crate::support::{Cluster, Plan};
@@ -35,4 +35,29 @@ async fn a_peer_can_file_no_record_further_ahead_than_a_gateway_can() {
     };
     until("a record of the next epoch is filed", async || files(2).await).await;
     assert!(!files(3).await);
+}
+
+/// A node that has left a shard is answered only over its own link, and its dials overlap after a cut.
+#[tokio::test]
+async fn a_peer_is_answered_on_its_older_link_once_a_newer_one_has_closed() {
+    let mut cluster = Cluster::start(Plan::default()).await;
+    cluster.stop_store(2).await;
+    let spec = cluster.stores[0].spec.clone();
+    let endpoint = Endpoint { name: spec.name, role: Role::Store, address: spec.address };
+    let peer = cluster.credentials("store-2", Role::Store);
+    let is_answered = async |link: &mut Link, tag| {
+        let request = Request::Inspect { tag, shard: ShardId(0) };
+        link.sender.send(&Frame::Message(PeerMessage::Request(request))).unwrap();
+        link.sender.send(&Frame::<()>::Ping).unwrap();
+        let frame = link.receiver.receive().await.unwrap();
+        matches!(frame, Frame::Message(PeerMessage::Reply(reply)) if reply.tag == tag)
+    };
+    let mut links = Vec::new();
+    for _ in 0..2 {
+        let mut link = connect(&peer, &endpoint, PROTOCOL).await.unwrap();
+        until("a new link is answered", async || is_answered(&mut link, 1).await).await;
+        links.push(link);
+    }
+    links.truncate(1);
+    until("the older link is answered", async || is_answered(&mut links[0], 2).await).await;
 }
