@@ -81,10 +81,10 @@ impl Process {
         self.offset + now * self.rate / 100
     }
 
-    /// Has a fast clock go on at the true rate, from what it shows.
-    pub fn stop_gaining(&mut self, now: Tick) {
-        if self.rate > 100 {
-            (self.offset, self.rate) = (self.clock(now) - now, 100);
+    /// Has a faster clock go on at this `rate`, from what it shows.
+    pub fn slow_to(&mut self, now: Tick, rate: u64) {
+        if self.rate > rate {
+            (self.offset, self.rate) = (self.clock(now) - now * rate / 100, rate);
         }
     }
 }
