@@ -27,6 +27,7 @@ Each was written at the time, so its figures are of that day's build. The [manua
 - [The wallet's way to its relays](wallet-relays.md). A random relay for each request, so the choice shows nothing.
 - [Handing an answer over before its ticket](answer-first.md). One far round trip less for every call.
 - [Homes](homes.md). A call starts after a near round trip, and the money stays far away.
+- [Homes by default](homes-by-default.md). What their last fault checks found, and where they are on unasked.
 - [Staying near](near.md). The nearest region's relays, for those who do not mind showing it.
 - [The wallet in JavaScript](javascript.md). One driver for Unix and WebAssembly, files over IndexedDB, and its size.
 - [A wallet in a web page](web-wallet.md). Relays without preflights, and the choices behind the page.

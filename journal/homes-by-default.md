@@ -1,0 +1,71 @@
+# Homes by default
+
+[Homes](homes.md) met the goal for the wait, but stayed off, because their fault checks were not complete. This entry is about completing them, and the choice that followed.
+
+## What the checks found
+
+No run had a ticket run twice, or signed twice. Everything below cost time or a retryable refusal.
+
+**Calls sent to a lost region waited 25 to 28 s, where the design says 15.** Our guess was the ledger's election. A log of each offer showed the home closed after 12.5 s, and the wallet elsewhere.
+A round of offers is laid out at its start, with a quick try and a patient one for each relay. The dead relay was left out of later rounds, but the first round still ended with 15 s of connecting to it.
+It now loses that try once any gateway has answered. Those calls take 15 to 17 s.
+
+**A lost home was once still listed after 30 s.** That was on a starved machine, and was never reproduced. By reading, the ledger counted a home's silence in the loop that moves seats, and began again
+after each new leader and each round of over 4 s. So a ledger that stalls every few seconds closes nothing. Every ledger node now keeps its own count, on a clock that stops in a stall and never goes back.
+
+**A new node had not got its share of a home after two minutes.** This failed `chaos --homes --faults rotations --seed 2`. Seats moved two at a time, and some moved twice. Each also returned from the bench at once,
+and had to be benched again until its pause outlasted a slow ledger. Five of twelve had moved in 95 s. They now move in one plan, from the most loaded nodes, and stay benched: twelve took 6 s.
+
+**A node kept the files of a moved seat for ever.** The same seed then failed on this, which had been seen once before. The node must first ask the holders, and one that shares no shard with it answers over the asker's own link.
+After a cut, dials overlap. The holder remembered only the link that opened last, and forgot the peer when the asker closed that one. It needs no homes, but zones make it likely, since two nodes of one zone share no shard.
+
+**The real wallet's call never ended in one rotations run.** It needs no homes either. Its credit had all expired during a slow crossing, and it waited for money to cross that was gone.
+
+**10,000 simulated seeds had 13 failures,** where the first 1,000 had shown none. The report names ten.
+
+| Seeds, after 2,000,000,000 | Cause | Change |
+|---|---|---|
+| 2091, 8811 | Rival renewals met an accepted settlement from before their floor. Once filed it was invisible to them, so they proposed it again and again | They leave it to its owner, and say `in_progress` |
+| 4085 | A spend behind the home's horizon tried to recover a record there, until its time was up | It is told that it has expired |
+| 3787 | A claim stood fast against a dead rival's grants for as long as on a spread shard, but has only 2 s at a home | It gives way sooner |
+| 1397, 2589, 6547, 7570, 8792 | The check was wrong. A gateway's clock still ran up to three times too fast after healing, so one round trip filled the 3 s that both claims share | See below |
+| 722 | The ledger's disks went back to an earlier restore, and a node kept the later one's map | None. It is a known issue, and needs no homes |
+
+Our first change to that check set every fast clock right. The model that reviewed it refused that as less strict. A clock is now slowed only so far that a round trip seems to take 2 s, which is the most that a topology allows.
+
+All 19 planted mistakes are caught, among them the two that would mint.
+
+## Runs of `chaos --homes` after those changes
+
+They used a debug build, on a machine that was shared. The lab counts a *stall* whenever its own probe of the scheduler and the disk is over 0.3 s late.
+
+| Options | Stalls | Outcome |
+|---|---|---|
+| `--faults rotations --seed 2` | 10 | Passed |
+| `--faults regions --replicas 5 --seed 29347` | 89 | Passed |
+| `--faults rotations --seed 14755` | Up to 49 s a minute | Stopped unfinished, to be given more cores |
+| The same | 220 | Passed |
+| `--replicas 5 --seed 5` | 337, up to 53 s a minute | **Did not heal in 120 s.** One spread seat had yet to move. The ledger had restarted with longer limits, and deposed its leader |
+| The same, beside a compiler | 189, up to 58 s a minute | **Did not heal in 120 s.** The ledger had no leader for much of that time, and a sync hung |
+| The same, with priority over the compiler | 4 | Passed, with 29 faults |
+
+Before the changes, a release build had passed that last seed, and `--faults regions`. A second cluster was stalling during both failures, so we put them down to the machine.
+That is a judgement: no starved run without homes was made for comparison.
+
+## The choice
+
+| | Without homes | With |
+|---|---|---|
+| What a call waits for | A majority of far regions | Its relay |
+| CPU of all servers, at light load | | 6% more |
+| A call that has just been sent to a region which is lost | 3 to 5 s | 15 to 20 s, and off a model's route it can end as "may have run" |
+| A socket whose instalment was sent there | | It stalls as long |
+
+The gain is in every call, and the loss in about two seconds' calls when a region goes. So homes are the default where they can help.
+
+| Rule for a topology that does not say | Verdict |
+|---|---|
+| Always on | Three zones of one region would pay the CPU for nothing. So would `dev` |
+| On if `round_trips` shows a distance | That list is optional, and regions on different machines are more likely far than near |
+| **On unless the regions are known to be near:** all round trips are under 10 ms, or none is given and the store is on one host | Chosen. There must also be three regions, one of them with enough nodes, and notes |
+| Also for deployments that exist | An upgrade would add load and a new way to wait, unasked. They get homes at `home apply` |
