@@ -4,6 +4,7 @@ mod generations;
 mod homes;
 mod mishaps;
 mod offline;
+mod released;
 
 use std::fs;
 use std::net::{SocketAddr, TcpListener, TcpStream};
