@@ -8,8 +8,10 @@ use quietmeter_protocol::{DepositCode, Money};
 use quietmeter_wallet_core::lanes::{Purpose, Step, lane_of};
 use tempfile::TempDir;
 
+use crate::notes::goals;
 use crate::pay::jobs::scene;
-use crate::{Error, Event, Wallet};
+use crate::pay::money;
+use crate::{Allowance, Entry, Error, Event, Wallet};
 
 fn fixture(name: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("tests").join(name)
@@ -190,4 +192,61 @@ async fn a_wallet_of_0_3_0_keeps_its_accepted_prices() {
     let lines = Wallet::open(dir.path()).unwrap().prices.consent.review(table.into(), false).await;
     let fee = lines.unwrap().remove(0);
     assert_eq!((fee.amount.nanos(), fee.accepted.unwrap().nanos()), (500_000_000, 1000));
+}
+
+#[tokio::test]
+async fn a_wallet_of_0_3_1_accepts_only_what_it_called_of_a_later_table() {
+    let dir = copy_of("written-by-0.3.1/prices");
+    let table = quietmeter_meter::PriceTable::from_toml(quietmeter_meter::SAMPLE_PRICES).unwrap();
+    let accepted = Wallet::open(dir.path()).unwrap().prices.consent.accepted(&table.into()).await;
+    let kept: serde_json::Value = serde_json::from_slice(&accepted.unwrap().to_json()).unwrap();
+    assert_eq!(kept["tables"].as_array().unwrap().len(), 2);
+    assert_eq!(kept["called"], serde_json::json!({ "1": ["GET /health"] }));
+}
+
+fn printed_by_0_4_0(name: &str) -> String {
+    fs::read_to_string(fixture("written-by-0.4.0").join(name)).unwrap()
+}
+
+#[tokio::test]
+async fn the_wallets_of_0_4_0_keep_their_purses_and_their_histories() {
+    for name in ["owner", "holder"] {
+        let dir = copy_of(&format!("written-by-0.4.0/{name}"));
+        let printed = |what| printed_by_0_4_0(&format!("{name}-{what}.json"));
+        let balance: serde_json::Value = serde_json::from_str(&printed("balance")).unwrap();
+        let history: Vec<Entry> = serde_json::from_str(&printed("history")).unwrap();
+        let wallet = Wallet::open(dir.path()).unwrap();
+        let state = wallet.home.state.snapshot().await.unwrap();
+        let totals = money::totals(&wallet.home, &state).unwrap();
+        let purses = goals::totals(&wallet.home, &state).unwrap();
+        for (figure, kept) in [
+            ("balance", totals.balance),
+            ("pending", totals.pending),
+            ("allowed", purses.allowed),
+            ("withdrawn", purses.withdrawn),
+        ] {
+            assert_eq!(balance[figure], kept, "{name}: {figure}");
+        }
+        assert_eq!(balance["lanes"], totals.lanes);
+        assert_eq!(wallet.history().await.unwrap(), history);
+    }
+}
+
+#[tokio::test]
+async fn a_wallet_of_0_4_0_keeps_its_words_its_unfunded_code_and_its_allowance() {
+    let dir = copy_of("written-by-0.4.0/owner");
+    let wallet = Wallet::open(dir.path()).unwrap();
+    let words = crate::Words::parse(&printed_by_0_4_0("words")).unwrap();
+    assert_eq!(*wallet.words().unwrap().expose(), *words.expose());
+
+    let (state, identity) = (wallet.home.state.snapshot().await.unwrap(), &wallet.home.identity);
+    let head = state.deposits.head.unwrap();
+    let [awaited] = state.deposits.pass(&head, &identity.deployment, 1).offered[..] else {
+        panic!("one code is unfunded")
+    };
+    let code = DepositCode::new(&identity.id, identity.commitment(awaited), awaited.0);
+    assert_eq!(code.to_string(), printed_by_0_4_0("unfunded-code").trim());
+
+    let allowance = Allowance::from_bytes(printed_by_0_4_0("allowance").as_bytes()).unwrap();
+    assert_eq!((allowance.number, allowance.deployment), (1, identity.id));
 }
