@@ -258,3 +258,6 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A split that was answered without its ticket hung every call](ticketless-split-hangs-calls.md)
 - [A ledger test failed one run in a hundred](founding-before-the-keepers.md)
 - [Chaos found the audit one page's fee too high](fee-after-the-last-balance.md)
+- [A wallet with no copy showed too much, and listed money as found again](lone-wallets-books.md)
+- [With notes, a restored snapshot called its balance current](snapshot-and-witness.md)
+- [Expired credit kept calls waiting after a rotation, and was written off twice](expired-purse-stays-listed.md)

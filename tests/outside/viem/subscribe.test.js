@@ -46,9 +46,7 @@ test("subscriptions and calls share a socket, and each notification is paid for 
   await long.unsubscribe();
   (await client.transport.getRpcClient()).close();
   await until(() => {
-    const { balance, pending, elsewhere } = JSON.parse(run(...wallet, "balance", "--json"));
-    // A known issue: a purse that the proxy began to close for an instalment can count as another device's.
-    if (elsewhere && !pending) run(...wallet, "gather");
+    const { balance, pending } = JSON.parse(run(...wallet, "balance", "--json"));
     return !pending && balance + JSON.parse(run("audit", ...cluster, "--json")).charged === DEPOSIT;
   });
   const amounts = calls().map((it) => it.amount - BASE_FEE).sort((one, other) => one - other);

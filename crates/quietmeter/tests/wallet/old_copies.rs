@@ -47,6 +47,45 @@ async fn balance_notices_a_restored_snapshot_by_asking_about_one_ticket() -> Res
     assert_books_balance(&testbed, &wallet).await
 }
 
+#[tokio::test]
+async fn with_notes_balance_notices_a_snapshot_or_a_copy_and_shows_no_calls_ticket() -> Result<()> {
+    let testbed = common::start(Shape::default().with(Scheme::Notes)).await;
+    for name in ["snapshot", "copy"] {
+        let stand_in = StandIn::to(&testbed.gateways()[0]).await?;
+        drop(wallet_via(&testbed, name, &[&stand_in.url]).await?);
+        until_gateways_are_current(&testbed).await?;
+        let (cli, other) = (Cli(testbed.scratch(name)), Cli(testbed.scratch(&name.repeat(2))));
+        cli.call("first").await?;
+        stand_in.take();
+        let before = cli.balance().await?.0;
+        let shown = Vec::from_iter(looked_up(&stand_in)).concat();
+        copy(&cli.0, &other.0)?;
+        if name == "copy" {
+            other.call("by the copy").await?;
+        } else {
+            // A hard link keeps the very file, with its inode and birth time, as a snapshot does.
+            let mut kept = Vec::new();
+            for file in ["state", "state.spare"].into_iter().filter(|it| cli.0.join(it).exists()) {
+                std::fs::hard_link(cli.0.join(file), testbed.scratch(file))?;
+                kept.push((file, std::fs::read(cli.0.join(file))?));
+            }
+            cli.call("after the snapshot").await?;
+            for (file, bytes) in kept {
+                std::fs::write(testbed.scratch(file), bytes)?;
+                std::fs::rename(testbed.scratch(file), cli.0.join(file))?;
+            }
+        }
+        let call = stand_in.take().iter().find_map(|it| stand_in::call_in(&it.request)).unwrap();
+        assert!(!shown.contains(&call.claim.nullifier.0.to_string()));
+        let noticed: Value = serde_json::from_str(&cli.run(&["balance", "--json"]).await?)?;
+        assert_eq!(noticed["current"], false, "{name}: {noticed}");
+        let exact: Value =
+            serde_json::from_str(&cli.run(&["balance", "--json", "--catch-up"]).await?)?;
+        assert!(exact["current"] == true && exact["balance"].as_u64() < Some(before), "{exact}");
+    }
+    Ok(())
+}
+
 async fn the_ticket_that_balance_shows_after_a_deposit_pays_for_no_call(
     scheme: Scheme,
 ) -> Result<()> {

@@ -12,7 +12,7 @@ use super::payouts::{
     CENT, add_up, fails, operator, paying, paying_by, redeem, restore_ledger,
     restore_ledger_restarting, restore_without_lists, withdraw,
 };
-use super::stand_in::{Act, StandIn, spend_in};
+use super::stand_in::{Act, StandIn, call_in, spend_in};
 use super::*;
 
 fn refusal(code: &str, retryable: bool) -> Bytes {
@@ -165,7 +165,9 @@ async fn a_false_paid_out_takes_no_lane_and_shows_no_other_ticket(scheme: Scheme
         let mut lie = Some(Act::Reply(409, refusal("paid_out", false)));
         stand_in.take();
         stand_in.rule(move |request| {
-            let is_it = if in_a_look_up { is_a_look(request) } else { spend_in(request).is_some() };
+            // With notes, the ticket that `balance` has shown is renewed first (F19).
+            let sought = if scheme == Scheme::Notes { call_in } else { spend_in };
+            let is_it = if in_a_look_up { is_a_look(request) } else { sought(request).is_some() };
             lie.take_if(|_| is_it).unwrap_or(Act::Pass)
         });
         match in_a_look_up {
@@ -181,8 +183,9 @@ async fn a_false_paid_out_takes_no_lane_and_shows_no_other_ticket(scheme: Scheme
             "{shown:?}"
         );
         // Purses take an answer that they cannot believe for none, so its spend stays open.
-        let open = if scheme == Scheme::Notes && !in_a_look_up { CENT } else { 0 };
-        assert_eq!(figures(&cli, &[]).await?, [before[0] - open, 0]);
+        let (open, fee) =
+            if scheme == Scheme::Notes && !in_a_look_up { (CENT, crate::FEE) } else { (0, 0) };
+        assert_eq!(figures(&cli, &[]).await?, [before[0] - open - fee, 0]);
         assert_eq!(cli.balance().await?.1, open);
     }
     Ok(())

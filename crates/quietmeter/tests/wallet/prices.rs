@@ -143,11 +143,12 @@ async fn no_rise_hides_behind_something_new_in_the_request() -> Result<()> {
     Ok(())
 }
 
-#[tokio::test]
-async fn renewals_go_on_under_their_cap_when_the_base_fee_has_risen() -> Result<()> {
+async fn renewals_go_on_under_their_cap_when_the_base_fee_has_risen(scheme: Scheme) -> Result<()> {
     let epoch = std::time::Duration::from_secs(1);
     let credit = quietmeter_deploy::Credit { epoch, lifetime: 60, ..Default::default() };
-    let testbed = common::start(Shape { credit, ..Shape::default() }.with(Scheme::Groth16)).await;
+    // A deposit's first page is due at once, so notes need no short epochs.
+    let credit = if scheme == Scheme::Notes { Shape::default().credit } else { credit };
+    let testbed = common::start(Shape { credit, ..Shape::default() }.with(scheme)).await;
     testbed.wallet("w", "1").await?;
     let said = Arc::new(Mutex::new(String::new()));
     let open = || {
@@ -165,10 +166,13 @@ async fn renewals_go_on_under_their_cap_when_the_base_fee_has_risen() -> Result<
     assert!(said.lock().unwrap().contains("base fee from $0.000001 to $0.011"));
 
     reprice(&testbed, ("$0.011", "$0.0099"), 9_900_000).await?;
-    assert_eq!(open()?.upkeep().await?, 1);
+    let paid = open()?.upkeep().await?;
+    // Notes are kept alive by pages, of which the smallest costs ten base fees.
+    assert!(if scheme == Scheme::Notes { paid >= 10 } else { paid == 1 }, "{paid}");
     assert_fails_with(pay(&open()?, "hello").await, "prices --accept");
     Ok(())
 }
+common::under_each_scheme!(renewals_go_on_under_their_cap_when_the_base_fee_has_risen);
 
 #[tokio::test]
 async fn a_route_that_becomes_free_is_called_without_a_spend() -> Result<()> {

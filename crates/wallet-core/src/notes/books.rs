@@ -4,7 +4,7 @@ use quietmeter_credit::TicketId;
 
 use crate::lanes::{PayoutNews, Purpose as Fee};
 use crate::once::Input;
-use crate::purses::{Own, Purpose, Totals};
+use crate::purses::{Own, Purpose, Purses, Totals};
 use crate::stored::State;
 use crate::stored::history::{Event, Remarks};
 use crate::stored::reading::Reading;
@@ -70,6 +70,8 @@ pub fn enter(state: &mut State, news: &News, withdrawn: u64, now: &Reading) {
         News::MayHaveRun(ticket) => _ = once.handle(now.steady, Input::MayHaveRun(ticket)),
         News::Payout(ref news) => enter_payout(state, news, withdrawn, now),
         News::Lost { expired, unresolved, dust } => {
+            // Each slot that has a common lane reports its expiry.
+            let expired = expired.min(slots.books.held.try_into().unwrap_or(0));
             let parts = [(Event::Expired, expired + dust), (Event::Unresolved, unresolved)];
             for (event, amount) in parts.into_iter().filter(|part| part.1 > 0) {
                 history.record(event, amount, now);
@@ -114,30 +116,52 @@ pub fn enter_allowances(state: &mut State, totals: &Totals, is_a_holder: bool, n
     }
 }
 
-/// Enters what other copies of the wallet have spent, by the `totals` of all slots just after a check.
-pub fn reconcile(state: &mut State, totals: &Totals, now: &Reading) {
+/// What the history takes the purses to hold, less what they do.
+fn gap(state: &State, totals: &Totals) -> i64 {
+    let unbooked = totals.expired.saturating_sub(state.slots.books.expired);
+    state.slots.books.held - (totals.balance + totals.pending + totals.unfunded + unbooked) as i64
+}
+
+/// The totals of all of a wallet's `slots`, without the dust that one of them has dropped and another still lists.
+pub fn totals(state: &State, slots: &[&Purses]) -> Totals {
+    let totals = Totals::of(slots);
+    let surplus = u64::try_from(-gap(state, &totals)).unwrap_or(0);
+    let dropped = surplus.min(state.slots.books.dust).min(totals.undropped);
+    Totals { balance: totals.balance.saturating_sub(dropped), ..totals }
+}
+
+/// Enters what other copies of the wallet have spent, by the `totals` of all slots just after a check. Of what
+/// is elsewhere, so much was `counted` exactly.
+pub fn reconcile(state: &mut State, totals: &Totals, counted: u64, now: &Reading) {
+    if totals.is_torn {
+        return;
+    }
     let unheard = match totals.withdrawn as i64 - state.slots.books.withdrawn as i64 {
         0 => None,
         more @ 1.. => Some(PayoutNews::Made(None, more.unsigned_abs())),
         less => Some(PayoutNews::Lapsed(None, less.unsigned_abs())),
     };
     unheard.inspect(|news| enter_payout(state, news, totals.withdrawn, now));
-    let dust = totals.dust.saturating_sub(state.slots.books.paged_dust);
+    let (books, gap) = (&state.slots.books, gap(state, totals));
+    // A slot will enter its own charges once it hears of them, and an upper bound is no money found.
+    let unsure = totals.elsewhere.saturating_sub(counted) + totals.closing;
+    let missing = u64::try_from(gap).unwrap_or(0).saturating_sub(totals.unheard);
+    let found = u64::try_from(-gap).unwrap_or(0).saturating_sub(unsure);
+
+    // The pages can count too much: a holder may have dropped that dust already, or another slot paid a fee from it.
+    let paged = totals.dust.saturating_sub(books.paged_dust);
+    let dust = paged.min(missing);
     enter(state, &News::Lost { expired: 0, unresolved: 0, dust }, 0, now);
     let books = &mut state.slots.books;
     books.paged_dust += dust;
-    let unbooked = totals.expired.saturating_sub(books.expired);
-    let missing =
-        books.held - (totals.balance + totals.pending + totals.unfunded + unbooked) as i64;
-    books.held -= missing;
+
+    books.held += found as i64 - (missing - dust) as i64;
     // Pages can show money that the lanes of an older generation had to write off.
-    let event = match missing {
-        0 => return,
-        1.. => Event::OtherCopy,
-        _ => {
-            state.lanes.recover(missing.unsigned_abs());
-            Event::Recovered
-        }
-    };
-    state.history.record(event, missing.unsigned_abs(), now);
+    if state.lanes.recover(found) == 0 && found <= books.dust {
+        books.dust -= found;
+    }
+    let entries = [(Event::OtherCopy, missing - dust), (Event::Recovered, found)];
+    for (event, amount) in entries.into_iter().filter(|it| it.1 > 0) {
+        state.history.record(event, amount, now);
+    }
 }

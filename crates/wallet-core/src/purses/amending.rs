@@ -20,10 +20,16 @@ use super::{Funds, Key, Mark, PageId, Paper, Purpose, PurseId, Purses, limits};
 #[derive(Clone, Debug, Default)]
 pub(super) struct Amendment {
     lineage: u64,
+    /// The spends that had been followed by then.
+    spends: u32,
+    /// A lane that it takes in pays for it.
+    is_paid_by_a_new_lane: bool,
     deposits: Vec<(TicketId, Money)>,
     /// Each purse that it strikes out, with the rest that takes its place.
     closed: Vec<(PurseId, Option<Listed>)>,
-    /// What is left in those that have no rest.
+    /// The keys of the closings that go on with their rests.
+    going_on: Vec<Key>,
+    /// What is left in the purses that have no rest.
     dust: u64,
     /// The lanes that those bring, with where they are.
     lanes: Vec<(Place, Tip)>,
@@ -162,7 +168,8 @@ impl Purses {
     fn amendment(&mut self, number: u64) -> Amendment {
         let lineage =
             self.common.last.map_or_else(|| self.random.random::<u64>().max(1), |it| it.0);
-        let mut amendment = Amendment { lineage, ..Amendment::default() };
+        let mut amendment =
+            Amendment { lineage, spends: self.common.spends, ..Amendment::default() };
         let purses = &self.common.listing.purses;
         let mut bytes =
             self.lanes.sum(Place::Common).lanes * limits::TIP_BYTES + self.common.listing.bytes();
@@ -189,11 +196,13 @@ impl Purses {
                 deposits.push((deposit, leaf));
             }
         }
+        let kept = closed.iter().filter(|it| it.1.is_some() && self.keeps_its_rest(it.0));
+        let going_on = kept.map(|it| self.closings[&it.0].key).collect();
         let whole = closed.iter().filter(|it| it.1.is_none());
         let dust = whole.map(|it| self.lanes.sum(Place::Closing(it.0)).value).sum();
         let allowances = self.changes_to_allowances(&deposits);
         amendment.lanes.extend(allowances.freed.iter().map(|it| (Place::Loose, it.clone().into())));
-        Amendment { deposits, closed, dust, allowances, ..amendment }
+        Amendment { deposits, closed, going_on, dust, allowances, ..amendment }
     }
 
     /// Files the next page, with these gifts of gates or this binding. `None` if no lane can pay for it, or it would
@@ -237,6 +246,9 @@ impl Purses {
             Ok(payer) => payer,
             Err(progress) => return progress,
         };
+        let is_paid_by_a_new_lane =
+            !matches!(self.lanes[payer].place, Place::Common | Place::Held(_));
+        let amendment = Amendment { is_paid_by_a_new_lane, ..amendment };
         self.file(payer, Paper { id, floor, text }, oldest, amendment);
         Some(Progress::Working)
     }
@@ -295,7 +307,10 @@ impl Purses {
         self.amend(&mut listing, &amendment);
         let common = self.edit_common();
         (common.last, common.floor) = (Some((amendment.lineage, number)), Some(epoch));
-        (common.listing, common.spends, common.paged_oldest) = (listing, 0, oldest);
+        // As those count who read the page, so that the counts of two slots say which is further on.
+        let spends = common.spends.saturating_sub(amendment.spends)
+            + u32::from(amendment.is_paid_by_a_new_lane);
+        (common.listing, common.spends, common.paged_oldest) = (listing, spends, oldest);
         // A search reads page 0 beside the signposts.
         if number == 0 && oldest >= self.scene.period_of(epoch) * self.scene.period_length() {
             self.saw_signpost(self.scene.period_of(epoch));
@@ -315,7 +330,7 @@ impl Purses {
                 self.put(Place::Common, tip, false);
             }
         }
-        amendment.closed.into_iter().for_each(|(purse, _)| self.struck_out(purse));
+        amendment.closed.iter().for_each(|it| self.struck_out(it.0, &amendment.going_on));
     }
 }
 

@@ -195,7 +195,7 @@ impl Purses {
         let paying = Some((call.reserve, now));
         self.lanes.touch(key, |live| (live.call, live.paying) = (Some(id), paying));
         if let Place::Held(purse) = self.lanes[key].place {
-            self.count_call(purse);
+            self.count_call(purse, need);
         }
         let draft = self.draft_call(id, key);
         self.effects.push(Effect::Pay { call: id, draft });

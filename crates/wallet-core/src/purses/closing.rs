@@ -1,5 +1,8 @@
 //! Closing a purse, this device's or another's, and moving its money to the common purse (F5).
 
+use std::collections::BTreeSet;
+
+use quietmeter_credit::TicketId;
 use quietmeter_protocol::Epoch;
 use serde::{Deserialize, Serialize};
 
@@ -7,7 +10,7 @@ use super::goals::Wish;
 use super::held::calls_per_page;
 use super::jobs::{Cause, Task};
 use super::lanes::{Lane, Place};
-use super::note::Tip;
+use super::note::{Tip, lane_of};
 use super::pace::{Backoff, Progress};
 use super::pages::{Listed, Start, Text};
 use super::search::Subject;
@@ -119,6 +122,10 @@ impl Purses {
     /// money moved on. So its lanes count only if the purse turns out to have no page.
     pub(super) fn distrust(&mut self, purse: PurseId) {
         let closure = self.closings.get_mut(&purse).expect("it is being closed");
+        // The purse's pages are older than its rest, and lead to money that has left it.
+        if closure.basis.is_some() {
+            return self.discard(purse);
+        }
         (closure.is_own, closure.epoch) = (false, self.scene.epoch);
         self.set_stage(purse, Stage::Find);
     }
@@ -136,6 +143,19 @@ impl Purses {
             Stage::Stop(_) => !lanes.any(is_alive),
             Stage::Find | Stage::Seed | Stage::FindAgain => false,
         }
+    }
+
+    /// What a closing has found and not yet put on a page, if it knows.
+    pub(super) fn left_in(&self, purse: PurseId) -> Option<u64> {
+        let places = [Place::Closing(purse), Place::Returning(purse)];
+        let is_sweeping = self.closings.get(&purse)?.is_sweeping();
+        (is_sweeping && self.knows_all_of(purse))
+            .then(|| places.iter().map(|it| self.lanes.sum(*it).value).sum())
+    }
+
+    /// Whether only a page is lacking to strike out a purse that has no money.
+    pub(super) fn is_emptied(&self, purse: PurseId) -> bool {
+        self.left_in(purse) == Some(0)
     }
 
     /// Whether the lanes of a closing are known.
@@ -175,11 +195,52 @@ impl Purses {
         }
     }
 
-    /// For when a page has listed what a closing moved.
-    pub(super) fn struck_out(&mut self, purse: PurseId) {
-        self.discard(purse);
+    /// Whether a closing goes on once a page has listed its rest. Only this device knows what its calls there cost.
+    pub(super) fn keeps_its_rest(&self, purse: PurseId) -> bool {
+        let has_a_spend = self.lanes.at(Place::Closing(purse)).any(|it| !it.1.attempts.is_empty());
+        (self.closings[&purse].is_own || has_a_spend) && !planted!(self, ForgetsItsRest)
+    }
+
+    /// For when this device's page has listed what a closing moved. The closings with these keys go on.
+    pub(super) fn struck_out(&mut self, purse: PurseId, going_on: &[Key]) {
+        match self.closings.get(&purse).is_some_and(|it| going_on.contains(&it.key)) {
+            true => self.go_on_from_rest(purse),
+            false => self.discard(purse),
+        }
         self.lose(purse);
         self.surveyed.remove(&purse);
+    }
+
+    fn go_on_from_rest(&mut self, purse: PurseId) {
+        let closure = self.closings.get_mut(&purse).expect("it is being closed");
+        (closure.basis, closure.is_finished) = (self.common.listing.purses[&purse].basis(), false);
+        self.set_stage(purse, Stage::Sweep);
+    }
+
+    /// For when a page that was read lists a closing's purse anew, or no more. It may be this device's own page,
+    /// whose answer was lost. It has these `common` lanes.
+    pub(super) fn overtaken(&mut self, purse: PurseId, common: &[Tip]) {
+        let listed = self.common.listing.purses.get(&purse).filter(|_| self.keeps_its_rest(purse));
+        let Some(Listed { start: Start::Rest(_, tips), .. }) = listed else {
+            return self.discard(purse);
+        };
+        let own = BTreeSet::from_iter(self.lanes.at(Place::Closing(purse)).map(|it| it.1.ticket()));
+        let is_here =
+            |it: TicketId| own.contains(&it) || it.next().is_some_and(|it| own.contains(&it));
+        let is_taken_in =
+            |lane: &Lane| common.iter().any(|it| lane_of(it.ticket()) == lane_of(lane.ticket()));
+        // A move that the page lacks is found only by following the rest from its start.
+        if self.closings[&purse].is_own
+            && own.len() == tips.len()
+            && tips.iter().map(Tip::ticket).all(is_here)
+            && self.lanes.at(Place::Returning(purse)).all(|it| is_taken_in(it.1))
+        {
+            self.abandon(Place::Returning(purse));
+            self.go_on_from_rest(purse);
+        } else {
+            self.discard(purse);
+            self.close_other(purse);
+        }
     }
 
     /// Reads the newest page of another's purse, unless that has been done `since` then.
@@ -375,7 +436,10 @@ impl Purses {
             (Stage::Seed, _) => self.set_stage(purse, Stage::Sweep),
             (Stage::Stop(spare), _) => {
                 match self.lanes.head_of(purse, place).map(|key| (key, &self.lanes[key])) {
-                    Some((key, head)) if self.can_turn(head) => {
+                    // A smaller one cannot be refilled, and another closing may be counting it as dust.
+                    Some((key, head))
+                        if self.can_turn(head) && head.value() > self.scene.cost(1) =>
+                    {
                         self.built_in(key, Purpose::Cancel, None);
                     }
                     Some((_, head)) if !head.is_still() && !self.is_stuck(head) => {}
@@ -394,13 +458,18 @@ impl Purses {
         if lanes().any(|it| self.progress_of(it) == Progress::Working && !self.is_stuck(it)) {
             return (Progress::Working, false);
         }
-        let movable = self.lanes.at(place).find(|it| it.1.is_movable(&self.scene));
+        let left = self.progress_at(place);
+        // Unless somebody waits, a rest's lanes share one move and one page.
+        let can_wait = self.closings[&purse].basis.is_some()
+            && left == Progress::Blocked
+            && self.calls.waiting() == 0
+            && self.wishes.is_empty();
+        let movable = self.lanes.at(place).find(|it| it.1.is_movable(&self.scene) && !can_wait);
         if let Some((key, value)) = movable.map(|(key, lane)| (key, lane.value())) {
             self.split(key, Purpose::Return, (1, value - self.scene.cost(1)), Mark::Common);
             return (Progress::Working, false);
         }
         // A page that would only list the same lanes as a rest is not worth its price.
-        let left = self.progress_at(place);
         let is_outdated = |it: &Listed| it.basis().is_none() || it.fresh < self.oldest_in(place);
         let is_finished = match left {
             _ if self.lanes.sum(Place::Returning(purse)).lanes > 0 => true,

@@ -244,7 +244,7 @@ impl Purses {
         }
         for (purse, basis) in Vec::from_iter(self.closings.iter().map(|(id, it)| (*id, it.basis))) {
             if self.common.listing.purses.get(&purse).map(Listed::basis) != Some(basis) {
-                self.discard(purse);
+                self.overtaken(purse, &tips);
             }
         }
         for purse in Vec::from_iter(self.held.keys().copied()) {

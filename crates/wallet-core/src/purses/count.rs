@@ -12,8 +12,8 @@ use super::held::calls_per_page;
 use super::jobs::Task;
 use super::note::{Address, Tip};
 use super::pace::{Backoff, Progress};
-use super::pages::Start;
-use super::{Ending, Note, Notes, PurseId, Purses, Tick};
+use super::pages::{Listed, Start};
+use super::{Ending, Goal, Note, Notes, PurseId, Purses, Tick};
 
 /// Look-ups that are out at once.
 const LOOKS: usize = 64;
@@ -21,6 +21,8 @@ const LOOKS: usize = 64;
 #[derive(Clone, Debug, Default)]
 pub(super) struct Count {
     began: Tick,
+    /// The page that listed the rest which it began from, if it did.
+    basis: Option<u64>,
     todo: Vec<Question>,
     out: usize,
     pause: Backoff,
@@ -81,6 +83,7 @@ impl Purses {
     pub(super) fn count_from(&mut self, purse: PurseId, tips: Option<&[Tip]>) {
         let mut count = Count { began: self.tick(), ..Count::default() };
         let Some(listed) = self.common.listing.purses.get(&purse) else { return };
+        count.basis = listed.basis();
         let tips = match (&listed.start, tips) {
             (Start::Rest(_, tips), _) => tips,
             (_, Some(tips)) => tips,
@@ -99,12 +102,22 @@ impl Purses {
         self.counts.insert(purse, count);
     }
 
+    /// The purses that `goal` counts.
+    fn to_count(&self, goal: Goal) -> impl Iterator<Item = (PurseId, &Listed)> {
+        let all = self.common.listing.purses.iter().map(|(id, listed)| (*id, listed));
+        let rests = all.filter(|(id, it)| it.basis().is_some() && !self.knows_all_of(*id));
+        let open = self.others().filter(move |it| goal == Goal::Count && it.1.basis().is_none());
+        rests.chain(open).filter(|it| it.1.most > 0)
+    }
+
     /// Takes the counts one step on. The purses' newest pages have been read `since` then.
-    pub(super) fn count(&mut self, since: Tick) -> Progress {
-        let others = Vec::from_iter(self.others().filter(|it| it.1.most > 0).map(|it| it.0));
-        self.counts.retain(|purse, it| it.began > since && others.contains(purse));
-        for purse in others {
-            if !self.counts.contains_key(&purse) {
+    pub(super) fn count(&mut self, goal: Goal, since: Tick) -> Progress {
+        let [all, purses] =
+            [Goal::Count, goal].map(|goal| Vec::from_iter(self.to_count(goal).map(|it| it.0)));
+        self.counts.retain(|purse, _| all.contains(purse));
+        for &purse in &purses {
+            let basis = self.common.listing.purses[&purse].basis();
+            if self.counts.get(&purse).is_none_or(|it| it.began <= since || it.basis != basis) {
                 self.count_from(purse, None);
             }
             while self.counts.values().map(|it| it.out).sum::<usize>() < LOOKS
@@ -120,7 +133,7 @@ impl Purses {
                 self.look_up(Task::Count(purse, began, question), address, (born, last));
             }
         }
-        Progress::working_if(!self.counts.values().all(Count::is_over))
+        Progress::working_if(!purses.iter().all(|it| self.counts[it].is_over()))
     }
 
     /// Takes in the notes that a count's look-up has brought, or how else it has ended.
@@ -176,9 +189,9 @@ impl Purses {
         }
     }
 
-    /// What the last [count](super::Goal::Count) found in the purses that it followed to their ends, in nano-dollars.
-    pub fn counted(&self) -> u64 {
+    /// What the count with this `goal` has just found in the purses that it followed to their ends, in nano-dollars.
+    pub fn counted(&self, goal: Goal) -> u64 {
         let is_exact = |id| self.counts.get(&id).is_some_and(|it| it.is_over() && !it.is_short);
-        self.others().filter(|it| is_exact(it.0)).map(|it| it.1.most).sum()
+        self.to_count(goal).filter(|it| is_exact(it.0)).map(|it| it.1.most).sum()
     }
 }

@@ -40,7 +40,8 @@ impl Purses {
         }
         let lanes = self.lanes.at(Place::Common).map(|it| it.1);
         let lanes = lanes.filter(|it| it.tip.hold.is_some() || self.scene.is_worth_moving(&it.tip));
-        let purses = self.common.listing.purses.values().filter(|it| self.may_hold_money(it));
+        let purses = self.common.listing.purses.iter().filter(|it| !self.is_emptied(*it.0));
+        let purses = purses.map(|it| it.1).filter(|it| self.may_hold_money(it));
         let births = lanes
             .map(|it| it.tip.born())
             .chain(purses.map(|it| it.born))
@@ -69,7 +70,9 @@ impl Purses {
         let mut rest = Remainder { amount: others.map(|it| it.1.most).sum(), lanes: 0, open: 0 };
         for (_, lane) in self.lanes.iter().filter(|it| it.1.place != Place::Loose) {
             if is_a_gate(lane) || !self.scene.is_current(lane.tip.born()) {
-                rest.amount += lane.value();
+                let payout = self.common.listing.payouts.get(&lane.ticket());
+                let is_withdrawn = payout.is_some_and(|it| it.paid.is_some());
+                rest.amount += if is_withdrawn { 0 } else { lane.value() };
                 rest.lanes += 1;
                 rest.open +=
                     usize::from(lane.place == Place::Payout || lane.open_calls().next().is_some());
@@ -122,7 +125,11 @@ impl Purses {
         }
         // They say themselves how they stand.
         let payouts = self.common.listing.payouts.keys();
-        let is_closing = self.closings.keys().chain(payouts).any(|purse| is_of_it(purse.opened()));
+        // One that no lane can pay a page for would be waited for in vain.
+        let can_file = || !matches!(self.payer(self.common_page_cost()), Err(None));
+        let closings = self.closings.iter().filter(|it| !it.1.is_finished || can_file());
+        let is_closing =
+            closings.map(|it| it.0).chain(payouts).any(|purse| is_of_it(purse.opened()));
         if is_closing && !planted!(self, CrossesBeforeAllIsGathered) {
             return Progress::Blocked;
         }
@@ -160,7 +167,8 @@ impl Purses {
             gates
         };
         let (mut given, mut free) = (gates(Some(&Gate::GivenTo(name))), gates(None));
-        if amount <= scene.merge_cost() {
+        // So little is worth no page. If it has its gate already, it goes, and only dust stays behind.
+        if amount <= scene.merge_cost() && given.is_empty() {
             return Progress::Done;
         }
         let (mut lacking, mut gifts) =

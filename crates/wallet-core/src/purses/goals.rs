@@ -27,6 +27,8 @@ pub enum Goal {
     },
     /// A thorough check that also follows others' purses, which links the calls that their pages lack.
     Count,
+    /// Follows only the rests of closed purses, whose calls the end of their closing will link anyway.
+    CountRests,
     /// Takes back the spends that have not arrived.
     Cancel,
     /// Gives all the money a whole lifetime.
@@ -55,7 +57,9 @@ impl Wish {
     pub fn may_pay(&self) -> bool {
         match self.aim {
             Aim::Goal(Goal::Allowances(order), _) => order.may_pay(),
-            Aim::Goal(Goal::Collect | Goal::Check { .. } | Goal::Count, _) => false,
+            Aim::Goal(Goal::Collect | Goal::Check { .. } | Goal::Count | Goal::CountRests, _) => {
+                false
+            }
             _ => true,
         }
     }
@@ -162,8 +166,9 @@ impl Purses {
             Goal::Check { is_thorough } => self.collect(tick).max(self.check(tick, is_thorough)),
             Goal::Count => match self.collect(tick).max(self.check(tick, true)) {
                 Progress::Working => Progress::Working,
-                _ => self.count(tick),
+                _ => self.count(goal, tick),
             },
+            Goal::CountRests => self.count(goal, tick),
             Goal::Cancel => match self.collect(tick) {
                 Progress::Working => Progress::Working,
                 _ => Progress::of([
@@ -209,7 +214,7 @@ impl Purses {
     }
 
     /// Looks up each of these lanes once from `since` on, unless a call has it.
-    fn look_once(&mut self, since: Tick, is_it: impl Fn(&Lane) -> bool) -> Progress {
+    pub(super) fn look_once(&mut self, since: Tick, is_it: impl Fn(&Lane) -> bool) -> Progress {
         let lanes = self
             .lanes
             .iter()
@@ -273,7 +278,7 @@ impl Purses {
         progress
     }
 
-    /// No ticket that this looks up pays for a call, unless it `is_thorough`.
+    /// Of the lanes that pay for calls it looks up only the witness, unless it `is_thorough`.
     pub(super) fn check(&mut self, since: Tick, is_thorough: bool) -> Progress {
         let is_due = move |lane: &Lane| {
             matches!(lane.place, Place::Held(_))
@@ -286,6 +291,7 @@ impl Purses {
             return Progress::Working;
         }
         self.review_held(false);
+        let own = if own == Progress::Working { own } else { own.max(self.ask_witness(since)) };
         let payouts =
             Vec::from_iter(self.common.listing.payouts.keys().copied().filter(|_| is_thorough));
         let payouts = Progress::of(payouts.into_iter().map(|it| self.check_payout(it, since)))

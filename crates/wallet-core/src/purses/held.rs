@@ -24,6 +24,8 @@ pub(super) struct Held {
     /// The birth of the oldest note in that page.
     pub paged_oldest: Epoch,
     pub used_at: Millis,
+    /// What its last call needed of a lane.
+    pub need: u64,
     #[serde(skip)]
     pub key: Key,
     #[serde(skip)]
@@ -63,6 +65,7 @@ impl Purses {
             paged_at: now,
             paged_oldest: lanes[0].born,
             used_at: now,
+            need: 0,
             key,
             live,
         };
@@ -91,10 +94,10 @@ impl Purses {
         self.abandon(Place::Held(purse));
     }
 
-    pub(super) fn count_call(&mut self, purse: PurseId) {
+    pub(super) fn count_call(&mut self, purse: PurseId, need: u64) {
         let now = self.now;
         if let Some(held) = self.edit_held(purse) {
-            (held.calls, held.used_at) = (held.calls.saturating_add(1), now);
+            (held.calls, held.used_at, held.need) = (held.calls.saturating_add(1), now, need);
         }
     }
 

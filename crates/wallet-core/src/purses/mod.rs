@@ -1,4 +1,4 @@
-//! A wallet's money in generations of notes, and every rule about moving it (docs/purses.md).
+//! A wallet's money in generations of notes, and every rule about moving it (docs/spec/wallet.md).
 //!
 //! Credit rests in the *common purse*, which all of an account's devices share. A device pays calls from
 //! purses that it has drawn from there. *Pages* in the store list the lanes of both, so the secret alone
@@ -50,6 +50,7 @@ mod supply;
 mod totals;
 mod upkeep;
 mod withdrawing;
+mod witness;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -174,6 +175,7 @@ pub struct Purses {
     adopted_at: Option<Millis>,
     trouble: Trouble,
     homes: homes::Live,
+    witness: witness::Live,
     effects: Vec<Effect>,
     /// The records that have changed, besides lanes, each with its purse.
     dirty: BTreeMap<Key, Option<PurseId>>,
@@ -210,6 +212,7 @@ impl Purses {
             adopted_at: None,
             trouble: Trouble::default(),
             homes: homes::Live::default(),
+            witness: witness::Live::default(),
             effects: Vec::new(),
             dirty: BTreeMap::new(),
             last_key: stored::COMMON,

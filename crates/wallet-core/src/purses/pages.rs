@@ -9,6 +9,7 @@ use quietmeter_protocol::{Epoch, Filing, Money, Page, PageName};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
+use super::Scene;
 use super::allowances::Allowances;
 use super::limits::TIP_BYTES;
 use super::note::{Address, Tip};
@@ -140,6 +141,11 @@ impl Listed {
     /// The page that listed its rest. A closing is good only for the listing that it began from.
     pub fn basis(&self) -> Option<u64> {
         if let Start::Rest(page, _) = self.start { Some(page) } else { None }
+    }
+
+    /// Whether its `most` holds for another slot's listing of the purse too. Each slot counts what expires by itself.
+    pub fn bounds(&self, other: &Self, scene: &Scene) -> bool {
+        self.basis() == other.basis() && scene.is_alive(self.fresh)
     }
 
     /// The lanes that it takes room for in a page.

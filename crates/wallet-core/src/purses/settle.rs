@@ -363,7 +363,14 @@ impl Purses {
         }
         let unresolved = if has_expired { lane.reserved() } else { 0 };
         let rest = lane.value() - unresolved;
-        let (expired, mut dust) = if has_expired { (rest, 0) } else { (0, rest) };
+        let (mut expired, mut dust) = if has_expired { (rest, 0) } else { (0, rest) };
+        // With no money for a page the purse stays listed, and the next closing must not write it off again.
+        if let (Place::Closing(purse), true) = (lane.place, has_expired) {
+            let left = self.left_in(purse).unwrap_or(u64::MAX);
+            if let Some(listed) = self.edit_common().listing.purses.get_mut(&purse) {
+                (expired, listed.most) = (expired.min(listed.most), listed.most.min(left));
+            }
+        }
         // Every device may drop this lane, or take a page that lacks it, so its dust is counted on the pages.
         if lane.place == Place::Common {
             self.edit_common().listing.dust += std::mem::take(&mut dust);

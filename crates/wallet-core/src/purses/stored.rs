@@ -13,6 +13,7 @@ use super::closing::Closure;
 use super::common::Common;
 use super::held::Held;
 use super::lanes::{Lane, Place};
+use super::pages::Listed;
 use super::{Key, Purpose, PurseId, Purses, Scene, Setup};
 use crate::Millis;
 
@@ -77,6 +78,7 @@ impl Purses {
             return Err(Damaged::Unreadable);
         }
         purses.lanes.dirty.clear();
+        purses.witness.may_be_shown = true;
         purses.edit_common();
         // Nobody is waiting for these spends now, and they may have been accepted.
         let is_open = |lane: &Lane| lane.open_attempts().any(|it| it.purpose != Purpose::Signed);
@@ -174,14 +176,23 @@ impl Purses {
         Ok(kept)
     }
 
-    /// Takes over the purses and the open spends of a slot that no process has. Delete that slot once the
-    /// next changes are synced.
+    /// Takes over the purses, own closings and open spends of a slot that no process has. Delete that slot once
+    /// the next changes are synced.
     pub fn adopt(
         &mut self,
         records: impl IntoIterator<Item = (Key, Vec<u8>)>,
     ) -> Result<(), Damaged> {
         let setup = Setup { created: None, stays: false, patience: self.patience, seed: [0; 32] };
         let other = Self::open(setup, self.scene.clone(), records, self.now)?;
+        // Its spends there would pass for this device's own, whose merges it knows both halves of.
+        for (purse, _) in other.closings.iter().filter(|it| !it.1.is_own) {
+            if other.lanes.at(Place::Closing(*purse)).any(|it| !it.1.attempts.is_empty()) {
+                self.lose(*purse);
+                if self.closings.get(purse).is_some_and(|it| it.is_own) {
+                    self.discard(*purse);
+                }
+            }
+        }
         let is_clear = |purse: &PurseId| {
             let mut lanes = other.lanes.at(Place::Held(*purse));
             !self.held.contains_key(purse)
@@ -196,8 +207,26 @@ impl Purses {
             self.held.insert(*purse, held);
             self.edit_held(*purse);
         }
+        let closings = other.closings.keys().copied().filter(|it| self.can_finish(*it, &other));
+        let closings = Vec::from_iter(closings);
+        for purse in &closings {
+            let mut closure = other.closings[purse];
+            closure.key = self.new_key();
+            self.closings.insert(*purse, closure);
+            self.dirty.insert(closure.key, Some(*purse));
+        }
+        for (purse, known) in &other.common.listing.purses {
+            let listed = self.edit_common().listing.purses.get_mut(purse);
+            if let Some(listed) = listed.filter(|it| known.bounds(it, &other.scene)) {
+                listed.most = listed.most.min(known.most);
+            }
+        }
         for (_, lane) in other.lanes.iter() {
-            let is_taken = matches!(lane.place, Place::Held(purse) if taken.contains(&purse));
+            let is_taken = match lane.place {
+                Place::Held(purse) => taken.contains(&purse),
+                Place::Closing(purse) | Place::Returning(purse) => closings.contains(&purse),
+                _ => false,
+            };
             if let Some(key) = self.lanes.find(lane.ticket()) {
                 let unknown =
                     lane.attempts.iter().filter(|it| !self.has_saved(lane.ticket(), it.salt));
@@ -217,7 +246,25 @@ impl Purses {
         let tick = self.tick();
         self.catch_up(tick);
         self.take_in_returns();
+        self.witness.may_be_shown |= !taken.is_empty();
         self.is_stirred = true;
         Ok(())
+    }
+
+    /// Whether this device can take over the `other` slot's closing of its own purse. A page that only this device
+    /// knows may have listed what that has moved, which would then be in two places.
+    fn can_finish(&self, purse: PurseId, other: &Self) -> bool {
+        let closure = &other.closings[&purse];
+        let is_listed = |it: &Listed| it.basis() == closure.basis;
+        let knows_no_more = self.common.last.is_none_or(|(lineage, number)| {
+            other.common.last.is_some_and(|it| it.0 == lineage && it.1 >= number)
+        });
+        let places = [Place::Closing(purse), Place::Returning(purse)];
+        let mut lanes = places.into_iter().flat_map(|it| other.lanes.at(it));
+        closure.is_own
+            && !self.held.contains_key(&purse)
+            && !self.closings.contains_key(&purse)
+            && (knows_no_more || self.common.listing.purses.get(&purse).is_some_and(is_listed))
+            && lanes.all(|it| !self.is_next(it.1.ticket()))
     }
 }

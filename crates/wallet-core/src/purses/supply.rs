@@ -24,6 +24,9 @@ impl Purses {
         if self.calls.waiting() > 0 {
             self.stop_calls_if_ended();
             self.keep_within_the_cap();
+            if self.renew_witness() == Progress::Working {
+                return;
+            }
             let (favoured, mut needs) = (self.calls.favoured, self.calls.needs());
             let tick = |it: &Self, need| it.calls.oldest(need).map(|(_, call)| call.tick);
             // The largest go first, or smaller ones would split their lanes.

@@ -15,9 +15,17 @@ pub struct Totals {
     pub pending: u64,
     /// The part of the balance that is in purses which others hold. They may have spent some of it.
     pub elsewhere: u64,
+    /// The part of that which is in the rests of closed purses.
+    pub in_rests: u64,
+    /// What is in purses that are being closed, and not elsewhere. One slot may not know another's fees there.
+    pub closing: u64,
+    /// The reserves of open spends whose tickets are not counted here. The figures may lack their charges already.
+    pub unheard: u64,
     pub expired: u64,
     /// What the common pages count as too small to move. A holder reports its own purses' dust as it drops it.
     pub dust: u64,
+    /// The part of the balance that is in common lanes which some slot may have dropped as dust.
+    pub undropped: u64,
     /// What cannot be spent because a restored ledger lacks its deposit.
     pub unfunded: u64,
     /// Every payout that has not come back.
@@ -32,6 +40,8 @@ pub struct Totals {
     /// The most that is left in allowances. It is no part of the balance.
     pub allowed: u64,
     pub lanes: usize,
+    /// The common purse is only half followed, so the figures may be off either way.
+    pub is_torn: bool,
     /// The last epoch in which all of the balance can be spent.
     pub last_epoch: Option<Epoch>,
     /// The first and last of the next epochs in which a look-up would void a payout (W6).
@@ -41,24 +51,21 @@ pub struct Totals {
 impl Totals {
     /// Of the slots of one wallet. The common purse counts as the one that is furthest on knows it.
     pub fn of(slots: &[&Purses]) -> Self {
-        let progress = |it: &&&Purses| {
+        let rank = |it: &&&Purses| {
             let tickets = it.lanes.at(Place::Common).map(|it| u64::from(it.1.ticket().index()));
-            (
-                it.common.last.is_some(),
-                it.common.floor,
-                it.common.last,
-                it.common.spends,
-                tickets.sum::<u64>(),
-            )
+            (it.common_progress(), it.has_followed_all(), tickets.sum::<u64>())
         };
-        let Some(view) = slots.iter().rev().max_by_key(progress) else { return Self::default() };
+        let Some(view) = slots.iter().rev().max_by_key(rank) else { return Self::default() };
         let (mut totals, scene) =
             (Self { expired: view.common.expired, ..Self::default() }, &view.scene);
-        view.lanes.at(Place::Common).for_each(|it| totals.add(it.1, view));
+        totals.is_torn = !view.has_followed_all();
+        let mut lanes = Vec::from_iter(view.lanes.at(Place::Common));
 
         let listing = &view.common.listing;
         (totals.withdrawn, totals.withdrawn_in_doubt) = (listing.withdrawn, listing.in_doubt);
         totals.dust = listing.dust;
+        let fee = slots.iter().map(|it| it.common.paid_fee.nanos()).max().unwrap_or(0);
+        totals.undropped = lanes.iter().map(|it| it.1.value()).filter(|it| *it <= 3 * fee).sum();
         let received = listing.leaves.iter().filter(|it| it.0.index() > 0);
         (totals.granted, totals.received) =
             (listing.allowances.granted, received.map(|it| it.1.nanos()).sum());
@@ -85,7 +92,7 @@ impl Totals {
                     && deposits.insert(it)
                 {
                     totals.received += if it.index() > 0 { amount.nanos() } else { 0 };
-                    slot.lanes.at(place).for_each(|it| totals.add(it.1, view));
+                    lanes.extend(slot.lanes.at(place));
                 }
             }
         }
@@ -95,23 +102,32 @@ impl Totals {
             };
             let is_holding =
                 |it: &&&Purses| it.held.contains_key(purse) && listed.basis().is_none();
+            let known = slots.iter().filter_map(|it| it.common.listing.purses.get(purse));
+            let known = known.filter(|it| it.bounds(listed, scene));
+            let most = known.fold(listed.most, |most, it| most.min(it.most));
             match slots.iter().find(is_closing).or_else(|| slots.iter().find(is_holding)) {
                 Some(slot) => {
                     let places =
                         [Place::Held(*purse), Place::Closing(*purse), Place::Returning(*purse)];
-                    places
-                        .into_iter()
-                        .flat_map(|it| slot.lanes.at(it))
-                        .for_each(|it| totals.add(it.1, view));
+                    lanes.extend(places.into_iter().flat_map(|it| slot.lanes.at(it)));
+                    if slots.iter().any(|it| it.closings.contains_key(purse)) {
+                        totals.closing += most;
+                    }
                 }
-                None if listed.most > 0 => {
-                    totals.balance += listed.most;
-                    totals.elsewhere += listed.most;
+                None if most > 0 => {
+                    totals.balance += most;
+                    totals.elsewhere += most;
+                    totals.in_rests += if listed.basis().is_some() { most } else { 0 };
                     totals.lasts_until(listed.fresh, scene);
                 }
                 None => {}
             }
         }
+        lanes.iter().for_each(|it| totals.add(it.1, view));
+        let counted = BTreeSet::from_iter(lanes.iter().map(|it| it.1.ticket()));
+        let all = slots.iter().flat_map(|it| it.lanes.iter()).map(|it| it.1);
+        let unheard = all.filter(|it| it.place != Place::Payout && !counted.contains(&it.ticket()));
+        totals.unheard = unheard.map(Lane::pending).sum();
         totals
     }
 
@@ -128,7 +144,7 @@ impl Totals {
         if view.is_unfunded(lane) {
             return self.unfunded += lane.value();
         }
-        let pending = lane.open_attempts().map(|it| it.reserve.nanos()).max().unwrap_or(0);
+        let pending = lane.pending();
         let may_be_renewed = lane.is_unchecked && pending > 0;
         if !scene.is_alive(lane.tip.born()) && !may_be_renewed {
             self.expired += lane.value();
@@ -148,7 +164,24 @@ impl Totals {
     }
 }
 
+impl Lane {
+    fn pending(&self) -> u64 {
+        self.open_attempts().map(|it| it.reserve.nanos()).max().unwrap_or(0)
+    }
+}
+
 impl Purses {
+    /// It grows with each page and spend of the common purse that this device follows.
+    pub fn common_progress(&self) -> impl Ord + Send + use<> {
+        (self.common.last.is_some(), self.common.floor, self.common.last, self.common.spends)
+    }
+
+    fn has_followed_all(&self) -> bool {
+        let is_followed =
+            |it: &Lane| (!it.is_unchecked || it.pending() > 0) && !self.is_tracing(it);
+        self.lanes.at(Place::Common).all(|it| is_followed(it.1))
+    }
+
     /// This reads every lane, so it is not for the paying path.
     pub fn totals(&self) -> Totals {
         Totals::of(&[self])

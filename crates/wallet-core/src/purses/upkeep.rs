@@ -14,6 +14,7 @@ use crate::after;
 impl Purses {
     /// For a device that stays.
     pub(super) fn tend(&mut self) {
+        self.ask_witness_once();
         self.file_due_pages(true);
         self.merge_worn();
         self.leave_closed_homes();

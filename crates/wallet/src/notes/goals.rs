@@ -9,6 +9,7 @@ use quietmeter_wallet_core::error::{Error, Result};
 use quietmeter_wallet_core::notes::books;
 use quietmeter_wallet_core::purses::{Goal, Totals};
 use quietmeter_wallet_core::stored::State;
+use quietmeter_wallet_core::stored::slots::SlotId;
 
 use super::device::{self, Device, Inner, Told};
 use crate::clock::reading;
@@ -17,6 +18,9 @@ use crate::home::Home;
 use crate::limits;
 use crate::platform::timeout;
 use crate::wallet::Wallet;
+
+/// How often a check is made while other processes keep moving the common purse.
+const CHECKS: usize = 3;
 
 /// What a goal has cost.
 #[derive(Default)]
@@ -93,22 +97,57 @@ impl Device {
 /// Collects refunds, asks whether another copy has spent, and enters in the history what it has. Returns how much
 /// it has counted exactly in other devices' purses.
 pub(crate) async fn check(wallet: &Wallet) -> Result<u64> {
-    let (home, state) = (wallet.home.clone(), wallet.home.state.snapshot().await?);
+    let state = wallet.home.state.snapshot().await?;
     if !state.pays_by_notes() {
         return Ok(0);
     }
     let (is_thorough, counts) = (state.slots.books.may_be_stale, state.slots.books.must_count);
-    pursue(wallet, if counts { Goal::Count } else { Goal::Check { is_thorough } }).await?;
-    let slot = wallet.slot.get().filter(|_| counts).cloned();
-    let device = slot.map(|slot| Device { wallet: wallet.clone(), slot });
-    let counted = device.map_or(0, |it| it.peek(|inner| inner.purses.counted()));
+    for _ in 1..CHECKS {
+        if let (counted, Totals { is_torn: false, .. }) =
+            check_once(wallet, is_thorough, counts).await?
+        {
+            return Ok(counted);
+        }
+    }
+    Ok(check_once(wallet, is_thorough, counts).await?.0)
+}
+
+async fn check_once(wallet: &Wallet, is_thorough: bool, counts: bool) -> Result<(u64, Totals)> {
+    let (home, mut counted, mut in_rests) = (wallet.home.clone(), 0, 0);
+    let before = progress(&home, &*home.state.snapshot().await?)?;
+    if counts {
+        counted = count(wallet, Goal::Count).await?;
+    } else {
+        pursue(wallet, Goal::Check { is_thorough }).await?;
+        if totals(&home, &*home.state.snapshot().await?)?.in_rests > 0 {
+            in_rests = count(wallet, Goal::CountRests).await?;
+        }
+    }
+    let own = wallet.slot.get().map(|it| it.id);
     let reconcile = move |state: &mut State| {
         state.slots.books.may_be_stale &= !is_thorough;
         state.slots.books.must_count &= !counts;
         enter_allowances(&home, state)?;
-        totals(&home, state).map(|totals| books::reconcile(state, &totals, &reading()))
+        let mut totals = totals(&home, state)?;
+        // The check's look-ups may have missed what another process did meanwhile.
+        totals.is_torn |=
+            progress(&home, state)?.iter().any(|it| Some(it.0) != own && !before.contains(it));
+        books::reconcile(state, &totals, counted, &reading());
+        Ok((counted + in_rests.min(totals.in_rests), totals))
     };
-    wallet.home.state.change(reconcile).await.map(|()| counted)
+    wallet.home.state.change(reconcile).await
+}
+
+/// How far each slot has followed the common purse.
+fn progress(home: &Home, state: &State) -> Result<Vec<(SlotId, impl Ord + Send + use<>)>> {
+    let slots = device::saved(home, state)?;
+    Ok(state.slots.ids().zip(slots.iter().map(|it| it.common_progress())).collect())
+}
+
+async fn count(wallet: &Wallet, goal: Goal) -> Result<u64> {
+    pursue(wallet, goal).await?;
+    let device = wallet.slot.get().map(|it| Device { wallet: wallet.clone(), slot: it.clone() });
+    Ok(device.map_or(0, |it| it.peek(|inner| inner.purses.counted(goal))))
 }
 
 pub(super) fn enter_allowances(home: &Home, state: &mut State) -> Result<()> {
@@ -119,7 +158,7 @@ pub(super) fn enter_allowances(home: &Home, state: &mut State) -> Result<()> {
 
 /// Those of all slots together.
 pub(crate) fn totals(home: &Home, state: &State) -> Result<Totals> {
-    let totals = Totals::of(&Vec::from_iter(&device::saved(home, state)?));
+    let totals = books::totals(state, &Vec::from_iter(&device::saved(home, state)?));
     Ok(match state.deposits.are_all_lost() {
         true => Totals {
             balance: 0,

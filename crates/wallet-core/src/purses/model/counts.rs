@@ -35,7 +35,7 @@ fn a_count_is_exact_and_free_and_leaves_the_holder_its_purse() {
         assert!(world.reach(1, Goal::Count));
         let (purses, own) = (&world.devices[1].purses, world.devices[0].purses.totals());
         let (totals, left) = (purses.totals(), 20_000_000_000 - charged);
-        assert_eq!((world.store.charged, purses.counted()), (charged, totals.elsewhere));
+        assert_eq!((world.store.charged, purses.counted(Goal::Count)), (charged, totals.elsewhere));
         // The holder has dropped its dust.
         assert!((own.balance..=left).contains(&totals.balance), "{seed}: {totals:?} of {left}");
         assert!(totals.elsewhere > 0 && world.store.fault.is_none());
@@ -56,6 +56,6 @@ fn a_count_stops_short_if_pages_are_denied() {
     world.store.pages.retain(|id, _| !matches!(id, crate::purses::PageId::Purse { .. }));
     assert!(world.reach(1, Goal::Count));
     let purses = &world.devices[1].purses;
-    assert!(world.looks < 1000 && purses.counted() == 0, "{} look-ups", world.looks);
+    assert!(world.looks < 1000 && purses.counted(Goal::Count) == 0, "{} look-ups", world.looks);
     assert!(purses.totals().balance > 20_000_000_000 - world.store.charged);
 }

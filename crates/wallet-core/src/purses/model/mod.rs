@@ -2,8 +2,10 @@
 //!
 //! The cryptography is left out: the model store knows what every ticket holds, and panics at a spend that
 //! no proof could be made for. `QUIETMETER_SEEDS=100000` runs more seeds, and `QUIETMETER_SEED=N` one, with a trace.
+//! `QUIETMETER_FIRST_SEED` leaves out those before it.
 
 mod allowances;
+mod books;
 mod counts;
 mod device;
 mod homes;
@@ -24,6 +26,7 @@ pub enum Mistake {
     DropsABusyLane,
     FilesWithoutAFloor,
     FollowsPastItsHead,
+    ForgetsItsRest,
     ForgetsOpenSpends,
     GivesAllAHome,
     HoldsForASourceWithAHome,
@@ -55,10 +58,15 @@ fn number(name: &str) -> Option<u64> {
     std::env::var(name).ok().map(|text| text.parse().expect("it is a number"))
 }
 
+fn seeds(usual: u64) -> std::ops::Range<u64> {
+    let many =
+        number("QUIETMETER_FIRST_SEED").unwrap_or(0)..number("QUIETMETER_SEEDS").unwrap_or(usual);
+    number("QUIETMETER_SEED").map_or(many, |it| it..it + 1)
+}
+
 #[test]
 fn no_storm_loses_money_pays_twice_or_links_calls() {
-    let seeds = number("QUIETMETER_SEED")
-        .map_or(0..number("QUIETMETER_SEEDS").unwrap_or(300), |it| it..it + 1);
+    let seeds = seeds(300);
     let run = |seed| match std::panic::catch_unwind(|| storm::run(seed, None)) {
         Ok(Ok(seen)) => (seen, Vec::new()),
         Ok(Err(fault)) => (Default::default(), vec![format!("{seed}: {fault}")]),

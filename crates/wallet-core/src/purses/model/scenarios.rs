@@ -65,13 +65,13 @@ impl World {
         (0..self.devices.len()).for_each(|at| self.refresh(at));
     }
 
-    fn restart(&mut self, at: usize) {
+    pub fn restart(&mut self, at: usize) {
         self.devices[at].sync_all();
         let device = &self.devices[at];
         self.start(at, device.synced.clone(), Some(device.history), (false, device.purses.stays));
     }
 
-    fn spends(&self, purpose: Purpose) -> u64 {
+    pub fn spends(&self, purpose: Purpose) -> u64 {
         self.store.spends.get(&purpose).copied().unwrap_or(0)
     }
 
@@ -79,7 +79,7 @@ impl World {
         self.store.leaves.values().sum::<u64>() - self.store.charged - self.store.paid_out()
     }
 
-    fn snapshot(&mut self, at: usize) -> Records {
+    pub fn snapshot(&mut self, at: usize) -> Records {
         self.devices[at].sync_all();
         self.devices[at].synced.clone()
     }

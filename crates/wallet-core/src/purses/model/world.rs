@@ -14,6 +14,7 @@ use super::store::{Answer, Packet, Store, nullifier};
 use super::{Mistake, number};
 use crate::Millis;
 use crate::lanes::Order;
+use crate::notes::books::News;
 use crate::purses::note::money;
 use crate::purses::*;
 
@@ -61,6 +62,8 @@ pub struct World {
     pub calls_are_short: bool,
     pub keeps_old_heads: bool,
     pub looks: usize,
+    /// What all devices would enter in a history.
+    pub news: Vec<News>,
     pub seen: BTreeMap<String, u64>,
     pub mistake: Option<Mistake>,
     numbers: u64,
@@ -85,6 +88,7 @@ impl World {
             calls_are_short: true,
             keeps_old_heads: false,
             looks: 0,
+            news: Vec::new(),
             seen: BTreeMap::new(),
             mistake,
             numbers: 0,
@@ -301,7 +305,9 @@ impl World {
                     self.note(&format!("{why:?}"));
                 }
                 Effect::Done { goal, is_whole } => _ = device.goals.insert(goal, Some(is_whole)),
-                Effect::Spent(Spent { ticket, .. }) => {
+                Effect::Spent(Spent { ticket, own, .. }) => {
+                    let (remarks, is_unrun) = Default::default();
+                    self.news.extend(own.map(|own| News::Spent { ticket, own, remarks, is_unrun }));
                     device.in_doubt.remove(&ticket);
                     device.decided.insert(ticket);
                 }
@@ -315,7 +321,10 @@ impl World {
                 }
                 // Its work goes on, as it may for a moment, and whatever it then reports must do no harm.
                 Effect::Stop { .. } => self.note("overdue"),
-                Effect::Lost { .. } | Effect::Payout(_) => {}
+                Effect::Lost { expired, unresolved, dust, .. } => {
+                    self.news.push(News::Lost { expired, unresolved, dust });
+                }
+                Effect::Payout(_) => {}
             }
         }
         let device = &mut self.devices[at];

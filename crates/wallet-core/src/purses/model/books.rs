@@ -1,0 +1,259 @@
+//! The figures and the history of one wallet with no copy: a proxy, and commands in a second slot beside it.
+
+use rand::RngExt;
+use rayon::prelude::*;
+
+use super::device::Device;
+use super::scenarios::{CENT, DOLLAR, FEE, funded};
+use super::storm::demand;
+use super::world::World;
+use super::{Mistake, seeds};
+use crate::notes::books;
+use crate::purses::*;
+use crate::stored::State;
+use crate::stored::history::Event;
+use crate::stored::reading::Reading;
+
+const PROXY: usize = 0;
+const COMMAND: usize = 1;
+const CHECK: Goal = Goal::Check { is_thorough: false };
+const NOW: Reading = Reading { boot: None, steady: 0, wall: 0 };
+
+impl World {
+    /// As the driver adds them up, from what all slots have saved.
+    fn totals(&mut self, state: &State) -> Totals {
+        let scene =
+            Scene { fee: note::money(0), lane_fee: note::money(0), ..self.store.scene.clone() };
+        let open = |at| {
+            Device::open(self.snapshot(at), (0, 0), (None, false), scene.clone(), None, self.now)
+        };
+        let slots = [PROXY, COMMAND].map(open);
+        books::totals(state, &slots.each_ref().map(|it| &it.purses))
+    }
+
+    fn open_a_slot(&mut self, at: usize, stays: bool) {
+        let records = Purses::seed(self.snapshot(1 - at)).unwrap();
+        self.start(at, records.into_iter().collect(), None, (false, stays));
+    }
+
+    fn reconcile(&mut self, state: &mut State) -> Totals {
+        self.news.drain(..).for_each(|news| books::enter(state, &news, 0, &NOW));
+        let totals = self.totals(state);
+        self.trace(|| format!("{totals:?} against {:?}", state.slots.books));
+        books::reconcile(state, &totals, 0, &NOW);
+        for entry in state.history.recent.drain(..) {
+            if matches!(entry.event, Event::OtherCopy | Event::Recovered) {
+                self.store.blame(format!("the history has {:?} of {}", entry.event, entry.amount));
+            }
+        }
+        totals
+    }
+}
+
+fn storm(seed: u64) -> Option<String> {
+    let (mut world, mut state) = (World::new(seed, 365, FEE, None), State::recovered());
+    world.deposit(20 * DOLLAR, 0);
+    state.slots.books.held = 20 * DOLLAR as i64;
+    world.start(PROXY, Default::default(), None, (false, true));
+    world.fund(PROXY);
+    world.pay(PROXY, CENT);
+    world.open_a_slot(COMMAND, false);
+    (world.luck, world.calls_are_short) = (world.pick(&[0, 20, 60]), false);
+    world.store.refunds = world.pick(&[None, Some(Purpose::Merge), Some(Purpose::Return)]);
+    let progress =
+        |it: &World| (it.devices[PROXY].history, it.devices[PROXY].purses.common_progress());
+    let mut checks = Vec::new();
+    for _ in 0..3000 {
+        let at = world.pick(&[PROXY, PROXY, PROXY, COMMAND]);
+        match world.random.random_range(0..1000) {
+            0..20 if world.devices[at].calls.len() < 6 => {
+                let tier = world.pick(&[CENT, CENT, CENT, 3 * DOLLAR, 10 * DOLLAR, 16 * DOLLAR]);
+                let digest = world.number() << 32;
+                world.call(at, demand(tier, tier, digest), 7777);
+            }
+            20..30 if !world.store.running.is_empty() => {
+                let ticket = world.pick(&Vec::from_iter(world.store.running.clone()));
+                world.end_call(ticket);
+            }
+            30..32 => _ = world.want(COMMAND, Goal::Gather),
+            32..40 => checks.push((world.want(COMMAND, CHECK), progress(&world))),
+            40..42 => world.restart(at),
+            42 => {
+                let records = world.snapshot(PROXY);
+                world.open_a_slot(PROXY, true);
+                // Like the proxy before it, it does not know which of those tickets a closing has shown.
+                world.forget_look_ups(world.devices[COMMAND].history);
+                world.devices[COMMAND].purses.adopt(records).unwrap();
+            }
+            43..60 => world.pass(2000),
+            _ => world.step(),
+        }
+        [PROXY, COMMAND].into_iter().for_each(|at| world.poll(at));
+        let goals = &world.devices[COMMAND].goals;
+        let ended = checks.extract_if(.., |it| goals.get(&it.0) == Some(&Some(true)));
+        // The driver makes a check again if another slot has moved meanwhile.
+        if ended.last().is_some_and(|it| it.1 == progress(&world)) {
+            world.reconcile(&mut state);
+        }
+    }
+    world.luck = 0;
+    world.held_back.clear();
+    world.run_until(|it| it.devices.iter().all(|it| it.calls.is_empty() && it.purses.is_quiet()));
+    world.end_calls();
+    for goal in [Goal::Cancel, Goal::Gather, CHECK] {
+        assert!(world.reach(PROXY, goal) && world.reach(COMMAND, goal), "{seed}");
+    }
+    let Totals { balance, pending, .. } = world.reconcile(&mut state);
+    let (books, left) = (&state.slots.books, world.left());
+    if (books.held as u64, books.held as u64 + books.dust) != (balance + pending, left) {
+        world.store.blame(format!("{books:?} with a balance of {balance}, and {left} left"));
+    }
+    world.store.fault.map(|fault| format!("{seed}: {fault}"))
+}
+
+#[test]
+fn a_wallet_with_no_copy_has_exact_books_that_name_none() {
+    let faults: Vec<_> = seeds(200).into_par_iter().filter_map(storm).collect();
+    assert!(faults.is_empty(), "{} seeds: {:#?}", faults.len(), &faults[..faults.len().min(20)]);
+}
+
+/// A proxy that has begun to close its purse for a large call, while a small one runs there.
+fn closing_beside_a_call(mistake: Option<Mistake>) -> World {
+    let mut world = funded(20 * DOLLAR, true);
+    (world.mistake, world.devices[PROXY].purses.mistake) = (mistake, mistake);
+    world.pay(PROXY, CENT);
+    world.open_a_slot(COMMAND, false);
+    world.calls_are_short = false;
+    for tier in [CENT, 19 * DOLLAR] {
+        world.call(PROXY, demand(tier, tier, tier), CENT / 2);
+        world.poll(PROXY);
+    }
+    world
+}
+
+fn shows_what_is_left(mut world: World) -> bool {
+    world.finish();
+    world.end_calls();
+    assert!(world.reach(PROXY, CHECK) && world.reach(COMMAND, CHECK));
+    world.finish();
+    let totals = world.totals(&State::recovered());
+    (totals.balance + totals.pending, totals.elsewhere) == (world.left(), 0)
+}
+
+#[test]
+fn a_purse_that_is_closed_beside_a_call_stays_the_wallets_own_whenever_its_proxy_is_killed() {
+    assert!(shows_what_is_left(closing_beside_a_call(None)));
+    assert!(!shows_what_is_left(closing_beside_a_call(Some(Mistake::ForgetsItsRest))));
+    let mut wrong = Vec::new();
+    for (steps, is_adopted) in (0..120).flat_map(|it| [(it, false), (it, true)]) {
+        let mut world = closing_beside_a_call(None);
+        (0..steps).for_each(|_| world.step());
+        if is_adopted {
+            let records = world.snapshot(PROXY);
+            world.open_a_slot(PROXY, false);
+            world.devices[COMMAND].purses.adopt(records).unwrap();
+        } else {
+            world.restart(PROXY);
+        }
+        wrong.extend((!shows_what_is_left(world)).then_some((steps, is_adopted)));
+    }
+    assert_eq!(wrong, []);
+}
+
+#[test]
+fn a_move_that_is_made_while_the_rests_page_is_in_doubt_is_not_lost() {
+    for seed in 0..100 {
+        let mut world = closing_beside_a_call(None);
+        world.random = rand::SeedableRng::seed_from_u64(seed);
+        // A move then leaves a ticket behind, as a call does.
+        world.store.refunds = Some(Purpose::Return);
+        let pages = world.store.pages.len();
+        while world.store.pages.len() == pages {
+            world.step();
+        }
+        world.end_calls();
+        world.restart(PROXY);
+        world.poll(PROXY);
+        (0..200).for_each(|_| world.step());
+        world.restore();
+    }
+}
+
+#[test]
+fn the_rest_that_a_command_leaves_of_the_proxys_purse_is_counted_exactly() {
+    let mut world = funded(20 * DOLLAR, true);
+    world.pay(PROXY, CENT);
+    world.open_a_slot(COMMAND, false);
+    world.calls_are_short = false;
+    for (at, tier) in [(PROXY, CENT), (COMMAND, 19 * DOLLAR)] {
+        world.call(at, demand(tier, tier, tier), CENT / 2);
+        world.poll(at);
+    }
+    world.finish();
+    assert!(
+        world.reach(COMMAND, CHECK) && world.totals(&State::recovered()).balance > world.left()
+    );
+    assert!(world.reach(COMMAND, Goal::CountRests));
+    let (totals, counted) = (
+        world.totals(&State::recovered()),
+        world.devices[COMMAND].purses.counted(Goal::CountRests),
+    );
+    assert_eq!((totals.balance, totals.elsewhere), (world.left(), counted));
+}
+
+#[test]
+fn a_snapshot_finds_out_that_it_is_old_for_at_most_one_fee() {
+    for case in 0..16 {
+        let [checks_before, checks_after, sleeps, stays] = [1, 2, 4, 8].map(|bit| case & bit > 0);
+        let mut world = funded(20 * DOLLAR, false);
+        let command = |world: &mut World, checks: bool| {
+            world.restart(0);
+            assert!(!checks || world.reach(0, CHECK));
+        };
+        // The first lane is left too small for another such call.
+        for (digest, charge) in [(1, 19 * CENT), (2, FEE)] {
+            world.call(0, demand(20 * CENT, 20 * CENT, digest), charge);
+            world.poll(0);
+            world.finish();
+        }
+        command(&mut world, checks_before);
+        let snapshot = world.snapshot(0);
+        command(&mut world, checks_after);
+        world.sleep(if sleeps { 2 } else { 0 });
+        for _ in 0..3 {
+            command(&mut world, false);
+            world.pay(0, 20 * CENT);
+            assert!(world.reach(0, CHECK));
+        }
+        let renewals = u64::from(checks_before || checks_after || sleeps);
+        assert_eq!(world.spends(Purpose::Renew), renewals, "{case}");
+
+        world.start(0, snapshot, None, (false, stays));
+        world.poll(0);
+        assert!(stays || world.reach(0, CHECK));
+        world.finish();
+        let totals = world.devices[0].purses.totals();
+        assert!(totals.balance - totals.elsewhere <= world.left(), "{case}");
+    }
+}
+
+#[test]
+fn credit_that_has_all_expired_is_written_off_once_and_keeps_no_call_waiting_after_a_switch() {
+    for stays in [false, true] {
+        let mut world = funded(20 * DOLLAR, stays);
+        world.pay(0, CENT);
+        let scene = &mut world.store.scene;
+        scene.schedule = scene.schedule.clone().then(scene.epoch + 1).unwrap();
+        for (digest, epochs) in [(1, 400), (2, 1), (3, 100), (4, 100)] {
+            world.sleep(epochs);
+            world.call(0, demand(CENT, CENT, digest), FEE);
+            world.poll(0);
+            world.finish();
+            assert_eq!(world.devices[0].unpaid.pop(), Some(Unpaid::Short));
+            assert!(world.reach(0, CHECK));
+            let purses = &world.devices[0].purses;
+            assert_eq!((purses.totals().balance, purses.totals().expired), (0, world.left()));
+            assert!(!purses.has_old_money());
+        }
+    }
+}
