@@ -38,12 +38,26 @@ Calls in the model, as a share of what eight wallets with $2.50 each make:
 | And spare nothing when alone | 0.99 | 0.99 | 0.99 | 0.99 | 0.99 |
 
 The fourth made a lone wallet's burst of 300 wait for more spends, and one wallet's wait comes first. Not drawing ahead of calls changed nothing.
+
+We then capped what a lone device draws at a multiple of its calls' bare need, or at a share of the common purse if that is more. Each column is the calls of the worst of eight devices, as a share of a lone wallet's.
+
+| Cap | 16, $0.10 | 5, $0.30 | 32, $0.05 | 50, $0.03 | A lone wallet's bursts |
+|---|---|---|---|---|---|
+| None | 0.02 | 0.02 | 0.48 | 0.21 | |
+| Twice, or a quarter | 0.50 | 0.02 | 0.02 | 0.06 | The burst of 300 waits longer |
+| Twice, or an eighth | 0.98 | 0.02 | 0.02 | 0.02 | The same |
+| 1.5 times, or an eighth | 0.98 | 0.20 | 0.02 | 0.32 | One of six uneven bursts waits for two spends, not one |
+| 1.14 times for up to 56 calls, or an eighth | 0.98 | 0.20 | 0.02 | 0.02 | The burst of 300 waits longer |
+
+None was kept. Our guess that the first device's greed is the whole cause was wrong: with these caps the last devices to come still starve at other loads. A lane holds 1.25 reserves and a purse an eighth more, so calls that reserve 70% need it all,
+and splits by powers of two waste more. Whoever is left over closes a busy purse, and waits. The cure would be to stop a busy holder sooner, or to have it return what it has to spare. It would have to look at the common purse for that, and F1 forbids polling.
+
 A closing stops a busy holder only at its next page, or when it wins one of its lanes. That is why a wrong choice of purse costs so much.
 
 ## Deposit codes
 
 Two devices can draw the same code, once in 1,024 pairs of one epoch. Claiming each code on a page would end that, but needs money before the first deposit, costs ten fees, and ties the code to a page by time.
-The ledger refuses the second payment, so none is lost.
+The ledger refuses the second payment, so none is lost. [Another note](bugs/one-code-in-two-forms.md) has the other options.
 
 A worse case was real. On a busy ledger a wallet looks only for its own codes, so a deposit to the code of a device that was then lost would have expired unseen. And a device that knew a deposit only from a page had no path for its gate.
 A wallet that has met another device now searches every leaf.

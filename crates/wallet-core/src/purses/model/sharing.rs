@@ -34,14 +34,26 @@ fn calls_of(devices: usize, agents: usize, tier: u64) -> Vec<usize> {
     made
 }
 
-#[test]
-fn eight_devices_make_four_fifths_of_the_calls_of_eight_wallets() {
-    let loads = [(1, 1), (32, 1), (1, 30), (8, 10), (32, 3), (2, 30), (4, 30), (1, 100)];
+/// Those of the `loads`, each so many agents and their reserve in cents, under which devices fall short.
+fn starving(loads: &[(usize, u64)]) -> Vec<(usize, u64)> {
     let starves = |&(agents, cents): &(usize, u64)| {
         let (alone, shared) =
             (calls_of(1, agents, cents * CENT)[0], calls_of(8, agents, cents * CENT));
         println!("{agents} agents that reserve {cents} cents: {alone} alone, and {shared:?}");
         5 * shared.iter().sum::<usize>() < 4 * 8 * alone || shared.iter().any(|it| 2 * it < alone)
     };
-    assert_eq!(Vec::from_iter(loads.into_iter().filter(starves)), []);
+    loads.iter().copied().filter(starves).collect()
+}
+
+#[test]
+fn eight_devices_make_four_fifths_of_the_calls_of_eight_wallets() {
+    let loads = [(1, 1), (32, 1), (1, 30), (8, 10), (32, 3), (2, 30), (4, 30), (1, 100)];
+    assert_eq!(starving(&loads), []);
+}
+
+/// Still open: see `journal/words.md`.
+#[test]
+#[should_panic(expected = "some devices starve")]
+fn no_device_starves_while_calls_reserve_two_thirds_of_the_balance() {
+    assert_eq!(starving(&[(16, 10)]), [], "some devices starve");
 }
