@@ -29,7 +29,14 @@ Each seed has two owners' devices and up to three holders. Every second seed has
 - A hostile holder can erase a taken lane from its pages. If the taker then loses its disk before its own page, that money is gone. It can also show a hidden lane again once that has no gate.
   Both lose only what the holder could have spent, so the model excuses them, and likewise a rest that cannot pay for a page.
 
-It catches eight planted mistakes. It did not catch a ninth in 3,000 seeds: binding a grant that is no longer owed. Every page frees the lanes that it does not bind, which nearly always covers that. The check stays.
+The first excuses were too wide. One hostile holder excused every grant and every lane that was taken back, also of honest allowances, and each note below a page's price was excused by itself. Now the model reads from the pages whose each grant is,
+excuses only the altered allowance's, and adds up an honest one's rest. In 2,000 seeds nothing had hidden behind the wide excuses. But one seed beyond the usual 200 lost the owner's own money:
+
+- **Two false pages kept an owner from crossing until its credit expired.** One emptied the allowance's common purse, and the next listed a purse that nothing could pay to strike out. The recall stalled, which fails a visit after a while.
+  But a stalled visit counted as waiting for a call, so `renew` ended at once, with success, and no short command ever saw the visit fail. A stalled visit now keeps the goal open.
+  Three stalls outlast the 30 s for which a command waits without a settled spend, so a repeated visit counts as progress too. The scenario tries all 256 pairs of false pages.
+
+It catches nine planted mistakes. It did not catch a tenth in 3,000 seeds: binding a grant that is no longer owed. Every page frees the lanes that it does not bind, which nearly always covers that. The check stays.
 
 ## What is left
 

@@ -69,11 +69,12 @@ impl Device {
     /// `None` once no spend has been settled for [`limits::SETTLE_TIME`], as when a long call is in the way.
     pub(super) async fn while_it_moves<T>(&self, work: impl Future<Output = T>) -> Option<T> {
         let mut work = std::pin::pin!(work);
+        let steps = || self.peek(|inner| (inner.settled, inner.purses.repeated_visits()));
         loop {
-            let before = self.peek(|inner| inner.settled);
+            let before = steps();
             match timeout(limits::SETTLE_TIME, &mut work).await {
                 Ok(done) => return Some(done),
-                Err(_) if self.peek(|inner| inner.settled) == before => return None,
+                Err(_) if steps() == before => return None,
                 Err(_) => {}
             }
         }

@@ -91,9 +91,11 @@ impl Purses {
             },
             _ => self.end_it(purses, since),
         };
-        self.allowances.run.is_blocked = progress == Progress::Blocked;
         let is_stalled =
             progress == Progress::Blocked && !self.lanes.iter().any(|it| it.1.live.is_running);
+        // A goal ends at a blocked visit. If it did at a stalled one, no short command would ever see that fail.
+        self.allowances.run.is_blocked =
+            progress == Progress::Blocked && (!is_stalled || planted!(self, LeavesAStalledVisit));
         let stalled = is_stalled.then(|| self.allowances.run.stalled.unwrap_or(self.now));
         self.allowances.run.stalled = stalled;
         if stalled.is_some_and(|since| self.has_come(after(since, self.patience))) {

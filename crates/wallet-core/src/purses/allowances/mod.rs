@@ -174,6 +174,12 @@ impl Allowances {
         self.set_aside.iter().map(|it| it.amount.nanos()).sum()
     }
 
+    /// Each one's newest grant, with its key.
+    #[cfg(test)]
+    pub fn newest_grants(&self) -> impl Iterator<Item = (TicketId, u64)> {
+        self.open.values().map(|it| (it.last, it.key))
+    }
+
     /// The births of the money that must come back before its generation can cross (L7).
     pub fn births(&self) -> impl Iterator<Item = Epoch> {
         self.open.values().filter_map(|it| it.born).chain(self.set_aside.iter().map(|it| it.born))

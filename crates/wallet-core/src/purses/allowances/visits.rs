@@ -27,6 +27,7 @@ const ANSWERS: u32 = if cfg!(test) { 2_000 } else { 200_000 };
 pub(super) struct Visits {
     under_way: BTreeMap<AllowanceId, Visit>,
     begun: u64,
+    repeated: u64,
     /// When each allowance's last whole visit began.
     last: BTreeMap<AllowanceId, Tick>,
     pauses: BTreeMap<AllowanceId, Backoff>,
@@ -61,6 +62,12 @@ impl Purses {
     fn visit_mut(&mut self, job: JobId) -> Option<&mut Visit> {
         let mut visits = self.allowances.visits.under_way.values_mut();
         visits.find(|it| it.visitor.ticks >> JOB_BITS == job >> JOB_BITS)
+    }
+
+    /// How many visits were begun again because an allowance seemed altered. Each is a step towards a goal, though
+    /// it may settle no spend.
+    pub fn repeated_visits(&self) -> u64 {
+        self.allowances.visits.repeated
     }
 
     /// What the key is derived from under which a job is to be done, if that is an allowance's.
@@ -272,7 +279,10 @@ impl Purses {
                 self.allowances.visits.pauses.entry(number).or_default().fail(now);
                 return self.fail(cause, matches!(errand, Errand::Recall(_)));
             }
-            None if strikes + 1 < STRIKES => return self.begin_visit(number, errand, strikes + 1),
+            None if strikes + 1 < STRIKES => {
+                self.allowances.visits.repeated += 1;
+                return self.begin_visit(number, errand, strikes + 1);
+            }
             None => {}
         }
         let visits = &mut self.allowances.visits;

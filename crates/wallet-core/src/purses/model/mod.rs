@@ -46,6 +46,7 @@ pub enum Mistake {
     CrossesBeforeARecall,
     EndsDespiteATopUp,
     ForgetsATakenLane,
+    LeavesAStalledVisit,
     NeglectsAllowances,
     OverlooksTakenLanes,
     OwesEarlierRecalls,

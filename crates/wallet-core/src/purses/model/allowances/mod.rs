@@ -29,14 +29,23 @@ pub struct Accounts {
     issued: BTreeMap<TicketId, (u64, u32, Account)>,
     transfers: BTreeSet<(TicketId, u64)>,
     grants: BTreeSet<TicketId>,
-    /// The lanes that were taken back, with their amounts. A hostile holder can hide one until it has no gate.
-    brought: BTreeMap<TicketId, u64>,
+    /// The allowance that a page has bound each grant to.
+    bound: BTreeMap<TicketId, u64>,
+    /// The lanes that were taken back, with their amounts and where they came from.
+    brought: BTreeMap<TicketId, (u64, Account)>,
     counted: BTreeSet<TicketId>,
     /// What has gone into each allowance, less what has been taken back.
     net: BTreeMap<u64, i64>,
     /// The most that any owner's device has said is allowed.
     allowed: BTreeMap<u64, u64>,
     ordered: u64,
+}
+
+impl Accounts {
+    /// Whose money a note is. A grant is under the owner's key until it is spent.
+    fn of(&self, ticket: TicketId) -> Account {
+        self.issued.get(&ticket).and_then(|it| it.2).or(self.bound.get(&ticket).copied())
+    }
 }
 
 /// Accounts' pages have unrelated names.
@@ -136,10 +145,15 @@ impl World {
             accounts.grants.extend(
                 lanes.first().filter(|_| lead == Some(Lead::Mark(Mark::Grant))).map(|it| it.ticket),
             );
-            accounts.brought.extend(
-                (draft.purpose == Purpose::TakeBack)
-                    .then_some((note::lane_of(next.ticket), next.amount.nanos())),
-            );
+            if let (Some(page), None) = (&draft.page, writer)
+                && let Ok(pages::Text::Common(sheet)) = stored::decode(&page.text)
+            {
+                accounts.bound.extend(sheet.listing.allowances.newest_grants());
+            }
+            if draft.purpose == Purpose::TakeBack {
+                let brought = (next.amount.nanos(), accounts.of(ticket));
+                accounts.brought.insert(note::lane_of(next.ticket), brought);
+            }
             accounts.transfers.extend(transfer.map(|it| (it.to, it.amount.nanos())));
             let notes = lanes.into_iter().chain([next]);
             accounts

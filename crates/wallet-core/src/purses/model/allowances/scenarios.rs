@@ -136,6 +136,23 @@ fn no_trick_of_a_holder_keeps_the_owner_from_crossing() {
 }
 
 #[test]
+fn nor_do_two_false_pages_if_the_owner_only_renews() {
+    let held_up = |mistake| {
+        let holds_up = |&(first, second): &(u32, u32)| {
+            let (mut world, key) = allowed(5 * DOLLAR, 0, mistake);
+            world.forge_a_page(key, first);
+            world.forge_a_page(key, second);
+            world.change_keys();
+            !world.reach(0, Goal::Upkeep) || world.devices[0].purses.has_old_money()
+        };
+        let pairs = (0..16).flat_map(|first| (0..16).map(move |second| (first, second)));
+        Vec::from_iter(pairs.filter(holds_up))
+    };
+    assert_eq!(held_up(None), []);
+    assert_ne!(held_up(Some(Mistake::LeavesAStalledVisit)), []);
+}
+
+#[test]
 fn money_is_found_whose_takers_all_lost_their_disks() {
     for mistake in [None, Some(Mistake::ForgetsATakenLane), Some(Mistake::OverlooksTakenLanes)] {
         let is_found = |seed| {

@@ -2,12 +2,13 @@
 //! replies, dead shards, pruning and switches. No holder may get more than was allowed. At the end the secret alone
 //! must get back all but dust, apart from what hostile holders had.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use quietmeter_protocol::Epoch;
 use rand::RngExt;
 use rayon::prelude::*;
 
+use super::Account;
 use crate::purses::model::device::Records;
 use crate::purses::model::store::SHARDS;
 use crate::purses::model::storm::demand;
@@ -272,21 +273,7 @@ impl Storm {
                 return false;
             }
             world.count_notes();
-            let (accounts, store) = (&world.accounts, &mut world.store);
-            let is_due = |ticket: &TicketId, amount: u64| match accounts
-                .issued
-                .get(ticket)
-                .and_then(|it| it.2)
-            {
-                Some(key) => !altered.contains(&key) && !altered.contains(&!key) && amount > PAGE,
-                None if altered.is_empty() => true,
-                None => {
-                    !accounts.grants.contains(ticket)
-                        && accounts.brought.get(&note::lane_of(*ticket)) < Some(&amount)
-                }
-            };
-            store.unspent.retain(|ticket, it| is_due(ticket, it.0));
-            store.sent.retain(|it| is_due(&it.2, it.1));
+            world.excuse_rests(&altered);
             // Money that cannot pay for its own page stays where it is.
             let (lost, balance) =
                 (world.lost_to(at, DUST), world.devices[at].purses.totals().balance);
@@ -295,5 +282,28 @@ impl Storm {
             }
             true
         });
+    }
+}
+
+impl World {
+    /// Strikes out what allowances may fail to give back: all of an `altered` one's money, and an honest one's if all
+    /// of it together cannot pay for a page.
+    fn excuse_rests(&mut self, altered: &BTreeSet<u64>) {
+        let (accounts, store) = (&self.accounts, &mut self.store);
+        let is_altered = |key: u64| altered.contains(&key) || altered.contains(&!key);
+        let mut rests = BTreeMap::<Account, u64>::new();
+        let notes = store.unspent.iter().map(|(ticket, it)| (*ticket, it.0));
+        let money = notes.chain(store.sent.iter().map(|it| (it.2, it.1)));
+        for (ticket, amount) in money.filter(|it| it.1 > DUST) {
+            *rests.entry(accounts.of(ticket)).or_default() += amount;
+        }
+        let is_due = |ticket: TicketId, amount: u64| match accounts.of(ticket) {
+            Some(key) => !is_altered(key) && rests.get(&Some(key)) > Some(&PAGE),
+            // A hostile holder can hide a lane until it has no gate.
+            None => (accounts.brought.get(&note::lane_of(ticket)))
+                .is_none_or(|(most, from)| amount > *most || !from.is_some_and(is_altered)),
+        };
+        store.unspent.retain(|ticket, it| is_due(*ticket, it.0));
+        store.sent.retain(|it| is_due(it.2, it.1));
     }
 }
