@@ -25,3 +25,12 @@ lane is newborn on the day that it is spent.
 The first idea for the second was that an entry takes no transfer, which needs no new equation. It does not work. The key of a lane's next ticket hashes only the nullifier and the state, and a wallet can fix both in advance. So it can address the lane's second ticket today.
 
 The third needs a new tree, since the ledger sees only a commitment and the leaves of earlier releases must stay. While it is open a provider still cannot book lapsed credit, so closing the second alone would give it nothing that it could rely on.
+
+**What a whole fix would take.** We looked again before notes were released, while their statements could still change with no migration.
+
+1. The ledger hashes the epoch of funding into each new leaf, and the Deposit and Gate statements demand that `opened` is no later. Old leaves stay, so a leaf gets two forms, and so do tiles, which wallets of 0.3.1 could then no longer follow.
+   The comparison takes 32 constraints, and Gate has 15 to spare before its domain and its proving time double.
+2. A transfer is signed with its record's epoch, and its spend shows an age for it. That is one more table entry in each merge, and new vectors.
+3. Transfers can then expire. Today one never does, and a merge that is cut short relies on that (F11), so upkeep must renew held transfers, in the model first.
+
+Any two of these leave a way open. Together they change the tree, the statements and the rules of purses. The gain is only that a provider may book lapsed credit: nobody can spend more than was deposited, or spend twice. So it stays.

@@ -45,4 +45,7 @@ On a real cluster, 24 wallets each made 12 calls with a reserve and a size of th
 The last two can work only if replicas first agree that an epoch's set is final, and from then on copy it only as a whole file. Late settlements then need a second tier. That is a new step in the store's protocol, and needs the simulator first.
 It would leave two epochs of charges on each disk in place of a lifetime's, so the promise would stay broken for anyone who copies disks as often.
 
+We weighed it once more when notes became the default, and it stays. Besides that agreement it needs a sealed file with no charges and an audit that adds whole files. A replica that rejoins must replace its part of an epoch, where today it merges.
+A mistake there makes the audit wrong, and the audit is what shows a thief's minting.
+
 **Test.** `nor_do_the_amounts_on_a_disk_pair_one_wallets_calls` is expected to fail. `with_notes_no_disk_pairs_calls_by_their_reserves` prints the table above.
