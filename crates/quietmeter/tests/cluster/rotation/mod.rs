@@ -1,6 +1,8 @@
 //! Generations of the refund key on a cluster of real processes (K1 to K6).
 
 use crate::common;
+mod note_spender;
+mod note_thief;
 mod notes;
 mod operator;
 mod spender;

@@ -7,8 +7,10 @@ use anyhow::{Result, ensure};
 use quietmeter::local::Shape;
 use quietmeter_deploy::{Bundle, NodeRole};
 use quietmeter_lab::{CHAT, Testbed};
+use quietmeter_protocol::api::BUILT_IN_PATH;
 use quietmeter_protocol::{Scheme, Statement};
 
+use super::note_spender::Keys;
 use super::spender::Spender;
 use super::{common, quietmeter};
 
@@ -91,9 +93,10 @@ async fn a_gateway_that_has_not_confirmed_is_named_until_it_has() -> Result<()> 
     testbed.until_healthy().await
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_restore_from_before_a_switch_gets_it_back_from_the_store_nodes_alone() -> Result<()> {
-    let mut testbed = common::start(Shape::default().with(Scheme::Groth16)).await;
+async fn a_restore_from_before_a_switch_gets_it_back_from_the_store_nodes_alone(
+    scheme: Scheme,
+) -> Result<()> {
+    let mut testbed = common::start(Shape::default().with(scheme)).await;
     let (mut spender, backup) = (Spender::new(&testbed), testbed.scratch("backup"));
     quietmeter(&testbed, &["backup", backup.to_str().expect("it is ASCII")]).await?;
     quietmeter(&testbed, &["rotate", "--now"]).await?;
@@ -128,6 +131,11 @@ async fn a_restore_from_before_a_switch_gets_it_back_from_the_store_nodes_alone(
     assert_eq!((status.generation, status.epoch), (Some(1), Some(2)));
     let (gateway, key) = (testbed.gateways().remove(0), (1, Statement::Spend));
     let ticket = spender.deposit_everywhere(&testbed, 2, "1").await?;
+    if scheme == Scheme::Notes {
+        let keys = &Keys::fetch(&spender, &gateway, 1).await?;
+        let note = spender.enter(keys, ticket, [2; 3])?.served(BUILT_IN_PATH, &gateway).await?.next;
+        return spender.show(keys, &note, ticket, [2; 3])?.served(CHAT, &gateway).await.map(drop);
+    }
     spender.fetch_key(&gateway, key).await?;
     spender
         .offer(key, &spender.witness(ticket, ticket, 2, 2), CHAT, 2)?
@@ -135,3 +143,7 @@ async fn a_restore_from_before_a_switch_gets_it_back_from_the_store_nodes_alone(
         .await
         .map(drop)
 }
+common::under_each_scheme!(
+    a_restore_from_before_a_switch_gets_it_back_from_the_store_nodes_alone,
+    flavor = "multi_thread"
+);

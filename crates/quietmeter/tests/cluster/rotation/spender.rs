@@ -7,12 +7,12 @@ use bytes::Bytes;
 use http::Response;
 use quietmeter::fetch;
 use quietmeter_circuit::{Prover, ProvingKey, Witness};
-use quietmeter_credit::tree::{Leaf, MemoryTree};
-use quietmeter_credit::{TicketId, WalletSecret};
+use quietmeter_credit::tree::{Leaf, MemoryTree, Path};
+use quietmeter_credit::{Form, TicketId, WalletSecret};
 use quietmeter_lab::{CHAT, Testbed, chat, eventually};
 use quietmeter_protocol::{
-    Claim, Deployment, DepositCode, Epoch, Generation, Height, Money, Proof, RefundTicket, Spend,
-    Statement, api, request_digest,
+    Claim, Deployment, DepositCode, Element, Epoch, Generation, Height, Money, Proof, RefundReply,
+    RefundTicket, Scheme, Spend, Statement, api, request_digest,
 };
 
 use super::common;
@@ -24,7 +24,7 @@ pub struct Spender {
     pub secret: WalletSecret,
     pub deployment: Deployment,
     tree: MemoryTree,
-    height: Height,
+    pub height: Height,
     deposits: Vec<TicketId>,
     provers: HashMap<Key, Prover>,
 }
@@ -32,8 +32,8 @@ pub struct Spender {
 /// A request that has been paid for.
 #[derive(Clone)]
 pub struct Offer {
-    target: &'static str,
-    body: String,
+    pub target: &'static str,
+    pub body: String,
     pub spend: Spend,
 }
 
@@ -63,7 +63,9 @@ impl Spender {
         amount: &str,
     ) -> Result<TicketId> {
         let ticket = TicketId::random_lane(opened);
-        let leaf = Leaf { commitment: self.secret.commitment(ticket), amount: dollars(amount) };
+        let form = Form::of(opened, (self.deployment.scheme() == Scheme::Notes).then_some(0));
+        let leaf =
+            Leaf { commitment: self.secret.commitment_in(form, ticket), amount: dollars(amount) };
         let code = DepositCode::new(&self.deployment.id(), leaf.commitment, opened);
         testbed.operator.deposit(code, leaf.amount).await?;
         self.tree.append(&leaf)?;
@@ -83,6 +85,17 @@ impl Spender {
         common::until_gateways_are_current(testbed).await.map(|()| ticket)
     }
 
+    /// That of the leaf which funds `deposit`.
+    pub fn path(&self, deposit: TicketId) -> Path {
+        let index = self.deposits.iter().position(|it| *it == deposit).expect("it was funded");
+        self.tree.path(index as u64).expect("it is in the tree")
+    }
+
+    pub fn digest(&self, target: &str, body: &str) -> Element {
+        let headers: [&[u8]; 3] = [b"application/json", b"", b""];
+        request_digest(&self.deployment.id(), "POST", target, headers, body.as_bytes())
+    }
+
     /// For `ticket`, under the leaf that funds `deposit`, with no refund tickets and a reserve of $0.01.
     pub fn witness(
         &self,
@@ -91,12 +104,11 @@ impl Spender {
         floor: Epoch,
         epoch: Epoch,
     ) -> Witness {
-        let index = self.deposits.iter().position(|it| *it == deposit).expect("it was funded");
         Witness {
             secret: self.secret.clone(),
             ticket,
             deposit_ticket: deposit,
-            path: self.tree.path(index as u64).expect("it is in the tree"),
+            path: self.path(deposit),
             carried: None,
             transferred: None,
             send: None,
@@ -126,10 +138,7 @@ impl Spender {
         body: String,
         filed: Epoch,
     ) -> Result<Offer> {
-        let headers: [&[u8]; 3] = [b"application/json", b"", b""];
-        let digest =
-            request_digest(&self.deployment.id(), "POST", target, headers, body.as_bytes());
-        let (claim, proof) = self.provers[&key].prove(witness, digest)?;
+        let (claim, proof) = self.provers[&key].prove(witness, self.digest(target, &body))?;
         Ok(Offer {
             target,
             body,
@@ -153,6 +162,17 @@ impl Spender {
     }
 }
 
+/// The first reply that does not say to try again.
+pub async fn final_answer(
+    ask: impl AsyncFn() -> Result<Response<Bytes>>,
+) -> Result<Response<Bytes>> {
+    eventually("a final answer", async || {
+        let reply = ask().await?;
+        Ok((!fetch::refusal(&reply).is_some_and(api::Code::retryable)).then_some(reply))
+    })
+    .await
+}
+
 impl Offer {
     pub async fn once(&self, gateway: &str) -> Result<Response<Bytes>> {
         fetch::pay(&format!("{gateway}{}", self.target), &self.spend, &self.body).await
@@ -160,17 +180,15 @@ impl Offer {
 
     /// Sends it until it is not told to try again.
     pub async fn to(&self, gateway: &str) -> Result<Response<Bytes>> {
-        eventually("a final answer", async || {
-            let reply = self.once(gateway).await?;
-            Ok((!fetch::refusal(&reply).is_some_and(api::Code::retryable)).then_some(reply))
-        })
-        .await
+        final_answer(async || self.once(gateway).await).await
     }
 
     /// The refund ticket, if `gateway` serves this offer.
     pub async fn served(&self, gateway: &str) -> Result<RefundTicket> {
         let reply = self.to(gateway).await?;
         anyhow::ensure!(reply.status().is_success(), "it was refused: {:?}", reply.body());
-        fetch::ticket(&reply)
+        // That of a spend which sends notes is too long for a header.
+        let in_body = serde_json::from_slice::<RefundReply>(reply.body());
+        in_body.map(|it| it.refund_ticket).or_else(|_| fetch::ticket(&reply))
     }
 }

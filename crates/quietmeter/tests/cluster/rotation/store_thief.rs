@@ -8,12 +8,14 @@ use quietmeter_credit::TicketId;
 use quietmeter_deploy::Bundle;
 use quietmeter_lab::{CHAT, Testbed, chat, eventually};
 use quietmeter_protocol::api::{BRIDGE_PATH, BUILT_IN_PATH, Code, REFUNDS_PATH};
-use quietmeter_protocol::{Money, RefundTicket, Salt, Scheme};
+use quietmeter_protocol::{Element, Money, RefundTicket, Salt, Scheme};
 use quietmeter_store_core::{Fetch, Fetched, PeerMessage, Request, Settlement, Slot, Terms};
 use quietmeter_store_link::wire::{Frame, PROTOCOL};
 use quietmeter_transport::{Credentials, Endpoint, Link, Role, connect};
 
-use super::spender::{Spender, dollars};
+use super::note_spender::Keys;
+use super::note_thief::{BEFORE, LATE, refusal};
+use super::spender::{Offer, Spender, dollars};
 use super::thief::{BRIDGE, E, NEW, OLD, gate, rich, unprovable};
 use super::{common, quietmeter};
 
@@ -60,46 +62,74 @@ async fn find(testbed: &Testbed, link: &mut Link, salt: Salt) -> Result<Option<(
     Ok(None)
 }
 
-impl Heist {
-    /// He makes a slow call of his own, finds its record by its salt, and marks it decided.
-    async fn commit() -> Result<Self> {
-        let mut testbed = common::start(Shape::default().with(Scheme::Groth16)).await;
-        let (gateway, mut spender) = (testbed.gateways().remove(0), Spender::new(&testbed));
-        let stolen = Bundle::open(&testbed.operator.cluster.bundle_path(ROBBED))?.credentials()?;
-        testbed.process(ROBBED).kill();
-        let leaf = spender.deposit_everywhere(&testbed, 1, DEPOSIT).await?;
-        spender.fetch_key(&gateway, OLD).await?;
-        let (witness, body) = (spender.witness(leaf, leaf, 0, 1), chat("[sim tokens=8 pace=60s]"));
-        let slow = spender.offer_body(OLD, &witness, CHAT, body, 1)?;
-        let claim = slow.spend.claim;
+/// A cluster whose robbed node is down, and that node's certificate.
+async fn robbed(scheme: Scheme) -> Result<(Testbed, Credentials)> {
+    let mut testbed = common::start(Shape::default().with(scheme)).await;
+    let stolen = Bundle::open(&testbed.operator.cluster.bundle_path(ROBBED))?.credentials()?;
+    testbed.process(ROBBED).kill();
+    Ok((testbed, stolen))
+}
 
-        let minting = async {
-            let mut links = links(&testbed, &stolen).await?;
-            let (slot, terms) = eventually("his claim is found", async || {
-                find(&testbed, &mut links[0], claim.salt).await
-            })
-            .await?;
-            // The refund is no more than the reserve, so no bound on amounts would stop this.
-            let state = spender.secret.seal(leaf, claim.salt, &rich());
-            let settlement = Settlement { state: state.into(), ..terms.charged(Money::ZERO) };
-            for link in &links {
-                link.sender.send(&Frame::Message(PeerMessage::Request(Request::Decided {
-                    slot,
-                    settlement: settlement.clone(),
-                })))?;
-            }
-            let look_up = format!("{gateway}{REFUNDS_PATH}{}?epoch=1", claim.nullifier.0);
-            eventually("his ticket is signed", async || {
-                Ok(fetch::ticket(&fetch::get(&look_up).await?).ok())
-            })
-            .await
-        };
-        let calling = async {
-            slow.to(&gateway).await?;
-            std::future::pending().await
-        };
-        let ticket =
-            tokio::select! { ticket = minting => ticket?, failed = calling => return failed };
+fn slow_chat() -> String {
+    chat("[sim tokens=8 pace=60s]")
+}
+
+/// He makes a `slow` call of his own, finds its record by its salt, and marks it decided with another salt and state.
+/// The refund is no more than the reserve, so no bound on amounts would stop this.
+async fn mint(
+    testbed: &Testbed,
+    stolen: &Credentials,
+    slow: &Offer,
+    (salt, state): (Salt, Element),
+) -> Result<RefundTicket> {
+    let (gateway, claim) = (testbed.gateways().remove(0), slow.spend.claim);
+    let minting = async {
+        let mut links = links(testbed, stolen).await?;
+        let (slot, terms) = eventually("his claim is found", async || {
+            find(testbed, &mut links[0], claim.salt).await
+        })
+        .await?;
+        let settlement = Settlement { salt, state: state.into(), ..terms.charged(Money::ZERO) };
+        for link in &links {
+            link.sender.send(&Frame::Message(PeerMessage::Request(Request::Decided {
+                slot,
+                settlement: settlement.clone(),
+            })))?;
+        }
+        let look_up = format!("{gateway}{REFUNDS_PATH}{}?epoch=1", claim.nullifier.0);
+        eventually("his ticket is signed", async || {
+            Ok(fetch::ticket(&fetch::get(&look_up).await?).ok())
+        })
+        .await
+    };
+    let calling = async {
+        slow.to(&gateway).await?;
+        std::future::pending().await
+    };
+    tokio::select! { ticket = minting => ticket, failed = calling => failed }
+}
+
+async fn revoke_and_rotate(testbed: &Testbed, stolen: &Credentials) -> Result<()> {
+    quietmeter(testbed, &["revoke", ROBBED]).await?;
+    eventually("his certificate is refused", async || {
+        let Ok(mut links) = links(testbed, stolen).await else { return Ok(Some(())) };
+        Ok(find(testbed, &mut links[0], 0).await.err().map(drop))
+    })
+    .await?;
+    quietmeter(testbed, &["rotate", "--now"]).await.map(drop)
+}
+
+impl Heist {
+    async fn commit() -> Result<Self> {
+        let (testbed, stolen) = robbed(Scheme::Groth16).await?;
+        let mut spender = Spender::new(&testbed);
+        let leaf = spender.deposit_everywhere(&testbed, 1, DEPOSIT).await?;
+        spender.fetch_key(&testbed.gateways()[0], OLD).await?;
+        let slow =
+            spender.offer_body(OLD, &spender.witness(leaf, leaf, 0, 1), CHAT, slow_chat(), 1)?;
+        let salt = slow.spend.claim.salt;
+        let state = spender.secret.seal(leaf, salt, &rich());
+        let ticket = mint(&testbed, &stolen, &slow, (salt, state)).await?;
         Ok(Self { testbed, spender, stolen, leaf, ticket })
     }
 }
@@ -117,13 +147,7 @@ async fn one_store_nodes_certificate_mints_nothing() {
 async fn after_revoke_and_rotate_he_keeps_no_more_than_he_deposited() -> Result<()> {
     let Heist { testbed, mut spender, stolen, leaf, ticket } = Heist::commit().await?;
     let gateway = testbed.gateways().remove(0);
-    quietmeter(&testbed, &["revoke", ROBBED]).await?;
-    eventually("his certificate is refused", async || {
-        let Ok(mut links) = links(&testbed, &stolen).await else { return Ok(Some(())) };
-        Ok(find(&testbed, &mut links[0], 0).await.err().map(drop))
-    })
-    .await?;
-    quietmeter(&testbed, &["rotate", "--now"]).await?;
+    revoke_and_rotate(&testbed, &stolen).await?;
     for key in [NEW, BRIDGE] {
         spender.fetch_key(&gateway, key).await?;
     }
@@ -149,5 +173,32 @@ async fn after_revoke_and_rotate_he_keeps_no_more_than_he_deposited() -> Result<
         unprovable(spender.offer(BRIDGE, &at_gate, BRIDGE_PATH, E)),
         ProveError::OverTheDeposit
     );
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nor_does_he_keep_more_with_notes() -> Result<()> {
+    let (testbed, stolen) = robbed(Scheme::Notes).await?;
+    let (gateway, mut spender) = (&testbed.gateways()[0], Spender::new(&testbed));
+    let leaf = spender.deposit_everywhere(&testbed, 1, DEPOSIT).await?;
+    let (old, new) =
+        (&Keys::fetch(&spender, gateway, 0).await?, &Keys::fetch(&spender, gateway, 1).await?);
+    let note = spender.enter(old, leaf, BEFORE)?.served(BUILT_IN_PATH, gateway).await?.next;
+    // He joins the state of a spend that reserves little to the refund of one that reserves much.
+    let mut call = spender.show(old, &note, leaf, BEFORE)?;
+    let thrifty = call.draft()?.claim();
+    call.plan.reserve = dollars("1");
+    let slow = call.offer_body(CHAT, slow_chat())?;
+    let minted =
+        call.read(&mint(&testbed, &stolen, &slow, (thrifty.salt, thrifty.state)).await?)?.next;
+    assert!(minted.amount() > dollars("5.9"));
+    revoke_and_rotate(&testbed, &stolen).await?;
+
+    let late = spender.show(old, &minted, leaf, LATE)?;
+    assert_eq!(refusal(late, CHAT, gateway).await?, Code::GenerationEnded);
+    let mut moving = spender.show(old, &minted, leaf, LATE)?;
+    let moved = moving.sending("5.5", gate(leaf)).served(BUILT_IN_PATH, gateway).await?;
+    let at_gate = moved.transfer.context("it sent nothing")?;
+    assert_eq!(unprovable(spender.cross(new, leaf, &at_gate, E)), ProveError::OverTheDeposit);
     Ok(())
 }

@@ -30,21 +30,34 @@ struct Thief {
     store: StoreClient,
 }
 
+/// A copy of the gateway's bundle, and a client of the store that uses it.
+pub async fn rob(testbed: &Testbed, gateway: &str) -> Result<(Bundle, StoreClient)> {
+    let copy = testbed.scratch("stolen");
+    fs::create_dir(&copy)?;
+    for file in fs::read_dir(testbed.operator.cluster.bundle_path(gateway))? {
+        let file = file?;
+        fs::copy(file.path(), copy.join(file.file_name()))?;
+    }
+    let bundle = Bundle::open(&copy)?;
+    assert_eq!(bundle.generations()?.seeds.len(), 1, "the next seed is offline");
+    let (credentials, store_key) = (bundle.credentials()?, *bundle.store_key()?);
+    let maps = testbed.operator.ledger.watch_map().await;
+    let store =
+        StoreClient::start(quietmeter_store_client::Config { credentials, maps, store_key })?;
+    store.ready().await;
+    Ok((bundle, store))
+}
+
+/// Writes a claim and its full refund straight into the store.
+pub async fn plant(store: &StoreClient, claim: Claim) -> Result<Claim> {
+    let ClaimOutcome::Won(claimed) = store.claim(claim).await? else { panic!("it is fresh") };
+    claimed.settle(Money::ZERO).await?;
+    Ok(claim)
+}
+
 impl Thief {
     async fn rob(testbed: &Testbed, gateway: &str) -> Result<Self> {
-        let copy = testbed.scratch("stolen");
-        fs::create_dir(&copy)?;
-        for file in fs::read_dir(testbed.operator.cluster.bundle_path(gateway))? {
-            let file = file?;
-            fs::copy(file.path(), copy.join(file.file_name()))?;
-        }
-        let bundle = Bundle::open(&copy)?;
-        assert_eq!(bundle.generations()?.seeds.len(), 1, "the next seed is offline");
-        let (credentials, store_key) = (bundle.credentials()?, *bundle.store_key()?);
-        let maps = testbed.operator.ledger.watch_map().await;
-        let store =
-            StoreClient::start(quietmeter_store_client::Config { credentials, maps, store_key })?;
-        store.ready().await;
+        let (bundle, store) = rob(testbed, gateway).await?;
         Ok(Self { spender: Spender::new(testbed), key: bundle.refund_key()?, store })
     }
 
@@ -85,12 +98,7 @@ impl Thief {
 
     /// Writes a settlement that leaves a fortune in `ticket`'s lane straight into the store.
     async fn plant(&self, ticket: TicketId, epoch: Epoch) -> Result<Claim> {
-        let claim = self.made_up(ticket, rich(), epoch);
-        let ClaimOutcome::Won(claimed) = self.store.claim(claim).await? else {
-            panic!("it is fresh")
-        };
-        claimed.settle(Money::ZERO).await?;
-        Ok(claim)
+        plant(&self.store, self.made_up(ticket, rich(), epoch)).await
     }
 }
 
@@ -102,7 +110,7 @@ pub fn gate(leaf: TicketId) -> TicketId {
     leaf.gate(E).expect("it was opened before the switch")
 }
 
-pub fn unprovable(offer: Result<Offer>) -> ProveError {
+pub fn unprovable<T>(offer: Result<T>) -> ProveError {
     offer.err().expect("it was proved").downcast().expect("the prover refused")
 }
 
