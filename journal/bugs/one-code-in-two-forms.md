@@ -31,3 +31,7 @@ A wallet that has only its words must recognise its leaves. A leaf is a hash and
 
 **Tests.** `two_releases_that_draw_the_same_code_number_lose_no_deposit` pays the old code that has the same place in its window as the wallet's own. It finds both from the wallet, a backup and the words, and withdraws both.
 `no_number_is_handed_out_twice_however_many_are_funded_or_in_both_forms` draws 3,072 codes.
+
+**A copy that was upgraded late missed the new codes.** A model that tested promises with both releases found this beside it. A wallet of 0.3.1 that runs any command after the change saves the switch, but not that notes began there.
+Once upgraded, it took that silence for an answer, looked for no code of the new form, and called its balance current. Now a state that names no first epoch of notes asks the notices. If notes began before its head, it searches again from where it was made,
+as a backlog that holds up no call. This was checked by hand with both programs, and has no test of its own.

@@ -171,6 +171,15 @@ impl Deposits {
         self.others_codes_until = self.others_codes_until.max(self.searched.epoch);
     }
 
+    /// The same for all leaves since the wallet was `created`.
+    pub fn search_again(&mut self, created: &Mark) {
+        self.searched = created.clone();
+        if self.began_at_nothing {
+            self.searched.frontier = Frontier::default();
+        }
+        self.reopen_search();
+    }
+
     /// For a wallet that is on other devices too. One of them may hand out a code at any time and then be lost,
     /// so every leaf is searched from now on.
     pub fn share(&mut self) {

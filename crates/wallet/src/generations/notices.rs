@@ -86,7 +86,8 @@ impl Home {
 
     /// The first epoch of notes by `schedule`, which is to take the place of the one in `state`.
     pub async fn notes_since(&self, schedule: &Schedule, state: &State) -> Result<Option<Epoch>> {
-        if schedule.newest() > 0 && *schedule == state.schedule {
+        // Release 0.3.1 saves a switch to notes like any other, so `None` proves nothing.
+        if schedule.newest() > 0 && *schedule == state.schedule && state.notes_since.is_some() {
             return Ok(state.notes_since);
         }
         Ok(self.notices(schedule.newest()).await?.notes_since(&self.identity.deployment))

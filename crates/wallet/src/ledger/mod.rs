@@ -10,7 +10,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use quietmeter_credit::TicketId;
 use quietmeter_credit::tree::{Frontier, Progress, Tracker, TreeError};
-use quietmeter_protocol::{Commitment, Head, Height, SignedHead};
+use quietmeter_protocol::{Commitment, Epoch, Head, Height, SignedHead};
 use quietmeter_wallet_core::deposits::{Deposits, Mark, Pass, Rescan};
 use quietmeter_wallet_core::error::{Error, Result};
 use quietmeter_wallet_core::heads::{Checkpoint, Fallback, Heads, Standing, Window, to_hex};
@@ -269,6 +269,10 @@ impl Ledger {
     async fn advance(&self, before: &State, window: &Window) -> Result<Option<(usize, bool)>> {
         let schedule = self.home.schedule_at(window.newest(), &before.schedule).await?;
         let notes_since = self.home.notes_since(&schedule, before).await?;
+        let seen = before.deposits.head.map(|head| head.epoch);
+        if before.notes_since.is_none() && notes_since.is_some_and(|it| Some(it) <= seen) {
+            return self.learn_late_of_notes(notes_since).await.map(|()| None);
+        }
         let before = &before.deposits;
         let (signed, head) = (to_hex(window.newest()), *window.newest().head());
         let pass =
@@ -310,6 +314,18 @@ impl Ledger {
                 Ok(Some((found, state.deposits.needs_rescan())))
             })
             .await
+    }
+
+    /// For a state that release 0.3.1 has taken past the switch to notes. It looked for no code with a stub.
+    async fn learn_late_of_notes(&self, notes_since: Option<Epoch>) -> Result<()> {
+        let identity = self.home.identity.clone();
+        let learn = move |state: &mut State| {
+            state.notes_since = notes_since;
+            state.deposits.search_again(&identity.created);
+            state.reconcile(&reading());
+            Ok(())
+        };
+        self.home.state.change(learn).await
     }
 
     /// Looks at every leaf up to the newest head, and returns the number of deposits found.
