@@ -73,3 +73,12 @@ A test that names none runs on the default. One that is about lanes, slips or pr
 
 These are on Groth16 only because nobody has moved them yet: the thieves of `rotation/`, the guessers on a real disk, the likeness of sealed calls, the harms to a wallet's files, and the gateway's own rig.
 With that rig on notes, 141 of its 145 tests passed. Three assumed a larger deposit or a shorter spend. In the fourth a stream was closed for room where it should have been refused, on an overloaded machine, and that was not traced.
+
+## Checks that came later
+
+The thieves of a gateway's bundle and of a store's certificate, and the restore from before a switch, now run with real spends of notes too. They found no fault. A gateway's thief signs a fortune for himself as a returned payout, which may name any epoch.
+A store's thief joins the state of a spend that reserves little to the refund of one that reserves much. After a rotation neither gets more than his deposits through the gates.
+
+The two comparisons of an old and a young wallet, direct and sealed, were each run once with notes, after a wait for the checkpoint. No plain field of a paid or free call differed, the root included.
+What differed is the names of pages, the shapes and fees of built-in calls, the floors of those and of look-ups, and the size of a sealed split into four or more.
+They were not kept as tests, since which built-in calls a wallet makes depends on races. The test of a disk that is stolen a minute later never saw the records that it expected with notes. We did not find out why, so that check still runs only with Groth16.
