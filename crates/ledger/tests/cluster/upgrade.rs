@@ -9,7 +9,7 @@ use quietmeter_ledger::{SinceBackup, backup};
 use quietmeter_ledger_client::message::{OLDEST_SPOKEN, PROTOCOL, Request, Response, Success};
 use quietmeter_ledger_client::{Deposit, Error, Peer, Redemption, VoucherRefusal};
 use quietmeter_protocol::{HeadKey, Money};
-use quietmeter_shardmap::{Layout, NodeId};
+use quietmeter_shardmap::{Layout, NodeId, ShardMap};
 use quietmeter_testkit::{eventually, free_address, until};
 use quietmeter_transport::{Client, Protocol, Role};
 use serde_json::json;
@@ -183,8 +183,8 @@ async fn beside_a_member_of_0_3_1_the_ledger_does_all_that_it_did_and_keeps_its_
 }
 
 /// Starts the ledger of a `dev` cluster, with whatever its keepers had. It had two deposits, and of its three
-/// vouchers the first was redeemed and the second voided.
-async fn resumed(release: &str) -> Cluster {
+/// vouchers the first was redeemed and the second voided. Also returns its map, from before any store node called.
+async fn resumed(release: &str) -> (Cluster, ShardMap) {
     let fixture = Path::new(FIXTURES).join(release);
     let (mut cluster, read) = (released(release), |name| fs::read(fixture.join(name)).unwrap());
     cluster.deployment = serde_json::from_slice(&read("deployment.json")).unwrap();
@@ -206,7 +206,7 @@ async fn resumed(release: &str) -> Cluster {
     let shown = Request::Witness(Some(postcard::from_bytes(&read("milestone")).unwrap()));
     let answer = cluster.client("gateway", Role::Gateway).call(&shown).await;
     assert!(answer.is_ok(), "{answer:?}");
-    cluster
+    (cluster, map)
 }
 
 /// Checks the money in a [`resumed`] ledger, and again after a restore from its release's backup.
@@ -230,7 +230,7 @@ async fn check_with_its_backup(cluster: &mut Cluster, release: &str) {
 /// That cluster was killed.
 #[tokio::test]
 async fn all_that_0_3_1_stored_opens_whole_and_cannot_be_put_back_once_more_is_kept() {
-    let mut cluster = resumed("0.3.1").await;
+    let (mut cluster, _) = resumed("0.3.1").await;
     check_with_its_backup(&mut cluster, "0.3.1").await;
     cluster.stop_all().await;
     for node in 0..3 {
@@ -243,8 +243,7 @@ async fn all_that_0_3_1_stored_opens_whole_and_cannot_be_put_back_once_more_is_k
 /// That cluster had notes, homes, nine store nodes and one rotation.
 #[tokio::test]
 async fn all_that_0_4_0_stored_opens_whole() {
-    let mut cluster = resumed("0.4.0").await;
-    let map = cluster.operator().status().await.unwrap().map;
+    let (mut cluster, map) = resumed("0.4.0").await;
     assert_eq!((map.nodes().count(), map.layout()), (9, Layout { shards: 36, cells: 2 }));
     let homes = map.homes().filter(|(_, site)| site.is_open());
     let homes = BTreeSet::from_iter(homes.map(|(_, site)| (&*site.region, site.shards().count())));
