@@ -32,6 +32,7 @@ Each was written at the time, so its figures are of that day's build. The [manua
 - [The wallet in JavaScript](javascript.md). One driver for Unix and WebAssembly, files over IndexedDB, and its size.
 - [A wallet in a web page](web-wallet.md). Relays without preflights, and the choices behind the page.
 - [The relay: spares, memory and threads](relay-under-strain.md). The nearest spare, true counts, and what a pause gains.
+- [A relay's spare threads stand by](relay-threads.md). A gain that noisy runs suggest and do not show.
 - [What a sealed call costs a gateway](multiplexing.md). Many calls share one HTTP/2 connection and one write.
 - [An independent check of sealed calls](review-sealed-calls.md). The faults that a second reader found.
 - [An independent check of generations, payouts and units](review-money-and-leaks.md). Four faults, what held, and what remains.
@@ -92,6 +93,7 @@ Each was written at the time, so its figures are of that day's build. The [manua
 - [Several backends, and when a request may be sent again](backend-pools.md). A request moves on only if the first server cannot have had it.
 - [Getting real clients to a sector's gateway](routing-clients.md). By balancer or by DNS name, and never by the wallet's list.
 - [Keeping an answer past its connection](rows.md). Rows, tails, and the links between gateways.
+- [What a resumed stream costs](resumed-streams.md). Its pieces now pass three tasks by.
 - [Admitting streams](admitting-streams.md). A limit on open calls that lateness moves, and queues that shed once they stand.
 - [What notes cost a gateway](cost-of-notes.md). Signing on threads of its own, batches of four, and why the relay stays as it is.
 - [What a chat costs](cost-of-a-chat.md). A cheaper load, the profile at thousands of chats a second, and what is left above the floor.
