@@ -28,7 +28,9 @@ impl Span {
     #[inline]
     pub fn prefetch(self) {
         let first = self.address - self.address % LINE_BYTES;
-        (first..self.address + self.bytes).step_by(LINE_BYTES).for_each(prefetch_line);
+        // Any address is allowed. That of a task is a guess, and wraps round for a waker with no data.
+        let end = self.address.saturating_add(self.bytes);
+        (first..end).step_by(LINE_BYTES).for_each(prefetch_line);
     }
 }
 
@@ -43,3 +45,17 @@ fn prefetch_line(address: usize) {
 
 #[cfg(not(target_arch = "x86_64"))]
 fn prefetch_line(_: usize) {}
+
+#[cfg(test)]
+mod tests {
+    use std::task::Waker;
+
+    use super::*;
+
+    #[test]
+    fn a_span_may_pass_the_end_of_memory() {
+        let span = Span::at(Waker::noop().data().wrapping_byte_sub(16), 64);
+        assert!(span.address.checked_add(span.bytes).is_none());
+        span.prefetch();
+    }
+}
