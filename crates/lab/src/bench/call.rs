@@ -317,6 +317,7 @@ impl Call<'_> {
                 self.worker.note("served by a home that was then lost");
                 return Ok(None);
             }
+            self.worker.note("a served spend was not yet on its spread shard");
             tokio::time::sleep(Duration::from_secs(1)).await;
         }
     }
