@@ -90,3 +90,42 @@ In thin traffic each flush still rewrites the whole open batch, which is up to 0
 Amounts are stored in as many bits as they need, so each doubling of prices adds about a quarter of
 a byte. A file takes whole pages of 4 kB, and a smaller file shares less of its keys, so a shard with
 under a few hundred thousand records in an epoch can pass 64 B a record.
+
+## What the formulas of 0.4.0 rest on
+
+These are of one node's 12 shards with 30 million live records, on a 32-core AMD EPYC virtual machine with ext4, in the development profile. Other work kept
+its load above 100, so the sizes are exact and the times are on the high side. Ranges cover three runs. "Cold" is with the guest's page cache emptied.
+
+```sh
+cargo build -p quietmeter-disk --example capacity -p quietmeter-store --example call_cost
+target/debug/examples/capacity /tmp/records load 30000000     # 2.3 GB
+target/debug/examples/call_cost --rate 10000 --seconds 6      # three empty nodes, and then full ones:
+target/debug/examples/call_cost --rate 10000 --seconds 6 --records /tmp/records
+target/debug/examples/capacity /tmp/records live
+target/debug/examples/capacity /tmp/records seal
+```
+
+| Three nodes with real sockets, TLS and syncs, at 9,200 to 9,700 calls a second | Empty | Full |
+|---|---|---|
+| Claim, p50 | 5.4 to 6.3 ms | 6.0 to 7.1 ms |
+| Claim, p99 | 16 to 17 ms | 16 to 18 ms |
+| Settling, p99 | 25 to 26 ms | 24 to 26 ms |
+| CPU a call, for the nodes and their clients | 51 to 58 µs | 57 to 61 µs |
+| From a restart to voting, with nothing missed | | 0.09 to 0.13 s |
+
+| One node's files, with no network | Live records | Sealed records |
+|---|---|---|
+| Disk for a record | 76.7 B | 62.4 B |
+| Memory for a record | 3.57 B | Next to none |
+| Look-up of a spent key, cold | 45 µs, p99 0.12 ms | 94 µs, p99 1.0 ms, in one read of 17 kB |
+| Look-up of a fresh key | 1.1 µs. One in 3,000 reads the disk | |
+| Opening, cold | 0.3 s | |
+| Bytes written for a call, merges included | 600 to 1,020 | |
+| Calls a second at most, in two runs | 316,000, against 510,000 when empty | |
+| Sealing | | 0.6 µs of CPU a record |
+| Copying a file on one machine | | 400 MiB/s |
+
+Amounts are stored in as many bits as they need, so each doubling of prices adds about a quarter of a byte. A shard with under a few hundred thousand records in an epoch
+can pass 64 B a record. Keeping [no order of arrival](../docs/spec/disk.md#no-order-of-arrival) rewrites the newest records at each flush, which is up to 0.5 MB/s of writes however few the calls.
+
+With five replicas the store's part of a call took 63 to 70 µs, against 46 to 51 with three, in three runs each of `call_cost --stores 5 --replicas 5 --rate 20000 --seconds 5`.

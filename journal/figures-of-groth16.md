@@ -128,3 +128,19 @@ QUIETMETER_NO_IFMA=1 taskset -c 8-15 quietmeter-lab wallet --cpus 0-3 --rounds 3
 | Their median wait, with a backend that answers at once | 300 to 321 ms | 70 to 79 ms | As from $20, which waits 64 to 68 ms: missed |
 
 On a busy Zen 5 with IFMA ruled out, five minutes after its last call, a proxy used 0.17% of a core, and still held 193 MB.
+
+## Across regions, with the answer first and no homes
+
+Milliseconds beyond a direct call, as p50 and p99, through `wallet serve`. Six regions lie 25 to 225 ms apart, and the user is 10 ms from one. Each figure is the median of three runs of
+[`tests/far-wait lone relays --calls 30`](../tests/README.md#waits-across-regions) with Groth16, in turn with 0.3.1, which was given its nearest relay by name. The default's rows have only 15 calls a run.
+
+| | 0.3.1 | Now | Goal |
+|---|---|---|---|
+| With `--near`, from the most central region | 191, 314 | 98, 161 | 20, 40: missed |
+| From the remotest | 334, 364 | 170, 185 | The same |
+| By default, from the most central | 282, 444 | 169, 364 | |
+| From the remotest | 351, 493 | 207, 308 | |
+
+What is left is the round trip to a majority of the spend's shard. A stream's first byte waits as long as a call does.
+
+An idle `serve` exchanges 310 bytes a second with two relays, before TLS and TCP, when a deposit comes every 2.5 s. In 0.3.1 it was 2,840.

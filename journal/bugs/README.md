@@ -262,3 +262,4 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A wallet with no copy showed too much, and listed money as found again](lone-wallets-books.md)
 - [With notes, a restored snapshot called its balance current](snapshot-and-witness.md)
 - [Expired credit kept calls waiting after a rotation, and was written off twice](expired-purse-stays-listed.md)
+- [Gateways aborted on a prefetch](prefetch-overflows.md)

@@ -1,8 +1,10 @@
-# On many machines
+# 0.3.0 on many machines
+
+This was the manual's page until [0.4.0 ran at full size](full-size-of-0.4.0.md).
 
 Full size is 48 gateways, 204 store nodes and 250,000 paid calls a second. **Sealed calls have been measured at an eighth of that**, where each gateway
-has its full share of the rate. Only [the baseline's direct calls](../journal/full-size-of-0.2.0.md) have run at the whole size, and there a call cost about half as much
-again as at an eighth. [Performance](performance.md) names that baseline, and has the figures for one machine.
+has its full share of the rate. Only [the baseline's direct calls](full-size-of-0.2.0.md) have run at the whole size, and there a call cost about half as much
+again as at an eighth. [Performance](../docs/performance.md) names that baseline, and has the figures for one machine.
 
 ## Method
 
@@ -28,11 +30,11 @@ Each figure is one run of 10 to 20 s. Speeds differ by up to twice between hosts
 
 **Chat at 2,700 calls a second did not hold.** First bytes and events were 4 to 6 s late at p99, 4% of the calls failed, nearly all in one region, and the load
 fell behind, which makes the run void. Which of the product and the tunnels gave way is not known. That is 450 calls a second for each gateway and relay, which
-[one machine](performance.md) served in six runs with no failure. So the tunnels, which had to carry 140,000 events a second in each region, are the likelier cause.
+[one machine](../docs/performance.md) served in six runs with no failure. So the tunnels, which had to carry 140,000 events a second in each region, are the likelier cause.
 
 ## Faults at 31,000 calls a second
 
-One run of 75 s met these in turn. Each region has only one gateway and one relay here, so their calls had to go to other regions. The callers did not [resume](spec/calls.md#answers-that-resume) answers.
+One run of 75 s met these in turn. Each region has only one gateway and one relay here, so their calls had to go to other regions. The callers did not [resume](../docs/spec/calls.md#answers-that-resume) answers.
 
 | Fault | What callers saw |
 |---|---|
