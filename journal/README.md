@@ -32,7 +32,7 @@ Each was written at the time, so its figures are of that day's build. The [manua
 - [The wallet in JavaScript](javascript.md). One driver for Unix and WebAssembly, files over IndexedDB, and its size.
 - [A wallet in a web page](web-wallet.md). Relays without preflights, and the choices behind the page.
 - [The relay: spares, memory and threads](relay-under-strain.md). The nearest spare, true counts, and what a pause gains.
-- [A relay's spare threads stand by](relay-threads.md). A gain that noisy runs suggest and do not show.
+- [A relay's spare threads stand by](relay-threads.md). Taken out, since noisy runs only suggest a gain.
 - [What a sealed call costs a gateway](multiplexing.md). Many calls share one HTTP/2 connection and one write.
 - [An independent check of sealed calls](review-sealed-calls.md). The faults that a second reader found.
 - [An independent check of generations, payouts and units](review-money-and-leaks.md). Four faults, what held, and what remains.

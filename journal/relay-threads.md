@@ -30,7 +30,7 @@ Three runs each, in turn, on 32 virtual cores of an AMD EPYC without IFMA. The s
 | Spare threads stand by | 3,280, 3,084, 3,446 | 580, 0, 946 | 3,967, 3,668, 4,052 |
 
 By the medians a short call costs 0.82 of what it did, against a goal of 0.6, and p99 is 2 ms worse. **The ranges overlap, so neither is shown.** The run with 54.5 ms may be the host's doing, as 0.3.1's 42.2 was.
-It may also be that a stall of one core hurts more when that core has all the work. If a quiet machine confirms the 2 ms, the change should go, since the wait comes first.
+It may also be that a stall of one core hurts more when that core has all the work. The wait comes first, so the change was **taken out**, and is kept in [experiments](../experiments/relay-standby/README.md).
 
 That much chat fills all four threads, so none stands by. A profile has 56% of it in the kernel, and no function of ours over 2%.
 

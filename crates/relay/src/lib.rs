@@ -7,7 +7,6 @@
 mod backlog;
 mod cache;
 mod call;
-mod crew;
 mod front;
 mod gateways;
 mod generations;

@@ -49,8 +49,6 @@ pub const UNSENT_BYTES: u32 = 64 << 10;
 /// From so many reads and pieces a second, a thread polls its sockets only this often.
 pub const BUSY_WORK: u32 = 4000;
 pub const POLL_GAP: Duration = Duration::from_millis(1);
-/// A thread that is not needed comes back once no other has had time to spare for this long.
-pub const STANDBY_TIME: Duration = Duration::from_millis(8);
 
 /// The relay is strained once a thread has used this much CPU time while none has paused.
 pub const STRAINED_AFTER: Duration = Duration::from_millis(100);

@@ -14,7 +14,6 @@ use quietmeter_transport::Load;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::{Builder, Runtime};
 
-use crate::crew::Crew;
 use crate::limits;
 
 thread_local! {
@@ -58,7 +57,7 @@ impl Strain {
         builder.worker_threads(threads).thread_name("relay").enable_all();
         // Tokio panics if it has no thread left to check tiles on and cannot start one.
         builder.thread_keep_alive(Duration::MAX);
-        let (load, crew) = (Mutex::new(Load::new(limits::BUSY_WORK)), Crew::default());
+        let load = Mutex::new(Load::new(limits::BUSY_WORK));
         let before_waiting = move || {
             pausing.pause();
             let load = {
@@ -66,9 +65,7 @@ impl Strain {
                 load.count(Instant::now(), WORK.get());
                 *load
             };
-            if let Some(pause) = load.time_to_pause(POLLED.get(), limits::POLL_GAP) {
-                crew.pause(pause, std::thread::sleep);
-            }
+            load.pause(POLLED.get(), limits::POLL_GAP);
         };
         builder.on_thread_park(before_waiting).on_thread_unpark(move || resuming.resume());
         builder.build()

@@ -47,14 +47,11 @@ impl Load {
     /// Waking a thread for a packet costs more than handling the packet. One that sleeps is not woken,
     /// and finds all the packets in one poll afterwards.
     pub fn pause(self, polled: Instant, gap: Duration) {
-        self.time_to_pause(polled, gap).into_iter().for_each(std::thread::sleep);
-    }
-
-    /// For how long [`Self::pause`] would sleep, if at all.
-    pub fn time_to_pause(self, polled: Instant, gap: Duration) -> Option<Duration> {
         let pause = (polled + self.scale(gap)).saturating_duration_since(self.at);
         // A shorter pause gathers nothing, and is itself a wake-up.
-        (pause > gap / 4).then_some(pause)
+        if pause > gap / 4 {
+            std::thread::sleep(pause);
+        }
     }
 }
 
