@@ -263,3 +263,4 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [With notes, a restored snapshot called its balance current](snapshot-and-witness.md)
 - [Expired credit kept calls waiting after a rotation, and was written off twice](expired-purse-stays-listed.md)
 - [Gateways aborted on a prefetch](prefetch-overflows.md)
+- [A crossing waited a whole epoch for payouts that had been closed](crossing-stops-asking.md)

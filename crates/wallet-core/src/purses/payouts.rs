@@ -102,6 +102,13 @@ impl Purses {
             let paid = heard.paid.filter(|_| common.listing.payouts.contains_key(&ticket));
             common.heard.insert(ticket, Heard { paid, ..heard });
         }
+        // The crossing waits for the ledger to close these, and their new lanes do not know to keep asking.
+        for payout in common.listing.payouts.values_mut() {
+            let is_awaited = payout.paid.is_some() && !self.scene.is_current(payout.note.born);
+            if is_awaited && !planted!(self, AsksOnceAfterASwitch) {
+                payout.asked_in = 0;
+            }
+        }
         self.edit_common();
     }
 

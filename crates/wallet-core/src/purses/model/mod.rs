@@ -22,6 +22,7 @@ use rayon::prelude::*;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Mistake {
     AnyLanePaysForAPursePage,
+    AsksOnceAfterASwitch,
     CrossesBeforeAllIsGathered,
     DropsABusyLane,
     FilesWithoutAFloor,

@@ -30,7 +30,7 @@ impl Payout {
 
 impl Store {
     fn has_lapsed(&self, payout: &Payout) -> bool {
-        payout.packet.draft.generation < self.scene.generation()
+        payout.packet.draft.generation < self.scene.generation() && !self.is_late_to_lapse
     }
 
     fn may_be_paid(&self, payout: &Payout) -> bool {

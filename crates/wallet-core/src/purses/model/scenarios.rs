@@ -786,3 +786,27 @@ fn the_dust_of_a_closed_purse_is_counted_once_by_every_copy() {
         assert!(device.speed == 0 || balance + dust == world.left());
     }
 }
+
+#[test]
+fn a_crossing_that_waits_for_a_payout_goes_on_although_another_process_files_a_page() {
+    for mistake in [None, Some(Mistake::AsksOnceAfterASwitch)] {
+        let mut world = funded(20 * DOLLAR, true);
+        world.devices[0].purses.mistake = mistake;
+        world.voucher(Some(DOLLAR), "a", None);
+        world.finish();
+        let scene = &mut world.store.scene;
+        scene.schedule = scene.schedule.clone().then(scene.epoch + 1).unwrap();
+        world.store.is_late_to_lapse = true;
+        world.sleep(1);
+        assert!(world.reach(0, Goal::Upkeep) && world.devices[0].purses.has_old_money());
+
+        world.deposit(DOLLAR, 0);
+        world.start(1, Records::new(), None, (false, false));
+        world.fund(1);
+        assert!(world.reach(1, Goal::Upkeep) && world.reach(0, Goal::Check { is_thorough: false }));
+
+        world.store.is_late_to_lapse = false;
+        let has_crossed = world.run_until(|it| !it.devices[0].purses.has_old_money());
+        assert_eq!((has_crossed, &world.store.fault), (mistake.is_none(), &None));
+    }
+}

@@ -65,6 +65,8 @@ pub struct Store {
     /// The shard that is down. Pages have the last.
     pub down: Option<u64>,
     pub refuses_pages: bool,
+    /// The ledger has yet to close the payouts of earlier generations.
+    pub is_late_to_lapse: bool,
     /// The built-in calls that are refunded in full, as when their gateway dies.
     pub refunds: Option<Purpose>,
     /// The homes that nothing reaches.
@@ -109,6 +111,7 @@ impl Store {
             spends: BTreeMap::new(),
             down: None,
             refuses_pages: false,
+            is_late_to_lapse: false,
             refunds: None,
             silent: BTreeSet::new(),
             at_homes: BTreeMap::new(),
