@@ -34,13 +34,23 @@ impl Purses {
         purse.basis().is_none() || purse.most > self.scene.merge_cost()
     }
 
+    /// A planted mistake, by which the model also stalls a visit.
+    fn waits_in_vain(&self) -> bool {
+        [planted!(self, WaitsForAPageInVain), planted!(self, LeavesAStalledVisit)].contains(&true)
+    }
+
     fn old_generations(&self) -> BTreeSet<Generation> {
         if self.scene.generation() == 0 {
             return BTreeSet::new();
         }
         let lanes = self.lanes.at(Place::Common).map(|it| it.1);
         let lanes = lanes.filter(|it| it.tip.hold.is_some() || self.scene.is_worth_moving(&it.tip));
-        let purses = self.common.listing.purses.iter().filter(|it| !self.is_emptied(*it.0));
+        let purses = self
+            .common
+            .listing
+            .purses
+            .iter()
+            .filter(|it| !self.is_emptied(*it.0) || self.waits_in_vain());
         let purses = purses.map(|it| it.1).filter(|it| self.may_hold_money(it));
         let births = lanes
             .map(|it| it.tip.born())
@@ -126,7 +136,8 @@ impl Purses {
         // They say themselves how they stand.
         let payouts = self.common.listing.payouts.keys();
         // One that no lane can pay a page for would be waited for in vain.
-        let can_file = || !matches!(self.payer(self.common_page_cost()), Err(None));
+        let can_file =
+            || !matches!(self.payer(self.common_page_cost()), Err(None)) || self.waits_in_vain();
         let closings = self.closings.iter().filter(|it| !it.1.is_finished || can_file());
         let is_closing =
             closings.map(|it| it.0).chain(payouts).any(|purse| is_of_it(purse.opened()));

@@ -43,6 +43,7 @@ pub enum Mistake {
     TrustsALongLookback,
     TrustsAnOldCopy,
     TrustsAnyCancel,
+    WaitsForAPageInVain,
     // Those of allowances.
     CrossesBeforeARecall,
     EndsDespiteATopUp,

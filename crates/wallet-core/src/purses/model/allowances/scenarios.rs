@@ -149,6 +149,8 @@ fn nor_do_two_false_pages_if_the_owner_only_renews() {
         Vec::from_iter(pairs.filter(holds_up))
     };
     assert_eq!(held_up(None), []);
+    // This stalls some of the visits, which must then fail and let the owner go on.
+    assert_eq!(held_up(Some(Mistake::WaitsForAPageInVain)), []);
     assert_ne!(held_up(Some(Mistake::LeavesAStalledVisit)), []);
 }
 
