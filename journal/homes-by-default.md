@@ -4,7 +4,7 @@
 
 ## What the checks found
 
-No run had a ticket run twice, or signed twice. Everything below cost time or a retryable refusal.
+No failure that we saw had a ticket run twice, or signed twice. Everything below cost time or a retryable refusal.
 
 **Calls sent to a lost region waited 25 to 28 s, where the design says 15.** Our guess was the ledger's election. A log of each offer showed the home closed after 12.5 s, and the wallet elsewhere.
 A round of offers is laid out at its start, with a quick try and a patient one for each relay. The dead relay was left out of later rounds, but the first round still ended with 15 s of connecting to it.
@@ -17,7 +17,7 @@ after each new leader and each round of over 4 s. So a ledger that stalls every 
 and had to be benched again until its pause outlasted a slow ledger. Five of twelve had moved in 95 s. They now move in one plan, from the most loaded nodes, and stay benched: twelve took 6 s.
 
 **A node kept the files of a moved seat for ever.** The same seed then failed on this, which had been seen once before. The node must first ask the holders, and one that shares no shard with it answers over the asker's own link.
-After a cut, dials overlap. The holder remembered only the link that opened last, and forgot the peer when the asker closed that one. It needs no homes, but zones make it likely, since two nodes of one zone share no shard.
+After a cut, dials overlap. The holder remembered only the link that opened last, and forgot the peer when the asker closed that one. That was found by reading, and not confirmed in the failed run. It needs no homes, but zones make it likely, since two nodes of one zone share no shard.
 
 **The real wallet's call never ended in one rotations run.** It needs no homes either. Its credit had all expired during a slow crossing, and it waited for money to cross that was gone.
 
@@ -33,7 +33,9 @@ After a cut, dials overlap. The holder remembered only the link that opened last
 
 Our first change to that check set every fast clock right. The model that reviewed it refused that as less strict. A clock is now slowed only so far that a round trip seems to take 2 s, which is the most that a topology allows.
 
-All 19 planted mistakes are caught, among them the two that would mint.
+The nine seeds passed after those changes, with the first form of the check. With its final form, only seeds 0 to 249, 2091, 3787 and 4085 have been run. The three failures that the report did not name have not been examined.
+
+Before the changes, all 19 planted mistakes were caught, among them the two that would mint. Two were caught only as a stuck refund and a refusal, which the unplanted code also showed in other seeds.
 
 ## Runs of `chaos --homes` after those changes
 
@@ -43,6 +45,7 @@ They used a debug build, on a machine that was shared. The lab counts a *stall* 
 |---|---|---|
 | `--faults rotations --seed 2` | 10 | Passed |
 | `--faults regions --replicas 5 --seed 29347` | 89 | Passed |
+| `--faults regions --seed 14756` | 2 | Passed, with 7 closings and 151 races across a cut |
 | `--faults rotations --seed 14755` | Up to 49 s a minute | Stopped unfinished, to be given more cores |
 | The same | 220 | Passed |
 | `--replicas 5 --seed 5` | 337, up to 53 s a minute | **Did not heal in 120 s.** One spread seat had yet to move. The ledger had restarted with longer limits, and deposed its leader |
@@ -51,6 +54,17 @@ They used a debug build, on a machine that was shared. The lab counts a *stall* 
 
 Before the changes, a release build had passed that last seed, and `--faults regions`. A second cluster was stalling during both failures, so we put them down to the machine.
 That is a judgement: no starved run without homes was made for comparison.
+
+## The waits
+
+[Performance](../docs/performance.md#across-regions) has the table. A lone call with `--near` adds 14 ms, and 19 at p99, against 103 and 166 without homes. The three runs had a p99 of 18, 24 and 19.
+
+- **The goal at 80% of a gateway's capacity is missed.** The runs had a p99 of 78, 90 and 113 ms, and the goal is 50. Load adds about as much without homes. Our guess is that a gateway reaches its capacity
+  only with full batches of proofs, so at 80% its two cores are never idle. It was not traced.
+- Capacity was 1,250 to 1,400 calls a second with homes, and 1,110 to 1,390 without. The search counts lateness against it, so both are a little low.
+- A new wallet's first `wallet call` takes 1.3 s either way, against 0.37 s in 0.3.1. It was not traced.
+- In the first run with homes, no call by a random relay went to the farthest region. It was not traced.
+- The first attempt ran all scenes in turn with 0.3.1, passed its time limit, and kept only 0.3.1's figures. The script now saves each scene as it ends.
 
 ## The choice
 

@@ -95,4 +95,4 @@ The design also expected the store's CPU to double. At light load it rose by a q
 built-in calls: 7 to 22 for a fresh burst of 100, against 5. A second such burst had a p99 of 167 and 179 ms in two runs, against 190 to 208.
 First calls, the default wallet and a gateway near its capacity have not been measured with homes.
 
-They stay off by default until chaos has passed with five replicas and with rotations.
+They stayed off by default until [chaos had passed](homes-by-default.md) with five replicas and with rotations.
