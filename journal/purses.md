@@ -50,8 +50,10 @@ That is 200,000 calls from `ask` to `release` with all polls and records, at `op
 The last three were missed because the model asked only about the end: it never ran a device without asking for upkeep, and never read a balance on the way.
 The argument for the fifth was written down and wrong. It required the device's epoch to reach the target's birth, and forgot that a refused spend brings a refund ticket of any epoch.
 
-With all of these fixed, 20,000 seeds hold: 1.8 million calls, 209,000 kills and 47,000 old snapshots. 100,000 have not been run. An earlier run of 30,000 also left 29 units uncrossed in one seed,
-where the model allows 24 as dust. What is left beside a full gate stays behind if it would not pay for a transfer and a merge. Neither that rule nor the bound was changed.
+With all of these fixed, 20,000 seeds hold: 1.8 million calls, 209,000 kills and 47,000 old snapshots. An earlier run of 30,000 also left 29 units uncrossed in one seed,
+where the model allows 24 as dust. What is left beside a full gate stayed behind if it would not pay for a transfer and a merge. It now goes if it has a gate already, and the bound is the same.
+
+With that and the [mended books](bugs/lone-wallets-books.md), seeds 0 to 99,999 held, in 27 minutes on four threads. After the later change to [asking about payouts](bugs/crossing-stops-asking.md), 4,000 were run again.
 
 Fifteen mistakes are planted. Eleven are caught by storms, and four only by stories written for them. One more was dropped: sending to a gate with no page that gives it. No storm caught that in
 400 seeds, and by argument only a change of fee can: gathering into one lane already puts the sends in order, unless one device takes a lane for dust that another can move. The rule stays for that case.

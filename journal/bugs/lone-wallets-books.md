@@ -30,6 +30,8 @@ With the first cause mended, and with upper bounds and open spends already excus
 The first two left 6 seeds, one of them the storm's own mistake. Comparing the slots' lanes after the check, in place of the second rule, left 11 of 4,000: a slot can file a page without having caught up.
 A wrong guess: forgiving the pages' excess dust for good. Their count can fall again when another slot's page wins, and real dust was then called another copy's spending.
 
+The books now hold on 4,000 seeds. Seed 2041 fails another check: a slot adopts a purse that it has itself closed, and offers a spent ticket for a call. That links the call to the closing, as any old copy's does.
+
 **The fee in `expired`.** Its files were gone, so this is by reading. A refunded move leaves 1,250 nano-dollars in a head. One slot's page counts them, while another slot's closing spends 1,000 of them to stop the holder.
 That gives the very figures that were seen. A head too small to be refilled is now left alone. If a fee is still paid from booked dust, it comes off `expired` again.
 
