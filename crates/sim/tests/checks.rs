@@ -51,6 +51,19 @@ fn rivals_at_a_home_are_not_told_that_it_has_no_majority() {
     }
 }
 
+/// Its overloaded spread shard refuses the second claim. The home then closes, and a cancel wins there.
+#[test]
+#[should_panic(expected = "running call was robbed")]
+fn a_call_that_started_early_keeps_its_charge_when_its_home_closes() {
+    assert_eq!(run(HOME_SEEDS + 9643..HOME_SEEDS + 9644).violations, []);
+}
+
+#[test]
+#[should_panic(expected = "failed with majorities up")]
+fn no_claim_at_a_home_is_refused_while_nodes_restart_in_turn() {
+    assert_eq!(run(HOME_SEEDS + 9524..HOME_SEEDS + 9525).violations, []);
+}
+
 /// In this seed a node starts just after a rollback into a restore, whose first map lacked that node.
 #[test]
 fn a_node_that_starts_during_a_restore_waits_for_a_map_with_its_name() {
