@@ -206,6 +206,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A cut of 3.5 s cost a gateway its running calls' charges](short-cut-makes-calls-free.md)
 - [`wallet run` with a short command never renewed](short-run-never-renews.md)
 - [When open links fell silent, a deposit took 9 to 21 s](silent-links-hide-deposits.md)
+- [A deposit that an old program found after the change to notes stopped the wallet](old-program-opens-lane-for-notes.md)
 - [A slow crossing gave up while it was getting on](slow-crossing-gives-up.md)
 - [A slow free call ran twice, and a frozen gateway behind a balancer hung one](slow-free-call-runs-twice.md)
 - [Three more ways to lose a paid answer by pausing or on a slow line](slow-json-cut-pays-twice.md)

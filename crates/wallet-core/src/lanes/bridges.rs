@@ -28,17 +28,21 @@ impl Scene {
 }
 
 impl Lanes {
-    /// Gives up the gates that lead into notes. Returns what they held, in nano-dollars.
+    /// Gives up the gates that lead into notes, and the deposits made there. Returns what they held, in nano-dollars.
     pub fn hand_over(&mut self, notes_since: Option<Epoch>) -> u64 {
         let Some(since) = notes_since else { return 0 };
         let gates = self.lanes.extract_if(.., |_, lane| lane.is_gate() && lane.born >= since);
         let gates = Vec::from_iter(gates.filter_map(|(_, it)| Some((it.ticket, it.incoming?))));
-        let moved =
+        let moved: u64 =
             gates.iter().map(|(gate, it)| self.add_bridge(*gate, it.amount, Some(*it))).sum();
-        if !gates.is_empty() {
+        // Release 0.3.1 opens a lane for such a deposit, and can never spend from it. Purses find it by its path.
+        let deposits =
+            self.lanes.extract_if(.., |_, lane| lane.is_deposit() && lane.ticket.opened() >= since);
+        let deposited: u64 = deposits.map(|(_, lane)| lane.value()).sum();
+        if !gates.is_empty() || deposited > 0 {
             self.tidy_up();
         }
-        moved
+        moved + deposited
     }
 
     /// Takes in that a gate which was searched for has been spent, and had about so much. Returns what that
@@ -91,6 +95,9 @@ impl Lanes {
 
 #[cfg(test)]
 mod tests {
+    use quietmeter_credit::TicketId;
+    use quietmeter_protocol::Money;
+
     use super::super::tests::{CENT, DOLLAR, Weather, for_each_seed, funded, run_in, tend};
     use crate::model::{FEE, World};
 
@@ -103,6 +110,16 @@ mod tests {
         // Two to merge and one for each gate. The purses pay for spending those.
         assert_eq!(world.store.bridged, DOLLAR + CENT - 4 * FEE);
         assert_eq!((world.lanes.held(), world.lanes.remainder(&world.scene())), (0, None));
+    }
+
+    #[test]
+    fn a_deposit_of_notes_that_0_3_1_took_for_a_lane_goes_to_the_purses_once() {
+        let mut world = funded(DOLLAR);
+        world.switch_to_notes();
+        let (since, cent) = (world.notes_since, Money::from_nanos(CENT).unwrap());
+        world.lanes.deposit(TicketId::first(since.unwrap(), 7), cent, 0);
+        assert_eq!([0, 1].map(|_| world.lanes.hand_over(since)), [CENT, 0]);
+        assert_eq!(world.lanes.held(), DOLLAR);
     }
 
     #[test]
