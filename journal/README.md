@@ -142,6 +142,7 @@ Each was written at the time, so its figures are of that day's build. The [manua
 
 - [Testing the store's rules](simulator.md). A seeded simulator and exhaustive models, on the production rules.
 - [Checking the promises from outside](chaos.md). Real processes under faults, judged by what clients saw.
+- [What Quietmeter promises](promises.md). 125 promises, and which of them the last record checked.
 - [Records of clients' requests, checked against the promises](record-against-promises.md). What held under a thousand faults, and what was not checked.
 - [Checking the books from outside](reconciling.md). Real wallets through faults and rotations, reconciled to the nano-dollar.
 - [Fuzzing, bad input and installation](fuzzing.md). How the targets get past checksums, and what they found.

@@ -149,3 +149,68 @@ Four last storms each had a fresh seed and one rotation, at load averages of 125
 | Epochs of 5 s, with payouts | 665989 | One wallet counted 1,250 nano-dollars as expired, and at once 1,000 as recovered. Its balance and the audit were right, and `expired` was not. That is a known issue, and was not run again |
 | Homes, five replicas, payouts and backups | 775397 | Held |
 | Homes, with epochs of 5 s | 344016 | Held |
+
+## Stricter rules for homes
+
+A reviewer found the four excuses for tickets with homes too wide. The recorder now notes when each home is first listed as closed, and each excuse needs a cause.
+
+| Rule | It excused | It now needs |
+|---|---|---|
+| 3 | A race with no winner, if its home closed at any time in the run | A closing before the race. Nothing may then run, and a 503 is right only in the 5 s before gateways heed the closing |
+| 10 | `ticket_barred` for any ticket with a home | A closed home, or else both a fault and a wallet that could have made a built-in call with that ticket. No look-up may say it |
+| 13 | "Unspent" for 2 s after a run, and for ever if any fault was about | The second that a second claim may take, or a fault between that gateway and the store. If it is said after the faults, the call must never be charged. `ticket_barred` counts as "unspent" too |
+| 33 | A cancel that overtook a run, amid any fault | Such a fault, and what rule 10 needs |
+
+A closing now excuses so much that it needs a cause as well, which is rule 117. Thirteen doctored records go just beyond these limits. The old rules let each of those breaches pass, and every run with homes must now catch them.
+Some slack is left. Within one round of a storm, a ticket may be barred before its home is listed as closed, since a fault can hold the list up.
+
+Three mistakes of the recorder came out. A new store node was named `store-10`, which a cluster of fifteen already has. The scene that reopens shards wiped eight of nine disks, and so left some shards with none.
+And one doctored record was lawful with short epochs. Each node now also has a session of its own, since Linux shares busy cores among sessions. No limit changed.
+
+## Before homes became the default
+
+The machine's load average was 230 to 810 on 32 cores. Runs marked *quiet* had six cores for two of them. The last two used a debug build with the fixes to homes, and the rest ec8fb8f2.
+
+| Run, with homes | Seed | Result |
+|---|---|---|
+| Quiet: a region destroyed, killed or cut off, proofs raced across a cut, orphans, a rotation | 137191 | Held. The slowest call took 15 s |
+| Quiet: a storm with five replicas | 707659 | Held |
+| Quiet: a storm with epochs of 5 s | 101024 | Held |
+| Quiet: five replicas, with a region destroyed, a race, a restore and a replaced node | 451880 | Held |
+| Seven faults of regions, by the old rules | 350830 | Eight hang-ups took over 0.5 s to stop their calls |
+| Races and orphans | 347394 | Late roots and hang-ups. One race had no winner, since its spread shard did not answer in 3 s. It was refunded in full |
+| 23 faults of store nodes, links and the ledger | 594886 | A relay kept stale heads, which has since been fixed. No call was refused |
+| A restore, rotations, power cuts and a revocation | 769415 | The same stale heads, and one deposit took 24 s |
+| Kills and small balances | 981479 | It did not heal in 120 s, in which each store node ran for about 4 s and waited 60 for a core. With a session for each node, the same seed held |
+| Five replicas, and a store node replaced in a storm | 239997 | Seats were still moving after 120 s: 271 of 341, at two a second |
+| Six faults of regions and operations | 114117 | One slow hang-up |
+| A storm with five replicas | 742282 | Store nodes kept falling out and being benched for three minutes, and wallets took up to 145 s to pay. One race had no winner as a fault began. Load is the likely cause, but that was not shown |
+
+In all of them nothing ran twice, each ticket had one refund, and the books were exact. 68 tickets with homes were offered to both sides of a cut within a millisecond.
+
+Two runs were given up at the scene that reopens shards. The first met the mistake above. In the second, orphans took 10.7 s, and the starved ledger then reopened one shard in four minutes.
+`reopen` sends one command for each shard, and stops if one fails. Alone it took 95 s for 1,024 shards, with homes and without.
+
+**What nobody had tried with a home.** One script ran OpenAI's SDK on Realtime sockets, subscriptions, JSON-RPC batches, the MCP SDK, two holders of an allowance and the npm package side by side, under the recorder's faults.
+Its seeds were 726169, 203393 (five replicas), 173050, 673103 and 742170. In 30,000 turns and calls, every answer was the caller's own, nothing on a socket, in a batch or of MCP ran twice, and the books were exact. It showed these costs:
+
+- With one region's store nodes killed, calls waited up to 20 s. Without homes they waited 5.
+- A session waits for an instalment that went to a lost home, since the wallet offers no second one meanwhile. Some closed after 30 s. So did one without homes, beside a cut, and some during rotations.
+- After a rotation the npm package took 110 s to pay again, and 286 s on starved cores, which was over that script's limit.
+
+With round trips of 1.1 and 1.9 s between regions, wallets paid through the closing of all homes, and the books were exact.
+
+**Affinity.** OpenAI's SDK held 60 conversations while servers were added, drained, killed and unlisted, gateways restarted and the key was rotated twice. No response's id reached a wrong server.
+The others moved only with their servers, but for about one turn in 300, and when the proxy restarted and drew new salts. A changed list needs a restart of the gateways, which that page had not said.
+
+**The wallet's fixes.** A script with two copies of one wallet, on 0.3.1 and upgraded, lost one deposit of 119 before codes were numbered apart, and none after. It also found that a wallet which 0.3.1 had taken past the switch to notes
+never looked for the new codes: it showed $56 of $126 as current. Another put back snapshots, and found one that `balance` still missed, after a single call through a proxy. Both were fixed, and both scripts then held.
+
+**Old bugs.** Of 216 scripts for earlier bugs, 181 held as they were. 22 more held on Groth16, in a copy that knew today's formats, or once their set-up worked. One is the known issue of sealed overload.
+Twelve were not judged: four need another build, six use something that has since changed, and two could not set up under the load.
+
+**Changed fault tests.** One change was looser. The simulator's last check had slowed every fast clock. It now slows only those that stretch a round trip past 2 s, and the manual's promise about clocks has that limit too.
+
+**A proxy that never crossed.** A run of faults at relays, with 60 long streams (seed 736072, on 90129ce8), broke rules 53 and 58. After a rotation beside a cut-off gateway, one proxy did not cross in 950 s,
+and paid only from new deposits. It was waiting for old payouts, about which it had stopped asking. With the proxy stopped, `balance` and `renew` moved all the money in a second. Four tries of a short script did not show it.
+That run was stopped after twelve faults, so its books were not checked. Until then no call was refused, and no root took over 1.6 s to reach a relay.
