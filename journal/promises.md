@@ -11,11 +11,11 @@ The last column says how often [the record of 0.4.0](record-against-promises.md#
 
 | # | Promise | Checked |
 |---|---|---|
-| 1 | No nullifier runs the backend twice, on any gateway, despite any crashes and partitions. **Less:** only while its shard, or its home's, has at most one damaged disk of three or two of five, and not across a `reopen` | 52 |
+| 1 | No nullifier runs the backend twice, on any gateway, despite any crashes and partitions. **Less:** only while its shard, or its home's, has at most one damaged disk of three or two of five, and not across a `reopen` | 873 |
 | 2 | A nullifier is on a majority of its shard's disks before the backend runs. If its ticket has a home, that is the shard there | In part, as 9 |
-| 3 | Of one proof sent to several gateways at the same moment, at most one runs. Exactly one does if all replicas are up and its home is open | 3 |
+| 3 | Of one proof sent to several gateways at the same moment, at most one runs. Exactly one does if all replicas are up and its home is open | 74 |
 | 4 | Of two different proofs of one ticket, as from a copied wallet, at most one runs | In part, as 1 |
-| 5 | A false or altered proof, or a true one on another request, gets 400 `invalid_spend`, runs nothing and leaves the ticket unspent | 578 |
+| 5 | A false or altered proof, or a true one on another request, gets 400 `invalid_spend`, runs nothing and leaves the ticket unspent | 7,152 |
 | 6 | A spend that was served gets 409 `already_spent` with its ticket, even after its root has aged or the price has risen | In part, as 24 |
 | 7 | A record is deleted only once its ticket can no longer be proved, so pruning never lets a spend run again | No |
 | 8 | Records from before `epoch - lifetime - 2` are deleted, and the audit keeps their totals | No |
@@ -24,11 +24,11 @@ The last column says how often [the record of 0.4.0](record-against-promises.md#
 
 | # | Promise | Checked |
 |---|---|---|
-| 9 | A gateway that reaches no majority of a shard never runs the backend for it | 564 |
-| 10 | That refusal is 503 `shard_unavailable`, with `retryable: true` and `Retry-After` | 927 |
-| 11 | It comes within 3 s | 86 |
+| 9 | A gateway that reaches no majority of a shard never runs the backend for it | 6,870 |
+| 10 | That refusal is 503 `shard_unavailable`, with `retryable: true` and `Retry-After` | 8,388 |
+| 11 | It comes within 3 s | 383 |
 | 12 | After a retryable refusal the very same request may succeed, here or at another gateway | In part, as 25 |
-| 13 | `not_spent` is said only on a majority's word, and never of an accepted spend within its lifetime. **Less:** with a home it says only that the ticket has not been charged | 1,287 |
+| 13 | `not_spent` is said only on a majority's word, and never of an accepted spend within its lifetime. **Less:** with a home it says only that the ticket has not been charged | 10,416 |
 | 14 | `stale_root`, `payment_required`, `payouts_closed`, `generation_ended` and `ticket_barred` mean that the ticket is unspent, in the sense of 13 | In part, as 13 |
 | 15 | A gateway's `/readyz` is 503 while it reaches no shard or lacks the current seed | In an earlier run |
 
@@ -36,49 +36,49 @@ The last column says how often [the record of 0.4.0](record-against-promises.md#
 
 | # | Promise | Checked |
 |---|---|---|
-| 16 | Every gateway accepts a proof under any of the last 64 roots, also just after a restart. **Less:** only if its epoch is the current one or the one before | 1,858 |
+| 16 | Every gateway accepts a proof under any of the last 64 roots, also just after a restart. **Less:** only if its epoch is the current one or the one before | 12,139 |
 | 17 | A proof under an older root is refused alike everywhere, as `stale_root` | No |
-| 18 | A new deposit is spendable at every gateway within 3 s of its root. **Less:** not at a gateway that is cut off from the ledger, which answers `root_unknown` | 73 |
-| 19 | That bound also holds while one ledger node is dead, frozen or cut off, since a watcher moves on after 1.5 s | 13 |
-| 20 | A deposit that billing was told is `funded` stays in the tree at that index, through any faults within the budget | 30 |
-| 21 | A code is funded once: a repeat says `already_funded` with the same index, and another amount or payment is refused | 202 |
-| 22 | No two signed heads of one height differ in root or size, and no gateway's height or epoch goes back | 1,880 |
-| 23 | Epochs advance one at a time, and no single clock hurries them | No |
+| 18 | A new deposit is spendable at every gateway within 3 s of its root. **Less:** not at a gateway that is cut off from the ledger, which answers `root_unknown` | 1,509 |
+| 19 | That bound also holds while one ledger node is dead, frozen or cut off, since a watcher moves on after 1.5 s | 319 |
+| 20 | A deposit that billing was told is `funded` stays in the tree at that index, through any faults within the budget | 430 |
+| 21 | A code is funded once: a repeat says `already_funded` with the same index, and another amount or payment is refused | 2,089 |
+| 22 | No two signed heads of one height differ in root or size, and no gateway's height or epoch goes back | 12,487 |
+| 23 | Epochs advance one at a time, and no single clock hurries them | 146 |
 
 ## Refunds
 
 | # | Promise | Checked |
 |---|---|---|
-| 24 | Every reply, retry and look-up for one nullifier gives the same refund ticket, byte for byte, at every gateway | 52 |
-| 25 | An accepted spend's ticket can always be obtained. **Less:** only within the credit's lifetime, and not across a `reopen` | 51 |
-| 26 | A ticket is signed with its generation's key, names the spend's salt and state, and refunds at most the reserve | 52 |
-| 27 | A call whose gateway dies is refunded in full within 10 s, unless its charge reached a majority. If its second claim had not left, that waits until it is sent again or cancelled | No |
-| 28 | A running call keeps its charge unless its gateway dies, stalls or loses a majority for about 5 s | 477 |
+| 24 | Every reply, retry and look-up for one nullifier gives the same refund ticket, byte for byte, at every gateway | 872 |
+| 25 | An accepted spend's ticket can always be obtained. **Less:** only within the credit's lifetime, and not across a `reopen` | 859 |
+| 26 | A ticket is signed with its generation's key, names the spend's salt and state, and refunds at most the reserve | 872 |
+| 27 | A call whose gateway dies is refunded in full within 10 s, unless its charge reached a majority. If its second claim had not left, that waits until it is sent again or cancelled | 302 |
+| 28 | A running call keeps its charge unless its gateway dies, stalls or loses a majority for about 5 s | 6,011 |
 | 29 | A reply that left without its ticket can have it fetched later | In part, as 25 |
 
 ## Money and bills
 
 | # | Promise | Checked |
 |---|---|---|
-| 30 | Charges and payouts never exceed deposits, for each wallet and in all. **Less:** not once a gateway's keys are stolen | 11 |
-| 31 | `audit` is exact to the nano-dollar: it equals the sum of all wallets' charges, fees, payouts and deposits | 1 |
-| 32 | An audit holds every spend signed before it began, and its `charged` never falls | 5 |
-| 33 | A call is charged the base fee plus the usage that the backend reported, and never more than its reserve | 588 |
-| 34 | A backend's error costs the base fee, and a call that reached no backend, or got 401 or 403, costs nothing | 13 |
-| 35 | A stopped call never costs more than the finished one, and at least 80% of the work done | 3 |
+| 30 | Charges and payouts never exceed deposits, for each wallet and in all. **Less:** not once a gateway's keys are stolen | 83 |
+| 31 | `audit` is exact to the nano-dollar: it equals the sum of all wallets' charges, fees, payouts and deposits | 8 |
+| 32 | An audit holds every spend signed before it began, and its `charged` never falls | 102 |
+| 33 | A call is charged the base fee plus the usage that the backend reported, and never more than its reserve | 7,386 |
+| 34 | A backend's error costs the base fee, and a call that reached no backend, or got 401 or 403, costs nothing | 85 |
+| 35 | A stopped call never costs more than the finished one, and at least 80% of the work done | 31 |
 | 36 | A stream that the backend breaks off ends with an `error` event and a ticket, and is charged an estimate in the caller's favour | In part, as 37 |
-| 37 | The caller gets the backend's own answer to its own request, in order, and a cut answer never looks whole | 1,090 |
+| 37 | The caller gets the backend's own answer to its own request, in order, and a cut answer never looks whole | 13,298 |
 
 ## Stored state and privacy
 
 | # | Promise | Checked |
 |---|---|---|
-| 38 | No file, log or metric of any node or relay holds a caller's address | 241 |
+| 38 | No file, log or metric of any node or relay holds a caller's address | 2,675 |
 | 39 | None holds any part of a request, or a nullifier | In part, as 38 |
 | 40 | Only the ledger holds commitments. **Less:** the brief says that no stored state holds deposit ids | In part, as 38 |
 | 41 | Stored state does not link nullifiers: a minute after a call a store's disk shows only its epoch and batch. **Less:** the last minute's order, a crashed node's log and the amounts do link | No |
-| 42 | The backend sees the request and the listed headers, and never the spend or the address | 564 |
-| 43 | A relayed wallet never connects to a gateway after `init`, even when every relay has failed | 1 |
+| 42 | The backend sees the request and the listed headers, and never the spend or the address | 6,870 |
+| 43 | A relayed wallet never connects to a gateway after `init`, even when every relay has failed | 8 |
 | 44 | A relay cannot read a call, and a gateway does not get the caller's address or headers | No |
 | 45 | Private sealing keys are in memory only, and erased within two periods | No |
 
@@ -87,21 +87,21 @@ The last column says how often [the record of 0.4.0](record-against-promises.md#
 | # | Promise | Checked |
 |---|---|---|
 | 46 | A wallet can be killed at any moment, and shared by any number of processes, with no loss | No |
-| 47 | `balance`, `pending`, `expired` and `withdrawn` add up with the charges to the deposits | 498 |
-| 48 | After the faults end, `cancel` and `balance` leave nothing `pending` or `unresolved` | 11 |
-| 49 | One request of an app is charged at most once. It runs again only after a full refund | 1,030 |
-| 50 | A call runs at most once, whatever a relay does | 961 |
+| 47 | `balance`, `pending`, `expired` and `withdrawn` add up with the charges to the deposits | 5,839 |
+| 48 | After the faults end, `cancel` and `balance` leave nothing `pending` or `unresolved` | 83 |
+| 49 | One request of an app is charged at most once. It runs again only after a full refund | 12,310 |
+| 50 | A call runs at most once, whatever a relay does | 11,440 |
 | 51 | An error with `x-should-retry: true` means that the call was not charged and cannot run later | No |
-| 52 | `quietmeter-cost`, the receipt and `history` give what the call was charged | 549 |
-| 53 | A call fails within bounded time: after 12 s with no gateway, 30 s with a failing relay, and nine minutes of waiting for money | 3 |
+| 52 | `quietmeter-cost`, the receipt and `history` give what the call was charged | 6,162 |
+| 53 | A call fails within bounded time: after 12 s with no gateway, 30 s with a failing relay, and nine minutes of waiting for money | 25 |
 | 54 | An answer whose gateway falls silent ends in an error once another gateway shows its call as settled | In part, as 53 |
 | 55 | A dead or silent relay is passed over, and a call there keeps its refund | In part, as 67 |
 | 56 | A call outlasts a restart of its only relay within 30 s | No |
-| 57 | A wallet halts or says `provider_inconsistent` only if the provider contradicts itself or stays behind a head | 535 |
-| 58 | A wallet pays again by itself once the faults end | 2 |
-| 59 | Each built-in call costs one base fee, and with notes also pays for its lanes and its page | 940 |
-| 60 | `--max-call` and `--max-day` are never exceeded by calls | 1 |
-| 61 | A backup of a wallet, taken at any time, catches up and neither pays twice nor loses money | 13 |
+| 57 | A wallet halts or says `provider_inconsistent` only if the provider contradicts itself or stays behind a head | 6,276 |
+| 58 | A wallet pays again by itself once the faults end | 17 |
+| 59 | Each built-in call costs one base fee, and with notes also pays for its lanes and its page | 9,855 |
+| 60 | `--max-call` and `--max-day` are never exceeded by calls | 8 |
+| 61 | A backup of a wallet, taken at any time, catches up and neither pays twice nor loses money | 39 |
 | 62 | A running wallet renews its credit, so that it never expires | In part, as 87 |
 
 ## Relays
@@ -110,14 +110,14 @@ The last column says how often [the record of 0.4.0](record-against-promises.md#
 |---|---|---|
 | 63 | When a gateway drains on SIGTERM, no call fails. The same goes for a relay | No |
 | 64 | When a gateway dies, new calls go elsewhere at once, and when it freezes within 1.5 s | In part, as 67 |
-| 65 | A caller's hanging up stops the call at the gateway within 100 ms | 1 |
-| 66 | A relay shows only signed heads, and none before the switch to its generation | 6 |
+| 65 | A caller's hanging up stops the call at the gateway within 100 ms | 18 |
+| 66 | A relay shows only signed heads, and none before the switch to its generation | 34 |
 
 ## Faults that refuse no call
 
 | # | Promise | Checked |
 |---|---|---|
-| 67 | No call is refused when one store node dies, stalls or is cut off | 53 |
+| 67 | No call is refused when one store node dies, stalls or is cut off | 2,767 |
 | 68 | No call is refused when a store node returns on an intact, old, empty or damaged disk | In an earlier run |
 | 69 | No call is refused when one gateway dies | In part, as 67 |
 | 70 | No call is refused when messages are lost, late, repeated or reordered | No |
@@ -132,32 +132,32 @@ The last column says how often [the record of 0.4.0](record-against-promises.md#
 
 | # | Promise | Checked |
 |---|---|---|
-| 77 | Crashes, restarts on intact disks, pauses and network faults are free in any number: when they end the cluster becomes healthy with no operator | 2 |
+| 77 | Crashes, restarts on intact disks, pauses and network faults are free in any number: when they end the cluster becomes healthy with no operator | 17 |
 | 78 | A shard serves again as soon as a majority of it is reachable | In part, as 58 |
 | 79 | After every node loses power, the cluster opens by itself with nothing lost | In an earlier run |
 | 80 | With more empty disks than the budget, the shard refuses and never runs a spend twice | No |
 | 81 | One ledger disk of three that is empty or old catches up with no operator | In part, as 77 |
-| 82 | No node exits or panics because of a fault within the budget | 249 |
+| 82 | No node exits or panics because of a fault within the budget | 2,733 |
 
 ## Payouts
 
 | # | Promise | Checked |
 |---|---|---|
-| 83 | `withdraw` with the same payee prints the same voucher and withdraws once, even if it is killed | 7 |
-| 84 | A voucher is `redeemed` once, for its own amount and payee, and every repeat says `already_redeemed` | 7 |
-| 85 | A voucher is either redeemed, or lapses at a rotation and returns to the balance, and never both | 18 |
-| 86 | No more than the daily limit is redeemed, and nothing while payouts are off or paused | 6 |
+| 83 | `withdraw` with the same payee prints the same voucher and withdraws once, even if it is killed | 117 |
+| 84 | A voucher is `redeemed` once, for its own amount and payee, and every repeat says `already_redeemed` | 117 |
+| 85 | A voucher is either redeemed, or lapses at a rotation and returns to the balance, and never both | 200 |
+| 86 | No more than the daily limit is redeemed, and nothing while payouts are off or paused | 108 |
 
 ## Rotation, revocation and restore
 
 | # | Promise | Checked |
 |---|---|---|
-| 87 | Wallets cross to a new refund key by themselves and keep their money, less fees and lanes of two base fees or less, even if killed or asleep through several changes | 11 |
-| 88 | After a switch, no gateway that has heard of it sells a call for old credit (410 `generation_ended`), and old refunds can still be fetched | 227 |
-| 89 | `rotate` and `status` name each gateway that has not confirmed the switch | No |
+| 87 | Wallets cross to a new refund key by themselves and keep their money, less fees and lanes of two base fees or less, even if killed or asleep through several changes | 83 |
+| 88 | After a switch, no gateway that has heard of it sells a call for old credit (410 `generation_ended`), and old refunds can still be fetched | 1,378 |
+| 89 | `rotate` and `status` name each gateway that has not confirmed the switch | 1 |
 | 90 | Forged old credit crosses only up to the forger's deposits | No |
 | 91 | Once `revoke` succeeds, that certificate can write nothing, also at nodes that restart or return | No |
-| 92 | A restore of the ledger from a backup of any age keeps every deposit, spend, switch and revocation, and pauses payouts | No |
+| 92 | A restore of the ledger from a backup of any age keeps every deposit, spend, switch and revocation, and pauses payouts | 3 |
 | 93 | After a `reopen`, every promise holds for calls that ended before the time that it reports. **Less:** the brief knows no such exception | No |
 
 ## Scale
@@ -170,7 +170,7 @@ The last column says how often [the record of 0.4.0](record-against-promises.md#
 
 | # | Promise | Checked |
 |---|---|---|
-| 95 | A store or ledger node is added, drained or replaced by the runbook's steps while calls go on, and with any faults in the budget the change ends with no further command and no deposit or spend lost | No |
+| 95 | A store or ledger node is added, drained or replaced by the runbook's steps while calls go on, and with any faults in the budget the change ends with no further command and no deposit or spend lost | 6 |
 | 96 | A call that the wallet says ran and was charged did reach the backend | No |
 | 97 | A flipped bit, a torn write, or a file that is cut short or missing is found by a checksum, and the node mends itself from its peers without serving the damage | No |
 | 98 | A full, failing or hung disk of one node refuses no call, loses nothing, and needs no restart once it is mended | No |
@@ -196,9 +196,9 @@ The last column says how often [the record of 0.4.0](record-against-promises.md#
 
 | # | Promise | Checked |
 |---|---|---|
-| 116 | A paid answer outlives its relay and its connections, and is charged once | 56 |
-| 117 | A home closes when it has lost its majority, at a restore or on command, and for no other fault. Its region can get a new one | 2 |
-| 118 | With notes, the 24 words alone recover the whole balance | 5 |
+| 116 | A paid answer outlives its relay and its connections, and is charged once | 1,726 |
+| 117 | A home closes when it has lost its majority, at a restore or on command, and for no other fault. Its region can get a new one | 15 |
+| 118 | With notes, the 24 words alone recover the whole balance | 40 |
 | 119 | An allowance's holders spend at most its amount, and its owner can take back the rest | By hand, earlier |
 | 120 | A token's calls are never charged more than its cap | No |
 | 121 | A WebSocket's messages arrive once and in order, and a session is charged for no more than its work | By hand, earlier |

@@ -214,3 +214,26 @@ Twelve were not judged: four need another build, six use something that has sinc
 **A proxy that never crossed.** A run of faults at relays, with 60 long streams (seed 736072, on 90129ce8), broke rules 53 and 58. After a rotation beside a cut-off gateway, one proxy did not cross in 950 s,
 and paid only from new deposits. It was waiting for old payouts, about which it had stopped asking. With the proxy stopped, `balance` and `renew` moved all the money in a second. Four tries of a short script did not show it.
 That run was stopped after twelve faults, so its books were not checked. Until then no call was refused, and no root took over 1.6 s to reach a relay.
+The cause was then found in the wallet's saved state, and fixed with a test in the model: reading a page dropped the mark to ask about such a payout again.
+
+## The record of 0.4.0
+
+[The list of promises](promises.md) says how often each was checked. The runs went one at a time on eight cores, which other tests shared, at load averages of 90 to 380. Each had a fresh seed, and none was repeated.
+
+| Run | Replicas | Homes | Seed | Result |
+|---|---|---|---|---|
+| A storm among distant regions, with five ledger nodes, payouts and backups | 5 | On | 45173 | Held |
+| A storm with replaced nodes, harmed files, slow lines and killed commands | 3 | Off | 744606 | Held |
+| A region destroyed, proofs raced across a cut, a restore, orphans, and a gateway cut from the ledger | 3 | On | 952164 | Held. The slowest call took 13 s |
+| A relay killed and one frozen, under 40 long streams | 3 | Off | 352123 | Held |
+| A storm of kills, with small balances | 5 | Off | 541352 | Held |
+| A storm with epochs of 5 s and two rotations | 3 | On | 521960 | Held |
+| The window of roots | 3 | Off | 318837 | Held |
+| A rotation beside a cut-off gateway, and a relay killed, under 40 long streams | 3 | Off | 463144 | Held |
+
+That was 6,276 calls of apps and 13,809 direct exchanges, with no breach. Every planted breach was caught.
+
+The first seven used a release build from before three last changes: the fix for that proxy, the removal of the relay's standby threads, and a fix to a prefetch. Only the last run, on a debug build, had those.
+Its scene had also passed before the fix, so it does not prove that fix.
+
+**Not checked on these builds.** An upgrade from 0.3.1, reopening, revocation, wrong clocks, slow disks, and most single faults. The two scenes that are known issues were not run again.
