@@ -21,6 +21,16 @@ The first try funded two such clusters side by side, and ran out of time. Every 
 In the second try, both builds refused half or more of 2,400 calls a second as `shard_unavailable` in most runs, and took 0.5 s in the others. The switch that delays the packets had one thread, and the idle cluster's traffic alone kept that two thirds busy.
 No answer was wrong, and each audit that had time to run equalled the tickets, also with 2 million deposits. The switch now has eight processes.
 
+The third try came only after the runs on many machines below. It had 12,000 deposits, forged proofs and disks in memory, and three runs of each build in turn. No call failed.
+
+| At 2,400 calls a second | Whole p50, ms | p99 | Servers' µs a call |
+|---|---|---|---|
+| 0.3.1 | 104, 105, 104 | 211, 212, 211 | 4,367, 4,486, 4,346 |
+| Now, with homes | 5.8, 8.3, 5.7 | 14.7, 25.5, 13.9 | 7,082, 7,300, 7,140 |
+
+So the number of nodes adds no wait. The CPU is high because a gateway with 50 calls a second shares no batch. Our time limit cut off the new build's audits.
+Two million deposits have not run with the new switch, and the script's `--faults` has never run.
+
 ## Chat
 
 The machines had 8 cores and no IFMA. Bulk TCP from one reached 1.9 to 4.8 Gbit/s. A gateway's share needs 20 such cores and 5 Gbit/s each way, so the first question could not be put as it stood: no larger machine was offered with a network.
