@@ -43,7 +43,7 @@ The three failures that the report did not name were examined only after homes h
 | 9524 | One claim had no majority within 2 s, while nodes restarted in turn and seats moved. The cause is not known |
 | 9643 | A call started early, and its second claim failed while nodes were overloaded. Its home then closed, so that a cancel won the spread shard, and the call was free. H7's 5 s protect only a second claim that is still on its way. Claiming again for as long as the call runs should mend it |
 
-The last two are known issues.
+The last two are known issues. Of all 10,000 seeds, only these three and 722 fail on the released rules.
 
 Before the changes, all 19 planted mistakes were caught, among them the two that would mint. Two were caught only as a stuck refund and a refusal, which the unplanted code also showed in other seeds.
 
