@@ -237,3 +237,11 @@ The first seven used a release build from before three last changes: the fix for
 Its scene had also passed before the fix, so it does not prove that fix.
 
 **Not checked on these builds.** An upgrade from 0.3.1, reopening, revocation, wrong clocks, slow disks, and most single faults. The two scenes that are known issues were not run again.
+
+## What a review of the recorder found
+
+Rules 10, 13 and 33 and the plants are as strict as before, or more. Three changes are looser, and have not been undone:
+
+- At a closed home, a race with no run passes on `already_spent` or `in_progress`, even if no refund ticket appears.
+- With homes, the scene of reopening wipes a fixed 6 of 9 disks, so that no shard loses all of its own.
+- Each node has a session of its own, so the scheduler starves it less, and time limits are easier to keep.

@@ -10,3 +10,6 @@ The scene meets this only on a machine that is quick enough to beat the first an
 **Fix.** Lanes give up such a deposit when they give up their gates into notes. The old program cannot have spent from it, since upgraded gateways refuse its spends.
 
 **Test.** `a_deposit_of_notes_that_0_3_1_took_for_a_lane_goes_to_the_purses_once`, in `crates/wallet-core/src/lanes/bridges.rs`.
+
+**Left.** A reviewer found one more case by reading. If a ledger's restore had lost such a deposit, and billing sends it again after the upgrade, `fit_to` revives the lane after `hand_over` has run.
+`balance` then counts it twice until the next reconciliation. Handing over after `fit_to` as well should mend that.
