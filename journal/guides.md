@@ -40,24 +40,6 @@ machine, so take the speeds as a floor.
 Nothing above 2 million deposits has been measured. By proportion, 200 million take 30 GB, minutes to restart and hours to copy to an
 empty node, and the deposit rate then depends on the disk's random reads and writes.
 
-### The JavaScript package
-
-These waits are from one run of `tests/outside/package/run measure.js`, on loopback with a backend that answers at once. They include the time of unoptimized servers.
-The machine was heavily overloaded, so the columns cannot be compared.
-
-| | Node.js 20 | Chromium |
-|---|---|---|
-| A warm call, to its head: least; median; p99 of 300 | 15; 21; 42 ms | 41; 81; 165 ms |
-| 100 calls at once | 1.5 to 2.5 s | 3.2 to 4.7 s |
-| From `open` to a first answer. A new root adds a proof of 2 to 4 s | 0.6 s | 1.7 s |
-| From a deposit to its first answer | 3.4 s | 5.6 s |
-| `create` with `checkedKeys` | 0.7 s | 0.7 s |
-
-### Recovering from the words
-
-After 100,000 calls, 32 at once, and a kill, `tests/devices` recovered a wallet in 2.7 to 7.1 s, in three runs on loopback.
-A recovery reads 40 bytes and takes 20 µs for each deposit of any user, and makes 3,840 hashes for each epoch of the deployment's age.
-
 ### Batches of JSON-RPC
 
 Fifty reads with viem through a relay took 94 ms in a batch and 5.8 s one after another. Those are medians of five, with `dev` and anvil.

@@ -76,6 +76,17 @@ That is a judgement: no starved run without homes was made for comparison.
 - In the first run with homes, no call by a random relay went to the farthest region. It was not traced.
 - The first attempt ran all scenes in turn with 0.3.1, passed its time limit, and kept only 0.3.1's figures. The script now saves each scene as it ends.
 
+A later comparison did take turns with 0.3.1: three runs each of `tests/far-wait lone relays --calls 60`, on 32 idle cores, with `--name-the-relay` for 0.3.1. No call failed.
+These are each run's p50 and p99, in ms. With 60 calls, p99 is the slowest.
+
+| | 0.3.1 | With homes |
+|---|---|---|
+| By the nearest relay | 195, 322; 172, 313; 192, 320 | 14, 18; 12, 15; 13, 25 |
+| By a random relay | 280, 578; 308, 592; 338, 582 | 94, 235; 91, 163; 95, 236 |
+
+So the p99 of 478 ms that we first gave for 0.3.1's lone call overstated the gain. It came from five wallets on eight cores, and this from two on 32.
+The run whose slowest call added 163 ms cannot have used the farthest region, which is 220 ms away. That is the second such run, and it is still not traced.
+
 ## The choice
 
 | | Without homes | With |

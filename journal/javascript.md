@@ -1,7 +1,7 @@
 # The wallet in JavaScript
 
 Nobody could pay without a proxy on Linux or macOS. The aim was one npm package for browsers and Node.js, with no rule written twice, under 1.5 MB compressed,
-that adds at most 50 ms to a warm call. [Its figures](guides.md#the-javascript-package) are from a busy machine.
+that adds at most 50 ms to a warm call. It [meets that wait](#the-waits), and meets the size only with Brotli.
 
 ## One driver or two
 
@@ -48,6 +48,22 @@ The first call after a deposit needs two. A second prover took that wait from 5.
 
 Checking a key took 62 and 71 s in one worker, where 30 had been guessed. Its three parts now go to both provers. The only run since was on a starved machine, and took 162 s, so the gain is not known.
 
+## The waits
+
+These are from `tests/outside/package/run measure.js` on 32 idle cores, on loopback, with release servers and a backend that answers at once. Its scene that checks the key was left out.
+The first row has the ranges of three runs, and the others are from one.
+
+| | Node.js 20 | Chromium 156 |
+|---|---|---|
+| A warm call, to its head: median; p99 of 300 | 23 to 25; 34 to 41 ms | 26 to 29; 38 to 43 ms |
+| When two tabs take turns: median; p99 of 100 | 33; 54 ms | 40; 58 ms |
+| 100 calls at once | 1.9 to 2.5 s | 1.5 to 2.1 s |
+| A stream of 4,000 events | 93 to 123 ms | 82 to 100 ms |
+| 4 MB there and back | 361 to 405 ms | 586 to 653 ms |
+| From `open` to a first answer. A new root adds a tree proof | 0.6 s | 0.7 to 0.8 s |
+| From a deposit to its first answer | 3.9 s | 3.5 s |
+| `create` with `checkedKeys` | 0.6 s | 0.6 s |
+
 ## Where a warm call's time goes
 
 All times here are from an overloaded machine, so only their shares mean much. In a profile of 200 calls in Node.js, the wallet's worker was busy for 79 ms of each.
@@ -55,9 +71,9 @@ The spend's proof took 28 of those, syncs 11, a rename 5, and sealing, reading t
 The rename replaced a file that needs no sync, and that is now written in place.
 
 Two tabs that took turns waited 116 ms a call, against 21 for one. The likely cause was that each parsed all of the state's steps whenever the other had added one, as native processes did too.
-Both now read only the new steps. That has not been timed.
+Both now read only the new steps. On an idle machine they wait 33 ms, against 24 for one.
 
-Node.js met the goal of 50 ms. Chromium's median was 81 ms and its least 41, so there the goal is not shown. The next step is to draft the next spend ahead, which would take
+On the overloaded machine Chromium seemed to miss the goal, with a median of 81 ms. The next step is to draft the next spend ahead, which would take
 about two thirds of the proof off the call's path.
 
 ## Faults
@@ -74,6 +90,7 @@ also for a copy of the directory. Another opened a wallet at a provider without 
 | `wasm-opt -Oz`, on 1,792,154. It takes 84 s, and was dropped | 1,794,239 |
 | No prover of the first scheme, and no setups or verifiers, which one trait's table had kept alive | 1,666,450 |
 
+The package of 0.4.0 has 4,748,334 bytes, or 1,788,229 with gzip and 1,337,895 with Brotli.
 So the goal holds with Brotli and not with gzip. No part is large now. The largest are the copies of `BTreeMap` and of sorting, at 530 kB before compression.
 
 ## A reload in mid-call

@@ -54,6 +54,23 @@ and splits by powers of two waste more. Whoever is left over closes a busy purse
 
 A closing stops a busy holder only at its next page, or when it wins one of its lanes. That is why a wrong choice of purse costs so much.
 
+## On real processes
+
+These figures are from `tests/devices`, with a release build on 32 idle cores, on loopback. Each scene ran once.
+
+After 100,000 calls, 32 at once, and a kill, three recoveries took 1.5 s each, where the goal is 10. The last one's balance was compared with the wallet's own, and was exact.
+That deployment was new and had one deposit. A recovery reads 40 bytes and takes about 20 µs for each deposit of any user, and makes 3,840 hashes for each epoch of the deployment's age.
+
+Calls of 200 ms that were served in 15 s, with the worst of the eight in brackets. The goal for the ratio is 0.8.
+
+| Agents on each, and `max_tokens` | Eight wallets with $2.50 each | Eight devices that share $20 | Ratio |
+|---|---|---|---|
+| 1, 200 | 562 (69) | 561 (69) | 0.998 |
+| 8, 200 | 4,357 (537) | 4,366 (536) | 1.002 |
+| 4, 30,000 | 2,219 (275) | 2,209 (271) | 0.995 |
+
+No call was refused, and the slowest took 0.8 s. The last load reserves 48% of the balance, so none reaches the share at which the model's devices starve.
+
 ## Deposit codes
 
 Two devices can draw the same code, once in 1,024 pairs of one epoch. Claiming each code on a page would end that, but needs money before the first deposit, costs ten fees, and ties the code to a page by time.
