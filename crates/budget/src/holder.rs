@@ -1,6 +1,7 @@
 //! One connection's or one stream's share of the [`Budget`].
 
 use std::future::poll_fn;
+use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64, AtomicUsize};
@@ -357,17 +358,17 @@ impl<S: Source> Holder<S> {
     }
 
     /// Runs all that is done for this holder. `None` means that it was evicted part of the way,
-    /// which never happens between a claim and its settlement.
+    /// which never happens between a claim and its settlement, or that it panicked.
     pub fn unless_evicted<F: Future>(self, work: F) -> impl Future<Output = Option<F::Output>> {
-        let mut work = Box::pin(work);
+        let mut work = quietmeter_confine::confined_task(work);
         poll_fn(move |cx| match self.poll_standing(cx, Standing::Evicted) {
             // A stream began to pay while its connection was being picked.
             Poll::Ready(()) if self.0.account.paying_streams.load(Relaxed) > 0 => {
                 self.stand(Standing::Unpaid);
-                work.as_mut().poll(cx).map(Some)
+                Pin::new(&mut work).poll(cx)
             }
             Poll::Ready(()) => Poll::Ready(None),
-            Poll::Pending => work.as_mut().poll(cx).map(Some),
+            Poll::Pending => Pin::new(&mut work).poll(cx),
         })
     }
 

@@ -12,6 +12,9 @@
 //! | `victims` | Who gives way first |
 //! | `waiters` | Who gets the room that is made |
 
+// A panic under any of these locks must end the process.
+extern crate quietmeter_confine as parking_lot;
+
 mod budget;
 mod holder;
 mod limits;

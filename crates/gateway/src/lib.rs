@@ -4,6 +4,9 @@
 //! nothing on disk, so any gateway can take any call and return any refund. `docs/spec/gateway.md`
 //! describes it for operators.
 
+// A panic under any of these locks must end the process.
+extern crate quietmeter_confine as parking_lot;
+
 mod call;
 mod current;
 mod exchange;

@@ -46,6 +46,10 @@ fn main() -> std::process::ExitCode {
 }
 
 fn run(lab: Lab, program: Program) -> Result<()> {
+    // The simulator catches a panic, to report its seed.
+    if !matches!(lab, Lab::Store(_)) {
+        quietmeter::process::abort_on_panic(false);
+    }
     match lab {
         Lab::Bench(args) => bench::run(args, program),
         Lab::Chaos(args) => quietmeter_lab::chaos::run(args, program),

@@ -4,6 +4,7 @@ use clap::Parser;
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 fn main() -> std::process::ExitCode {
-    quietmeter::process::abort_on_panic();
+    // Tests run the debug build, and must not miss a panic.
+    quietmeter::process::abort_on_panic(!cfg!(debug_assertions));
     quietmeter::exit_code(quietmeter::Cli::parse().run(quietmeter::local::Program::current(&[])))
 }

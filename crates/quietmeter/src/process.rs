@@ -1,6 +1,7 @@
 //! What this process asks of the operating system.
 
 use std::io;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
@@ -33,11 +34,23 @@ pub fn stop_signal() -> io::Result<CancellationToken> {
     Ok(stop)
 }
 
-/// A broken invariant must stop the node, not one of its tasks. The release profile says so too, but
-/// a build with any other profile must not lose it.
-pub fn abort_on_panic() {
+/// How many panics have ended only a call or a connection.
+pub(crate) static CONFINED_PANICS: AtomicU64 = AtomicU64::new(0);
+
+/// A broken invariant must stop the node, not one of its tasks. If it `spares_others`, one that is
+/// confined to a call ends only that call.
+pub fn abort_on_panic(spares_others: bool) {
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
+        if spares_others && quietmeter_confine::is_confined() {
+            CONFINED_PANICS.fetch_add(1, Relaxed);
+            // Its message may quote a request, which no node's log may hold (P1).
+            let at = panic.location().map(ToString::to_string);
+            return match tracing::dispatcher::has_been_set() {
+                true => tracing::error!(at, "a bug has ended a call or a connection"),
+                false => report(panic),
+            };
+        }
         crate::log::finish(|| std::process::abort());
         report(panic);
         std::process::abort()
@@ -81,19 +94,33 @@ pub fn cores() -> usize {
 mod tests {
     use std::os::unix::process::ExitStatusExt;
 
+    use quietmeter_confine::{Mutex, confined};
+
     use super::*;
 
     /// The test runs itself again, and that second process panics.
     #[test]
-    fn a_panic_in_any_thread_stops_the_process() {
+    fn a_panic_in_any_thread_stops_the_process_unless_it_is_confined() {
         const SECOND: &str = "QUIETMETER_TEST_PANIC";
-        if std::env::var_os(SECOND).is_some() {
-            setrlimit(Resource::Core, Rlimit { current: Some(0), maximum: Some(0) }).unwrap();
-            abort_on_panic();
-            return drop(std::thread::spawn(|| panic!("on purpose")).join());
+        if let Ok(place) = std::env::var(SECOND) {
+            forbid_core_files().unwrap();
+            abort_on_panic(place != "under test");
+            let (lock, bug) = (Mutex::new(()), || panic!("on purpose"));
+            match &*place {
+                "in a thread" => drop(std::thread::spawn(bug).join()),
+                "under a lock" => drop(confined(|| (lock.lock(), bug()).1)),
+                _ => assert!(confined(bug).is_none() && CONFINED_PANICS.load(Relaxed) == 1),
+            }
+            return;
         }
-        let mut second = std::process::Command::new(std::env::current_exe().unwrap());
-        let status = second.arg("a_panic_in_any_thread").env(SECOND, "1").output().unwrap().status;
-        assert_eq!(status.signal(), Some(rustix::process::Signal::ABORT.as_raw()));
+        for place in ["in a thread", "under a lock", "under test", "in a call"] {
+            let mut second = std::process::Command::new(std::env::current_exe().unwrap());
+            second.arg("a_panic_in_any_thread").env(SECOND, place);
+            let status = second.output().unwrap().status;
+            match place {
+                "in a call" => assert!(status.success()),
+                _ => assert_eq!(status.signal(), Some(Signal::ABORT.as_raw()), "{place}"),
+            }
+        }
     }
 }

@@ -4,6 +4,9 @@
 //! of what the provider publishes (`cache.rs`). It holds no secret of the provider's and writes no
 //! file. A caller's address is used in `shares.rs` alone. `docs/operate/relay.md` says how to run one.
 
+// A panic under any of these locks must end the process.
+extern crate quietmeter_confine as parking_lot;
+
 mod backlog;
 mod cache;
 mod call;

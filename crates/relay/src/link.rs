@@ -117,7 +117,7 @@ impl Link {
         let link = Arc::new(link);
         let retire = link.retired.clone().drop_guard();
         tokio::spawn(async move {
-            connection.await;
+            quietmeter_confine::confined_task(connection).await;
             drop(retire);
         });
         tokio::spawn(Self::watch(Arc::downgrade(&link)));

@@ -22,6 +22,9 @@
 // WebAssembly has no use for what serves sockets and threads. The build for Unix finds code that nothing uses.
 #![cfg_attr(target_family = "wasm", allow(dead_code))]
 
+// A panic under any of these locks must end the process.
+extern crate quietmeter_confine as parking_lot;
+
 mod clock;
 mod consent;
 mod desk;

@@ -4,6 +4,8 @@ use std::pin::pin;
 
 use bytes::Bytes;
 use futures_util::{Stream, StreamExt, stream};
+use quietmeter_confine::confined_task;
+use quietmeter_wallet_core::error::Error;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::oneshot;
 
@@ -12,21 +14,41 @@ use crate::limits::HELD_REPLY_BYTES;
 /// The most that the reader is given at once.
 const PIECE_BYTES: usize = 32 << 10;
 
+/// Why a body broke off.
+pub trait Failure: Send + 'static {
+    /// Reading it has panicked.
+    fn of_a_bug() -> Self;
+}
+
+impl Failure for String {
+    fn of_a_bug() -> Self {
+        "reading it has met a bug in the wallet".into()
+    }
+}
+
+impl Failure for Error {
+    fn of_a_bug() -> Self {
+        Self::Interrupted(String::of_a_bug())
+    }
+}
+
 /// The same bytes, and the work of reading them up to [`HELD_REPLY_BYTES`] ahead. The caller runs that
 /// work for as long as it reads: if it is dropped early, the pieces end as if they were whole.
-pub fn read_ahead<E: Send + 'static>(
+pub fn read_ahead<E: Failure>(
     source: impl Stream<Item = Result<Bytes, E>>,
 ) -> (impl Stream<Item = Result<Bytes, E>> + Send + Unpin + 'static, impl Future<Output = ()>) {
     let ((mut writer, reader), (fail, failure)) =
         (tokio::io::duplex(HELD_REPLY_BYTES), oneshot::channel());
     let work = async move {
-        let mut source = pin!(source);
-        while let Some(piece) = source.next().await {
-            match piece {
-                Ok(piece) if writer.write_all(&piece).await.is_ok() => {}
-                Ok(_) => return,
-                Err(cause) => return drop(fail.send(cause)),
-            }
+        let reading = confined_task(async {
+            let mut source = pin!(source);
+            while let Some(piece) = source.next().await
+                && writer.write_all(&piece?).await.is_ok()
+            {}
+            Ok(())
+        });
+        if let Err(cause) = reading.await.unwrap_or_else(|| Err(E::of_a_bug())) {
+            _ = fail.send(cause);
         }
     };
     let pieces = stream::try_unfold((reader, failure), async |(mut reader, failure)| {
@@ -48,9 +70,17 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_body_whose_reading_panics_does_not_look_whole() {
+        let source = stream::repeat_with(|| -> Result<_, String> { panic!("on purpose") });
+        let (mut pieces, work) = read_ahead(source);
+        assert!(work.now_or_never().is_some());
+        assert!(matches!(pieces.next().now_or_never(), Some(Some(Err(_)))));
+    }
+
+    #[test]
     fn it_reads_up_to_its_limit_and_on_as_the_reader_does() {
         for size in [16, PIECE_BYTES] {
-            let (taken, piece) = (Cell::new(0), Ok::<_, ()>(Bytes::from(vec![0; size])));
+            let (taken, piece) = (Cell::new(0), Ok::<_, String>(Bytes::from(vec![0; size])));
             let source = stream::repeat(piece).inspect(|_| taken.set(taken.get() + size));
             let (mut pieces, work) = read_ahead(source);
             let mut work = pin!(work);

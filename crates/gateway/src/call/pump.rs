@@ -7,6 +7,7 @@
 use std::pin::pin;
 use std::task::{Context, Poll, ready};
 
+use quietmeter_confine::confined;
 use quietmeter_meter::{Flow, StreamMeter};
 use quietmeter_mux::Span;
 
@@ -53,6 +54,8 @@ pub struct Buffers {
 pub enum Piece {
     Read(Result<Vec<u8>, Fault>),
     Metered(Vec<u8>, Flow),
+    /// Nothing of the pump can be used any more.
+    Panicked,
 }
 
 impl Piece {
@@ -90,9 +93,12 @@ impl Pump {
         buffers: &mut Buffers,
         may_wait: bool,
     ) -> Poll<Result<(), Piece>> {
-        let read = ready!(pin!(self.stream.answer.append_to(&mut buffers.data)).poll(cx));
-        let passed =
-            read.map_err(|it| Piece::Read(Err(it))).and_then(|()| self.pass_on(buffers, may_wait));
+        let step = || {
+            let read = ready!(pin!(self.stream.answer.append_to(&mut buffers.data)).poll(cx));
+            let read = read.map_err(|it| Piece::Read(Err(it)));
+            Poll::Ready(read.and_then(|()| self.pass_on(buffers, may_wait)))
+        };
+        let passed = ready!(confined(step).unwrap_or(Poll::Ready(Err(Piece::Panicked))));
         [&mut buffers.data, &mut buffers.events].into_iter().for_each(Vec::clear);
         Poll::Ready(passed)
     }

@@ -201,6 +201,7 @@ impl<C: Caller> Forward<'_, C> {
                     break End::Broken(format!("the backend's stream failed: {fault}"));
                 }
                 Piece::Metered(events, flow) => (0, flow, events),
+                Piece::Panicked => panic!("a stream's pump has panicked, which ends its call"),
             };
             count(events.len(), &stream);
             self.send_or_leave(&events, &mut stream.answer).await;

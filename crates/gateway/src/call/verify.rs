@@ -319,7 +319,10 @@ impl Verified {
             digest: *digest,
         };
         let proofs: Vec<_> = batch.iter().map(|job| (&job.spend.proof, subject(job))).collect();
-        let verdicts = verifier.verify_batch(&proofs).into_iter().zip(batch);
+        // A proof that makes the verifier panic is false, and the others of its batch may hold.
+        let verify = |proofs| quietmeter_confine::confined(|| verifier.verify_batch(proofs));
+        let each_alone = || proofs.chunks(1).map(|it| verify(it) == Some(vec![true])).collect();
+        let verdicts = verify(&proofs).unwrap_or_else(each_alone).into_iter().zip(batch);
         let spent = |Job { spend, work, .. }: &Job| Spent {
             claim: spend.claim,
             annex: spend.annex(),

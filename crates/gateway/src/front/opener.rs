@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::task::Poll;
 
 use parking_lot::Mutex;
+use quietmeter_confine::confined;
 use quietmeter_seal::{Opened, OpeningKey};
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, oneshot};
@@ -120,7 +121,9 @@ fn open_all(mut orders: Vec<Order>) {
         let same = orders.extract_if(.., |order| Arc::ptr_eq(&order.key, &key));
         let (sealed, callers): (_, Vec<_>) =
             same.map(|it| (it.sealed, (it.caller, it.memory))).unzip();
-        for (opened, (caller, memory)) in key.open_all(sealed).into_iter().zip(callers) {
+        // After a panic these few are refused, and their wallets send them again.
+        let all = confined(|| key.open_all(sealed)).unwrap_or_default();
+        for (opened, (caller, memory)) in all.into_iter().zip(callers) {
             _ = caller.send(Unsealed { opened, memory });
         }
     }

@@ -4,6 +4,7 @@ use std::convert::Infallible;
 use std::future::pending;
 use std::sync::Arc;
 
+use quietmeter_confine::confined;
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
@@ -60,8 +61,8 @@ impl Heavy {
                 cause = given_up => return Err(cause),
                 turn = turn => turn,
             };
-            let done = tokio::task::spawn_blocking(move || (work(), drop(thread)).0).await;
-            Ok(done.expect("work on a body does not panic"))
+            let done = tokio::task::spawn_blocking(move || (confined(work), drop(thread)).0).await;
+            Ok(done.ok().flatten().expect("work on a body has panicked, which ends its call"))
         };
         holder.held_up_by(run).await
     }

@@ -243,7 +243,7 @@ impl Backend {
         let (client, driver) = quietmeter_mux::connect(socket, limits::MULTIPLEXING);
         // A server that is busy with a call may answer no ping until that is done.
         client.keep_streams_through(limits::BACKEND_TIME);
-        tokio::spawn(driver);
+        tokio::spawn(quietmeter_confine::confined_task(driver));
         client
             .greeted()
             .await

@@ -1,5 +1,7 @@
 //! Gateways with a real ledger and store in one process. Proofs come from a throwaway setup.
 
+extern crate quietmeter_confine as parking_lot;
+
 mod admission;
 mod affinity;
 mod cheats;

@@ -116,6 +116,8 @@ impl Admin {
                 metrics::gauge!("quietmeter_ready").set(u8::from(is_ready));
                 metrics::counter!("quietmeter_dropped_log_lines_total")
                     .absolute(crate::log::dropped_lines() as u64);
+                metrics::counter!("quietmeter_confined_panics_total")
+                    .absolute(process::CONFINED_PANICS.load(std::sync::atomic::Ordering::Relaxed));
                 let cpu = process::cpu_time().as_secs_f64();
                 let name = "process_cpu_seconds_total";
                 let others = self.metrics.render();

@@ -1,5 +1,7 @@
 //! The relay over real sockets, between stand-in wallets and gateways.
 
+extern crate quietmeter_confine as parking_lot;
+
 mod cache;
 mod calls;
 mod faults;

@@ -146,7 +146,9 @@ impl Stay {
 impl Drop for Stay {
     fn drop(&mut self) {
         let Guest { host, visit, .. } = &self.guest;
-        if self.is_known_to_end {
+        if std::thread::panicking() {
+            self.guest.cut();
+        } else if self.is_known_to_end {
             host.roll.change(|roll| roll.leave(visit.number, now()));
         }
     }

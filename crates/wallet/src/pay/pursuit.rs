@@ -198,6 +198,7 @@ impl Pursuit {
         let (sender, pieces) = mpsc::channel(1);
         let tries = std::mem::replace(self.tries.get_mut(), Tries::new(&self.call));
         let work = self.call.clone().carry(Link::new(asked.turn, line, body), tries, sender);
+        let work = quietmeter_confine::confined_task(work).map(drop);
         let body = Body::Piped { pieces, _work: AbortOnDropHandle::new(tokio::spawn(work)) };
         Reply { rest: Some(body), pursuit: Some(self), ..reply }
     }
