@@ -40,3 +40,9 @@ pub const INSTALMENT_AGE: Duration = Duration::from_secs(300);
 pub const TOP_UP_TIME: Duration = Duration::from_secs(30);
 /// Instalments that one session holds at once.
 pub const OPEN_INSTALMENTS: usize = 8;
+/// How long a session's work may run on once its wallet has asked it to finish. It fits a proxy's stop.
+pub const ASKED_FINISH_TIME: Duration = Duration::from_secs(55);
+/// Reports that a session knows a repeat of, and transcriptions that it waits for.
+pub const REMEMBERED_WORK: usize = 256;
+/// Models that one session names for transcription.
+pub const TRANSCRIPTION_MODELS: usize = 16;

@@ -8,15 +8,16 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use quietmeter_meter::events::{Event, Splitter};
 use quietmeter_meter::limits::{EVENT_BYTES, OPEN_INSTALMENTS, TOP_UP_TIME};
-use quietmeter_meter::socket::{OPEN_PREFIX, PAY_PREFIX, SEND_BYTES, SEND_PATH};
+use quietmeter_meter::socket::{FINISH, OPEN_PREFIX, PAY_PREFIX, SEND_BYTES, SEND_PATH};
 use quietmeter_wallet_core::error::{Error, Result};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
 use crate::pay::free;
-use crate::platform::{Instant, sleep_until};
+use crate::platform::{Instant, sleep, sleep_until};
 use crate::{Answer, Request, Wallet};
 
 /// The least time between two requests that carry an app's messages.
@@ -37,11 +38,17 @@ pub enum Heard {
     Closed(u16, String),
 }
 
-/// Dropping its `sender` ends it, once what that was given has been sent. Its instalments are then settled in the background.
+/// Dropping its `receiver` stops it at once, and dropping its `sender` does once what that was given has been sent.
+/// What was running is then cancelled, and its instalments are settled in the background.
 pub struct Session {
     /// Takes the app's messages, each of which is JSON.
     pub sender: mpsc::Sender<Bytes>,
     pub receiver: mpsc::Receiver<Heard>,
+}
+
+impl Session {
+    /// A message after which it begins no more work, and closes once it has brought all that is under way.
+    pub const FINISH: Bytes = Bytes::from_static(FINISH);
 }
 
 impl Wallet {
@@ -71,6 +78,7 @@ impl Wallet {
             (mpsc::channel(WAITING), mpsc::channel(WAITING));
         let (wallet, request) = (self.clone(), Request::post(&instalment, address.clone())?);
         tokio::spawn(async move {
+            let stuck = Stuck::default();
             let mut payer = Payer {
                 wallet: &wallet,
                 request,
@@ -79,8 +87,9 @@ impl Wallet {
                 newest: None,
             };
             let end = tokio::select! {
-                end = payer.follow(&mut events, &heard) => end,
-                end = carry(&wallet, &address, to_send) => end.map(|()| None),
+                end = payer.follow(&mut events, &heard, &stuck) => end,
+                end = carry(&wallet, &address, to_send, &stuck) => end.map(|()| None),
+                () = heard.closed() => Ok(None),
             };
             drop(events);
             let failed = |cause| Some(Heard::Closed(FAILED, wallet.explain(&cause)));
@@ -94,6 +103,9 @@ impl Wallet {
     }
 }
 
+/// Why the app's messages have not left for long. That alone ends no session, since what is running will be charged.
+type Stuck = Mutex<Option<Error>>;
+
 /// The reply to a session's opening. Dropping it stops the session.
 struct Events {
     answer: Answer,
@@ -102,7 +114,7 @@ struct Events {
 }
 
 impl Events {
-    /// The next one's name and data.
+    /// The next one's name and data. A sign of life has neither.
     async fn next(&mut self) -> Result<(Vec<u8>, Bytes)> {
         loop {
             if let Some(event) = self.whole.pop_front() {
@@ -113,8 +125,8 @@ impl Events {
             let piece = piece.ok_or_else(|| Error::Interrupted("the session broke off".into()))?;
             _ = self.splitter.feed(&piece, |event| {
                 let Event { name, data, .. } = Event::read(event);
-                self.whole
-                    .extend((!data.is_empty()).then(|| (name.into(), data.into_owned().into())));
+                let counts = !data.is_empty() || event == b":\n";
+                self.whole.extend(counts.then(|| (name.into(), data.into_owned().into())));
                 ControlFlow::<()>::Continue(())
             });
         }
@@ -138,14 +150,19 @@ impl Payer<'_> {
         &mut self,
         events: &mut Events,
         heard: &mpsc::Sender<Heard>,
+        stuck: &Stuck,
     ) -> Result<Option<Heard>> {
+        let mut is_silent = false;
         loop {
             let (name, data) = events.next().await?;
+            let was_silent = std::mem::replace(&mut is_silent, data.is_empty());
             while let Some(done) = self.open.try_join_next() {
                 self.failure = done.expect("it does not panic").err();
             }
             match &name[..] {
-                b"" => _ = heard.send(Heard::Message(data)).await,
+                // Two signs of life in a row: all that was running has arrived.
+                b"" if data.is_empty() && was_silent => stuck.lock().take().map_or(Ok(()), Err)?,
+                b"" if !data.is_empty() => _ = heard.send(Heard::Message(data)).await,
                 // One that has been settled may still be waiting for its ticket.
                 b"pay" if self.open.len() < 2 * OPEN_INSTALMENTS => self.pay(data),
                 b"close" => {
@@ -183,7 +200,12 @@ impl Payer<'_> {
 }
 
 /// Sends the app's messages as one stream of lines, a piece at a time, so that a piece can be sent twice.
-async fn carry(wallet: &Wallet, address: &[u8], mut messages: mpsc::Receiver<Bytes>) -> Result<()> {
+async fn carry(
+    wallet: &Wallet,
+    address: &[u8],
+    mut messages: mpsc::Receiver<Bytes>,
+    stuck: &Stuck,
+) -> Result<()> {
     let (mut unsent, mut offset, mut failing_since) = (Vec::new(), 0, None);
     loop {
         let add = |unsent: &mut Vec<u8>, message: Bytes| {
@@ -214,9 +236,13 @@ async fn carry(wallet: &Wallet, address: &[u8], mut messages: mpsc::Receiver<Byt
         };
         let before = offset;
         match taken.await {
-            Ok(taken) => (_, offset, failing_since) = (unsent.drain(..taken), offset + taken, None),
+            Ok(taken) => {
+                unsent.drain(..taken);
+                (offset, failing_since, *stuck.lock()) = (offset + taken, None, None);
+            }
             Err(cause) if failing_since.get_or_insert(began).elapsed() > TOP_UP_TIME => {
-                return Err(cause);
+                *stuck.lock() = Some(cause);
+                sleep(20 * SEND_PERIOD).await;
             }
             Err(_) => {}
         }

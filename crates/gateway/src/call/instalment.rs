@@ -1,10 +1,13 @@
 //! The requests that follow a session's opening, at whichever gateway they arrive: its instalments and its app's messages.
 
+use std::future::pending;
+use std::time::Duration;
+
 use quietmeter_meter::socket::{SEND_BYTES, Terms};
 use quietmeter_meter::{Basis, Charge};
 use quietmeter_protocol::Money;
 use quietmeter_protocol::api::{ANSWER_HEADER, Code, OPEN};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::forward::Forward;
 use super::settle::Payment;
@@ -15,6 +18,9 @@ use crate::http::header;
 use crate::sockets::{Address, Letter};
 use crate::{Gateway, limits};
 
+/// How long after it began to stop a gateway asks for its instalments back.
+const RECALL_DELAY: Duration = Duration::from_secs(1);
+
 impl<C: Caller> Forward<'_, C> {
     /// Lends a claimed spend to the session at `address`, and settles it when that says what it has used.
     /// If the session cannot be heard any more, it is refunded in full.
@@ -23,8 +29,17 @@ impl<C: Caller> Forward<'_, C> {
         let headers = &[header("content-type", "text/plain"), header(ANSWER_HEADER, OPEN)];
         self.caller.begin(ReplyHead { status: 200, headers, ticket: None }, Ending::Ticket);
         let (rows, holder) = (&self.gateway.rows, self.holder);
+        let write =
+            async |letter| rows.write_to(Address::parse(address)?, letter, holder).await.ok()?;
+        let recall = async {
+            self.gateway.stopping.cancelled().await;
+            // Letters can overtake each other, and this gateway may be given the next instalment too.
+            sleep(RECALL_DELAY).await;
+            write(Letter::RECALL).await;
+            pending().await
+        };
         let lent = async {
-            rows.write_to(Address::parse(address)?, Letter::Lend(worth), holder).await.ok()?
+            tokio::select! { used = write(Letter::Lend(worth)) => used, never = recall => never }
         };
         // Its caller cannot take it back by leaving, since the session may have begun work on it.
         let (used, _) = tokio::join!(lent, self.caller.send(b"\n"));

@@ -19,7 +19,9 @@ impl Inbox {
             .taken
             .checked_sub(offset)
             .and_then(|seen| piece.get(usize::try_from(seen).ok()?..));
-        if let Some(new) = new.filter(|_| self.whole - self.start < limits::SOCKET_WAITING_BYTES) {
+        let has_room =
+            self.whole - self.start < limits::SOCKET_WAITING_BYTES && !self.is_overlong();
+        if let Some(new) = new.filter(|_| has_room) {
             self.held.drain(..self.start);
             (self.whole, self.start) = (self.whole - self.start, 0);
             self.whole =

@@ -4,15 +4,16 @@
 //! and lends it to the session over their link. Nothing of a session reaches a disk, a log or a metric (P1).
 
 mod inbox;
+mod session;
 
 use std::collections::HashMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-pub use inbox::Inbox;
 use parking_lot::Mutex;
 use quietmeter_protocol::GatewayName;
 use serde::{Deserialize, Serialize};
+pub use session::{LEFT, NO_ROOM, STOPPING, Session};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::limits;
@@ -24,6 +25,12 @@ pub enum Letter {
     Lend(u64),
     /// The app's bytes from this offset on. The answer is how many the session has taken in all.
     Send(u64, Bytes),
+}
+
+impl Letter {
+    /// A gateway that is stopping wants its instalment back. To a session of 0.4.0 this is a piece that
+    /// comes too early, where a new kind of letter would break the link.
+    pub const RECALL: Self = Self::Send(u64::MAX, Bytes::new());
 }
 
 /// Once its receiver has gone, the gateway that wrote is no longer waiting.

@@ -1,6 +1,10 @@
 //! A WebSocket to a backend.
 
-use futures_util::SinkExt;
+use std::collections::VecDeque;
+use std::future::poll_fn;
+use std::task::{Context, Poll, ready};
+
+use futures_util::{SinkExt, StreamExt};
 use quietmeter_meter::limits::EVENT_BYTES;
 use quietmeter_meter::socket;
 use tokio::time::timeout;
@@ -16,8 +20,11 @@ use crate::limits;
 
 /// It counts against its server until it is dropped.
 pub(crate) struct WebSocket {
-    pub stream: WebSocketStream<Socket>,
+    stream: WebSocketStream<Socket>,
     server: Running,
+    unsent: VecDeque<Message>,
+    /// Something has been given to it that the kernel has yet to take.
+    is_writing: bool,
 }
 
 /// Why there is none.
@@ -54,13 +61,58 @@ impl WebSocket {
             let patience =
                 if has_others { 2 * limits::FAIL_OVER_TIME } else { limits::CONNECT_TIME };
             match timeout(patience, opening).await {
-                Ok(Ok(stream)) => return Ok(Box::new(Self { stream, server })),
+                Ok(Ok(stream)) => {
+                    let unsent = VecDeque::new();
+                    return Ok(Box::new(Self { stream, server, unsent, is_writing: false }));
+                }
                 Ok(Err(Error::Http(reply))) => {
                     return Err(Unopened::Refused(reply.status().as_u16()));
                 }
                 _ => tried.push(server.0.number),
             }
         }
+    }
+
+    /// It leaves during [`Self::exchange`].
+    pub fn tell(&mut self, message: String) {
+        self.unsent.push_back(Message::text(message));
+        self.is_writing = true;
+    }
+
+    pub fn is_writing(&self) -> bool {
+        self.is_writing
+    }
+
+    /// Writes, and reads if it `may_read`, since a server may not read before it has written. Returns the
+    /// server's next message, or `None` once all has been written. Cancelling it loses nothing.
+    pub async fn exchange(&mut self, may_read: bool) -> Option<Result<Message, Error>> {
+        poll_fn(|cx| {
+            // After a failed write, reading still finds the server's last words, and then the end.
+            if self.is_writing && self.poll_write(cx).is_ready() {
+                (self.unsent, self.is_writing) = (VecDeque::new(), false);
+                return Poll::Ready(None);
+            }
+            if !may_read {
+                return Poll::Pending;
+            }
+            self.stream.poll_next_unpin(cx).map(|it| it.or(Some(Err(Error::ConnectionClosed))))
+        })
+        .await
+    }
+
+    fn poll_write(&mut self, cx: &mut Context) -> Poll<Result<(), Error>> {
+        loop {
+            ready!(self.stream.poll_ready_unpin(cx))?;
+            let Some(message) = self.unsent.pop_front() else {
+                return self.stream.poll_flush_unpin(cx);
+            };
+            self.stream.start_send_unpin(message)?;
+        }
+    }
+
+    /// Says goodbye, if the server is still listening.
+    pub async fn close(&mut self) {
+        _ = timeout(limits::FAIL_OVER_TIME, self.stream.close(None)).await;
     }
 
     /// Hides the key of its server.

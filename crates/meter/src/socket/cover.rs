@@ -5,7 +5,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use crate::limits::INSTALMENT_AGE;
+use crate::limits::{INSTALMENT_AGE, OPEN_INSTALMENTS};
 
 /// `T` is the way to an instalment's spend.
 #[derive(Clone, Debug)]
@@ -20,6 +20,7 @@ struct Instalment<T> {
     worth: u64,
     used: u64,
     since: Duration,
+    is_recalled: bool,
 }
 
 impl<T> Instalment<T> {
@@ -29,6 +30,10 @@ impl<T> Instalment<T> {
 
     fn is_old(&self, now: Duration) -> bool {
         now >= self.since + INSTALMENT_AGE
+    }
+
+    fn stays(&self, now: Duration) -> bool {
+        !self.is_old(now) && !self.is_recalled
     }
 }
 
@@ -41,12 +46,17 @@ impl<T> Default for Cover<T> {
 impl<T> Cover<T> {
     /// Takes an instalment whose spend has been claimed.
     pub fn add(&mut self, spend: T, worth: u64, now: Duration) {
-        self.open.push_back(Instalment { spend, worth, used: 0, since: now });
+        self.open.push_back(Instalment { spend, worth, used: 0, since: now, is_recalled: false });
     }
 
-    /// How many are open.
-    pub fn count(&self) -> usize {
-        self.open.len()
+    /// Whether it may take another.
+    pub fn has_room(&self) -> bool {
+        self.open.len() < OPEN_INSTALMENTS
+    }
+
+    /// Has those that are open settled as soon as others have taken their place.
+    pub fn recall(&mut self) {
+        self.open.iter_mut().for_each(|it| it.is_recalled = true);
     }
 
     /// What can still be charged.
@@ -57,6 +67,11 @@ impl<T> Cover<T> {
     /// The same, of the instalments that are not due to be settled for their age.
     pub fn lasting(&self, now: Duration) -> u64 {
         self.open.iter().filter(|it| !it.is_old(now)).map(Instalment::left).sum()
+    }
+
+    /// The same, less those that have been recalled.
+    pub fn staying(&self, now: Duration) -> u64 {
+        self.open.iter().filter(|it| it.stays(now)).map(Instalment::left).sum()
     }
 
     /// Charges the oldest first. Returns what none covers, which is the provider's loss.
@@ -73,10 +88,11 @@ impl<T> Cover<T> {
         self.open.retain(|it| !is_lost(&it.spend));
     }
 
-    /// The next instalment to settle, with its charge. An old one stays while `needed` depends on it.
+    /// The next instalment to settle, with its charge. An old or recalled one is kept while `needed` depends on it.
     pub fn due(&mut self, needed: u64, now: Duration) -> Option<(T, u64)> {
-        let is_spare = self.lasting(now) >= needed;
-        let due = self.open.pop_front_if(|it| it.left() == 0 || (it.is_old(now) && is_spare))?;
+        let left = self.left();
+        let is_spare = |it: &Instalment<T>| !it.stays(now) && left - it.left() >= needed;
+        let due = self.open.pop_front_if(|it| it.left() == 0 || is_spare(it))?;
         Some((due.spend, due.used))
     }
 
@@ -121,7 +137,7 @@ mod model {
             let mut it = world.clone();
             let needed = |it: &World| WORST * (it.running + spare);
             match step {
-                0 if it.cover.lasting(it.now) < WORTH => {
+                0 if it.cover.staying(it.now) < WORTH => {
                     it.cover.add(it.lent, WORTH, it.now);
                     it.lent += 1;
                 }
@@ -135,11 +151,12 @@ mod model {
                     (it.running, it.work) = (it.running - 1, it.work + step - 2);
                     it.cover.charge(step - 2);
                 }
-                5 if it.cover.count() > 0 => it.now += INSTALMENT_AGE,
-                6 if it.cover.count() > 0 && !it.has_crashed => {
+                5 if !it.cover.open.is_empty() => it.now += INSTALMENT_AGE,
+                6 if !it.cover.open.is_empty() && !it.has_crashed => {
                     it.cover.forget(|number| number + 1 == it.lent);
                     it.has_crashed = true;
                 }
+                7 if it.cover.staying(it.now) > 0 => it.cover.recall(),
                 _ => return None,
             }
             while let Some(due) = it.cover.due(needed(&it), it.now) {
@@ -147,7 +164,7 @@ mod model {
             }
             Some(explore(&it, steps - 1, spare))
         };
-        broken + (0..7).filter(|_| steps > 0).filter_map(next).sum::<u64>()
+        broken + (0..8).filter(|_| steps > 0).filter_map(next).sum::<u64>()
     }
 
     #[test]

@@ -2,6 +2,8 @@
 
 mod cover;
 mod realtime;
+mod running;
+mod usage;
 
 use std::time::Duration;
 
@@ -22,6 +24,8 @@ pub const PAY_PREFIX: &str = "/quietmeter-socket/pay";
 pub const SEND_PATH: &str = "/quietmeter/v1/socket";
 /// The most of those that one request carries.
 pub const SEND_BYTES: usize = 48 << 10;
+/// A line among those, which has the session finish the work that is under way and close.
+pub const FINISH: &[u8] = b"quietmeter-finish";
 /// The one JSON-RPC method that opens a session.
 pub const SUBSCRIBE: &str = "eth_subscribe";
 /// What one instalment pays for beside its seconds: so many responses at their worst, or notifications.
@@ -34,7 +38,7 @@ pub fn split(target: &str) -> Option<(&str, bool)> {
     after(OPEN_PREFIX).map(|it| (it, true)).or(after(PAY_PREFIX).map(|it| (it, false)))
 }
 
-/// The prices of a session, as they stood when it was opened.
+/// The prices of a session.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Terms {
     second: Money,
@@ -44,12 +48,14 @@ pub struct Terms {
     pub instalment: Money,
     /// `None` for a subscription.
     pub(crate) model: Option<(Box<str>, Schedule)>,
+    /// The model has a price for audio in its answers.
+    speaks: bool,
 }
 
 impl Terms {
     pub(crate) fn of(table: &PriceTable, route: &Route, query: &str) -> Result<Self, QuoteError> {
         let second = route.second_price.unwrap_or_default();
-        let (worst, count, model) = match route.api {
+        let (worst, model, speaks) = match route.api {
             Api::OpenaiRealtime => {
                 let mut names =
                     query.split(['&', ';']).filter_map(|pair| pair.strip_prefix("model="));
@@ -64,23 +70,20 @@ impl Terms {
                 let worst = rates.cost(Usage { input, output, ..Usage::default() });
                 (
                     worst.ok_or(QuoteError::TooDear)?,
-                    RESPONSES,
                     Some((name.into(), model.schedule())),
+                    model.audio_output.is_some(),
                 )
             }
-            _ => (route.notification_price.unwrap_or_default(), NOTIFICATIONS, None),
+            _ => (route.notification_price.unwrap_or_default(), None, false),
         };
-        let seconds = limits::INSTALMENT_AGE.as_secs();
-        let nanos = worst
-            .nanos()
-            .saturating_mul(count)
-            .saturating_add(second.nanos().saturating_mul(seconds));
-        Ok(Self {
-            second,
-            worst,
-            instalment: Money::from_nanos(nanos).ok_or(QuoteError::TooDear)?,
-            model,
-        })
+        let instalment = worth(worst.nanos(), second.nanos(), model.is_none());
+        let instalment = Money::from_nanos(instalment).ok_or(QuoteError::TooDear)?;
+        Ok(Self { second, worst, instalment, model, speaks })
+    }
+
+    fn realtime(&self) -> (&str, &Schedule) {
+        let (name, rates) = self.model.as_ref().expect("it is no subscription");
+        (name, rates)
     }
 
     /// What a session is charged from, under the names of the price file.
@@ -102,39 +105,97 @@ impl Terms {
     }
 }
 
+/// What an instalment can be charged, at these prices in nano-dollars.
+fn worth(worst: u64, second: u64, is_a_subscription: bool) -> u64 {
+    let count = if is_a_subscription { NOTIFICATIONS } else { RESPONSES };
+    let time = second.saturating_mul(limits::INSTALMENT_AGE.as_secs());
+    worst.saturating_mul(count).saturating_add(time)
+}
+
+/// What becomes of a message of the app's.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Passage {
+    /// The server gets this.
+    On(String),
+    /// The app gets this error event.
+    Refused(String),
+    /// It could begin work, and the session is finishing. Many apps give up at an error event, and would
+    /// lose what is running, so the close that follows is its only answer.
+    Late,
+}
+
+/// What becomes of a message of the server's.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Heard {
+    /// The app gets it.
+    News,
+    /// The app gets it, and the server gets this.
+    Answer(String),
+    /// It is audio that has no price. The app does not get it, and the session must end.
+    Unsold,
+}
+
 /// What a session's messages and seconds have cost, and what must be covered for it to go on.
 pub struct SocketMeter<T> {
-    terms: Terms,
+    /// As it was opened, and today. The lower counts, since instalments are made at today's prices.
+    terms: [Terms; 2],
     pub cover: Cover<T>,
     realtime: Realtime,
     /// The whole seconds that have been charged for.
     seconds: u64,
     /// What the server has reported beyond the cover.
     uncovered: u64,
+    is_finishing: bool,
 }
 
 impl<T> SocketMeter<T> {
     /// For a session that has no instalment yet.
     pub fn new(terms: Terms) -> Self {
         Self {
-            terms,
+            terms: [terms.clone(), terms],
             cover: Cover::default(),
             realtime: Realtime::default(),
             seconds: 0,
             uncovered: 0,
+            is_finishing: false,
         }
     }
 
-    fn is_a_subscription(&self) -> bool {
-        self.terms.model.is_none()
+    /// Takes today's prices for the session at a route's `target`, if that is still sold in the same way.
+    pub fn reprice(&mut self, table: &PriceTable, target: &str) {
+        let quote = table.quote("POST", &format!("{PAY_PREFIX}{target}"), b"");
+        if let Some(today) = quote.ok().and_then(|it| it.session)
+            && today.model.is_none() == self.is_a_subscription()
+        {
+            self.terms[1] = *today;
+        }
+    }
+
+    /// Whether its app has no messages for the server.
+    pub fn is_a_subscription(&self) -> bool {
+        self.terms[0].model.is_none()
+    }
+
+    fn worst(&self) -> u64 {
+        self.terms[0].worst.min(self.terms[1].worst).nanos()
+    }
+
+    fn second(&self) -> u64 {
+        self.terms[0].second.min(self.terms[1].second).nanos()
+    }
+
+    /// What it expects an instalment to be worth, at least.
+    pub fn instalment(&self) -> u64 {
+        worth(self.worst(), self.second(), self.is_a_subscription())
     }
 
     /// Each running response at its worst, one that the app may ask for, one that the server may begin by
     /// itself, and the time that a wallet has for its next instalment.
     fn needed(&self) -> u64 {
-        let count = if self.is_a_subscription() { 1 } else { self.realtime.running() + 2 };
-        let time = self.terms.second.nanos().saturating_mul(limits::TOP_UP_TIME.as_secs());
-        self.terms.worst.nanos().saturating_mul(count).saturating_add(time)
+        let count =
+            if self.is_a_subscription() { 1 } else { self.realtime.running.responses() + 2 };
+        let time = self.second().saturating_mul(limits::TOP_UP_TIME.as_secs());
+        self.worst().saturating_mul(count).saturating_add(time)
     }
 
     /// Whether more work may begin.
@@ -142,16 +203,22 @@ impl<T> SocketMeter<T> {
         self.cover.left() >= self.needed()
     }
 
-    /// Whether it can go on past the settling of its old instalments.
-    pub fn will_last(&self, now: Duration) -> bool {
-        self.cover.lasting(now) >= self.needed()
+    /// Whether it cannot go on past the settling of its old instalments, unless its wallet pays. One that
+    /// holds all the instalments that it may is waiting for its responses, and not for its wallet.
+    pub fn is_owed(&self, now: Duration) -> bool {
+        self.cover.has_room() && self.cover.lasting(now) < self.needed()
     }
 
     /// Whether to ask for an instalment. That is early enough for a steady session never to wait.
     pub fn wants_more(&self, now: Duration) -> bool {
-        let (instalment, worst) = (self.terms.instalment.nanos(), self.terms.worst.nanos());
-        let ahead = if self.is_a_subscription() { instalment / 3 } else { 3 * worst + worst / 2 };
-        self.cover.lasting(now) < self.needed().max(ahead)
+        let ahead = match (self.is_finishing, self.is_a_subscription()) {
+            (true, _) if self.is_idle() => return false,
+            (true, _) => 0,
+            (false, true) => self.instalment() / 3,
+            (false, false) => 3 * self.worst() + self.worst() / 2,
+        };
+        let held = if self.is_finishing { self.cover.left() } else { self.cover.staying(now) };
+        self.cover.has_room() && held < self.needed().max(ahead)
     }
 
     /// Whether to read the server's next message. A response that has begun is covered already.
@@ -159,15 +226,10 @@ impl<T> SocketMeter<T> {
         !self.is_a_subscription() || self.is_covered()
     }
 
-    /// Whether the app may send messages at all.
-    pub fn takes_messages(&self) -> bool {
-        !self.is_a_subscription()
-    }
-
     /// Charges the seconds that have passed.
     pub fn pass_to(&mut self, now: Duration) {
         let before = std::mem::replace(&mut self.seconds, now.as_secs());
-        self.cover.charge(self.terms.second.nanos().saturating_mul(self.seconds - before));
+        self.cover.charge(self.second().saturating_mul(self.seconds - before));
     }
 
     /// The next instalment to settle, with its charge.
@@ -175,32 +237,37 @@ impl<T> SocketMeter<T> {
         self.cover.due(self.needed(), now)
     }
 
-    /// What the server gets for a message of the app's, or else the error event that the app gets.
-    pub fn of_the_app(&mut self, message: &[u8], random: u64) -> Result<String, String> {
-        let (model, _) = self.terms.model.as_ref().expect("it takes messages");
-        self.realtime.of_the_app(model, message, random)
+    /// Judges a message of a Realtime app's. `table` has the prices of any other model that it names.
+    pub fn of_the_app(&mut self, table: &PriceTable, message: &[u8], random: u64) -> Passage {
+        let table = (!self.is_finishing).then_some(table);
+        self.realtime.of_the_app(&self.terms[0], table, message, random)
     }
 
     /// Charges for a message of the server's, and makes it what the app gets.
-    pub fn of_the_server(&mut self, message: &mut Vec<u8>) {
-        let cost = match &self.terms.model {
-            Some((_, rates)) => self
-                .realtime
-                .of_the_server(message)
-                .map(|it| rates.at(it.prompt()).cost(it).unwrap_or(Money::MAX)),
-            None => scan::member(message, "method").map(|_| self.terms.worst),
+    pub fn of_the_server(&mut self, message: &mut Vec<u8>) -> Heard {
+        let (cost, heard) = match self.is_a_subscription() {
+            true => (scan::member(message, "method").map_or(0, |_| self.worst()), Heard::News),
+            false => (self.realtime.of_the_server(&self.terms, message))
+                .map_or((0, Heard::News), |(cost, heard)| (cost.nanos(), heard)),
         };
-        self.uncovered =
-            self.uncovered.saturating_add(self.cover.charge(cost.unwrap_or_default().nanos()));
+        self.uncovered = self.uncovered.saturating_add(self.cover.charge(cost));
+        heard
     }
 
     /// Whether it must end now. One long piece of audio can have the server begin response after response.
     pub fn has_overrun(&self) -> bool {
-        !self.is_a_subscription() && self.uncovered > self.terms.worst.nanos()
+        !self.is_a_subscription() && self.uncovered > self.terms[0].worst.nanos()
     }
 
-    /// For a session that is ending: the messages that stop its responses. `None` once all have reported.
-    pub fn cancellations(&mut self) -> Option<Vec<String>> {
-        (self.realtime.running() > 0).then(|| self.realtime.cancellations())
+    /// From now on no work begins. Returns the messages for the server after which all that is under way
+    /// ends: by itself, or `at_once`. Call it again after each of the server's, which may have begun more.
+    pub fn finish(&mut self, at_once: bool) -> Vec<String> {
+        self.is_finishing = true;
+        self.realtime.running.endings(at_once)
+    }
+
+    /// Whether every response and transcription has reported.
+    pub fn is_idle(&self) -> bool {
+        self.realtime.running.is_empty()
     }
 }

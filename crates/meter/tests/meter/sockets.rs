@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use quietmeter_meter::PriceTable;
-use quietmeter_meter::socket::{OPEN_PREFIX, PAY_PREFIX, SocketMeter};
+use quietmeter_meter::limits::INSTALMENT_AGE;
+use quietmeter_meter::socket::{Heard, OPEN_PREFIX, PAY_PREFIX, Passage, SocketMeter};
 
 use crate::*;
 
@@ -13,6 +14,8 @@ routes = [
     { path = "/rpc", api = "json-rpc", methods = { "*" = 1 }, notification_price = "$0.001" },
     { path = "/plain", api = "json-rpc", methods = { "*" = 1 } },
 ]
+models.scribe = { input = 3, output = 1, context_tokens = 1000 }
+models.dear = { input = 11, output = 1, context_tokens = 1000 }
 models.m = { input = 1, output = 2, audio_input = 10, context_tokens = 1000, max_output_tokens = 500 }"#;
 const WORST: u64 = 1000 * 10_000 + 500 * 2000;
 const SECOND: u64 = 10_000;
@@ -23,6 +26,121 @@ fn table(prices: &str) -> PriceTable {
 
 fn instalment(target: &str) -> Quote {
     table(PRICES).quote("POST", &format!("{PAY_PREFIX}{target}"), b"").unwrap()
+}
+
+const TRANSCRIPTION: &str = "conversation.item.input_audio_transcription";
+
+/// With one instalment.
+fn talk() -> SocketMeter<()> {
+    let mut meter = SocketMeter::new(*instalment("/talk?model=m").session.unwrap());
+    meter.cover.add((), meter.instalment(), Duration::ZERO);
+    meter
+}
+
+/// What it cost.
+fn hear(meter: &mut SocketMeter<()>, event: Value) -> u64 {
+    let before = meter.cover.left();
+    meter.of_the_server(&mut event.to_string().into());
+    before - meter.cover.left()
+}
+
+fn say(meter: &mut SocketMeter<()>, event: Value) -> Passage {
+    meter.of_the_app(&table(PRICES), event.to_string().as_bytes(), 0)
+}
+
+#[test]
+fn a_finishing_session_begins_nothing_and_waits_for_each_kind_of_work() {
+    let meter = &mut talk();
+    hear(meter, json!({"type": "response.created", "response": {"id": "r"}}));
+    hear(meter, json!({"type": "input_audio_buffer.committed", "item_id": "untranscribed"}));
+    hear(meter, json!({"type": "session.updated", "session": {"input_audio_transcription": {}}}));
+    hear(meter, json!({"type": "input_audio_buffer.committed", "item_id": "whole"}));
+    hear(meter, json!({"type": format!("{TRANSCRIPTION}.delta"), "item_id": "live"}));
+    assert_eq!(meter.finish(false), [r#"{"type":"input_audio_buffer.commit"}"#]);
+    for kind in ["response.create", "input_audio_buffer.append", "input_audio_buffer.commit"] {
+        assert_eq!(say(meter, json!({"type": kind})), Passage::Late);
+    }
+    assert!(matches!(say(meter, json!({"type": "response.cancel"})), Passage::On(_)));
+    assert_eq!(meter.finish(true), [r#"{"type":"response.cancel","response_id":"r"}"#]);
+    assert!(meter.finish(true).is_empty());
+    for end in [
+        json!({"type": "response.done", "response": {"id": "r"}}),
+        json!({"type": format!("{TRANSCRIPTION}.completed"), "item_id": "live"}),
+        json!({"type": format!("{TRANSCRIPTION}.failed"), "item_id": "whole"}),
+    ] {
+        assert!(!meter.is_idle());
+        hear(meter, end);
+    }
+    assert!(meter.is_idle());
+}
+
+#[test]
+fn a_session_that_holds_all_the_instalments_it_may_is_owed_nothing_and_replaces_them_when_old() {
+    let (meter, mut running) = (&mut talk(), 0);
+    while meter.is_covered() {
+        hear(meter, json!({"type": "response.created", "response": {"id": running}}));
+        running += 1;
+        if meter.wants_more(Duration::ZERO) {
+            meter.cover.add((), meter.instalment(), Duration::ZERO);
+        }
+    }
+    assert!(running > 30 && !meter.is_owed(Duration::ZERO));
+    for id in 0..running {
+        hear(meter, json!({"type": "response.done", "response": {"id": id}}));
+    }
+    assert_eq!(std::iter::from_fn(|| meter.due(INSTALMENT_AGE)).count(), 7);
+    assert!(meter.is_covered() && meter.wants_more(INSTALMENT_AGE));
+}
+
+#[test]
+fn a_transcription_costs_the_rates_of_the_model_that_the_server_took() {
+    let meter = &mut talk();
+    let settings = |kind, model| json!({"type": kind, "session": {"audio": {"input": {"transcription": {"model": model}}}}});
+    for (model, is_sold) in [("unlisted", false), ("dear", false), ("m", true), ("scribe", true)] {
+        assert_eq!(
+            matches!(say(meter, settings("session.update", model)), Passage::On(_)),
+            is_sold
+        );
+    }
+    for (model, rate) in [("m", 10_000), ("scribe", 3000)] {
+        hear(meter, settings("session.updated", model));
+        let end = json!({"type": format!("{TRANSCRIPTION}.completed"), "item_id": model, "usage": {"seconds": 0.71}});
+        assert_eq!([hear(meter, end.clone()), hear(meter, end)], [8 * rate, 0]);
+    }
+}
+
+#[test]
+fn a_model_with_no_price_for_audio_is_made_to_write() {
+    let hears = |event: Value| talk().of_the_server(&mut event.to_string().into());
+    for name in ["output_modalities", "modalities"] {
+        let update = json!({"type": "session.update", "session": {name: ["text"]}}).to_string();
+        let created = |kind| json!({"type": "session.created", "session": {name: [kind]}});
+        assert_eq!(
+            [hears(created("audio")), hears(created("text"))],
+            [Heard::Answer(update), Heard::News]
+        );
+    }
+    assert_eq!(hears(json!({"type": "response.output_audio.delta"})), Heard::Unsold);
+}
+
+#[test]
+fn what_a_report_does_not_count_as_text_or_images_is_audio() {
+    let details = json!({"text_tokens": 10, "image_tokens": 20, "cached_tokens": 0});
+    let usage = json!({"input_tokens": 100, "input_token_details": details});
+    let done = json!({"type": "response.done", "response": {"usage": usage}});
+    assert_eq!(hear(&mut talk(), done), 30 * 1000 + 70 * 10_000);
+}
+
+#[test]
+fn a_session_follows_a_cut_in_prices_and_no_rise() {
+    let (meter, usage) = (&mut talk(), json!({"output_tokens": 1}));
+    for (today, charge) in [("output = 1,", 1000), ("output = 9,", 2000)] {
+        meter.reprice(&table(&PRICES.replace("output = 2,", today)), "/talk?model=m");
+        assert_eq!(
+            hear(meter, json!({"type": "response.done", "response": {"usage": usage}})),
+            charge
+        );
+    }
 }
 
 #[test]
@@ -84,10 +202,8 @@ fn seconds_and_transcriptions_are_charged_and_a_server_that_runs_on_uncovered_en
     meter.of_the_server(&mut heard.to_string().into());
     assert_eq!(worth - meter.cover.left(), 7 * SECOND + 30 * 10_000);
     let usage = json!({"input_tokens": 1000, "input_token_details": {"audio_tokens": 1000}, "output_tokens": 500});
-    let done =
-        json!({"type": "response.done", "response": {"id": "r", "usage": usage}}).to_string();
-    let states = [(); 6].map(|()| {
-        meter.of_the_server(&mut done.clone().into());
+    let states = [0, 1, 2, 3, 4, 5].map(|id| {
+        hear(&mut meter, json!({"type": "response.done", "response": {"id": id, "usage": usage}}));
         [meter.wants_more(Duration::ZERO), meter.is_covered(), meter.has_overrun()].map(u8::from)
     });
     assert_eq!(states, [[1, 1, 0], [1, 1, 0], [1, 0, 0], [1, 0, 0], [1, 0, 0], [1, 0, 1]]);

@@ -3,24 +3,30 @@
 mod realtime;
 mod rpc;
 
+use std::future::ready;
+use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::future::BoxFuture;
+use futures_util::future::{BoxFuture, join};
+use futures_util::{FutureExt, SinkExt, StreamExt};
 use http::header::SEC_WEBSOCKET_PROTOCOL;
 use http::{Request, Response, StatusCode};
 use parking_lot::Mutex;
 use quietmeter_meter::Api;
 use quietmeter_meter::limits::EVENT_BYTES;
+use quietmeter_protocol::STALL_TIME;
 use quietmeter_wallet::{Wallet, limits};
 use tokio::net::TcpStream;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use tokio_tungstenite::WebSocketStream;
+use tokio_tungstenite::tungstenite::Message;
 use tokio_tungstenite::tungstenite::handshake::server::create_response_with_body;
 use tokio_tungstenite::tungstenite::protocol::{CloseFrame, Role, WebSocketConfig};
 use tokio_util::sync::CancellationToken;
 
-use super::Refusal;
+use super::{Peer, Refusal};
 
 type App = WebSocketStream<TcpStream>;
 /// A WebSocket's code for an end, and a reason. `None` if the app has gone.
@@ -29,10 +35,19 @@ type Close = Option<(u16, String)>;
 /// A close frame has room for no longer a reason.
 const REASON_BYTES: usize = 123;
 
+/// How long after its stop the proxy gives a socket's work up, so that it can still say so.
+const LAST_MOMENT: Duration = limits::DRAIN_TIME.saturating_sub(Duration::from_millis(500));
+
+/// Not 1001, at which clients end their loops as if all were well.
+fn stopping() -> Close {
+    Some((1012, "the proxy is stopping".into()))
+}
+
 /// What goes on with a connection once its 101 has been sent. It travels in that reply's extensions.
 #[derive(Clone)]
 pub(super) struct Upgrade(Arc<Mutex<Option<Talk>>>);
-type Talk = Box<dyn for<'a> FnOnce(&'a mut App) -> BoxFuture<'a, Close> + Send>;
+type Talk =
+    Box<dyn for<'a> FnOnce(&'a mut App, &'a CancellationToken) -> BoxFuture<'a, Close> + Send>;
 
 /// Answers a request for a WebSocket.
 pub(super) async fn accept(
@@ -60,23 +75,26 @@ pub(super) async fn accept(
     }
     let talk: Talk = if api == Api::OpenaiRealtime {
         let session = wallet.open_session(&target, Bytes::new()).await.map_err(refuse)?;
-        Box::new(move |app| Box::pin(realtime::talk(app, session)))
+        Box::new(move |app, stop| Box::pin(realtime::talk(app, session, stop)))
     } else {
         let wallet = wallet.clone();
-        Box::new(move |app| Box::pin(rpc::talk(app, wallet, target)))
+        Box::new(move |app, stop| Box::pin(rpc::talk(app, wallet, target, stop)))
     };
     reply.extensions_mut().insert(Upgrade(Arc::new(Some(talk).into())));
     Ok(reply)
 }
 
 impl Upgrade {
-    /// Talks until either end closes, or until `stop`.
+    /// Talks until either end closes, or until the work that is under way at `stop` has been delivered.
     pub async fn run(self, socket: TcpStream, stop: &CancellationToken) {
         let talk = self.0.lock().take().expect("a connection is upgraded once");
+        let peer = Peer::of(&socket);
         let config = WebSocketConfig::default().max_message_size(Some(EVENT_BYTES));
         let mut app = WebSocketStream::from_raw_socket(socket, Role::Server, Some(config)).await;
-        let close = stop.run_until_cancelled(talk(&mut app)).await;
-        let close = close.unwrap_or(Some((1001, "the proxy is stopping".into())));
+        let close = tokio::select! {
+            close = talk(&mut app, stop) => close,
+            () = stop.cancelled().then(|()| sleep(LAST_MOMENT)) => stopping(),
+        };
         let frame = close.map(|(code, reason)| {
             let reason = format!("quietmeter wallet: {reason}");
             CloseFrame {
@@ -84,10 +102,14 @@ impl Upgrade {
                 reason: reason[..reason.floor_char_boundary(REASON_BYTES)].into(),
             }
         });
-        let closing = async {
-            _ = app.close(frame).await;
-            while let Some(Ok(_)) = futures_util::StreamExt::next(&mut app).await {}
+        let (mut to_app, from_app) = app.split();
+        let said = async { _ = to_app.send(Message::Close(frame)).await };
+        let answered = from_app.take_while(|it| ready(it.is_ok())).count();
+        let mut closing = pin!(join(said, answered));
+        // An app that is behind may yet send more. On a closed socket that would wipe out what waits for it.
+        let delivered = async {
+            while timeout(limits::LINGER_TIME, &mut closing).await.is_err() && peer.is_behind() {}
         };
-        _ = timeout(limits::LINGER_TIME, closing).await;
+        _ = timeout(STALL_TIME, delivered).await;
     }
 }

@@ -3,25 +3,48 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use futures_util::future::join;
 use futures_util::{SinkExt, StreamExt};
 use quietmeter_wallet::{Heard, Session};
 use serde_json::value::{RawValue, to_raw_value};
+use tokio::sync::{Semaphore, mpsc};
 use tokio_tungstenite::tungstenite::Message;
+use tokio_util::sync::CancellationToken;
 
-use super::{App, Close};
+use super::{App, Close, stopping};
 
 type Object = BTreeMap<String, Box<RawValue>>;
 
+/// What it holds of an app's messages until they can leave: a quarter of an hour of audio.
+const UNSENT_BYTES: usize = 64 << 20;
+/// What each counts as, beyond its own bytes.
+const MESSAGE_BYTES: usize = 128;
+
 /// Each direction goes at its own pace, so an app that is held up still hears its answer.
-pub(super) async fn talk(app: &mut App, Session { sender, mut receiver }: Session) -> Close {
-    let (mut to_app, mut from_app) = app.split();
-    let up = async {
+pub(super) async fn talk(app: &mut App, session: Session, stop: &CancellationToken) -> Close {
+    let (Session { sender, mut receiver }, (mut to_app, mut from_app)) = (session, app.split());
+    let room = Semaphore::new(UNSENT_BYTES);
+    let (unsent, mut next_unsent) = mpsc::unbounded_channel();
+    // It reads ahead, since a ping is answered only once it has been read, and apps hang up on a late pong.
+    let read = async {
         while let Some(Ok(message)) = from_app.next().await {
-            if let Message::Text(text) = message {
-                _ = sender.send(untraced(&text).unwrap_or(text.into())).await;
+            if let Message::Text(_) | Message::Binary(_) = message {
+                let event = message.into_data();
+                let event = untraced(&event).unwrap_or_else(|| Bytes::copy_from_slice(&event));
+                let held = room.acquire_many((event.len() + MESSAGE_BYTES) as u32).await;
+                _ = unsent.send((event, held));
             }
         }
-        None
+    };
+    // It overtakes a long recording, whose response would begin too late to arrive.
+    let finish = async {
+        stop.cancelled().await;
+        _ = sender.send(Session::FINISH).await;
+    };
+    let up = async {
+        while let Some((event, _held)) = next_unsent.recv().await {
+            _ = sender.send(event).await;
+        }
     };
     let down = async {
         loop {
@@ -30,15 +53,21 @@ pub(super) async fn talk(app: &mut App, Session { sender, mut receiver }: Sessio
                     .send(Message::text(String::from_utf8_lossy(&text).into_owned()))
                     .await
                     .ok()?,
+                Heard::Closed(1012, _) if stop.is_cancelled() => return stopping(),
                 Heard::Closed(code, reason) => return Some((code, reason)),
             }
         }
     };
-    tokio::select! { end = up => end, end = down => end }
+    tokio::select! {
+        () = read => None,
+        _ = join(up, finish) => unreachable!("`unsent` outlives it"),
+        end = down => end,
+    }
 }
 
 /// An event without its session's `tracing`, which names an app's workflow across sessions. `None` if it has none.
-fn untraced(text: &str) -> Option<Bytes> {
+fn untraced(event: &[u8]) -> Option<Bytes> {
+    let text = str::from_utf8(event).ok()?;
     let mut event: Object = serde_json::from_str(text.contains("tracing").then_some(text)?).ok()?;
     let session = event.get_mut("session")?;
     let mut settings: Object = serde_json::from_str(session.get()).ok()?;

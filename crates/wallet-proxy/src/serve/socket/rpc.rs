@@ -1,123 +1,239 @@
 //! JSON-RPC on a WebSocket. Each subscription gets a session of its own, and any other message is one
 //! paid call, so the provider does not learn that they share a socket.
+//!
+//! A socket is open, finishing or closed. While it finishes it refuses new calls, answers those that are
+//! running, and then has its subscriptions bring their last notifications.
 
 use std::collections::HashMap;
+use std::pin::pin;
 
-use futures_util::{SinkExt, StreamExt};
+use bytes::Bytes;
+use futures_util::{SinkExt, Stream, StreamExt};
 use quietmeter_meter::socket::SUBSCRIBE;
-use quietmeter_wallet::{Heard, Request, Wallet, limits};
+use quietmeter_wallet::{Heard, Request, Session, Wallet, limits};
 use serde_json::value::{RawValue, to_raw_value};
 use serde_json::{Value, json};
 use tokio::sync::mpsc;
 use tokio::task::{AbortHandle, JoinSet};
-use tokio_tungstenite::tungstenite::Message;
+use tokio::time::sleep;
+use tokio_tungstenite::tungstenite::{self, Message};
+use tokio_util::sync::CancellationToken;
 
-use super::{App, Close};
+use super::{App, Close, stopping};
 
 type Object = std::collections::BTreeMap<String, Box<RawValue>>;
-/// Takes messages for the app.
-type Out = mpsc::Sender<String>;
 
-pub(super) async fn talk(app: &mut App, wallet: Wallet, target: String) -> Close {
-    let ((out, mut outgoing), mut tasks) = (mpsc::channel::<String>(1), JoinSet::<Close>::new());
-    let mut subscriptions = HashMap::<String, AbortHandle>::new();
-    loop {
-        let text = tokio::select! {
-            biased;
-            Some(text) = outgoing.recv() => {
-                app.send(Message::text(text)).await.ok()?;
-                continue;
+/// The error of a call that clients do not make again, and of one that they do, since it never left.
+const FINAL: i32 = -32000;
+const UNSENT: i32 = -32603;
+/// Notifications that may come before the answer that names their subscription.
+const EARLY_NOTIFICATIONS: usize = 1024;
+
+pub(super) async fn talk(
+    app: &mut App,
+    wallet: Wallet,
+    target: String,
+    stop: &CancellationToken,
+) -> Close {
+    let ((mut to_app, from_app), (out, mut outgoing)) = (app.split(), mpsc::channel(1));
+    let socket = Socket {
+        way: Way { wallet, target, out },
+        calls: JoinSet::new(),
+        subscriptions: JoinSet::new(),
+        names: HashMap::new(),
+        calls_are_over: CancellationToken::new(),
+        cause: None,
+    };
+    let down = async {
+        while let Some(text) = outgoing.recv().await {
+            to_app.send(Message::text(text)).await.map_err(drop)?;
+        }
+        Ok(())
+    };
+    let serving = async { socket.serve(from_app, stop).await.ok_or(()) };
+    tokio::try_join!(serving, down).ok().map(|(cause, ())| cause)
+}
+
+/// The way to the provider, and back to the app.
+#[derive(Clone)]
+struct Way {
+    wallet: Wallet,
+    target: String,
+    out: mpsc::Sender<String>,
+}
+
+struct Socket {
+    way: Way,
+    calls: JoinSet<()>,
+    subscriptions: JoinSet<Close>,
+    /// What the app knows those by.
+    names: HashMap<String, AbortHandle>,
+    calls_are_over: CancellationToken,
+    /// Why it is finishing.
+    cause: Close,
+}
+
+impl Socket {
+    /// Returns once it has finished, or the app has gone.
+    async fn serve(
+        mut self,
+        mut from_app: impl Stream<Item = tungstenite::Result<Message>> + Unpin,
+        stop: &CancellationToken,
+    ) -> Close {
+        loop {
+            if self.cause.is_some() && self.calls.is_empty() {
+                self.calls_are_over.cancel();
+                if self.subscriptions.is_empty() {
+                    return self.cause;
+                }
             }
-            // Clients subscribe again when their socket closes, and have no other way to hear of a lost one.
-            Some(done) = tasks.join_next() => match done {
-                Ok(Some(close)) => return Some(close),
-                _ => continue,
-            },
-            message = app.next(), if tasks.len() < limits::CONNECTIONS => match message?.ok()? {
-                message @ (Message::Text(_) | Message::Binary(_)) => message.into_data(),
-                _ => continue,
-            },
-        };
+            let has_room = self.calls.len() + self.subscriptions.len() < limits::CONNECTIONS;
+            tokio::select! {
+                biased;
+                () = stop.cancelled(), if self.cause.is_none() => self.cause = stopping(),
+                // Clients subscribe again when their socket closes, and have no other way to hear of a lost one.
+                Some(ended) = self.subscriptions.join_next() => self.cause = self.cause.or(ended.ok().flatten()),
+                Some(_) = self.calls.join_next() => {}
+                message = from_app.next(), if has_room => {
+                    if let message @ (Message::Text(_) | Message::Binary(_)) = message?.ok()?
+                        && let Some(reply) = self.take(message.into_data())
+                    {
+                        self.way.out.send(reply).await.ok()?;
+                    }
+                }
+            }
+        }
+    }
+
+    /// Begins what a message of the app's asks for, or else returns its answer.
+    fn take(&mut self, text: Bytes) -> Option<String> {
         let call: Value = serde_json::from_slice(&text).unwrap_or_default();
-        let (wallet, target, out, id) =
-            (wallet.clone(), target.clone(), out.clone(), call["id"].clone());
         match call["method"].as_str() {
             // viem's sign of life, whose answer it does not read.
-            Some("net_version") if id.is_null() => {}
+            Some("net_version") if call["id"].is_null() => {}
+            Some("eth_unsubscribe") => {
+                let task = call["params"][0].as_str().and_then(|name| self.names.remove(name));
+                let result = task.inspect(AbortHandle::abort).is_some();
+                return Some(
+                    json!({"jsonrpc": "2.0", "id": call["id"], "result": result}).to_string(),
+                );
+            }
+            _ if let Some((_, reason)) = &self.cause => {
+                let advice =
+                    format!("{reason}, so this call was not made. Make it on a new socket");
+                return Some(errors(&call, &own_error(UNSENT, &advice)));
+            }
             Some(SUBSCRIBE) => {
-                subscriptions.retain(|_, task| !task.is_finished());
+                self.names.retain(|_, task| !task.is_finished());
                 // Nodes may number each connection's from 1.
                 let name = format!("0x{:032x}", rand::random::<u128>() | 1 << 127);
-                subscriptions
-                    .insert(name.clone(), tasks.spawn(subscribe(wallet, target, call, name, out)));
+                let task =
+                    self.way.clone().subscribe(call, name.clone(), self.calls_are_over.clone());
+                self.names.insert(name, self.subscriptions.spawn(task));
             }
-            Some("eth_unsubscribe") => {
-                let task = call["params"][0].as_str().and_then(|name| subscriptions.remove(name));
-                let result = task.inspect(AbortHandle::abort).is_some();
-                app.send(Message::text(
-                    json!({"jsonrpc": "2.0", "id": id, "result": result}).to_string(),
-                ))
-                .await
-                .ok()?
-            }
-            _ => drop(tasks.spawn(async move {
-                let reply = async {
-                    let mut answer = wallet.call(&Request::post(&target, text)?).await?;
-                    Ok((answer.status, answer.bytes().await?))
-                };
-                let reply = match reply.await {
-                    Ok((status, body)) if status.is_success() => {
-                        String::from_utf8_lossy(&body).into()
-                    }
-                    Ok((status, _)) => errors(&call, &format!("the provider answered {status}")),
-                    Err(cause) => errors(&call, &wallet.explain(&cause)),
-                };
-                if !reply.is_empty() {
-                    _ = out.send(reply).await;
-                }
-                None
-            })),
+            _ => drop(self.calls.spawn(self.way.clone().call(call, text))),
         }
+        None
     }
 }
 
-/// An error for each call of a request, under a code that clients do not retry.
-fn errors(request: &Value, cause: &str) -> String {
-    let message =
-        format!("quietmeter wallet: {}", cause.replacen("insufficient funds", "out of credit", 1));
-    let error = |call: &Value| json!({"jsonrpc": "2.0", "id": call["id"], "error": {"code": -32000, "message": message}});
-    request.as_array().map_or(error(request), |calls| calls.iter().map(error).collect()).to_string()
+fn own_error(code: i32, cause: &str) -> Value {
+    let cause = cause.replacen("insufficient funds", "out of credit", 1);
+    json!({"code": code, "message": format!("quietmeter wallet: {cause}")})
 }
 
-/// Runs one subscription, which the app knows by `name`. It returns a close if one that had begun is lost.
-async fn subscribe(wallet: Wallet, target: String, call: Value, name: String, out: Out) -> Close {
-    let opening = json!({"id": 1, "jsonrpc": "2.0", "method": SUBSCRIBE, "params": call["params"]});
-    let refuse = async |cause: String| out.send(errors(&call, &cause)).await.ok().and(None);
-    let mut session = match wallet.open_session(&target, opening.to_string().into()).await {
-        Ok(session) => session,
-        Err(cause) => return refuse(wallet.explain(&cause)).await,
-    };
-    let (name, mut has_begun) = (to_raw_value(&name).ok()?, false);
-    loop {
-        let text = match session.receiver.recv().await? {
-            Heard::Message(text) => text,
-            Heard::Closed(code, reason) if has_begun => return Some((code, reason)),
-            Heard::Closed(_, reason) => return refuse(reason).await,
+/// That `error` for each call of a request.
+fn errors(request: &Value, error: &Value) -> String {
+    let answer = |call: &Value| json!({"jsonrpc": "2.0", "id": call["id"], "error": error});
+    request
+        .as_array()
+        .map_or(answer(request), |calls| calls.iter().map(answer).collect())
+        .to_string()
+}
+
+impl Way {
+    /// Makes the paid `call`, whose JSON is `text`.
+    async fn call(self, call: Value, text: Bytes) {
+        let reply = async {
+            let mut answer = self.wallet.call(&Request::post(&self.target, text)?).await?;
+            Ok((answer.status, answer.bytes().await?))
         };
-        let Ok(mut message) = serde_json::from_slice::<Object>(&text) else { continue };
-        if !has_begun {
-            message.insert("id".into(), to_raw_value(&call["id"]).ok()?);
-            has_begun = message.get_mut("result").map(|it| *it = name.clone()).is_some();
-        } else if let Some(Ok(mut params)) =
-            message.get("params").map(|it| serde_json::from_str::<Object>(it.get()))
-        {
-            params.insert("subscription".into(), name.clone());
-            // Under an id, the app could take it for the answer to another call.
-            message.remove("id");
-            message.insert("params".into(), to_raw_value(&params).ok()?);
-        } else {
-            continue;
+        let reply = match reply.await {
+            Ok((status, body)) if status.is_success() => String::from_utf8_lossy(&body).into(),
+            Ok((status, body)) => {
+                match serde_json::from_slice::<Value>(&body).unwrap_or_default() {
+                    said if said[0].get("id").is_some() => String::from_utf8_lossy(&body).into(),
+                    // On a socket, only its id tells which call an error is for.
+                    said if said["error"]["code"].is_i64() => errors(&call, &said["error"]),
+                    _ => {
+                        errors(&call, &own_error(FINAL, &format!("the provider answered {status}")))
+                    }
+                }
+            }
+            Err(cause) => errors(&call, &own_error(FINAL, &self.wallet.explain(&cause))),
+        };
+        if !reply.is_empty() {
+            _ = self.out.send(reply).await;
         }
-        out.send(serde_json::to_string(&message).ok()?).await.ok().filter(|()| has_begun)?;
+    }
+
+    /// Runs one subscription, which the app knows by `name`, until it is lost or has been told to `finish`.
+    /// It returns a close if it had begun.
+    async fn subscribe(self, call: Value, name: String, finish: CancellationToken) -> Close {
+        let Self { wallet, target, out } = self;
+        let opening =
+            json!({"id": 1, "jsonrpc": "2.0", "method": SUBSCRIBE, "params": call["params"]});
+        let refuse = async |cause: String| {
+            out.send(errors(&call, &own_error(FINAL, &cause))).await.ok().and(None)
+        };
+        let Session { sender, mut receiver } =
+            match wallet.open_session(&target, opening.to_string().into()).await {
+                Ok(session) => session,
+                Err(cause) => return refuse(wallet.explain(&cause)).await,
+            };
+        // A gateway of 0.4.0 goes on for ever.
+        let mut given_up = pin!(async {
+            finish.cancelled().await;
+            _ = sender.send(Session::FINISH).await;
+            sleep(limits::LINGER_TIME).await
+        });
+        let (name, mut has_begun, mut ready) = (to_raw_value(&name).ok()?, false, Vec::new());
+        loop {
+            let heard = tokio::select! {
+                biased;
+                heard = receiver.recv() => heard?,
+                () = &mut given_up => return None,
+            };
+            let text = match heard {
+                Heard::Message(text) => text,
+                Heard::Closed(code, reason) if has_begun => return Some((code, reason)),
+                Heard::Closed(_, reason) => return refuse(reason).await,
+            };
+            let Ok(mut message) = serde_json::from_slice::<Object>(&text) else { continue };
+            if let Some(Ok(mut params)) =
+                message.get("params").map(|it| serde_json::from_str::<Object>(it.get()))
+            {
+                params.insert("subscription".into(), name.clone());
+                // Under an id, the app could take it for the answer to another call.
+                message.remove("id");
+                message.insert("params".into(), to_raw_value(&params).ok()?);
+                ready.push(message);
+            } else if !has_begun && ["result", "error"].iter().any(|it| message.contains_key(*it)) {
+                message.insert("id".into(), to_raw_value(&call["id"]).ok()?);
+                let Some(result) = message.get_mut("result").filter(|it| it.get() != "null") else {
+                    return out.send(serde_json::to_string(&message).ok()?).await.ok().and(None);
+                };
+                (*result, has_begun) = (name.clone(), true);
+                ready.insert(0, message);
+            }
+            if has_begun {
+                for message in ready.drain(..) {
+                    out.send(serde_json::to_string(&message).ok()?).await.ok()?;
+                }
+            } else if ready.len() > EARLY_NOTIFICATIONS {
+                return refuse("the node sends notifications and names no subscription".into())
+                    .await;
+            }
+        }
     }
 }
