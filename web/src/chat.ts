@@ -5,6 +5,9 @@ import { button, byId, make, messageOf, onPress, report } from "./dom.js";
 import { dollars, type Model, type Wallet } from "./quietmeter/browser.js";
 import type { Site } from "./site.js";
 
+/** Presses that follow each other so closely are one. Taps and keys have no count, as clicks do. */
+const DOUBLE_PRESS_MS = 500;
+
 interface Turn extends Message {
   isRunning?: boolean;
   /** With which a running answer is fetched again after a reload. */
@@ -33,8 +36,13 @@ export class Chat {
     this.#draw();
     const cut = this.#turns.find((turn) => turn.isRunning);
     if (cut) this.#resume(cut).catch(report);
+    let pressedAt = -Infinity;
+    this.#prompt.oninput = (): void => void (pressedAt = -Infinity);
     byId("composer").onsubmit = (event): void => {
       event.preventDefault();
+      const isRepeated = event.timeStamp - pressedAt < DOUBLE_PRESS_MS;
+      pressedAt = event.timeStamp;
+      if (isRepeated) return;
       if (this.#running) this.#running.abort();
       else this.#send().catch(report);
     };
@@ -42,7 +50,7 @@ export class Chat {
       if (event.key === "Escape") this.#running?.abort();
       if (event.key !== "Enter" || event.shiftKey || event.isComposing) return;
       event.preventDefault();
-      if (!this.#running) this.#send().catch(report);
+      if (!this.#running && !event.repeat) this.#send().catch(report);
     };
     this.#choice.onchange = (): void => this.#drawRates();
     onPress(byId("new-chat"), () => {

@@ -35,6 +35,16 @@ export function report(error: unknown): void {
   byId("trouble").hidden = false;
 }
 
+/** The first click of a double click can put another button, or another meaning, under the second. */
+export function ignoreSecondClicks(): void {
+  const ignore = (event: MouseEvent): void => {
+    if (event.detail < 2 || !(event.target as Element).closest("button, .button")) return;
+    event.preventDefault();
+    event.stopPropagation();
+  };
+  addEventListener("click", ignore, { capture: true });
+}
+
 /** Has a button do `work`, one press at a time, and reports a failure. The button keeps the keyboard meanwhile. */
 export function onPress(button: HTMLElement, work: () => unknown): void {
   button.onclick = async (event): Promise<void> => {

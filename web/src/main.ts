@@ -1,7 +1,7 @@
 // Opens or makes the wallet, and shows the page that the address names.
 
 import { Chat } from "./chat.js";
-import { byId, onPress, report, showPage } from "./dom.js";
+import { byId, ignoreSecondClicks, onPress, report, showPage } from "./dom.js";
 import { Funds } from "./funds.js";
 import { showHistory } from "./history.js";
 import { payIn } from "./pay-in.js";
@@ -13,6 +13,7 @@ import { welcome } from "./welcome.js";
 import { confirmWords } from "./words.js";
 
 async function main(): Promise<void> {
+  ignoreSecondClicks();
   onPress(byId("dismiss"), () => (byId("trouble").hidden = true));
   if (!isSecureContext) throw new Error("this page must be served over HTTPS, or from localhost");
   // A site that framed it could lay its own buttons over these.
