@@ -57,13 +57,18 @@ export async function openStore(name: string, changed: () => void): Promise<Stor
     changed();
   };
   const [held, prefix] = [new Map<string, () => void>(), lockName(name, "file ")];
-  let seen: IDBValidKey = 0;
+  const forgotten = new Set<string>();
+  let seen = 0;
 
   async function news(): Promise<Change[]> {
-    const [log, unseen] = [database.transaction(LOG).objectStore(LOG), IDBKeyRange.lowerBound(seen, true)];
-    const [keys, changes] = await Promise.all([result(log.getAllKeys(unseen)), result(log.getAll(unseen))]);
-    seen = keys.at(-1) ?? seen;
-    return changes as Change[];
+    const log = database.transaction(LOG).objectStore(LOG);
+    const lists = [log.getAllKeys(IDBKeyRange.lowerBound(seen, true)), ...[...forgotten].map((it) => log.index(BY_NAME).getAllKeys(it))];
+    const keys = [...new Set((await Promise.all(lists.map(result))).flat() as number[])].sort((one, other) => one - other);
+    const changes = await Promise.all(keys.map((key) => result(log.get(key) as IDBRequest<Change>)));
+    const undone = [...forgotten].map((it) => ({ name: it, offset: 0 }));
+    seen = Math.max(seen, keys.at(-1) ?? 0);
+    forgotten.clear();
+    return [...undone, ...changes];
   }
 
   async function heldElsewhere(): Promise<string[]> {
@@ -75,27 +80,36 @@ export async function openStore(name: string, changed: () => void): Promise<Stor
     id: name,
 
     async exclusively(work) {
-      await navigator.locks.request(lockName(name, "store"), async () => work(...(await Promise.all([news(), heldElsewhere()]))));
+      await navigator.locks.request(lockName(name, "store"), async () => {
+        // News is told only once, so nothing that can fail may follow it.
+        const elsewhere = await heldElsewhere();
+        await work(await news(), elsewhere);
+      });
     },
 
     async write(changes) {
       const durability = changes.some((it) => it.isSynced) ? "strict" : "relaxed";
       const transaction = database.transaction(LOG, "readwrite", { durability });
       const log = transaction.objectStore(LOG);
+      let newest = seen;
       for (const change of changes) {
         if (change.offset === 0) {
           const earlier = log.index(BY_NAME).getAllKeys(change.name);
           earlier.onsuccess = () => earlier.result.forEach((key) => log.delete(key));
         }
         const added = log.add(change);
-        added.onsuccess = () => (seen = added.result);
+        added.onsuccess = () => (newest = added.result as number);
       }
       await new Promise((resolve, reject) => {
         transaction.oncomplete = resolve;
         transaction.onabort = () => reject(transaction.error ?? new Error("the database cannot be written"));
       });
+      // The keys of a transaction that fails are given out again.
+      seen = newest;
       if (durability === "strict") others.postMessage(null);
     },
+
+    forget: (names) => names.forEach((it) => forgotten.add(it)),
 
     async hold(names) {
       for (const [file, free] of held) if (!names.includes(file) && held.delete(file)) free();

@@ -1,7 +1,7 @@
 // Carries a request to the wallet's worker, and its answer back as a `Response`.
 
 import type { Link } from "./link.js";
-import type { Receipt } from "./types.js";
+import { type Receipt, WalletError } from "./types.js";
 import type { Work } from "./worker.js";
 
 /** It names no host, so a client that was not given the paying `fetch` sends its request nowhere. */
@@ -17,8 +17,13 @@ export interface Call {
   bookmark: string | null;
 }
 
-/** Only the path and the query of a URL count. */
-export async function pay(link: Link<Work>, input: RequestInfo | URL, init?: RequestInit): Promise<Call> {
+/** Whether a request is one for the network, unlike those for `data:` and `blob:` URLs. */
+export function isForTheProvider(input: RequestInfo | URL): boolean {
+  return /^https?:$/.test(new URL(input instanceof Request ? input.url : input, BASE_URL).protocol);
+}
+
+/** Only the path and the query of a URL count. `onLoss` hears if the wallet ends before the answer does. */
+export async function pay(link: Link<Work>, onLoss: () => void, input: RequestInfo | URL, init?: RequestInit): Promise<Call> {
   const request = new Request(input instanceof Request ? input : new URL(input, BASE_URL), init);
   // Node.js stops telling a request's own signal once that request has been collected.
   const signal = init?.signal ?? (input instanceof Request ? input.signal : undefined);
@@ -27,11 +32,15 @@ export async function pay(link: Link<Work>, input: RequestInfo | URL, init?: Req
   signal?.throwIfAborted();
 
   let fail: (cause: unknown) => void;
+  let hasEnded = false;
   const end = () => {
+    hasEnded = true;
     signal?.removeEventListener("abort", abort);
     link.call("end", id).catch(() => {});
   };
   const stop = (cause: unknown) => {
+    if (hasEnded) return;
+    if (cause instanceof WalletError && ["closed", "wallet_failed"].includes(cause.code)) onLoss();
     fail(cause);
     end();
   };
@@ -40,7 +49,7 @@ export async function pay(link: Link<Work>, input: RequestInfo | URL, init?: Req
   const failed = new Promise<never>((_, reject) => (fail = reject));
   const receipt = link.call("begin", id, request.method, pathname + search, [...request.headers], sent);
   receipt.catch(stop);
-  const head = await Promise.race([failed, link.call("head", id)]);
+  const head = await Promise.race([failed, link.call("head", id).catch((cause) => (stop(cause), failed))]);
 
   const body = new ReadableStream<Uint8Array>({
     start(stream) {

@@ -3,13 +3,16 @@
 
 import type { Step, WalletEvent } from "./types.js";
 
+/** A prover's result, or why its task cannot be done. If the prover itself fails, the promise of this is rejected. */
+export type Outcome = Uint8Array | string;
+
 /** What the worker that runs a wallet provides. A prover needs none of it. */
 export interface Surroundings {
   turn(): void;
   wantStore(): void;
   storeId: string;
   checkedKeys: string[];
-  inProver(task: Uint8Array, key?: Uint8Array): Promise<Uint8Array>;
+  inProver(task: Uint8Array, key?: Uint8Array): Promise<Outcome>;
   emit(event: WalletEvent): void;
   fail(cause: string): void;
 }
@@ -97,7 +100,7 @@ export function hangUp(number: number): void {
 }
 
 /** Has another instance do a task. Nobody waits for a proof that is made ahead, so that is no event. */
-export async function inProver(step: Step | "prove-ahead", task: Uint8Array, key?: Uint8Array): Promise<Uint8Array> {
+export async function inProver(step: Step | "prove-ahead", task: Uint8Array, key?: Uint8Array): Promise<Outcome> {
   const result = around!.inProver(task.slice(), key);
   if (step === "prove-ahead") return result;
   countStep(step, 1);

@@ -18,7 +18,7 @@ const PATH_BYTES = 103;
 
 export class Locks {
   readonly #id = randomBytes(6).toString("hex");
-  #held: string[] = [];
+  readonly #held = new Set<string>();
 
   private constructor(private readonly directory: string) {}
 
@@ -28,7 +28,10 @@ export class Locks {
     const excess = Buffer.byteLength(address) - PATH_BYTES;
     if (excess > 0) throw new WalletError("invalid_request", `the path of the wallet's directory is ${excess} bytes too long`);
     mkdirSync(directory, { recursive: true, mode: 0o700 });
-    await once(createServer((socket) => socket.destroy()).listen(address).unref(), "listening");
+    const server = createServer((socket) => socket.destroy());
+    await once(server.listen(address).unref(), "listening");
+    // A caller that cannot be accepted, for want of a descriptor, has seen a life all the same.
+    server.on("error", () => {});
     writeFileSync(locks.#claim("open"), "");
     return locks;
   }
@@ -48,16 +51,28 @@ export class Locks {
         // A listing that was read while another still had the store could lack its last claims.
         if (!elsewhere.includes(STORE)) return await work(elsewhere.length ? await this.#heldElsewhere() : []);
       } finally {
-        rmSync(this.#claim(STORE));
+        this.#free(STORE);
       }
       await sleep(Math.random() * pause);
     }
   }
 
   hold(names: string[]): void {
-    for (const name of this.#held) if (!names.includes(name)) rmSync(this.#claim(name));
-    for (const name of names) if (!this.#held.includes(name)) writeFileSync(this.#claim(name), "");
-    this.#held = names;
+    for (const name of this.#held) if (!names.includes(name) && this.#free(name)) this.#held.delete(name);
+    for (const name of names) {
+      if (!this.#held.has(name)) writeFileSync(this.#claim(name), "");
+      this.#held.add(name);
+    }
+  }
+
+  /** A claim that stays only makes others wait until the next try, so it must not fail work that has been saved. */
+  #free(name: string): boolean {
+    try {
+      rmSync(this.#claim(name), { force: true });
+      return true;
+    } catch {
+      return false;
+    }
   }
 
   #claim(name: string): string {

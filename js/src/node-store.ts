@@ -30,8 +30,27 @@ function using<T>(path: string, flags: fs.OpenMode, use: (file: number) => T): T
   }
 }
 
-function syncDirectory(path: string): void {
-  if (process.platform !== "win32") using(path, "r", fs.fsyncSync);
+/** The directory is opened first, so that a lack of descriptors cannot come between a change and its sync. */
+function syncDirectory(path: string, change = () => {}): void {
+  if (process.platform === "win32") return change();
+  using(path, "r", (directory) => {
+    change();
+    fs.fsyncSync(directory);
+  });
+}
+
+/** After a failure, nothing of the change is left in the file. */
+function writeEnd(path: string, { offset, isSynced }: Change, bytes: Uint8Array): void {
+  using(path, fs.constants.O_WRONLY | fs.constants.O_CREAT, (file) => {
+    try {
+      for (let at = 0; at < bytes.length; ) at += fs.writeSync(file, bytes, at, bytes.length - at, offset + at);
+      fs.ftruncateSync(file, offset + bytes.length);
+      if (isSynced) fs.fdatasyncSync(file);
+    } catch (cause) {
+      fs.ftruncateSync(file, offset);
+      throw cause;
+    }
+  });
 }
 
 function versionOf(path: string): string {
@@ -40,8 +59,9 @@ function versionOf(path: string): string {
 }
 
 export async function openStore(directory: string): Promise<Store> {
-  const [locks, files, seen] = [await Locks.open(usersIn(directory)), filesIn(directory), new Map<string, string>()];
-  if (fs.mkdirSync(files, { recursive: true, mode: 0o700 })) [directory, dirname(directory)].forEach(syncDirectory);
+  const [locks, files] = [await Locks.open(usersIn(directory)), filesIn(directory)];
+  let seen = new Map<string, string>();
+  if (fs.mkdirSync(files, { recursive: true, mode: 0o700 })) [directory, dirname(directory)].forEach((it) => syncDirectory(it));
   // Copying it may have given others access.
   fs.chmodSync(files, 0o700);
   const pathOf = (name: string) => join(files, encodeURIComponent(name));
@@ -53,33 +73,42 @@ export async function openStore(directory: string): Promise<Store> {
       return fs.rmSync(path, { force: true });
     }
     // Replacing a file makes some file systems sync it, so one that needs no sync is written in place.
-    const isReplaced = !offset && change.isSynced;
-    using(isReplaced ? draft : path, fs.constants.O_WRONLY | fs.constants.O_CREAT, (file) => {
-      for (let at = 0; at < bytes.length; ) at += fs.writeSync(file, bytes, at, bytes.length - at, offset + at);
-      fs.ftruncateSync(file, offset + bytes.length);
-      if (change.isSynced) fs.fdatasyncSync(file);
-    });
-    if (isReplaced) {
-      fs.renameSync(draft, path);
-      syncDirectory(files);
+    if (!offset && change.isSynced) {
+      writeEnd(draft, change, bytes);
+      syncDirectory(files, () => fs.renameSync(draft, path));
+    } else {
+      writeEnd(path, change, bytes);
     }
     seen.set(name, versionOf(path));
   }
 
-  function* news(): Generator<Change> {
-    const names = fs.readdirSync(files).map(decodeURIComponent);
-    for (const name of seen.keys()) if (!names.includes(name) && seen.delete(name)) yield { name, offset: 0 };
-    for (const name of names) {
-      const version = versionOf(pathOf(name));
-      if (version !== seen.get(name)) yield { name, offset: 0, bytes: fs.readFileSync(pathOf(name)) };
-      seen.set(name, version);
+  const forget = (names: string[]) => names.forEach((name) => seen.set(name, ""));
+
+  function writeAll(changes: Change[]): void {
+    for (const change of changes) {
+      try {
+        write(change);
+      } catch (cause) {
+        // Nothing rests on a change that a power cut may lose, and those before it have been made.
+        if (change.isSynced) throw cause;
+        forget([change.name]);
+      }
     }
+  }
+
+  function news(): Change[] {
+    const now = new Map(fs.readdirSync(files).map(decodeURIComponent).map((name) => [name, versionOf(pathOf(name))]));
+    const changed = [...new Set([...seen.keys(), ...now.keys()])].filter((name) => seen.get(name) !== now.get(name));
+    const all = changed.map((name) => ({ name, offset: 0, bytes: now.has(name) ? fs.readFileSync(pathOf(name)) : undefined }));
+    seen = now;
+    return all;
   }
 
   return {
     id: String(fs.statSync(files, { bigint: true }).ino),
-    exclusively: (work) => locks.exclusively((heldElsewhere) => work([...news()], heldElsewhere)),
-    write: (changes) => Promise.resolve(changes.forEach(write)),
+    exclusively: (work) => locks.exclusively((heldElsewhere) => work(news(), heldElsewhere)),
+    write: (changes) => Promise.resolve(writeAll(changes)),
+    forget,
     hold: (names) => Promise.resolve(locks.hold(names)),
   };
 }

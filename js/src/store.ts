@@ -14,11 +14,13 @@ export interface Store {
   readonly id: string;
   /**
    * Does `work` while no other tab does any. It is told what others have written since the last time, in order, and
-   * the names that they hold. All else is called inside it.
+   * the names that they hold. It fails before `work` or with it. Writes and holds are made inside it.
    */
   exclusively(work: (news: Change[], heldElsewhere: string[]) => Promise<void>): Promise<void>;
-  /** A crash leaves some first changes made, and all of them once this has returned. */
+  /** A crash or a failure leaves some first changes made. Once this has returned, all that are synced are. */
   write(changes: Change[]): Promise<void>;
+  /** Has these files among the next news, each whole or gone, since their changes may not have been made. */
+  forget(names: string[]): void;
   /** Holds just these names, until the next time or the end of this tab. */
   hold(names: string[]): Promise<void>;
 }

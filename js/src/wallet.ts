@@ -1,6 +1,6 @@
 // The wallet as programs see it. All of its work is done in a worker.
 
-import { BASE_URL, type Call, pay } from "./fetch.js";
+import { BASE_URL, type Call, isForTheProvider, pay } from "./fetch.js";
 import type { Link, Thread } from "./link.js";
 import type { Balance, DepositCode, Entry, Model, Options, Place, Price, Quote, Receipt, Setup, Status, Step, WalletEvent } from "./types.js";
 import { WalletError } from "./types.js";
@@ -17,6 +17,8 @@ export interface Platform {
 }
 
 let platform: Platform;
+/** The storages whose wallets have ended under this program's calls. It may open one again, and repeat those. */
+const interrupted = new Set<string>();
 
 export function runOn(own: Platform): void {
   platform = own;
@@ -33,12 +35,13 @@ export class Wallet {
   /** For the clients that are given {@link fetch}. OpenAI's wants "/v1" after it. */
   readonly baseURL = BASE_URL;
   readonly #calls = new WeakMap<Response, Call>();
+  readonly #storage: string;
   readonly #link: Link<Work>;
   readonly #emit: (event: WalletEvent) => void;
 
   /** @param deployment The id to compare with other users'. */
-  private constructor(readonly deployment: string, link: Link<Work>, emit: (event: WalletEvent) => void) {
-    [this.#link, this.#emit] = [link, emit];
+  private constructor(readonly deployment: string, storage: string, link: Link<Work>, emit: (event: WalletEvent) => void) {
+    [this.#storage, this.#link, this.#emit] = [storage, link, emit];
   }
 
   static async exists(place: Place = {}): Promise<boolean> {
@@ -78,7 +81,8 @@ export class Wallet {
     const emit = (event: WalletEvent) => onEvent && queueMicrotask(() => onEvent(event));
     const link = startWorkers(() => platform.startWorker(), emit);
     try {
-      return new Wallet(await link.call("open", { storage, checkedKeys, options, setup, words }), link, emit);
+      const opening = { storage, checkedKeys, options, setup, words, inherits: interrupted.has(storage) };
+      return new Wallet(await link.call("open", opening), storage, link, emit);
     } catch (cause) {
       await link.close(cause as WalletError);
       throw cause;
@@ -88,9 +92,11 @@ export class Wallet {
   /**
    * Sends a request to the provider, and pays for it. It takes a bare path too, and ignores a URL's host.
    * The wallet's own refusals come as replies with a JSON error, such as 402 for lack of funds.
+   * A URL of another scheme than HTTP's, such as `data:`, is left to the real `fetch`.
    */
   readonly fetch: typeof fetch = async (input, init) => {
-    const call = await pay(this.#link, input, init);
+    if (!isForTheProvider(input)) return fetch(input, init);
+    const call = await pay(this.#link, () => interrupted.add(this.#storage), input, init);
     const path = new URL(call.response.url).pathname;
     this.#calls.set(call.response, call);
     call.receipt.then((receipt) => receipt && this.#emit({ type: "receipt", path, receipt }), () => {});
@@ -130,9 +136,12 @@ export class Wallet {
     return this.#command("words");
   }
 
-  /** A code that has never been funded, for the provider's billing. */
-  depositCode(): Promise<DepositCode> {
-    return this.#command("depositCode");
+  /**
+   * A code that has never been funded, for the provider's billing. With `reuse` it is the last one again, if no payment
+   * of that has been seen and half of its life is left. A wallet has only so many unpaid codes, and searches for each.
+   */
+  depositCode({ reuse = false }: { reuse?: boolean } = {}): Promise<DepositCode> {
+    return this.#command("depositCode", { reuse });
   }
 
   /** Collects waiting deposits and refunds, and adds up. */

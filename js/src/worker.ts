@@ -1,6 +1,6 @@
 // What a worker does: it runs one wallet, or makes another worker's proofs.
 
-import { surround } from "./host.js";
+import { type Outcome, surround } from "./host.js";
 import { Link, type Port } from "./link.js";
 import * as core from "./quietmeter.js";
 import type { Change, Store } from "./store.js";
@@ -20,6 +20,8 @@ export interface Opening {
   options: Omit<Options, "storage" | "checkedKeys" | "onEvent">;
   setup?: Partial<Setup>;
   words?: string;
+  /** Its app has lost answers with an earlier opening, and may repeat their requests. */
+  inherits: boolean;
 }
 
 export interface Head {
@@ -35,7 +37,7 @@ export interface Owner {
   /** The wallet cannot go on. It has lost nothing, and can be opened again. */
   fail(cause: string): void;
   /** Has another worker do a task. */
-  inProver(task: Uint8Array, key?: Uint8Array): Promise<Uint8Array>;
+  inProver(task: Uint8Array, key?: Uint8Array): Promise<Outcome>;
 }
 
 export type Work = ReturnType<typeof work>;
@@ -43,29 +45,49 @@ export type Work = ReturnType<typeof work>;
 /** After so many milliseconds, the owner hears why nothing moves. */
 const LOCK_NEWS = 5000;
 
-/** Has the wallet's work on its files done, one transaction at a time. */
+/**
+ * Has the wallet's work on its files done, one transaction at a time. One that fails is an error for that work alone,
+ * as a failed write is on a disk, so answers go on and the next transaction tries the store again.
+ */
 function transactions(store: Store, owner: Owner): () => void {
   let [last, isWanted] = [Promise.resolve(), false];
-  let timer: ReturnType<typeof setTimeout>;
   const complain = () => owner.emit({ type: "note", message: "waiting for another tab or process, which has locked the wallet" });
-  const transact = async (news: Change[], heldElsewhere: string[]) => {
-    clearTimeout(timer);
-    isWanted = false;
-    const [changes, held] = core.transact(news, heldElsewhere) as [Change[], string[]];
-    if (changes.length) await store.write(changes);
-    await store.hold(held);
-    if ([...news, ...changes].some(({ name }) => name === "state")) owner.emit({ type: "change" });
-  };
+
+  async function transact(): Promise<void> {
+    const timer = setTimeout(complain, LOCK_NEWS);
+    const begin = () => {
+      clearTimeout(timer);
+      isWanted = false;
+    };
+    let [unwritten, hasTheLocks] = [undefined as Change[] | undefined, false];
+    try {
+      await store.exclusively(async (news, heldElsewhere) => {
+        begin();
+        const [changes, held] = core.transact(news, heldElsewhere) as [Change[], string[]];
+        unwritten = changes;
+        await store.hold(held);
+        hasTheLocks = true;
+        if (changes.length) await store.write(changes);
+        if ([...news, ...changes].some(({ name }) => name === "state")) owner.emit({ type: "change" });
+      });
+    } catch (cause) {
+      if (cause instanceof WebAssembly.RuntimeError) throw cause;
+      if (unwritten) {
+        store.forget(unwritten.map(({ name }) => name));
+      } else {
+        begin();
+        core.doWithoutTheStore(String(cause));
+      }
+      return core.ended(hasTheLocks, String(cause));
+    }
+    core.ended(true);
+  }
+
   return () => {
     if (isWanted) return;
     isWanted = true;
-    // After a failure no later one runs, since the files in memory are no longer the store's.
-    last = last.then(async () => {
-      timer = setTimeout(complain, LOCK_NEWS);
-      await store.exclusively(transact);
-      core.committed();
-    });
-    last.catch((cause) => owner.fail(`the wallet's storage has failed: ${String(cause)}`));
+    last = last.then(transact);
+    last.catch((cause) => owner.fail(String(cause)));
   };
 }
 
@@ -75,9 +97,9 @@ function work(ground: Ground, owner: Owner) {
   const isLoaded = core.default({ module_or_path: ground.compile() });
 
   return {
-    async prove(task: Uint8Array, key?: Uint8Array): Promise<Uint8Array> {
+    async prove(task: Uint8Array, key?: Uint8Array): Promise<Outcome> {
       await isLoaded;
-      return core.prove(task, key);
+      return core.prove(task, key) as Outcome;
     },
 
     /** Returns the deployment's id. */

@@ -1,5 +1,6 @@
 // A wallet's workers. One runs it, and others make the proofs that take seconds, so that answers go on.
 
+import type { Outcome } from "./host.js";
 import { Link, type Thread } from "./link.js";
 import { WalletError, type WalletEvent } from "./types.js";
 import type { Owner, Work } from "./worker.js";
@@ -11,7 +12,7 @@ const PROVERS = 2;
 export function startWorkers(start: () => Thread, emit: (event: WalletEvent) => void): Link<Work> {
   const [own, provers] = [start(), [] as { thread: Thread; link: Link<Work>; tasks: number }[]];
 
-  async function inProver(task: Uint8Array, key?: Uint8Array): Promise<Uint8Array> {
+  async function inProver(task: Uint8Array, key?: Uint8Array): Promise<Outcome> {
     if (provers.length < PROVERS && provers.every(({ tasks }) => tasks > 0)) {
       const thread = start();
       provers.push({ thread, link: new Link({ ...thread, hold() {} }), tasks: 0 });
@@ -20,7 +21,16 @@ export function startWorkers(start: () => Thread, emit: (event: WalletEvent) => 
     }
     const prover = provers.reduce((best, other) => (other.tasks < best.tasks ? other : best));
     prover.tasks++;
-    return prover.link.call("prove", task, key).finally(() => prover.tasks--);
+    try {
+      return await prover.link.call("prove", task, key);
+    } catch (cause) {
+      // It has died or could not be loaded, so the next task starts another.
+      if (provers.includes(prover)) provers.splice(provers.indexOf(prover), 1);
+      await prover.link.close(cause as WalletError);
+      throw cause;
+    } finally {
+      prover.tasks--;
+    }
   }
 
   const owner: Owner = { emit, inProver, fail: (cause) => void link.close(new WalletError("wallet_failed", cause)) };

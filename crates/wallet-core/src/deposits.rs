@@ -202,6 +202,11 @@ impl Deposits {
         self.offered.iter().any(|(opened, _)| opened + 1 >= self.epoch())
     }
 
+    /// The newest unfunded code, unless it is more than `age` epochs old.
+    pub fn offered_within(&self, age: Epoch) -> Option<Code> {
+        self.offered.last().copied().filter(|(opened, _)| opened + age >= self.epoch())
+    }
+
     fn funded_in(&self, epoch: Epoch) -> impl Iterator<Item = u32> {
         self.funded.iter().filter(move |code| code.0 == epoch).map(|code| code.1)
     }

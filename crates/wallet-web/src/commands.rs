@@ -13,7 +13,7 @@ use crate::{Failure, as_a_task, parse};
 #[serde(tag = "name", rename_all = "camelCase")]
 enum Command {
     Words,
-    DepositCode,
+    DepositCode { reuse: bool },
     Balance,
     Gather,
     History,
@@ -42,8 +42,9 @@ async fn obey(
     blocking(|| ()).await;
     Ok(match command {
         Command::Words => json!(*wallet.words()?.expose()),
-        Command::DepositCode => {
-            let code = wallet.deposit_code().await?;
+        Command::DepositCode { reuse } => {
+            let code =
+                if reuse { wallet.unpaid_code().await } else { wallet.deposit_code().await }?;
             // Nobody must pay in where this wallet could not pay for a call.
             wallet.load_prover().await?;
             let checkout = wallet.provider()?.checkout.map(|link| link.with_code(&code));
@@ -62,6 +63,7 @@ async fn obey(
         Command::Status => json!(wallet.status()?),
         Command::AcceptRelays { urls } => json!(wallet.accept_relays(&urls).await?),
         Command::Close => {
+            desk.host.close();
             closing.cancel();
             tokio::task::yield_now().await;
             wallet.finish_stops().await;

@@ -10,7 +10,7 @@ mod commands;
 mod opening;
 mod store;
 
-use js_sys::Reflect;
+use js_sys::{Reflect, Uint8Array};
 use quietmeter_wallet::Error;
 use quietmeter_wallet::hosting::{Refusal, run};
 use wasm_bindgen::prelude::*;
@@ -32,10 +32,13 @@ pub fn turn() {
     run::turn();
 }
 
-/// Does a task of another instance.
+/// Does a task of another instance, and gives an `Outcome`.
 #[wasm_bindgen]
-pub fn prove(task: &[u8], key: Option<Vec<u8>>) -> Result<Vec<u8>, JsError> {
-    run::work_as_prover(task, key.as_deref()).map_err(|cause| JsError::new(&cause.to_string()))
+pub fn prove(task: &[u8], key: Option<Vec<u8>>) -> JsValue {
+    match run::work_as_prover(task, key.as_deref()) {
+        Ok(result) => Uint8Array::from(&result[..]).into(),
+        Err(cause) => cause.to_string().into(),
+    }
 }
 
 /// It becomes an `Error` with a `code`.

@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use quietmeter_wallet::hosting::{Desk, Host, blocking};
+use quietmeter_wallet::hosting::{Desk, Host, saving};
 use quietmeter_wallet::{self as library, Error, Money, Words};
 use serde::Deserialize;
 use tokio_util::sync::CancellationToken;
@@ -12,10 +12,12 @@ use wasm_bindgen::prelude::*;
 use crate::{Failure, as_a_task, bad_input, parse, say};
 
 #[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
 struct Opening {
     options: Options,
     setup: Option<Setup>,
     words: Option<String>,
+    inherits: bool,
 }
 
 /// A cap whose name is mistyped must not pass for none.
@@ -55,11 +57,11 @@ pub struct Wallet {
 impl Wallet {
     /// Takes the JSON of an `Opening`.
     pub async fn open(opening: String) -> Result<Wallet, Failure> {
-        let Opening { options, setup, words } = parse(&opening)?;
+        let Opening { options, setup, words, inherits } = parse(&opening)?;
         let words = words.as_deref().map(Words::parse).transpose();
         let words = words.map_err(|cause| Failure::new("bad_words", cause))?;
         let setup = setup.map(Setup::read).transpose()?;
-        Ok(as_a_task(open(options.read(), setup, words)).await?)
+        Ok(as_a_task(open(options.read(), setup, words, inherits)).await?)
     }
 
     /// Its id.
@@ -72,19 +74,19 @@ async fn open(
     options: library::Options,
     setup: Option<library::Setup>,
     words: Option<Words>,
+    inherits: bool,
 ) -> Result<Wallet, Error> {
     let dir = Path::new("");
     // The first transaction brings the files.
-    blocking(|| ()).await;
+    saving(|| Ok(())).await?;
     let inner = match (setup, words) {
         (Some(setup), Some(words)) => {
             library::Wallet::recover_with(dir, &words, setup, options).await?
         }
         (Some(setup), None) => library::Wallet::init_with(dir, setup, options).await?,
-        (None, _) => blocking(|| library::Wallet::open_with(dir, options)).await?,
+        (None, _) => saving(|| library::Wallet::open_with(dir, options)).await?,
     };
-    // Its apps end with it, so none comes from another tab or goes on to one.
-    let (host, closing) = (Host::new(&inner, false, false), CancellationToken::new());
+    let (host, closing) = (Host::new(&inner, inherits, true), CancellationToken::new());
     let (own, desk) = (inner.clone(), Arc::new(Desk::new(&inner, host.clone())));
     tokio::spawn(closing.clone().run_until_cancelled_owned(async move {
         let keep_saving = async {

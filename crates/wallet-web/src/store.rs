@@ -12,10 +12,16 @@ pub fn transact(news: Vec<JsValue>, locked_elsewhere: Vec<String>) -> Array {
     Array::of2(&Array::from_iter(changes.into_iter().map(write)), &locked)
 }
 
-/// See [`run::committed`].
+/// See [`run::do_without_the_store`].
+#[wasm_bindgen(js_name = doWithoutTheStore)]
+pub fn do_without_the_store(cause: String) {
+    run::do_without_the_store(cause);
+}
+
+/// See [`run::ended`].
 #[wasm_bindgen]
-pub fn committed() {
-    run::committed();
+pub fn ended(has_the_locks: bool, failure: Option<String>) {
+    run::ended(has_the_locks, failure.as_deref());
 }
 
 fn read(change: &JsValue) -> Change {

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use quietmeter_wallet_core::error::Result;
 use quietmeter_wallet_core::options::Options;
+use tokio::sync::oneshot;
 
 use crate::disk::files::Files;
 use crate::disk::identity::Identity;
@@ -15,7 +16,7 @@ use crate::disk::state_file::StateFile;
 use crate::generations::notices::Known;
 use crate::limits;
 use crate::net::gateways::Gateways;
-use crate::platform::spawn_blocking;
+use crate::platform::{once_saved, spawn_blocking};
 
 /// Clones share everything.
 #[derive(Clone)]
@@ -61,6 +62,15 @@ impl Home {
 /// Runs slow or blocking work off the async threads. It finishes even if the caller is dropped.
 pub async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
     joined(spawn_blocking(work)).await
+}
+
+/// The same for work that writes files. It succeeds only if they are saved.
+pub async fn saving<T: Send + 'static>(
+    work: impl FnOnce() -> Result<T> + Send + 'static,
+) -> Result<T> {
+    let (tell, told) = oneshot::channel();
+    let done = blocking(|| work().inspect(|_| once_saved(|saved| drop(tell.send(saved))))).await?;
+    told.await.expect("it is sent before it is dropped").map(|()| done)
 }
 
 pub(crate) async fn joined<T>(task: tokio::task::JoinHandle<T>) -> T {

@@ -6,14 +6,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use quietmeter_meter::PriceTable;
-use quietmeter_protocol::Deployment;
+use quietmeter_protocol::{Deployment, DepositCode};
 use quietmeter_wallet_core::error::Result;
+use quietmeter_wallet_core::stored::State;
 
 pub use crate::desk::{Content, Desk, Refusal};
 use crate::disk::files::Files;
 use crate::disk::identity::Identity;
 use crate::home::Home;
-pub use crate::home::blocking;
+pub use crate::home::{blocking, saving};
 pub use crate::pay::bookmark::Bookmark;
 pub use crate::pay::once::{Guest, Host, Stay};
 #[cfg(unix)]
@@ -55,6 +56,17 @@ impl Wallet {
     /// The last prices, however old. Only a process that has none fetches them.
     pub async fn known_prices(&self) -> Result<Arc<PriceTable>> {
         self.prices.get(Duration::MAX).await
+    }
+
+    /// The newest code that this copy has handed out, if that is unpaid and has half of its life left. Or else a new one.
+    pub async fn unpaid_code(&self) -> Result<DepositCode> {
+        self.ledger.find_deposits().await?;
+        let (identity, age) = (&self.home.identity, self.deployment().code_lifetime() / 2);
+        let newest = move |state: &Arc<State>| Ok(state.deposits.offered_within(age));
+        match self.home.state.look(newest).await? {
+            Some(code) => Ok(DepositCode::new(&identity.id, identity.commitment(code), code.0)),
+            None => self.deposit_code().await,
+        }
     }
 
     /// Loads and checks the current proving key.

@@ -16,7 +16,7 @@ use crate::disk::holding::Holding;
 use crate::disk::identity::Identity;
 use crate::disk::lock::Lock;
 use crate::disk::state_file::{self, Saved};
-use crate::home::blocking;
+use crate::home::saving;
 use crate::ledger::heads;
 use crate::net::introduce::Introduction;
 use crate::net::route::Setup;
@@ -56,7 +56,7 @@ pub(crate) async fn create(
     // Without this head, the next gateway's could be older than the tree that the wallet starts at.
     let head = Some(to_hex(window.newest()));
     let mut lock = Lock::new(&files, options);
-    blocking(move || {
+    saving(move || {
         files.prepare()?;
         let _held = lock.take()?;
         check_vacant(&files)?;

@@ -52,10 +52,26 @@ test("processes share a wallet, and a killed one's answer is resumed and its ref
 
 test("a process that cannot write sends no spend", patience, async () => {
   const caller = [execPath, "caller.js", storage, "[sim mark=unsaved]", "1"];
-  await assert.rejects(promisify(execFile)("sh", ["-c", 'ulimit -f 1 && exec "$@"', "sh", ...caller]), { stderr: /storage has failed.*EFBIG/ });
+  const { stdout } = await promisify(execFile)("sh", ["-c", 'ulimit -f 1 && exec "$@"', "sh", ...caller]);
+  assert.equal(JSON.parse(stdout).error.code, "wallet_failed");
+  assert.match(stdout, /cannot write the wallet's storage.*EFBIG/);
   assert.equal(await runs("unsaved"), 0);
   const wallet = await Wallet.open({ storage });
   await call(wallet, "Hello");
+  await booksAreExact(wallet);
+  await wallet.close();
+});
+
+test("a call whose wallet has ended is not paid for again when its program reopens that", patience, async () => {
+  const ask = (wallet) => wallet.fetch("/v1/chat/completions", { method: "POST", body: JSON.stringify(chat("[sim tokens=60 pace=50ms mark=reopened]")) });
+  const first = await Wallet.open({ storage });
+  const isLost = assert.rejects(ask(first), { code: "closed" });
+  await until(() => runs("reopened"));
+  await Promise.all([first.close(), isLost]);
+  const wallet = await Wallet.open({ storage });
+  assert.equal((await (await ask(wallet)).json()).error?.code, "answer_lost");
+  assert.equal(await runs("reopened"), 1);
+  assert.ok((await (await ask(wallet)).json()).choices);
   await booksAreExact(wallet);
   await wallet.close();
 });

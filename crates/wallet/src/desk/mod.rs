@@ -165,6 +165,9 @@ impl Desk {
 
     async fn read(&self, request: http::Request<Bytes>) -> Result<Request> {
         let (head, body) = request.into_parts();
+        if !head.uri.path().starts_with('/') {
+            return Err(Error::Input("the request's target has no path".into()));
+        }
         let target = head.uri.path_and_query().map_or("/", |target| target.as_str());
         let target = as_sold(&*self.wallet.known_prices().await?, &head.method, target);
         let is_encoded = head.headers.contains_key(http::header::CONTENT_ENCODING);

@@ -26,7 +26,7 @@ use crate::disk::lock::Lock;
 use crate::disk::{history, old_calls};
 use crate::limits;
 use crate::platform::fs::File;
-use crate::platform::{FileExt, FileId, Version, spawn_blocking};
+use crate::platform::{FileExt, FileId, Version, once_saved, spawn_blocking};
 
 /// The contents of a state file.
 #[derive(Serialize, Deserialize)]
@@ -249,7 +249,7 @@ impl StateFile {
     }
 
     /// Does what is waiting now, and returns false if that is nothing.
-    fn work_off_queue(&self) -> bool {
+    fn work_off_queue(self: &Arc<Self>) -> bool {
         {
             let mut queue = self.queue.lock();
             queue.has_a_thread = !queue.edits.is_empty();
@@ -271,7 +271,10 @@ impl StateFile {
         let (changes, looks): (Vec<_>, Vec<_>) = edits.into_iter().partition(|edit| edit.0);
         // Looks go first, so that none sees a change which then fails to be saved.
         let mut state = before.clone();
-        looks.into_iter().for_each(|(_, look)| look(Ok(&mut state))(Ok(())));
+        for (_, look) in looks {
+            let reply = look(Ok(&mut state));
+            once_saved(|locked| reply(locked.as_ref().copied()));
+        }
         let replies: Vec<_> = changes.into_iter().map(|(_, edit)| edit(Ok(&mut state))).collect();
         let saved = match Arc::ptr_eq(&state, &before) || state == before {
             true => Ok(()),
@@ -283,7 +286,15 @@ impl StateFile {
         if saved.is_err() {
             *self.latest.lock() = None;
         }
-        replies.into_iter().for_each(|reply| reply(saved.as_ref().copied()));
+        let own = self.clone();
+        once_saved(move |late| {
+            // Only a store that writes afterwards fails here, when `access` is free again.
+            if late.is_err() {
+                (own.access.lock().cached, *own.latest.lock()) = (None, None);
+            }
+            let saved = saved.and(late);
+            replies.into_iter().for_each(|reply| reply(saved.as_ref().copied()));
+        });
         true
     }
 

@@ -11,7 +11,7 @@ use quietmeter_wallet_core::error::{Error, Result};
 use quietmeter_wallet_core::stored::State;
 
 use crate::disk::files::{Name, failed};
-use crate::home::{Home, blocking};
+use crate::home::{Home, saving};
 use crate::limits;
 use crate::platform::{Instant, private, sleep};
 
@@ -164,7 +164,7 @@ impl Home {
             Ok(Ok(home.known.notices.lock().clone()))
         };
         let state = self.state.clone();
-        match blocking(move || state.locked(join)).await? {
+        match saving(move || state.locked(join)).await? {
             Ok(notices) => Ok(notices),
             Err(cause) => self.halt(cause).await,
         }

@@ -12,7 +12,7 @@ use quietmeter_wallet_core::error::{Error, Result};
 use tokio::sync::OnceCell;
 
 use crate::disk::files::Name;
-use crate::home::{Home, blocking};
+use crate::home::{Home, blocking, saving};
 use crate::net::introduce::checked_proving_key;
 use crate::platform::fs;
 use crate::platform::private::Draft;
@@ -120,7 +120,7 @@ impl Provers {
         let which = (&*notices, generation, statement);
         let key = checked_proving_key(gateways, &identity.deployment, which, options).await?;
         let (home, saved) = (self.home.clone(), key.clone());
-        blocking(move || {
+        saving(move || {
             home.state.locked(|| {
                 let _ = Draft::remove_leftovers(&home.files.path(name));
                 home.files.write(name, |_| saved)

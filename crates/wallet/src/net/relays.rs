@@ -8,7 +8,7 @@ use serde::Serialize;
 use sha2::{Digest, Sha256};
 
 use crate::disk::identity::Identity;
-use crate::home::{Home, blocking};
+use crate::home::{Home, saving};
 use crate::net::gateways::Gateways;
 use crate::net::route::{Route, Via, is_at, is_usable};
 use crate::platform::{Instant, timeout};
@@ -120,7 +120,7 @@ impl Home {
     /// consents to the very entries that were shown.
     pub async fn accept_relays(&self, urls: Vec<String>) -> Result<()> {
         let home = self.clone();
-        blocking(move || {
+        saving(move || {
             home.state.locked(|| {
                 let mut stored = Identity::load(&home.files)?;
                 urls.iter().try_for_each(|url| stored.route.accept(url))?;
@@ -162,7 +162,7 @@ impl Home {
         let mut route = self.gateways.way()?.route.clone();
         let Some(list) = list.filter(|list| route.learn_provider(list)) else { return Ok(()) };
         let wallet = self.clone();
-        blocking(move || {
+        saving(move || {
             wallet.state.locked(|| {
                 let mut stored = Identity::load(&wallet.files)?;
                 stored.route.learn_provider(&list);
@@ -243,7 +243,7 @@ impl Home {
         }
         let is_news = route.urls() != former.urls() || !route.offered().eq(former.offered());
         let home = self.clone();
-        blocking(move || {
+        saving(move || {
             home.state.locked(|| match Identity::load(&home.files)? {
                 // The owner's own change of route wins.
                 stored if stored.route != former => Ok(()),

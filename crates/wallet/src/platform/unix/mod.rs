@@ -38,6 +38,11 @@ pub(crate) fn boot_id() -> Option<String> {
     Some(fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?.trim().to_owned())
 }
 
+/// Tells `then` that what was written so far is saved. Here each write has reported its own failure.
+pub(crate) fn once_saved(then: impl FnOnce(Result<(), crate::Error>) + 'static) {
+    then(Ok(()));
+}
+
 /// Runs some milliseconds of arithmetic off the threads that carry answers.
 pub(crate) async fn compute<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
     let (tell, told) = oneshot::channel();

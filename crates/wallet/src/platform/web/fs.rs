@@ -1,7 +1,8 @@
 //! As much of `std::fs` as the wallet uses, over a copy in memory of the files in JavaScript's store.
 //!
 //! A [`transaction`] brings the copy up to date, and hands over its changes. Between two, it may lack what other
-//! tabs have written, as any read does that is made without the lock.
+//! tabs have written, as any read does that is made without the lock. A file that the store has failed to write
+//! is among the news of the next one, which undoes the change.
 
 use std::collections::BTreeMap;
 use std::ffi::OsString;
@@ -22,6 +23,8 @@ static FILES: Mutex<BTreeMap<PathBuf, Node>> = Mutex::new(BTreeMap::new());
 static REMOVED: Mutex<Vec<PathBuf>> = Mutex::new(Vec::new());
 static LOCKED_ELSEWHERE: Mutex<Vec<String>> = Mutex::new(Vec::new());
 static IN_TRANSACTION: AtomicBool = AtomicBool::new(false);
+/// Why the store cannot be had, while work is done [`without_the_store`].
+static OUTAGE: Mutex<Option<String>> = Mutex::new(None);
 static WRITES: AtomicU64 = AtomicU64::new(1);
 
 /// A file's new end: all that it holds from `offset` on.
@@ -58,6 +61,13 @@ pub(super) fn transaction(
 ) -> (Vec<Change>, Vec<String>) {
     for Change { name, offset, bytes, .. } in news {
         let mut files = FILES.lock();
+        // Only its holder writes a locked file, so this is what a failed write has left.
+        if let Some(mut own) = files.get(Path::new(&name)).map(|it| it.lock())
+            && own.is_held()
+        {
+            own.unsaved = Some(0);
+            continue;
+        }
         let Some(bytes) = bytes else {
             files.remove(Path::new(&name));
             continue;
@@ -80,13 +90,29 @@ pub(super) fn transaction(
             let is_synced = std::mem::take(&mut file.wants_a_sync);
             written.insert(file.version, Change { name: name(path), offset, bytes, is_synced });
         }
-        locked.extend((file.locks > 0 && file.is_exclusive).then(|| name(path)));
+        locked.extend(file.is_held().then(|| name(path)));
     }
     let removed = std::mem::take(&mut *REMOVED.lock());
     let gone = removed.iter().filter(|path| !files.contains_key(*path));
     let gone =
         gone.map(|path| Change { name: name(path), offset: 0, bytes: None, is_synced: false });
     (written.into_values().chain(gone).collect(), locked)
+}
+
+/// Does `work` that can take no lock and replace no file, and is told the `cause` if it tries.
+pub(super) fn without_the_store(cause: String, work: impl FnOnce()) {
+    *OUTAGE.lock() = Some(cause);
+    work();
+    *OUTAGE.lock() = None;
+}
+
+fn check_for_an_outage() -> io::Result<()> {
+    OUTAGE.lock().clone().map_or(Ok(()), |cause| Err(io::Error::other(cause)))
+}
+
+/// Whether this transaction has a write that must be durable.
+pub(super) fn wants_a_sync() -> bool {
+    FILES.lock().values().any(|file| file.lock().wants_a_sync)
 }
 
 fn save_soon() {
@@ -96,6 +122,10 @@ fn save_soon() {
 }
 
 impl Contents {
+    fn is_held(&self) -> bool {
+        self.locks > 0 && self.is_exclusive
+    }
+
     fn changed_from(&mut self, offset: usize) {
         self.unsaved = Some(self.unsaved.unwrap_or(usize::MAX).min(offset).min(self.bytes.len()));
         self.version = WRITES.fetch_add(1, Relaxed);
@@ -140,13 +170,14 @@ impl File {
     }
 
     /// The store hears of a new one only once it is written to.
-    pub(super) fn open_or_make(path: &Path) -> Self {
-        Self::on(path, FILES.lock().entry(path.into()).or_default().clone())
+    pub(super) fn open_or_make(path: &Path) -> io::Result<Self> {
+        check_for_an_outage()?;
+        Ok(Self::on(path, FILES.lock().entry(path.into()).or_default().clone()))
     }
 
     /// An empty one, which `path` names only after [`Self::put_in_place`].
-    pub(super) fn draft(path: &Path) -> Self {
-        Self::on(path, Node::default())
+    pub(super) fn draft(path: &Path) -> io::Result<Self> {
+        check_for_an_outage().map(|()| Self::on(path, Node::default()))
     }
 
     pub(super) fn put_in_place(&self) {
@@ -174,7 +205,7 @@ impl File {
         Err(ErrorKind::Unsupported.into())
     }
 
-    /// The end of the transaction does it, before any task goes on.
+    /// The end of the transaction does it, before any task goes on. [`super::once_saved`] hears of a failure.
     pub fn sync_data(&self) -> io::Result<()> {
         assert!(IN_TRANSACTION.load(Relaxed), "only `blocking` work can make a write durable");
         self.node.lock().wants_a_sync = true;

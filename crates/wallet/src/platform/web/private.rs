@@ -10,7 +10,7 @@ pub(crate) struct Draft(File);
 
 impl Draft {
     pub fn of(path: &Path) -> io::Result<Self> {
-        Ok(Self(File::draft(path)))
+        File::draft(path).map(Self)
     }
 
     pub fn remove_leftovers(_: &Path) -> io::Result<()> {
@@ -39,7 +39,7 @@ pub(crate) fn resolve(path: &Path) -> io::Result<PathBuf> {
 }
 
 pub(crate) fn open_private(path: &Path) -> io::Result<File> {
-    Ok(File::open_or_make(path))
+    File::open_or_make(path)
 }
 
 pub(crate) fn replace(path: &Path, contents: impl AsRef<[u8]>) -> io::Result<()> {

@@ -18,6 +18,7 @@ use quietmeter_protocol::{
 use quietmeter_scheme::PublicKeys;
 use quietmeter_wallet_core::error::{Error, Result};
 use serde::{Deserialize, Serialize};
+use wasm_bindgen::JsValue;
 use zeroize::Zeroizing;
 
 use super::host;
@@ -100,10 +101,10 @@ async fn prove(
     let deployment = wallet.home.identity.deployment.clone();
     let notices = wallet.home.notices(generation).await?.to_bytes();
     let task = Task { deployment, notices, generation, work };
-    let mut proof = task.send(step, None).await.map_err(Error::Proof)?;
+    let mut proof = task.send(step, None).await?.map_err(Error::Proof)?;
     if proof.is_empty() {
         let key = wallet.proofs.provers.key(generation, statement).await?;
-        proof = task.send(step, Some(&key)).await.map_err(Error::Proof)?;
+        proof = task.send(step, Some(&key)).await?.map_err(Error::Proof)?;
     }
     Ok(TreeProof::from_bytes(&proof).expect("this module wrote it").with_tables())
 }
@@ -134,21 +135,25 @@ pub(crate) async fn check_key(
     let checks =
         Vec::from_iter(all.into_iter().map(|work| task(work).send("check-key", Some(&key))));
     for check in checks {
-        check.await.map_err(Error::ProvingKey)?;
+        check.await?.map_err(Error::ProvingKey)?;
     }
     Ok(())
 }
 
 impl Task {
-    /// It leaves at once, before the result is awaited.
+    /// It leaves at once, before the result is awaited. The outer error is the worker's, and another may not have it.
     fn send(
         &self,
         step: &str,
         key: Option<&[u8]>,
-    ) -> impl Future<Output = Result<Vec<u8>, String>> + use<> {
+    ) -> impl Future<Output = Result<Result<Vec<u8>, String>>> + use<> {
         let task = Zeroizing::new(serde_json::to_vec(self).expect("it is plain data"));
-        let read = |result| Uint8Array::from(result).to_vec();
-        awaited(host::in_prover(step, &task, key.map(Into::into)), read)
+        let read =
+            |it: JsValue| it.as_string().map_or_else(|| Ok(Uint8Array::from(it).to_vec()), Err);
+        let outcome = awaited(host::in_prover(step, &task, key.map(Into::into)), read);
+        let failed =
+            |cause| Error::Unreachable(format!("the worker for proofs did not run: {cause}"));
+        async move { outcome.await.map_err(failed) }
     }
 }
 
