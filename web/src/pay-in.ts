@@ -1,52 +1,48 @@
 // Showing a deposit code, and waiting for its payment.
 
-import { byId, onPress, report } from "./dom.js";
+import { byId, messageOf, onPress, report } from "./dom.js";
 import type { Funds } from "./funds.js";
-import { dollars, type Wallet } from "./quietmeter/browser.js";
+import { type DepositCode, dollars, type Wallet } from "./quietmeter/browser.js";
 import type { Site } from "./site.js";
 
 const LOOK_EVERY_MS = 2000;
 
-interface Offer {
-  code: string;
-  checkout: string | null;
-  /** All that had been paid in when the code was made. */
-  before: number;
-}
-
-/** Runs until the code is paid or the user leaves. */
+/** Runs until money arrives or the user leaves. Only the wallet knows which code is its own and can still be paid. */
 export async function payIn(wallet: Wallet, site: Site, funds: Funds, left: AbortSignal): Promise<void> {
   const deposited = async (): Promise<number> =>
     (await wallet.history()).reduce((sum, entry) => sum + (entry.kind === "deposit" ? entry.amount : 0), 0);
-  showPaid(false);
-  // A wallet searches for every code that it has made, so an unpaid one is shown again.
-  const key = `${site.storage}/offer`;
-  let offer = JSON.parse(localStorage.getItem(key) ?? "null") as Offer | null;
-  if (offer) await funds.refresh();
-  const before = await deposited();
-  if (offer?.before !== before) offer = { ...(await wallet.depositCode()), before };
-  localStorage.setItem(key, JSON.stringify(offer));
-  draw(offer, site);
+  let before: number | undefined;
 
-  while (!left.aborted) {
-    await funds.refresh().catch(report);
+  /** What has been paid, or else the code to show. */
+  const look = async (): Promise<number | DepositCode> => {
+    before ??= await deposited();
+    await funds.refresh();
+    const offer = (await deposited()) > before ? undefined : await wallet.depositCode({ reuse: true });
     const paid = (await deposited()) - before;
-    if (paid > 0) {
-      byId("arrived").textContent = `${dollars(paid)} has arrived`;
-      showPaid(true);
+    return offer && paid <= 0 ? offer : paid;
+  };
+
+  showCard();
+  for (;;) {
+    const found = await look().catch(messageOf);
+    if (left.aborted) return;
+    if (typeof found === "number") {
+      byId("arrived").textContent = `${dollars(found)} has arrived`;
       onPress(byId("another-code"), () => void payIn(wallet, site, funds, left).catch(report));
-      return;
+      return showCard("paid");
     }
+    if (typeof found === "string") byId("no-code-cause").textContent = found;
+    else if (found.code !== byId("code").textContent) draw(found, site);
+    showCard(typeof found === "string" ? "no-code" : "unpaid");
     await new Promise((resolve) => setTimeout(resolve, LOOK_EVERY_MS));
   }
 }
 
-function showPaid(isPaid: boolean): void {
-  byId("paid").hidden = !isPaid;
-  byId("unpaid").hidden = true;
+function showCard(shown?: string): void {
+  for (const id of ["unpaid", "paid", "no-code"]) byId(id).hidden = id !== shown;
 }
 
-function draw({ code, checkout }: Offer, site: Site): void {
+function draw({ code, checkout }: DepositCode, site: Site): void {
   const [link, copy] = [byId<HTMLAnchorElement>("checkout"), byId("copy")];
   const command = checkout ? undefined : site.command?.replace("{code}", code);
   byId("code").textContent = code;

@@ -4,7 +4,7 @@ import { byId, onPress, showPage } from "./dom.js";
 import { during } from "./progress.js";
 import { type Options, type Setup, Wallet } from "./quietmeter/browser.js";
 import type { Site } from "./site.js";
-import { setConfirmed } from "./words.js";
+import { forgetConfirmed, setConfirmed } from "./words.js";
 
 export function welcome(site: Site, options: Options): Promise<Wallet> {
   const [field, typed] = [byId("old-words-field"), byId<HTMLTextAreaElement>("old-words")];
@@ -21,12 +21,11 @@ export function welcome(site: Site, options: Options): Promise<Wallet> {
       // Another tab has made it meanwhile.
       if (await Wallet.exists(options)) return location.reload();
       const setup = { ...options, ...provider(site) };
-      setConfirmed(site, !field.hidden);
-      resolve(
-        field.hidden
-          ? await during("Making your wallet", Wallet.create(setup))
-          : await during("Recovering your wallet", Wallet.recover({ ...setup, words: typed.value })),
-      );
+      forgetConfirmed(site);
+      if (field.hidden) return resolve(await during("Making your wallet", Wallet.create(setup)));
+      const wallet = await during("Recovering your wallet", Wallet.recover({ ...setup, words: typed.value }));
+      await setConfirmed(site, wallet);
+      resolve(wallet);
       typed.value = "";
     });
   });

@@ -6,8 +6,19 @@ import type { Site } from "./site.js";
 
 const flag = (site: Site): string => `${site.storage}/words-confirmed`;
 
-export function setConfirmed(site: Site, isConfirmed: boolean): void {
-  localStorage.setItem(flag(site), String(isConfirmed));
+/** The flag names its wallet, since it can outlast that, and another tab may be making another. */
+async function fingerprint(wallet: Wallet): Promise<string> {
+  const hash = await crypto.subtle.digest("SHA-256", new TextEncoder().encode(await wallet.words()));
+  return new DataView(hash).getBigUint64(0).toString(16);
+}
+
+export async function setConfirmed(site: Site, wallet: Wallet): Promise<void> {
+  localStorage.setItem(flag(site), await fingerprint(wallet));
+}
+
+/** Call before a wallet is made. Release 0.4.0 wrote "true", which stands for whichever wallet is there. */
+export function forgetConfirmed(site: Site): void {
+  localStorage.removeItem(flag(site));
 }
 
 /** Fills `list` with the words, and `paper` with what else a recovery needs. */
@@ -20,7 +31,7 @@ export async function listWords(wallet: Wallet, list: HTMLElement, paper: HTMLEl
 
 /** Returns once the user has shown that they have the words. */
 export async function confirmWords(wallet: Wallet, site: Site): Promise<void> {
-  if (localStorage.getItem(flag(site)) === "true") return;
+  if (["true", await fingerprint(wallet)].includes(localStorage.getItem(flag(site)) ?? "")) return;
   const words = await listWords(wallet, byId("new-words"), byId("paper"));
   const questions = [0, 8, 16].map((first) => {
     const input = Object.assign(make("input", ""), { autocomplete: "off", autocapitalize: "none", spellcheck: false });
@@ -38,6 +49,6 @@ export async function confirmWords(wallet: Wallet, site: Site): Promise<void> {
       throw new Error(`that is not word ${wrong.place + 1}. Look at the words again, and correct your paper`);
     });
   });
-  setConfirmed(site, true);
+  await setConfirmed(site, wallet);
   for (const id of ["new-words", "questions"]) byId(id).replaceChildren();
 }
