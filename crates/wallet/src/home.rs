@@ -61,7 +61,8 @@ impl Home {
 
 /// Runs slow or blocking work off the async threads. It finishes even if the caller is dropped.
 pub async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    joined(spawn_blocking(work)).await
+    let done = joined(spawn_blocking(|| quietmeter_confine::confined(work))).await;
+    done.expect("work on another thread has panicked, which ends whatever waits for it")
 }
 
 /// The same for work that writes files. It succeeds only if they are saved.
