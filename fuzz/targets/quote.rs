@@ -11,6 +11,10 @@ const IMAGE_NANOS: u64 = 40_000_000;
 const CONTEXT_TOKENS: f64 = 200_000.0;
 static PRICES: LazyLock<PriceTable> =
     LazyLock::new(|| PriceTable::from_toml(SAMPLE_PRICES).unwrap());
+/// The same with the default way of keeping callers apart.
+static LINED: LazyLock<PriceTable> = LazyLock::new(|| {
+    PriceTable::from_toml(&SAMPLE_PRICES.replace("prompt_cache = \"salt\"", "")).unwrap()
+});
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let Some((line, body)) = memchr::memchr(b'\n', input).map(|end| input.split_at(end)) else {
@@ -21,6 +25,14 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         return;
     };
     let body = &body[1..];
+    for prices in [&PRICES, &LINED] {
+        if let Ok(mut quote) = prices.quote(method, target, body) {
+            quote.isolation = quote.isolation.under(None, 7);
+            let is_json = |it: &[u8]| serde_json::from_slice::<Value>(it).is_ok();
+            let sent = quote.take_body(body.into());
+            assert!(is_json(&sent) || !is_json(body));
+        }
+    }
     let Ok(quote) = PRICES.quote(method, target, body) else { return };
     let caps: &[&str] = match quote.kind {
         Kind::Free => return assert!(target.starts_with("/v1/models") && body.is_empty()),

@@ -4,13 +4,12 @@
 //! could confirm a guess at another's prompt. Calls share a cache only if they have the same salt.
 
 use serde::{Deserialize, Serialize};
-use serde_json::value::RawValue;
 
 use crate::json::Object;
-use crate::{Api, QuoteError};
+use crate::{Api, Places, QuoteError, scan};
 
 /// The field of a model request that holds its salt.
-const CACHE_SALT: &str = "cache_salt";
+pub(crate) const CACHE_SALT: &str = "cache_salt";
 /// Of the salt's hash in a first line.
 const HEX_DIGITS: usize = 24;
 /// Of that line.
@@ -85,11 +84,8 @@ impl Isolation {
         if api == Api::OpenaiEmbeddings {
             return Ok(Self::NONE);
         }
-        // The model would continue the line, and an echo would show it.
-        let has_no_room = (api, method) == (Api::OpenaiCompletions, PromptCache::FirstLine);
         let given =
             request.text(CACHE_SALT)?.filter(|salt| !salt.is_empty()).map(|it| Given::of(&it));
-        let method = if has_no_room { PromptCache::Shared } else { method };
         let has_field = request.members().any(|(key, _)| key == CACHE_SALT);
         Ok(Self { method, api, given, has_field, imposed: None })
     }
@@ -128,36 +124,51 @@ impl Isolation {
         bytes - field + if self.method == PromptCache::FirstLine { LINE_BYTES } else { 0 }
     }
 
-    /// What the backend gets in place of `body`, which was quoted or is that quote's edited body.
-    /// [`Self::under`] must have come first.
-    pub fn apply(self, body: Vec<u8>) -> Vec<u8> {
-        let has_salt = self.imposed.is_some() || self.given.is_some();
-        assert!(has_salt || self.method == PromptCache::Shared, "no call meets a cache unsalted");
-        match (self.method, self.imposed, self.has_field) {
-            (PromptCache::Shared, _, false) | (PromptCache::Salt, None, _) => return body,
-            (PromptCache::Salt, Some(salt), false) => return salted(body, salt),
-            _ => {}
-        }
-        let request = Object::parse(&body).expect("it has been quoted");
-        let given = || request.text(CACHE_SALT).ok().flatten().unwrap_or_default();
-        let salt = self.imposed.map_or_else(given, |salt| spelling(salt).into());
+    /// `body` with the salt in its `places`. [`Self::under`] must have come first.
+    pub(crate) fn apply(self, places: &Places, body: Vec<u8>) -> Vec<u8> {
+        let salt = || self.imposed.or(self.salt()).expect("no call meets a cache unsalted");
         match self.method {
-            PromptCache::Shared => return request.edited(&[CACHE_SALT], &[]).into(),
-            PromptCache::Salt => {
-                return request.edited(&[], &[(CACHE_SALT, format!("\"{salt}\""))]).into();
-            }
-            PromptCache::FirstLine => {}
+            PromptCache::Shared => places.fill(body, ""),
+            PromptCache::Salt if self.imposed.is_none() && self.given.is_some() => body,
+            PromptCache::Salt => places.fill(body, &spelling(salt())),
+            PromptCache::FirstLine => places.fill(body, &line(salt())),
         }
-        // Given a choice of its line, a caller could find another's one token at a time.
-        let hash = blake3::hash(salt.as_bytes()).to_hex();
-        let line = format!(r"[ref {}]\n", &hash[..HEX_DIGITS]);
-        let in_field = |name| Some((name, after(&line, request.raw(name).ok()?)?));
-        let prompt = match self.api {
-            Api::AnthropicMessages => in_field("system"),
-            Api::OpenaiResponses => in_field("instructions"),
-            _ => in_first_message(&line, &request).map(|messages| ("messages", messages)),
-        };
-        request.edited(&[CACHE_SALT], prompt.as_slice()).into()
+    }
+}
+
+/// A salt's first line, as it stands in JSON. Given a choice of its line, a caller could find another's
+/// one token at a time.
+fn line(salt: u128) -> String {
+    let hash = blake3::hash(spelling(salt).as_bytes()).to_hex();
+    format!(r"[ref {}]\n", &hash[..HEX_DIGITS])
+}
+
+/// Keeps a Realtime session apart. That API has no field for a salt, so it always gets a line.
+#[derive(Default)]
+pub struct SessionLine {
+    /// From the app's first event on.
+    line: Option<String>,
+    /// The server has said that the session's instructions have the line.
+    has_instructions: bool,
+}
+
+impl SessionLine {
+    /// What the server gets for a valid `event`. Nobody else may learn the first `random`.
+    pub fn put_into(&mut self, event: &[u8], random: u64) -> Result<Vec<u8>, QuoteError> {
+        let line = self.line.get_or_insert_with(|| line(random.into()));
+        Ok(Places::of_an_event(event, self.has_instructions)?.fill(event.into(), line))
+    }
+
+    /// Makes an `event` of the server's what the app gets.
+    pub fn take_out_of(&mut self, event: &mut Vec<u8>) {
+        let (Some(line), Ok(text)) = (&self.line, str::from_utf8(event)) else { return };
+        if let Some(session) = scan::member(event, "session") {
+            let instructions = scan::member(session, "instructions").and_then(scan::text);
+            self.has_instructions = instructions.is_some_and(|it| it.starts_with(line.as_bytes()));
+        }
+        if text.contains(line) {
+            *event = text.replace(line, "").into();
+        }
     }
 }
 
@@ -168,27 +179,4 @@ pub fn salted(mut body: Vec<u8>, salt: u128) -> Vec<u8> {
     body.reserve_exact(end.len());
     body.extend_from_slice(end.as_bytes());
     body
-}
-
-/// Some chat templates refuse a system message, and others a second one.
-fn in_first_message(line: &str, request: &Object) -> Option<String> {
-    let list = request.raw("messages").ok()??.get().strip_prefix('[')?;
-    let mut messages = serde_json::Deserializer::from_str(list).into_iter::<Object>();
-    let first = messages.next()?.ok()?;
-    let content = after(line, first.raw("content").ok()?)?;
-    Some(
-        ["[", &first.edited(&[], &[("content", content)]), &list[messages.byte_offset()..]]
-            .concat(),
-    )
-}
-
-/// A text or a list of parts, with `line` before it. `None` for anything else, which no backend takes.
-fn after(line: &str, content: Option<&RawValue>) -> Option<String> {
-    let content = content.map_or(r#""""#, RawValue::get);
-    if let Some(text) = content.strip_prefix('"') {
-        return Some(["\"", line, text].concat());
-    }
-    let parts = content.strip_prefix('[')?.trim_start();
-    let comma = if parts == "]" { "" } else { "," };
-    Some(format!(r#"[{{"type":"text","text":"{line}"}}{comma}{parts}"#))
 }

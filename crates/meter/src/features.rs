@@ -10,6 +10,9 @@ use crate::{QuoteError, limits, scan};
 /// Fields whose members some servers read as if they stood at the top of the request.
 const WRAPPERS: [&str; 2] = ["extra_body", "chat_template_kwargs"];
 
+/// Fields with which a request changes what the backend has stored, or leaves a job running there.
+const ACTING: [&str; 4] = ["background", "container", "conversation", "thread"];
+
 /// Checks one request, and notes what its allowed features do to its bounds.
 pub(crate) struct Features<'a> {
     route: &'a Route,
@@ -23,6 +26,8 @@ pub(crate) struct Features<'a> {
     pub searches: bool,
     /// The answer may be audio.
     pub speaks: bool,
+    /// The backend may do more than answer, as when it runs a tool.
+    pub acts: bool,
 }
 
 impl<'a> Features<'a> {
@@ -35,6 +40,7 @@ impl<'a> Features<'a> {
             adds_input: false,
             searches: false,
             speaks: false,
+            acts: false,
         }
     }
 
@@ -66,6 +72,7 @@ impl<'a> Features<'a> {
 
     fn check_fields(&mut self, fields: &Object, streams: bool) -> Result<(), QuoteError> {
         for (key, value) in fields.members().filter(|(_, value)| !is_off(value)) {
+            self.acts |= ACTING.iter().any(|name| alike(key, name));
             let Some(feature) = dialect::features().find(|feature| alike(key, feature.name)) else {
                 continue;
             };
@@ -73,6 +80,7 @@ impl<'a> Features<'a> {
                 continue;
             }
             self.adds_input |= feature.adds_input;
+            self.acts |= feature.adds_input;
             self.speaks |= feature.name == "audio";
             let is_billed = match feature.name {
                 "audio" => self.model.audio_output.is_some(),
@@ -122,7 +130,7 @@ impl<'a> Features<'a> {
             Tool::Search if !self.route.allows(&kind) => self.searches = true,
             Tool::Search | Tool::Server => {
                 self.unless_allowed(&kind)?;
-                self.adds_input = true;
+                (self.adds_input, self.acts) = (true, true);
             }
         }
         tool.raw("tools")?.map_or(Ok(()), |inner| self.check_tools(inner, depth + 1))

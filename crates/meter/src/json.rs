@@ -58,7 +58,7 @@ pub(crate) fn is_plain(key: &str) -> bool {
 }
 
 /// Whether no parser's folding or trimming could make it a plain key that it is not [`alike`].
-fn is_unmistakable(key: &str) -> bool {
+pub(crate) fn is_unmistakable(key: &str) -> bool {
     let stays_apart = |it: char| {
         let is_wide = matches!(it, '\u{ff00}'..='\u{ff5e}');
         it.is_alphanumeric()

@@ -8,7 +8,7 @@ use crate::form::Form;
 use crate::request;
 use crate::table::Route;
 use crate::{
-    Api, Calls, Isolation, PriceTable, Tariff, UnlistedCalls, json, limits, socket, units,
+    Api, Calls, Isolation, Places, PriceTable, Tariff, UnlistedCalls, json, limits, socket, units,
 };
 
 /// Codex CLI offers the backend's search tool unless it is told not to.
@@ -59,6 +59,11 @@ pub enum QuoteError {
         advice = if .0.starts_with("web_search") { CODEX_ADVICE } else { "" }
     )]
     Unpriced(String),
+    #[error(
+        "with {0}, this call could not be kept apart from others in the model's prompt cache. Leave \
+         that out, or ask the provider to set the model's `prompt_cache`"
+    )]
+    Unsalted(&'static str),
     #[error("this model allows at most {0} choices in one request")]
     Choices(u32),
     #[error("the body is not a page to file: {0}")]
@@ -124,6 +129,9 @@ pub struct Quote {
     pub edited_body: Option<Vec<u8>>,
     /// What the gateway then does to the body, for the backend's prompt cache.
     pub isolation: Isolation,
+    pub places: Places,
+    /// A model only answers it, and does nothing else, so a second run does no harm.
+    pub only_answers: bool,
     /// The output cap that the gateway sets, if the request named none or a higher one.
     pub added_cap: Option<u64>,
     /// The calls of a JSON-RPC batch that `edited_body` leaves out, for the gateway to answer.
@@ -142,6 +150,12 @@ pub struct Quote {
 }
 
 impl Quote {
+    /// What the backend gets for the `body` that was quoted. [`Isolation::under`] must have come first.
+    pub fn take_body(&mut self, body: Vec<u8>) -> Vec<u8> {
+        let places = std::mem::take(&mut self.places);
+        self.isolation.apply(&places, self.edited_body.take().unwrap_or(body))
+    }
+
     fn new(kind: Kind, tariff: Option<Tariff>) -> Result<Self, QuoteError> {
         let tariff = tariff.ok_or(QuoteError::TooDear)?;
         Ok(Self {
@@ -152,6 +166,8 @@ impl Quote {
             tariff,
             edited_body: None,
             isolation: Isolation::NONE,
+            places: Places::default(),
+            only_answers: matches!(kind, Kind::Paid(api) if api.is_for_models()),
             added_cap: None,
             unlisted_calls: None,
             calls: None,
@@ -276,6 +292,8 @@ impl PriceTable {
                     for_output,
                     edited_body,
                     isolation,
+                    places,
+                    only_answers,
                     added_cap,
                 } = request::price(self, route, dialect, body)?;
                 let quote =
@@ -285,6 +303,8 @@ impl PriceTable {
                     output_price: for_output,
                     edited_body,
                     isolation,
+                    places,
+                    only_answers,
                     added_cap,
                     body_type: BodyType::Json,
                     ..quote

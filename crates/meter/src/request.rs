@@ -10,7 +10,7 @@ use crate::features::Features;
 use crate::json::Object;
 use crate::table::{Model, Route, StreamUsage};
 use crate::tariff::{Added, Terms};
-use crate::{Isolation, PriceTable, QuoteError, Usage, guess};
+use crate::{Isolation, Places, PriceTable, QuoteError, Usage, guess};
 
 /// What a tokenizer puts around a prompt that has no chat template.
 const MARKER_TOKENS: u64 = 2;
@@ -28,6 +28,8 @@ pub(crate) struct Priced {
     pub for_output: Money,
     pub edited_body: Option<Vec<u8>>,
     pub isolation: Isolation,
+    pub places: Places,
+    pub only_answers: bool,
     pub added_cap: Option<u64>,
 }
 
@@ -56,7 +58,8 @@ pub(crate) fn price(
     survey.tools.iter().try_for_each(|tools| features.check_tools(tools, 0))?;
 
     let prompts = prompts(&request, dialect)?;
-    let isolation = Isolation::of(&request, route.api, model.prompt_cache.unwrap_or_default())?;
+    let method = model.prompt_cache.unwrap_or_default();
+    let isolation = Isolation::of(&request, route.api, method)?;
     let bytes = isolation.prompt_bytes(body.len()) as u64;
     let input = input(bytes, prompts, &survey, &features, model, dialect);
     let mut edits = Vec::new();
@@ -118,12 +121,15 @@ pub(crate) fn price(
         may_call_tools: features.has_tools() || request.members().any(|(it, _)| it == "functions"),
         added,
     };
+    let edited_body = is_edited.then(|| request.edited(&CAPS, &edits).into_bytes());
     Ok(Priced {
         model: name.into(),
         terms,
         most,
         for_output: most.saturating_sub(cost(input.bound, 0)?),
-        edited_body: is_edited.then(|| request.edited(&CAPS, &edits).into_bytes()),
+        places: Places::of(edited_body.as_deref().unwrap_or(body), route.api, method)?,
+        only_answers: !features.acts,
+        edited_body,
         isolation,
         added_cap,
     })

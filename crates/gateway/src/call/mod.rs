@@ -187,11 +187,10 @@ fn prepare<'a>(
     claimed: Option<(Claimed, Paying)>,
 ) -> Cleared<'a> {
     let Placed { wanted, tagging } = named.place(&gateway.pools, pool, &mut quote);
-    let Quote { kind, model, tariff, price, edited_body, added_cap, unlisted_calls, .. } = quote;
-    let Quote { body_type, mut reply_headers, units_at, calls, .. } = quote;
     let Request { mut head, body, mut memory, .. } = request;
-    let body = edited_body.unwrap_or(body);
-    let body = quote.isolation.apply(body);
+    let body = quote.take_body(body);
+    let Quote { kind, model, tariff, price, added_cap, unlisted_calls, .. } = quote;
+    let Quote { body_type, mut reply_headers, units_at, calls, .. } = quote;
     memory.set(body.capacity());
     if let BodyType::Form(content_type) = &body_type {
         head.forwarded[0] = content_type.as_bytes().into();

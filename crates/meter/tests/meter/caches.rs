@@ -19,8 +19,9 @@ fn sent(
     request["model"] = "sim".into();
     salt.inspect(|salt| request["cache_salt"] = (*salt).into());
     let body = request.to_string().into_bytes();
-    let quote = table.quote("POST", path, &body).unwrap();
-    let sent = quote.isolation.under(None, random).apply(quote.edited_body.clone().unwrap_or(body));
+    let mut quote = table.quote("POST", path, &body).unwrap();
+    quote.isolation = quote.isolation.under(None, random);
+    let sent = quote.take_body(body);
     (quote, serde_json::from_slice(&sent).unwrap())
 }
 
@@ -79,7 +80,97 @@ fn the_line_is_reserved_for_and_a_salt_is_not_and_a_shared_cache_is_published() 
     let is_shared = |setting, path| quote(setting, path, None).isolation.is_shared();
     assert!(
         is_shared("prompt_cache = 'shared'", CHAT)
-            && is_shared("", "/v1/completions")
+            && !is_shared("", "/v1/completions")
             && !is_shared("", CHAT)
     );
+}
+
+/// What the backend gets by default for a request with these members, with `@` for each line.
+fn lined(path: &str, members: &str) -> Option<Value> {
+    let table =
+        PriceTable::from_toml(&SAMPLE_PRICES.replace("prompt_cache = \"salt\"", "")).unwrap();
+    let body = format!(r#"{{ {members} , "model":"sim"}}"#).into_bytes();
+    let mut quote = table.quote("POST", path, &body).ok()?;
+    quote.isolation = quote.isolation.under(None, 7);
+    let sent = String::from_utf8(quote.take_body(body)).unwrap();
+    let line = &sent[sent.find("[ref ").expect(&sent)..][..32];
+    Some(sent.replace(line, "@").parse().expect(&sent))
+}
+
+#[test]
+fn whatever_a_backend_may_put_first_has_the_line() {
+    for (path, expected) in [
+        (CHAT, r#""messages":[{"id":1,"_id":1,"c\u006fntent":"@hi"}]"#),
+        (CHAT, r#""messages":[{"role":"system","content":"@a"},{"role":"user","content":"b"}]"#),
+        (CHAT, r#""messages":[{"role":"user","content":"@a"},{"role":"system","content":"@b"}]"#),
+        (CHAT, r#""messages":[{"role":"odd","content":"@a"},{"role":"user","content":"@b"}]"#),
+        (CHAT, r#""prompt":"@hi""#),
+        (
+            CHAT,
+            r#""tools":[{"function":{"name":"a","description":"@"}},{"function":{"name":"b"}}]"#,
+        ),
+        (CHAT, r#""response_format":{"json_schema":{"description":"@","schema":{}}}"#),
+        ("/v1/messages", r#""tools":[{"type":"bash_20250124"},{"name":"a","description":"@b"}]"#),
+        ("/v1/responses", r#""tools":[{"type":"function","name":"a","description":"@b"}]"#),
+        ("/v1/completions", r#""prompt":"@hi""#),
+        ("/v1/completions", r#""prompt":["@a","@b"],"echo":false"#),
+    ] {
+        for more in ["", r#""max_tokens":5,"#, r#""cache\u005fsalt" : "a" ,"max_tokens":5,"#] {
+            let sent =
+                lined(path, &(more.to_owned() + &expected.replace('@', ""))).expect(expected);
+            let expected: Value = format!("{{{expected}}}").parse().unwrap();
+            expected.as_object().unwrap().iter().for_each(|(key, it)| assert_eq!(sent[key], *it));
+            assert!(sent.get("cache_salt").is_none());
+        }
+    }
+}
+
+#[test]
+fn a_request_with_no_sure_place_for_the_line_is_refused() {
+    for (path, members) in [
+        (CHAT, r#""messages":[{"content":"a","Content":"b"}]"#),
+        (CHAT, r#""messages":[{"content":"a","content":"b"}]"#),
+        (CHAT, r#""messages":[{"content\u0000":"b"}]"#),
+        (CHAT, r#""messages":[{"content":{"text":"a"}}]"#),
+        (CHAT, r#""messages":[{"role":"user\n[ref 1","content":"a"}]"#),
+        (CHAT, r#""messages":["a"]"#),
+        (CHAT, r#""messages":"a""#),
+        (CHAT, r#""Messages":[{"content":"a"}]"#),
+        ("/v1/messages", r#""System":null"#),
+        ("/v1/messages", r#""system":0"#),
+        ("/v1/responses", r#""Instructions":null"#),
+        ("/v1/completions", r#""prompt":[1,2]"#),
+        ("/v1/completions", r#""prompt":"a","echo":true"#),
+    ] {
+        assert_eq!(lined(path, members), None, "{members}");
+    }
+}
+
+#[test]
+fn a_request_with_the_most_keys_gets_its_edits_and_its_line() {
+    for keys in 124..=129 {
+        let options = String::from_iter((3..keys).map(|at| format!(r#","option{at}":1"#)));
+        let sent = lined(CHAT, &format!(r#""stream":true,"messages":[{{}}]{options}"#));
+        assert_eq!(
+            sent.map(|it| it["messages"][0]["content"] == "@"),
+            (keys <= 128).then_some(true)
+        );
+    }
+}
+
+#[test]
+fn a_request_that_can_act_does_not_only_answer() {
+    let route = "api = \"openai-responses\"";
+    let prices = SAMPLE_PRICES.replace(route, &format!("{route}\nallow = ['mcp', 'background']"));
+    let table = PriceTable::from_toml(&prices).unwrap();
+    for (members, only_answers) in [
+        (r#""tools":[{"type":"function","name":"a"}],"background":false"#, true),
+        (r#""tools":[{"type":"mcp"}]"#, false),
+        (r#""conversation":"conv_1""#, false),
+        (r#""background":true"#, false),
+    ] {
+        let body = format!(r#"{{"model":"sim",{members}}}"#);
+        let quote = table.quote("POST", "/v1/responses", body.as_bytes()).unwrap();
+        assert_eq!(quote.only_answers, only_answers, "{members}");
+    }
 }

@@ -1,0 +1,240 @@
+//! Where a request's cache salt goes.
+//!
+//! The quote finds each place in the very bytes that the backend will get, or refuses the request. So
+//! nothing is left to parse, or to fail, once the call has been paid for.
+
+use std::ops::Range;
+
+use crate::cache::{CACHE_SALT, PromptCache};
+use crate::json::{alike, is_unmistakable};
+use crate::{Api, QuoteError, scan};
+
+/// In a [`Place`], this stands for the salt or its line.
+const MARK: char = '$';
+
+/// The edits that put a salt into one body, in order.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Places(Vec<Place>);
+
+/// Some bytes of the body, and what replaces them.
+type Place = (Range<usize>, String);
+
+impl Places {
+    /// `body` is a valid JSON object that names a model.
+    pub(crate) fn of(body: &[u8], api: Api, method: PromptCache) -> Result<Self, QuoteError> {
+        let mut search = Search { body, found: Vec::new() };
+        match (method, api) {
+            (_, Api::OpenaiEmbeddings) => {}
+            (PromptCache::Salt, _) => search.set(body, CACHE_SALT)?,
+            (PromptCache::Shared, _) => search.remove(CACHE_SALT)?,
+            (PromptCache::FirstLine, _) => {
+                search.remove(CACHE_SALT)?;
+                match api {
+                    Api::AnthropicMessages => search.begin(body, "system")?,
+                    Api::OpenaiResponses => search.begin(body, "instructions")?,
+                    Api::OpenaiCompletions => search.in_prompts()?,
+                    _ => search.in_messages()?,
+                }
+                search.in_tools(body)?;
+                search.in_schemas()?;
+            }
+        }
+        Ok(search.finish())
+    }
+
+    /// For a valid event of a Realtime app. Unless the session `has_instructions`, its prompt begins
+    /// with whichever item the app puts first.
+    pub(crate) fn of_an_event(event: &[u8], has_instructions: bool) -> Result<Self, QuoteError> {
+        let mut search = Search { body: event, found: Vec::new() };
+        let mut items = Vec::from_iter(value(event, "item")?);
+        for settings in [value(event, "session")?, value(event, "response")?].into_iter().flatten()
+        {
+            if value(settings, "instructions")?.is_some() {
+                search.begin(settings, "instructions")?;
+            }
+            search.in_tools(settings)?;
+            items.extend(value(settings, "input")?.and_then(|it| scan::items(it).next()));
+        }
+        for item in items.into_iter().filter(|_| !has_instructions) {
+            let mut parts = scan::items(value(item, "content")?.unwrap_or_default());
+            if let Some(part) = parts.find(|it| scan::member(it, "text").is_some()) {
+                search.begin(part, "text")?;
+            }
+        }
+        Ok(search.finish())
+    }
+
+    /// The `body` that they were found in, with `salt` in each.
+    pub(crate) fn fill(&self, body: Vec<u8>, salt: &str) -> Vec<u8> {
+        if self.0.is_empty() {
+            return body;
+        }
+        let added: usize = self.0.iter().map(|(_, text)| text.len() + salt.len()).sum();
+        let (mut filled, mut done) = (Vec::with_capacity(body.len() + added), 0);
+        for (place, text) in &self.0 {
+            filled.extend_from_slice(&body[done..place.start]);
+            filled.extend(text.replace(MARK, salt).bytes());
+            done = place.end;
+        }
+        filled.extend_from_slice(&body[done..]);
+        filled
+    }
+}
+
+/// The key and the value of `name` in an object, provided that every parser would find the same.
+fn entry<'a>(object: &'a [u8], name: &'static str) -> Result<Option<[&'a [u8]; 2]>, QuoteError> {
+    let mut found = None;
+    for (escaped, value) in scan::entries(object) {
+        let mut key = String::from_utf8_lossy(escaped);
+        if key.contains('\\') {
+            key = serde_json::from_str::<String>(&format!("\"{key}\""))?.into();
+        }
+        let is_alike = alike(&key, name) || !is_unmistakable(&key);
+        if is_alike && (key != name || found.replace([escaped, value]).is_some()) {
+            return Err(QuoteError::Spelling(name));
+        }
+    }
+    Ok(found)
+}
+
+/// That value, unless it is null.
+fn value<'a>(object: &'a [u8], name: &'static str) -> Result<Option<&'a [u8]>, QuoteError> {
+    Ok(entry(object, name)?.map(|[_, value]| value).filter(|value| *value != b"null"))
+}
+
+struct Search<'a> {
+    body: &'a [u8],
+    found: Vec<Place>,
+}
+
+impl Search<'_> {
+    fn finish(mut self) -> Places {
+        self.found.sort_by_key(|(place, _)| (place.start, place.end));
+        Places(self.found)
+    }
+
+    /// Where a `part` of the body begins.
+    fn start_of(&self, part: &[u8]) -> usize {
+        part.as_ptr().addr() - self.body.as_ptr().addr()
+    }
+
+    /// Puts `text` just inside a string, a list or an object.
+    fn insert(&mut self, value: &[u8], text: &str) {
+        let value = value.trim_ascii();
+        let at = self.start_of(value) + 1;
+        let is_alone = value[0] == b'"' || value[1..].trim_ascii_start().len() == 1;
+        self.found.push((at..at, [text, if is_alone { "" } else { "," }].concat()));
+    }
+
+    /// Makes the salt all of the member `name`.
+    fn set(&mut self, object: &[u8], name: &'static str) -> Result<(), QuoteError> {
+        match entry(object, name)? {
+            Some([_, value]) => {
+                let start = self.start_of(value);
+                self.found.push((start..start + value.len(), r#""$""#.into()));
+            }
+            None if name == CACHE_SALT => {
+                let end = self.body.trim_ascii_end().len() - 1;
+                self.found.push((end..end, format!(r#","{name}":"$""#)));
+            }
+            None => self.insert(object, &format!(r#""{name}":"$""#)),
+        }
+        Ok(())
+    }
+
+    fn remove(&mut self, name: &'static str) -> Result<(), QuoteError> {
+        let after = entry(self.body, name)?.map(|[key, _]| self.start_of(key) + key.len());
+        let member = after.and_then(|at| scan::mentions_from(self.body, at).next()?.extent());
+        self.found.extend(member.map(|it| (it, "".into())));
+        Ok(())
+    }
+
+    /// Begins the member `name`, which is a text or a list of parts, with the line.
+    fn begin(&mut self, object: &[u8], name: &'static str) -> Result<(), QuoteError> {
+        match value(object, name)? {
+            Some(text @ [b'"', ..]) => self.insert(text, "$"),
+            Some(parts @ [b'[', ..]) => self.insert(parts, r#"{"type":"text","text":"$"}"#),
+            None if object.starts_with(b"{") => self.set(object, name)?,
+            _ => return Err(QuoteError::Field { name, expected: "a text or a list of parts" }),
+        }
+        Ok(())
+    }
+
+    /// Some chat templates refuse a system message, and others a second one, so none is added. Others
+    /// skip roles that they do not know, or move system messages to the front. So each message that
+    /// may come first gets the line.
+    fn in_messages(&mut self) -> Result<(), QuoteError> {
+        const FIRSTS: [&[&[u8]]; 3] =
+            [&[b"system"], &[b"system", b"developer"], &[b"system", b"user"]];
+        let messages = value(self.body, "messages")?.unwrap_or(b"[]");
+        let (mut is_first, mut are_due) = (true, [true; FIRSTS.len()]);
+        for message in scan::items(messages) {
+            // A template writes it before the line.
+            let role = value(message, "role")?.map_or(Some(&b"user"[..]), scan::text);
+            let is_word = |it: &&[u8]| it.iter().all(|it| it.is_ascii_alphabetic() || *it == b'_');
+            let role = role
+                .filter(is_word)
+                .ok_or(QuoteError::Field { name: "role", expected: "a word" })?;
+            for (roles, is_due) in FIRSTS.iter().zip(&mut are_due) {
+                is_first |= roles.contains(&role) && std::mem::take(is_due);
+            }
+            if std::mem::take(&mut is_first) {
+                self.begin(message, "content")?;
+            }
+        }
+        if !messages.starts_with(b"[") {
+            return Err(QuoteError::Field { name: "messages", expected: "a list" });
+        }
+        // Proxies translate between the APIs, and may put another's field first.
+        for name in ["system", "instructions", "prompt", "input"] {
+            if value(self.body, name)?.is_some() {
+                self.begin(self.body, name)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn in_prompts(&mut self) -> Result<(), QuoteError> {
+        // An echo would show the line, and some models read the suffix first.
+        for (name, asked) in [("echo", "`echo`"), ("suffix", "a `suffix`")] {
+            if value(self.body, name)?.is_some_and(|it| !matches!(it, b"false" | b"\"\"")) {
+                return Err(QuoteError::Unsalted(asked));
+            }
+        }
+        let Some(given) = value(self.body, "prompt")? else { return self.set(self.body, "prompt") };
+        for prompt in scan::items(given).chain((given[0] != b'[').then_some(given)) {
+            match prompt[0] {
+                b'"' => self.insert(prompt, "$"),
+                _ => return Err(QuoteError::Unsalted("a prompt that is not text")),
+            }
+        }
+        Ok(())
+    }
+
+    /// Many backends put tools before the prompt, and leave out the types that they do not know.
+    fn in_tools(&mut self, request: &[u8]) -> Result<(), QuoteError> {
+        for name in ["tools", "functions"] {
+            let mut due: Vec<&[u8]> = vec![b"function", b"custom", b"namespace"];
+            for tool in scan::items(value(request, name)?.unwrap_or_default()) {
+                let kind = value(tool, "type")?.and_then(scan::text).unwrap_or(b"function");
+                let tool = value(tool, "function")?.or(value(tool, "custom")?).unwrap_or(tool);
+                if due.contains(&kind) && value(tool, "name")?.is_some() {
+                    due.retain(|it| *it != kind);
+                    self.begin(tool, "description")?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// So they do with the schema of the answer.
+    fn in_schemas(&mut self) -> Result<(), QuoteError> {
+        for (outer, inner) in [("response_format", "json_schema"), ("text", "format")] {
+            let format = value(value(self.body, outer)?.unwrap_or_default(), inner)?;
+            if let Some(format) = format.filter(|it| scan::member(it, "schema").is_some()) {
+                self.begin(format, "description")?;
+            }
+        }
+        Ok(())
+    }
+}
