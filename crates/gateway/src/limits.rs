@@ -3,7 +3,9 @@
 use std::ops::Range;
 use std::time::Duration;
 
-pub use quietmeter_protocol::limits::{BACKEND_TIME, BODY_BYTES, HEAD_BYTES, HEADERS};
+pub use quietmeter_protocol::limits::{
+    BACKEND_TIME, BODY_BYTES, HEAD_BYTES, HEADERS, RPC_REPLY_BYTES,
+};
 
 /// A larger body is hashed and priced off the I/O threads.
 pub const SMALL_BODY_BYTES: usize = 64 << 10;
@@ -32,6 +34,9 @@ pub const MULTIPLEXING: quietmeter_mux::Settings = quietmeter_mux::Settings {
 };
 /// Chunk sizes, their extensions and trailers, beyond eight bytes for each byte of content.
 pub const FRAMING_BYTES: usize = HEAD_BYTES;
+/// The headers of a backend's that a caller is given. Past so many lines, those of one name are joined.
+pub const RETURNED_BYTES: usize = HEAD_BYTES - (2 << 10);
+pub const RETURNED_LINES: usize = HEADERS - 12;
 /// A reply that has to be read whole to find its usage.
 pub const REPLY_BYTES: usize = 128 << 20;
 /// A reply with a fixed price passes through piece by piece unless it is known to be this short.

@@ -148,7 +148,8 @@ impl Connection {
                 (id, ends, block)
             }
         };
-        if block.len() > 2 * FIELDS_BYTES {
+        // One reply's long head must fail only its own stream, and only decoding it keeps HPACK in step.
+        if block.len() > if self.is_client { OVERFLOW_BYTES } else { 2 * FIELDS_BYTES } {
             return Err(Code::Excess);
         }
         if is_last {

@@ -504,6 +504,20 @@ mod tests {
     }
 
     #[test]
+    fn a_reply_whose_head_is_far_too_long_fails_only_its_own_stream() {
+        let (idle, silence, gather) = Default::default();
+        let settings = Settings { streams: 9, window: 1 << 16, idle, silence, gather };
+        let [mut client, mut server] = [true, false].map(|it| Connection::new(settings, it));
+        let ids = [(); 2].map(|()| client.begin().unwrap());
+        ids.iter().for_each(|id| client.send_fields(*id, &[0x82, 0x86, 0x84], true).unwrap());
+        server.receive(&mut &client.out[..], &mut Vec::new()).unwrap();
+        let head = crate::hpack::encode([(":status", &b"200"[..]), ("link", &[b'a'; 99_000])]);
+        server.send_fields(ids[0], &head, false).unwrap();
+        client.receive(&mut &server.out[..], &mut Vec::new()).unwrap();
+        assert_eq!(ids.map(|id| client.stream(id).error), [Some(Error::Reset), None]);
+    }
+
+    #[test]
     fn no_goaway_names_a_later_stream_than_the_one_before() {
         let (idle, silence, gather) = Default::default();
         let settings = Settings { streams: 9, window: 1 << 16, idle, silence, gather };

@@ -6,6 +6,7 @@ use std::future::poll_fn;
 use std::task::Poll;
 use std::time::Instant;
 
+use futures_util::FutureExt;
 use futures_util::future::OptionFuture;
 use quietmeter_meter::dialect::mcp;
 use quietmeter_meter::{Calls, Charge, HangUp, Kind, StreamMeter, UnlistedCalls, socket};
@@ -13,6 +14,7 @@ use quietmeter_protocol::RefundTicket;
 use quietmeter_protocol::api::{
     ANSWER_HEADER, CAP_HEADER, CHARGE_HEADER, Code, ESTIMATED, LENGTH_HEADER, OPEN, TOKENS_HEADER,
 };
+use tokio::task::unconstrained;
 use tokio::time::{sleep_until, timeout_at};
 
 use super::pump::Metered;
@@ -228,7 +230,12 @@ impl<C: Caller> Forward<'_, C> {
             if !self.gateway.refunds.may_start(payment).await {
                 return Err(Unsent::HeldUp);
             }
-            if self.reads_on_until.is_some() || self.caller.has_left() {
+            // Once the call has begun, a broken line must not end it (A6).
+            let has_left = match has_written {
+                true => unconstrained(self.caller.hung_up()).now_or_never().is_some(),
+                false => self.caller.has_left(),
+            };
+            if self.reads_on_until.is_some() || has_left {
                 return Err(Unsent::Left(if has_written {
                     tariff.failed()
                 } else {

@@ -27,6 +27,8 @@ struct Shape {
     /// It is one JSON document, of which a part is of no use.
     is_json: bool,
     is_events: bool,
+    /// No wallet could use more of it.
+    most_bytes: usize,
     /// Its charge, if that does not depend on what follows the head.
     known: Option<Charge>,
 }
@@ -70,6 +72,11 @@ impl<C: Caller> Forward<'_, C> {
             is_short,
             is_json: label == Label::Json || (is_rpc && label != Label::Stream),
             is_events: is_stream,
+            most_bytes: if is_rpc && label != Label::Stream {
+                limits::RPC_REPLY_BYTES
+            } else {
+                usize::MAX
+            },
             known: meter.known(),
         });
         // A film that ends with its connection looks whole wherever it is cut.
@@ -170,14 +177,15 @@ impl<C: Caller> Forward<'_, C> {
         mut meter: ReplyMeter,
         payment: Payment<'_>,
     ) {
+        let tariff = payment.tariff;
         // Lines may be added to events.
         let length = shape.length.filter(|_| !shape.is_events && !payment.is_free());
         answer.head.headers.extend(length.map(length_header));
         self.begin_open(&mut answer, None, Ending::Ticket);
-        let awaits_report = shape.known.is_none() && payment.tariff.counts_units();
+        let awaits_report = shape.known.is_none() && tariff.counts_units();
         let on_hang_up = if awaits_report { HangUp::ReadOn } else { HangUp::Cancel };
         let (mut held_up, mut memory) = (Duration::ZERO, self.holder.memory());
-        let mut last_byte = None;
+        let (mut last_byte, mut bytes) = (None, held.len());
         let stop = loop {
             last_byte = held.last().copied().or(last_byte);
             memory.set(counted(held.capacity(), &answer));
@@ -195,6 +203,10 @@ impl<C: Caller> Forward<'_, C> {
                 Err(stop) => break Some(stop),
             }
             meter.feed(&held[metered..]);
+            bytes += held.len() - metered;
+            if bytes > shape.most_bytes {
+                return drop(payment.settle(tariff.failed()));
+            }
         };
         let is_whole = stop.is_none() && !meter.is_cut();
         if is_whole {
@@ -209,7 +221,7 @@ impl<C: Caller> Forward<'_, C> {
             _ if is_whole => meter.ended(trailer.as_deref()),
             Some(Stop::HungUp) => meter.stopped(),
             _ if held_up >= HOLDING_UP => meter.stopped(),
-            _ if shape.is_json || shape.is_short => payment.tariff.failed(),
+            _ if shape.is_json || shape.is_short => tariff.failed(),
             _ => meter.broken(),
         };
         let ticket = payment.settle(charge);

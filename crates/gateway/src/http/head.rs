@@ -221,7 +221,7 @@ impl BackendHead {
         }
         Ok(Self {
             status,
-            headers: returned,
+            headers: readable(returned)?,
             body,
             keep_alive: is_modern
                 && body != Body::UntilClose
@@ -244,6 +244,24 @@ impl BackendHead {
     pub fn is_success(&self) -> bool {
         (200..300).contains(&self.status)
     }
+}
+
+/// A backend's headers as every wallet can read them, with room left for tags and for the gateway's own.
+/// A head that a wallet refuses would be charged for, and look to it like a broken line.
+fn readable(mut headers: Vec<Header>) -> Result<Vec<Header>, Fault> {
+    for (_, value) in headers.iter_mut().filter(|(_, value)| check_value(value).is_err()) {
+        value.to_mut().iter_mut().filter(|it| it.is_ascii_control()).for_each(|it| *it = b' ');
+    }
+    if headers.len() > limits::RETURNED_LINES {
+        headers.dedup_by(|(name, value), (earlier, list)| {
+            (name == earlier).then(|| list.to_mut().extend(b", ".iter().chain(&**value))).is_some()
+        });
+    }
+    let bytes: usize = headers.iter().map(|(name, value)| name.len() + value.len()).sum();
+    let limit = limits::RETURNED_BYTES;
+    (bytes <= limit)
+        .then_some(headers)
+        .ok_or(Fault::TooLarge { what: "the head, in bytes,", limit })
 }
 
 /// Whether a request's headers say that its caller reads trailers.
@@ -354,6 +372,20 @@ mod tests {
         let (head, _) = BackendHead::parse(reply, &[]).unwrap().unwrap();
         assert_eq!(head.headers, [header("content-type", "Text/Event-Stream; charset=utf-8")]);
         assert!(head.body == Body::UntilClose && !head.keep_alive);
+    }
+
+    #[test]
+    fn a_reply_head_is_made_one_that_a_wallet_can_read_or_is_refused() {
+        let kept = |value: &[u8], lines| {
+            let headers = vec![httparse::Header { name: "link", value }; lines];
+            BackendHead::new(Some(200), &headers, true, &["link".into()]).map(|it| it.headers)
+        };
+        assert_eq!(kept(b"a\x1bb\x7fc", 2).unwrap(), [(); 2].map(|()| header("link", "a b c")));
+        assert_eq!(
+            kept(b"a", 93).unwrap(),
+            [("link".into(), ["a"; 93].join(", ").into_bytes().into())]
+        );
+        assert!(kept(&[b'a'; limits::HEAD_BYTES], 1).is_err());
     }
 
     proptest! {
