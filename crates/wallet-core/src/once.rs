@@ -207,7 +207,7 @@ impl Once {
                 let app = App::Refused { since: now, digest };
                 self.0.push(Entry { likeness, app, fate: Fate::Open(spends) });
             }
-            Input::Decided(ticket, spend) => self.0.retain_mut(|it| it.decide(ticket, spend)),
+            Input::Decided(ticket, spend) => self.0.retain_mut(|it| it.decide(ticket, spend, now)),
             Input::MayHaveRun(ticket) => {
                 for Entry { fate, .. } in &mut self.0 {
                     if matches!(fate, Fate::Open(it) if it.ticket == ticket && !it.may_repeat) {
@@ -269,7 +269,15 @@ impl Entry {
         }
     }
 
+    /// Whether its app was told to try again, and a relay could still have the first try run.
+    fn may_yet_run(&self) -> bool {
+        matches!((self.app, &self.fate), (App::Refused { .. }, Fate::Open(_)))
+    }
+
     fn is_recent(&mut self, now: Millis) -> bool {
+        if self.may_yet_run() {
+            return true;
+        }
         let (App::Orphan { since, .. } | App::Refused { since, .. }) = &mut self.app else {
             return true;
         };
@@ -304,7 +312,7 @@ impl Entry {
         matches!(self.app, App::Waiting(_)) || self.effect() != Effect::Pay
     }
 
-    fn decide(&mut self, ticket: TicketId, spend: Option<(Salt, Money)>) -> bool {
+    fn decide(&mut self, ticket: TicketId, spend: Option<(Salt, Money)>, now: Millis) -> bool {
         if let Fate::Open(own) = &self.fate
             && own.ticket == ticket
         {
@@ -314,6 +322,9 @@ impl Entry {
                 Some((_, charge)) => Fate::Charged(charge),
                 None => Fate::Void,
             };
+            if let App::Refused { since, .. } = &mut self.app {
+                *since = now;
+            }
         }
         self.matters()
     }
@@ -397,6 +408,17 @@ mod tests {
             once.handle(0, Input::Decided(ticket, Some((8, Money::ZERO))));
             assert_eq!(pays(&once, 0, asker(0, 2, true)), !may_hide_it);
         }
+    }
+
+    #[test]
+    fn a_refused_spend_guards_its_repeat_until_ten_minutes_after_it_is_decided() {
+        let (mut once, ticket, late) = (Once::default(), TicketId::first(1, 0), 9 * TEN_MINUTES);
+        let Input::Asks(first) = asker(0, 1, true) else { unreachable!() };
+        once.handle(0, Input::Refused(first, Spends { ticket, salts: vec![7], may_repeat: true }));
+        assert_eq!(once.handle(late, asker(0, 1, true)), Some(Effect::Decide(ticket)));
+        once.handle(late, Input::Decided(ticket, Some((7, Money::MAX))));
+        assert!(!pays(&once, late + TEN_MINUTES - 1, asker(0, 1, true)));
+        assert!(pays(&once, late + TEN_MINUTES, asker(0, 1, true)));
     }
 
     #[test]

@@ -43,16 +43,17 @@ pub(crate) async fn pay(
     kind: Kind,
     caller: &Caller,
 ) -> Result<Answer> {
-    let mut payer = Payer::new(wallet, request, caller.guest.as_ref(), Purpose::Call);
+    let mut payer = Payer::new(wallet, request, caller.guest.clone(), Purpose::Call);
     let is_a_models = matches!(kind, Kind::Paid(api) if api.is_for_models());
-    let (mut call, mut cause) = (Call::new(payer.digest, is_a_models), Error::NoProgress);
     Box::pin(caller.clear(wallet)).await?;
     let mut held = payer.find_lane().await?;
+    let (mut call, mut cause) = (Call::new(payer.digest, payer.only_answers), Error::NoProgress);
     let mut outcome = payer.offer(&mut held).await;
     loop {
         let next = match outcome {
             Outcome::Answered(reply, sent) => {
-                return Ok(Answer::new(wallet, reply, Some(sent)).await.holding(held, is_a_models));
+                let answer = Answer::new(wallet, reply, Some(sent)).await;
+                return Ok(answer.holding(held, is_a_models));
             }
             Outcome::Settled(settled, delivery) => {
                 let charge = settled.charge_for(payer.digest);
@@ -123,7 +124,9 @@ pub(crate) async fn sign(wallet: &Wallet, request: &Request) -> Result<Spend> {
 struct Payer<'a> {
     wallet: &'a Wallet,
     request: Request,
-    guest: Option<&'a Guest>,
+    guest: Option<Guest>,
+    /// What its quote says.
+    only_answers: bool,
     digest: Element,
     purpose: Purpose,
     patience: Patience,
@@ -133,18 +136,14 @@ struct Payer<'a> {
 }
 
 impl<'a> Payer<'a> {
-    fn new(
-        wallet: &'a Wallet,
-        request: &Request,
-        guest: Option<&'a Guest>,
-        purpose: Purpose,
-    ) -> Self {
+    fn new(wallet: &'a Wallet, request: &Request, guest: Option<Guest>, purpose: Purpose) -> Self {
         let digest = request.digest(&wallet.home.identity.id);
         let request = request.clone();
         Self {
             wallet,
             request,
             guest,
+            only_answers: false,
             digest,
             purpose,
             patience: Patience::default(),
@@ -157,7 +156,7 @@ impl<'a> Payer<'a> {
         let signed = held.prove(self.wallet, &self.request, self.purpose).await;
         self.patience.has_met_a_home |= matches!(&signed, Ok(Some(it)) if it.region.is_some());
         let signed = signed.map(|it| it.map(|it| Signed { room: self.room.clone(), ..it }));
-        offer(signed, held.fee, self.guest, IfRunning::Wait).await
+        offer(signed, held.fee, self.guest.as_ref(), IfRunning::Wait).await
     }
 
     /// Whether the ticket says that the caller had left before any backend was called: the charge is
@@ -189,6 +188,8 @@ impl<'a> Payer<'a> {
                 }
                 self.wallet.prices.consent.check_call(&prices, &self.request, &quote).await?;
                 self.request = self.request.quoted_at(&quote.rates());
+                self.only_answers = quote.only_answers;
+                self.guest.iter_mut().for_each(|it| it.may_repeat &= quote.only_answers);
                 Cost::of(&quote)
             }
         };

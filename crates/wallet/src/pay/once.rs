@@ -42,7 +42,7 @@ pub struct Guest {
     visit: Visit,
     likeness: Element,
     /// A second run does no harm, as with a model, which only answers.
-    may_repeat: bool,
+    pub(super) may_repeat: bool,
 }
 
 /// Dropping it says that the app has hung up, or that the end of its reply has left.
