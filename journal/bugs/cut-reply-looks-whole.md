@@ -10,6 +10,7 @@ went out with chunks, which the caller's next call read in place of its answer.
 **Fix.** A failed read is now `Fault::Broken`, which ends no body. The connection remembers it, because the kernel reports a reset only once. A socket that carries a reply without chunks is set to reset
 from the reply's head until its last byte, which also covers an eviction or a crash. A 204 is never a stream, and the HTTP/1.1 front writes no body after one, whoever asks.
 
-**Left as it was.** A TLS backend that closes without `close_notify` still ends such a body. Common servers do that after every whole reply.
+**With TLS.** A close without `close_notify` was at first left to end such a body, since common servers close so after every whole reply. `cut-tls-reply-looks-whole`, by a model, then showed half a table as a paid 200.
+Such a close is now a break, unless the body shows its own end, as JSON, JSON-RPC and a model's stream do. The cost is that those servers must give any other reply a length or chunks.
 
 **Tests.** `a_reply_that_is_cut_never_ends_as_a_whole_one_does` and `a_stream_that_is_answered_with_204_has_its_ticket_in_the_head_and_no_body`. The fix costs two system calls for a reply in HTTP/1.0.

@@ -79,6 +79,8 @@ impl<C: Caller> Forward<'_, C> {
             },
             known: meter.known(),
         });
+        let shows_its_end = shape.is_none() || label == Label::Json || is_rpc;
+        answer.needs_its_close = answer.ends_with_its_connection() && !shows_its_end;
         // A film that ends with its connection looks whole wherever it is cut.
         let has_no_trailer = (length.is_some() && !answer.has_trailers_to_come())
             || (label == Label::Media && answer.ends_with_its_connection());

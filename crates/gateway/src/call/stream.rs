@@ -104,6 +104,7 @@ impl<C: Caller> Forward<'_, C> {
             answer.head.headers.retain(|(name, _)| name != "content-type");
             answer.head.headers.push(header("content-type", EVENT_STREAM));
         }
+        answer.take_for_events();
         self.begin_open(answer, None, Ending::Plain);
         let (stream, end) = self.pass_events(stream).await;
         // Boxed, so that an open stream does not carry the state of this phase.

@@ -7,12 +7,14 @@
 
 mod alarm;
 mod body;
+mod comments;
 mod head;
 mod socket;
 mod wire;
 
 pub use alarm::Alarm;
 pub use body::Body;
+pub use comments::Comments;
 pub use head::{BackendHead, Header, RequestHead, declared_length, header, takes_trailers};
 pub use socket::{Following, Socket, tcp_of};
 pub use wire::Wire;

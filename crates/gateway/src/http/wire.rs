@@ -34,13 +34,23 @@ pub struct Wire {
     units: Option<Box<[u8]>>,
     /// A read has failed. The kernel says so once, and then reports an ordinary close.
     is_broken: bool,
+    /// Without ending TLS first, so that only the message itself can show that it is whole.
+    pub has_closed_abruptly: bool,
     alarm: Alarm,
 }
 
 impl Wire {
     pub fn new(socket: Socket) -> Self {
         let (unread, alarm) = (Vec::new(), Alarm::new());
-        Self { socket, unread, framing: 0, units: None, is_broken: false, alarm }
+        Self {
+            socket,
+            unread,
+            framing: 0,
+            units: None,
+            is_broken: false,
+            has_closed_abruptly: false,
+            alarm,
+        }
     }
 
     /// Has `runtime` watch the socket and keep its time from now on. An error changes nothing.
@@ -327,7 +337,9 @@ impl Wire {
             io_thread::count_read();
             self.unread.extend_from_slice(landing.filled());
             // Many servers close in good order without ending TLS first.
-            self.is_broken |= read.is_err_and(|it| it.kind() != io::ErrorKind::UnexpectedEof);
+            let failure = read.err().map(|it| it.kind());
+            self.has_closed_abruptly |= failure == Some(io::ErrorKind::UnexpectedEof);
+            self.is_broken |= failure.is_some_and(|it| it != io::ErrorKind::UnexpectedEof);
             let end = if self.is_broken { Fault::Broken } else { Fault::Closed };
             Poll::Ready(if landing.filled().is_empty() { Err(end) } else { Ok(()) })
         })

@@ -11,7 +11,7 @@ use super::mask::Mask;
 use super::tagging::Tagged;
 use super::unpack::{self, Unpacker};
 use super::{Name, Tagging};
-use crate::http::{BackendHead, Body, Fault};
+use crate::http::{BackendHead, Body, Comments, Fault};
 use crate::limits::{self, READ_BYTES};
 use crate::load::holder::Memory;
 
@@ -20,10 +20,14 @@ pub(crate) struct BackendReply {
     pub head: BackendHead,
     /// It has a `Content-Encoding` that the gateway does not know.
     pub is_unreadable: bool,
+    /// Its body does not show its own end, so a dead TLS server must not pass for that.
+    pub needs_its_close: bool,
     sent: Sent,
     /// Until the last byte has been unpacked.
     unpacker: Option<Box<Unpacker>>,
     tagged: Option<Box<Tagged>>,
+    /// If its caller will read it as events.
+    comments: Option<Comments>,
 }
 
 impl BackendReply {
@@ -37,7 +41,14 @@ impl BackendReply {
         }
         let mask = &sent.server.0.backend.mask;
         head.headers.iter_mut().for_each(|(_, value)| _ = mask.answer(value.to_mut()));
-        Self { head, is_unreadable, sent, unpacker, tagged: None }
+        let label = Label::of(head.header("content-type").unwrap_or_default());
+        let comments = (label == Label::Stream && !is_unreadable).then(Comments::default);
+        Self { head, is_unreadable, needs_its_close: false, sent, unpacker, tagged: None, comments }
+    }
+
+    /// Before any of it is read: its caller will read it as events, whatever its label says.
+    pub fn take_for_events(&mut self) {
+        self.comments.get_or_insert_default();
     }
 
     /// From now on its ids say which server made them.
@@ -105,6 +116,7 @@ impl BackendReply {
         self.sent.line.take_body(&mut self.head.body, packed)?;
         self.unpack(&mut data)?;
         self.tagged.iter_mut().for_each(|it| it.feed(&mut data, 0));
+        self.comments.iter_mut().for_each(|it| it.spoil(&mut data));
         Ok(data)
     }
 
@@ -183,7 +195,14 @@ impl BackendReply {
             }
             self.unpack(data)?;
         }
+        if self.needs_its_close
+            && matches!(&self.sent.line, Line::Own(wire) if wire.has_closed_abruptly)
+            && self.is_done()
+        {
+            return Err(Fault::Malformed("it has no length, and its TLS had no close_notify"));
+        }
         self.tagged.iter_mut().for_each(|it| it.feed(data, before));
+        self.comments.iter_mut().for_each(|it| it.spoil(&mut data[before..]));
         Ok(())
     }
 
