@@ -89,6 +89,8 @@ pub struct Store {
     slips: Slips,
     /// Billing redeems nothing unless a test has it do so.
     pub holds_vouchers: bool,
+    /// As after a reopening, only their counterfoils find them.
+    pub has_lost_payouts: bool,
     /// Payouts from before this are kept only for their counterfoils to find.
     horizon: Epoch,
 }
@@ -282,7 +284,8 @@ impl Store {
         let is_found = |Claim { epoch, floor, .. }| {
             epochs.contains(&epoch) && epoch >= self.horizon && self.schedule.of(floor) == of
         };
-        self.records.get(&id).filter(|record| is_found(record.message.claim))
+        let kept = self.records.get(&id).filter(|it| !(it.is_paid_out && self.has_lost_payouts));
+        kept.filter(|record| is_found(record.message.claim))
     }
 
     pub fn runs_of(&self, digest: Element) -> usize {

@@ -40,14 +40,16 @@ impl World {
         }
     }
 
-    /// Whether the wallet shows one, and a gateway takes it. That renews a payout which is open or untold (W8).
+    /// Whether the wallet shows one, and a gateway takes it. That renews an expired payout which is open or untold (W8).
     pub(super) fn look_up_by_counterfoil(&mut self, ticket: TicketId, scene: &Scene) -> bool {
-        if self.gateways == Gateways::Old || self.lanes.counterfoil_to_show(ticket, scene).is_none()
-        {
+        if self.gateways == Gateways::Old || self.lanes.counterfoil_to_show(ticket).is_none() {
             return false;
         }
         let store = &mut self.store;
         let record = store.records.get_mut(&ticket).unwrap();
+        if self.epoch - record.message.claim.epoch < self.lifetime {
+            return true;
+        }
         if record.ticket.is_none() {
             record.sign(&store.schedule, Money::ZERO);
             record.ticket.as_mut().unwrap().refund.epoch = self.epoch - 1;

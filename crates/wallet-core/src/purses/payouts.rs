@@ -254,11 +254,9 @@ impl Purses {
         }
     }
 
-    /// For a look-up, once a refund of the payout's own epoch would come too late (W8).
+    /// For every look-up (W8). The store forgets a payout after a lifetime, and a reopened shard at any age.
     pub(super) fn counterfoil_to_show(&self, ticket: PurseId) -> Option<Counterfoil> {
-        let paid = self.common.listing.payouts.get(&ticket)?.paid?;
-        paid.counterfoil
-            .filter(|_| self.scene.epoch.saturating_sub(paid.epoch) >= self.scene.lifetime)
+        self.common.listing.payouts.get(&ticket)?.paid?.counterfoil
     }
 
     /// Whether a look-up would void it (W6), or would have by now.

@@ -309,7 +309,7 @@ async fn look(wallet: &Wallet, lane: LaneId, fee: Money) -> Result<()> {
             let is_spent = bridge::find(wallet, ticket, epochs).await?;
             return Ok(if is_spent { None } else { Some(Found::NotSpent) });
         }
-        if let Some(counterfoil) = state.lanes.counterfoil_to_show(ticket, &scene)
+        if let Some(counterfoil) = state.lanes.counterfoil_to_show(ticket)
             && let Some(found) = wallet.home.gateways.look_up_by(sought, counterfoil).await?
         {
             return Ok(Some(found));

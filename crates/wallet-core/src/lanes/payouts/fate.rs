@@ -307,17 +307,15 @@ impl Lanes {
         }
     }
 
-    /// For a look-up of `ticket`, once a refund of the payout's own epoch would come too late.
-    pub fn counterfoil_to_show(&self, ticket: TicketId, scene: &Scene) -> Option<Counterfoil> {
-        let counterfoil = self.holding(ticket)?.counterfoil()?;
-        let age = scene.epoch.saturating_sub(counterfoil.payout().epoch);
-        (age >= scene.lifetime).then_some(counterfoil)
+    /// For every look-up of `ticket`, since a reopened shard can have forgotten a payout of any age.
+    pub fn counterfoil_to_show(&self, ticket: TicketId) -> Option<Counterfoil> {
+        self.holding(ticket)?.counterfoil()
     }
 
     /// Whether a refund ticket for `ticket` may name `epoch` as that of a renewed payout. One of another
     /// generation could come from a stolen key, and could never be spent.
     pub fn is_renewal(&self, ticket: TicketId, epoch: Epoch, scene: &Scene) -> bool {
-        let (lane, shown) = (self.holding(ticket), self.counterfoil_to_show(ticket, scene));
+        let (lane, shown) = (self.holding(ticket), self.counterfoil_to_show(ticket));
         lane.zip(shown).is_some_and(|(lane, shown)| {
             (shown.payout().epoch + 1..=scene.epoch).contains(&epoch)
                 && scene.schedule.of(epoch) == lane.generation(scene)

@@ -180,6 +180,20 @@ fn an_unredeemed_payout_comes_back_however_early_its_wallet_renews_and_however_l
 }
 
 #[test]
+fn a_lapsed_payout_comes_back_although_a_reopened_shard_has_forgotten_it() {
+    let (mut world, _) = with_a_payout(12, 40 * CENT, false);
+    (world.epoch, world.now) = (world.epoch + 1, world.now + 10_000_000);
+    world.switch();
+    world.store.has_lost_payouts = true;
+    let renew = Goal::Renew(world.now, world.epoch);
+    run(&mut world, renew);
+    assert_eq!(
+        (world.lanes.withdrawn(), world.totals().balance + world.store.charged),
+        (0, DOLLAR)
+    );
+}
+
+#[test]
 fn a_forgotten_payout_with_no_counterfoil_is_shown_as_in_doubt() {
     for (made_by, in_doubt) in [(Gateways::Honest, 0), (Gateways::Old, DOLLAR)] {
         let mut world = with_a_payout_from(made_by, 12, DOLLAR, true).0;

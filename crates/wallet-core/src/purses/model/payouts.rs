@@ -3,8 +3,9 @@
 use quietmeter_credit::TicketId;
 use quietmeter_protocol::{DeploymentId, Epoch, Money, Payee, Refund, VoucherKey, void_ages};
 
+use super::scenarios::{DOLLAR, funded};
 use super::store::{Answer, Packet, Record, Store};
-use crate::purses::PaidOut;
+use crate::purses::{Goal, PaidOut};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Fate {
@@ -81,7 +82,8 @@ impl Store {
 
     pub fn ask_about_payout(&mut self, ticket: TicketId, has_counterfoil: bool) -> Answer {
         let age = self.scene.epoch - self.payouts[&ticket].packet.draft.epoch;
-        if has_counterfoil || void_ages(self.scene.lifetime).contains(&age) {
+        let ages = void_ages(self.scene.lifetime);
+        if ages.contains(&age) || has_counterfoil && age >= ages.end {
             self.bill(ticket, true);
         }
         self.tell(ticket)
@@ -119,5 +121,27 @@ impl Store {
             }
         };
         self.answer(&Record { packet, charge: Some(charge.nanos()) }, None)
+    }
+}
+
+#[test]
+fn a_payout_that_a_reopened_shard_has_forgotten_ends_as_any_other() {
+    for (voids, switches) in [(true, false), (true, true), (false, true)] {
+        let mut world = funded(20 * DOLLAR, false);
+        world.withdraw(0, Some(15 * DOLLAR), "a", None);
+        world.poll(0);
+        assert!(world.run_until(|it| !it.devices[0].withdrawn.is_empty()));
+        let (ticket, _) = world.store.unpaid_payouts().next().unwrap();
+        world.store.records.remove(&ticket);
+        world.store.bill(ticket, voids);
+        if switches {
+            let scene = &mut world.store.scene;
+            scene.schedule = scene.schedule.clone().then(scene.epoch + 1).unwrap();
+        }
+        world.sleep(1);
+        assert!(world.reach(0, Goal::Check { is_thorough: true }) && world.reach(0, Goal::Upkeep));
+        let purses = &world.devices[0].purses;
+        assert_eq!(purses.totals().withdrawn, if voids { 0 } else { 15 * DOLLAR });
+        assert_eq!((purses.has_old_money(), purses.totals().balance), (false, world.left()));
     }
 }
