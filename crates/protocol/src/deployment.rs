@@ -23,7 +23,9 @@ impl FromStr for DeploymentId {
     type Err = DecodeError;
 
     fn from_str(text: &str) -> Result<Self, DecodeError> {
-        hex::FromHex::from_hex(text.trim()).map(Self).map_err(|_| DecodeError::Hex)
+        hex::FromHex::from_hex(crate::typed::without_blanks(text))
+            .map(Self)
+            .map_err(|_| DecodeError::Hex)
     }
 }
 

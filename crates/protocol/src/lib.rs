@@ -49,7 +49,7 @@ pub use relays::{Relay, RelayList};
 pub use resume::{GatewayName, RESUME_TIME, Resume, STALL_TIME, Token};
 pub use sector::Sector;
 pub use spend::{Claim, PROOF_BYTES, Proof, Spend};
-pub use typed::{BadPort, port_in};
+pub use typed::{BadPort, is_blank, is_invisible, port_in};
 pub use voucher::{
     PAYOUT_UNIT, PaidTo, Payee, PayeeError, PayoutClaim, PayoutOffer, PayoutReply, PayoutRequest,
     RefundReply, SLIPS_PER_PAYOUT, SLIPS_PER_TICKET, Voucher, VoucherId, VoucherKey,

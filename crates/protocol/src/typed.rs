@@ -17,9 +17,37 @@ pub fn port_in(authority: &str) -> Result<Option<u16>, BadPort> {
     after_user_and_brackets.split_once(':').map(port).transpose()
 }
 
+/// Whether it shows as nothing at all: Unicode's `Default_Ignorable_Code_Point`.
+pub fn is_invisible(letter: char) -> bool {
+    matches!(
+        u32::from(letter),
+        0xad | 0x34f
+            | 0x61c
+            | 0x115f..=0x1160
+            | 0x17b4..=0x17b5
+            | 0x180b..=0x180f
+            | 0x200b..=0x200f
+            | 0x202a..=0x202e
+            | 0x2060..=0x206f
+            | 0x3164
+            | 0xfe00..=0xfe0f
+            | 0xfeff
+            | 0xffa0
+            | 0xfff0..=0xfff8
+            | 0x1bca0..=0x1bca3
+            | 0x1d173..=0x1d17a
+            | 0xe0000..=0xe0fff
+    )
+}
+
 /// What mail, chat programs and editors add to a text.
-pub(crate) fn is_blank(letter: char) -> bool {
-    letter.is_whitespace() || letter == '\u{feff}'
+pub fn is_blank(letter: char) -> bool {
+    letter.is_whitespace() || is_invisible(letter)
+}
+
+/// Whether it shows as nothing, or just as a plain space or hyphen does.
+pub(crate) fn is_disguised(letter: char) -> bool {
+    is_blank(letter) && letter != ' ' || matches!(letter, '\u{2010}' | '\u{2011}')
 }
 
 /// For a text that has no blanks of its own.

@@ -7,7 +7,7 @@ use std::str::FromStr;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
-use crate::typed::{is_blank, without_blanks};
+use crate::typed::{is_disguised, without_blanks};
 use crate::wire::{Reader, from_base64, to_base64};
 use crate::{
     Counterfoil, DecodeError, DeploymentId, Document, Element, Epoch, Generation, HeadKey, Money,
@@ -61,13 +61,27 @@ impl Payee {
     pub fn as_str(&self) -> &str {
         &self.0
     }
+
+    /// The reference with each character spelt out that makes it look like another. `None` if it has none.
+    pub fn unmasked(&self) -> Option<String> {
+        let spelt = |letter| match is_disguised(letter) {
+            true => format!("<U+{:04X}>", u32::from(letter)),
+            false => String::from(letter),
+        };
+        self.0.contains(is_disguised).then(|| self.0.chars().map(spelt).collect())
+    }
+}
+
+/// Other invisible characters stay, since vouchers that have them must still be read.
+fn trimmed(payee: &str) -> &str {
+    payee.trim_matches(|letter: char| letter.is_whitespace() || letter == '\u{feff}')
 }
 
 impl TryFrom<String> for Payee {
     type Error = PayeeError;
 
     fn try_from(text: String) -> Result<Self, PayeeError> {
-        let is_plain = text == text.trim_matches(is_blank) && !text.contains(char::is_control);
+        let is_plain = text == trimmed(&text) && !text.contains(char::is_control);
         let fits = (1..=Self::MAX_BYTES).contains(&text.len());
         (is_plain && fits).then_some(Self(text)).ok_or(PayeeError)
     }
@@ -84,7 +98,7 @@ impl FromStr for Payee {
     type Err = PayeeError;
 
     fn from_str(text: &str) -> Result<Self, PayeeError> {
-        text.trim_matches(is_blank).to_owned().try_into()
+        trimmed(text).to_owned().try_into()
     }
 }
 
@@ -330,7 +344,10 @@ mod tests {
         let voucher = sign("Zo\u{eb} 7");
         assert_eq!(format!("\u{feff} {voucher}\r\n").parse(), Ok(voucher.clone()));
         let text = voucher.to_string();
-        assert_eq!(format!("{}\r\n {}", &text[..72], &text[72..]).parse(), Ok(voucher.clone()));
+        assert_eq!(
+            format!("\u{200e}{}\u{ad}\r\n {}", &text[..72], &text[72..]).parse(),
+            Ok(voucher.clone())
+        );
         assert_eq!(check(&voucher.to_string(), id), Ok(()));
         assert!(check(&voucher.to_string(), DeploymentId([3; 32])).is_err());
         assert_eq!(sign("another").id(), voucher.id());
@@ -350,5 +367,15 @@ mod tests {
             assert_eq!(bad.parse::<Payee>(), Err(PayeeError), "{bad:?}");
         }
         assert!(serde_json::from_str::<Payee>("\" r-1\"").is_err());
+    }
+
+    #[test]
+    fn a_payee_that_looks_like_another_is_kept_as_it_is_and_can_be_spelt_out() {
+        let unmasked = |text: &str| text.parse::<Payee>().unwrap().unmasked();
+        assert_eq!(unmasked("Zo\u{eb} r-1"), None);
+        assert_eq!(
+            unmasked("\u{200e}r\u{2011}1\u{a0}a\u{fe0f}").unwrap(),
+            "<U+200E>r<U+2011>1<U+00A0>a<U+FE0F>"
+        );
     }
 }

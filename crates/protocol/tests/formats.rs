@@ -140,6 +140,9 @@ fn a_code_survives_mail_and_knows_its_deployment() {
     let code = DepositCode::new(&DeploymentId([3; 32]), Commitment(Element::from(4)), 9);
     let text = code.to_string().to_uppercase();
     assert_eq!(format!("\u{feff} {}\r\n{}\n", &text[..40], &text[40..]).parse(), Ok(code));
+    let pasted = |text: &str| format!("\u{202a}{}\u{200b}{}\u{202c}", &text[..40], &text[40..]);
+    assert_eq!(pasted(&text).parse(), Ok(code));
+    assert_eq!(pasted(&"07".repeat(32)).parse(), Ok(DeploymentId([7; 32])));
     assert!(code.is_for(&DeploymentId([3; 32])) && !code.is_for(&DeploymentId([4; 32])));
 }
 

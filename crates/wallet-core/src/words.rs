@@ -7,6 +7,7 @@ use std::fmt;
 
 use bip39::{Language, Mnemonic};
 use quietmeter_credit::WalletSecret;
+use quietmeter_protocol::is_invisible;
 use zeroize::Zeroizing;
 
 /// How many words a wallet has.
@@ -17,6 +18,8 @@ pub const MAX_BYTES: usize = 4096;
 /// The most words that are suggested for a mistyped one, and the most slips of the pen that they differ by.
 const SUGGESTIONS: usize = 3;
 const SLIPS: usize = 2;
+/// A text of another length with more unknown words than this is no wallet's words at all.
+const STRAYS: usize = 4;
 
 /// Whoever has these can spend all of a wallet's credit, and link all of its calls.
 #[derive(Clone)]
@@ -57,10 +60,12 @@ impl Words {
             return Err(BadWords::TooLong);
         }
         let text = Zeroizing::new(text.to_lowercase());
-        let typed = in_order(&text);
-        if typed.len() != COUNT {
-            return Err(BadWords::Count(typed.len()));
-        }
+        let mut as_shown = text.clone();
+        as_shown.retain(|letter| !is_invisible(letter));
+        // An invisible character is mostly inside a word, but may be all that parts two.
+        let parted = Some(in_order(&text)).filter(|it| it.len() == COUNT);
+        let typed = parted.unwrap_or_else(|| in_order(&as_shown));
+        let count = typed.len();
         let are_cut = typed.iter().all(|word| word.len() <= 4);
         let (mut whole, mut mistyped) = (Zeroizing::new(String::with_capacity(256)), Vec::new());
         for (place, typed) in (1..).zip(typed) {
@@ -69,6 +74,10 @@ impl Words {
                 Some(word) => whole.extend([word, " "]),
                 None => mistyped.push(Mistyped::new(place, typed)),
             }
+        }
+        // A word that was split, or two that were joined, say more than their count does.
+        if count != COUNT && !(1..=STRAYS.min(count / 2)).contains(&mistyped.len()) {
+            return Err(BadWords::Count(count));
         }
         if !mistyped.is_empty() {
             return Err(BadWords::Mistyped(mistyped));
@@ -185,6 +194,8 @@ mod tests {
             TEXT.to_uppercase(),
             format!("\u{feff}  \"{}\".\r\n", list().join(",\u{a0}")),
             list().join("\r\n- "),
+            list().join("\u{200b}"),
+            TEXT.replace("an", "a\u{ad}n").replace("ou", "o\u{200b}u"),
             (0..COUNT).map(|at| numbered(at, "N")).collect(),
             (0..COUNT).map(|at| numbered(at, "\n1. ")).collect(),
             columns.collect(),
@@ -203,6 +214,16 @@ mod tests {
             "word 2, `amuont`, is mistyped: it may be `amount`; word 3, `zzzzzzzz`, is mistyped; \
              word 24, `unawarely`, is mistyped: it may be `unaware`"
         );
+    }
+
+    #[test]
+    fn a_word_that_is_split_or_joined_is_named() {
+        for (text, named) in [
+            (TEXT.replace("rhythm", "rhy-\nthm"), "word 18, `rhy`"),
+            (TEXT.replace("cage ", "cage"), "word 7, `cagecandy`"),
+        ] {
+            assert!(read(&text).unwrap_err().to_string().starts_with(named), "{text}");
+        }
     }
 
     #[test]

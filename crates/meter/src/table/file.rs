@@ -98,9 +98,7 @@ impl PriceTable {
 
 /// Whether a character leaves no mark, as those do that come along when a name is pasted.
 fn is_unseen(character: char) -> bool {
-    character.is_whitespace()
-        || character.is_control()
-        || matches!(character, '\u{ad}' | '\u{200b}'..='\u{200f}' | '\u{202a}'..='\u{202e}' | '\u{2060}'..='\u{206f}' | '\u{feff}')
+    quietmeter_protocol::is_blank(character) || character.is_control()
 }
 
 /// What has to be right before the settings can be read.

@@ -9,7 +9,9 @@ use clap::{Args, Subcommand};
 use quietmeter_ledger_client::{
     IfExpired, Pause, PayoutSetting, PayoutStatus, Redemption, Verdict, verdict_as_json,
 };
-use quietmeter_protocol::{Chain, Dollars, Generation, Money, PAYOUT_UNIT, Scheme, Voucher};
+use quietmeter_protocol::{
+    Chain, Dollars, Generation, Money, PAYOUT_UNIT, Scheme, Voucher, is_blank,
+};
 use serde::Serialize;
 
 use super::Operator;
@@ -215,9 +217,9 @@ impl Operator {
         let place = |line| format!("line {line} of {}", file.display());
         let text = std::fs::read_to_string(file);
         let text = text.with_context(|| format!("cannot read {} as UTF-8", file.display()))?;
-        let lines = (1..).zip(text.trim_start_matches('\u{feff}').lines());
+        let lines = (1..).zip(text.lines());
         let (lines, texts): (Vec<usize>, Vec<_>) =
-            lines.filter(|(_, text)| !text.trim().is_empty()).unzip();
+            lines.filter(|(_, text)| !text.chars().all(is_blank)).unzip();
         let parse = |(line, text): (&usize, &str)| {
             text.parse().with_context(|| format!("nothing changed: {} is no voucher", place(*line)))
         };

@@ -119,6 +119,26 @@ async fn a_payout_keeps_every_reference_and_instead_of_never_makes_a_new_one(
 }
 common::under_each_scheme!(a_payout_keeps_every_reference_and_instead_of_never_makes_a_new_one);
 
+async fn a_repeat_that_leaves_out_instead_of_withdraws_nothing_more(scheme: Scheme) -> Result<()> {
+    let (testbed, stand_in, _, cli) = behind_a_stand_in(scheme).await?;
+    let id = |text: &str| text.parse::<quietmeter_protocol::Voucher>().unwrap().id();
+    let first = withdraw(&cli, "0.20", "r-1").await?;
+    stand_in.rule(|_| Act::Reply(400, refusal("invalid_request", false)));
+    for payee in ["r-2", "r-3"] {
+        assert!(instead_of(&cli, "0.20", payee, "r-1").await.is_err());
+    }
+    stand_in.rule(|_| Act::Pass);
+    fails(withdraw(&cli, "0.30", "r-2").await, "is of $0.20");
+    assert_eq!(id(&withdraw(&cli, "0.20", "r-2").await?), id(&first));
+    assert_eq!(testbed.operator.audit().await?.paid_out, (20 * CENT).into());
+
+    operator(&testbed, &["payouts", "void", &first]).await?;
+    assert_ne!(id(&withdraw(&cli, "0.30", "r-3").await?), id(&first));
+    assert_eq!(testbed.operator.audit().await?.paid_out, (30 * CENT).into());
+    Ok(())
+}
+common::under_each_scheme!(a_repeat_that_leaves_out_instead_of_withdraws_nothing_more);
+
 async fn a_restored_wallet_knows_which_payout_is_whose_redeemed_or_not(
     scheme: Scheme,
 ) -> Result<()> {

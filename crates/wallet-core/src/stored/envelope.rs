@@ -85,7 +85,7 @@ pub fn unwrap(kind: &str, bytes: &[u8]) -> Result<Contents, Flaw> {
 
 fn tidied(text: &str) -> Zeroizing<String> {
     let mut tidy = Zeroizing::new(String::with_capacity(text.len() + 2));
-    for line in text.trim_start_matches('\u{feff}').split(['\n', '\r']).map(str::trim) {
+    for line in text.split(['\n', '\r']).map(|it| it.trim_matches(quietmeter_protocol::is_blank)) {
         if line.starts_with(&steps::MARK[1..]) {
             tidy.push('\n');
         }

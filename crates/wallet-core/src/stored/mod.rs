@@ -9,8 +9,10 @@ pub mod slots;
 pub mod steps;
 pub mod tabs;
 
+use std::collections::BTreeMap;
+
 use quietmeter_credit::TicketId;
-use quietmeter_protocol::{Epoch, Generation, HomeList, Money, Schedule};
+use quietmeter_protocol::{Epoch, Generation, HomeList, Money, Payee, Schedule};
 use serde::{Deserialize, Serialize};
 
 use self::history::{Event, History};
@@ -55,6 +57,10 @@ pub struct State {
     /// Every home that it has seen listed. A note at any other cannot be read (N11).
     #[serde(default, skip_serializing_if = "lists_none")]
     pub homes: HomeList,
+    /// Each reference that has no voucher yet, with the one that it was given instead of. The store may never
+    /// have heard of that, and a repeat that names only the payee must not withdraw again.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub instead_of: BTreeMap<Payee, Payee>,
 }
 
 fn lists_none(list: &HomeList) -> bool {
@@ -76,6 +82,7 @@ impl State {
             rival_notices: None,
             once: Once::default(),
             homes: HomeList::default(),
+            instead_of: BTreeMap::new(),
         }
     }
 

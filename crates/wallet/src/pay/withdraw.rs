@@ -39,10 +39,14 @@ use crate::wallet::Wallet;
 const WHAT_IT_SHOWS: &str = "a payout tells the provider what you have spent in all, which is your \
      deposits less your payouts. If you have made only a few calls, that can point to them";
 
+/// How an order has ended for sure: with its voucher, or with a refusal and the words for that.
+type Ending = Result<Voucher, (Refusal, Error)>;
+
 /// The payout to get a voucher for, if the payee has none yet.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum WhichPayout {
-    /// A new one, unless another copy of the wallet has made one for this payee.
+    /// A new one, unless another copy of the wallet has made one for this payee, or an unfinished call has
+    /// given this payee instead of another.
     Any,
     /// The one for that payee, and never a new one. Of the two vouchers, billing can redeem only one.
     InsteadOf(Payee),
@@ -70,17 +74,58 @@ impl Wallet {
         if !amount.is_none_or(is_whole) {
             return Err(Error::Input(format!("a payout is whole cents, from {PAYOUT_UNIT} up")));
         }
-        let instead_of = match which {
-            WhichPayout::Any => None,
-            WhichPayout::InsteadOf(former) => Some(former),
-        };
         let state = self.home.state.snapshot().await?;
         let is_known = state.lanes.withdrawal(payee).is_some()
             || saved_in_purses(self, &state, payee)?.is_some();
-        if instead_of.is_none() && !is_known {
+        // An earlier release may have made a payout for it.
+        if let Some(spelt) = payee.unmasked().filter(|_| !is_known) {
+            return Err(Error::Input(format!(
+                "nothing was withdrawn, since the reference has characters that do not show as what they \
+                 are: {spelt}. Type it in place of pasting it"
+            )));
+        }
+        let (instead_of, is_recalled) = match which {
+            WhichPayout::InsteadOf(former) => (Some(former), false),
+            WhichPayout::Any => (state.instead_of.get(payee).cloned(), true),
+        };
+        let order = Order { amount, payee: payee.clone(), instead_of, since: now() };
+        if let Some(former) = &order.instead_of {
+            self.save_instead_of(payee, Some(former)).await?;
+            let ending = self.carry_out(order.clone()).await?;
+            let is_moot = matches!(ending, Err((Refusal::NoPayout(_) | Refusal::HasAnother, _)));
+            if is_moot || ending.is_ok() || !state.instead_of.contains_key(payee) {
+                self.save_instead_of(payee, None).await?;
+            }
+            if is_recalled && !is_moot {
+                self.home.options.say(format_args!(
+                    "an earlier run gave {payee} instead of {former}, so nothing more is withdrawn. For a \
+                     new payout, give another payee"
+                ));
+            }
+            if !(is_recalled && is_moot) {
+                return ending.map_err(|(_, error)| error);
+            }
+        }
+        if !is_known {
             self.home.options.say(WHAT_IT_SHOWS);
         }
-        let order = Order { amount, payee: payee.clone(), instead_of, since: now() };
+        self.carry_out(Order { instead_of: None, ..order }).await?.map_err(|(_, error)| error)
+    }
+
+    async fn save_instead_of(&self, payee: &Payee, former: Option<&Payee>) -> Result<()> {
+        let (payee, former) = (payee.clone(), former.cloned());
+        let save = move |state: &mut State| {
+            match former {
+                Some(former) => state.instead_of.insert(payee, former),
+                None => state.instead_of.remove(&payee),
+            };
+            Ok(())
+        };
+        self.home.state.change(save).await
+    }
+
+    async fn carry_out(&self, order: Order) -> Result<Ending> {
+        let (amount, payee) = (order.amount, &order.payee.clone());
         let mut run = Withdrawing::new(order, self.reader_of_salts());
         let cause = match Box::pin(self.fulfil(&mut run)).await {
             Err(cause) if cause.is_transient() || matches!(cause, Error::InProgress) => cause,
@@ -94,10 +139,10 @@ impl Wallet {
         };
         let Some(voucher) = saved else { return Err(cause) };
         self.home.options.say(format_args!("this voucher may have lapsed since: {cause}"));
-        Ok(voucher)
+        Ok(Ok(voucher))
     }
 
-    async fn fulfil(&self, run: &mut Withdrawing) -> Result<Voucher> {
+    async fn fulfil(&self, run: &mut Withdrawing) -> Result<Ending> {
         self.look_for_deposits().await?;
         let (payee, mut proofs) = (run.order.payee.clone(), 0..limits::PROOFS_PER_PAYOUT);
         let mut is_by_notes = false;
@@ -148,9 +193,10 @@ impl Wallet {
                         }
                     }
                 }
-                Action::Done(voucher) => return Ok(voucher),
+                Action::Done(voucher) => return Ok(Ok(voucher)),
                 Action::Refuse(refusal) => {
-                    return Err(self.error_for(refusal, &run.order, &scene).await?);
+                    let error = self.error_for(refusal.clone(), &run.order, &scene).await?;
+                    return Ok(Err((refusal, error)));
                 }
             }
         }
@@ -163,12 +209,12 @@ impl Wallet {
                 || self.read_slips(payee).await?.iter().any(Option::is_some)))
     }
 
-    async fn fulfil_from_purses(&self, order: &Order, fee: Money) -> Result<Voucher> {
+    async fn fulfil_from_purses(&self, order: &Order, fee: Money) -> Result<Ending> {
         if self.home.state.snapshot().await?.notes_since > Some(0) {
             self.upkeep().await?;
         }
         let refusal = match payouts::withdraw(self, order).await? {
-            Ok(voucher) => return Ok(voucher),
+            Ok(voucher) => return Ok(Ok(voucher)),
             Err(refusal) => refusal,
         };
         let state = self.home.state.snapshot().await?;
@@ -176,11 +222,11 @@ impl Wallet {
         if refusal == Refusal::Closed(order.payee.clone())
             && let Some(voucher) = saved_in_purses(self, &state, &order.payee)?
         {
-            return Ok(voucher);
+            return Ok(Ok(voucher));
         }
         let totals = money::totals(&self.home, &state)?;
         let [balance, pending] = [totals.balance, totals.pending].map(|it| Dollars(it.into()));
-        Err(match refusal {
+        let error = match refusal.clone() {
             Refusal::Short(amount) => Error::Input(format!(
                 "cannot withdraw {amount}: the balance is {balance} before the fees, and {pending} more is \
                  reserved by calls"
@@ -190,7 +236,8 @@ impl Wallet {
                  not ended: let the calls finish, or take back signed spends with `quietmeter wallet cancel`"
             )),
             other => self.error_for(other, order, &jobs::scene(self, &state, fee)).await?,
-        })
+        };
+        Ok(Err((refusal, error)))
     }
 
     /// The next action, the scene that it follows from, and the lease of the lane that it proves.
@@ -457,8 +504,9 @@ impl Wallet {
                  no gateway gives a voucher for it again"
             ),
             Refusal::NoPayout(former) => format!(
-                "there is no payout for {former}, so nothing was withdrawn. If it has lapsed, its money \
-                 is back in the balance, and can be withdrawn without --instead-of"
+                "there is no payout for {}, so nothing was withdrawn. If it has lapsed, its money \
+                 is back in the balance, and can be withdrawn without --instead-of",
+                former.unmasked().unwrap_or_else(|| former.to_string())
             ),
             Refusal::HasAnother => format!("there is a payout for {payee} already"),
             Refusal::UsedUp(payee) => return Ok(used_up(&payee)),
