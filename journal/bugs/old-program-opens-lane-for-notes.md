@@ -11,5 +11,6 @@ The scene meets this only on a machine that is quick enough to beat the first an
 
 **Test.** `a_deposit_of_notes_that_0_3_1_took_for_a_lane_goes_to_the_purses_once`, in `crates/wallet-core/src/lanes/bridges.rs`.
 
-**Left.** A reviewer found one more case by reading. If a ledger's restore had lost such a deposit, and billing sends it again after the upgrade, `fit_to` revives the lane after `hand_over` has run.
-`balance` then counts it twice until the next reconciliation. Handing over after `fit_to` as well should mend that.
+**A second case.** A model that reviewed the fix found one more by reading. If a ledger's restore had lost such a deposit, and billing sent it again after the upgrade, `fit_to` revived the lane after `hand_over` had run.
+`balance` then counted it twice until the next reconciliation. One try on real processes did not show it, probably since a command reconciles more than once.
+`so_does_one_that_a_restore_lost_and_billing_sent_again` shows it in one step. `State::reconcile` now fits the lanes first and hands over afterwards, which costs nothing.

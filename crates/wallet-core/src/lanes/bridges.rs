@@ -96,10 +96,13 @@ impl Lanes {
 #[cfg(test)]
 mod tests {
     use quietmeter_credit::TicketId;
-    use quietmeter_protocol::Money;
+    use quietmeter_protocol::{Head, Money, Root};
 
     use super::super::tests::{CENT, DOLLAR, Weather, for_each_seed, funded, run_in, tend};
+    use crate::deposits::Mark;
     use crate::model::{FEE, World};
+    use crate::stored::State;
+    use crate::stored::reading::Reading;
 
     #[test]
     fn deposits_in_several_lanes_end_in_purses_for_the_usual_fees() {
@@ -120,6 +123,20 @@ mod tests {
         world.lanes.deposit(TicketId::first(since.unwrap(), 7), cent, 0);
         assert_eq!([0, 1].map(|_| world.lanes.hand_over(since)), [CENT, 0]);
         assert_eq!(world.lanes.held(), DOLLAR);
+    }
+
+    #[test]
+    fn so_does_one_that_a_restore_lost_and_billing_sent_again() {
+        let (mut state, ticket) = (State::new(&Mark::default()), TicketId::first(5, 7));
+        state.lanes.deposit(ticket, Money::from_nanos(CENT).unwrap(), 0);
+        state.lanes.fit_to(&[], &[ticket]);
+        assert_eq!(state.lanes.unfunded(), CENT);
+
+        let head =
+            Head { height: 1, root: Root(1.into()), size: 1, epoch: 5, checkpoint: 0, ahead: 0 };
+        (state.notes_since, state.deposits.head) = (Some(5), Some(head));
+        state.reconcile(&Reading { boot: None, steady: 0, wall: 0 });
+        assert_eq!((state.lanes.held(), state.slots.books.held), (0, CENT as i64));
     }
 
     #[test]

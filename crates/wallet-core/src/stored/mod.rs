@@ -152,10 +152,10 @@ impl State {
     /// Fits the lanes to the tree, and enters in the history what another copy has spent, once all of
     /// that is known.
     pub fn reconcile(&mut self, now: &Reading) {
-        self.slots.books.held += self.lanes.hand_over(self.notes_since) as i64;
         if self.deposits.head.is_some() {
             self.lanes.fit_to(&self.deposits.leaves(), &self.deposits.lost());
         }
+        self.slots.books.held += self.lanes.hand_over(self.notes_since) as i64;
         if !self.is_behind() {
             self.history.reconcile(&mut self.lanes, self.slots.books.held, now);
         }
