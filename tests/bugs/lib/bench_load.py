@@ -11,7 +11,8 @@ import tempfile
 import time
 
 from lib.front_wire import metrics
-from lib.rig import binary
+from lib.rig import binary, need
+from lib.stress_kit import Unfit
 
 
 def descendants(pid):
@@ -98,7 +99,7 @@ def confine(process, nodes, *groups):
     """Gives each group of nodes one core, and the other nodes and the load the rest. Returns the former."""
     cores = sorted(os.sched_getaffinity(0))
     if len(cores) < len(groups) + 3:
-        raise RuntimeError(f"this needs {len(groups) + 3} cores")
+        raise Unfit(f"this needs {len(groups) + 3} cores")
     for pid in [process.pid, *(node["pid"] for node in nodes)]:
         pin(pid, set(cores[len(groups) :]))
     for core, group in zip(cores, groups, strict=False):
@@ -165,3 +166,9 @@ class Span:
 
 def events(report, *words):
     return sum(count for event, count in report["events"].items() if any(word in event for word in words))
+
+
+def check_load(report, most_lag_ms):
+    need(not report["wrong"], f"the load got wrong answers: {report['wrong_causes']}")
+    if report["schedule_lag_p99_ms"] > most_lag_ms:
+        raise Unfit("the load was late")

@@ -297,8 +297,8 @@ class Check:
         detail = f"{name} at {sent:.1f} s: {[(it['status'], it['code']) for it in racers]}"
         if not self.homes.is_closed(home, sent):
             return self.require("3 one racer wins", len(runs) == 1 or self.is_aging and bool(tickets), detail)
-        # Its wallet may have taken it back.
-        codes = {"ticket_barred", "already_spent", "in_progress"}
+        # Its wallet may have taken it back, which gives it a refund ticket.
+        codes = {"ticket_barred"} | ({"already_spent", "in_progress"} if tickets else set())
         codes |= {"shard_unavailable"} if self.homes.may_be_unheeded(home, sent) else set()
         self.require(
             "3 a closed home bars every racer", not runs and all(it["code"] in codes for it in racers), detail

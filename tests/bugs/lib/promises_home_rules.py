@@ -149,6 +149,7 @@ def plants(r, base):
         "3 a closed home bars every racer": [
             story(*race(503, "shard_unavailable"), runs=False, closed_at=-110),
             story(served | dict(kind="race"), *race(409, "ticket_barred"), closed_at=-110),
+            story(*race(409, "in_progress"), runs=False, closed_at=-110),
         ],
         "10 a ticket is barred only for a cause": [
             story(barred, runs=False, closed_at=-70),

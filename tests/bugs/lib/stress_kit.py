@@ -9,10 +9,17 @@ import urllib.request
 from lib.store_faults import end, healthy
 
 
+class Unfit(Exception):
+    """This machine is too slow, or too quick, for a load to show anything. It gives exit status 3."""
+
+
 def judged(case):
     """Runs `case`, which returns whether the promise held and a line. A set-up that breaks gives exit status 2."""
     try:
         has_held, line = case()
+    except Unfit as cause:
+        print(f"NOT JUDGED: {cause}")
+        sys.exit(3)
     except (SystemExit, Exception) as cause:
         print(f"SET-UP FAILED: {cause!r}")
         sys.exit(2)

@@ -1,14 +1,16 @@
 """Runs the scripts of tests/bugs against target/release, from the project's root.
 
-A script in open.txt is expected to fail, and its result is only reported, since some depend on timing.
-Any other script must hold. Each one's output is kept in target/bugs.
+A script in open.txt must fail, for the reason that is given there. Any other script must hold.
+Each one's output is kept in target/bugs.
 """
 
 import argparse
 import collections
 import concurrent.futures
+import itertools
 import os
 import pathlib
+import queue
 import re
 import signal
 import subprocess
@@ -21,7 +23,8 @@ NOT_BUGS = {"run", "promises"}
 SCRIPT_SECONDS = 600
 # A small machine would need hours for the open bugs, so none of them is begun later than this.
 OPEN_BUGS_SECONDS = 30 * 60
-HOLDS, SET_UP_BROKE = 0, 2
+HEAVY_CORES = 8
+HOLDS, SHOWS_THE_BUG, MACHINE_IS_UNFIT = 0, 1, 3
 
 
 def all_scripts() -> set[str]:
@@ -31,6 +34,11 @@ def all_scripts() -> set[str]:
 def names_in(file: str) -> list[str]:
     lines = (SCRIPTS / file).read_text().splitlines()
     return [line for line in lines if line and not line.startswith("#")]
+
+
+def open_bugs() -> dict[str, str]:
+    """Each open bug's script, with a pattern that its last line must have."""
+    return dict(line.split(": ", 1) for line in names_in("open.txt"))
 
 
 def mismatches(scripts: set[str], listed: set[str]) -> list[str]:
@@ -43,46 +51,40 @@ def mismatches(scripts: set[str], listed: set[str]) -> list[str]:
     ]
 
 
-def execute(name: str) -> tuple[int, str]:
-    """The script's exit status, and a line about its run."""
-    log, began = LOGS / f"{name}.log", time.monotonic()
+def execute(name: str, cores: list[int]) -> tuple[int, list[str]]:
+    """The script's exit status, and its output."""
+    log, argv = LOGS / f"{name}.log", ["taskset", "-c", ",".join(map(str, cores)), str(SCRIPTS / name)]
     with log.open("w") as out:
-        script = subprocess.Popen([SCRIPTS / name], stdin=subprocess.DEVNULL, stdout=out, stderr=out)
+        script = subprocess.Popen(argv, stdin=subprocess.DEVNULL, stdout=out, stderr=out)
     # An interrupt lets a script stop its cluster.
     for seconds, stop in (SCRIPT_SECONDS, signal.SIGINT), (60, signal.SIGKILL):
         try:
             script.wait(seconds)
         except subprocess.TimeoutExpired:
             script.send_signal(stop)
-    status = script.wait()
-    last = (log.read_text(errors="replace").strip().splitlines() or [""])[-1]
-    if status < 0 or last.lower().startswith("set-up"):
-        status = SET_UP_BROKE
-    return status, f"{name} ({time.monotonic() - began:.0f} s): {last[:200]}"
+    return script.wait(), log.read_text(errors="replace").strip().splitlines() or [""]
 
 
-def run_required(name: str) -> str:
-    status, line = execute(name)
-    verdict = "holds" if status == HOLDS else "FAILED"
-    print(f"{verdict}  {line}", flush=True)
-    return verdict
-
-
-def run_open(name: str, deadline: float) -> str:
-    verdict, line = "NOT RUN", name
-    if time.monotonic() < deadline:
-        status, line = execute(name)
-        verdict = {HOLDS: "HELD THIS TIME", SET_UP_BROKE: "SET-UP BROKE"}.get(status, "fails as expected")
-    print(f"{verdict}  {line}", flush=True)
-    return verdict
+def judge(status: int, last_line: str, reason: str | None, is_heavy: bool) -> str:
+    if reason is None:
+        return "holds" if status == HOLDS else "FAILED"
+    # Whether a given load is too much depends on the machine.
+    if is_heavy and status in (HOLDS, MACHINE_IS_UNFIT):
+        return "not shown on this machine"
+    if status == HOLDS:
+        return "FAILED by holding, though it is in open.txt"
+    if status == SHOWS_THE_BUG and re.search(reason, last_line):
+        return "fails as expected"
+    return "FAILED for another reason than open.txt gives"
 
 
 def main() -> None:
+    cores = sorted(os.sched_getaffinity(0))
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("-j", type=int, default=max(1, len(os.sched_getaffinity(0)) // 2), help="at once")
+    parser.add_argument("-j", type=int, default=max(1, len(cores) // 2), help="at once")
     parser.add_argument("names", nargs="*")
     options = parser.parse_args()
-    scripts, listed = all_scripts(), names_in("open.txt")
+    scripts, listed = all_scripts(), open_bugs()
     slow, heavy = names_in("slow.txt"), names_in("heavy.txt")
     chosen = set(options.names) or scripts
     problems = mismatches(scripts, set(listed)) + [
@@ -94,17 +96,30 @@ def main() -> None:
     LOGS.mkdir(parents=True, exist_ok=True)
     deadline = time.monotonic() + OPEN_BUGS_SECONDS
 
-    def run(name: str) -> str:
-        return run_open(name, deadline) if name in listed else run_required(name)
+    def run(name: str, places: queue.SimpleQueue[list[int]]) -> str:
+        if name in listed and (time.monotonic() > deadline or name in heavy and len(cores) < HEAVY_CORES):
+            print(f"NOT RUN on so small a machine  {name}", flush=True)
+            return "NOT RUN"
+        place, began = places.get(), time.monotonic()
+        status, output = execute(name, place)
+        places.put(place)
+        verdict = judge(status, output[-1], listed.get(name), name in heavy)
+        shown = "\n    ".join(["", *output[-30:]]) if verdict.startswith("FAILED") else output[-1][:200]
+        print(f"{verdict}  {name} ({time.monotonic() - began:.0f} s): {shown}", flush=True)
+        return verdict
 
     verdicts: collections.Counter[str] = collections.Counter()
     in_order = sorted(chosen, key=lambda it: (slow.index(it) if it in slow else len(slow), it))
-    for is_heavy, at_once in (False, options.j), (True, max(1, options.j // 4)):
+    shares = max(1, min(options.j, len(cores) // HEAVY_CORES))
+    for is_heavy, groups in (False, [cores] * options.j), (True, [cores[at::shares] for at in range(shares)]):
+        places: queue.SimpleQueue[list[int]] = queue.SimpleQueue()
+        for group in groups:
+            places.put(group)
         names = [it for it in in_order if (it in heavy) == is_heavy]
-        with concurrent.futures.ThreadPoolExecutor(at_once) as pool:
-            verdicts.update(pool.map(run, names))
+        with concurrent.futures.ThreadPoolExecutor(len(groups)) as pool:
+            verdicts.update(pool.map(run, names, itertools.repeat(places)))
     print("; ".join(f"{verdict}: {count}" for verdict, count in sorted(verdicts.items())))
-    sys.exit(1 if verdicts["FAILED"] else 0)
+    sys.exit(any(verdict.startswith("FAILED") for verdict in verdicts))
 
 
 if __name__ == "__main__":
