@@ -4,11 +4,14 @@ use std::cell::RefCell;
 use std::future::poll_fn;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadBuf};
+use tokio::sync::watch;
 use tokio::time::{Instant, Sleep, sleep, timeout};
 
 use crate::frame::{self, Code};
@@ -93,11 +96,19 @@ pub fn connect(
     settings: Settings,
 ) -> (Client, impl Future<Output = ()>) {
     let connection = Arc::new(Mutex::new(Connection::new(settings, true)));
-    (Client(connection.clone()), Driver::new(socket, connection, |_, _| {}, ()).run(Vec::new()))
+    let mut driver = Driver::new(socket, connection.clone(), |_, _| {}, ());
+    let heard = driver.heard.insert(watch::Sender::new(Instant::now())).subscribe();
+    (Client { connection, heard, pinged_after: u64::MAX.into() }, driver.run(Vec::new()))
 }
 
 /// Begins requests on one connection.
-pub struct Client(Arc<Mutex<Connection>>);
+pub struct Client {
+    connection: Arc<Mutex<Connection>>,
+    /// When bytes last came.
+    heard: watch::Receiver<Instant>,
+    /// The count of [`Client::reads`] at which a sign of life was last asked for.
+    pinged_after: AtomicU64,
+}
 
 impl Client {
     /// Sends a request's head: `:method`, `:scheme`, `:authority`, `:path` and then its headers.
@@ -106,15 +117,15 @@ impl Client {
         fields: impl IntoIterator<Item = (&'a str, &'a [u8])>,
         ends: bool,
     ) -> Result<Stream, Error> {
-        let (block, mut connection) = (hpack::encode(fields), self.0.lock());
+        let (block, mut connection) = (hpack::encode(fields), self.connection.lock());
         let id = connection.begin()?;
         connection.send_fields(id, &block, ends).expect("a new stream has no error");
-        Ok(Stream { connection: self.0.clone(), id })
+        Ok(Stream { connection: self.connection.clone(), id })
     }
 
     /// Resolves when the server has sent its settings, which shows that it speaks HTTP/2.
     pub async fn greeted(&self) -> Result<(), Error> {
-        poll_fn(|cx| match &mut *self.0.lock() {
+        poll_fn(|cx| match &mut *self.connection.lock() {
             Connection { has_settings: true, .. } => Poll::Ready(Ok(())),
             Connection { phase: Phase::Closed, .. } => Poll::Ready(Err(Error::Lost)),
             Connection { greeter, .. } => {
@@ -127,44 +138,65 @@ impl Client {
 
     /// Whether [`Client::request`] would begin another stream now.
     pub fn has_room(&self) -> bool {
-        self.0.lock().has_room()
+        self.connection.lock().has_room()
     }
 
     /// False once it will never take another request.
     pub fn is_open(&self) -> bool {
-        self.0.lock().phase == Phase::Open
+        self.connection.lock().phase == Phase::Open
     }
 
     /// Has open streams outlast a `silence` that is longer than that of the settings.
     pub fn keep_streams_through(&self, silence: Duration) {
-        self.0.lock().patience = silence;
+        self.connection.lock().patience = silence;
     }
 
     /// Asks for a sign of life now, without waiting for the connection to fall silent.
     pub fn ping(&self) {
-        self.0.lock().put(frame::PING, 0, 0, &COUNTED);
+        self.connection.lock().put(frame::PING, 0, 0, &COUNTED);
     }
 
     /// How many of those pings the server has answered. It had then read all that was sent before.
     pub fn pongs(&self) -> u64 {
-        self.0.lock().pongs
+        self.connection.lock().pongs
     }
 
     /// A count that rises whenever bytes come.
     pub fn reads(&self) -> u64 {
-        self.0.lock().reads
+        self.connection.lock().reads
     }
 
     /// Whether the server has been heard from, and has not been silent since its last ping was due.
     pub fn is_responsive(&self) -> bool {
-        let connection = self.0.lock();
+        let connection = self.connection.lock();
         connection.has_settings && connection.silent_ticks <= TICKS / 2
+    }
+
+    /// Resolves once bytes have come that are no older than `age`, and pings for them if need be.
+    pub async fn sign_of_life(&self, age: Duration) -> Result<(), Error> {
+        let mut heard = self.heard.clone();
+        if heard.borrow_and_update().elapsed() <= age {
+            return Ok(());
+        }
+        // One for each silence, however many wait. Servers close a connection that pings often.
+        let reads = self.reads();
+        if self.pinged_after.swap(reads, Relaxed) != reads {
+            self.ping();
+        }
+        heard.changed().await.map_err(|_| Error::Lost)
+    }
+
+    /// Whether the server has to hold a reply back, because that has not been read.
+    pub fn holds_a_reply_up(&self) -> bool {
+        let Connection { settings, unread, streams, .. } = &*self.connection.lock();
+        *unread >= settings.window as usize / 2
+            && streams.values().any(|it| it.used >= settings.window && !it.has_received_end)
     }
 }
 
 impl Drop for Client {
     fn drop(&mut self) {
-        self.0.lock().drain();
+        self.connection.lock().drain();
     }
 }
 
@@ -190,6 +222,8 @@ struct Driver<S, A, R> {
     warned_ticks: u32,
     /// For how long there has been no stream, and the newest one's id then.
     idle: (Duration, u32),
+    /// Tells a [`Client`] when bytes come.
+    heard: Option<watch::Sender<Instant>>,
 }
 
 /// Why the connection ends, and what the peer is told, if it can be.
@@ -214,6 +248,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin, A: FnMut(Fields, Stream), R: Room> Drive
             stalled_ticks: 0,
             warned_ticks: 0,
             idle: Default::default(),
+            heard: None,
         }
     }
 
@@ -331,6 +366,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin, A: FnMut(Fields, Stream), R: Room> Drive
         }
         let spliced = std::mem::take(&mut connection.spliced);
         drop(connection);
+        self.heard.iter().for_each(|it| _ = it.send_replace(Instant::now()));
         splice::write_all(spliced);
         self.partial = rest.into();
         for (id, head) in begun {

@@ -38,8 +38,8 @@ pub(super) struct Shared {
 }
 
 impl Shared {
-    /// Sends a request and waits for its reply to begin. `None` means that the backend did not look at it.
-    /// `is_sent` is set for that wait.
+    /// Sends a request and waits for its reply to begin. `None` means that the backend did not look at it,
+    /// or cannot have had all of it. `is_sent` is set for that wait.
     pub async fn ask(
         client: &Client,
         head: &Fields,
@@ -72,7 +72,7 @@ impl Shared {
             // A refusal comes within a round trip, unless the backend is too busy to read.
             let kept_for = if is_short { limits::BACKEND_TIME } else { limits::CROSSING_TIME };
             match timeout(kept_for, shared.stream.head()).await {
-                Ok(Err(Error::Refused)) => return Ok(None),
+                Ok(Err(error)) if error == Error::Refused || !body.is_empty() => return Ok(None),
                 Ok(head) => shared.head = Some(head?.into()),
                 Err(_) if is_short => return Err(Fault::TimedOut),
                 Err(_) => {}

@@ -4,6 +4,8 @@
 //! that of a request which crossed a kept connection's close. So a paid one waits for an
 //! [invitation](super::invitation) to send its body, or takes a new connection if its head alone could run it.
 
+mod sharing;
+
 use std::collections::VecDeque;
 use std::sync::Arc;
 
@@ -12,6 +14,7 @@ use quietmeter_mux::Client;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, timeout};
 
+use self::sharing::{Company, Sharing, is_alive};
 use super::Backend;
 use super::backend::Connection;
 use super::early::{EarlyRoom, refuses_the_rest};
@@ -37,16 +40,7 @@ pub(crate) type Descriptor = OwnedSemaphorePermit;
 struct Connections {
     /// Oldest first.
     idle: VecDeque<(Wire, Instant, Descriptor)>,
-    /// Calls take the first that has room, so the others fall idle and close.
-    shared: Vec<(Company, Arc<Client>)>,
-}
-
-/// Which requests share a connection in HTTP/2. A server may answer one that it dislikes by closing
-/// the whole connection, as nginx does for a long field.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Company {
-    Paid,
-    Unpaid,
+    shared: Sharing,
 }
 
 /// A request as any backend is to get it.
@@ -153,11 +147,12 @@ impl Kept {
         loop {
             let (running, has_others) = pool.pick(&tried.servers, request.wanted)?;
             let server = &running.0.clone();
-            if let Some(way) =
-                (!tried.kept_connection).then(|| self.take(server, company, request)).flatten()
-            {
-                return Some(Link { server: running, way, was_kept: true });
-            }
+            let kept = (!tried.kept_connection).then(|| self.take(server, company, request));
+            let silent = match kept.flatten() {
+                Some(Way::Shared(client)) if !Box::pin(is_alive(&client)).await => Some(client),
+                Some(way) => return Some(Link { server: running, way, was_kept: true }),
+                None => None,
+            };
             let patience = if has_others { limits::FAIL_OVER_TIME } else { limits::CONNECT_TIME };
             // A handshake's state would otherwise count in the size of every call's task.
             let connected = Box::pin(timeout(patience, server.backend.connect())).await;
@@ -166,9 +161,18 @@ impl Kept {
                     server.connected(&connection);
                     let link = Link::new(running, connection);
                     if let (Way::Shared(client), Some(company)) = (&link.way, company) {
-                        self.servers[server.number].lock().shared.push((company, client.clone()));
+                        let shared = &mut self.servers[server.number].lock().shared;
+                        shared.add(company, client.clone(), silent.as_ref());
                     }
                     return Some(link);
+                }
+                // The server itself is stalled, then, and may yet go on.
+                Err(_) if let Some(client) = silent.filter(|it| !has_others && it.is_open()) => {
+                    return Some(Link {
+                        server: running,
+                        way: Way::Shared(client),
+                        was_kept: true,
+                    });
                 }
                 Err(error) => server.is_down(&error),
             }
@@ -183,9 +187,8 @@ impl Kept {
 
     fn take(&self, server: &Server, company: Option<Company>, request: &Outgoing) -> Option<Way> {
         let mut kept = self.servers[server.number].lock();
-        let mut shared = kept.shared.iter().filter(|(theirs, _)| Some(*theirs) == company);
-        if let Some((_, client)) = shared.find(|(_, it)| it.has_room() && it.is_responsive()) {
-            return Some(Way::Shared(client.clone()));
+        if let Some(client) = company.and_then(|it| kept.shared.choose(it)) {
+            return Some(Way::Shared(client));
         }
         kept.close_expired();
         std::iter::from_fn(|| kept.idle.pop_back_if(|_| request.may_follow(server)))
@@ -217,7 +220,7 @@ impl Connections {
     fn close_expired(&mut self) {
         let now = Instant::now();
         while self.idle.pop_front_if(|(_, expires, _)| *expires < now).is_some() {}
-        self.shared.retain(|(_, client)| client.is_open());
+        self.shared.forget_closed();
     }
 }
 
