@@ -10,7 +10,7 @@ use quietmeter_protocol::{DeploymentId, Dollars, Epoch, Generation, Head, Money}
 use crate::heads::{Fork, Lag, to_hex};
 use crate::keyring::KeyBreaks;
 use crate::limits;
-use crate::purses::NotAllowed;
+use crate::purses::{NotAllowed, Totals, Unrenewed};
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -58,6 +58,14 @@ pub enum Error {
         Dollars((*.0).into())
     )]
     NotRenewed(u64),
+    #[error(transparent)]
+    Unrenewed(#[from] Unrenewed),
+    #[error(
+        "a wallet holds at most {} deposits. One stops counting once it is a lifetime old and as much has been \
+         spent. Until then, deposit to another wallet",
+        Totals::MOST_DEPOSITS
+    )]
+    TooManyDeposits,
     #[error(
         "{holder} has held {path} for over {} s, and may be suspended. Resume it or end it, and try \
          again. Ending it loses no money",

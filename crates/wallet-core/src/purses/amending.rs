@@ -1,5 +1,7 @@
 //! Filing the next common page: what it takes in, who pays for it, and what follows (F2).
 
+use std::collections::BTreeSet;
+
 use quietmeter_credit::TicketId;
 use quietmeter_protocol::{Epoch, FilingOutcome, Money};
 use rand::RngExt;
@@ -9,12 +11,11 @@ use super::jobs::Cause;
 use super::lanes::{Lane, Place};
 use super::note::{MOST, Tip, lane_of};
 use super::pace::{Backoff, Progress};
-use super::pages::{Gate, Listed, Listing, Sheet, TEXT_BYTES, Text};
+use super::pages::{Gate, Listed, Listing, Sheet, TEXT_BYTES};
 use super::payouts::Reference;
 use super::search::Subject;
 use super::spend::Filing;
-use super::stored::encode;
-use super::{Funds, Key, Mark, PageId, Paper, Purpose, PurseId, Purses, limits};
+use super::{Funds, Key, Mark, PageId, Paper, Purpose, PurseId, Purses, Totals, limits};
 
 /// What a common page changes.
 #[derive(Clone, Debug, Default)]
@@ -37,9 +38,17 @@ pub(super) struct Amendment {
     gifts: Vec<(TicketId, TicketId)>,
     binding: Option<([u8; 16], Reference)>,
     allowances: Changes,
+    /// The most money that may have to pass the gates of its deposits.
+    needs_gates: u64,
+    /// It is filed even if it changes nothing, since the last page is old.
+    is_a_renewal: bool,
 }
 
 impl Amendment {
+    pub fn renewal() -> Self {
+        Self { is_a_renewal: true, ..Self::default() }
+    }
+
     pub fn giving(gifts: Vec<(TicketId, TicketId)>) -> Self {
         Self { gifts, ..Self::default() }
     }
@@ -61,8 +70,12 @@ impl Purses {
     /// About what the next common page costs.
     pub(super) fn common_page_cost(&self) -> u64 {
         let (listing, lanes) = (&self.common.listing, self.lanes.sum(Place::Common).lanes + 2);
-        self.scene
-            .page_cost(lanes * limits::TIP_BYTES + 80 * listing.purses.len() + listing.bytes())
+        self.scene.page_cost(
+            lanes * limits::TIP_BYTES
+                + 80 * listing.purses.len()
+                + 12 * listing.gates.len()
+                + listing.bytes(),
+        )
     }
 
     pub(super) fn kept_in_common(&self) -> u64 {
@@ -71,23 +84,79 @@ impl Purses {
 
     /// Moves on all the money that is on its way to the common purse, or to this generation.
     pub(super) fn tend_common(&mut self) -> Progress {
-        let moving =
-            Progress::of([self.advance_closings(), self.enter(), self.reclaim(), self.cross()]);
+        let moving = Progress::of([self.advance_closings(), self.reclaim()]);
+        let turning = Progress::of([self.enter(), self.tidy_common(), self.cross()]);
+        let moving = moving.max(turning);
         let moving = moving.max(self.tend_allowances(moving));
-        let is_worth_a_page = |(deposit, leaf): (TicketId, Money)| {
-            let mut lanes = self.lanes.at(Place::Arriving(deposit, leaf));
-            lanes.any(|(_, it)| it.value() > self.common_page_cost() && self.may_be_listed(it))
-        };
         // Closings that end together share a page.
         let has_closed = self.closings.values().any(|it| it.is_finished)
             && !self.closings.values().any(|it| it.is_under_way);
+        // A page would be out of date at once, so it waits until the spends have cost as much as it does.
+        let is_early = turning == Progress::Working
+            && u64::from(self.common.spends) * self.scene.cost(0) < self.common_page_cost();
         let is_due = self.common.spends >= limits::COMMON_SPENDS
+            && !is_early
             && self.calls.waiting() == 0
             && self.is_caught_up();
-        match has_closed || is_due || self.arrivals().into_iter().any(is_worth_a_page) {
+        match has_closed || is_due || self.are_arrivals_worth_a_page(turning) {
             true => moving.max(self.file_common(Amendment::default()).unwrap_or(Progress::Done)),
             false => moving.max(Progress::working_if(self.is_filing_common())),
         }
+    }
+
+    /// Those that do not fit wait while the common lanes are `turning`, which makes room for many at once.
+    fn are_arrivals_worth_a_page(&self, turning: Progress) -> bool {
+        let (fitting, are_all) = self.fitting_arrivals(self.sheet_bytes());
+        let sum: u64 =
+            fitting.iter().map(|it| self.lanes.sum(Place::Arriving(it.0, it.1)).value).sum();
+        let least = match self.renewing_from() {
+            Some(_) => self.scene.merge_cost(),
+            None => self.common_page_cost(),
+        };
+        sum > least && (are_all || turning != Progress::Working)
+    }
+
+    /// The most that the next page takes before it is amended, but for drawn purses.
+    fn sheet_bytes(&self) -> usize {
+        self.lanes.sum(Place::Common).lanes * limits::TIP_BYTES + self.common.listing.bytes()
+    }
+
+    /// The arrivals that a page of so many `bytes` has room for, and whether those are all.
+    fn fitting_arrivals(&self, mut bytes: usize) -> (Vec<(TicketId, Money)>, bool) {
+        let lanes = |it: &(TicketId, Money)| self.lanes.at(Place::Arriving(it.0, it.1));
+        let mut arrivals = self.arrivals();
+        arrivals.retain(|it| lanes(it).all(|(_, it)| self.may_be_listed(it)));
+        // A crossing waits for what comes from an allowance.
+        arrivals.sort_by_key(|it| it.0.index() == 0);
+        let (all, mut leaves) = (arrivals.len(), self.common.listing.leaves.len());
+        arrivals.retain(|it| {
+            let more = lanes(it).count() * limits::TIP_BYTES + limits::LEAF_BYTES;
+            let fits = match it.0.index() {
+                0 => leaves < limits::DEPOSITS && bytes + more <= limits::DEPOSIT_BYTES,
+                _ => bytes + more <= limits::SHEET_BYTES,
+            };
+            if fits {
+                (bytes, leaves) = (bytes + more, leaves + 1);
+            }
+            fits
+        });
+        let are_all = arrivals.len() == all;
+        (arrivals, are_all)
+    }
+
+    /// Merges the common lanes, each of which makes every page larger. Waiting calls put that off.
+    fn tidy_common(&mut self) -> Progress {
+        let most = if self.calls.waiting() == 0 { limits::COMMON_LANES } else { limits::CROWD };
+        if self.lanes.sum(Place::Common).lanes <= most {
+            return Progress::Done;
+        }
+        let schedule = self.scene.schedule.clone();
+        let generation = |lane: &Lane| schedule.of(lane.tip.born());
+        for it in BTreeSet::from_iter(self.lanes.at(Place::Common).map(|it| generation(it.1))) {
+            self.merge_all(Place::Common, |lane| generation(lane) == it);
+        }
+        let mut merges = self.jobs.built_ins().filter(|it| it.1.purpose == Purpose::Merge);
+        Progress::working_if(merges.any(|it| self.lanes[it.0].place == Place::Common))
     }
 
     fn may_be_listed(&self, lane: &Lane) -> bool {
@@ -154,13 +223,26 @@ impl Purses {
             listing.references.remove(&oldest);
         }
         listing.gates.retain(|gate, _| !self.scene.is_beyond_recall(gate.opened()));
-        // An expired deposit matters only for its gates, of which the largest do most.
-        while listing.leaves.len() > limits::LEAVES {
-            let expired =
-                listing.leaves.iter().filter(|(it, _)| self.scene.is_beyond_recall(it.opened()));
-            let Some((_, smallest)) = expired.map(|(it, leaf)| (*leaf, *it)).min() else { break };
-            listing.leaves.remove(&smallest);
-            listing.whole_from = listing.whole_from.max(smallest.opened() + 1);
+        self.drop_leaves(listing, amendment.needs_gates);
+    }
+
+    /// An expired deposit matters only for its gates, of which the largest do most. Enough stay to pass `needed`.
+    fn drop_leaves(&self, listing: &mut Listing, needed: u64) {
+        let width =
+            |it: TicketId, leaf: Money| if it.index() == 0 { leaf.nanos().min(MOST) } else { 0 };
+        let all = listing.leaves.iter().map(|(it, leaf)| (width(*it, *leaf), *it));
+        let mut spare = all.clone().map(|it| it.0).sum::<u64>().saturating_sub(needed);
+        let mut expired =
+            Vec::from_iter(all.filter(|it| self.scene.is_beyond_recall(it.1.opened())));
+        expired.sort();
+        for (width, leaf) in expired {
+            if listing.leaves.len() <= limits::LEAVES || width > spare {
+                break;
+            }
+            spare -= width;
+            listing.leaves.remove(&leaf);
+            listing.gates.retain(|gate, _| leaf.index() > 0 || gate.lane() != leaf.lane());
+            listing.whole_from = listing.whole_from.max(leaf.opened() + 1);
         }
     }
 
@@ -168,33 +250,31 @@ impl Purses {
     fn amendment(&mut self, number: u64) -> Amendment {
         let lineage =
             self.common.last.map_or_else(|| self.random.random::<u64>().max(1), |it| it.0);
-        let mut amendment =
-            Amendment { lineage, spends: self.common.spends, ..Amendment::default() };
-        let purses = &self.common.listing.purses;
-        let mut bytes =
-            self.lanes.sum(Place::Common).lanes * limits::TIP_BYTES + self.common.listing.bytes();
-        let mut take = |place: Place, rest: usize, freed: usize| {
-            let more = (self.lanes.sum(place).lanes + rest) * limits::TIP_BYTES + 24;
-            let fits = bytes + more <= limits::SHEET_BYTES + freed * limits::TIP_BYTES;
-            if fits {
-                bytes += more;
-                amendment.lanes.extend(self.lanes.at(place).map(|(_, it)| (place, it.tip.clone())));
-            }
-            fits
+        let Totals { balance, pending, allowed, .. } = self.totals();
+        let payouts = self.common.listing.payouts.values().map(|it| it.note.amount.nanos());
+        let needs_gates = match self.remainder() {
+            Some(_) => u64::MAX,
+            None => balance + pending + allowed + payouts.sum::<u64>(),
         };
-        let (mut deposits, mut closed) = (Vec::new(), Vec::new());
+        let mut amendment =
+            Amendment { lineage, spends: self.common.spends, needs_gates, ..Amendment::default() };
+        let purses = &self.common.listing.purses;
+        let (mut bytes, mut closed) = (self.sheet_bytes(), Vec::new());
         for (purse, _) in self.closings.iter().filter(|(_, it)| it.is_finished) {
             let rest = self.rest_of(*purse, number);
+            let lanes = self.lanes.sum(Place::Returning(*purse)).lanes
+                + rest.as_ref().map_or(0, Listed::lanes);
             let freed = purses.get(purse).map_or(0, Listed::lanes);
-            if take(Place::Returning(*purse), rest.as_ref().map_or(0, Listed::lanes), freed) {
+            if bytes + lanes * limits::TIP_BYTES <= limits::SHEET_BYTES + freed * limits::TIP_BYTES
+            {
+                bytes += lanes * limits::TIP_BYTES;
                 closed.push((*purse, rest));
             }
         }
-        for (deposit, leaf) in self.arrivals() {
-            let place = Place::Arriving(deposit, leaf);
-            if self.lanes.at(place).all(|(_, it)| self.may_be_listed(it)) && take(place, 0, 0) {
-                deposits.push((deposit, leaf));
-            }
+        let deposits = self.fitting_arrivals(bytes).0;
+        let returning = closed.iter().map(|it| Place::Returning(it.0));
+        for place in returning.chain(deposits.iter().map(|it| Place::Arriving(it.0, it.1))) {
+            amendment.lanes.extend(self.lanes.at(place).map(|(_, it)| (place, it.tip.clone())));
         }
         let kept = closed.iter().filter(|it| it.1.is_some() && self.keeps_its_rest(it.0));
         let going_on = kept.map(|it| self.closings[&it.0].key).collect();
@@ -209,7 +289,7 @@ impl Purses {
     /// change nothing that it was wanted for.
     pub(super) fn file_common(
         &mut self,
-        Amendment { gifts, binding, .. }: Amendment,
+        Amendment { gifts, binding, is_a_renewal, .. }: Amendment,
     ) -> Option<Progress> {
         if !self.can_go_on() && !self.common.is_behind && !planted!(self, FilesWithoutAFloor) {
             self.fall_behind();
@@ -226,7 +306,7 @@ impl Purses {
         let amendment = Amendment { gifts, binding, ..self.amendment(number) };
         if amendment.is_empty()
             && self.common.spends < limits::COMMON_SPENDS
-            && !self.is_page_stale()
+            && !is_a_renewal
             && !self.has_to_end()
         {
             return None;
@@ -236,7 +316,7 @@ impl Purses {
         let mut tips = self.lanes.tips_at(Place::Common);
         tips.extend(amendment.lanes.iter().map(|(_, tip)| tip.clone()));
         let oldest = self.oldest_of(&tips);
-        let text = encode(&Text::Common(Sheet { lineage, number, epoch, tips, listing }));
+        let text = Sheet { lineage, number, epoch, tips, listing }.into_text();
         if text.len() > TEXT_BYTES {
             self.fail(Cause::Lasting, true);
             return None;

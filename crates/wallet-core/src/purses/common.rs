@@ -18,7 +18,7 @@ use super::payouts::Heard;
 use super::search::Found;
 use super::spend::Own;
 use super::stored::COMMON;
-use super::{Funds, Note, Opening, PageId, PurseId, Purses, Tick};
+use super::{Funds, Note, Opening, PageId, PurseId, Purses, Tick, Unrenewed};
 use crate::Millis;
 
 /// A deposit whose money is in a generation of notes.
@@ -84,6 +84,8 @@ pub(super) struct Live {
     pub returned: BTreeMap<PurseId, Note>,
     /// The deposits that a restored ledger lacks.
     pub lost: Vec<TicketId>,
+    /// What the last renewal has left undone.
+    pub unrenewed: Option<Unrenewed>,
 }
 
 impl Common {

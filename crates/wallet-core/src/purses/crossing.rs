@@ -163,6 +163,11 @@ impl Purses {
     }
 
     fn send_to_a_gate(&mut self, key: Key, generation: Generation) -> Progress {
+        // Sending is quicker than entering, and a page must be able to list every gate that has yet to enter.
+        let is_crowded = self.lanes.sum(Place::Common).lanes > limits::CROWD;
+        if is_crowded && self.progress_at(Place::Common) == Progress::Working {
+            return Progress::Working;
+        }
         let (lane, scene, listing) = (&self.lanes[key], &self.scene, &self.common.listing);
         let (name, amount) = (lane_of(lane.ticket()), lane.value() - scene.cost(1));
         let switch = scene.schedule.first_epoch(generation).expect("it has begun");
@@ -177,14 +182,17 @@ impl Purses {
             gates.sort();
             gates
         };
-        let (mut given, mut free) = (gates(Some(&Gate::GivenTo(name))), gates(None));
+        let mut given = gates(Some(&Gate::GivenTo(name)));
         // So little is worth no page. If it has its gate already, it goes, and only dust stays behind.
         if amount <= scene.merge_cost() && given.is_empty() {
             return Progress::Done;
         }
-        let (mut lacking, mut gifts) =
-            (amount.saturating_sub(given.iter().map(|it| it.0).sum()), Vec::new());
-        while let Some((room, gate)) = choose(&mut free, lacking).filter(|_| lacking > 0) {
+        let (mut lacking, mut gifts) = (amount, Vec::new());
+        let mut free = if given.is_empty() { gates(None) } else { Vec::new() };
+        while lacking > 0
+            && gifts.len() < limits::GIFTS
+            && let Some((room, gate)) = choose(&mut free, lacking)
+        {
             gifts.push((gate, name));
             lacking = lacking.saturating_sub(room);
         }

@@ -321,21 +321,6 @@ impl Purses {
         self.wishes.values().filter(|it| it.is(Goal::Renew)).map(|it| it.epoch).max()
     }
 
-    fn renew_all(&mut self, since: Tick, epoch: Epoch) -> Progress {
-        if self.catch_up(since).max(self.collect(since)) == Progress::Working {
-            return Progress::Working;
-        }
-        self.review_held(false);
-        match (self.renew_held(epoch), self.tend_common()) {
-            (Progress::Working, _) | (_, Progress::Working) => Progress::Working,
-            (_, common) => self.keep(since, epoch, epoch).max(if self.has_old_money() {
-                common
-            } else {
-                Progress::Done
-            }),
-        }
-    }
-
     pub(super) fn gather(&mut self, purses: &mut Option<Vec<PurseId>>, since: Tick) -> Progress {
         if self.catch_up(since) == Progress::Working
             || self.others().next().is_some() && !self.has_adopted()

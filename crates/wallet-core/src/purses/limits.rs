@@ -8,13 +8,20 @@ pub const PURSE_LANES: usize = 256;
 pub const DEVICE_LANES: usize = 2048;
 /// The purses that a common page lists.
 pub const PURSES: usize = 192;
-/// The deposits that it lists, unless more than these are still alive.
+/// The deposits that it lists, unless more than these are still alive, or needed for their gates.
 pub const LEAVES: usize = 1024;
+/// The most that it lists even then, and the bytes of each.
+pub const DEPOSITS: usize = 2400;
+pub const LEAF_BYTES: usize = 17;
+/// The gates that one page gives.
+pub const GIFTS: usize = 256;
 /// The open payouts that it lists, and the references, unless more than these have open payouts.
 pub const PAYOUTS: usize = 32;
 pub const REFERENCES: usize = 256;
 /// What it may hold besides drawn purses, so that no draw can overfill it.
 pub const SHEET_BYTES: usize = 48 << 10;
+/// Deposits leave some of that to closings and allowances.
+pub const DEPOSIT_BYTES: usize = SHEET_BYTES - 8 * TIP_BYTES;
 /// The most bytes that a page takes for a lane.
 pub const TIP_BYTES: usize = 240;
 /// The lanes that one split opens.
@@ -44,6 +51,8 @@ pub const CHORES: usize = 32;
 pub const WORN_LANES: usize = 8;
 /// The common purse's lanes are merged once it has more.
 pub const COMMON_LANES: usize = 3;
+/// With more than these, they are merged even while calls wait, and a crossing sends to no further gate.
+pub const CROWD: usize = 16;
 /// The richest purses, which a device keeps however long they are idle.
 pub const KEPT_PURSES: usize = 2;
 /// How often one call or withdrawal may close this device's purses. More would be a fight, for fees.

@@ -11,7 +11,7 @@ use zeroize::Zeroizing;
 
 use super::Scene;
 use super::allowances::Allowances;
-use super::limits::TIP_BYTES;
+use super::limits::{LEAF_BYTES, TIP_BYTES};
 use super::note::{Address, Tip};
 use super::payouts::{Payout, Reference};
 use super::stored::encode;
@@ -106,12 +106,14 @@ pub(super) struct Listing {
 }
 
 impl Listing {
-    /// The most that it takes of a page, but for the purses that have been drawn.
+    /// The most that it takes of a packed page, but for the purses that have been drawn.
     pub fn bytes(&self) -> usize {
         let rests = self.purses.values().map(Listed::lanes).sum::<usize>();
         (rests + 2 * self.payouts.len()) * TIP_BYTES
             + self.allowances.bytes()
-            + 24 * (self.leaves.len() + self.gates.len())
+            + LEAF_BYTES * self.leaves.len()
+            + 24 * self.gates.values().filter(|it| **it != Gate::Used).count()
+            + self.gates.len() / 8
             + 44 * self.references.len()
     }
 }

@@ -10,7 +10,6 @@ use quietmeter_protocol::Epoch;
 use super::jobs::Task;
 use super::pace::Backoff;
 use super::pages::Text;
-use super::stored::decode;
 use super::{Effect, JobId, PageId, PurseId, Purses, Tick};
 use crate::Millis;
 
@@ -196,7 +195,7 @@ impl Purses {
         let Some(job) = self.take(job) else { return };
         let texts = page.map(|(epoch, text)| match text.is_empty() {
             true => Ok((epoch, None)),
-            false => decode::<Text>(&text).map(|text| (epoch, Some(text))),
+            false => Text::read(&text).map(|text| (epoch, Some(text))),
         });
         // A later release wrote it. Passing over it would lose what it lists.
         let Ok(page) = texts.transpose() else { return self.refuse(job) };

@@ -40,6 +40,8 @@ pub struct Totals {
     /// The most that is left in allowances. It is no part of the balance.
     pub allowed: u64,
     pub lanes: usize,
+    /// The deposits that the common page lists, or has yet to.
+    pub deposits: usize,
     /// The common purse is only half followed, so the figures may be off either way.
     pub is_torn: bool,
     /// The last epoch in which all of the balance can be spent.
@@ -49,6 +51,9 @@ pub struct Totals {
 }
 
 impl Totals {
+    /// The most deposits that a wallet holds.
+    pub const MOST_DEPOSITS: usize = super::limits::DEPOSITS;
+
     /// Of the slots of one wallet. The common purse counts as the one that is furthest on knows it.
     pub fn of(slots: &[&Purses]) -> Self {
         let rank = |it: &&&Purses| {
@@ -96,6 +101,7 @@ impl Totals {
                 }
             }
         }
+        totals.deposits = listing.leaves.len() + deposits.len();
         for (purse, listed) in &view.common.listing.purses {
             let is_closing = |it: &&&Purses| {
                 it.knows_all_of(*purse) && it.closings[purse].basis == listed.basis()

@@ -7,7 +7,6 @@ use super::jobs::Task;
 use super::lanes::Place;
 use super::pace::{Backoff, Progress};
 use super::pages::{Sheet, TEXT_BYTES, Text};
-use super::stored::encode;
 use super::{Effect, PageId, Paper, Purses, Tick, limits};
 use crate::after;
 
@@ -38,14 +37,7 @@ impl Purses {
     pub(super) fn upkeep(&mut self, before: Epoch) -> Progress {
         self.review_held(true);
         let (own, common) = (self.renew_held(before), self.tend_common());
-        if self.lanes.sum(Place::Common).lanes > limits::COMMON_LANES && self.calls.waiting() == 0 {
-            self.merge_common();
-        }
-        // This waits for no reading, so that it is done even by a process that never lives long.
-        self.renew(
-            Place::Common,
-            (self.scene.epoch + 1).saturating_sub(self.scene.lifetime.div_ceil(2)),
-        );
+        self.rescue_common();
         let period = self.scene.period();
         if self.common.signposted >= Some(period) || common == Progress::Working {
             return own.max(common);
@@ -58,6 +50,13 @@ impl Purses {
             None => self.read_signpost(period),
         };
         Progress::of([own, common, signpost])
+    }
+
+    /// Renews the common lanes that are past half of their lifetime. This waits for nothing else, so that it is done
+    /// even if all else fails, or the process never lives long.
+    pub(super) fn rescue_common(&mut self) {
+        let before = (self.scene.epoch + 1).saturating_sub(self.scene.lifetime.div_ceil(2));
+        self.renew(Place::Common, before);
     }
 
     pub(super) fn merge_common(&mut self) -> Progress {
@@ -90,9 +89,8 @@ impl Purses {
         }
     }
 
-    /// Whether the last common page, or a note in it, is older than this period or a renewal allows.
-    pub(super) fn is_page_stale(&self) -> bool {
-        let before = self.renewing_from().unwrap_or(0).max(self.scene.period_start());
+    /// Whether the last common page, or a note in it, is from `before` that epoch.
+    pub(super) fn is_page_stale(&self, before: Epoch) -> bool {
         self.common.last.is_none()
             || self.common.floor.unwrap_or(0).min(self.common.paged_oldest) < before
     }
@@ -128,10 +126,8 @@ impl Purses {
         if progress != Progress::Done && !planted!(self, SignpostsFirst) {
             return progress;
         }
-        let is_stale = self.common.last.is_none()
-            || self.common.floor.unwrap_or(0).min(self.common.paged_oldest) < before;
-        let filing = match is_stale {
-            true => self.file_common(Amendment::default()),
+        let filing = match self.is_page_stale(before) {
+            true => self.file_common(Amendment::renewal()),
             false if self.common.signposted >= Some(self.scene.period()) => Some(Progress::Done),
             false => self.file_signpost(),
         };
@@ -145,7 +141,7 @@ impl Purses {
         }
         let ((lineage, number), epoch) = self.common.last.zip(self.common.floor)?;
         let (tips, listing) = (self.lanes.tips_at(Place::Common), self.common.listing.clone());
-        let text = encode(&Text::Common(Sheet { lineage, number, epoch, tips, listing }));
+        let text = Sheet { lineage, number, epoch, tips, listing }.into_text();
         let payer = match self.payer(self.scene.page_cost(text.len())) {
             Ok(payer) if text.len() <= TEXT_BYTES => payer,
             Ok(_) => return None,

@@ -61,6 +61,9 @@ impl Device {
             None if goal != Goal::Renew => return Err(Error::InProgress),
             None => return Err(Error::NotRenewed(self.peek(|it| it.purses.totals().balance))),
         }
+        if let (Goal::Renew, Some(left)) = (goal, self.peek(|inner| inner.purses.unrenewed())) {
+            return Err(left.into());
+        }
         let (after, fee) = self.peek(|inner| (inner.fees, inner.scene.fee.nanos().max(1)));
         let base_fees = (after.paid - before.paid).div_ceil(fee) as usize;
         Ok(Paid { base_fees, cancels: after.cancels - before.cancels })

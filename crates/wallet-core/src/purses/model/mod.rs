@@ -14,6 +14,7 @@ mod scenarios;
 mod sharing;
 mod store;
 mod storm;
+mod upkeep;
 mod world;
 
 use rayon::prelude::*;

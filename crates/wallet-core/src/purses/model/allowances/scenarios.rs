@@ -8,10 +8,10 @@ use crate::purses::*;
 
 const CENT: u64 = 10_000_000;
 const DOLLAR: u64 = 100 * CENT;
-const TAKE_BACK: Goal = Goal::Allowances(AllowanceOrder::TakeBack(1));
+pub const TAKE_BACK: Goal = Goal::Allowances(AllowanceOrder::TakeBack(1));
 
 /// An owner with $20 who has allowed `amount` to so many workers, and the allowance's key.
-fn allowed(amount: u64, workers: usize, mistake: Option<Mistake>) -> (World, u64) {
+pub fn allowed(amount: u64, workers: usize, mistake: Option<Mistake>) -> (World, u64) {
     let mut world = World::new(1, 365, 1000, mistake);
     world.deposit(20 * DOLLAR, 0);
     world.start(0, Records::new(), None, (false, false));
@@ -23,13 +23,17 @@ fn allowed(amount: u64, workers: usize, mistake: Option<Mistake>) -> (World, u64
 }
 
 impl World {
-    fn allow(&mut self, amount: u64, to: Option<AllowanceId>) -> Result<AllowanceId, NotAllowed> {
+    pub fn allow(
+        &mut self,
+        amount: u64,
+        to: Option<AllowanceId>,
+    ) -> Result<AllowanceId, NotAllowed> {
         let order = self.order_of(amount, to);
         assert!(self.reach(0, order));
         self.devices[0].purses.take_outcome().unwrap()
     }
 
-    fn can_pay(&mut self, at: usize, price: u64) -> bool {
+    pub fn can_pay(&mut self, at: usize, price: u64) -> bool {
         let (paid, digest) = (self.store.paid.len(), self.number());
         self.call(at, demand(price, price, digest), price);
         self.poll(at);
@@ -39,7 +43,7 @@ impl World {
         self.store.paid.len() > paid
     }
 
-    fn change_keys(&mut self) {
+    pub fn change_keys(&mut self) {
         let scene = &mut self.store.scene;
         scene.schedule = scene.schedule.clone().then(scene.epoch + 1).unwrap();
         self.store.next_epoch();
@@ -47,7 +51,7 @@ impl World {
     }
 
     #[track_caller]
-    fn assert_the_owner_has_all(&self) {
+    pub fn assert_the_owner_has_all(&self) {
         let (purses, left) = (&self.devices[0].purses, 20 * DOLLAR - self.store.charged);
         assert!(
             (left - CENT / 100..=left).contains(&purses.totals().balance),

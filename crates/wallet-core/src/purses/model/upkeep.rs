@@ -1,0 +1,96 @@
+//! What upkeep costs and keeps alive, for wallets with very many deposits or with almost nothing.
+
+use super::scenarios::{CENT, DOLLAR, FEE, funded};
+use super::world::World;
+use crate::purses::*;
+
+impl World {
+    /// Renews all the money of device 0, and gives the base fees that this cost.
+    #[track_caller]
+    fn renewal(&mut self) -> u64 {
+        let (before, goal) = (self.store.charged, self.want(0, Goal::Renew));
+        self.poll(0);
+        assert!((0..5).any(|_| self.run_until(|it| it.devices[0].goals[&goal].is_some())));
+        assert_eq!((self.devices[0].goals[&goal], &self.store.fault), (Some(true), &None));
+        (self.store.charged - before) / FEE
+    }
+
+    #[track_caller]
+    fn assert_all_is_renewed(&self) {
+        let (totals, scene) = (self.devices[0].purses.totals(), &self.store.scene);
+        assert_eq!(self.devices[0].purses.unrenewed(), None);
+        assert_eq!(totals.last_epoch, Some(scene.epoch + scene.lifetime));
+        assert!(self.left() - totals.balance < 10 * FEE, "{totals:?} of {}", self.left());
+    }
+}
+
+fn saver(deposits: u64) -> World {
+    let mut world = funded(CENT, false);
+    (1..deposits).for_each(|_| world.deposit(CENT, 0));
+    world.fund(0);
+    world
+}
+
+#[test]
+fn renewals_and_crossings_cost_a_few_fees_for_each_deposit() {
+    for deposits in [200, 2100] {
+        let mut world = saver(deposits);
+        let fees = world.renewal();
+        println!("{deposits} deposits entered for {fees} fees");
+        assert!(fees < 25 * deposits);
+        world.deposit(2 * DOLLAR, 0);
+        world.fund(0);
+        world.sleep(1);
+        assert!(world.renewal() < 2500);
+        world.assert_all_is_renewed();
+        for _ in 0..4 {
+            world.change_keys();
+            let fees = world.renewal();
+            println!("they crossed for {fees}");
+            assert!(fees < 20 * deposits);
+            world.assert_all_is_renewed();
+        }
+        assert!(world.left() - world.restore() < 10 * FEE);
+    }
+}
+
+#[test]
+fn old_deposits_keep_their_gates_for_as_long_as_the_money_needs_them() {
+    let mut world = saver(1200);
+    for _ in 0..4 {
+        world.renewal();
+        world.sleep(150);
+    }
+    world.change_keys();
+    world.renewal();
+    world.assert_all_is_renewed();
+}
+
+#[test]
+fn a_renewal_names_the_deposits_that_no_page_has_room_for() {
+    let mut world = saver(Totals::MOST_DEPOSITS as u64);
+    world.renewal();
+    world.assert_all_is_renewed();
+    world.deposit(DOLLAR, 0);
+    world.fund(0);
+    world.sleep(50);
+    assert!(world.renewal() < 2500);
+    assert!(matches!(world.devices[0].purses.unrenewed(), Some(Unrenewed::TooManyDeposits(_))));
+}
+
+#[test]
+fn a_renewal_of_almost_nothing_succeeds_only_if_the_words_would_find_it() {
+    for fees in 4..120 {
+        let mut world = funded(fees * FEE, false);
+        for _ in 0..12 {
+            world.renewal();
+            if world.devices[0].purses.unrenewed().is_some() {
+                break;
+            }
+            world.sleep(180);
+            world.start(1, Default::default(), None, (true, false));
+            assert!(world.reach(1, Goal::Count));
+            assert!(world.left() - world.devices[1].purses.totals().balance < 4 * FEE, "{fees}");
+        }
+    }
+}

@@ -1,0 +1,59 @@
+//! Version 2 of a page's text, for a common page that is too large for version 1.
+//!
+//! A crossing can use a gate of every deposit, and pages list the used gates for a lifetime. Here each takes one bit.
+
+use std::collections::BTreeSet;
+
+use quietmeter_protocol::Epoch;
+
+use super::pages::{Gate, Sheet, TEXT_BYTES, Text};
+use super::stored::{Damaged, decode, encode};
+
+const PACKED: u8 = 2;
+
+/// For a switch, one bit for each listed deposit, in their order: whether its gate is used.
+type Used = (Epoch, Vec<u8>);
+
+impl Sheet {
+    /// Version 1 if that fits, since release 0.4.0 reads no other.
+    pub(super) fn into_text(mut self) -> Vec<u8> {
+        let plain = encode(&Text::Common(self.clone()));
+        if plain.len() <= TEXT_BYTES {
+            return plain;
+        }
+        let (leaves, gates) = (&self.listing.leaves, &mut self.listing.gates);
+        let mut used = Vec::<Used>::new();
+        for switch in BTreeSet::from_iter(gates.keys().map(|it| it.opened())) {
+            let mut bits = vec![0; leaves.len().div_ceil(8)];
+            // A few gates take less room as they are.
+            if 8 * gates.keys().filter(|it| it.opened() == switch).count() < bits.len() {
+                continue;
+            }
+            for (at, leaf) in leaves.keys().enumerate() {
+                if let Some(gate) =
+                    leaf.gate(switch).filter(|it| gates.get(it) == Some(&Gate::Used))
+                {
+                    gates.remove(&gate);
+                    bits[at / 8] |= 1 << (at % 8);
+                }
+            }
+            used.push((switch, bits));
+        }
+        postcard::to_extend(&(self, used), vec![PACKED]).expect("it is plain data")
+    }
+}
+
+impl Text {
+    pub(super) fn read(bytes: &[u8]) -> Result<Self, Damaged> {
+        let Some((&PACKED, rest)) = bytes.split_first() else { return decode(bytes) };
+        let (mut sheet, used): (Sheet, Vec<Used>) =
+            postcard::from_bytes(rest).map_err(|_| Damaged::Unreadable)?;
+        let listing = &mut sheet.listing;
+        for (switch, bits) in used {
+            let is_set = |at: usize| bits.get(at / 8).is_some_and(|it| it >> (at % 8) & 1 == 1);
+            let leaves = listing.leaves.keys().enumerate().filter(|it| is_set(it.0));
+            listing.gates.extend(leaves.filter_map(|it| Some((it.1.gate(switch)?, Gate::Used))));
+        }
+        Ok(Self::Common(sheet))
+    }
+}

@@ -1,0 +1,78 @@
+//! `renew`: giving all the money a whole lifetime, and saying what it could not do that for.
+
+use quietmeter_protocol::{Dollars, Epoch};
+
+use super::lanes::{Lane, Place};
+use super::pace::Progress;
+use super::{Purses, Tick, limits};
+
+/// What a renewal has left undone, and would again. Each amount is in nano-dollars.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[non_exhaustive]
+pub enum Unrenewed {
+    #[error(
+        "{} can be neither spent nor renewed yet, since a wallet holds at most {} deposits. One stops counting \
+         once it is a lifetime old and as much has been spent",
+        Dollars((*.0).into()), limits::DEPOSITS
+    )]
+    TooManyDeposits(u64),
+    #[error(
+        "the balance cannot pay for the page by which the wallet's words find its {}. Deposit more, or keep this \
+         wallet's directory",
+        Dollars((*.0).into())
+    )]
+    NoPage(u64),
+    #[error(
+        "{} cannot follow the provider's change of key, since it has no gate left, or is too little to pay for that",
+        Dollars((*.0).into())
+    )]
+    NoGate(u64),
+}
+
+impl Purses {
+    /// For a renewal that began at that tick, in that epoch.
+    pub(super) fn renew_all(&mut self, since: Tick, epoch: Epoch) -> Progress {
+        if self.catch_up(since).max(self.collect(since)) == Progress::Working {
+            return Progress::Working;
+        }
+        self.review_held(false);
+        let (own, common) = (self.renew_held(epoch), self.tend_common());
+        self.rescue_common();
+        if Progress::of([own, common, self.progress_at(Place::Common)]) == Progress::Working {
+            return Progress::Working;
+        }
+        let crossing = if self.has_old_money() { common } else { Progress::Done };
+        let progress = self.keep(since, epoch, epoch).max(crossing);
+        self.common.live.unrenewed = self.left_undone(epoch);
+        progress
+    }
+
+    fn left_undone(&self, epoch: Epoch) -> Option<Unrenewed> {
+        let scene = &self.scene;
+        let sum = |is_it: &dyn Fn(&Lane) -> bool| -> u64 {
+            let lanes = self.lanes.iter().map(|it| it.1).filter(|it| is_it(it));
+            let alive = lanes.filter(|it| scene.is_alive(it.tip.born()) && !self.is_unfunded(it));
+            alive.map(Lane::value).filter(|it| *it > scene.merge_cost() + scene.cost(1)).sum()
+        };
+        let unlisted = sum(&|it| matches!(it.place, Place::Arriving(..)));
+        let uncrossed = sum(&|it| it.place == Place::Common && !scene.is_current(it.tip.born()));
+        let all = sum(&|it| !matches!(it.place, Place::Payout | Place::Loose))
+            + self.common.listing.allowances.left();
+        let is_paged =
+            !self.is_page_stale(epoch) && self.common.signposted >= Some(scene.period_of(epoch));
+        if !is_paged && all > 0 {
+            Some(Unrenewed::NoPage(all))
+        } else if unlisted > 0 && self.payer(self.common_page_cost()) == Err(None) {
+            Some(Unrenewed::NoPage(unlisted))
+        } else if unlisted > 0 {
+            Some(Unrenewed::TooManyDeposits(unlisted))
+        } else {
+            (uncrossed > 0).then_some(Unrenewed::NoGate(uncrossed))
+        }
+    }
+
+    /// What the renewal that has just ended could not do.
+    pub fn unrenewed(&self) -> Option<Unrenewed> {
+        self.common.live.unrenewed
+    }
+}
