@@ -109,7 +109,7 @@ impl Purses {
         let (fitting, are_all) = self.fitting_arrivals(self.sheet_bytes());
         let sum: u64 =
             fitting.iter().map(|it| self.lanes.sum(Place::Arriving(it.0, it.1)).value).sum();
-        let least = match self.renewing_from() {
+        let least = match self.renewing_since() {
             Some(_) => self.scene.merge_cost(),
             None => self.common_page_cost(),
         };

@@ -316,9 +316,9 @@ impl Purses {
         self.wishes.values().any(|it| it.is(Goal::Count))
     }
 
-    /// The epoch before which a renewal that is under way leaves no note, if one is.
-    pub(super) fn renewing_from(&self) -> Option<Epoch> {
-        self.wishes.values().filter(|it| it.is(Goal::Renew)).map(|it| it.epoch).max()
+    /// When the renewal began that is under way, if one is.
+    pub(super) fn renewing_since(&self) -> Option<Tick> {
+        self.wishes.values().filter(|it| it.is(Goal::Renew)).map(|it| it.tick).max()
     }
 
     pub(super) fn gather(&mut self, purses: &mut Option<Vec<PurseId>>, since: Tick) -> Progress {

@@ -4,9 +4,9 @@ use quietmeter_protocol::{Dollars, Epoch};
 
 use super::lanes::{Lane, Place};
 use super::pace::Progress;
-use super::{Purses, Tick, limits};
+use super::{AllowanceId, Purses, Tick, limits};
 
-/// What a renewal has left undone, and would again. Each amount is in nano-dollars.
+/// What a renewal has left undone. Each amount is in nano-dollars.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[non_exhaustive]
 pub enum Unrenewed {
@@ -27,6 +27,10 @@ pub enum Unrenewed {
         Dollars((*.0).into())
     )]
     NoGate(u64),
+    #[error(
+        "allowance {0} is not renewed yet, since a holder's call is in the way. Try again later"
+    )]
+    Allowance(AllowanceId),
 }
 
 impl Purses {
@@ -66,8 +70,11 @@ impl Purses {
             Some(Unrenewed::NoPage(unlisted))
         } else if unlisted > 0 {
             Some(Unrenewed::TooManyDeposits(unlisted))
+        } else if uncrossed > 0 {
+            Some(Unrenewed::NoGate(uncrossed))
         } else {
-            (uncrossed > 0).then_some(Unrenewed::NoGate(uncrossed))
+            let start = scene.period_of(epoch) * scene.period_length();
+            self.common.listing.allowances.older_than(start).map(Unrenewed::Allowance)
         }
     }
 

@@ -80,6 +80,11 @@ impl Scene {
         self.period() * self.period_length()
     }
 
+    /// Money that is older than this epoch is renewed by whichever device finds it (F7).
+    pub(super) fn two_periods_ago(&self) -> Epoch {
+        (self.epoch + 1).saturating_sub(2 * self.period_length())
+    }
+
     /// The periods from that of `epoch` on that can still have pages, oldest first.
     pub(super) fn periods_since(&self, epoch: Epoch) -> impl Iterator<Item = u32> + use<> {
         self.period_of(epoch.max(self.epoch.saturating_sub(self.lifetime)))..=self.period()

@@ -76,6 +76,7 @@ impl Totals {
             (listing.allowances.granted, received.map(|it| it.1.nanos()).sum());
         totals.allowed = listing.allowances.left();
         totals.balance += listing.allowances.set_aside();
+        listing.allowances.oldest(scene).inspect(|born| totals.lasts_until(*born, scene));
         for (ticket, payout) in &listing.payouts {
             let amount = payout.note.amount.nanos();
             let known = slots.iter().filter_map(|it| it.common.listing.payouts.get(ticket));

@@ -43,10 +43,7 @@ impl Purses {
             return own.max(common);
         }
         let signpost = match self.common.live.upkeep.filter(|it| it.0 == period) {
-            Some((_, since)) => {
-                let old = (self.scene.epoch + 1).saturating_sub(2 * self.scene.period_length());
-                self.keep(since, before, old)
-            }
+            Some((_, since)) => self.keep(since, before, self.scene.two_periods_ago()),
             None => self.read_signpost(period),
         };
         Progress::of([own, common, signpost])
@@ -131,7 +128,10 @@ impl Purses {
             false if self.common.signposted >= Some(self.scene.period()) => Some(Progress::Done),
             false => self.file_signpost(),
         };
-        filing.unwrap_or_else(|| self.close_for_fees())
+        filing.unwrap_or_else(|| match self.close_for_fees() {
+            Progress::Done => self.levy(),
+            closing => closing,
+        })
     }
 
     fn file_signpost(&mut self) -> Option<Progress> {

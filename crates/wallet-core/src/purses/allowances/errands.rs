@@ -9,7 +9,7 @@ use crate::purses::amending::Amendment;
 use crate::purses::jobs::{Cause, Task};
 use crate::purses::lanes::{Lane, Place};
 use crate::purses::pace::Progress;
-use crate::purses::{JobId, Note, Purpose, PurseId, Purses, Tick, Unpaid};
+use crate::purses::{JobId, Key, Note, Purpose, PurseId, Purses, Tick, Unpaid};
 use crate::{Millis, after};
 
 /// The taken lanes that an allowance's pages remember.
@@ -24,6 +24,10 @@ pub enum Errand {
     Count,
     /// To list its grants in its pages, and keep its money alive (L3).
     Tend,
+    /// The same, so that all of it lasts for a lifetime from the start of this period.
+    Renew,
+    /// The same, and to take about so many nano-dollars for the owner's own pages (L8).
+    Levy(u64),
     /// To take its money of this generation, which has ended (L7).
     Recall(Generation),
     /// To stop its holders, and take all (L4).
@@ -38,7 +42,7 @@ pub(super) struct Run {
     /// It waits for a holder's call.
     pub is_blocked: bool,
     /// The tickets that it has seen spent under another key.
-    seen: BTreeSet<TicketId>,
+    pub seen: BTreeSet<TicketId>,
     rounds: usize,
     /// Since when it has waited with no call running, as for a note of a later epoch.
     stalled: Option<Millis>,
@@ -84,7 +88,9 @@ impl Purses {
     ) -> Progress {
         let progress = match errand {
             Errand::Count => self.check(since, false),
-            Errand::Tend if !self.book().is_ended => self.upkeep(self.scene.period_start()),
+            Errand::Tend | Errand::Renew | Errand::Levy(_) if !self.book().is_ended => {
+                self.tend_as_a_visitor(errand, since)
+            }
             Errand::Recall(generation) if !self.book().is_ended => match self.tend_common() {
                 Progress::Done => self.take_all(generation),
                 progress => progress,
@@ -101,7 +107,7 @@ impl Purses {
         if stalled.is_some_and(|since| self.has_come(after(since, self.patience))) {
             self.fail(Cause::Lasting, false);
         }
-        let waits = errand > Errand::Tend || self.allowances.run.is_ending;
+        let waits = matches!(errand, Errand::Recall(_)) || self.allowances.run.is_ending;
         Progress::working_if(
             progress == Progress::Working || progress == Progress::Blocked && waits,
         )
@@ -147,17 +153,18 @@ impl Purses {
         let mut progress = Progress::Done;
         for key in Vec::from_iter(self.lanes.iter().filter(|it| is_due(it.1)).map(|it| it.0)) {
             if self.lanes[key].is_movable(&self.scene) {
-                // A transfer names its ticket's number, which the last move changes.
-                let has_a_transfer = self.lanes[key].tip.incoming.is_some();
-                self.built_in(
-                    key,
-                    if has_a_transfer { Purpose::Renew } else { Purpose::TakeBack },
-                    None,
-                );
+                self.take_lane(key);
             }
             progress = progress.max(self.progress_of(&self.lanes[key]));
         }
         progress
+    }
+
+    /// Takes a step towards spending a free lane under the owner's key.
+    pub(super) fn take_lane(&mut self, key: Key) {
+        // A transfer names its ticket's number, which the last move changes.
+        let has_a_transfer = self.lanes[key].tip.incoming.is_some();
+        self.built_in(key, if has_a_transfer { Purpose::Renew } else { Purpose::TakeBack }, None);
     }
 
     /// The note of a job's lane, if the allowance's owner could have taken it.

@@ -6,6 +6,7 @@
 
 mod errands;
 mod granting;
+mod tending;
 mod vetting;
 mod visits;
 
@@ -115,7 +116,7 @@ struct Allowance {
     generation: Generation,
     /// What those recalls brought, and has yet to be granted again (L7).
     owed: u64,
-    /// When its upkeep was last done.
+    /// Neither its notes nor the pages that lead to them are older than this.
     tended: Epoch,
     is_altered: bool,
 }
@@ -147,6 +148,8 @@ pub(super) struct Live {
     outcome: Option<(Tick, Result<AllowanceId, NotAllowed>)>,
     reports: BTreeMap<AllowanceId, Report>,
     visits: Visits,
+    /// The last whole visit to each that has paid for its upkeep: its errand, and when it began.
+    tendings: BTreeMap<AllowanceId, (Errand, Tick, Epoch)>,
     /// Of a visitor.
     run: Run,
 }

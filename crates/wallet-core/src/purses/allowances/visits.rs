@@ -193,25 +193,6 @@ impl Purses {
         !allowance.undelivered.is_empty() && !allowance.is_altered && !is_tried
     }
 
-    pub(super) fn make_due_visits(&mut self) -> Progress {
-        let due = |(number, it): (&AllowanceId, &Allowance)| {
-            let (scene, born) = (&self.scene, it.born?);
-            let is_ageing = it.tended < scene.period_start()
-                && !it.is_altered
-                && !planted!(self, NeglectsAllowances);
-            match scene.schedule.of(born) {
-                _ if self.allowances.reports.contains_key(number) => None,
-                generation if generation < scene.generation() => {
-                    Some((*number, Errand::Recall(generation)))
-                }
-                _ if self.calls.waiting() > 0 => None,
-                _ => (is_ageing || self.has_to_deliver(it)).then_some((*number, Errand::Tend)),
-            }
-        };
-        let due = Vec::from_iter(self.book().open.iter().filter_map(due));
-        Progress::of(due.into_iter().map(|(number, errand)| self.visit(number, errand)))
-    }
-
     pub(super) fn count_allowances(&mut self, since: Tick) -> Progress {
         let mut due = Vec::from_iter(self.book().open.keys().copied());
         due.retain(|number| self.allowances.visits.last.get(number) < Some(&since));
@@ -289,17 +270,20 @@ impl Purses {
         visits.pauses.remove(&number);
         visits.last.insert(number, began);
         visits.tried.extend((errand >= Errand::Tend).then_some(last));
+        if errand >= Errand::Tend {
+            self.allowances.tendings.insert(number, (errand, began, then));
+        }
         let Some(allowance) = self.edit_book().open.get_mut(&number) else { return };
         allowance.is_altered = !is_whole;
         allowance.undelivered.retain(|note| !visitor.lists(receipt_of(note)));
         if is_whole && allowance.last == last {
             let totals = visitor.totals();
             allowance.left = (totals.balance + totals.pending).min(allowance.allowed);
+            allowance.tended = visitor.lasts_from(&totals, allowance.tended);
         }
         let recalled = match errand {
             _ if visitor.allowances.run.is_ending => None,
-            Errand::Count => return,
-            Errand::Tend => return allowance.tended = epoch,
+            Errand::Count | Errand::Tend | Errand::Renew | Errand::Levy(_) => return,
             Errand::Recall(generation) => is_whole.then_some(generation),
             Errand::End => None,
         };

@@ -2,6 +2,7 @@
 //!
 //! The model's nullifiers follow from tickets' numbers, so a note that is taken back keeps its number here.
 
+mod ageing;
 mod hostile;
 mod scenarios;
 mod storm;
