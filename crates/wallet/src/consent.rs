@@ -165,6 +165,16 @@ impl Consent {
         self.judge(table, |accepted| async move { accepted.check_fee(fee) }).await
     }
 
+    /// Whether the base fee is over twice what was accepted, as the file was last read.
+    pub async fn refuses_the_fee_of(&self, table: &PriceTable) -> bool {
+        let known = self.accepted.lock().clone();
+        let accepted = match known {
+            Some(accepted) => Ok(accepted),
+            None => self.accepted(&Arc::new(table.clone())).await,
+        };
+        accepted.is_ok_and(|it| it.check_fee(table.base_fee()).is_err())
+    }
+
     /// Before refusing, reads the file again: another process may have just accepted the prices.
     async fn judge<F: Future<Output = Result<()>>>(
         &self,

@@ -146,8 +146,6 @@ async fn no_rise_hides_behind_something_new_in_the_request() -> Result<()> {
 async fn renewals_go_on_under_their_cap_when_the_base_fee_has_risen(scheme: Scheme) -> Result<()> {
     let epoch = std::time::Duration::from_secs(1);
     let credit = quietmeter_deploy::Credit { epoch, lifetime: 60, ..Default::default() };
-    // A deposit's first page is due at once, so notes need no short epochs.
-    let credit = if scheme == Scheme::Notes { Shape::default().credit } else { credit };
     let testbed = common::start(Shape { credit, ..Shape::default() }.with(scheme)).await;
     testbed.wallet("w", "1").await?;
     let said = Arc::new(Mutex::new(String::new()));
@@ -167,7 +165,7 @@ async fn renewals_go_on_under_their_cap_when_the_base_fee_has_risen(scheme: Sche
 
     reprice(&testbed, ("$0.011", "$0.0099"), 9_900_000).await?;
     let paid = open()?.upkeep().await?;
-    // Notes are kept alive by pages, of which the smallest costs ten base fees.
+    // Notes are kept alive by pages of ten base fees or more, which have waited until the deposit was ageing.
     assert!(if scheme == Scheme::Notes { paid >= 10 } else { paid == 1 }, "{paid}");
     assert_fails_with(pay(&open()?, "hello").await, "prices --accept");
     Ok(())

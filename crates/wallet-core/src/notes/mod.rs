@@ -6,14 +6,15 @@ pub mod roots;
 use quietmeter_credit::TicketId;
 
 use crate::lanes::Bridge;
-use crate::purses::{Bridged, Draft, Funding, Funds, Opening, Purpose, Send};
+use crate::purses::{Bridged, Draft, Funding, Funds, Mark, Opening, Purpose, Send};
 use crate::stored::State;
 
-/// Whether credit could expire without this built-in call. A page renews the record that finds it (F7).
+/// Whether credit could expire without this built-in call. A page renews the record that finds it (F7), merges
+/// close purses and pay for pages, and a grant gives back what a change of key has recalled (L7).
 pub fn keeps_credit_alive(draft: &Draft) -> bool {
-    use Purpose::{Cancel, Cross, Enter, Page, Renew, Return, TakeBack};
-    matches!(draft.purpose, Enter | Renew | Cancel | Page | Return | Cross | TakeBack)
-        || matches!(draft.send, Some(Send::Merge { .. }))
+    use Purpose::{Cancel, Cross, Enter, Merge, Page, Renew, Return, TakeBack};
+    matches!(draft.purpose, Enter | Renew | Cancel | Page | Merge | Return | Cross | TakeBack)
+        || matches!(draft.send, Some(Send::Split { mark: Mark::Grant, .. }))
         || draft.named < draft.epoch
 }
 

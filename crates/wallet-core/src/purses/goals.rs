@@ -149,8 +149,9 @@ impl Purses {
         match goal {
             Goal::Upkeep => {
                 let length = self.scene.period_length();
-                let (pages, upkeep) =
-                    (self.file_due_pages(false), self.upkeep(epoch / length * length));
+                let pages =
+                    if self.is_fee_refused { Progress::Done } else { self.file_due_pages(false) };
+                let upkeep = self.upkeep(epoch / length * length);
                 let open = self
                     .lanes
                     .iter()

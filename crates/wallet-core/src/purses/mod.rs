@@ -49,6 +49,7 @@ mod shortage;
 mod spend;
 mod stored;
 mod supply;
+mod thrift;
 mod totals;
 mod upkeep;
 mod withdrawing;
@@ -165,6 +166,8 @@ pub struct Purses {
     closings: BTreeMap<PurseId, Closure>,
 
     scene: Scene,
+    /// The base fee is over twice what the owner has accepted.
+    is_fee_refused: bool,
     stays: bool,
     patience: Duration,
     calls: Calls,
@@ -203,6 +206,7 @@ impl Purses {
             held: BTreeMap::new(),
             closings: BTreeMap::new(),
             scene,
+            is_fee_refused: false,
             stays: setup.stays,
             patience: setup.patience,
             calls: Calls::default(),

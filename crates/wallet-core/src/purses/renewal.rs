@@ -40,6 +40,10 @@ impl Purses {
             return Progress::Working;
         }
         self.review_held(false);
+        if self.spares_pages(epoch) {
+            self.common.live.unrenewed = None;
+            return self.renew_without_pages(epoch);
+        }
         let (own, common) = (self.renew_held(epoch), self.tend_common());
         self.rescue_common();
         if Progress::of([own, common, self.progress_at(Place::Common)]) == Progress::Working {

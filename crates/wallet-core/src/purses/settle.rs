@@ -342,11 +342,13 @@ impl Purses {
     }
 
     /// A head may be smaller than what is merged into it, so it is never dropped early. Nor is a lane of
-    /// a closing, which may be one.
+    /// a closing, which may be one, nor any by a fee that the owner has refused, which may fall again.
     pub(super) fn drop_if_dust(&mut self, key: Key) {
         let lane = &self.lanes[key];
         let is_empty = lane.value() == 0 && lane.tip.hold.is_none() && !lane.is_busy();
-        let may_go = matches!(lane.place, Place::Common | Place::Held(_)) && !lane.is_head();
+        let may_go = matches!(lane.place, Place::Common | Place::Held(_))
+            && !lane.is_head()
+            && !self.is_fee_refused;
         if lane.attempts.is_empty() && (is_empty || may_go && self.is_dust(lane)) {
             self.write_off(key, false);
         }

@@ -14,11 +14,18 @@ impl Purses {
     /// For a device that stays.
     pub(super) fn tend(&mut self) {
         self.ask_witness_once();
-        self.file_due_pages(true);
-        self.merge_worn();
-        self.leave_closed_homes();
+        // No call is paid at a fee that is refused, so nothing is got ready for one.
+        if !self.is_fee_refused {
+            self.file_due_pages(true);
+            self.merge_worn();
+            self.leave_closed_homes();
+        }
         if std::mem::take(&mut self.is_stirred) {
             self.upkeep(self.scene.period_start());
+            self.wake(after(self.now, limits::TENDING));
+            if self.is_fee_refused {
+                return;
+            }
             self.merge_idle();
             // The first call then waits for no draw, and no time ties it to the deposit's entry.
             let is_without =
@@ -29,13 +36,15 @@ impl Purses {
             if self.calls.waiting() == 0 && self.wishes.is_empty() {
                 self.move_in();
             }
-            self.wake(after(self.now, limits::TENDING));
         }
     }
 
     /// All that is due in the period that began with the epoch `before`.
     pub(super) fn upkeep(&mut self, before: Epoch) -> Progress {
-        self.review_held(true);
+        self.review_held(!self.is_fee_refused);
+        if self.spares_pages(0) {
+            return Progress::Done;
+        }
         let (own, common) = (self.renew_held(before), self.tend_common());
         self.rescue_common();
         let period = self.scene.period();

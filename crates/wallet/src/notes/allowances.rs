@@ -65,7 +65,10 @@ impl Wallet {
         if !state.lanes.is_blank() && matches!(order, AllowanceOrder::Allow(..)) {
             self.upkeep().await?;
         }
-        let device = Device::up_to_date(self).await?.0;
+        let (device, prices) = Device::up_to_date(self).await?;
+        if matches!(order, AllowanceOrder::Allow(..)) {
+            self.prices.consent.check_fee(&prices, prices.base_fee(), false).await?;
+        }
         device.peek(|inner| inner.purses.take_outcome());
         let done = goals::pursue(self, Goal::Allowances(order)).await;
         let outcome = device.peek(|inner| inner.purses.take_outcome()).transpose()?;

@@ -105,6 +105,8 @@ impl Device {
             wallet.home.state.look(move |state| Slot::take(&own, state, fees)).await.map(Arc::new)
         };
         let slot = wallet.slot.get_or_try_init(take).await?.clone();
+        let is_refused = wallet.prices.consent.refuses_the_fee_of(prices).await;
+        slot.inner.lock().purses.refuse_the_fee(is_refused);
         let (device, state) =
             (Self { wallet: wallet.clone(), slot }, wallet.home.state.snapshot().await?);
         state.check_not_halted()?;

@@ -35,6 +35,11 @@ impl Purses {
         4 * limits::PAGES_KEPT * self.scene.page_cost(4 * limits::TIP_BYTES)
     }
 
+    /// Whether holders are waiting for money that is theirs.
+    pub(in crate::purses) fn has_a_grant_to_finish(&self) -> bool {
+        self.book().open.values().any(|it| it.owed >= self.least_grant() || self.has_to_deliver(it))
+    }
+
     pub(super) fn allow(
         &mut self,
         amount: Money,

@@ -1,4 +1,4 @@
-//! What upkeep costs and keeps alive, for wallets with very many deposits or with almost nothing.
+//! What upkeep costs and keeps alive, for wallets with very many deposits, with almost nothing, or after a price rise.
 
 use super::scenarios::{CENT, DOLLAR, FEE, funded};
 use super::world::World;
@@ -91,6 +91,46 @@ fn a_renewal_of_almost_nothing_succeeds_only_if_the_words_would_find_it() {
             world.start(1, Default::default(), None, (true, false));
             assert!(world.reach(1, Goal::Count));
             assert!(world.left() - world.devices[1].purses.totals().balance < 4 * FEE, "{fees}");
+        }
+    }
+}
+
+#[test]
+fn upkeep_needs_no_consent_and_puts_dear_pages_off() {
+    for fee in [3 * FEE, CENT * 99 / 100] {
+        for (goal, sleep) in
+            [10, 130, 180].into_iter().flat_map(|it| [(Goal::Renew, it), (Goal::Upkeep, it)])
+        {
+            // A purse of its own, a lost device's, and a lost holder's.
+            let mut world = funded(500 * DOLLAR, goal == Goal::Upkeep);
+            world.pay(0, CENT);
+            assert_eq!(world.allow(100 * DOLLAR, None), Ok(1));
+            world.start(1, Default::default(), None, (true, false));
+            world.start_holder(2, world.devices[0].purses.allowances()[0].key, false);
+            [1, 2].into_iter().for_each(|at| _ = world.pay(at, CENT));
+            world.devices.truncate(1);
+            (world.store.scene.fee, world.store.scene.lane_fee) =
+                (note::money(fee), note::money(fee / 4));
+            world.devices[0].purses.refuse_the_fee(true);
+            let before = world.spends(Purpose::Page);
+            for _ in 0..730 / sleep {
+                world.sleep(sleep);
+                assert!(world.reach(0, goal) && world.devices[0].purses.unrenewed().is_none());
+            }
+            let pages = world.spends(Purpose::Page) - before;
+            println!("{fee} {goal:?} {sleep}: {pages} pages");
+            assert!(pages < 45 || fee < CENT / 2 || goal == Goal::Renew, "{pages}");
+            world.change_keys();
+            assert!(world.reach(0, goal));
+            let Totals { balance, allowed, expired, .. } = world.devices[0].purses.totals();
+            assert!(
+                allowed > 80 * DOLLAR
+                    && expired == 0
+                    && world.left() - balance - allowed < 10 * fee
+            );
+            world.start(0, Default::default(), None, (true, false));
+            assert!(world.reach(0, Goal::Count));
+            assert_eq!(world.devices[0].purses.totals().balance, balance);
         }
     }
 }

@@ -67,8 +67,11 @@ impl World {
         self.devices[at].purses.allowance_of(job).or(self.accounts.holders.get(&at).copied())
     }
 
-    /// Whether a proof can be made. If not, the driver says so.
+    /// Whether a proof can be made, and has the consent that it needs. If not, the driver says so.
     pub fn can_prove(&mut self, at: usize, draft: &Draft) -> bool {
+        if self.devices[at].purses.is_fee_refused && !crate::notes::keeps_credit_alive(draft) {
+            return false;
+        }
         if self.account_of(at, draft.job).is_none() {
             return true;
         }
@@ -178,7 +181,7 @@ impl World {
     }
 
     /// Starts a holder in place of device `at`, or as a further one.
-    fn start_holder(&mut self, at: usize, key: u64, stays: bool) {
+    pub fn start_holder(&mut self, at: usize, key: u64, stays: bool) {
         self.start(at, Records::new(), None, (true, stays));
         self.accounts.holders.insert(at, key);
     }
