@@ -4,7 +4,7 @@ use quietmeter_credit::TicketId;
 
 use crate::lanes::{PayoutNews, Purpose as Fee};
 use crate::once::Input;
-use crate::purses::{Own, Purpose, Purses, Totals};
+use crate::purses::{Begun, Own, Purpose, Purses, Totals};
 use crate::stored::State;
 use crate::stored::history::{Event, Remarks};
 use crate::stored::reading::Reading;
@@ -22,6 +22,7 @@ pub enum News {
     /// See [`Input::MayHaveRun`].
     MayHaveRun(TicketId),
     Payout(PayoutNews),
+    Granting(Begun),
     /// A lane is gone, with so many nano-dollars.
     Lost {
         expired: u64,
@@ -69,6 +70,10 @@ pub fn enter(state: &mut State, news: &News, withdrawn: u64, now: &Reading) {
         }
         News::MayHaveRun(ticket) => _ = once.handle(now.steady, Input::MayHaveRun(ticket)),
         News::Payout(ref news) => enter_payout(state, news, withdrawn, now),
+        News::Granting(begun) => {
+            slots.books.finish_grant(begun.amount, begun.to);
+            slots.books.grants.push(begun);
+        }
         News::Lost { expired, unresolved, dust } => {
             // Each slot that has a common lane reports its expiry.
             let expired = expired.min(slots.books.held.try_into().unwrap_or(0));

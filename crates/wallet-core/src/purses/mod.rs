@@ -63,7 +63,7 @@ use quietmeter_protocol::{Counterfoil, Epoch, Generation, Money, Nullifier, Paye
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
-pub use self::allowances::{AllowanceId, AllowanceOrder, AllowanceStatus, NotAllowed};
+pub use self::allowances::{AllowanceId, AllowanceOrder, AllowanceStatus, Begun, NotAllowed};
 use self::calls::Calls;
 pub use self::calls::{Closing, Demand, Unpaid};
 use self::closing::Closure;
@@ -149,6 +149,8 @@ pub enum Effect {
     PayOut { draft: Draft, payee: Payee },
     /// A change in what has been paid out.
     Payout(PayoutNews),
+    /// A page may bind this grant from now on. Save it with the next changes, until the owner has heard the outcome.
+    Granting(Begun),
     /// A withdrawal is over.
     Withdrawn { goal: CallId, result: Withdrawn },
     /// The job has been out for too long, and is over. Drop its work.

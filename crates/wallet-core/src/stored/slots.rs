@@ -9,7 +9,10 @@ use std::sync::Arc;
 
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD as BASE64;
+use quietmeter_protocol::Money;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::purses::{AllowanceId, Begun};
 
 pub type SlotId = u32;
 
@@ -52,6 +55,9 @@ pub struct Books {
     /// And as put into allowances, and as received from another account.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub allowances: Option<[u64; 2]>,
+    /// The orders to allow whose outcomes the owner has yet to hear. An equal order is their repeat.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub grants: Vec<Begun>,
     /// The reserves of each slot's open calls, which count against the cap for a day.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     reserved: BTreeMap<SlotId, u64>,
@@ -61,6 +67,16 @@ pub struct Books {
     /// It was restored or told to catch up, so the next balance also counts other devices' purses (F15).
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub must_count: bool,
+}
+
+impl Books {
+    pub fn begun_grant(&self, amount: Money, to: Option<AllowanceId>) -> Option<Begun> {
+        self.grants.iter().find(|it| (it.amount, it.to) == (amount, to)).copied()
+    }
+
+    pub fn finish_grant(&mut self, amount: Money, to: Option<AllowanceId>) {
+        self.grants.retain(|it| (it.amount, it.to) != (amount, to));
+    }
 }
 
 impl Slots {

@@ -58,15 +58,10 @@ impl Command {
         let open = || Wallet::open_with(dir, options.clone());
         match self {
             Self::Allow { amount, to: Some(number), .. } => {
-                open()?.top_up(number, amount).await?;
-                print(format_args!("added {amount} to allowance {number}"))
+                let tell = || print(format_args!("added {amount} to allowance {number}"));
+                open()?.top_up_and(number, amount, tell).await
             }
-            Self::Allow { amount, out, .. } => {
-                out.as_deref().map_or(Ok(()), check_free)?;
-                let allowance = open()?.allow(amount).await?;
-                say(&format!("made allowance {} of {amount}", allowance.number));
-                write(&allowance, out)
-            }
+            Self::Allow { amount, out, .. } => allow(&open()?, amount, out).await,
             Self::Allowances { export: Some(number), .. } => {
                 write(&open()?.allowance(number).await?, None)
             }
@@ -102,6 +97,22 @@ impl Command {
     }
 }
 
+async fn allow(wallet: &Wallet, amount: Money, out: Option<PathBuf>) -> anyhow::Result<()> {
+    if let Some(file) = out.as_deref().filter(|it| it.is_file() && *it != "-")
+        && let Ok(Ok(allowance)) = read(file).map(|it| Allowance::from_bytes(&it))
+        && wallet.finish_allowing(amount, &allowance).await?
+    {
+        return print(file.display());
+    }
+    out.as_deref().map_or(Ok(()), check_free)?;
+    let keep = |allowance: Allowance| {
+        say(&format!("made allowance {} of {amount}", allowance.number));
+        write(&allowance, out)
+            .context("repeat the command, with another `--out` if need be, for the same allowance")
+    };
+    wallet.allow_and(amount, keep).await
+}
+
 fn check_free(file: &Path) -> anyhow::Result<()> {
     ensure!(file.symlink_metadata().is_err(), "{} exists. Choose another name", file.display());
     let is_there = |dir: &Path| dir.as_os_str().is_empty() || dir.is_dir();
@@ -120,12 +131,8 @@ fn write(allowance: &Allowance, file: Option<PathBuf>) -> anyhow::Result<()> {
     let file = file
         .or_else(|| names.find(|it| it.symlink_metadata().is_err()))
         .expect("some name is free");
-    quietmeter_files::create(&file, allowance.to_bytes()).with_context(|| {
-        format!(
-            "cannot make {}. `quietmeter wallet allowances --export {number}` tries again",
-            file.display()
-        )
-    })?;
+    quietmeter_files::create(&file, allowance.to_bytes())
+        .with_context(|| format!("cannot make {}", file.display()))?;
     say(
         "whoever has this file can spend the allowance, after `quietmeter wallet --dir DIR accept FILE`",
     );

@@ -4,25 +4,109 @@ use quietmeter_notes::Account;
 use quietmeter_protocol::Money;
 use quietmeter_wallet_core::error::{Error, Result};
 use quietmeter_wallet_core::purses::{AllowanceOrder, AllowanceStatus, Goal, NotAllowed};
+use quietmeter_wallet_core::stored::State;
+use quietmeter_wallet_core::stored::slots::SlotId;
 
 use super::device::Device;
 use super::goals;
 use crate::disk::holding::{Allowance, Holding};
+use crate::limits;
 use crate::net::route::Via;
+use crate::platform::fs::File;
+use crate::platform::{sleep, timeout};
 use crate::wallet::Wallet;
 
+/// No purses have this slot. Its lock keeps an order that is still running from being taken for one that has failed.
+const GRANTING: SlotId = SlotId::MAX;
+
 impl Wallet {
-    /// Makes an allowance of `amount`, which leaves the balance. Its holder [accepts](Self::accept) it.
+    /// Makes an allowance of `amount`, which leaves the balance. Its holder [accepts](Self::accept) it. After a
+    /// failure or a kill, the next call with this amount finishes the same allowance.
     pub async fn allow(&self, amount: Money) -> Result<Allowance> {
-        self.ledger.find_deposits().await?;
-        self.holding(0).await?;
-        let number = self.order(AllowanceOrder::Allow(amount, None)).await?;
-        self.file_of(number.ok_or(Error::InProgress)?).await
+        self.allow_and(amount, Ok).await
     }
 
-    /// Adds to an allowance. Its holders find the money when they next lack some.
+    /// The same, but it counts as failed unless `keep` succeeds.
+    #[doc(hidden)]
+    pub async fn allow_and<T, E: From<Error>>(
+        &self,
+        amount: Money,
+        keep: impl FnOnce(Allowance) -> Result<T, E>,
+    ) -> Result<T, E> {
+        self.ledger.find_deposits().await?;
+        self.holding(0).await?;
+        let (number, _turn) = self.grant(amount, None).await?;
+        let kept = keep(self.file_of(number).await?)?;
+        self.finish_grant(amount, None).await?;
+        Ok(kept)
+    }
+
+    /// Whether `file` is of an order that was killed just after it had kept that. If so, the order is now finished.
+    #[doc(hidden)]
+    pub async fn finish_allowing(&self, amount: Money, file: &Allowance) -> Result<bool> {
+        let (identity, state) = (&self.home.identity, self.home.state.snapshot().await?);
+        let is_it = state.slots.books.begun_grant(amount, None).is_some_and(|begun| {
+            Account::of(&identity.secret, &identity.id).allowance(begun.key).key()
+                == file.holding.account().key()
+        });
+        if is_it {
+            self.finish_grant(amount, None).await?;
+        }
+        Ok(is_it)
+    }
+
+    /// Adds to an allowance. Its holders find the money when they next lack some. After a failure or a kill, the
+    /// next equal call finishes the same top-up.
     pub async fn top_up(&self, number: u32, amount: Money) -> Result<()> {
-        self.order(AllowanceOrder::Allow(amount, Some(number))).await.map(drop)
+        self.top_up_and(number, amount, || Ok(())).await
+    }
+
+    /// The same, but it counts as failed unless `tell` succeeds.
+    #[doc(hidden)]
+    pub async fn top_up_and<E: From<Error>>(
+        &self,
+        number: u32,
+        amount: Money,
+        tell: impl FnOnce() -> Result<(), E>,
+    ) -> Result<(), E> {
+        let _turn = self.grant(amount, Some(number)).await?;
+        tell()?;
+        Ok(self.finish_grant(amount, Some(number)).await?)
+    }
+
+    /// Returns the allowance's number, and a lock to keep until the grant is finished.
+    async fn grant(&self, amount: Money, to: Option<u32>) -> Result<(u32, File)> {
+        let turn =
+            timeout(limits::QUEUE_TIME, self.turn_to_grant()).await.map_err(|_| Error::Busy)??;
+        let outcome = self.order(AllowanceOrder::Allow(amount, to)).await;
+        let is_begun =
+            self.home.state.snapshot().await?.slots.books.begun_grant(amount, to).is_some();
+        match &outcome {
+            Err(Error::NotAllowed(NotAllowed::InDoubt)) => self.finish_grant(amount, to).await?,
+            Err(_) if is_begun => self.home.options.say(
+                "this amount may have been granted. Repeat the command with this wallet, which then grants it only once",
+            ),
+            _ => {}
+        }
+        Ok((outcome?.ok_or(Error::InProgress)?, turn))
+    }
+
+    async fn turn_to_grant(&self) -> Result<File> {
+        loop {
+            let home = self.home.clone();
+            match self.home.state.look(move |_| home.lane_leases.try_slot(GRANTING)).await? {
+                Some(lock) => return Ok(lock),
+                None => sleep(limits::POLL).await,
+            }
+        }
+    }
+
+    async fn finish_grant(&self, amount: Money, to: Option<u32>) -> Result<()> {
+        let finish = move |state: &mut State| {
+            state.slots.books.finish_grant(amount, to);
+            Ok(())
+        };
+        self.home.state.change(finish).await
     }
 
     /// The allowances of all devices with these words, and what their pages show to be left. It spends nothing.
@@ -34,7 +118,12 @@ impl Wallet {
     /// Another copy of what [`Self::allow`] gave.
     pub async fn allowance(&self, number: u32) -> Result<Allowance> {
         self.balance().await?;
-        self.file_of(number).await
+        let file = self.file_of(number).await?;
+        // If the order that made it was interrupted, an equal one is now for another holder.
+        for begun in &self.home.state.snapshot().await?.slots.books.grants {
+            self.finish_allowing(begun.amount, &file).await?;
+        }
+        Ok(file)
     }
 
     /// Stops an allowance's holders, waits for their calls, and returns the nano-dollars that have come back.
@@ -66,8 +155,15 @@ impl Wallet {
             self.upkeep().await?;
         }
         let (device, prices) = Device::up_to_date(self).await?;
-        if matches!(order, AllowanceOrder::Allow(..)) {
+        if let AllowanceOrder::Allow(amount, to) = order {
             self.prices.consent.check_fee(&prices, prices.base_fee(), false).await?;
+            let begun = state.slots.books.begun_grant(amount, to);
+            if begun.is_some() {
+                self.home
+                    .options
+                    .say(format_args!("finishing the grant of {amount} that was interrupted"));
+            }
+            device.peek(|inner| inner.purses.repeat(begun));
         }
         device.peek(|inner| inner.purses.take_outcome());
         let done = goals::pursue(self, Goal::Allowances(order)).await;

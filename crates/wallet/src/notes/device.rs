@@ -173,6 +173,10 @@ impl Device {
                     inner.unsaved.enter(News::Payout(news));
                     continue;
                 }
+                Effect::Granting(begun) => {
+                    inner.unsaved.enter(News::Granting(begun));
+                    continue;
+                }
                 Effect::Stop { job, awaited } => {
                     inner.chores.remove(&job);
                     let cause = Error::Unreachable(format!("{awaited} took too long"));

@@ -2,12 +2,13 @@
 
 use quietmeter_credit::TicketId;
 use quietmeter_protocol::Money;
+use serde::{Deserialize, Serialize};
 
 use super::{ALLOWANCES, Allowance, AllowanceId, Allowances, NotAllowed};
 use crate::purses::lanes::Place;
 use crate::purses::note::{MOST, money};
 use crate::purses::pace::Progress;
-use crate::purses::{Mark, Note, Purpose, Purses, Tick, limits};
+use crate::purses::{Effect, Mark, Note, Purpose, Purses, Tick, limits};
 
 /// The grant that this device is making.
 #[derive(Clone, Copy, Debug)]
@@ -29,7 +30,52 @@ impl Grant {
     }
 }
 
+/// An order that may have been carried out, though its owner has not been told so (L2).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Begun {
+    pub amount: Money,
+    pub to: Option<AllowanceId>,
+    /// What the allowance's key is derived from.
+    pub key: u64,
+    /// The lane that was set aside for it.
+    ticket: TicketId,
+    /// All that the allowance had been allowed before.
+    allowed: u64,
+}
+
+/// Numbers begin again after a lifetime with no page, and an old holder must not have a new one's key.
+fn key_of(first_grant: &Note) -> u64 {
+    u64::from_le_bytes(first_grant.nullifier.0.as_bytes().as_chunks().0[0])
+}
+
+impl Allowance {
+    fn has(&self, grant: TicketId) -> bool {
+        self.last == grant || self.undelivered.iter().any(|it| it.ticket == grant)
+    }
+}
+
 impl Purses {
+    /// Has the next order to allow go on from an equal one that was `begun`, if any was.
+    pub fn repeat(&mut self, begun: Option<Begun>) {
+        self.allowances.repeated = begun;
+    }
+
+    fn go_on_from(&mut self, Begun { amount, to, key, ticket, allowed }: Begun, since: Tick) {
+        let book = self.book();
+        // Its page may still be on its way. This run's has the same number, so only one of them is filed.
+        if book.set_aside.iter().any(|it| it.ticket == ticket) {
+            let grant = Grant::new(Some(since), to, amount.nanos());
+            self.allowances.grant =
+                Some(Grant { ticket: Some(ticket), granted: book.granted, ..grant });
+        } else if let Some((&number, it)) = book.open.iter().find(|it| it.1.key == key) {
+            if to.is_none() || it.has(ticket) {
+                self.allowances.outcome = Some((since, Ok(number)));
+            } else if it.allowed >= allowed + amount.nanos() {
+                self.allowances.outcome = Some((since, Err(NotAllowed::InDoubt)));
+            }
+        }
+    }
+
     /// An allowance needs pages, a draw and a closing.
     pub(super) fn least_grant(&self) -> u64 {
         4 * limits::PAGES_KEPT * self.scene.page_cost(4 * limits::TIP_BYTES)
@@ -46,6 +92,9 @@ impl Purses {
         to: Option<AllowanceId>,
         since: Tick,
     ) -> Progress {
+        if let Some(begun) = self.allowances.repeated.take() {
+            self.go_on_from(begun, since);
+        }
         let tending = self.tend_common();
         match self.outcome_since(since) {
             Some(Ok(number)) => {
@@ -92,10 +141,7 @@ impl Purses {
     fn advance_grant(&mut self, moving: Progress) -> Option<Result<AllowanceId, NotAllowed>> {
         let (mut grant, book) = (self.allowances.grant?, self.book());
         if let Some(ticket) = grant.ticket {
-            let has_it = |it: &Allowance| {
-                it.last == ticket || it.undelivered.iter().any(|it| it.ticket == ticket)
-            };
-            if let Some((number, _)) = book.open.iter().find(|it| has_it(it.1)) {
+            if let Some((number, _)) = book.open.iter().find(|it| it.1.has(ticket)) {
                 return Some(Ok(*number));
             }
             if book.set_aside.iter().any(|it| it.ticket == ticket) {
@@ -176,8 +222,13 @@ impl Purses {
     pub(in crate::purses) fn was_set_aside(&mut self, note: &Note, has_won: bool) {
         self.edit_book().set_aside.push(note.clone());
         let grant = self.allowances.grant.as_mut().filter(|it| it.amount == note.amount.nanos());
-        if let Some(grant) = grant.filter(|_| has_won) {
-            grant.ticket.get_or_insert(note.ticket);
+        let Some(grant) = grant.filter(|it| has_won && it.ticket.is_none()) else { return };
+        grant.ticket = Some(note.ticket);
+        if let Grant { order: Some(_), to, .. } = *grant {
+            let open = to.and_then(|number| self.book().open.get(&number));
+            let (key, allowed) = open.map_or((key_of(note), 0), |it| (it.key, it.allowed));
+            let begun = Begun { amount: note.amount, to, key, ticket: note.ticket, allowed };
+            self.effects.push(Effect::Granting(begun));
         }
     }
 
@@ -203,10 +254,8 @@ impl Purses {
         book.set_aside.retain(|it| it != note);
         book.granted += grant.amount;
         book.last += u32::from(grant.to.is_none());
-        // Numbers begin again after a lifetime with no page, and an old holder must not have a new one's key.
-        let key = u64::from_le_bytes(note.nullifier.0.as_bytes().as_chunks().0[0]);
         let allowance = book.open.entry(grant.to.unwrap_or(book.last)).or_insert(Allowance {
-            key,
+            key: key_of(note),
             allowed: 0,
             left: 0,
             last: note.ticket,

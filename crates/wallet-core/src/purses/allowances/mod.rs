@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::errands::Errand;
 use self::errands::Run;
+pub use self::granting::Begun;
 use self::granting::Grant;
 use self::visits::Visits;
 use super::amending::Amendment;
@@ -144,6 +145,8 @@ struct Report {
 #[derive(Debug, Default)]
 pub(super) struct Live {
     grant: Option<Grant>,
+    /// An earlier run's grant, which the next order repeats.
+    repeated: Option<Begun>,
     /// How the order that began then has ended.
     outcome: Option<(Tick, Result<AllowanceId, NotAllowed>)>,
     reports: BTreeMap<AllowanceId, Report>,

@@ -324,6 +324,7 @@ impl World {
                 Effect::Lost { expired, unresolved, dust, .. } => {
                     self.news.push(News::Lost { expired, unresolved, dust });
                 }
+                Effect::Granting(begun) => self.news.push(News::Granting(begun)),
                 Effect::Payout(_) => {}
             }
         }

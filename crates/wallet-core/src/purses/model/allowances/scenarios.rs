@@ -1,5 +1,6 @@
 //! What an owner and its holders see with no faults.
 
+use crate::notes::books::News;
 use crate::purses::model::Mistake;
 use crate::purses::model::device::Records;
 use crate::purses::model::storm::demand;
@@ -208,4 +209,34 @@ fn a_holder_knows_to_wait_at_every_step_of_a_change_of_key() {
     }
     assert!(world.can_pay(1, CENT));
     assert!(!world.can_pay(1, 6 * DOLLAR) && !world.devices[1].purses.awaits_its_owner());
+}
+
+#[test]
+fn an_order_that_is_repeated_after_a_kill_at_any_step_grants_once() {
+    let grants_once = |seed: u64, remembers: bool| {
+        let ((mut world, _), to) = (allowed(5 * DOLLAR, 0, None), (seed & 1 > 0).then_some(1));
+        (world.random, world.news) = (rand::SeedableRng::seed_from_u64(seed), Vec::new());
+        let order = world.order_of(2 * DOLLAR, to);
+        for steps in [seed / 2 % 60, world.pick(&[0, 5, 10, 15, 20, 25])] {
+            world.want(0, order);
+            world.poll(0);
+            (0..steps).for_each(|_| world.step());
+            world.start(0, world.devices[0].synced.clone(), None, (false, false));
+            assert!(!world.one_in(4) || world.reach(0, Goal::Upkeep));
+            let begun = |it: &News| if let News::Granting(it) = it { Some(*it) } else { None };
+            let begun = world.news.iter().rev().find_map(begun);
+            world.devices[0].purses.repeat(begun.filter(|_| remembers));
+        }
+        let goal = world.want(0, order);
+        world.poll(0);
+        // What the killed runs had sent arrives at any time.
+        (0..world.pick(&[0, 4, 8, 12, 16])).for_each(|_| world.step());
+        std::mem::take(&mut world.held_back).into_iter().for_each(|it| _ = world.deliver(it));
+        assert!(world.run_until(|it| it.devices[0].goals[&goal] == Some(true)), "{seed}");
+        let purses = &mut world.devices[0].purses;
+        purses.take_outcome() == Some(Ok(to.unwrap_or(2)))
+            && purses.allowances().iter().map(|it| it.allowed).sum::<u64>() == 7 * DOLLAR
+    };
+    assert_eq!((0..1200).find(|seed| !grants_once(*seed, true)), None);
+    assert!(!(0..120).all(|seed| grants_once(seed, false)));
 }
