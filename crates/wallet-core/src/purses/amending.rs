@@ -20,6 +20,7 @@ use super::{Funds, Key, Mark, PageId, Paper, Purpose, PurseId, Purses, Totals, l
 /// What a common page changes.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Amendment {
+    /// 0 for a page that amends nothing, such as a signpost.
     lineage: u64,
     /// The spends that had been followed by then.
     spends: u32,
@@ -367,6 +368,8 @@ impl Purses {
             (PageId::Signpost { period }, FilingOutcome::Filed | FilingOutcome::Taken) => {
                 self.saw_signpost(period);
             }
+            // It is a copy, in a forgotten page's place.
+            (PageId::Common { .. }, _) if filing.amendment.lineage == 0 => {}
             (PageId::Common { number, .. }, FilingOutcome::Filed) => {
                 self.page_filed(number, epoch, filing);
             }

@@ -11,6 +11,7 @@ use quietmeter_protocol::{Epoch, Money};
 use serde::{Deserialize, Serialize};
 
 use super::lanes::{Lane, Place};
+use super::mending::Audit;
 use super::note::Tip;
 use super::pace::{Backoff, Progress};
 use super::pages::{Listed, Listing, Sheet, Text};
@@ -61,6 +62,9 @@ pub(super) struct Common {
     /// The base fee that this device last paid.
     pub paid_fee: Money,
     pub heard: BTreeMap<PurseId, Heard>,
+    /// The last grants that this device has delivered, each with its allowance's key. It is saved after the rest.
+    #[serde(skip)]
+    pub delivered: Vec<(u64, Note)>,
     #[serde(skip)]
     pub live: Live,
 }
@@ -84,6 +88,7 @@ pub(super) struct Live {
     pub returned: BTreeMap<PurseId, Note>,
     /// The deposits that a restored ledger lacks.
     pub lost: Vec<TicketId>,
+    pub audit: Audit,
     /// What the last renewal has left undone.
     pub unrenewed: Option<Unrenewed>,
 }
@@ -212,6 +217,9 @@ impl Purses {
         epoch: Epoch,
         is_whole: bool,
     ) {
+        if is_whole {
+            self.audited(found.as_ref());
+        }
         if let Some(Found { id: PageId::Common { lineage, number }, epoch, text }) = found {
             let last = self.common.last;
             let is_newer = |number| last.is_none_or(|last| last.0 != lineage || last.1 < number);

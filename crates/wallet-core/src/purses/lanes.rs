@@ -71,6 +71,8 @@ pub(super) struct Live {
     pub is_running: bool,
     /// A spend of it has run into another copy's.
     pub has_collided: bool,
+    /// It is arriving, and has made a spend that only a listed lane makes.
+    pub seems_listed: bool,
     /// Its open calls are to be taken back.
     pub is_abandoned: bool,
     /// When it last became unchecked. A look-up that began earlier does not answer that.

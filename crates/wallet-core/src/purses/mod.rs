@@ -33,6 +33,7 @@ mod homes;
 mod jobs;
 mod lanes;
 mod limits;
+mod mending;
 #[cfg(test)]
 mod model;
 mod note;

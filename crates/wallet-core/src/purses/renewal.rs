@@ -49,6 +49,9 @@ impl Purses {
         if Progress::of([own, common, self.progress_at(Place::Common)]) == Progress::Working {
             return Progress::Working;
         }
+        if self.audit_pages(since) == Progress::Working {
+            return Progress::Working;
+        }
         let crossing = if self.has_old_money() { common } else { Progress::Done };
         let progress = self.keep(since, epoch, epoch).max(crossing);
         self.common.live.unrenewed = self.left_undone(epoch);

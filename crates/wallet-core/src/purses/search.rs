@@ -107,12 +107,13 @@ impl Purses {
     /// Begins a search, in place of any that is under way.
     pub(super) fn search(&mut self, subject: Subject) {
         let (common, scene) = (&self.common, &self.scene);
+        let is_whole = !self.can_go_on() || self.is_auditing();
         let (todo, start) = match (subject, common.last, common.floor) {
             (Subject::Purse(purse), ..) => {
                 let periods = scene.periods_since(purse.opened());
                 (periods.map(|period| PageId::Purse { purse, period, count: 0 }).collect(), None)
             }
-            _ if !self.can_go_on() => {
+            _ if is_whole => {
                 let signposts = scene.periods_since(0).map(|period| PageId::Signpost { period });
                 (signposts.chain([PageId::FIRST]).collect(), None)
             }
@@ -122,7 +123,6 @@ impl Purses {
             ),
             _ => (vec![PageId::FIRST], None),
         };
-        let is_whole = !self.can_go_on();
         let (epoch, began, pause) = (scene.epoch, self.tick(), Backoff::default());
         self.searches.insert(
             subject,
@@ -151,7 +151,7 @@ impl Purses {
                     }
                 }
             }
-            let (began, pause) = (search.began, search.pause);
+            let Search { began, pause, is_whole, .. } = *search;
             let known = search.start.as_ref().filter(|_| search.climb.is_some()).map(|it| it.epoch);
             let is_back = search.climb.as_ref().is_some_and(|it| it.asked <= it.filled);
             if search.todo.is_empty() || !self.is_over(pause) {
@@ -165,7 +165,9 @@ impl Purses {
                         period * self.scene.period_length()
                     }
                     _ if is_back => 0,
-                    _ => known.or(self.common.floor.filter(|_| self.can_go_on())).unwrap_or(0),
+                    _ => known
+                        .or(self.common.floor.filter(|_| self.can_go_on() && !is_whole))
+                        .unwrap_or(0),
                 };
                 let job = self.start(Task::Read(subject, began, page));
                 self.effects.push(Effect::Read { job, page, from });

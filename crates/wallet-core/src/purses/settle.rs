@@ -197,9 +197,12 @@ impl Purses {
                 self.closing_met(purse, is_head, is_foreign, has_won)
             }
             Place::Common | Place::Arriving(..) | Place::Returning(_) => {
-                self.common_met(place == Place::Common, is_foreign);
                 // All else shows that a page lists the lane by now, and only that page knows the rest.
                 let is_listed = notes.lead.is_some() && !is_entry && place != Place::Common;
+                if is_listed && self.list_if_forgotten(key) {
+                    return spent;
+                }
+                self.common_met(place == Place::Common, is_foreign);
                 if is_listed || !self.knows_the_gate_of(&notes) {
                     let now = self.now;
                     self.lanes.touch(key, |live| live.pause.fail(now));

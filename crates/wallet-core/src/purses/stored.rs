@@ -1,7 +1,8 @@
 //! What a device saves: one small record for each lane and purse, and one for the common purse.
 //!
 //! A record, like the text of a page, is a version byte and then postcard. That form has no names, so any
-//! change to a type in it needs a new version, and a reader for the old one.
+//! change to a type in it needs a new version, and a reader for the old one. The common purse's record may be followed
+//! by its delivered grants, with a version byte of their own, which release 0.4.0 takes for padding.
 
 use std::borrow::Cow;
 use std::collections::BTreeSet;
@@ -46,8 +47,13 @@ pub(super) fn encode(value: &impl Serialize) -> Vec<u8> {
 
 /// Bytes after the value are a page's padding.
 pub(super) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Damaged> {
+    decode_first(bytes).map(|it| it.0)
+}
+
+/// The value, and the bytes after it.
+fn decode_first<T: DeserializeOwned>(bytes: &[u8]) -> Result<(T, &[u8]), Damaged> {
     match bytes.split_first() {
-        Some((&VERSION, rest)) => postcard::from_bytes(rest).map_err(|_| Damaged::Unreadable),
+        Some((&VERSION, rest)) => postcard::take_from_bytes(rest).map_err(|_| Damaged::Unreadable),
         Some((&version, _)) => Err(Damaged::Version(version)),
         None => Err(Damaged::Unreadable),
     }
@@ -64,7 +70,11 @@ impl Purses {
         let mut purses = Self::new(setup, scene, now);
         for (key, bytes) in records {
             purses.last_key = purses.last_key.max(key);
-            purses.load(key, decode(&bytes)?)?;
+            let (record, rest) = decode_first(&bytes)?;
+            purses.load(key, record)?;
+            if key == COMMON && !rest.is_empty() {
+                purses.common.delivered = decode(rest)?;
+            }
         }
         let has_its_purse = |(place, _)| match place {
             Place::Held(purse) => purses.held.contains_key(&purse),
@@ -122,11 +132,13 @@ impl Purses {
     }
 
     fn record(&self, key: Key, purse: Option<PurseId>) -> Option<Vec<u8>> {
+        if key == COMMON {
+            let delivered = Some(&self.common.delivered).filter(|it| !it.is_empty());
+            let record = encode(&Record::Common(Cow::Borrowed(&self.common)));
+            return Some([record, delivered.map(encode).unwrap_or_default()].concat());
+        }
         let Some(purse) = purse else {
-            let common = (key == COMMON).then_some(Record::Common(Cow::Borrowed(&self.common)));
-            return common
-                .or(self.lanes.get(key).map(|it| Record::Lane(Cow::Borrowed(it))))
-                .map(|it| encode(&it));
+            return self.lanes.get(key).map(|it| encode(&Record::Lane(Cow::Borrowed(it))));
         };
         let held = self.held.get(&purse).filter(|it| it.key == key);
         let closure = self.closings.get(&purse).filter(|it| it.key == key);
@@ -242,6 +254,7 @@ impl Purses {
             }
         }
         self.learn_payouts_from(&other.common);
+        other.common.delivered.iter().for_each(|(key, note)| self.keep_delivered(*key, note));
         // This device may not have followed their draws yet.
         let tick = self.tick();
         self.catch_up(tick);

@@ -149,6 +149,17 @@ impl Purses {
             return Some(Progress::Working);
         }
         let ((lineage, number), epoch) = self.common.last.zip(self.common.floor)?;
+        let id = PageId::Signpost { period: self.scene.period() };
+        self.file_a_copy(id, self.scene.period_start(), (lineage, number, epoch))
+    }
+
+    /// Files what this device knows of the common purse under `id`, as the page of that lineage, number and epoch.
+    pub(super) fn file_a_copy(
+        &mut self,
+        id: PageId,
+        floor: Epoch,
+        (lineage, number, epoch): (u64, u64, Epoch),
+    ) -> Option<Progress> {
         let (tips, listing) = (self.lanes.tips_at(Place::Common), self.common.listing.clone());
         let text = Sheet { lineage, number, epoch, tips, listing }.into_text();
         let payer = match self.payer(self.scene.page_cost(text.len())) {
@@ -156,8 +167,6 @@ impl Purses {
             Ok(_) => return None,
             Err(progress) => return progress,
         };
-        let (id, floor) =
-            (PageId::Signpost { period: self.scene.period() }, self.scene.period_start());
         self.file(payer, Paper { id, floor, text }, epoch, Amendment::default());
         Some(Progress::Working)
     }

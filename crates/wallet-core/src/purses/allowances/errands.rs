@@ -43,6 +43,8 @@ pub(super) struct Run {
     pub is_blocked: bool,
     /// The tickets that it has seen spent under another key.
     pub seen: BTreeSet<TicketId>,
+    /// The grants that earlier visits have delivered, until the newest page has been read.
+    pub delivered: Vec<Note>,
     rounds: usize,
     /// Since when it has waited with no call running, as for a note of a later epoch.
     stalled: Option<Millis>,
@@ -86,6 +88,7 @@ impl Purses {
         purses: &mut Option<Vec<PurseId>>,
         since: Tick,
     ) -> Progress {
+        std::mem::take(&mut self.allowances.run.delivered).iter().for_each(|it| self.receive(it));
         let progress = match errand {
             Errand::Count => self.check(since, false),
             Errand::Tend | Errand::Renew | Errand::Levy(_) if !self.book().is_ended => {

@@ -68,7 +68,8 @@ impl Purses {
             self.allowances.grant =
                 Some(Grant { ticket: Some(ticket), granted: book.granted, ..grant });
         } else if let Some((&number, it)) = book.open.iter().find(|it| it.1.key == key) {
-            if to.is_none() || it.has(ticket) {
+            let was_delivered = self.common.delivered.iter().any(|it| it.1.ticket == ticket);
+            if to.is_none() || it.has(ticket) || was_delivered {
                 self.allowances.outcome = Some((since, Ok(number)));
             } else if it.allowed >= allowed + amount.nanos() {
                 self.allowances.outcome = Some((since, Err(NotAllowed::InDoubt)));

@@ -20,6 +20,8 @@ const FIRST_JOB: JobId = 1 << 63;
 const JOB_BITS: u32 = 32;
 /// How many visitors in a row must find an allowance altered. One could have met a faulty gateway.
 const STRIKES: u8 = 3;
+/// The delivered grants that a device keeps. A store forgets only its last moments.
+const DELIVERED: usize = 32;
 /// The answers that one visitor takes in. An honest fleet's purses need far fewer.
 const ANSWERS: u32 = if cfg!(test) { 2_000 } else { 200_000 };
 
@@ -170,6 +172,7 @@ impl Purses {
         #[cfg(test)]
         (visitor.mistake = self.mistake);
         undelivered.iter().for_each(|note| visitor.receive(note));
+        visitor.allowances.run.delivered = self.delivered_to(number);
         visitor.want(0, Goal::Allowances(AllowanceOrder::Run(errand)), self.now);
         let (taken, answers, is_altered, failure) = Default::default();
         let visit = Visit {
@@ -186,6 +189,27 @@ impl Purses {
             strikes,
         };
         self.allowances.visits.under_way.insert(number, visit);
+    }
+
+    /// The store may forget the page that lists a grant, which would then have been its only copy (L3).
+    pub(in crate::purses) fn keep_delivered(&mut self, key: u64, note: &Note) {
+        let scene = self.scene.clone();
+        let kept = &mut self.edit_common().delivered;
+        kept.retain(|it| scene.is_alive(it.1.born) && it.1 != *note);
+        kept.push((key, note.clone()));
+        kept.sort_by_key(|it| it.1.born);
+        kept.drain(..kept.len().saturating_sub(DELIVERED));
+    }
+
+    /// Those of an allowance that no recall has taken back.
+    pub(super) fn delivered_to(&self, number: AllowanceId) -> Vec<Note> {
+        let (scene, open) = (&self.scene, self.book().open.get(&number));
+        let Some(&Allowance { key, born: Some(born), .. }) = open else { return Vec::new() };
+        let own = self.common.delivered.iter().filter(|it| it.0 == key).map(|it| &it.1);
+        let is_in_it = |it: &&Note| {
+            scene.is_alive(it.born) && scene.schedule.of(it.born) == scene.schedule.of(born)
+        };
+        own.filter(is_in_it).cloned().collect()
     }
 
     pub(super) fn has_to_deliver(&self, allowance: &Allowance) -> bool {
@@ -273,8 +297,15 @@ impl Purses {
         if errand >= Errand::Tend {
             self.allowances.tendings.insert(number, (errand, began, then));
         }
+        if let Some(Allowance { key, undelivered, .. }) = self.book().open.get(&number).cloned() {
+            let delivered = undelivered.iter().filter(|it| visitor.lists(receipt_of(it)));
+            delivered.for_each(|note| self.keep_delivered(key, note));
+        }
+        let delivered = if is_whole { self.delivered_to(number) } else { Vec::new() };
         let Some(allowance) = self.edit_book().open.get_mut(&number) else { return };
         allowance.is_altered = !is_whole;
+        allowance.undelivered.retain(|note| !delivered.contains(note));
+        allowance.undelivered.extend(delivered);
         allowance.undelivered.retain(|note| !visitor.lists(receipt_of(note)));
         if is_whole && allowance.last == last {
             let totals = visitor.totals();

@@ -49,6 +49,10 @@ pub struct Store {
     pub leaves: BTreeMap<TicketId, u64>,
     /// What each unspent ticket holds, and its birth.
     pub unspent: BTreeMap<TicketId, (u64, Epoch)>,
+    /// The notes that forgotten spends have issued. Their tickets can be issued again.
+    pub doubled: BTreeSet<(TicketId, (u64, Epoch))>,
+    /// It may have forgotten a page and kept the next, so that both are filed again.
+    pub has_gaps: bool,
     /// The transfers that no spend has taken, by their targets.
     pub sent: BTreeSet<(TicketId, u64, TicketId)>,
     pub records: BTreeMap<TicketId, Record>,
@@ -99,6 +103,8 @@ impl Store {
             },
             leaves: BTreeMap::new(),
             unspent: BTreeMap::new(),
+            doubled: BTreeSet::new(),
+            has_gaps: false,
             sent: BTreeSet::new(),
             records: BTreeMap::new(),
             pruned: BTreeSet::new(),
@@ -256,7 +262,9 @@ impl Store {
             } else {
                 id.plus(1)
             });
-            if (is_second || is_forked) && !matches!(id, PageId::Common { number: 0, .. }) {
+            if (is_second || is_forked) && !self.has_gaps
+                && !matches!(id, PageId::Common { number: 0, .. })
+            {
                 self.blame("a page was filed twice");
             }
         }
@@ -279,7 +287,7 @@ impl Store {
         let incoming = draft.incoming.as_ref().map_or(0, |it| it.amount.nanos());
         if let Funds::Gate { deposit, .. } = draft.funds {
             assert!(incoming <= self.leaves[&deposit] && deposit.gate(draft.born) == Some(ticket));
-        } else {
+        } else if !self.doubled.remove(&(ticket, (value_of(draft) - incoming, draft.born))) {
             assert_eq!(
                 self.unspent.remove(&ticket),
                 Some((value_of(draft) - incoming, draft.born)),

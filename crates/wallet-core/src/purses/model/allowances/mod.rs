@@ -3,6 +3,7 @@
 //! The model's nullifiers follow from tickets' numbers, so a note that is taken back keeps its number here.
 
 mod ageing;
+mod forgetting;
 mod hostile;
 mod scenarios;
 mod storm;

@@ -1,0 +1,98 @@
+//! Getting over pages that a reopened store has forgotten (F22).
+
+use super::lanes::Place;
+use super::pace::Progress;
+use super::search::{Found, Subject};
+use super::{Key, PageId, Purses, Tick};
+
+/// The pages that one renewal files again. A provider could deny any number, for their fees.
+const MOST_REFILED: u8 = 8;
+
+/// A search for the newest page as the secret alone would make it.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Audit {
+    /// When its renewal began.
+    since: Tick,
+    refiled: u8,
+    stage: Stage,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum Stage {
+    Due,
+    /// It should reach the page with this lineage and number.
+    Searching(u64, u64),
+    /// It stopped before this one.
+    Gap(u64, u64),
+    #[default]
+    Over,
+}
+
+impl Purses {
+    /// Sees to it that the secret alone finds the newest page that this device knows.
+    pub(super) fn audit_pages(&mut self, since: Tick) -> Progress {
+        let is_busy = self.is_filing_common() || self.searches.contains_key(&Subject::Common);
+        let audit = &mut self.common.live.audit;
+        if audit.since < since {
+            *audit = Audit { since, refiled: 0, stage: Stage::Due };
+        }
+        match (audit.stage, self.common.last) {
+            (Stage::Over, _) | (_, None) => return Progress::Done,
+            _ if is_busy => {}
+            (Stage::Due | Stage::Searching(..), Some((lineage, number))) => {
+                audit.stage = Stage::Searching(lineage, number);
+                self.search(Subject::Common);
+            }
+            (Stage::Gap(lineage, number), _) => {
+                let (id, epoch) = (PageId::Common { lineage, number }, self.scene.epoch);
+                let Some(filing) = self.file_a_copy(id, epoch, (lineage, number, epoch)) else {
+                    return Progress::Done;
+                };
+                if self.is_filing_common() {
+                    let audit = &mut self.common.live.audit;
+                    (audit.stage, audit.refiled) = (Stage::Due, audit.refiled + 1);
+                }
+                return filing;
+            }
+        }
+        Progress::Working
+    }
+
+    pub(super) fn is_auditing(&self) -> bool {
+        matches!(self.common.live.audit.stage, Stage::Searching(..))
+    }
+
+    /// Takes in the end of a search that began at the signposts.
+    pub(super) fn audited(&mut self, found: Option<&Found>) {
+        let audit = &mut self.common.live.audit;
+        let Stage::Searching(own, last) = audit.stage else { return };
+        audit.stage = Stage::Over;
+        match found.map(|it| it.id) {
+            Some(PageId::Common { lineage, number }) if lineage == own => {
+                if number < last && audit.refiled < MOST_REFILED {
+                    audit.stage = Stage::Gap(lineage, number + 1);
+                }
+            }
+            Some(_) => {}
+            None => self.edit_common().signposted = None,
+        }
+    }
+
+    /// For an arriving lane that has made a spend which only a listed one makes. If the newest page has been read
+    /// since that was first seen, the page that listed it is forgotten. Whether it now counts as listed.
+    pub(super) fn list_if_forgotten(&mut self, key: Key) -> bool {
+        let place @ Place::Arriving(deposit, leaf) = self.lanes[key].place else { return false };
+        let was_seen =
+            self.lanes.touch(key, |live| std::mem::replace(&mut live.seems_listed, true));
+        if !was_seen || self.common.is_behind {
+            self.fall_behind();
+            return false;
+        }
+        self.edit_common().listing.leaves.insert(deposit, leaf);
+        for key in self.lanes.keys_at(place) {
+            self.lanes.edit(key, |lane| lane.place = Place::Common);
+            self.doubt(key);
+        }
+        true
+    }
+}
