@@ -133,7 +133,11 @@ impl Job {
                 counterfoil: it.counterfoil,
                 voucher: None,
             }),
-            None => self.end(Ending::Running),
+            None => {
+                // No honest holder withdraws, and its owner must not wait for that voucher to end.
+                self.disbelieve();
+                self.end(Ending::Running);
+            }
         }
         own.is_some()
     }

@@ -6,7 +6,7 @@ use super::errands::TAKEN;
 use crate::purses::note::{MOST, Tip};
 use crate::purses::pages::{Listed, Sheet, Start, Text};
 use crate::purses::stored::decode;
-use crate::purses::{Damaged, Lead, Mark, Notes, Purses, limits};
+use crate::purses::{Lead, Mark, Notes, Purses, limits};
 
 /// Whether an honest holder could have filed this page in `epoch`.
 pub(super) fn is_a_fit_page(epoch: Epoch, text: &[u8]) -> bool {
@@ -15,8 +15,8 @@ pub(super) fn is_a_fit_page(epoch: Epoch, text: &[u8]) -> bool {
     match decode::<Text>(text) {
         Ok(Text::Purse(tips)) => are_fit(&tips, latest),
         Ok(Text::Common(sheet)) => is_a_fit_sheet(&sheet, latest),
-        Err(Damaged::Unreadable) => text.is_empty(),
-        Err(Damaged::Version(_)) => true,
+        // An allowance's pages keep the version that its owner began them in.
+        Err(_) => text.is_empty(),
     }
 }
 

@@ -12,8 +12,7 @@ use rand::RngExt;
 use super::{Allowance, AllowanceId, AllowanceOrder, Errand, Report, receipt_of, vetting};
 use crate::purses::jobs::Cause;
 use crate::purses::pace::{Backoff, Progress};
-use crate::purses::stored::decode;
-use crate::purses::{Damaged, Effect, Ending, Goal, JobId, Note, Notes, Purses, Setup, Tick};
+use crate::purses::{Effect, Ending, Goal, JobId, Note, Notes, Purses, Setup, Tick};
 
 /// Visitors number their jobs from here on, each in a range of its own.
 const FIRST_JOB: JobId = 1 << 63;
@@ -107,10 +106,6 @@ impl Purses {
         job: JobId,
         page: Option<&(Epoch, Vec<u8>)>,
     ) -> Option<&mut Self> {
-        // Its holder may have a later release.
-        if page.is_some_and(|it| matches!(decode::<()>(&it.1), Err(Damaged::Version(_)))) {
-            self.visitor_after(job, Some(Cause::Lasting));
-        }
         self.visitor_if(job, || {
             page.is_none_or(|(epoch, text)| vetting::is_a_fit_page(*epoch, text))
         })

@@ -240,3 +240,26 @@ fn an_order_that_is_repeated_after_a_kill_at_any_step_grants_once() {
     assert_eq!((0..1200).find(|seed| !grants_once(*seed, true)), None);
     assert!(!(0..120).all(|seed| grants_once(seed, false)));
 }
+
+#[test]
+fn a_page_of_a_later_version_holds_up_neither_the_owners_renewal_nor_its_crossing() {
+    let (mut world, key) = allowed(5 * DOLLAR, 0, None);
+    world.store.pages.get_mut(&super::name_of(PageId::FIRST, Some(key))).unwrap().1[0] = 9;
+    world.sleep(100);
+    assert!(world.reach(0, Goal::Renew) && world.devices[0].purses.allowances()[0].altered);
+    world.change_keys();
+    assert!(world.can_pay(0, 14 * DOLLAR));
+}
+
+/// A known issue: no proof shows under whose key a spend writes its next note.
+#[test]
+#[should_panic(expected = "the thief has kept the allowance")]
+fn an_allowance_that_a_thief_has_put_under_another_key_is_taken_back() {
+    let (mut world, key) = allowed(5 * DOLLAR, 0, None);
+    world.misspend(key, 5);
+    assert!(world.reach(0, TAKE_BACK));
+    assert!(
+        world.devices[0].purses.totals().balance > 19 * DOLLAR,
+        "the thief has kept the allowance"
+    );
+}
