@@ -120,7 +120,12 @@ impl Purses {
             grant.filter(|it| it.order.is_none_or(|since| self.has_a_wish_from(since)));
         let owed = self.book().open.iter().find(|it| it.1.owed >= self.least_grant());
         let owed = owed.map(|(number, it)| Grant::new(None, Some(*number), it.owed));
-        self.allowances.grant = self.allowances.grant.or(owed);
+        // What is owed is not free, so an order that has yet to split waits for it.
+        let is_splitting = self.jobs.count(Purpose::Draw) > 0;
+        let stays = |it: &Grant| {
+            owed.is_none() || it.order.is_none() || it.ticket.is_some() || is_splitting
+        };
+        self.allowances.grant = self.allowances.grant.filter(stays).or(owed);
         if self.allowances.grant.is_none_or(|it| it.order.is_some()) {
             return Progress::Done;
         }
@@ -269,6 +274,10 @@ impl Purses {
         });
         match grant.order {
             Some(_) => allowance.allowed += grant.amount,
+            // The owner's calls may have used some. That stays owed, unless it is too little to grant.
+            None if allowance.owed >= grant.amount + self.least_grant() => {
+                allowance.owed -= grant.amount
+            }
             None => allowance.owed = 0,
         }
         (allowance.last, allowance.born) = (note.ticket, Some(note.born));

@@ -263,3 +263,19 @@ fn an_allowance_that_a_thief_has_put_under_another_key_is_taken_back() {
         "the thief has kept the allowance"
     );
 }
+
+#[test]
+fn what_a_change_of_key_recalls_stays_its_holders() {
+    for spends_it in [false, true] {
+        let (mut world, _) = allowed(15 * DOLLAR, 1, None);
+        world.change_keys();
+        if spends_it {
+            world.can_pay(0, 18 * DOLLAR);
+            world.deposit(20 * DOLLAR, 0);
+            world.fund(0);
+        } else {
+            assert_eq!(world.allow(18 * DOLLAR, None), Err(NotAllowed::Short));
+        }
+        assert!(world.reach(0, Goal::Renew) && world.can_pay(1, 14 * DOLLAR));
+    }
+}
