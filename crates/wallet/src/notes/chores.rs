@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use http::{HeaderMap, Method};
 use quietmeter_credit::TicketId;
-use quietmeter_protocol::api::PAGES_PATH;
+use quietmeter_protocol::api::{Code, PAGES_PATH};
 use quietmeter_protocol::{Counterfoil, Epoch, Generation, Nullifier};
-use quietmeter_wallet_core::error::Result;
+use quietmeter_wallet_core::error::{Error, Result};
 use quietmeter_wallet_core::notes::keeps_credit_alive;
 use quietmeter_wallet_core::purses::{Draft, Effect, Ending, Funds, PageId};
 use quietmeter_wallet_core::request::Request;
@@ -20,6 +20,7 @@ use crate::generations::crossing::report_on_purses;
 use crate::net::gateways::{Found, Sought};
 use crate::pay::deliver::{self, IfRunning};
 use crate::pay::money::Decided;
+use crate::wallet::Wallet;
 
 /// The job ends even if the task never runs. It is `stopped` once the purses have given it up.
 pub(super) fn run(
@@ -124,6 +125,10 @@ async fn look(
     Ok(())
 }
 
+async fn newest_epoch(wallet: &Wallet) -> Result<Epoch> {
+    Ok(Device::up_to_date(wallet).await?.0.peek(|inner| inner.scene.epoch))
+}
+
 async fn read(job: &Job, id: PageId, from: Epoch) -> Result<()> {
     let wallet = &job.device.wallet;
     // Under an old head, a visitor could take an honest holder for a hostile one.
@@ -133,6 +138,17 @@ async fn read(job: &Job, id: PageId, from: Epoch) -> Result<()> {
     let (home, epoch) = (&wallet.home, job.device.peek(|inner| inner.scene.epoch));
     let from = home.identity.deployment.page_floor(epoch, from);
     let filed = home.gateways.read_page(job.keys.pages.name(&id), from).await?;
+    // Under an older head, look-ups would miss half of what the page leads to, or read it with an old key.
+    if let Some(later) = filed.as_ref().map(|it| it.epoch).filter(|it| *it > epoch) {
+        if newest_epoch(wallet).await? < later {
+            wallet.heed(Code::GenerationEnded).await;
+        }
+        if newest_epoch(wallet).await? < later {
+            return Err(Error::Unreachable(
+                "a page is of a later epoch than the newest head".into(),
+            ));
+        }
+    }
     let text = filed.map(|it| (it.epoch, job.keys.pages.open(&id, &it.page).unwrap_or_default()));
     job.end_by(|inner, job, now| inner.purses.page_read(job, text, now));
     Ok(())
