@@ -4,13 +4,15 @@
 
 use std::pin::Pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use http::header::CONTENT_TYPE;
 use http::{Request, Response};
 use hyper::body::Frame;
 use js_sys::{Array, Uint8Array};
-use quietmeter_protocol::api::DETOUR_HEADER;
+use parking_lot::Mutex;
+use quietmeter_protocol::api::{DETOUR_HEADER, SEALING_KEYS_PATH};
 use quietmeter_protocol::news;
 use quietmeter_wallet_core::address::Address;
 use quietmeter_wallet_core::error::Result;
@@ -21,21 +23,35 @@ use super::pulse::Downloads;
 use super::round::Miss;
 use super::route::Route;
 use super::{Body, Piece, Pulse, describe};
-use crate::platform::host;
+use crate::limits;
 use crate::platform::run::awaited;
+use crate::platform::{Instant, host};
 
 const IN_THE_QUERY: [(&str, &str); 2] = [(DETOUR_HEADER, "detour"), (news::HEADER, "have")];
+
+/// A relay that has sent something so lately counts as connected.
+const LIVE_TIME: Duration = Duration::from_millis(250);
+
+/// When a relay last did.
+type HeardAt = Arc<Mutex<Option<Instant>>>;
 
 pub(crate) struct Connector {
     pub downloads: Downloads,
 }
 
-pub(crate) struct Pool(Arc<Connector>, Arc<Address>);
+pub(crate) struct Pool {
+    connector: Arc<Connector>,
+    address: Arc<Address>,
+    heard_at: HeardAt,
+    /// Calls that come together share one greeting.
+    greeting: tokio::sync::Mutex<()>,
+}
 
 /// Good for one request.
 pub(crate) struct Connection {
     url: String,
     pulse: Pulse,
+    heard_at: HeardAt,
 }
 
 type Reading = Pin<Box<dyn Future<Output = Result<Option<Vec<u8>>, String>> + Send + Sync>>;
@@ -44,6 +60,7 @@ type Reading = Pin<Box<dyn Future<Output = Result<Option<Vec<u8>>, String>> + Se
 pub(crate) struct Incoming {
     exchange: u32,
     pulse: Pulse,
+    heard_at: HeardAt,
     /// It outlasts a reader that is dropped, or its piece would be lost.
     reading: Option<Reading>,
 }
@@ -63,17 +80,43 @@ impl Connector {
     }
 
     pub async fn connect(&self, to: &Address) -> Result<Connection, Miss> {
-        Ok(Connection { url: to.url.clone(), pulse: self.downloads.new_pulse(to) })
+        Ok(Connection {
+            url: to.url.clone(),
+            pulse: self.downloads.new_pulse(to),
+            heard_at: HeardAt::default(),
+        })
     }
 }
 
 impl Pool {
     pub fn new(connector: Arc<Connector>, address: Arc<Address>) -> Arc<Self> {
-        Arc::new(Self(connector, address))
+        Arc::new(Self { connector, address, heard_at: HeardAt::default(), greeting: ().into() })
     }
 
-    pub async fn connection(&self, _: usize) -> Result<Connection, Miss> {
-        self.0.connect(&self.1).await
+    /// A `fetch` that fails does not say whether its request has left. So one with a body of some `bytes` follows a
+    /// sign of life, as it would a handshake, or else an outage would leave each call in doubt.
+    pub async fn connection(&self, bytes: usize) -> Result<Connection, Miss> {
+        let is_silent = || self.heard_at.lock().is_none_or(|at| at.elapsed() > LIVE_TIME);
+        if bytes > 0 && is_silent() {
+            let _turn = self.greeting.lock().await;
+            if is_silent() {
+                self.greet().await?;
+            }
+        }
+        self.unchecked().await
+    }
+
+    /// Its request is the same for every wallet (P2). The reply is read, so that its connection is kept.
+    async fn greet(&self) -> Result<(), Miss> {
+        let request = Request::get(SEALING_KEYS_PATH).body(Bytes::new()).map_err(describe)?;
+        let (mut head, body) = self.unchecked().await?.send(request).await?.into_parts();
+        body.whole(&mut head, limits::REFUSAL_BYTES, limits::READ_TIME).await?;
+        Ok(())
+    }
+
+    async fn unchecked(&self) -> Result<Connection, Miss> {
+        let connection = self.connector.connect(&self.address).await?;
+        Ok(Connection { heard_at: self.heard_at.clone(), ..connection })
     }
 }
 
@@ -90,13 +133,13 @@ impl Connection {
             }
         }
         let exchange = host::send(request.method().as_str(), &url, request.body());
-        let body = Incoming { exchange, pulse: self.pulse, reading: None };
+        let body = Incoming { exchange, pulse: self.pulse, heard_at: self.heard_at, reading: None };
         let read = |head| {
             let head = Array::from(&head);
             (head.get(0).as_f64().unwrap_or_default() as u16, head.get(1).as_string())
         };
         let (status, media_type) = awaited(host::reply_head(exchange), read).await?;
-        body.pulse.heard(1);
+        body.heard(1);
         let head = Response::builder().status(status);
         let head = head.header(CONTENT_TYPE, media_type.unwrap_or_default());
         head.body(Body::Incoming(body)).map_err(describe)
@@ -104,12 +147,17 @@ impl Connection {
 }
 
 impl Incoming {
+    fn heard(&self, bytes: usize) {
+        self.pulse.heard(bytes);
+        *self.heard_at.lock() = Some(Instant::now());
+    }
+
     pub async fn frame(&mut self) -> Piece {
         let read = |piece: JsValue| piece.dyn_ref().map(Uint8Array::to_vec);
         let begin = || -> Reading { Box::pin(awaited(host::reply_piece(self.exchange), read)) };
         let piece = self.reading.get_or_insert_with(begin).await;
         self.reading = None;
-        Ok(piece?.inspect(|piece| self.pulse.heard(piece.len())).map(|it| Frame::data(it.into())))
+        Ok(piece?.inspect(|piece| self.heard(piece.len())).map(|it| Frame::data(it.into())))
     }
 }
 

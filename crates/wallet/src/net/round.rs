@@ -175,7 +175,8 @@ impl Round {
     /// The error of a round in which no gateway served.
     pub fn error(&mut self) -> Error {
         let mut causes = self.causes.join("; ");
-        if self.is_relayed {
+        // The package has no such command.
+        if self.is_relayed && cfg!(unix) {
             causes += ". The wallet never goes round its relays: `quietmeter wallet gateways` changes them";
         }
         self.verdict.take().unwrap_or(match self.may_be_the_network {
