@@ -1,4 +1,4 @@
-// A transport in the shape that viem takes, without depending on it.
+// A transport in the shape that viem takes, which only its users need to have.
 
 import { WalletError } from "./types.js";
 
@@ -16,6 +16,15 @@ interface Reply {
   error?: { code: number | string; message: string; data?: unknown };
 }
 
+/** Throws a node's error as viem's own transports do. viem tells a forgotten filter, for one, by the error's class. */
+async function refuse(body: Parameters<Request>[0], error: { code: number; message: string }, url: string): Promise<never> {
+  // A page with no bundler may have no module of this name. viem still reads the code and the data, as of a revert.
+  const viem = await import("viem").catch(() => undefined);
+  if (!viem) throw Object.assign(new Error(), error, { details: error.message });
+  const request = () => Promise.reject(new viem.RpcRequestError({ body, error, url }));
+  return viem.custom({ request }, { retryCount: 0 })({}).request(body);
+}
+
 /** It repeats nothing: the wallet has done so already wherever that costs nothing. */
 export function transport(pay: typeof fetch, path: string): Transport {
   const request: Request = async ({ method, params }) => {
@@ -23,8 +32,7 @@ export function transport(pay: typeof fetch, path: string): Transport {
     const response = await pay(path, { method: "POST", headers: { "content-type": "application/json" }, body });
     const { result, error } = (await response.json()) as Reply;
     if (!error && response.ok) return result;
-    // viem reads a node's code and data, as of a revert, from the error itself.
-    if (typeof error?.code === "number") throw Object.assign(new Error(error.message), { code: error.code, data: error.data });
+    if (typeof error?.code === "number") return refuse({ method, params }, { ...error, code: error.code }, path);
     throw new WalletError(error?.code ?? "backend_failed", error?.message ?? `the node answered ${response.status}`);
   };
   return () => ({ config: { key: "quietmeter", name: "Quietmeter", type: "quietmeter", request, retryCount: 0 }, request });
