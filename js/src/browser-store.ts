@@ -8,6 +8,8 @@ import { WalletError } from "./types.js";
 
 const FORMAT = 1;
 const [LOG, BY_NAME] = ["changes", "name"];
+/** The files that the wallet fetches or works out again if they are missing. */
+const CACHES = /^(proving-key|bridge-key|code-cache|tree-proof)/;
 
 const lockName = (database: string, name: string): string => `quietmeter ${JSON.stringify(database)} ${name}`;
 
@@ -16,6 +18,25 @@ function result<T>(request: IDBRequest<T>): Promise<T> {
     request.onsuccess = () => resolve(request.result);
     request.onerror = () => reject(request.error ?? new Error("the database cannot be read"));
   });
+}
+
+/** The name that the index has for a change, which is there even if the change cannot be read. */
+async function nameAt(log: IDBObjectStore, key: number): Promise<string> {
+  const request = log.index(BY_NAME).openKeyCursor();
+  for (let cursor; (cursor = await result(request)); cursor.continue()) if (cursor.primaryKey === key) return cursor.key as string;
+  return "";
+}
+
+/** A browser keeps a large value in a file of its own, which can be damaged alone. A cache then counts as gone. */
+async function read(log: IDBObjectStore, key: number): Promise<Change> {
+  const request = log.get(key) as IDBRequest<Change | null>;
+  // It would abort the other reads.
+  request.addEventListener("error", (event) => event.preventDefault());
+  const change = await result(request).catch(() => null);
+  if (change) return change;
+  const name = await nameAt(log, key);
+  if (CACHES.test(name)) return { name, offset: 0 };
+  throw new Error(`the file "${name}" cannot be read: ${request.error?.message ?? "it is damaged"}`);
 }
 
 function connect(name: string): Promise<IDBDatabase> {
@@ -64,7 +85,7 @@ export async function openStore(name: string, changed: () => void): Promise<Stor
     const log = database.transaction(LOG).objectStore(LOG);
     const lists = [log.getAllKeys(IDBKeyRange.lowerBound(seen, true)), ...[...forgotten].map((it) => log.index(BY_NAME).getAllKeys(it))];
     const keys = [...new Set((await Promise.all(lists.map(result))).flat() as number[])].sort((one, other) => one - other);
-    const changes = await Promise.all(keys.map((key) => result(log.get(key) as IDBRequest<Change>)));
+    const changes = await Promise.all(keys.map((key) => read(log, key)));
     const undone = [...forgotten].map((it) => ({ name: it, offset: 0 }));
     seen = Math.max(seen, keys.at(-1) ?? 0);
     forgotten.clear();

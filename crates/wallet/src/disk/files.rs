@@ -154,6 +154,7 @@ impl Files {
 
     pub fn damaged(&self, name: Name, cause: impl ToString) -> Error {
         let remedy = match name {
+            _ if cfg!(target_family = "wasm") => "Remove the wallet, and recover it from its words",
             Name::Wallet => {
                 "It holds the secret. Try `quietmeter wallet repair`, or put back a copy of it from \
                  a backup of any age"

@@ -15,11 +15,20 @@ use crate::disk::history;
 use crate::disk::identity::Identity;
 use crate::disk::lock::Lock;
 use crate::disk::state_file::{self, Saved};
-use crate::home::{Home, blocking};
+use crate::home::{Home, blocking, saving};
 use crate::ledger::Ledger;
 use crate::limits;
 use crate::net::introduce::checked_proving_key;
 use crate::platform::fs;
+
+/// Replaces the proving key of generation 0, and returns it.
+pub(crate) async fn fetch_the_first_key_again(home: &Home) -> Result<Vec<u8>> {
+    let Home { gateways, identity, options, state, files, .. } = home.clone();
+    let which = (&Notices::default(), 0, Statement::Spend);
+    let key = checked_proving_key(&gateways, &identity.deployment, which, &options).await?;
+    saving(move || state.locked(|| files.write(Name::ProvingKey, |_| &key)).map(|_| key.into()))
+        .await
+}
 
 /// Returns what it did, a phrase for each thing.
 pub(crate) async fn repair(dir: &Path, options: Options) -> Result<Vec<String>> {
@@ -31,14 +40,7 @@ pub(crate) async fn repair(dir: &Path, options: Options) -> Result<Vec<String>> 
 
     let (files, identity) = (&home.files, &home.identity);
     if let Err(Error::Damaged { .. }) = identity.proving_key(files) {
-        let key = checked_proving_key(
-            &home.gateways,
-            &identity.deployment,
-            (&Notices::default(), 0, Statement::Spend),
-            &home.options,
-        )
-        .await?;
-        home.state.locked(|| files.write(Name::ProvingKey, |_| key))?;
+        fetch_the_first_key_again(&home).await?;
         done.push("fetched the proving key again".into());
     }
     if let Err(Error::Damaged { .. }) =

@@ -12,6 +12,7 @@ use quietmeter_wallet_core::error::{Error, Result};
 use tokio::sync::OnceCell;
 
 use crate::disk::files::Name;
+use crate::disk::repair::fetch_the_first_key_again;
 use crate::home::{Home, blocking, saving};
 use crate::net::introduce::checked_proving_key;
 use crate::platform::fs;
@@ -101,7 +102,13 @@ impl Provers {
             return self.keep(generation, statement).await;
         }
         let (files, identity) = (self.home.files.clone(), self.home.identity.clone());
-        blocking(move || identity.proving_key(&files).map(|it| it.to_vec())).await
+        match blocking(move || identity.proving_key(&files).map(|it| it.to_vec())).await {
+            // The package has no `repair` for its owner to run.
+            Err(Error::Damaged { .. }) if cfg!(target_family = "wasm") => {
+                Box::pin(fetch_the_first_key_again(&self.home)).await
+            }
+            key => key,
+        }
     }
 
     /// Has a key of a generation after 0 on disk, and returns it. Only a key that has passed its check

@@ -123,9 +123,10 @@ pub fn ended(has_the_locks: bool, failure: Option<&str>) {
     let inside = RUNTIME.enter();
     for (has_synced, hear) in HEARERS.take() {
         hear(match failure.filter(|_| has_synced || !has_the_locks) {
-            Some(cause) => {
-                Err(failed("write", Path::new("the wallet's storage"))(io::Error::other(cause)))
-            }
+            Some(cause) => Err(failed(
+                if has_the_locks { "write" } else { "use" },
+                Path::new("the wallet's storage"),
+            )(io::Error::other(cause))),
             None => Ok(()),
         });
     }
