@@ -6,8 +6,17 @@ import type { Step, WalletEvent } from "./types.js";
 /** A prover's result, or why its task cannot be done. If the prover itself fails, the promise of this is rejected. */
 export type Outcome = Uint8Array | string;
 
+/** A clock that runs on while the machine sleeps. */
+export interface Clock {
+  /** Milliseconds, which may be coarse. */
+  now(): number;
+  /** Names this run of the machine, if the clock counts from its start and cannot be set. */
+  bootId?: string;
+}
+
 /** What the worker that runs a wallet provides. A prover needs none of it. */
 export interface Surroundings {
+  clock: Clock;
   turn(): void;
   wantStore(): void;
   storeId: string;
@@ -30,7 +39,7 @@ const LONGEST = 2 ** 31 - 1;
 
 let around: Surroundings | undefined;
 let timer: ReturnType<typeof setTimeout> | undefined;
-let origin = Date.now() - performance.now();
+let origin = -Infinity;
 let count = 0;
 const running = new Map<Step, number>();
 const exchanges = new Map<number, Exchange>();
@@ -39,11 +48,13 @@ export function surround(surroundings: Surroundings): void {
   around = surroundings;
 }
 
-/** Milliseconds that never go back. The date tells how long the machine has slept. */
+/** Milliseconds that never go back. The surroundings' clock tells how long the machine has slept. */
 export function steadyTime(): number {
-  origin = Math.max(origin, Date.now() - performance.now());
+  origin = Math.max(origin, around!.clock.now() - performance.now());
   return origin + performance.now();
 }
+
+export const bootId = (): string | undefined => around!.clock.bootId;
 
 /** Replaces the one timer. */
 export function turnAfter(milliseconds: number): void {

@@ -1,6 +1,6 @@
 // What a worker does: it runs one wallet, or makes another worker's proofs.
 
-import { type Outcome, surround } from "./host.js";
+import { type Clock, type Outcome, surround } from "./host.js";
 import { Link, type Port } from "./link.js";
 import * as core from "./quietmeter.js";
 import type { Change, Store } from "./store.js";
@@ -9,6 +9,7 @@ import type { Options, Receipt, Setup, WalletEvent } from "./types.js";
 /** What differs between a browser's worker and Node.js's. */
 export interface Ground {
   port: Port;
+  clock: Clock;
   compile(): Promise<WebAssembly.Module>;
   openStore(storage: string, changed: () => void): Promise<Store>;
 }
@@ -107,7 +108,7 @@ function work(ground: Ground, owner: Owner) {
       let wantStore = () => {};
       const [store] = await Promise.all([ground.openStore(opening.storage, () => wantStore()), isLoaded]);
       wantStore = transactions(store, owner);
-      surround({ ...owner, turn: core.turn, wantStore, storeId: store.id, checkedKeys: opening.checkedKeys });
+      surround({ ...owner, clock: ground.clock, turn: core.turn, wantStore, storeId: store.id, checkedKeys: opening.checkedKeys });
       wallet = await core.Wallet.open(JSON.stringify(opening));
       return wallet.deployment();
     },

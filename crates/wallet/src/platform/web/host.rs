@@ -7,6 +7,8 @@ use wasm_bindgen::prelude::*;
 extern "C" {
     #[wasm_bindgen(js_name = steadyTime)]
     pub fn steady_time() -> f64;
+    #[wasm_bindgen(js_name = bootId)]
+    pub fn boot_id() -> Option<String>;
     #[wasm_bindgen(js_name = turnAfter)]
     pub fn turn_after(milliseconds: f64);
 

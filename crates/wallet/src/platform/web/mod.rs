@@ -16,16 +16,13 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::fs::FileExt;
 use self::fs::{File, Metadata};
+pub(crate) use self::host::boot_id;
 pub(crate) use self::run::{once_saved, spawn_blocking};
 pub(crate) use self::time::{Instant, SystemTime, since_boot, sleep, sleep_until, timeout};
 
 /// Another worker would take longer to reach than this `work` does.
 pub(crate) async fn compute<T>(work: impl FnOnce() -> T) -> T {
     work()
-}
-
-pub(crate) fn boot_id() -> Option<String> {
-    None
 }
 
 pub(crate) fn process_id() -> Option<u32> {
