@@ -22,13 +22,16 @@ export function isForTheProvider(input: RequestInfo | URL): boolean {
   return /^https?:$/.test(new URL(input instanceof Request ? input.url : input, BASE_URL).protocol);
 }
 
+/** The `signal` ends the wait for a stream, and cancels its source. Firefox's requests have no `body`, and no stream. */
+async function bodyOf(request: Request, signal?: AbortSignal): Promise<Uint8Array> {
+  const source = request.body && signal ? new Response(request.body.pipeThrough(new TransformStream(), { signal })) : request;
+  return new Uint8Array(await source.arrayBuffer().finally(() => signal?.throwIfAborted()));
+}
+
 /** Only the path and the query of a URL count. `onLoss` hears if the wallet ends before the answer does. */
-export async function pay(link: Link<Work>, onLoss: () => void, input: RequestInfo | URL, init?: RequestInit): Promise<Call> {
-  const request = new Request(input instanceof Request ? input : new URL(input, BASE_URL), init);
-  // Node.js stops telling a request's own signal once that request has been collected.
-  const signal = init?.signal ?? (input instanceof Request ? input.signal : undefined);
+export async function pay(link: Link<Work>, request: Request, signal: AbortSignal | undefined, onLoss: () => void): Promise<Call> {
   const [{ pathname, search }, id] = [new URL(request.url), ++count];
-  const sent = new Uint8Array(await request.arrayBuffer());
+  const sent = await bodyOf(request, signal);
   signal?.throwIfAborted();
 
   let fail: (cause: unknown) => void;

@@ -67,6 +67,8 @@ export interface Balance {
   elsewhere: number;
   /** The reserves of open calls. */
   pending: number;
+  /** What is left in allowances, at most. */
+  allowed: number;
   withdrawn: number;
   expired: number;
   /** When some credit expires unless a device runs before then, in seconds of Unix time. */
@@ -74,6 +76,8 @@ export interface Balance {
   /** False if the provider could not be asked, or another device's money was not counted. */
   current: boolean;
 }
+
+export type KnownBalance = Pick<Balance, "balance" | "elsewhere" | "pending">;
 
 /** One line of the history. */
 export interface Entry {

@@ -2,7 +2,8 @@
 
 import { BASE_URL, type Call, isForTheProvider, pay } from "./fetch.js";
 import type { Link, Thread } from "./link.js";
-import type { Balance, DepositCode, Entry, Model, Options, Place, Price, Quote, Receipt, Setup, Status, Step, WalletEvent } from "./types.js";
+import { following } from "./redirects.js";
+import type { Balance, DepositCode, Entry, KnownBalance, Model, Options, Place, Price, Quote, Receipt, Setup, Status, Step, WalletEvent } from "./types.js";
 import { WalletError } from "./types.js";
 import { type Transport, transport } from "./viem.js";
 import type { Work } from "./worker.js";
@@ -28,6 +29,15 @@ export function runOn(own: Platform): void {
 export function dollars(nanos: number): string {
   const digits = Math.abs(Math.round(nanos)).toString().padStart(10, "0");
   return `${nanos < 0 ? "-" : ""}$${digits.slice(0, -9)}.${digits.slice(-9).replace(/0{1,7}$/, "")}`;
+}
+
+function emitter({ onEvent }: Options): (event: WalletEvent) => void {
+  return (event) => onEvent && queueMicrotask(() => onEvent(event));
+}
+
+function during<T>(step: Step, emit: (event: WalletEvent) => void, work: Promise<T>): Promise<T> {
+  emit({ type: "progress", step, done: false });
+  return work.finally(() => emit({ type: "progress", step, done: true }));
 }
 
 /** An open wallet. Any number of tabs or processes may share one, and any may be killed without losing money. */
@@ -60,10 +70,7 @@ export class Wallet {
 
   /** Makes one more device of the wallet that has these words, and finds its money. */
   static async recover({ words, ...options }: Setup & Options & { words: string }): Promise<Wallet> {
-    const wallet = await Wallet.#start(options, true, words ?? "");
-    // The wallet exists by now, so it is handed over even if the search fails. The next balance goes on with that.
-    await wallet.#step("search", wallet.balance()).catch((cause: Error) => wallet.#emit({ type: "note", message: cause.message }));
-    return wallet;
+    return during("search", emitter(options), Wallet.#start(options, true, words ?? ""));
   }
 
   static open(options: Options = {}): Promise<Wallet> {
@@ -78,7 +85,7 @@ export class Wallet {
       throw new WalletError("invalid_request", "a cap must be a whole number of nano-dollars");
     }
     const setup = isNew ? { relays, deployment, onlyTheseRelays, near } : undefined;
-    const emit = (event: WalletEvent) => onEvent && queueMicrotask(() => onEvent(event));
+    const emit = emitter({ onEvent });
     const link = startWorkers(() => platform.startWorker(), emit);
     try {
       const opening = { storage, checkedKeys, options, setup, words, inherits: interrupted.has(storage) };
@@ -96,14 +103,19 @@ export class Wallet {
    */
   readonly fetch: typeof fetch = async (input, init) => {
     if (!isForTheProvider(input)) return fetch(input, init);
-    const call = await pay(this.#link, () => interrupted.add(this.#storage), input, init);
-    const path = new URL(call.response.url).pathname;
+    const request = new Request(input instanceof Request ? input : new URL(input, BASE_URL), init);
+    // Node.js stops telling a request's own signal once that request has been collected.
+    const signal = init?.signal ?? (input instanceof Request ? input.signal : undefined);
+    const call = await following(request, async (step) => {
+      const [paid, path] = [await pay(this.#link, step, signal, () => interrupted.add(this.#storage)), new URL(step.url).pathname];
+      paid.receipt.then((receipt) => receipt && this.#emit({ type: "receipt", path, receipt }), () => {});
+      return paid;
+    });
     this.#calls.set(call.response, call);
-    call.receipt.then((receipt) => receipt && this.#emit({ type: "receipt", path, receipt }), () => {});
     return call.response;
   };
 
-  /** What a reply of {@link fetch} has cost, once its body has been read or cancelled. */
+  /** What a reply of {@link fetch} has cost with the redirects before it, once its body has been read or cancelled. */
   async receipt(response: Response): Promise<Receipt> {
     const receipt = await this.#calls.get(response)?.receipt;
     if (receipt) return receipt;
@@ -149,9 +161,14 @@ export class Wallet {
     return this.#command("balance");
   }
 
+  /** The figures that calls change, as any tab or process last saved them. It sends nothing. */
+  knownBalance(): Promise<KnownBalance> {
+    return this.#command("knownBalance");
+  }
+
   /** Takes over the money that other devices hold. The provider can link their last calls. */
   async gather(): Promise<void> {
-    await this.#step("gather", this.#command("gather"));
+    await during("gather", this.#emit, this.#command("gather"));
   }
 
   /** Every deposit, charge and fee, oldest first. It sends nothing. */
@@ -192,10 +209,5 @@ export class Wallet {
 
   #command<T>(name: string, fields: object = {}): Promise<T> {
     return this.#link.call("command", { name, ...fields }) as Promise<T>;
-  }
-
-  #step<T>(step: Step, work: Promise<T>): Promise<T> {
-    this.#emit({ type: "progress", step, done: false });
-    return work.finally(() => this.#emit({ type: "progress", step, done: true }));
   }
 }

@@ -12,7 +12,7 @@ interface Failure {
 }
 
 interface Event extends Failure {
-  choices?: { delta?: { content?: string | null } }[];
+  choices?: { delta?: { content?: string | null }; finish_reason?: string | null }[];
 }
 
 /** An error that the wallet, the gateway or the model has sent. */
@@ -30,10 +30,10 @@ export function ask(wallet: Wallet, model: Model, messages: Message[], tokens: n
   return wallet.fetch("/v1/chat/completions", { method: "POST", headers: { "content-type": "application/json" }, body, signal });
 }
 
-/** Gives `take` the answer's text as it comes. */
-export async function readAnswer(reply: Response, take: (text: string) => void): Promise<void> {
+/** Gives `take` the answer's text as it comes, and says whether its limit of length has cut it short. */
+export async function readAnswer(reply: Response, take: (text: string) => void): Promise<boolean> {
   if (!reply.ok || !reply.body) throw new Refused((await reply.json().catch(() => ({}))) as Failure, reply.status);
-  let rest = "";
+  let [rest, isCut] = ["", false];
   const write = (piece: string): void => {
     const lines = (rest + piece).split("\n");
     rest = lines.pop() ?? "";
@@ -41,7 +41,9 @@ export async function readAnswer(reply: Response, take: (text: string) => void):
       const event = JSON.parse(line.slice("data:".length)) as Event;
       if (event.error) throw new Refused(event, reply.status);
       take(event.choices?.[0]?.delta?.content ?? "");
+      isCut ||= event.choices?.[0]?.finish_reason === "length";
     }
   };
   await reply.body.pipeThrough(new TextDecoderStream()).pipeTo(new WritableStream({ write }));
+  return isCut;
 }

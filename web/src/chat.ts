@@ -13,6 +13,8 @@ interface Turn extends Message {
   /** With which a running answer is fetched again after a reload. */
   bookmark?: string | undefined;
   wasResumed?: boolean;
+  /** It was stopped or lost before its reply began, so no receipt will come. */
+  mayHaveCost?: boolean;
   /** Nano-dollars. */
   cost?: number;
   problem?: string;
@@ -121,14 +123,16 @@ export class Chat {
       reply = await begin(signal);
       answer.bookmark = this.#wallet.bookmark(reply);
       this.#draw();
-      await readAnswer(reply, (piece) => {
+      const isCut = await readAnswer(reply, (piece) => {
         const text = answer.content ? piece : piece.trimStart();
         answer.content += piece;
         this.#keepingTheEndInView(() => this.#list.querySelector("[aria-busy] .text")?.append(text));
       });
+      if (isCut) answer.problem = "The answer was cut off at its limit of length.";
     } catch (error) {
       answer.code = error instanceof Refused ? error.code : undefined;
       answer.problem = signal.aborted ? "Stopped." : messageOf(error);
+      answer.mayHaveCost = reply ? answer.code === "answer_lost" : signal.aborted;
     }
     [answer.isRunning, this.#running] = [false, undefined];
     this.#draw();
@@ -167,6 +171,7 @@ export class Chat {
     if (turn.code === "price_rise") item.append(button("Accept the new prices", () => this.#acceptPrices(turn)));
     if (turn.cost !== undefined) item.append(make("small", "cost", `Cost ${dollars(turn.cost)}`));
     else if (turn.wasResumed && !turn.isRunning) item.append(make("small", "cost", "History has its cost"));
+    else if (turn.mayHaveCost) item.append(make("small", "cost", "History has its cost, if it ran"));
     return item;
   }
 

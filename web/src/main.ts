@@ -1,14 +1,14 @@
 // Opens or makes the wallet, and shows the page that the address names.
 
 import { Chat } from "./chat.js";
-import { byId, ignoreSecondClicks, onPress, report, showPage } from "./dom.js";
+import { byId, ignoreSecondClicks, messageOf, onPress, report, showPage } from "./dom.js";
 import { Funds } from "./funds.js";
 import { showHistory } from "./history.js";
 import { payIn } from "./pay-in.js";
 import { during, showProgress } from "./progress.js";
 import { Wallet, type WalletEvent } from "./quietmeter/browser.js";
-import { showSettings } from "./settings.js";
-import { readSite } from "./site.js";
+import { erase, showSettings } from "./settings.js";
+import { readSite, type Site } from "./site.js";
 import { welcome } from "./welcome.js";
 import { confirmWords } from "./words.js";
 
@@ -26,7 +26,19 @@ async function main(): Promise<void> {
   };
   const options = { storage: site.storage, checkedKeys: site.checkedKeys ?? [], onEvent };
   const exists = await Wallet.exists(options);
-  const wallet = await (exists ? during("Opening your wallet", Wallet.open(options)) : welcome(site, options));
+  let wallet: Wallet | undefined;
+  try {
+    wallet = await (exists ? during("Opening your wallet", Wallet.open(options)) : welcome(site, options));
+    await showWallet(wallet, site, changes);
+  } catch (error) {
+    byId("unopened-cause").textContent = messageOf(error);
+    onPress(byId("open-again"), () => location.reload());
+    onPress(byId("start-anew"), () => erase(wallet, site));
+    showPage("unopened");
+  }
+}
+
+async function showWallet(wallet: Wallet, site: Site, changes: EventTarget): Promise<void> {
   await confirmWords(wallet, site);
   void navigator.storage.persist();
 
@@ -56,7 +68,7 @@ async function main(): Promise<void> {
   await funds.show();
   byId("funds").hidden = byId("pages").hidden = false;
   go();
-  await funds.refresh();
+  funds.refresh().catch(report);
 }
 
 main().catch(report);

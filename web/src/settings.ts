@@ -3,7 +3,7 @@
 import { button, byId, make, onPress } from "./dom.js";
 import type { Funds } from "./funds.js";
 import { during } from "./progress.js";
-import { type Balance, dollars, Wallet } from "./quietmeter/browser.js";
+import { Wallet } from "./quietmeter/browser.js";
 import type { Site } from "./site.js";
 import { listWords } from "./words.js";
 
@@ -24,26 +24,11 @@ export async function showSettings(wallet: Wallet, site: Site, funds: Funds): Pr
   });
   onPress(byId("gather"), async () => {
     await during("Fetching your money", wallet.gather());
-    drawMoney(await funds.refresh());
+    await funds.refresh();
   });
   onPress(byId("erase"), () => erase(wallet, site));
   await drawRelays(wallet);
-  drawMoney(await funds.refresh());
-}
-
-function drawMoney(money: Balance): void {
-  const parts: [string, number][] = [
-    ["Of that, on other devices", money.elsewhere],
-    ["Reserved for running calls", money.pending],
-    ["Paid out", money.withdrawn],
-    ["Expired", money.expired],
-  ];
-  const lines = [["Balance", dollars(money.balance)], ...parts.filter(([, n]) => n > 0).map(([name, n]) => [name, dollars(n)])];
-  if (money.expiresAt) {
-    lines.push(["Expires unless you come back by", new Date(money.expiresAt * 1000).toLocaleDateString(undefined, { dateStyle: "medium" })]);
-  }
-  byId("money").replaceChildren(...lines.flat().map((text, at) => make(at % 2 ? "dd" : "dt", "", text)));
-  byId("gathering").hidden = money.elsewhere === 0;
+  await funds.refresh();
 }
 
 async function drawRelays(wallet: Wallet): Promise<void> {
@@ -64,9 +49,9 @@ async function drawRelays(wallet: Wallet): Promise<void> {
   );
 }
 
-async function erase(wallet: Wallet, site: Site): Promise<void> {
+export async function erase(wallet: Wallet | undefined, site: Site): Promise<void> {
   if (!confirm("Remove this wallet and its history from this browser? Only your 24 words can bring its money back.")) return;
-  await wallet.close();
+  await wallet?.close();
   try {
     await Wallet.erase(site);
     for (const store of [localStorage, sessionStorage]) {

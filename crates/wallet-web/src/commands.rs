@@ -15,6 +15,7 @@ enum Command {
     Words,
     DepositCode { reuse: bool },
     Balance,
+    KnownBalance,
     Gather,
     History,
     Models,
@@ -51,6 +52,10 @@ async fn obey(
             json!({"code": code.to_string(), "checkout": checkout})
         }
         Command::Balance => json!(wallet.balance().await?),
+        Command::KnownBalance => {
+            let [balance, pending, elsewhere] = wallet.known_balance().await?;
+            json!({"balance": balance, "pending": pending, "elsewhere": elsewhere})
+        }
         Command::Gather => json!(wallet.gather().await?),
         Command::History => json!(wallet.history().await?),
         Command::Models => {

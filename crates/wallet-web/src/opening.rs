@@ -80,11 +80,13 @@ async fn open(
     // The first transaction brings the files.
     saving(|| Ok(())).await?;
     let inner = match (setup, words) {
-        (Some(setup), Some(words)) => {
-            library::Wallet::recover_with(dir, &words, setup, options).await?
-        }
         (Some(setup), None) => library::Wallet::init_with(dir, setup, options).await?,
-        (None, _) => saving(|| library::Wallet::open_with(dir, options)).await?,
+        (setup, words) => {
+            if let Some((setup, words)) = setup.zip(words) {
+                recover(dir, &words, setup, options.clone()).await?;
+            }
+            saving(|| library::Wallet::open_with(dir, options)).await?
+        }
     };
     let (host, closing) = (Host::new(&inner, inherits, true), CancellationToken::new());
     let (own, desk) = (inner.clone(), Arc::new(Desk::new(&inner, host.clone())));
@@ -96,6 +98,22 @@ async fn open(
         tokio::join!(own.keep_warm(), keep_saving)
     }));
     Ok(Wallet { inner, desk, closing })
+}
+
+/// Finds the money as the command does, for no fee. A wallet that stays would begin its upkeep before it knew what
+/// other devices have done already.
+async fn recover(
+    dir: &Path,
+    words: &Words,
+    setup: library::Setup,
+    options: library::Options,
+) -> Result<(), Error> {
+    let options = library::Options { parallel: false, ..options };
+    let wallet = library::Wallet::recover_with(dir, words, setup, options).await?;
+    // The wallet exists by now, so it is opened even if the search fails. The next balance goes on with that.
+    let _ = wallet.balance().await.inspect_err(|cause| wallet.options().say(cause));
+    wallet.finish_stops().await;
+    Ok(())
 }
 
 impl Options {

@@ -15,7 +15,9 @@ use crate::disk::files::Files;
 use crate::disk::identity::Identity;
 use crate::home::Home;
 pub use crate::home::{blocking, saving};
+use crate::notes::goals;
 pub use crate::pay::bookmark::Bookmark;
+use crate::pay::money;
 pub use crate::pay::once::{Guest, Host, Stay};
 #[cfg(unix)]
 pub use crate::platform::hold_little_unsent;
@@ -67,6 +69,13 @@ impl Wallet {
             Some(code) => Ok(DepositCode::new(&identity.id, identity.commitment(code), code.0)),
             None => self.deposit_code().await,
         }
+    }
+
+    /// The `balance`, `pending` and `elsewhere` of a [`crate::Balance`], as they were last saved. It sends nothing.
+    pub async fn known_balance(&self) -> Result<[u64; 3]> {
+        let state = self.home.state.snapshot().await?;
+        let totals = money::totals(&self.home, &state)?;
+        Ok([totals.balance, totals.pending, goals::totals(&self.home, &state)?.elsewhere])
     }
 
     /// Loads and checks the current proving key.

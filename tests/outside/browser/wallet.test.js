@@ -138,6 +138,17 @@ test("an answer needs money, and then shows its cost", patience, async () => {
   await press(page, "Chat");
 });
 
+test("an answer that is cut at its limit, or stopped before it begins, says so", patience, async () => {
+  await (await send(page, "[sim tokens=2000]")).getByText("cut off at its limit").waitFor();
+  await press(page, "New chat");
+  await page.getByLabel("Message").fill(SLOW);
+  await page.getByLabel("Message").evaluate((field) => {
+    for (const key of ["Enter", "Escape"]) field.dispatchEvent(new globalThis.KeyboardEvent("keydown", { key }));
+  });
+  await page.getByText("History has its cost, if it ran").waitFor();
+  await press(page, "New chat");
+});
+
 test("two tabs pay at once", patience, async () => {
   const other = await open();
   const running = await send(page, SLOW);

@@ -1,0 +1,38 @@
+// Follows redirects, as the real `fetch` does. The wallet passes on only those that lead to a `GET` through itself.
+
+import type { Call } from "./fetch.js";
+import type { Receipt } from "./types.js";
+
+const REDIRECTS = [301, 302, 303, 307, 308];
+/** As in the Fetch standard. */
+const MOST_REDIRECTS = 20;
+
+/** Has `send` make each request on the way to the last reply. */
+export async function following(first: Request, send: (request: Request) => Promise<Call>): Promise<Call> {
+  const receipts: Call["receipt"][] = [];
+  for (let request = first; ; ) {
+    const call = await send(request);
+    const { response } = call;
+    receipts.push(call.receipt);
+    const target = REDIRECTS.includes(response.status) && first.redirect !== "manual" && response.headers.get("location");
+    if (!target) {
+      if (request === first) return call;
+      const receipt = Promise.all(receipts).then(sum, () => null);
+      return { ...call, response: Object.defineProperty(response, "redirected", { value: true }), receipt };
+    }
+    // Cancelling it would stop a paid call, and a break in it must not lose the way to the result.
+    await response.arrayBuffer().catch(() => {});
+    if (first.redirect === "error") throw new TypeError(`unexpected redirect to ${target}`);
+    if (receipts.length > MOST_REDIRECTS) throw new TypeError("too many redirects");
+    const headers = [...first.headers].filter(([name]) => !name.startsWith("content-"));
+    request = new Request(new URL(target, request.url), { method: first.method === "HEAD" ? "HEAD" : "GET", headers });
+  }
+}
+
+function sum(receipts: (Receipt | null)[]): Receipt | null {
+  return receipts.reduce((all, next) => {
+    if (!all || !next) return all ?? next;
+    const [reserve, charge] = [all.reserve + next.reserve, all.charge + next.charge];
+    return { ...all, reserve, charge, balance: next.balance, estimated: all.estimated || next.estimated };
+  });
+}
