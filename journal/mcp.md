@@ -19,6 +19,7 @@ and a result that came on any stream but its own request's never reached the app
 
 ## Results that come on another stream
 
+[Marks](mcp-marks.md) later took the place of most of this, and of the rule for `Last-Event-ID`.
 The wallet sends each call under a random id, and must put the app's back. A `GET` has no calls of its own, so it looks among the wallet's recent ones.
 Looking among all of them was simpler, since the random ids are unique. But a server could then answer one session's call on another's stream, and see from what happens whether one wallet has both.
 So a stream sees only its own session's calls. In the older transport the session is the query of the first event's URL.

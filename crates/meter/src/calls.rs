@@ -35,6 +35,8 @@ pub struct Calls {
     /// In MCP: the method and the tool of a request that is one call.
     pub(crate) sole: Option<(String, Option<String>)>,
     pub(crate) only_listens: bool,
+    /// Its results come in its own reply, unlike those of MCP's older transport.
+    pub(crate) is_answered_here: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -47,10 +49,27 @@ pub(crate) struct Call {
     pub state: State,
 }
 
+impl Call {
+    fn has_an_id(&self) -> bool {
+        self.is_answered && &*self.id != "null"
+    }
+}
+
 impl Calls {
+    /// Whether their route speaks MCP.
+    pub fn is_mcp(&self) -> bool {
+        self.is_mcp
+    }
+
     /// Whether it asks for a stream of an MCP server's news, which has one price and no end.
     pub fn only_listens(&self) -> bool {
         self.only_listens
+    }
+
+    /// The same, once their reply has this status.
+    pub fn in_a_reply_of(mut self, status: u16) -> Self {
+        self.is_answered_here &= status != 202;
+        self
     }
 
     /// Makes a header that repeats the request say what was priced, since a balancer may route by it.
@@ -106,11 +125,18 @@ pub(crate) struct CallMeter {
     is_stream: bool,
     pub walker: Walker,
     answers: Vec<Answer>,
+    owes_every_answer: bool,
 }
 
 impl CallMeter {
     pub fn new(calls: Calls, is_stream: bool) -> Self {
-        Self { calls, is_stream, walker: Walker::default(), answers: Vec::new() }
+        Self {
+            calls,
+            is_stream,
+            walker: Walker::default(),
+            answers: Vec::new(),
+            owes_every_answer: false,
+        }
     }
 
     pub fn feed(&mut self, bytes: &[u8]) {
@@ -135,19 +161,25 @@ impl CallMeter {
                 }
                 (b"/error", _) => answer.has_error = true,
                 (b"/error/code", Value::Scalar(code)) => {
-                    (answer.has_code, answer.is_turned_away) = (true, TURNED_AWAY.contains(&code));
+                    answer.has_code = true;
+                    answer.is_turned_away = TURNED_AWAY.contains(&code)
+                        || (calls.is_mcp && mcp::TURNED_AWAY.contains(&code));
                 }
                 _ => {}
             }
         });
     }
 
-    /// Takes all of a reply, and reads it only if it could lower the charge.
     pub fn feed_whole(&mut self, reply: &[u8]) {
-        let has = |word| memchr::memmem::find(reply, word).is_some();
-        if has(b"\"error\"") || (self.calls.is_mcp && has(mcp::ASKS_BACK)) {
-            self.feed(reply);
-        }
+        self.feed(reply);
+        self.end();
+    }
+
+    /// The reply has ended in good order, so a call that it has not answered has failed. But an MCP
+    /// server may end a stream early, and give the result when that is resumed.
+    pub fn end(&mut self) {
+        let Calls { is_mcp, is_answered_here, .. } = self.calls;
+        self.owes_every_answer = is_answered_here && !(is_mcp && self.is_stream);
     }
 
     /// The charge if the backend has broken off here. A tool that gave no result has not been served.
@@ -171,10 +203,13 @@ impl CallMeter {
     pub fn turned_away(&self) -> Option<Money> {
         let Calls { is_batch, each: priced, .. } = &self.calls;
         // A call with no id, or a null one, may run without an answer or be answered as if refused.
-        let has_notifications = priced.iter().any(|it| !it.is_answered || &*it.id == "null");
+        let has_notifications = priced.iter().any(|it| !it.has_an_id());
         let answers: Vec<_> = self.answers.iter().filter(|it| it.is_one()).collect();
         let turned_away = answers.iter().filter(|it| it.is_turned_away).count();
+        let owed = priced.iter().filter(|it| self.owes_every_answer && it.has_an_id()).count();
+        let missing = owed.saturating_sub(answers.len());
         let is_refused = match answers[..] {
+            [] => missing > 0,
             [one] if one.has_error && !one.has_result => match (is_batch, one.is_in_list) {
                 (false, _) => {
                     one.is_turned_away || (one.id.is_none() && !(has_notifications && one.has_code))
@@ -191,13 +226,15 @@ impl CallMeter {
                     && !self.is_stream
             }
         };
-        (!is_refused).then(|| if turned_away == 0 { Money::ZERO } else { worth(priced, &answers) })
+        (!is_refused).then(|| {
+            if turned_away + missing == 0 { Money::ZERO } else { worth(priced, &answers, missing) }
+        })
     }
 }
 
-/// The price of the calls that were turned away. Ids may repeat, or come back in another spelling,
-/// so an answer that does not name just one call stands for the cheapest that is left.
-fn worth(priced: &[Call], answers: &[&Answer]) -> Money {
+/// The price of the calls that were turned away, or whose answers are `missing`. Ids may repeat, or come back
+/// in another spelling, so an answer that does not name just one call stands for the cheapest that is left.
+fn worth(priced: &[Call], answers: &[&Answer], missing: usize) -> Money {
     let mut by_id = HashMap::<_, (Vec<Money>, Vec<bool>)>::new();
     for Call { id: json, price, .. } in priced {
         let mut id = None;
@@ -211,7 +248,7 @@ fn worth(priced: &[Call], answers: &[&Answer]) -> Money {
     for answer in answers {
         by_id.entry(answer.id.clone()).or_default().1.push(answer.is_turned_away);
     }
-    let (mut due, mut others, mut unnamed) = (Vec::new(), Vec::new(), 0);
+    let (mut due, mut others, mut unnamed) = (Vec::new(), Vec::new(), missing);
     for (id, (prices, outcomes)) in by_id {
         match (id, &prices[..], &outcomes[..]) {
             (Some(_), [price], [is_turned_away]) => due.extend(is_turned_away.then_some(*price)),

@@ -7,6 +7,7 @@ use std::ops::Range;
 use memchr::memchr;
 
 use crate::dialect::mcp;
+use crate::form::Form;
 use crate::table::Route;
 use crate::walk::{Value, Walker};
 use crate::{Api, limits, scan};
@@ -37,7 +38,23 @@ const OF_OTHERS: [&str; 6] = [
     "/output_file_id",
     "/response/conversation/id",
 ];
-const OF_MCP: [&str; 3] = ["/result/requestState", "/result/task/taskId", "/result/taskId"];
+const OF_MCP: [&str; 10] = [
+    "/error/data/taskId",
+    "/params/_meta/io.modelcontextprotocol~1related-task/taskId",
+    "/params/notifications/taskIds/*",
+    "/params/task/taskId",
+    "/params/taskId",
+    "/result/_meta/io.modelcontextprotocol~1related-task/taskId",
+    "/result/requestState",
+    "/result/task/taskId",
+    "/result/taskId",
+    "/result/tasks/*/taskId",
+];
+/// In the vendors' APIs, the keys of what a user writes. An id there is only text, and stays as it is.
+const OF_TEXTS: [&[u8]; 8] =
+    [b"arguments", b"content", b"input", b"instructions", b"output", b"prompt", b"system", b"text"];
+/// A number of 128 bits has no more.
+const ID_DIGITS: usize = 39;
 
 /// Which ids the calls of a route deal in.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -50,8 +67,13 @@ pub enum Ids {
     Download,
     /// An MCP server's sessions and tasks.
     Mcp,
-    /// Those at the pointers and in the headers that the route's `ids` lists.
-    Listed(Vec<String>),
+    /// Those of an API of the provider's own.
+    Listed {
+        /// The pointers and the headers that the route's `ids` lists.
+        places: Vec<String>,
+        /// The paths of all routes, since a URL with a tag must still lead to one.
+        sold: Vec<String>,
+    },
 }
 
 /// What a request needs of an id that it names. A later one decides over an earlier.
@@ -79,7 +101,7 @@ pub enum Thing {
 }
 
 impl Ids {
-    pub(crate) fn of(route: &Route, path: &str) -> Option<Self> {
+    pub(crate) fn of(route: &Route, path: &str, all: &[Route]) -> Option<Self> {
         let is_stored = path.split_once("/v1/").is_some_and(|(_, rest)| {
             let is_in = |name| {
                 rest.strip_prefix(name).is_some_and(|it| it.is_empty() || it.starts_with('/'))
@@ -87,7 +109,10 @@ impl Ids {
             COLLECTIONS.into_iter().any(is_in)
         });
         match &route.ids {
-            Some(listed) => Some(Self::Listed(listed.clone())),
+            Some(listed) => Some(Self::Listed {
+                places: listed.clone(),
+                sold: all.iter().map(|it| it.path.clone()).collect(),
+            }),
             None if route.reply_headers.iter().any(|name| name == mcp::SESSION) => Some(Self::Mcp),
             None if route.api == Api::JsonRpc => None,
             None if is_stored && DOWNLOADS.iter().any(|it| path.ends_with(it)) => {
@@ -100,16 +125,43 @@ impl Ids {
 
     /// Whether what it names is kept by one server. `ids = []` says that all share it.
     pub fn are_kept_apart(&self) -> bool {
-        !matches!(self, Self::Listed(places) if places.is_empty()) && *self != Self::Borrowed
+        !matches!(self, Self::Listed { places, .. } if places.is_empty()) && *self != Self::Borrowed
     }
 
     /// Whether this reply header holds one.
     pub fn are_in_header(&self, name: &str) -> bool {
         match self {
             Self::Mcp => name == mcp::SESSION,
-            Self::Listed(places) => places.iter().any(|it| it.eq_ignore_ascii_case(name)),
+            Self::Listed { places, .. } => places.iter().any(|it| it.eq_ignore_ascii_case(name)),
             _ => false,
         }
+    }
+
+    /// Whether they may be numbers, and stand under any key of a request.
+    pub fn are_listed(&self) -> bool {
+        matches!(self, Self::Listed { .. })
+    }
+
+    /// The part of a reply's `url` that gets the tag: the last step of its path if that then still has a route,
+    /// and otherwise the longest value in its query. `None` if it leads elsewhere, or names nothing.
+    pub fn in_url(&self, url: &str) -> Option<Range<usize>> {
+        let Self::Listed { sold, .. } = self else { return None };
+        let target = url.split('#').next()?;
+        let (mut path, query) = target.split_once('?').unwrap_or((target, ""));
+        if let Some((_, rest)) = path.split_once("//").filter(|(before, _)| !before.contains('/')) {
+            path = &rest[rest.find('/')?..];
+        }
+        let (steps, is_relative) = (path.trim_end_matches('/'), !path.starts_with('/'));
+        let may_grow = match sold.iter().find(|it| crate::matches(it, path)) {
+            _ if is_relative => query.is_empty(),
+            Some(route) => route.ends_with('*') && crate::matches(route, steps),
+            None => return None,
+        };
+        let step =
+            steps.rsplit('/').next().filter(|it| may_grow && !matches!(*it, "" | "." | ".."));
+        let values = query.split('&').map(|pair| pair.split_once('=').map_or(pair, |(_, it)| it));
+        let part = step.or(values.max_by_key(|it| it.len())).filter(|it| !it.is_empty())?;
+        Some(place_of(part.as_bytes(), url.as_bytes()))
     }
 
     fn at(&self, pointer: &[u8]) -> Option<Thing> {
@@ -120,21 +172,37 @@ impl Ids {
             Self::Stored if is_among(&OF_ITEMS) => Some(Thing::Item),
             Self::Stored => is_among(&OF_OTHERS).then_some(Thing::Other),
             Self::Mcp => is_among(&OF_MCP).then_some(Thing::Other),
-            Self::Listed(places) => {
+            Self::Listed { places, .. } => {
                 places.iter().any(|it| fits(it, pointer)).then_some(Thing::Other)
             }
             Self::Borrowed | Self::Download => None,
         }
     }
 
-    /// The strings of a request's JSON that may be ids, in order and without their quotes. Those below
+    /// The values of a request's JSON or form that may be ids, in order and without their quotes. Those below
     /// the top level are looked for only if it `has_tags`.
     pub fn in_body(&self, body: &[u8], has_tags: bool) -> Vec<(Range<usize>, Need)> {
+        if !matches!(body.trim_ascii_start(), [b'{' | b'[', ..]) {
+            let values = if has_tags { values_of_form(body) } else { Vec::new() };
+            return values.into_iter().map(|it| (place_of(it, body), Need::Uses)).collect();
+        }
         let mut found = Vec::new();
         let mut add = |value: &[u8], need| {
-            if let Some(text) = scan::text(value).filter(|_| found.len() < limits::NAMED_IDS) {
-                let start = text.as_ptr().addr() - body.as_ptr().addr();
-                found.push((start..start + text.len(), need));
+            let number = || Some(&value[..scan::value_len(value)?]).filter(|it| is_a_number(it));
+            let id = if value.first().is_some_and(u8::is_ascii_digit) {
+                number()
+            } else {
+                scan::text(value)
+            };
+            // Only these say something with no tag. Any id with one ends in so many digits.
+            let counts = |id: &&[u8]| {
+                need > Need::Uses
+                    || id
+                        .last_chunk::<TAGGED_DIGITS>()
+                        .is_some_and(|it| it.iter().all(u8::is_ascii_hexdigit))
+            };
+            if let Some(id) = id.filter(counts).filter(|_| found.len() < limits::NAMED_IDS) {
+                found.push((place_of(id, body), need));
             }
         };
         for (key, value) in scan::entries(body).take_while(|_| *self == Self::Stored) {
@@ -144,31 +212,67 @@ impl Ids {
                 _ => {}
             }
         }
-        let is_json = matches!(body.trim_ascii_start(), [b'{' | b'[', ..]);
-        for it in scan::mentions(body).take_while(|_| has_tags && is_json) {
-            match (self, it.key) {
-                (Self::Mcp, b"requestState" | b"taskId") => add(it.onward, Need::Uses),
-                (Self::Mcp, _) => {}
-                (_, b"id" | b"item_id") => add(it.onward, Need::Mentions),
-                (_, [.., b'_', b'i', b'd'] | [.., b'I', b'd']) => add(it.onward, Need::Uses),
-                (_, [.., b'_', b'i', b'd', b's'] | [.., b'I', b'd', b's'])
-                    if is_of_texts(it.onward) =>
-                {
-                    let texts = scan::items(it.onward).take_while(|it| it.starts_with(b"\""));
-                    texts.for_each(|text| add(text, Need::Uses))
+        let mut rest_len = body.len();
+        for it in scan::mentions(body).take_while(|_| has_tags) {
+            let need = match (self, it.key) {
+                _ if it.onward.len() > rest_len => continue,
+                (Self::Mcp, b"requestState" | b"taskId" | b"taskIds") => Need::Uses,
+                (Self::Mcp, _) => continue,
+                (Self::Listed { .. }, _) => Need::Uses,
+                (_, b"id" | b"item_id") => Need::Mentions,
+                // The server gives it back as it was sent.
+                (_, b"metadata") => {
+                    rest_len =
+                        it.onward.len() - scan::value_len(it.onward).unwrap_or(it.onward.len());
+                    continue;
                 }
-                _ => {}
-            }
+                (_, key) if OF_TEXTS.contains(&key) => continue,
+                _ => Need::Uses,
+            };
+            scalars(it.onward).for_each(|value| add(value, need));
         }
+        scalars(body.trim_ascii_start())
+            .take_while(|_| has_tags && self.are_listed())
+            .for_each(|it| add(it, Need::Uses));
         found.sort_by_key(|(place, need)| (place.start, std::cmp::Reverse(*need)));
         found.dedup_by_key(|(place, _)| place.start);
         found
     }
 }
 
-/// Lists inside lists would each be read to their ends.
-fn is_of_texts(list: &[u8]) -> bool {
-    list.strip_prefix(b"[").is_some_and(|it| it.trim_ascii_start().starts_with(b"\""))
+/// The length of a number that has a tag in it.
+const TAGGED_DIGITS: usize = 16;
+
+fn place_of(part: &[u8], whole: &[u8]) -> Range<usize> {
+    let start = part.as_ptr().addr() - whole.as_ptr().addr();
+    start..start + part.len()
+}
+
+fn is_a_number(id: &[u8]) -> bool {
+    (1..=ID_DIGITS).contains(&id.len()) && id.iter().all(u8::is_ascii_digit)
+}
+
+/// The value that `json` starts with, or each item if that is a list. It stops at a list or an object inside,
+/// or those would each be read to their ends.
+fn scalars(json: &[u8]) -> impl Iterator<Item = &[u8]> {
+    let (is_list, mut rest) = (json.starts_with(b"["), json.strip_prefix(b"[").or(Some(json)));
+    std::iter::from_fn(move || {
+        let json = Some(rest?.trim_ascii_start()).filter(|it| !matches!(it, [b'{' | b'[', ..]))?;
+        let (value, after) = json.split_at(scan::value_len(json)?);
+        rest = after.trim_ascii_start().strip_prefix(b",").filter(|_| is_list);
+        Some(value)
+    })
+}
+
+/// The values of a form of either kind, but not its files.
+fn values_of_form(body: &[u8]) -> Vec<&[u8]> {
+    if Form::is_one(body) {
+        let parts = Form::parse(body).map_or(Vec::new(), |it| it.parts).into_iter();
+        return parts.filter(|it| it.file_name.is_none()).map(|it| it.content).collect();
+    }
+    let is_a_form = body.iter().all(u8::is_ascii_graphic);
+    let pairs = body.split(|byte| *byte == b'&').take_while(|_| is_a_form).take(limits::NAMED_IDS);
+    pairs.filter_map(|pair| Some(&pair[memchr(b'=', pair)? + 1..])).collect()
 }
 
 fn fits(pattern: &str, pointer: &[u8]) -> bool {
@@ -178,43 +282,82 @@ fn fits(pattern: &str, pointer: &[u8]) -> bool {
     pattern.split('/').all(&mut is_next) && steps.next().is_none()
 }
 
-/// Lengthens the ids of a reply as it passes, in pieces of any size, and holds nothing back.
+/// An id in a reply.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Id<'a> {
+    /// The start of a string, to which its tag is appended.
+    Text(&'a [u8]),
+    /// The digits of a number, in whose place other JSON goes.
+    Number(&'a [u8]),
+}
+
+/// Tags the ids of a reply as it passes, in pieces of any size. It holds back only a number that has yet to end.
 pub struct Tagger {
     ids: Ids,
     walker: Walker,
+    digits: Vec<u8>,
+    /// The document in which an MCP server asks about a task that its client runs, under the client's id.
+    of_a_client: u64,
 }
 
 impl Tagger {
     /// For one reply, which is a JSON document, JSON lines or events.
     pub fn new(ids: Ids) -> Self {
-        Self { ids, walker: Walker::default() }
+        Self { ids, walker: Walker::default(), digits: Vec::new(), of_a_client: 0 }
     }
 
-    /// Takes `data` from `from` on. `tag` is given the start of each id, and says what to append to it.
+    /// Takes `data` from `from` on. `tag` is given each id.
     pub fn feed(
         &mut self,
         data: &mut Vec<u8>,
         from: usize,
-        mut tag: impl FnMut(&[u8], Thing) -> Option<String>,
+        mut tag: impl FnMut(Id, Thing) -> Option<String>,
     ) {
-        let (Self { ids, walker }, mut at, mut tags) = (self, from, Vec::new());
-        // A string is reported at its closing quote, so each quote is fed by itself.
-        while let Some(run) = memchr(b'"', &data[at..]) {
-            walker.feed(&data[at..at + run], |_, _, _| ());
-            walker.feed(b"\"", |_, pointer, value| {
-                if let (Value::Scalar(id @ [_, ..]), Some(thing)) = (value, ids.at(pointer)) {
-                    tags.extend(tag(id, thing).map(|tag| (at + run, tag)));
+        let Self { ids, walker, digits, of_a_client } = self;
+        let (mut at, mut edits) = (from + digits.len(), Vec::new());
+        data.splice(from..from, digits.drain(..));
+        // A value is reported at the byte that ends it, so each such byte is fed by itself.
+        let next_end = |rest: &[u8]| match ids.are_listed() {
+            true => rest.iter().position(|it| b"\",]}".contains(it) || it.is_ascii_whitespace()),
+            false => memchr(b'"', rest),
+        };
+        while let Some(end) = next_end(&data[at..]).map(|run| at + run) {
+            walker.feed(&data[at..end], |_, _, _| ());
+            walker.feed(&data[end..=end], |document, pointer, value| {
+                let Value::Scalar(text @ [_, ..]) = value else { return };
+                if *ids == Ids::Mcp && pointer == b"/method" && text.starts_with(b"tasks/") {
+                    *of_a_client = document;
                 }
+                let (start, id) = match data[end] {
+                    b'"' => (end, Id::Text(text)),
+                    _ if is_a_number(text) && data[from..end].ends_with(text) => {
+                        (end - text.len(), Id::Number(text))
+                    }
+                    _ => return,
+                };
+                let thing = ids
+                    .at(pointer)
+                    .filter(|_| document != *of_a_client || pointer != b"/params/taskId");
+                edits.extend(thing.and_then(|thing| tag(id, thing)).map(|it| (start..end, it)));
             });
-            at += run + 1;
+            at = end + 1;
         }
         walker.feed(&data[at..], |_, _, _| ());
-        let Some(&(first, _)) = tags.first() else { return };
+        if let Some((pointer, start)) = walker.unended().filter(|_| ids.are_listed())
+            && is_a_number(start)
+            && data[from..].ends_with(start)
+            && ids.at(pointer).is_some()
+        {
+            *digits = data.split_off(data.len() - start.len());
+            // An empty piece would look like the reply's end.
+            data.extend((data.len() == from).then_some(b' '));
+        }
+        let Some(first) = edits.first().map(|(place, _)| place.start) else { return };
         let (rest, mut done) = (data.split_off(first), 0);
-        for (end, tag) in tags {
-            data.extend_from_slice(&rest[done..end - first]);
-            data.extend_from_slice(tag.as_bytes());
-            done = end - first;
+        for (place, other) in edits {
+            data.extend_from_slice(&rest[done..place.start - first]);
+            data.extend_from_slice(other.as_bytes());
+            done = place.end - first;
         }
         data.extend_from_slice(&rest[done..]);
     }
@@ -223,6 +366,36 @@ impl Tagger {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// `reply` has what each id becomes: a string's thing behind it, and a number between `<` and `>`.
+    fn assert_tagged(ids: Ids, reply: &str) {
+        let bare = ["<Subject>", "<Item>", "<Other>", "<", ">"]
+            .iter()
+            .fold(reply.to_owned(), |it, tag| it.replace(tag, ""));
+        for size in 1..bare.len() {
+            let (mut tagger, mut data) = (Tagger::new(ids.clone()), Vec::new());
+            for piece in bare.as_bytes().chunks(size) {
+                let from = data.len();
+                data.extend(piece);
+                tagger.feed(&mut data, from, |id, thing| match id {
+                    Id::Text(_) => Some(format!("<{thing:?}>")),
+                    Id::Number(digits) => Some(format!("<{}>", digits.escape_ascii())),
+                });
+            }
+            // A number that is held back may leave blanks before it.
+            let mut tagged = String::from_utf8(data).unwrap();
+            while tagged.contains(" <") || tagged.contains(" 1.5") {
+                tagged = tagged.replace(" <", "<").replace(" 1.5", "1.5");
+            }
+            assert_eq!(tagged, reply);
+        }
+    }
+
+    fn listed() -> Ids {
+        let [places, sold] =
+            [["/id", "/jobs/*"], ["/jobs/*", "/status"]].map(|it| it.map(Into::into).into());
+        Ids::Listed { places, sold }
+    }
 
     #[test]
     fn only_ids_grow_however_the_bytes_are_split() {
@@ -234,29 +407,50 @@ mod tests {
             r#"data: {"item_id" : "i<Item>","id":7,"delta":"\\"}"#,
             "\n\n",
         );
-        let bare = ["<Subject>", "<Item>", "<Other>"]
-            .iter()
-            .fold(reply.to_owned(), |it, tag| it.replace(tag, ""));
-        for size in 1..bare.len() {
-            let (mut tagger, mut data) = (Tagger::new(Ids::Stored), Vec::new());
-            for piece in bare.as_bytes().chunks(size) {
-                let from = data.len();
-                data.extend(piece);
-                tagger.feed(&mut data, from, |_, thing| Some(format!("<{thing:?}>")));
-            }
-            assert_eq!(String::from_utf8(data).unwrap(), reply);
+        assert_tagged(Ids::Stored, reply);
+        assert_tagged(listed(), r#"{"n":12,"jobs":[<345>, "6 7<Other>",1.5,true,<8> ],"id":<90>}"#);
+        let tasks = r#"{"method":"tasks/get","params":{"taskId":"the client's"}}
+            {"method":"notifications/tasks/status","params":{"taskId":"t<Other>"}}"#;
+        assert_tagged(Ids::Mcp, tasks);
+    }
+
+    #[test]
+    fn a_url_gets_its_tag_where_it_keeps_its_route() {
+        for url in [
+            "/jobs/<7>",
+            "/jobs/<7>/",
+            "/jobs/7/<status>?verbose=true#a",
+            "/jobs/?job=<77>&a=1",
+            "/status?a=1&job=<YQ==>",
+            "https://gateway.example/status?<7>",
+            "../<7>/",
+            "status?job=<7>",
+            "/status",
+            "https://files.example/a/b?signature=c",
+        ] {
+            let place = url.find('<').zip(url.find('>')).map(|(start, end)| start..end - 1);
+            assert_eq!(listed().in_url(&url.replace(['<', '>'], "")), place, "{url}");
         }
     }
 
     #[test]
-    fn a_request_names_ids_only_under_their_keys() {
-        let body = r#"{"conversation":{"id":"a"},"input":[{"id":"b","text":"x","file_id":"c"},
-            {"text":"{\"file_id\":\"x\"}","conversation":"x"}],"file_ids":["d","e"],"previous_response_id":"f"}"#;
-        let found = |has_tags| {
-            let all = Ids::Stored.in_body(body.as_bytes(), has_tags).into_iter();
-            Vec::from_iter(all.map(|(place, need)| format!("{} {need:?}", &body[place]))).join(", ")
+    fn a_request_names_ids_anywhere_but_in_its_users_text() {
+        let found = |ids: Ids, body: &str, has_tags| {
+            let body = body.replace('#', &"0".repeat(TAGGED_DIGITS));
+            let all = ids.in_body(body.as_bytes(), has_tags).into_iter();
+            Vec::from_iter(all.map(|(place, need)| format!("{} {need:?}", &body[place][..1])))
+                .join(", ")
         };
-        assert_eq!(found(false), "a Converses, f Continues");
-        assert_eq!(found(true), "a Converses, b Mentions, c Uses, d Uses, e Uses, f Continues");
+        let body = r#"{"conversation":{"id":"a"},"input":[{"id":"b#","text":"x#","file_id":"c#"},
+            {"text":"{\"file_id\":\"x#\"}"}],"metadata":{"last_id":"x#"},"file_ids":["d#","e#"],
+            "previous_response_id":"f","tools":[{"container":"g#"}]}"#;
+        assert_eq!(found(Ids::Stored, body, false), "a Converses, f Continues");
+        assert_eq!(
+            found(Ids::Stored, body, true),
+            "a Converses, b Mentions, c Uses, d Uses, e Uses, f Continues, g Uses"
+        );
+        for body in [r#"{"input":"1#","jobs":[0.3#,2#]}"#, r#"[1#,"2#"]"#, "a=1#&b=2#"] {
+            assert_eq!(found(listed(), body, true), "1 Uses, 2 Uses");
+        }
     }
 }

@@ -3,7 +3,7 @@
 //! It takes one document, one on each line, or one in each event of a stream. Like [`crate::scan`],
 //! it judges nothing: what it cannot follow it leaves out.
 
-use memchr::{memchr, memchr3};
+use memchr::{memchr2, memchr3};
 
 /// A longer key, number or string is cut, and then equals nothing that is looked for.
 pub(crate) const TOKEN_BYTES: usize = 128;
@@ -40,6 +40,8 @@ pub(crate) struct Walker {
     documents: u64,
     /// A line has ended, and nothing has come since.
     is_after_line: bool,
+    /// The last byte was a CR, which ends a line by itself or with an LF.
+    is_after_cr: bool,
     /// Something has come that is neither a document nor a line of an event stream.
     pub has_other_text: bool,
 }
@@ -66,7 +68,10 @@ impl Walker {
     /// Calls `found` with each value's pointer, and the number of its document, from 1.
     pub fn feed(&mut self, mut bytes: &[u8], mut found: impl FnMut(u64, &[u8], Value)) {
         while let [byte, rest @ ..] = bytes {
-            match (self.place, *byte) {
+            let is_cr = *byte == b'\r' && !matches!(self.place, Place::Text | Place::Escape);
+            let is_after_cr = std::mem::replace(&mut self.is_after_cr, is_cr);
+            match (self.place, if is_cr { b'\n' } else { *byte }) {
+                _ if is_after_cr && *byte == b'\n' => {}
                 // No string holds a line break, so this document is broken and the next may not be.
                 (Place::Text, b'\n') => {
                     *self =
@@ -79,7 +84,7 @@ impl Walker {
                     (self.place, self.is_after_line) = (Place::Between, true);
                 }
                 (Place::Skipping, _) => {
-                    let line = memchr(b'\n', bytes).unwrap_or(bytes.len());
+                    let line = memchr2(b'\n', b'\r', bytes).unwrap_or(bytes.len());
                     self.keep(&bytes[..line]);
                     bytes = &bytes[line..];
                     continue;
@@ -108,19 +113,25 @@ impl Walker {
         !self.open.is_empty()
     }
 
+    /// The pointer and the start of a value that is no string, and has begun and not ended.
+    pub fn unended(&self) -> Option<(&[u8], &[u8])> {
+        let has_begun = self.place == Place::Between && self.is_inside() && !self.token.is_empty();
+        (has_begun && self.too_deep == 0).then_some((&self.pointer, &self.token))
+    }
+
     /// Before a document there may be white space, a byte order mark and an event's `data:`.
     fn outside(&mut self, byte: u8, found: &mut impl FnMut(u64, &[u8], Value)) {
         if byte == b'\n' && self.is_after_line {
             found(self.documents, LINE, Value::Scalar(b""));
         }
-        self.is_after_line = byte == b'\n' || (byte == b'\r' && self.is_after_line);
+        self.is_after_line = byte == b'\n';
         match byte {
             b'{' | b'[' if matches!(&*self.token, b"" | b"data:") => {
                 self.token.clear();
                 self.documents += 1;
                 self.inside(byte, found);
             }
-            b'\n' | b'\r' => self.token.clear(),
+            b'\n' => self.token.clear(),
             b' ' | b'\t' | 0xef | 0xbb | 0xbf => {}
             _ => {
                 self.token.push(byte);
@@ -254,7 +265,7 @@ mod tests {
             let json = serde_json::json!({"top": json});
             let lines = format!("{json:#}").replace('\n', "\r\ndata: ");
             let event = format!(": \"{{\nevent: [\ndata: {lines}\n\ndata: [DONE]\n\n");
-            for text in [json.to_string(), format!("\u{feff}{json:#}"), event] {
+            for text in [json.to_string(), format!("\u{feff}{json:#}"), event.replace('\n', "\r"), event] {
                 let mut seen = scalars(text.as_bytes(), step);
                 seen.retain(|(_, scalar)| scalar.parse::<u64>().is_ok());
                 prop_assert_eq!(seen.len(), count_numbers(&json));
@@ -265,7 +276,7 @@ mod tests {
         }
 
         #[test]
-        fn any_bytes_get_one_reading(text in "([\\[\\]{}\",:\\\\\n1]|data:|\\[{9}){0,60}") {
+        fn any_bytes_get_one_reading(text in "([\\[\\]{}\",:\\\\\n\r1]|data:|\\[{9}){0,60}") {
             prop_assert_eq!(scalars(text.as_bytes(), 1), scalars(text.as_bytes(), 999));
         }
     }

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use quietmeter_confine::confined_task;
 use quietmeter_meter::events::{Event, Splitter};
 use quietmeter_meter::limits::{EVENT_BYTES, OPEN_INSTALMENTS, TOP_UP_TIME};
 use quietmeter_meter::socket::{FINISH, OPEN_PREFIX, PAY_PREFIX, SEND_BYTES, SEND_PATH};
@@ -86,11 +87,15 @@ impl Wallet {
                 failure: None,
                 newest: None,
             };
-            let end = tokio::select! {
-                end = payer.follow(&mut events, &heard, &stuck) => end,
-                end = carry(&wallet, &address, to_send, &stuck) => end.map(|()| None),
-                () = heard.closed() => Ok(None),
+            let run = async {
+                tokio::select! {
+                    end = payer.follow(&mut events, &heard, &stuck) => end,
+                    end = carry(&wallet, &address, to_send, &stuck) => end.map(|()| None),
+                    () = heard.closed() => Ok(None),
+                }
             };
+            let bug = || Err(Error::Interrupted("the session has met a bug".into()));
+            let end = confined_task(run).await.unwrap_or_else(bug);
             drop(events);
             let failed = |cause| Some(Heard::Closed(FAILED, wallet.explain(&cause)));
             if let Some(end) = end.unwrap_or_else(failed) {

@@ -266,7 +266,7 @@ impl Wallet {
             warnings: Warnings::default(),
             pursuits: TaskTracker::new(),
             tickets_due: TicketsDue::new(files),
-            rpc_calls: rpc::Recent::default(),
+            rpc_calls: rpc::Recent::new(&home.identity.secret.to_bytes()),
             conversations: Conversations::default(),
             shared_salt: rand::random(),
             home,
@@ -297,6 +297,12 @@ impl Wallet {
     pub async fn finish_stops(&self) {
         self.pursuits.close();
         let _ = timeout(limits::STOP_TIME, self.pursuits.wait()).await;
+    }
+
+    /// Ends each MCP stream that only listens, once it has no result left to bring. For a program that is stopping.
+    #[doc(hidden)]
+    pub fn stop_listening(&self) {
+        self.rpc_calls.stop_listening();
     }
 
     /// [`Self::call`] for a caller that reads ahead by itself.
@@ -334,9 +340,9 @@ impl Wallet {
             Kind::Free if is_head => free::call(self, &request).await?.without_body(),
             Kind::Free => free::call(self, &request).await?,
             _ if is_head => return Err(Error::Input("HEAD is only for free routes".into())),
-            Kind::Paid(Api::JsonRpc) => {
+            Kind::Paid(Api::JsonRpc) if let Some(calls) = &quote.calls => {
                 let caller = caller(&request.renumbered()?);
-                let (request, ids) = request.disguised(&self.rpc_calls)?;
+                let (request, ids) = request.disguised(&self.rpc_calls, calls)?;
                 call::pay(self, &request, kind, &caller).await?.restoring(ids)
             }
             _ => {

@@ -8,7 +8,7 @@ use quietmeter_meter::{Api, Kind, Quote};
 
 use crate::exchange::Request;
 use crate::http::RequestHead;
-use crate::upstream::{Name, Pool, Pools, Tag, Tagging, Tags, Wanted};
+use crate::upstream::{Name, Opened, Pool, Pools, Tag, Tagging, Tags, Wanted};
 
 /// What a request's ids say.
 #[derive(Default)]
@@ -28,62 +28,60 @@ pub struct Placed {
     pub tagging: Option<Box<Tagging>>,
 }
 
+/// `found` is in the order of its places in `text`.
+fn take_off(text: &mut Vec<u8>, found: Vec<Opened>) {
+    let (mut kept, mut done) = (0, 0);
+    for Opened { place, bare, .. } in found {
+        let Some(between) = place.start.checked_sub(done) else { continue };
+        text.copy_within(done..place.start, kept);
+        text[kept + between..][..bare.len()].copy_from_slice(bare.as_bytes());
+        (kept, done) = (kept + between + bare.len(), place.end);
+    }
+    text.drain(kept..done);
+}
+
 impl Named {
     /// Takes the tags off `request`, whose route deals in `ids`.
-    pub fn take(tags: &Tags, ids: Option<Ids>, Request { head, body, .. }: &mut Request) -> Self {
+    pub fn take(
+        tags: &Tags,
+        servers: &[Name],
+        ids: Option<Ids>,
+        Request { head, body, .. }: &mut Request,
+    ) -> Self {
         let mut named = Self::default();
         let Some(ids) = ids else { return named };
-        let (mut kept, mut done) = (0, 0);
-        for (place, need) in ids.in_body(body, Tags::may_be_in(body)) {
-            let text = &body[place.clone()];
-            let found = tags.find(text).filter(|(tag, _)| tag.end == text.len());
+        let servers = if ids.are_listed() { servers } else { &[] };
+        let mut found = Vec::new();
+        for (place, need) in ids.in_body(body, ids.are_listed() || Tags::may_be_in(body)) {
+            let opened = tags.open_value(body, place.clone(), servers);
             if need == Need::Converses {
-                let id = &text[..found.as_ref().map_or(text.len(), |(tag, _)| tag.start)];
-                named.salt = named.salt.max(Some((need, tags.salt_of(id))));
+                let end = opened.as_ref().map_or(place.end, |it| it.place.start.max(place.start));
+                named.salt = named.salt.max(Some((need, tags.salt_of(&body[place.start..end]))));
             }
-            let Some((tag, says)) = found.filter(|_| place.start >= done) else {
-                named.has_bare |= need > Need::Uses;
-                continue;
-            };
-            named.note(need, says);
-            body.copy_within(done..place.start + tag.start, kept);
-            (kept, done) = (kept + place.start + tag.start - done, place.end);
+            named.has_bare |= opened.is_none() && need > Need::Uses;
+            found.extend(opened.inspect(|it| named.note(need, it.tag)));
         }
-        body.drain(kept..done);
+        take_off(body, found);
         for (name, value) in &mut head.listed {
-            match tags.find(value) {
-                Some((tag, says)) => {
-                    value.to_mut().drain(tag);
-                    named.note(Need::Continues, says);
-                }
-                None => named.has_bare |= name == mcp::SESSION,
-            }
+            let found = tags.open_all(value, servers);
+            named.has_bare |= found.is_empty() && name == mcp::SESSION;
+            found.iter().for_each(|it| named.note(Need::Continues, it.tag));
+            take_off(value.to_mut(), found);
         }
         // MCP's older transport names its session in the query.
         named.has_bare |= ids == Ids::Mcp && head.target.contains('?');
-        named.take_from_target(tags, head);
+        let found = tags.open_all(head.target.as_bytes(), servers);
+        // Only a `POST` makes something new.
+        named.has_bare |= found.is_empty() && head.method != "POST";
+        for Opened { place, tag, .. } in &found {
+            let is_in_path = !head.target.as_bytes()[..place.start].contains(&b'?');
+            named.note(if is_in_path { Need::Continues } else { Need::Uses }, *tag);
+            named.is_in_path |= is_in_path;
+        }
+        let mut target = std::mem::take(&mut head.target).into_bytes();
+        take_off(&mut target, found);
+        head.target = String::from_utf8(target).expect("tags are ASCII");
         Self { ids: Some(ids), ..named }
-    }
-
-    fn take_from_target(&mut self, tags: &Tags, head: &mut RequestHead) {
-        if !Tags::may_be_in(head.target.as_bytes()) {
-            // Only a `POST` makes something new.
-            self.has_bare |= head.method != "POST";
-            return;
-        }
-        let mut bare = String::new();
-        for step in head.target.split_inclusive(['/', '?', '=', '&']) {
-            match tags.find(step.as_bytes()) {
-                Some((tag, says)) => {
-                    let is_in_path = !bare.contains('?');
-                    self.note(if is_in_path { Need::Continues } else { Need::Uses }, says);
-                    self.is_in_path |= is_in_path;
-                    bare.extend([&step[..tag.start], &step[tag.end..]]);
-                }
-                None => bare.push_str(step),
-            }
-        }
-        head.target = bare;
     }
 
     /// Of ids that are needed alike, the last counts.
@@ -126,7 +124,9 @@ impl Named {
             _ => salt,
         };
         let ids = ids.filter(|_| !is_alone || salt.is_some());
-        let tagging = ids.map(|ids| Box::new(Tagging { tags: pools.tags, ids, salt, is_alone }));
+        let tagging = ids.map(|ids| {
+            Box::new(Tagging { tags: pools.tags, ids, salt, servers: pools.names.clone() })
+        });
         Placed { wanted, tagging }
     }
 }

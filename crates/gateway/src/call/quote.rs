@@ -15,6 +15,7 @@ pub async fn quote(
 ) -> Result<(Request, Result<Quote, QuoteError>, Element, Named), Refusal> {
     let (prices, id) = (gateway.prices.borrow().clone(), gateway.id);
     let (needs_model, tags) = (gateway.pools.depend_on_models(), gateway.pools.tags);
+    let servers = gateway.pools.names.clone();
     let (holder, length) = (request.memory.holder().clone(), request.body.len());
     // The quote may hold an edited copy of the body.
     if !request.memory.grow_to(request.body.capacity() + length).await {
@@ -27,7 +28,7 @@ pub async fn quote(
         let headers = head.forwarded.each_ref().map(Vec::as_slice);
         let listed = head.listed.iter().map(|(name, value)| (&**name, &**value));
         let digest = request_digest_with(&id, method, target, headers, body, listed);
-        let named = Named::take(&tags, prices.ids(method, target), &mut request);
+        let named = Named::take(&tags, &servers, prices.ids(method, target), &mut request);
         let Request { head, body, .. } = &request;
         let mut quote = prices.quote(&head.method, &head.target, body);
         if let Ok(Quote {

@@ -24,5 +24,5 @@ pub use pool::BackendPool;
 pub(crate) use pool::{Pool, Pools};
 pub(crate) use reply::BackendReply;
 pub(crate) use tagging::Tagging;
-pub(crate) use tags::{Name, Tag, Tags};
+pub(crate) use tags::{Name, Opened, Tag, Tags};
 pub(crate) use websocket::{Unopened, WebSocket};

@@ -47,6 +47,8 @@ impl BackendPool {
 pub(crate) struct Pools {
     all: Vec<Pool>,
     pub tags: Tags,
+    /// Of all servers.
+    pub names: Arc<[Name]>,
 }
 
 pub(crate) struct Pool {
@@ -81,7 +83,9 @@ impl Pools {
                 crowds: Crowds::new(),
             }
         };
-        Ok(Self { all: pools.into_iter().map(start).collect(), tags })
+        let all = Vec::from_iter(pools.into_iter().map(start));
+        let names = all.iter().flat_map(|pool| &pool.servers).map(|it| it.name).collect();
+        Ok(Self { all, tags, names })
     }
 
     pub fn all(&self) -> &[Pool] {

@@ -4,6 +4,8 @@
 //! gateway gives one id the same tag, no caller can move a tag to another id, and two tags do not show
 //! whether they name one server.
 
+use std::ops::Range;
+
 use memchr::memmem;
 
 /// What stands between an id and its tag.
@@ -16,6 +18,19 @@ const NAME: usize = 12;
 const SALT: usize = 32;
 /// The most of an id that its tag covers, which is what a reply's reader keeps of one.
 const COVERED_BYTES: usize = 128;
+/// The tags of one URL or header that are read.
+const TAGS: usize = 128;
+/// The places before a tag in a URL at which its id is taken to begin, nearest first.
+const STARTS: usize = 32;
+/// A tagged number has a one, its id and its check, in the 53 bits that a float holds.
+const NUMBER_BITS: u32 = 28;
+const NUMBER_CHECK_BITS: u32 = 24;
+/// What the tag of a longer number covers beside its digits, so that it goes back as a number.
+const WAS_A_NUMBER: &[u8] = b"_number";
+
+fn is_plain(byte: &u8) -> bool {
+    byte.is_ascii_alphanumeric() || b"_-".contains(byte)
+}
 
 /// What every gateway calls a server, and no caller can work out.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -26,6 +41,18 @@ pub(crate) struct Name(pub(super) u64);
 pub(crate) struct Tag {
     pub server: Name,
     pub salt: Option<u128>,
+}
+
+/// A tag that a request had.
+pub(crate) struct Opened {
+    /// The bytes that give way to `bare`, which is no longer.
+    pub place: Range<usize>,
+    pub bare: String,
+    pub tag: Tag,
+}
+
+fn number(digits: &[u8]) -> Option<u64> {
+    str::from_utf8(digits).ok()?.parse().ok()
 }
 
 /// The key that all of a deployment's gateways share.
@@ -66,8 +93,7 @@ impl Tags {
 
     /// It covers the id up to its first character that a client or a URL could spell in another way.
     fn check(&self, id: &[u8], Tag { server, salt }: Tag) -> u64 {
-        let is_plain = |byte: &&u8| byte.is_ascii_alphanumeric() || b"_-".contains(byte);
-        let covered = &id[..id.iter().take(COVERED_BYTES).take_while(is_plain).count()];
+        let covered = &id[..id.iter().take(COVERED_BYTES).take_while(|it| is_plain(it)).count()];
         let salt = salt.map(u128::to_le_bytes);
         self.hash(3, &[covered, &server.0.to_le_bytes(), salt.as_ref().map_or(&[], |it| it)]).1
     }
@@ -114,13 +140,103 @@ impl Tags {
     }
 
     /// For text that begins with a tagged id: the place of its tag, and what that says.
-    pub fn find(&self, text: &[u8]) -> Option<(std::ops::Range<usize>, Tag)> {
+    pub fn find(&self, text: &[u8]) -> Option<(Range<usize>, Tag)> {
         let start = memmem::rfind(text, MARK.as_bytes())?;
+        self.read_at(text, start, &text[..start])
+    }
+
+    fn read_at(&self, text: &[u8], start: usize, id: &[u8]) -> Option<(Range<usize>, Tag)> {
         let digits = start + MARK.len();
         [CHECK + NAME + SALT, CHECK + NAME].into_iter().find_map(|length| {
-            let tag = self.read(&text[..start], text.get(digits..digits + length)?)?;
-            Some((start..digits + length, tag))
+            Some((start..digits + length, self.read(id, text.get(digits..digits + length)?)?))
         })
+    }
+
+    /// The JSON that a caller gets for an id that is a number. It stays one if it can, for clients with types.
+    /// Such a number has no room for its server's name, and is told by trying `all` of them.
+    pub fn tag_number(&self, digits: &[u8], server: Name, all: &[Name]) -> String {
+        let id = number(digits).filter(|id| id >> NUMBER_BITS == 0);
+        let tagged = id.map(|id| self.in_number(id, server).to_string());
+        let leads_back = |it: &String| {
+            self.open_number(it.as_bytes(), all).is_some_and(|it| it.1.server == server)
+        };
+        tagged.filter(leads_back).unwrap_or_else(|| {
+            let suffix = self.suffix(&[digits, WAS_A_NUMBER].concat(), Tag { server, salt: None });
+            format!("\"{}{suffix}\"", digits.escape_ascii())
+        })
+    }
+
+    fn in_number(&self, id: u64, server: Name) -> u64 {
+        let check = self.hash(5, &[&id.to_le_bytes(), &server.0.to_le_bytes()]).1;
+        (1 << NUMBER_BITS | id) << NUMBER_CHECK_BITS | check >> (64 - NUMBER_CHECK_BITS)
+    }
+
+    fn open_number(&self, digits: &[u8], all: &[Name]) -> Option<(String, Tag)> {
+        let tagged = number(digits).filter(|it| it >> (NUMBER_BITS + NUMBER_CHECK_BITS) == 1)?;
+        let id = (tagged >> NUMBER_CHECK_BITS) ^ 1 << NUMBER_BITS;
+        let server = *all.iter().find(|server| self.in_number(id, **server) == tagged)?;
+        Some((id.to_string(), Tag { server, salt: None }))
+    }
+
+    /// For the value at `place` in a request's `body`, if all of it is a tagged id. Numbers may be those of `servers`.
+    pub fn open_value(&self, body: &[u8], place: Range<usize>, servers: &[Name]) -> Option<Opened> {
+        let text = &body[place.clone()];
+        let Some(start) = memmem::rfind(text, MARK.as_bytes()) else {
+            return self.open_number(text, servers).map(|(bare, tag)| Opened { place, bare, tag });
+        };
+        let read = |id: &[u8]| self.read_at(text, start, id).filter(|(it, _)| it.end == text.len());
+        let id = &text[..start];
+        if let Some((_, tag)) = read(id) {
+            return Some(Opened {
+                place: place.start + start..place.end,
+                bare: String::new(),
+                tag,
+            });
+        }
+        let (_, tag) = read(&[id, WAS_A_NUMBER].concat())?;
+        let quotes = usize::from(
+            body[..place.start].ends_with(b"\"") && body[place.end..].starts_with(b"\""),
+        );
+        Some(Opened {
+            place: place.start - quotes..place.end + quotes,
+            bare: String::from_utf8(id.into()).ok()?,
+            tag,
+        })
+    }
+
+    /// The tags in a request's target or header, where nothing says at which character an id begins.
+    pub fn open_all(&self, text: &[u8], servers: &[Name]) -> Vec<Opened> {
+        let is_start = |at: &usize| {
+            let before = &text[..*at];
+            !before.last().is_some_and(is_plain) || matches!(before, [.., b'%', _, _])
+        };
+        let tag_at = |mark: usize| {
+            text.get(mark + MARK.len()..)?
+                .get(..CHECK + NAME)?
+                .iter()
+                .all(u8::is_ascii_hexdigit)
+                .then_some(())?;
+            let mut ids =
+                (0..=mark).rev().filter(is_start).take(STARTS).map(|at| &text[at..mark]).peekable();
+            let number = [ids.peek()?, WAS_A_NUMBER].concat();
+            // An id may be a whole URL, whose start no request repeats.
+            let mut ids = ids.chain([&number[..], b"http", b"https"]);
+            let (place, tag) = ids.find_map(|id| self.read_at(text, mark, id))?;
+            Some(Opened { place, bare: String::new(), tag })
+        };
+        let number_at = |start: usize| {
+            let place = start..start + text[start..].iter().take_while(|it| is_plain(it)).count();
+            self.open_number(&text[place.clone()], servers).map(|(bare, tag)| Opened {
+                place,
+                bare,
+                tag,
+            })
+        };
+        let tags = memmem::find_iter(text, MARK.as_bytes()).take(TAGS).filter_map(tag_at);
+        let starts = (0..text.len()).take_while(|_| !servers.is_empty()).filter(is_start);
+        let mut found = Vec::from_iter(tags.chain(starts.filter_map(number_at)));
+        found.sort_by_key(|it| it.place.start);
+        found
     }
 
     /// What a caller gets in place of a filter's id. One of 16 bytes still fits a number of 256 bits.
@@ -169,6 +285,54 @@ mod tests {
                 assert_eq!((tags.find(&altered), tags.find(&tagged[..at])), (None, None));
             }
             assert_ne!(suffix[3 + CHECK..], tags.suffix(b"resp_qm2", tag)[3 + CHECK..]);
+        }
+    }
+
+    #[test]
+    fn an_id_of_any_shape_is_found_in_a_target() {
+        let tags = Tags::new(&[1; 32]);
+        let tag = Tag { server: tags.name(("a:1", "")), salt: None };
+        for (id, before, after) in [
+            ("operations/7", "/v1/operations/7", ":cancel"),
+            ("operations/7", "/get?names=a%2Coperations%2F7", "&b=c"),
+            ("YQ==", "/jobs/YQ%3D%3D", "/result"),
+            ("/jobs/7/", "/jobs/7/", ""),
+            ("https://api.example/status?job=7", "/status?job=7", ""),
+        ] {
+            let target = [before, &tags.suffix(id.as_bytes(), tag), after].concat();
+            let [found] = &tags.open_all(target.as_bytes(), &[])[..] else { panic!("{target}") };
+            assert_eq!(
+                (&found.place, found.tag),
+                (&(before.len()..target.len() - after.len()), tag)
+            );
+        }
+    }
+
+    #[test]
+    fn a_number_goes_back_to_its_server_as_the_number_that_it_was() {
+        let tags = Tags::new(&[1; 32]);
+        let all = ["a:1", "b:1"].map(|it| tags.name((it, "")));
+        for (id, stays_one) in [
+            ("0", true),
+            ("268435455", true),
+            ("268435456", false),
+            ("99999999999999999999", false),
+        ] {
+            for server in all {
+                let json = tags.tag_number(id.as_bytes(), server, &all);
+                assert_eq!(json.parse().is_ok_and(|it: u64| it < 1 << 53), stays_one);
+                let quotes = usize::from(!stays_one);
+                let found =
+                    tags.open_value(json.as_bytes(), quotes..json.len() - quotes, &all).unwrap();
+                assert_eq!(
+                    (found.place, &*found.bare, found.tag.server),
+                    (0..json.len(), id, server)
+                );
+                let mut target = format!("/jobs/{}/result", json.trim_matches('"'));
+                let found = tags.open_all(target.as_bytes(), &all).pop().unwrap();
+                target.replace_range(found.place, &found.bare);
+                assert_eq!((target, found.tag.server), (format!("/jobs/{id}/result"), server));
+            }
         }
     }
 

@@ -62,9 +62,14 @@ pub fn is_reserved(name: &str) -> bool {
 /// The one value that several lines of a listed request header stand for, in the digest and at the
 /// backend. `None` if it asks for nothing, as the `Accept: */*` that most clients add by themselves.
 pub fn joined<'a>(name: &str, values: impl Iterator<Item = &'a [u8]>) -> Option<Vec<u8>> {
-    let values: Vec<_> = values.map(<[u8]>::trim_ascii).filter(|it| !it.is_empty()).collect();
+    let mut values: Vec<_> = values.map(<[u8]>::trim_ascii).collect();
+    // A server compares such a header with a tool's argument, which may be empty.
+    let may_be_empty = !values.is_empty() && crate::matches(super::mcp::PARAMETERS, name);
+    values.retain(|it| !it.is_empty());
     let value = values.join(if name == "cookie" { &b"; "[..] } else { b", " });
-    Some(value).filter(|value| !value.is_empty() && (name != "accept" || value != b"*/*"))
+    Some(value).filter(|value| {
+        (may_be_empty || !value.is_empty()) && (name != "accept" || value != b"*/*")
+    })
 }
 
 /// Whether this request header can name its sender, its app or an earlier reply. No list has the

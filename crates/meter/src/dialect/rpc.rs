@@ -71,7 +71,12 @@ pub(crate) fn price(route: &Route, body: &[u8]) -> Result<Priced, QuoteError> {
         match route.price_of(&method, tool.as_deref()).filter(|_| !route.refuses(&method)) {
             Some((price, ..)) => {
                 cost = cost.checked_add(price).ok_or(QuoteError::TooDear)?;
-                calls.push(id, price, route.state_of(&method));
+                let is_of_tasks = is_mcp && mcp::makes_or_lists_tasks(&method, text.as_bytes());
+                calls.push(
+                    id,
+                    price,
+                    if is_of_tasks { State::Unnamed } else { route.state_of(&method) },
+                );
                 listed.push(text);
                 if is_mcp && !is_batch {
                     calls.only_listens = method == mcp::LISTEN;

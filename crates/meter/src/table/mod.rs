@@ -117,7 +117,7 @@ impl PriceTable {
 
     /// Which ids this request and its reply may hold.
     pub fn ids(&self, method: &str, target: &str) -> Option<Ids> {
-        Ids::of(self.route(method, path_of(target))?, path_of(target))
+        Ids::of(self.route(method, path_of(target))?, path_of(target), &self.table.routes)
     }
 
     /// Whether a request may name this model.

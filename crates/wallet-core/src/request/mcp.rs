@@ -6,7 +6,7 @@ use quietmeter_meter::dialect::mcp::{LAST_EVENT, REQUEST_HEADERS};
 use quietmeter_meter::matches;
 
 use super::canonical::{self, Object};
-use super::rpc;
+use super::{marks, rpc};
 use crate::error::Result;
 
 /// The field, and the key of `_meta`, in which a client gives its name and version.
@@ -16,9 +16,11 @@ const ANY_CLIENT: &str = r#"{"name":"mcp","version":"0.1.0"}"#;
 /// The keys of `_meta` that the protocol needs. Apps put traces and ids of their own beside them.
 const NEEDED: [&str; 2] = ["progressToken", "io.modelcontextprotocol/*"];
 
-/// Whether this header only repeats the message, or carries on a session that the server began.
-pub(super) fn is_the_protocols(name: &str, has_session: bool) -> bool {
-    REQUEST_HEADERS.iter().any(|it| matches(it, name)) && (has_session || name != LAST_EVENT)
+/// Whether this header only repeats the message, or carries on a session or a call.
+pub(super) fn is_the_protocols(name: &str, value: &[u8], has_session: bool) -> bool {
+    // Any browser's event source repeats the last id of a `GET`. Only those of a call's stream have marks.
+    let may_link = name == LAST_EVENT && !has_session && marks::split(value).is_none();
+    REQUEST_HEADERS.iter().any(|it| matches(it, name)) && !may_link
 }
 
 /// `body` without what names its app, and the keys that it has lost. Those in `allowed` stay.

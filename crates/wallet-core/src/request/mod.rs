@@ -3,7 +3,10 @@
 mod canonical;
 pub mod conversations;
 pub mod form;
+mod ids;
+mod marks;
 mod mcp;
+mod recent;
 mod replies;
 pub mod rpc;
 
@@ -20,9 +23,9 @@ use http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode};
 use percent_encoding::{AsciiSet, utf8_percent_encode};
 use quietmeter_meter::dialect::fields::{Field, asks_a_model};
 use quietmeter_meter::dialect::headers;
-use quietmeter_meter::dialect::mcp::SESSION;
+use quietmeter_meter::dialect::mcp::{LAST_EVENT, SESSION};
 use quietmeter_meter::form::Form;
-use quietmeter_meter::{Api, Kind, Label, PriceTable, Quote, QuoteError};
+use quietmeter_meter::{Api, Calls, Kind, Label, PriceTable, Quote, QuoteError};
 use quietmeter_protocol::api::{BRIDGE_PATH, BUILT_IN_PATH};
 use quietmeter_protocol::api::{LAST, TICKET_HEADER};
 use quietmeter_protocol::{
@@ -232,7 +235,7 @@ impl Request {
         let mut request = self.with_listed_headers(table);
         let (is_mcp, has_session) = (self.is_for_mcp(table), self.others.contains_key(SESSION));
         request.listed.retain(|(name, value)| {
-            if is_mcp && mcp::is_the_protocols(name.as_str(), has_session) {
+            if is_mcp && mcp::is_the_protocols(name.as_str(), value.as_bytes(), has_session) {
                 return true;
             }
             let tags = headers::tags_a_request(name.as_str(), value.as_bytes());
@@ -325,9 +328,17 @@ impl Request {
 
     /// A sealed head that is too long is refused outside the seal, which would look like a lost link.
     fn check_head(&self) -> Result<()> {
+        // The wallet adds a few of its own.
+        let most = quietmeter_protocol::limits::HEADERS - 12;
+        if self.listed.len() > most {
+            return Err(Error::Input(format!(
+                "a request has at most {most} headers for its backend"
+            )));
+        }
+        let names: usize = self.listed.iter().map(|(name, _)| name.as_str().len()).sum();
         let listed = self.listed.iter().map(|(_, value)| value);
         let values = self.headers.iter().flatten().chain(listed).map(HeaderValue::len);
-        if self.target.len() + values.sum::<usize>() > limits::HEAD_BYTES {
+        if self.target.len() + names + values.sum::<usize>() > limits::HEAD_BYTES {
             let most = limits::HEAD_BYTES >> 10;
             return Err(Error::Input(format!(
                 "a request's path and headers are at most {most} KiB"
@@ -390,14 +401,37 @@ impl Request {
         rpc::renumbered(&self.body).map(|body| self.with_body(JSON, body))
     }
 
-    /// The same under fresh ids, and the ids that they had.
-    pub fn disguised(&self, recent: &rpc::Recent) -> Result<(Self, Ids)> {
-        let session = self.others.get(SESSION).map(HeaderValue::as_bytes);
-        if self.body.is_empty() {
-            return Ok((self.clone(), recent.listening(&self.target, session)));
-        }
-        let (body, ids) = recent.disguised(&self.body, &self.target, session)?;
-        Ok((self.with_body(JSON, body), ids))
+    /// The same under other ids and without the wallet's marks, and what knows the app's ids again.
+    pub fn disguised(&self, recent: &rpc::Recent, calls: &Calls) -> Result<(Self, Ids)> {
+        let header = |wanted| {
+            self.listed.iter().find(|(name, _)| name == wanted).map(|(_, it)| it.as_bytes())
+        };
+        let context = ids::Context {
+            target: &self.target,
+            is_mcp: calls.is_mcp(),
+            only_listens: calls.only_listens(),
+            session: header(SESSION),
+            last_event: header(LAST_EVENT),
+        };
+        let (body, ids) = Ids::of(recent, context, &self.body)?;
+        let mut request = match body.is_empty() {
+            true => Self { digest: Arc::default(), ..self.clone() },
+            false => self.with_body(JSON, body),
+        };
+        request.listed.retain_mut(|(name, value)| {
+            let is_marked = [SESSION, LAST_EVENT].contains(&name.as_str())
+                && marks::split(value.as_bytes()).is_some();
+            match recent.key.unmark(value.as_bytes()).filter(|_| is_marked) {
+                Some((bare, _)) => {
+                    *value =
+                        HeaderValue::from_bytes(bare.trim_ascii()).expect("it is part of a header")
+                }
+                // A server has made its event look marked.
+                None => return !is_marked || context.session.is_some(),
+            }
+            !value.is_empty()
+        });
+        Ok((request, ids))
     }
 
     /// A model request with a salt for the backend's prompt cache.

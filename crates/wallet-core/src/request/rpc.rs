@@ -1,26 +1,21 @@
-//! Sends each JSON-RPC call under a random id, and puts the app's back in the reply.
+//! Sends each JSON-RPC call under another id, and puts the app's back in the reply.
 //!
 //! A client counts its calls, so its ids would link each request to the one before (P2). A fixed id
 //! will not do either, since a server with sessions, as MCP has, tells calls apart by their ids.
 
-use std::collections::{BTreeSet, VecDeque};
 use std::ops::ControlFlow::{Break, Continue};
-use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use parking_lot::Mutex;
-use quietmeter_meter::events::{Event, Splitter};
+use quietmeter_meter::events::Splitter;
 use quietmeter_meter::scan;
 
 use super::canonical::{self, Object};
+pub use super::ids::Ids;
+pub use super::recent::{Listening, Recent};
 use crate::error::{Error, Result};
 use crate::limits;
 
-/// All have ten digits, and any server can hold them: in 32 bits, or as a float printed to 14 places.
-const FRESH: Range<u32> = 1_000_000_000..1 << 31;
-/// Of the id and the token of a call that is remembered beyond its own reply.
-const KEPT_BYTES: usize = 1024;
 const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
 /// The keys that lead from a message to one of its values.
@@ -30,94 +25,22 @@ type Path = &'static [&'static str];
 const ASKS_FOR_PROGRESS: Path = &["params", "_meta", "progressToken"];
 const PROGRESS: Path = &["params", "progressToken"];
 const CANCELLED: Path = &["params", "requestId"];
-const SUBSCRIPTION: &str = "io.modelcontextprotocol/subscriptionId";
+pub(super) const SUBSCRIPTION: &str = "io.modelcontextprotocol/subscriptionId";
 const ECHOES: [Path; 3] =
     [CANCELLED, &["params", "_meta", SUBSCRIPTION], &["result", "_meta", SUBSCRIPTION]];
 
-/// The calls that a reply may answer.
-#[derive(Debug, Default)]
-pub struct Ids {
-    /// In the order of what was sent.
-    calls: Vec<Call>,
-    /// For an MCP stream, which answers the calls of other requests: where those are, and their session.
-    listening: Option<(Recent, Option<Session>)>,
-}
-
-#[derive(Clone, Debug)]
-struct Call {
-    sent: u32,
-    /// As the app wrote it.
-    id: Vec<u8>,
-    progress_token: Option<Vec<u8>>,
-}
-
-/// What tells the calls of one client from another's. A server that could answer across sessions would
-/// learn which of them one wallet has.
-#[derive(Clone, Copy, Debug, PartialEq)]
-struct Session(blake3::Hash);
-
-impl Session {
-    /// MCP's older transport has no `header`, and names the session in the query.
-    fn of(target: &str, header: Option<&[u8]>) -> Self {
-        let query = target.split_once('?').filter(|_| header.is_none()).map(|(_, query)| query);
-        Self(blake3::hash(
-            &[query.unwrap_or(target).as_bytes(), header.unwrap_or_default()].join(&b'\n'),
-        ))
-    }
-}
-
-/// The newest calls, which an app could cancel or a stream could answer.
-#[derive(Clone, Debug, Default)]
-pub struct Recent(Arc<Mutex<VecDeque<(Session, Call)>>>);
-
-impl Recent {
-    /// The request to send to `target`, in the MCP session that its `header` names, if any.
-    pub fn disguised(
-        &self,
-        body: &[u8],
-        target: &str,
-        header: Option<&[u8]>,
-    ) -> Result<(Vec<u8>, Ids)> {
-        let (body, session) = (respelled(body)?, Session::of(target, header));
-        let (count, is_kept) =
-            (messages(&body).count(), header.is_some() || !body.starts_with(b"["));
-        let (mut recent, mut fresh) = (self.0.lock(), BTreeSet::new());
-        while fresh.len() < count {
-            let id = rand::random_range(FRESH);
-            fresh.extend(
-                Some(id).filter(|id| !is_kept || recent.iter().all(|(_, it)| it.sent != *id)),
-            );
-        }
-        // Without a session, two apps may have used one id. Cancelling neither is safe.
-        let cancelled = |id: &[u8]| {
-            let found = recent.iter().filter(|(theirs, call)| call.id == id && *theirs == session);
-            let mut found = found.map(|(_, call)| call.sent);
-            let sent = found.next().filter(|_| header.is_some() || found.next().is_none());
-            Some(sent.unwrap_or_else(|| rand::random_range(FRESH)))
-        };
-        // They rise, for servers that sort a batch's answers and apps that go by their order.
-        let (body, ids) = with_ids(&body, fresh.into_iter(), cancelled);
-        let bytes = |call: &Call| call.id.len() + call.progress_token.as_ref().map_or(0, Vec::len);
-        let kept = ids.calls.iter().filter(|call| is_kept && bytes(call) <= KEPT_BYTES);
-        kept.for_each(|call| recent.push_front((session, call.clone())));
-        recent.truncate(limits::RPC_CALLS);
-        Ok((body, ids))
-    }
-
-    /// For a request to `target` that has no calls of its own.
-    pub fn listening(&self, target: &str, header: Option<&[u8]>) -> Ids {
-        let session = header.map(|_| Session::of(target, header));
-        Ids { calls: Vec::new(), listening: Some((self.clone(), session)) }
-    }
-}
-
 /// The request with its calls numbered from 1, which is the same for each of an app's tries.
 pub fn renumbered(body: &[u8]) -> Result<Vec<u8>> {
-    Ok(with_ids(&respelled(body)?, 1.., |_| None).0)
+    let mut count = 0;
+    let next = |_: &[u8], _: Option<&[u8]>| {
+        count += 1;
+        (count.to_string(), Some(count.to_string()))
+    };
+    Ok(with_ids(&respelled(body)?, next, |_| None))
 }
 
 /// The request in one spelling.
-fn respelled(body: &[u8]) -> Result<Vec<u8>> {
+pub(super) fn respelled(body: &[u8]) -> Result<Vec<u8>> {
     respelled_with(body, |_, value| canonical::compact(value))
 }
 
@@ -139,32 +62,38 @@ pub(super) fn respelled_with(
 }
 
 /// A notification, whose id is absent or null, stays one. An answer to the server keeps the server's id.
-fn with_ids(
+/// `hide` is given each call's id and its progress token, and says what is sent for them.
+pub(super) fn with_ids(
     body: &[u8],
-    mut numbers: impl Iterator<Item = u32>,
-    cancelled: impl Fn(&[u8]) -> Option<u32>,
-) -> (Vec<u8>, Ids) {
-    let (mut calls, mut edits) = (Vec::new(), Vec::new());
+    mut hide: impl FnMut(&[u8], Option<&[u8]>) -> (String, Option<String>),
+    cancelled: impl Fn(&[u8]) -> Option<String>,
+) -> Vec<u8> {
+    let mut edits = Vec::new();
     for message in messages(body) {
         let message = &members(message);
         let value = |path| values_at(message, path).pop().filter(|it| *it != b"null");
         match (value(&["method"]), value(&["id"])) {
             (None, _) if is_an_answer(message) => {}
             (_, Some(id)) => {
-                let (sent, token) =
-                    (numbers.next().expect("each has one"), value(ASKS_FOR_PROGRESS));
-                edits.extend([id].into_iter().chain(token).map(|it| (it, sent.to_string())));
-                calls.push(Call { sent, id: id.into(), progress_token: token.map(Into::into) });
+                let token = value(ASKS_FOR_PROGRESS);
+                let (sent, sent_token) = hide(id, token);
+                edits.extend([(id, sent)].into_iter().chain(token.zip(sent_token)));
             }
             (Some(br#""notifications/cancelled""#), None) => {
-                edits.extend(value(CANCELLED).and_then(|id| Some((id, cancelled(id)?.to_string()))))
+                edits.extend(value(CANCELLED).and_then(|id| Some((id, cancelled(id)?))))
             }
             _ => {}
         }
     }
     let mut out = Vec::new();
     splice(body, body, edits, &mut out);
-    (out, Ids { calls, listening: None })
+    out
+}
+
+/// Whether its reply may bring the progress of the earlier call that made a task.
+pub(super) fn is_about_a_task(body: &[u8]) -> bool {
+    let mut methods = messages(body).flat_map(|it| values_at(&members(it), &["method"]));
+    methods.any(|it| it.starts_with(b"\"tasks/"))
 }
 
 /// Appends `text` with other bytes at the places of some parts of `json`, which is as long.
@@ -183,27 +112,13 @@ fn splice(text: &[u8], json: &[u8], mut edits: Vec<(&[u8], impl AsRef<[u8]>)>, o
 impl Ids {
     /// Restores one event of a stream.
     fn restore_event(&mut self, event: &[u8], out: &mut Vec<u8>) -> Result<()> {
-        if let Some((recent, session)) = &mut self.listening {
-            // The older transport's first event says where its client is to send its calls.
-            let Event { name, data, .. } = Event::read(event);
-            if name == b"endpoint" && session.is_none() {
-                *session = Some(Session::of(&String::from_utf8_lossy(&data), None));
-            }
-            let recent = recent.0.lock();
-            let own = recent.iter().filter(|(theirs, _)| Some(*theirs) == *session);
-            self.calls = own.map(|(_, call)| call.clone()).collect();
-            self.calls.sort_by_key(|call| call.sent);
-        }
-        self.restore(event, &data_of(event), out)
-    }
-
-    /// Some servers send a number back as a string or a float.
-    fn call(&self, sent: &[u8]) -> Option<&Call> {
-        let number: f64 = str::from_utf8(sent).ok()?.trim_matches('"').parse().ok()?;
-        self.calls
-            .binary_search_by(|it| f64::from(it.sent).total_cmp(&number))
-            .ok()
-            .map(|at| &self.calls[at])
+        self.hear(event);
+        let names = event.split(ends_line).filter_map(|line| field(line, b"id:"));
+        let marks =
+            names.filter_map(|it| Some((&it[it.len()..], self.mark(it.trim_ascii_start())?)));
+        let mut marked = Vec::new();
+        splice(event, event, marks.collect(), &mut marked);
+        self.restore(&marked, &data_of(&marked), out)
     }
 
     /// Appends `reply` with the app's ids, and changes no other byte. `json` is as long as `reply`, with
@@ -217,10 +132,10 @@ impl Ids {
             let asks = at(&["method"]).next().is_some() && !is_an_answer(message);
             for sent in at(&["id"]).filter(|_| !asks) {
                 // The app could take any other id for that of another of its calls.
-                edits.push(match self.call(sent) {
-                    Some(call) => (sent, &call.id[..]),
+                edits.push(match self.answered(sent) {
+                    Some(id) => (sent, id),
                     None if at(&["error"]).next().is_some() && at(&["result"]).next().is_none() => {
-                        (sent, &b"null"[..])
+                        (sent, b"null".into())
                     }
                     None if !is_an_answer(message) => continue,
                     None => {
@@ -230,9 +145,9 @@ impl Ids {
                     }
                 });
             }
-            let token = |sent| Some((sent, self.call(sent)?.progress_token.as_deref()?));
+            let token = |sent| Some((sent, self.progress_token(sent)?));
             edits.extend(at(PROGRESS).filter_map(token));
-            let id = |sent| Some((sent, &self.call(sent)?.id[..]));
+            let id = |sent| Some((sent, self.mentioned(sent)?));
             edits.extend(ECHOES.into_iter().flat_map(at).filter_map(id));
         }
         splice(reply, json, edits, out);
@@ -241,7 +156,7 @@ impl Ids {
 }
 
 /// Each message, in a batch or not. Clients read much that a strict parser refuses, such as `NaN`.
-fn messages(json: &[u8]) -> impl Iterator<Item = &[u8]> {
+pub(super) fn messages(json: &[u8]) -> impl Iterator<Item = &[u8]> {
     let mut rest = json.strip_prefix(BYTE_ORDER_MARK).unwrap_or(json);
     let documents = std::iter::from_fn(move || {
         let json = Some(rest.trim_ascii_start()).filter(|it| matches!(it, [b'{' | b'[', ..]))?;
@@ -293,12 +208,16 @@ fn begins_with_a_field(body: &[u8]) -> Option<bool> {
     body.iter().find(|it| !is_blank(it)).map(|first| first.is_ascii_alphabetic() || *first == b':')
 }
 
+/// The rest of a line of an event, if it has this `start`.
+fn field<'a>(line: &'a [u8], start: &[u8]) -> Option<&'a [u8]> {
+    line.strip_prefix(BYTE_ORDER_MARK).unwrap_or(line).strip_prefix(start)
+}
+
 /// An event with blanks for all but its data, which may be spread over lines.
 fn data_of(event: &[u8]) -> Vec<u8> {
     let mut json = Vec::with_capacity(event.len());
     for line in event.split_inclusive(ends_line) {
-        let field = line.strip_prefix(BYTE_ORDER_MARK).unwrap_or(line);
-        let data = field.strip_prefix(b"data:").unwrap_or_default();
+        let data = field(line, b"data:").unwrap_or_default();
         json.resize(json.len() + line.len() - data.len(), b' ');
         json.extend_from_slice(data);
     }
@@ -318,6 +237,11 @@ pub struct Restorer {
 impl Restorer {
     pub fn new(ids: Ids) -> Self {
         Self { ids, is_event_stream: None, held: Vec::new(), events: Splitter::default() }
+    }
+
+    /// `None` if the reply has an end of its own. It may be another after the next piece.
+    pub fn listening(&self) -> Option<Arc<Listening>> {
+        self.ids.listening.clone()
     }
 
     /// Takes the next piece, or `None` at the end, and returns what can be passed on.
@@ -355,15 +279,23 @@ impl Restorer {
 
 #[cfg(test)]
 mod tests {
-    use serde_json::{Value, json};
-
     use super::*;
+    use crate::request::recent::Call;
 
     const BATCH: &str = r#"[{"method": "a", "id": "x-7"}, {"method": "b"}, {"id": 90071992547409931,
         "params": {"z": 1.0, "id": 1}, "method": "c"}, {"id": null}, {"id": "x-7"}]"#;
 
+    /// For calls with these ids, which were sent as 1, 2 and so on.
+    fn restorer_of(ids: &[&str]) -> Restorer {
+        let call = |(id, sent): (&&str, u32)| Call { sent, id: (*id).into(), progress_token: None };
+        Restorer::new(Ids::of_calls(
+            &Recent::new(&[0; 32]),
+            ids.iter().zip(1..).map(call).collect(),
+        ))
+    }
+
     fn restored(reply: &str, size: usize) -> String {
-        let mut restorer = Restorer::new(with_ids(BATCH.as_bytes(), 1.., |_| None).1);
+        let mut restorer = restorer_of(&[r#""x-7""#, "90071992547409931", r#""x-7""#]);
         let pieces = reply.as_bytes().chunks(size).map(Some).chain([None]);
         String::from_utf8(pieces.flat_map(|piece| restorer.feed(piece).unwrap()).collect()).unwrap()
     }
@@ -418,7 +350,7 @@ mod tests {
                 assert_eq!(restored, reply.replace("ID", r#""x-7""#));
             }
         }
-        let restorer = || Restorer::new(with_ids(br#"{"id":0}"#, 1.., |_| None).1);
+        let restorer = || restorer_of(&["0"]);
         let whole = |reply: &[u8]| {
             let mut restorer = restorer();
             restorer.feed(Some(reply)).and_then(|_| restorer.feed(None))
@@ -433,81 +365,9 @@ mod tests {
 
     #[test]
     fn an_event_is_passed_on_as_soon_as_it_has_ended() {
-        let mut restorer = Restorer::new(Ids::default());
+        let mut restorer = restorer_of(&[]);
         let mut feed = |piece: &str| restorer.feed(Some(piece.as_bytes())).unwrap();
         assert_eq!([feed("data: 1\r\n\r"), feed("\n")].concat(), b"data: 1\r\n\r\n");
         assert_eq!(feed(": ping\n\nda"), ": ping\n\n");
-    }
-
-    fn sent(recent: &Recent, session: Option<&str>, message: Value) -> (Value, Ids) {
-        let sent =
-            recent.disguised(message.to_string().as_bytes(), "/mcp", session.map(str::as_bytes));
-        sent.map(|(body, ids)| (serde_json::from_slice(&body).unwrap(), ids)).unwrap()
-    }
-
-    fn received(ids: &Ids, message: Value) -> Result<Value> {
-        let (reply, mut out) = (message.to_string().into_bytes(), Vec::new());
-        ids.restore(&reply, &reply, &mut out).map(|()| serde_json::from_slice(&out).unwrap())
-    }
-
-    #[test]
-    fn no_counter_of_an_mcp_client_leaves_and_each_comes_back() -> Result<()> {
-        let recent = Recent::default();
-        let call = json!({"id": 7, "method": "m", "params": {"_meta": {"progressToken": "p7"}}});
-        let [(one, ids), (other, _), _, _] =
-            [Some("a"), Some("b"), None, None].map(|it| sent(&recent, it, call.clone()));
-        let (id, token) = (&one["id"], &one["params"]["_meta"]["progressToken"]);
-        assert!(*id != other["id"] && *id != 7 && id == token);
-        let news = |token: &Value, id: &Value| json!({"method": "n", "params": {"progressToken": token, "_meta": {SUBSCRIPTION: id}}});
-        assert_eq!(received(&ids, news(token, id))?, news(&"p7".into(), &7.into()));
-
-        let cancels = |session, id: u32| {
-            let notice = json!({"method": "notifications/cancelled", "params": {"requestId": id}});
-            sent(&recent, session, notice).0["params"]["requestId"].as_u64().unwrap() as u32
-        };
-        assert!(*id == cancels(Some("a"), 7) && other["id"] == cancels(Some("b"), 7));
-        for unknown in [cancels(Some("a"), 8), cancels(None, 7)] {
-            assert!(
-                FRESH.contains(&unknown) && recent.0.lock().iter().all(|it| it.1.sent != unknown)
-            );
-        }
-        for to_the_server in [json!({"id": 7, "result": null}), news(&7.into(), &Value::Null)] {
-            assert_eq!(sent(&recent, Some("a"), to_the_server.clone()).0, to_the_server);
-        }
-        Ok(())
-    }
-
-    #[test]
-    fn a_stream_answers_the_calls_of_its_own_session_only() {
-        let recent = Recent::default();
-        let endpoint = "event: endpoint\r\ndata: /messages/?session=s\r\n\r\n";
-        for (target, header, start) in
-            [("/mcp", Some(&b"a"[..]), ""), ("/messages/?session=s", None, endpoint)]
-        {
-            let mut own = Restorer::new(recent.listening("/mcp", header));
-            assert_eq!(own.feed(Some(start.as_bytes())).unwrap(), start);
-            let sent =
-                recent.disguised(br#"{"id":7,"method":"m"}"#, target, header).unwrap().1.calls[0]
-                    .sent;
-            let result = |id| format!("data: {{\"id\":{id},\"result\":1}}\n\n");
-            assert_eq!(own.feed(Some(result(sent).as_bytes())).unwrap(), result(7));
-            for other in [Some(&b"b"[..]), None] {
-                assert!(
-                    Restorer::new(recent.listening("/mcp", other))
-                        .feed(Some(result(sent).as_bytes()))
-                        .is_err()
-                );
-            }
-        }
-    }
-
-    #[test]
-    fn nothing_reaches_the_app_under_another_calls_id() {
-        let ids = sent(&Recent::default(), None, json!({"id": 7, "method": "m"})).1;
-        for result in [json!("another's"), Value::Null] {
-            assert!(received(&ids, json!({"id": 7, "result": result})).is_err());
-        }
-        let error = received(&ids, json!({"id": 8, "error": {}})).unwrap();
-        assert_eq!(error, json!({"id": null, "error": {}}));
     }
 }

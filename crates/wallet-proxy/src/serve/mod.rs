@@ -10,12 +10,13 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
 use http::header::UPGRADE;
 use http::{HeaderValue, Method, Response, StatusCode};
 use http_body_util::combinators::UnsyncBoxBody;
 use http_body_util::{BodyExt, Full, LengthLimitError, Limited, StreamBody};
 use hyper::body::{Body as _, Frame, Incoming};
+use quietmeter_confine::confined_task;
 use quietmeter_wallet::hosting::{Content, Desk, Host, Refusal};
 use quietmeter_wallet::{Wallet, limits};
 use quietmeter_wallet_core::error::{Error, Result};
@@ -135,6 +136,7 @@ impl Proxy {
                 never = handler.accept(&listener, &stopping, &mut connections) => match never {},
             }
             stopping.cancel();
+            handler.wallet.stop_listening();
             let drained = async { while connections.join_next().await.is_some() {} };
             let _ = timeout(limits::DRAIN_TIME, drained).await;
             handler.wallet.finish_stops().await;
@@ -166,8 +168,9 @@ impl Handler {
             };
             let (handler, stopping) = (self.clone(), stopping.clone());
             connections.spawn(async move {
-                let handle = |request, peer, backlog| handler.handle(request, peer, backlog);
-                connection::serve(handle, stream, &stopping).await;
+                let handle =
+                    |request, peer, backlog| handler.handle(request, peer, backlog).boxed();
+                confined_task(connection::serve(handle, stream, &stopping)).await;
                 drop(place);
             });
         }

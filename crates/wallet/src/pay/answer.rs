@@ -16,7 +16,7 @@ use quietmeter_wallet_core::after;
 use quietmeter_wallet_core::answer::{CapWatch, TicketFilter};
 use quietmeter_wallet_core::error::{Error, Result};
 use quietmeter_wallet_core::request::conversations::Listener;
-use quietmeter_wallet_core::request::rpc::{Ids, Restorer};
+use quietmeter_wallet_core::request::rpc::{Ids, Listening, Restorer};
 use quietmeter_wallet_core::stored::history::Remarks;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -30,6 +30,9 @@ use crate::pay::pursuit::Pursuit;
 use crate::pay::settlement;
 use crate::platform::{Instant, sleep, timeout};
 use crate::wallet::Wallet;
+
+/// How often a silent stream that only listens looks whether it is over.
+const LISTENING_PERIOD: Duration = Duration::from_millis(250);
 
 /// A reply of which `start` has been read already.
 pub(crate) struct Reply {
@@ -96,6 +99,8 @@ pub struct Answer {
     awaited_bytes: Option<usize>,
     is_read: bool,
     is_a_models: bool,
+    /// Its model may do more than answer, as when the backend runs a tool.
+    pub(crate) may_act: bool,
     /// Keeps the lane of a paid call until its refund is saved.
     lease: Option<WhileRead>,
 }
@@ -150,6 +155,7 @@ impl Answer {
             listener: None,
             is_read: false,
             is_a_models: false,
+            may_act: false,
             payment: sent.map_or(Payment::Free, Payment::Open),
             lease: None,
         };
@@ -183,7 +189,8 @@ impl Answer {
         Self { listener, ..self }
     }
 
-    pub(crate) fn restoring(mut self, ids: Ids) -> Self {
+    pub(crate) fn restoring(mut self, mut ids: Ids) -> Self {
+        ids.begin(self.status, &mut self.headers);
         self.headers.remove(CONTENT_LENGTH);
         Self { restorer: Some(Restorer::new(ids)), ..self }
     }
@@ -219,13 +226,31 @@ impl Answer {
 
     async fn restored_piece(&mut self) -> Result<Option<Bytes>> {
         loop {
-            let piece = self.next_piece().await?;
+            let piece = match self.restorer.as_ref().and_then(Restorer::listening) {
+                Some(listening) => Box::pin(self.next_piece_of(&listening)).await?,
+                None => self.next_piece().await?,
+            };
             let Some(restorer) = &mut self.restorer else { return Ok(piece) };
             let restored = restorer.feed(piece.as_deref())?;
             if !restored.is_empty() || piece.is_none() {
                 return Ok(Some(restored).filter(|restored| !restored.is_empty()));
             }
         }
+    }
+
+    /// Ends a stream that only listens, in good order, once it is over.
+    async fn next_piece_of(&mut self, listening: &Listening) -> Result<Option<Bytes>> {
+        let is_over = async {
+            while !listening.is_over() {
+                sleep(LISTENING_PERIOD).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = is_over => (self.start, self.rest, self.pursuit) = (Bytes::new(), None, None),
+            piece = self.next_piece() => return piece,
+        }
+        Ok(None)
     }
 
     /// Whether the last piece of the body has been given out.
@@ -325,7 +350,10 @@ impl Answer {
         // So it is when the backend has refused the gateway's key.
         let cost_nothing =
             self.is_free() || self.receipt_so_far().is_some_and(|it| it.charge == Money::ZERO);
-        self.status == StatusCode::BAD_GATEWAY && is_final && !cost_nothing && !self.is_a_models
+        self.status == StatusCode::BAD_GATEWAY
+            && is_final
+            && !cost_nothing
+            && (self.may_act || !self.is_a_models)
     }
 
     /// How long a proxy should read on before it sends the head, once it has `bytes` of the body.

@@ -8,7 +8,8 @@ use std::collections::HashMap;
 use std::pin::pin;
 
 use bytes::Bytes;
-use futures_util::{SinkExt, Stream, StreamExt};
+use futures_util::{FutureExt, SinkExt, Stream, StreamExt};
+use quietmeter_confine::confined_task;
 use quietmeter_meter::socket::SUBSCRIBE;
 use quietmeter_wallet::{Heard, Request, Session, Wallet, limits};
 use serde_json::value::{RawValue, to_raw_value};
@@ -64,7 +65,7 @@ struct Way {
 
 struct Socket {
     way: Way,
-    calls: JoinSet<()>,
+    calls: JoinSet<Close>,
     subscriptions: JoinSet<Close>,
     /// What the app knows those by.
     names: HashMap<String, AbortHandle>,
@@ -93,7 +94,7 @@ impl Socket {
                 () = stop.cancelled(), if self.cause.is_none() => self.cause = stopping(),
                 // Clients subscribe again when their socket closes, and have no other way to hear of a lost one.
                 Some(ended) = self.subscriptions.join_next() => self.cause = self.cause.or(ended.ok().flatten()),
-                Some(_) = self.calls.join_next() => {}
+                Some(ended) = self.calls.join_next() => self.cause = self.cause.or(ended.ok().flatten()),
                 message = from_app.next(), if has_room => {
                     if let message @ (Message::Text(_) | Message::Binary(_)) = message?.ok()?
                         && let Some(reply) = self.take(message.into_data())
@@ -129,12 +130,21 @@ impl Socket {
                 let name = format!("0x{:032x}", rand::random::<u128>() | 1 << 127);
                 let task =
                     self.way.clone().subscribe(call, name.clone(), self.calls_are_over.clone());
-                self.names.insert(name, self.subscriptions.spawn(task));
+                self.names
+                    .insert(name, self.subscriptions.spawn(confined_task(task).map(or_failed)));
             }
-            _ => drop(self.calls.spawn(self.way.clone().call(call, text))),
+            _ => {
+                let task = self.way.clone().call(call, text).map(|()| None);
+                self.calls.spawn(confined_task(task).map(or_failed));
+            }
         }
         None
     }
+}
+
+/// A task that has panicked answers nothing, so its app must hear of that by a close.
+fn or_failed(end: Option<Close>) -> Close {
+    end.unwrap_or_else(|| Some((1011, "a call on this socket has met a bug".into())))
 }
 
 fn own_error(code: i32, cause: &str) -> Value {
