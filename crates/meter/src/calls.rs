@@ -6,7 +6,7 @@ use quietmeter_protocol::Money;
 
 use crate::dialect::mcp;
 use crate::walk::{Value, Walker};
-use crate::{Basis, Charge, Tariff, limits};
+use crate::{Basis, Charge, Kind, Quote, Tariff, limits};
 
 /// The errors of a call that was never run: the standard's first four, and two for a rate limit.
 const TURNED_AWAY: [&[u8]; 6] = [b"-32700", b"-32600", b"-32601", b"-32602", b"-32005", b"429"];
@@ -35,6 +35,7 @@ pub struct Calls {
     /// In MCP: the method and the tool of a request that is one call.
     pub(crate) sole: Option<(String, Option<String>)>,
     pub(crate) only_listens: bool,
+    pub(crate) only_unblocks: bool,
     /// Its results come in its own reply, unlike those of MCP's older transport.
     pub(crate) is_answered_here: bool,
 }
@@ -66,7 +67,13 @@ impl Calls {
         self.only_listens
     }
 
-    /// The same, once their reply has this status.
+    /// Whether it is one short MCP message that begins no work, and that a running tool may be waiting for:
+    /// an answer to the server, or a cancellation.
+    pub fn only_unblocks(&self) -> bool {
+        self.only_unblocks
+    }
+
+    /// The same calls, once their reply has this status.
     pub fn in_a_reply_of(mut self, status: u16) -> Self {
         self.is_answered_here &= status != 202;
         self
@@ -98,6 +105,19 @@ impl Calls {
     /// Whether any makes or names a filter.
     pub fn deal_in_filters(&self) -> bool {
         self.each.iter().any(|it| matches!(it.state, State::MakesAFilter | State::NamesAFilter))
+    }
+}
+
+impl Quote {
+    /// The same request for nothing, if it [only unblocks](Calls::only_unblocks) a call.
+    pub fn free_if_it_unblocks(self) -> Self {
+        let free = Tariff::fixed(Money::ZERO, Money::ZERO);
+        match free.filter(|_| self.calls.as_ref().is_some_and(Calls::only_unblocks)) {
+            Some(tariff) => {
+                Self { kind: Kind::Free, price: Money::ZERO, tariff, calls: None, ..self }
+            }
+            None => self,
+        }
     }
 }
 

@@ -34,6 +34,8 @@ pub const FORM_PARTS: usize = 512;
 pub const UNITS: u64 = 1_000_000_000_000;
 /// Headers in each of a route's two lists.
 pub const LISTED_HEADERS: usize = 32;
+/// An MCP client's answer that is taken unpaid after a switch of generations.
+pub const UNBLOCKING_BYTES: usize = 1 << 20;
 /// An instalment is settled at this age, once another has taken its place.
 pub const INSTALMENT_AGE: Duration = Duration::from_secs(300);
 /// How long a session waits for an instalment that it needs.

@@ -71,6 +71,13 @@ impl Schedule {
         self.0.partition_point(|first| *first <= epoch) as Generation
     }
 
+    /// Whether a switch may be less than an hour old in `epoch`, so that wallets' running calls can hold up their crossings.
+    pub fn has_just_switched(&self, deployment: &Deployment, epoch: Epoch) -> bool {
+        let epochs =
+            Epoch::try_from(3_600_000u64.div_ceil(deployment.epoch_ms)).unwrap_or(Epoch::MAX);
+        self.of(epoch.saturating_sub(epochs)) < self.of(epoch)
+    }
+
     /// That of generation 0 is 0, which is the lowest floor.
     pub fn first_epoch(&self, generation: Generation) -> Option<Epoch> {
         generation.checked_sub(1).map_or(Some(0), |before| self.0.get(before as usize).copied())

@@ -343,7 +343,11 @@ impl Wallet {
             Kind::Paid(Api::JsonRpc) if let Some(calls) = &quote.calls => {
                 let caller = caller(&request.renumbered()?);
                 let (request, ids) = request.disguised(&self.rpc_calls, calls)?;
-                call::pay(self, &request, kind, &caller).await?.restoring(ids)
+                let paid = call::pay(self, &request, kind, &caller);
+                match calls.only_unblocks() {
+                    true => Box::pin(free::unblock(self, &request, paid)).await?.restoring(ids),
+                    false => paid.await?.restoring(ids),
+                }
             }
             _ => {
                 let (salted, listener) = self.salted(&request, &prices).await?;

@@ -1,12 +1,13 @@
 //! The requests that follow a session's opening, at whichever gateway they arrive: its instalments and its app's messages.
 
-use std::future::pending;
+use std::convert::Infallible;
 use std::time::Duration;
 
+use bytes::Bytes;
 use quietmeter_meter::socket::{SEND_BYTES, Terms};
 use quietmeter_meter::{Basis, Charge};
-use quietmeter_protocol::Money;
 use quietmeter_protocol::api::{ANSWER_HEADER, Code, OPEN};
+use quietmeter_protocol::{Generation, Money};
 use tokio::time::{sleep, timeout};
 
 use super::forward::Forward;
@@ -15,10 +16,11 @@ use crate::exchange::{
     Caller, Ending, NO_STORE, Refusal, ReplyHead, Request, Trailers, WHOLE_ANSWER,
 };
 use crate::http::header;
-use crate::sockets::{Address, Letter};
+use crate::load::holder::Holder;
+use crate::sockets::{Address, Letter, OUTDATED, RECALL};
 use crate::{Gateway, limits};
 
-/// How long after it began to stop a gateway asks for its instalments back.
+/// How long a gateway waits before it asks for an instalment back.
 const RECALL_DELAY: Duration = Duration::from_secs(1);
 
 impl<C: Caller> Forward<'_, C> {
@@ -28,18 +30,15 @@ impl<C: Caller> Forward<'_, C> {
         let (tariff, worth) = (payment.tariff, terms.instalment.nanos());
         let headers = &[header("content-type", "text/plain"), header(ANSWER_HEADER, OPEN)];
         self.caller.begin(ReplyHead { status: 200, headers, ticket: None }, Ending::Ticket);
-        let (rows, holder) = (&self.gateway.rows, self.holder);
-        let write =
-            async |letter| rows.write_to(Address::parse(address)?, letter, holder).await.ok()?;
-        let recall = async {
-            self.gateway.stopping.cancelled().await;
-            // Letters can overtake each other, and this gateway may be given the next instalment too.
-            sleep(RECALL_DELAY).await;
-            write(Letter::RECALL).await;
-            pending().await
-        };
+        let (gateway, holder) = (self.gateway, self.holder);
+        let own =
+            payment.claimed.as_ref().map(|it| gateway.refunds.generation_of(it.claim().floor));
         let lent = async {
-            tokio::select! { used = write(Letter::Lend(worth)) => used, never = recall => never }
+            let address = Address::parse(address)?;
+            tokio::select! {
+                used = gateway.rows.write_to(address, Letter::Lend(worth), holder) => used.ok()?,
+                never = ask_back(gateway, address, own, holder) => match never {},
+            }
         };
         // Its caller cannot take it back by leaving, since the session may have begun work on it.
         let (used, _) = tokio::join!(lent, self.caller.send(b"\n"));
@@ -53,6 +52,28 @@ impl<C: Caller> Forward<'_, C> {
     }
 }
 
+/// Asks a session for an instalment of the generation `own`, when the gateway stops and when that generation ends.
+async fn ask_back(
+    gateway: &Gateway,
+    address: Address,
+    own: Option<Generation>,
+    holder: &Holder,
+) -> Infallible {
+    let mut asked = Vec::new();
+    loop {
+        let has_switched = Some(gateway.window.borrow().generation()) > own;
+        let why = tokio::select! {
+            () = gateway.stopping.cancelled(), if !asked.contains(&RECALL) => RECALL,
+            () = async {}, if has_switched && !asked.contains(&OUTDATED) => OUTDATED,
+            () = sleep(RECALL_DELAY) => continue,
+        };
+        // Letters can overtake each other, and this gateway may be given the next instalment too.
+        sleep(RECALL_DELAY).await;
+        _ = gateway.rows.write_to(address, Letter::Send(why, Bytes::new()), holder).await;
+        asked.push(why);
+    }
+}
+
 /// Passes on a piece of an app's messages: a line with the session's address and an offset, and then the bytes.
 pub async fn send(
     gateway: &Gateway,
@@ -63,7 +84,7 @@ pub async fn send(
         let (line, piece) = request.body.split_at(memchr::memchr(b'\n', &request.body)? + 1);
         let (address, offset) = str::from_utf8(line).ok()?.trim_end().split_once(' ')?;
         let letter = Letter::Send(
-            offset.parse().ok()?,
+            offset.parse().ok().filter(|it| *it < OUTDATED)?,
             piece.get(..piece.len().min(SEND_BYTES))?.to_vec().into(),
         );
         Some((Address::parse(address.as_bytes())?, letter))

@@ -50,6 +50,16 @@ pub async fn pay(
 ) -> Result<(Quote, Option<(Claimed, Paying)>), Refusal> {
     let holder = caller.holder().clone();
     let source = holder.source();
+    // A wallet crosses only once its calls have ended, and can pay for nothing until then.
+    let has_just_switched = || {
+        let window = gateway.window.borrow();
+        window.notices().schedule().has_just_switched(&gateway.deployment, window.newest().epoch)
+    };
+    let quote = if spend.is_none() && has_just_switched() {
+        quote.map(Quote::free_if_it_unblocks)
+    } else {
+        quote
+    };
     match (quote, spend) {
         // A wallet with older prices would take an answer without a ticket for none, and ask again.
         (Ok(quote), spend @ (None | Some(Err(_)))) if quote.kind == Kind::Free => {

@@ -27,11 +27,11 @@ pub enum Letter {
     Send(u64, Bytes),
 }
 
-impl Letter {
-    /// A gateway that is stopping wants its instalment back. To a session of 0.4.0 this is a piece that
-    /// comes too early, where a new kind of letter would break the link.
-    pub const RECALL: Self = Self::Send(u64::MAX, Bytes::new());
-}
+/// The offsets by which a gateway asks for its instalment back: because it is stopping, or because the spend's
+/// generation has ended. To a session of 0.4.0 these are pieces that come too early, where a new kind of letter
+/// would break the link.
+pub const RECALL: u64 = u64::MAX;
+pub const OUTDATED: u64 = RECALL - 1;
 
 /// Once its receiver has gone, the gateway that wrote is no longer waiting.
 pub type Answer = oneshot::Sender<u64>;

@@ -15,7 +15,7 @@ use tokio_tungstenite::tungstenite::Message;
 use tokio_tungstenite::tungstenite::protocol::CloseFrame;
 
 use super::inbox::Inbox;
-use super::{Address, Answer, Letter, Mail};
+use super::{Address, Answer, Letter, Mail, OUTDATED, RECALL};
 use crate::limits;
 use crate::upstream::WebSocket;
 
@@ -25,6 +25,8 @@ pub struct Cause<'a>(u16, &'a str, Duration);
 
 /// Longer than the longest response takes.
 const IN_GOOD_TIME: Duration = Duration::from_secs(120);
+/// How long a wallet has to cross a switch, for which it must wait for its other calls.
+const CROSSING_TIME: Duration = Duration::from_secs(300);
 const AT_ONCE: Duration = Duration::ZERO;
 
 pub const LEFT: Cause = Cause(1000, "the caller has left", AT_ONCE);
@@ -61,8 +63,9 @@ pub struct Session {
     /// How many instalments have come, and when the next was last asked for.
     lent: u32,
     asked_at: Option<Instant>,
-    /// Since when it has needed an instalment.
+    /// Since when it has needed an instalment, and how long it waits for one.
     short_since: Option<Instant>,
+    patience: Duration,
     finishing: Option<Finishing>,
     /// Events for the caller.
     pub out: Vec<u8>,
@@ -93,6 +96,7 @@ impl Session {
             lent: 0,
             asked_at: None,
             short_since: None,
+            patience: TOP_UP_TIME,
             finishing: None,
             out: format!("event: open\ndata: {address}\n\n").into(),
         }
@@ -189,7 +193,7 @@ impl Session {
         let limits = [
             (self.meter.has_overrun(), OVERRUN),
             (self.socket.is_writing() && self.backend_moved_at.elapsed() > TOP_UP_TIME, BROKEN),
-            (self.short_since.is_some_and(|since| since.elapsed() > TOP_UP_TIME), UNPAID),
+            (self.short_since.is_some_and(|since| since.elapsed() > self.patience), UNPAID),
             (now >= limits::SESSION_TIME, TOO_OLD),
         ];
         limits.into_iter().filter(|(is_passed, _)| *is_passed).for_each(|(_, it)| self.finish(it));
@@ -212,15 +216,18 @@ impl Session {
     fn read(&mut self, letter: Letter, answer: Answer) {
         match letter {
             Letter::Lend(worth) if self.meter.cover.has_room() => {
-                // Its seconds are charged from when it could first be used.
-                self.meter.pass_to(self.began.elapsed());
-                self.meter.cover.add(answer, worth, self.began.elapsed());
+                self.meter.lend(answer, worth, self.began.elapsed());
+                self.patience = TOP_UP_TIME;
                 self.lent += 1;
                 // Its gateway may have lower prices than this one as yet, and each ask costs a base fee.
                 self.asked_at.take_if(|_| worth >= self.meter.instalment() / 2);
             }
             Letter::Lend(_) => {}
-            Letter::Send(u64::MAX, _) => self.meter.cover.recall(),
+            Letter::Send(RECALL, _) => self.meter.cover.recall(),
+            Letter::Send(OUTDATED, _) => {
+                self.meter.cover.outdate();
+                self.patience = CROSSING_TIME;
+            }
             Letter::Send(_, piece) if self.meter.is_a_subscription() => {
                 if piece.strip_suffix(b"\n") == Some(FINISH) {
                     self.finish(ASKED);

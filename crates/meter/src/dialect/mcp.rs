@@ -23,6 +23,7 @@ pub const ENDPOINT: &[u8] = b"endpoint";
 pub const STOPPING: &[u8] = b": quietmeter-stopping\n";
 
 pub(crate) const CALL: &str = "tools/call";
+pub(crate) const CANCELLED: &str = "notifications/cancelled";
 /// Its reply is a stream of news that has no end.
 pub(crate) const LISTEN: &str = "subscriptions/listen";
 /// The `resultType` of a call that has stopped to ask its client something, and will be made again.

@@ -57,9 +57,11 @@ pub(crate) fn price(route: &Route, body: &[u8]) -> Result<Priced, QuoteError> {
     let mut calls = Calls { is_batch, most_at_once: at_once as usize, is_mcp, ..Calls::default() };
     let mut unlisted = UnlistedCalls { is_batch, errors: Vec::new() };
     let (mut cost, mut listed, mut answers) = (Money::ZERO, Vec::new(), 0);
+    let may_unblock = is_mcp && !is_batch && body.len() <= limits::UNBLOCKING_BYTES;
     for text in batch.iter().map(|call| call.get()) {
         let call = Object::parse(text.as_bytes())?;
         if is_an_answer(&call) {
+            calls.only_unblocks = may_unblock;
             calls.push(None, Money::ZERO, State::Unnamed);
             listed.push(text);
             continue;
@@ -79,6 +81,7 @@ pub(crate) fn price(route: &Route, body: &[u8]) -> Result<Priced, QuoteError> {
                 );
                 listed.push(text);
                 if is_mcp && !is_batch {
+                    calls.only_unblocks = may_unblock && method == mcp::CANCELLED && id.is_none();
                     calls.only_listens = method == mcp::LISTEN;
                     calls.sole = Some((method.into(), tool));
                 }

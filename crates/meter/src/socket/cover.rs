@@ -21,6 +21,8 @@ struct Instalment<T> {
     used: u64,
     since: Duration,
     is_recalled: bool,
+    /// Its generation has ended, and its wallet can pay no other before it is settled.
+    is_outdated: bool,
 }
 
 impl<T> Instalment<T> {
@@ -46,7 +48,14 @@ impl<T> Default for Cover<T> {
 impl<T> Cover<T> {
     /// Takes an instalment whose spend has been claimed.
     pub fn add(&mut self, spend: T, worth: u64, now: Duration) {
-        self.open.push_back(Instalment { spend, worth, used: 0, since: now, is_recalled: false });
+        self.open.push_back(Instalment {
+            spend,
+            worth,
+            used: 0,
+            since: now,
+            is_recalled: false,
+            is_outdated: false,
+        });
     }
 
     /// Whether it may take another.
@@ -57,6 +66,16 @@ impl<T> Cover<T> {
     /// Has those that are open settled as soon as others have taken their place.
     pub fn recall(&mut self) {
         self.open.iter_mut().for_each(|it| it.is_recalled = true);
+    }
+
+    /// Has those that are open cover no new work, and be settled as soon as none is running.
+    pub fn outdate(&mut self) {
+        self.open.iter_mut().for_each(|it| (it.is_recalled, it.is_outdated) = (true, true));
+    }
+
+    /// What can be charged for work that has yet to begin.
+    pub fn for_new_work(&self) -> u64 {
+        self.open.iter().filter(|it| !it.is_outdated).map(Instalment::left).sum()
     }
 
     /// What can still be charged.
@@ -89,10 +108,12 @@ impl<T> Cover<T> {
     }
 
     /// The next instalment to settle, with its charge. An old or recalled one is kept while `needed` depends on it.
-    pub fn due(&mut self, needed: u64, now: Duration) -> Option<(T, u64)> {
+    pub fn due(&mut self, needed: u64, is_idle: bool, now: Duration) -> Option<(T, u64)> {
         let left = self.left();
         let is_spare = |it: &Instalment<T>| !it.stays(now) && left - it.left() >= needed;
-        let due = self.open.pop_front_if(|it| it.left() == 0 || is_spare(it))?;
+        let due = self
+            .open
+            .pop_front_if(|it| it.left() == 0 || is_spare(it) || (it.is_outdated && is_idle))?;
         Some((due.spend, due.used))
     }
 
@@ -141,7 +162,7 @@ mod model {
                     it.cover.add(it.lent, WORTH, it.now);
                     it.lent += 1;
                 }
-                1 if it.cover.left() >= needed(&it) + WORST => {
+                1 if it.cover.for_new_work() >= needed(&it) + WORST => {
                     (it.running, it.is_spare_taken) = (it.running + 1, false)
                 }
                 2 if it.running > 0 && !it.is_spare_taken => {
@@ -157,14 +178,15 @@ mod model {
                     it.has_crashed = true;
                 }
                 7 if it.cover.staying(it.now) > 0 => it.cover.recall(),
+                8 if it.cover.for_new_work() > 0 => it.cover.outdate(),
                 _ => return None,
             }
-            while let Some(due) = it.cover.due(needed(&it), it.now) {
+            while let Some(due) = it.cover.due(needed(&it), it.running == 0, it.now) {
                 it.settled.push(due);
             }
             Some(explore(&it, steps - 1, spare))
         };
-        broken + (0..8).filter(|_| steps > 0).filter_map(next).sum::<u64>()
+        broken + (0..9).filter(|_| steps > 0).filter_map(next).sum::<u64>()
     }
 
     #[test]

@@ -200,7 +200,7 @@ impl<T> SocketMeter<T> {
 
     /// Whether more work may begin.
     pub fn is_covered(&self) -> bool {
-        self.cover.left() >= self.needed()
+        self.cover.for_new_work() >= self.needed()
     }
 
     /// Whether it cannot go on past the settling of its old instalments, unless its wallet pays. One that
@@ -226,6 +226,13 @@ impl<T> SocketMeter<T> {
         !self.is_a_subscription() || self.is_covered()
     }
 
+    /// Takes an instalment. It pays for seconds from now on, and for work that reported while there was none.
+    pub fn lend(&mut self, spend: T, worth: u64, now: Duration) {
+        self.pass_to(now);
+        self.cover.add(spend, worth, now);
+        self.uncovered = self.cover.charge(self.uncovered);
+    }
+
     /// Charges the seconds that have passed.
     pub fn pass_to(&mut self, now: Duration) {
         let before = std::mem::replace(&mut self.seconds, now.as_secs());
@@ -234,7 +241,7 @@ impl<T> SocketMeter<T> {
 
     /// The next instalment to settle, with its charge.
     pub fn due(&mut self, now: Duration) -> Option<(T, u64)> {
-        self.cover.due(self.needed(), now)
+        self.cover.due(self.needed(), self.is_idle(), now)
     }
 
     /// Judges a message of a Realtime app's. `table` has the prices of any other model that it names.

@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use bytes::Bytes;
-use http::Response;
 use http::header::CONTENT_TYPE;
+use http::{Response, StatusCode};
 use quietmeter_meter::QuoteError;
 use quietmeter_protocol::Sector;
 use quietmeter_protocol::api::{ANSWER_HEADER, Code};
@@ -36,6 +36,38 @@ pub(crate) async fn call(wallet: &Wallet, request: &Request) -> Result<Answer> {
         Some(reply) = late_reply => reply,
     };
     Ok(Answer::new(wallet, reply, None).await)
+}
+
+/// Sends an MCP message that a running tool may be waiting for. After a switch the wallet can pay only once that
+/// tool has ended, so gateways then take the message unpaid. Otherwise, and if they do not, it is `paid` for.
+pub(crate) async fn unblock(
+    wallet: &Wallet,
+    request: &Request,
+    paid: impl Future<Output = Result<Answer>>,
+) -> Result<Answer> {
+    let has_just_switched = async || {
+        let (state, deployment) =
+            (wallet.home.state.snapshot().await, &wallet.home.identity.deployment);
+        state.is_ok_and(|it| it.schedule.has_just_switched(deployment, it.deposits.epoch()))
+    };
+    // It may learn of the switch only as it pays.
+    let switch = async {
+        while !has_just_switched().await {
+            sleep(limits::RETRY_PAUSE).await;
+        }
+    };
+    let mut paid = Box::pin(paid);
+    if !has_just_switched().await {
+        tokio::select! {
+            biased;
+            answer = &mut paid => return answer,
+            () = switch => {}
+        }
+    }
+    match call(wallet, request).await {
+        Ok(answer) if answer.status != StatusCode::PAYMENT_REQUIRED => Ok(answer),
+        _ => paid.await,
+    }
 }
 
 /// A relay that is restarting refuses connections for a moment, and then has no gateway yet.
