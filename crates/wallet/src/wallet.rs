@@ -469,6 +469,10 @@ impl Wallet {
     pub async fn deposit_code(&self) -> Result<DepositCode> {
         self.home.identity.check_is_the_owner()?;
         self.ledger.refresh(Duration::ZERO).await?;
+        let listed = goals::totals(&self.home, &*self.home.state.snapshot().await?)?.deposits;
+        if listed >= quietmeter_wallet_core::purses::Totals::MOST_DEPOSITS {
+            return Err(Error::TooManyDeposits);
+        }
         let offer = |state: &mut State| {
             state.deposits.offer(state.notes_since, &mut rand::rng()).ok_or(Error::TooManyCodes)
         };
