@@ -8,3 +8,5 @@ A model found it while testing 0.4.0. Script: `closed-socket-fails-next-session`
 By reading, a thawed gateway could also open a session that the store had refunded.
 
 **Fix.** `Forward::session` makes both checks.
+
+**Tests.** The script shows the second. Freezing the gateways for 15 s during a claim opened no session, with or without the fix, so nothing shows the first.
