@@ -22,13 +22,13 @@ tools = { "*" = "$1" }
 
 
 class Prompted(socket_ends.Talking):
-    """It sends the events that are the text of an app's item."""
+    """It sends the events that are the text of an app's item, below the line for the prompt cache."""
 
     def talk(self, socket):
         while event := socket.receive():
             self.server.calls.append(event)
             if event["type"] == "conversation.item.create":
-                for wanted in json.loads(event["item"]["content"][0]["text"]):
+                for wanted in json.loads(event["item"]["content"][0]["text"].split("\n")[-1]):
                     socket.send(wanted)
                 socket.send({"type": "conversation.item.done"})
 

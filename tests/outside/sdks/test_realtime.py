@@ -62,7 +62,8 @@ class Model:
         with contextlib.suppress(ConnectionClosed):
             async for text in socket:
                 self.events.append(event := json.loads(text))
-                wish = event.get("response", {}).get("instructions")
+                # The gateway puts a line for the prompt cache above it.
+                wish = event.get("response", {}).get("instructions", "").split("\n")[-1]
                 if wish == "crash":
                     socket.transport.abort()
                 elif wish == "refuse":

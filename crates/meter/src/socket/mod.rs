@@ -12,6 +12,7 @@ use percent_encoding::percent_decode_str;
 use quietmeter_protocol::Money;
 
 use self::realtime::Realtime;
+use crate::cache::PromptCache;
 use crate::json::Object;
 use crate::rates::{NAMES, Schedule};
 use crate::table::Route;
@@ -50,12 +51,14 @@ pub struct Terms {
     pub(crate) model: Option<(Box<str>, Schedule)>,
     /// The model has a price for audio in its answers.
     speaks: bool,
+    /// All callers of the model share one prompt cache.
+    is_shared: bool,
 }
 
 impl Terms {
     pub(crate) fn of(table: &PriceTable, route: &Route, query: &str) -> Result<Self, QuoteError> {
         let second = route.second_price.unwrap_or_default();
-        let (worst, model, speaks) = match route.api {
+        let (worst, model, speaks, is_shared) = match route.api {
             Api::OpenaiRealtime => {
                 let mut names =
                     query.split(['&', ';']).filter_map(|pair| pair.strip_prefix("model="));
@@ -72,13 +75,14 @@ impl Terms {
                     worst.ok_or(QuoteError::TooDear)?,
                     Some((name.into(), model.schedule())),
                     model.audio_output.is_some(),
+                    model.prompt_cache == Some(PromptCache::Shared),
                 )
             }
-            _ => (route.notification_price.unwrap_or_default(), None, false),
+            _ => (route.notification_price.unwrap_or_default(), None, false, false),
         };
         let instalment = worth(worst.nanos(), second.nanos(), model.is_none());
         let instalment = Money::from_nanos(instalment).ok_or(QuoteError::TooDear)?;
-        Ok(Self { second, worst, instalment, model, speaks })
+        Ok(Self { second, worst, instalment, model, speaks, is_shared })
     }
 
     fn realtime(&self) -> (&str, &Schedule) {

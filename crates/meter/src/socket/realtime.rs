@@ -9,7 +9,7 @@ use super::{Heard, Passage, Terms};
 use crate::json::Object;
 use crate::rates::Schedule;
 use crate::scan::{count, items, member, text};
-use crate::{PriceTable, QuoteError, limits};
+use crate::{PriceTable, QuoteError, SessionLine, limits};
 
 /// The events of a client's that can begin work.
 const BEGINNINGS: [&str; 5] = [
@@ -36,6 +36,7 @@ const MODALITIES: [&str; 2] = ["output_modalities", "modalities"];
 #[derive(Default)]
 pub(super) struct Realtime {
     pub running: Running,
+    line: SessionLine,
     /// The models that the app has named for transcription, newest first.
     scribes: Vec<(String, Schedule)>,
     /// While the server says that it transcribes: the name of that model.
@@ -123,7 +124,7 @@ impl Realtime {
         random: u64,
     ) -> Passage {
         let ours = format!("event_{random:016x}");
-        self.pass(terms, table, message, &ours).unwrap_or_else(|cause| {
+        self.pass(terms, table, message, &ours, random).unwrap_or_else(|cause| {
             let id = member(message, "event_id")
                 .and_then(|it| serde_json::from_slice::<String>(it).ok());
             let error = json!({"type": "invalid_request_error", "code": "not_sold", "message": cause.to_string(), "event_id": id});
@@ -137,6 +138,7 @@ impl Realtime {
         table: Option<&PriceTable>,
         message: &[u8],
         ours: &str,
+        random: u64,
     ) -> Result<Passage, QuoteError> {
         let (event, (model, rates)) = (Object::parse(message)?, terms.realtime());
         let kind = event.text("type")?.unwrap_or_default();
@@ -160,6 +162,8 @@ impl Realtime {
                 }
             }
         }
+        let lined = (!terms.is_shared).then(|| self.line.put_into(message, random)).transpose()?;
+        let event = lined.as_deref().map_or(Ok(event), Object::parse)?;
         if kind != "response.create" {
             return Ok(Passage::On(event.edited(&[], &[])));
         }
@@ -181,6 +185,7 @@ impl Realtime {
         terms @ [opened, today]: &[Terms; 2],
         message: &mut Vec<u8>,
     ) -> Option<(Money, Heard)> {
+        self.line.take_out_of(message);
         let item = || json_at(message, &["item_id"]);
         let part = || member(message, "content_index").and_then(count).unwrap_or(0);
         let scribes_rates = self.scribes_rates(opened);

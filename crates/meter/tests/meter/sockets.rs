@@ -144,6 +144,37 @@ fn a_session_follows_a_cut_in_prices_and_no_rise() {
 }
 
 #[test]
+fn each_sessions_prompt_begins_with_a_line_of_its_own_that_its_app_never_sees() {
+    let item = json!({"type": "message", "content": [{"type": "input_text", "text": "hi"}]});
+    for event in [
+        json!({"type": "session.update", "session": {"instructions": "hi"}}),
+        json!({"type": "session.update", "session": {"tools": [{"name": "f", "description": "hi"}]}}),
+        json!({"type": "conversation.item.create", "item": item}),
+    ] {
+        let text = event.to_string();
+        let [one, other] = [1, 2].map(|random| {
+            let mut meter = talk();
+            let Passage::On(sent) = meter.of_the_app(&table(PRICES), text.as_bytes(), random)
+            else {
+                panic!("{text}")
+            };
+            let mut echo = sent.clone().into_bytes();
+            meter.of_the_server(&mut echo);
+            assert_eq!(serde_json::from_slice::<Value>(&echo).unwrap(), event);
+            sent
+        });
+        assert!(one.contains("[ref ") && one != other, "{one}");
+        let shared =
+            table(&PRICES.replace("models.m = {", "models.m = { prompt_cache = 'shared',"));
+        let terms =
+            shared.quote("POST", &format!("{PAY_PREFIX}/talk?model=m"), b"").unwrap().session;
+        let passage =
+            SocketMeter::<()>::new(*terms.unwrap()).of_the_app(&shared, text.as_bytes(), 1);
+        assert_eq!(passage, Passage::On(text));
+    }
+}
+
+#[test]
 fn only_what_is_priced_opens_a_session() {
     let open = |target: &str, body: &str| {
         table(PRICES).quote("POST", &format!("{OPEN_PREFIX}{target}"), body.as_bytes())
