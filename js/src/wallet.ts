@@ -181,9 +181,15 @@ export class Wallet {
     return this.#command("models");
   }
 
-  /** With `accept`, these very prices are accepted from now on. Calls are refused after a steep rise until then. */
-  prices({ accept = false }: { accept?: boolean } = {}): Promise<Price[]> {
-    return this.#command("prices", { accept });
+  /**
+   * Calls are refused after a steep rise, until the prices are accepted. To do that, show the owner this list, and give
+   * it as `accept`. That fails with "price_rise" if they have changed since. `true` accepts whatever they are now.
+   */
+  async prices({ accept = false }: { accept?: boolean | Price[] } = {}): Promise<Price[]> {
+    if (!Array.isArray(accept)) return this.#command("prices", { accept });
+    const accepted = await this.#command<Price[] | null>("acceptPrices", { shown: accept.map(({ name, amount }) => [name, amount]) });
+    if (accepted) return accepted;
+    throw new WalletError("price_rise", "the prices have changed again, so none was accepted");
   }
 
   /** What a POST of this JSON could cost. It needs no funds. */

@@ -1,15 +1,20 @@
 // The conversation. Each tab has its own, which outlasts a reload and goes when the tab is closed.
 
 import { ask, type Message, readAnswer, Refused } from "./ask.js";
-import { button, byId, make, messageOf, onPress, report } from "./dom.js";
+import { askAboutPrices } from "./consent.js";
+import { byId, make, messageOf, onPress, report } from "./dom.js";
 import { dollars, type Model, type Wallet } from "./quietmeter/browser.js";
 import type { Site } from "./site.js";
 
 /** Presses that follow each other so closely are one. Taps and keys have no count, as clicks do. */
 const DOUBLE_PRESS_MS = 500;
+/** A page that was reloaded has let go of its answer by then. */
+const HANDOVER_MS = 3000;
 
 interface Turn extends Message {
   isRunning?: boolean;
+  /** The name of a lock that is held while it runs. A duplicated tab has a copy of the turn, and must leave it alone. */
+  lock?: string;
   /** With which a running answer is fetched again after a reload. */
   bookmark?: string | undefined;
   wasResumed?: boolean;
@@ -21,12 +26,23 @@ interface Turn extends Message {
   code?: string | undefined;
 }
 
+/** Takes the lock of an answer, and returns what frees it. */
+function claim(answer: Turn): Promise<() => void> {
+  const name = (answer.lock ??= crypto.randomUUID());
+  const options = answer.wasResumed ? { signal: AbortSignal.timeout(HANDOVER_MS) } : {};
+  return new Promise((taken, reject) => {
+    const held = navigator.locks.request(name, options, () => new Promise<void>((free) => taken(free)));
+    held.catch(() => reject(new Error("this answer goes on in the tab that asked for it.")));
+  });
+}
+
 export class Chat {
   readonly #wallet: Wallet;
   readonly #key: string;
   readonly #list = byId("turns");
   readonly #prompt = byId<HTMLTextAreaElement>("prompt");
   readonly #choice = byId<HTMLSelectElement>("model");
+  readonly #questions = new WeakMap<Turn, HTMLElement>();
   #turns: Turn[];
   #models: Model[] = [];
   #running: AbortController | undefined;
@@ -68,10 +84,10 @@ export class Chat {
   async show(): Promise<void> {
     this.#list.scrollTop = this.#list.scrollHeight;
     this.#prompt.focus();
-    if (!this.#models.length) await this.#loadModels();
+    await this.loadModels();
   }
 
-  async #loadModels(): Promise<void> {
+  async loadModels(): Promise<void> {
     this.#models = await this.#wallet.models();
     const chosen = this.#choice.value;
     this.#choice.replaceChildren(...this.#models.map(({ name }) => new Option(name, name, false, name === chosen)));
@@ -95,7 +111,7 @@ export class Chat {
     this.#turns.push(question, answer);
     this.#prompt.value = "";
     await this.#follow(answer, async (signal) => {
-      if (!this.#models.length) await this.#loadModels();
+      if (!this.#models.length) await this.loadModels();
       const model = this.#models[this.#choice.selectedIndex];
       if (!model) throw new Error("this provider sells no model to chat with");
       return ask(this.#wallet, model, messages, Number(byId<HTMLSelectElement>("length").value), signal);
@@ -119,7 +135,9 @@ export class Chat {
     this.#draw();
     this.#list.scrollTop = this.#list.scrollHeight;
     let reply: Response | undefined;
+    let free: (() => void) | undefined;
     try {
+      free = await claim(answer);
       reply = await begin(signal);
       answer.bookmark = this.#wallet.bookmark(reply);
       this.#draw();
@@ -134,12 +152,15 @@ export class Chat {
       answer.problem = signal.aborted ? "Stopped." : messageOf(error);
       answer.mayHaveCost = reply ? answer.code === "answer_lost" : signal.aborted;
     }
+    free?.();
     [answer.isRunning, this.#running] = [false, undefined];
     this.#draw();
+    if (answer.code === "price_rise") this.#questions.set(answer, await askAboutPrices(this.#wallet, () => this.#afterConsent(answer)));
     // A call that was refused unpaid has no receipt.
     const receipt = reply && (await this.#wallet.receipt(reply).catch(() => undefined));
     if (receipt) answer.cost = receipt.charge;
     this.#draw();
+    if (reply) await this.loadModels();
   }
 
   #save(): void {
@@ -168,17 +189,17 @@ export class Chat {
     } else if (turn.problem) {
       item.append(make("div", "problem", turn.problem));
     }
-    if (turn.code === "price_rise") item.append(button("Accept the new prices", () => this.#acceptPrices(turn)));
+    item.append(this.#questions.get(turn) ?? "");
     if (turn.cost !== undefined) item.append(make("small", "cost", `Cost ${dollars(turn.cost)}`));
     else if (turn.wasResumed && !turn.isRunning) item.append(make("small", "cost", "History has its cost"));
     else if (turn.mayHaveCost) item.append(make("small", "cost", "History has its cost, if it ran"));
     return item;
   }
 
-  async #acceptPrices(turn: Turn): Promise<void> {
-    await this.#wallet.prices({ accept: true });
-    await this.#loadModels();
-    turn.code = undefined;
+  async #afterConsent(turn: Turn): Promise<void> {
+    await this.loadModels();
+    this.#questions.delete(turn);
+    byId("rises").hidden = true;
     this.#draw();
     this.#prompt.focus();
   }

@@ -23,6 +23,10 @@ async function main(): Promise<void> {
   const onEvent = (event: WalletEvent): void => {
     if (event.type === "progress") showProgress(event);
     if (event.type === "change") changes.dispatchEvent(new Event("change"));
+    if (event.type === "note" && event.message.startsWith("prices have risen")) {
+      Object.assign(byId("rises"), { textContent: messageOf(event.message), hidden: false });
+      changes.dispatchEvent(new Event("prices"));
+    }
   };
   const options = { storage: site.storage, checkedKeys: site.checkedKeys ?? [], onEvent };
   const exists = await Wallet.exists(options);
@@ -63,6 +67,7 @@ async function showWallet(wallet: Wallet, site: Site, changes: EventTarget): Pro
     funds.show().catch(report);
     if (location.hash === "#history") showHistory(wallet).catch(report);
   });
+  changes.addEventListener("prices", () => void chat.loadModels().catch(report));
   const { provider } = await wallet.status();
   if (provider.name) byId("provider").textContent = `for ${provider.name}`;
   await funds.show();

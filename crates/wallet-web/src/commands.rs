@@ -1,7 +1,7 @@
 //! All that a program asks of its wallet, apart from calls.
 
 use quietmeter_wallet::hosting::blocking;
-use quietmeter_wallet::{Error, Request};
+use quietmeter_wallet::{Error, Money, Request};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use wasm_bindgen::prelude::*;
@@ -20,6 +20,7 @@ enum Command {
     History,
     Models,
     Prices { accept: bool },
+    AcceptPrices { shown: Vec<(String, Money)> },
     Quote { path: String, body: String },
     Status,
     AcceptRelays { urls: Vec<String> },
@@ -64,6 +65,7 @@ async fn obey(
             wallet.known_prices().await?.token_rates().map(model).collect()
         }
         Command::Prices { accept } => json!(wallet.price_list(accept).await?),
+        Command::AcceptPrices { shown } => json!(wallet.accept_as_shown(&shown).await?),
         Command::Quote { path, body } => json!(wallet.quote(&Request::post(&path, body)?).await?),
         Command::Status => json!(wallet.status()?),
         Command::AcceptRelays { urls } => json!(wallet.accept_relays(&urls).await?),

@@ -6,7 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use quietmeter_meter::PriceTable;
-use quietmeter_protocol::{Deployment, DepositCode};
+use quietmeter_protocol::{Deployment, DepositCode, Money};
+use quietmeter_wallet_core::consent::Price;
 use quietmeter_wallet_core::error::Result;
 use quietmeter_wallet_core::stored::State;
 
@@ -76,6 +77,16 @@ impl Wallet {
         let state = self.home.state.snapshot().await?;
         let totals = money::totals(&self.home, &state)?;
         Ok([totals.balance, totals.pending, goals::totals(&self.home, &state)?.elsewhere])
+    }
+
+    /// Accepts the provider's prices only if they are still these names and amounts, and then returns their lines.
+    pub async fn accept_as_shown(&self, shown: &[(String, Money)]) -> Result<Option<Vec<Price>>> {
+        let (table, consent) = (self.prices.get(Duration::ZERO).await?, &self.prices.consent);
+        let lines = consent.review(table.clone(), false).await?;
+        match lines.into_iter().map(|it| (it.name, it.amount)).eq(shown.iter().cloned()) {
+            true => consent.review(table, true).await.map(Some),
+            false => Ok(None),
+        }
     }
 
     /// Loads and checks the current proving key.

@@ -87,10 +87,15 @@ impl Prices {
         let named: Vec<_> = rises.by_ref().take(limits::NAMED_RISES).collect();
         if !named.is_empty() {
             let more = if rises.next().is_some() { ", and more" } else { "" };
-            let advice = "`quietmeter wallet prices` shows them, and `--accept` agrees";
+            // The package has no such command.
+            let advice = if cfg!(unix) {
+                ". `quietmeter wallet prices` shows them, and `--accept` agrees"
+            } else {
+                ""
+            };
             self.home
                 .options
-                .say(format_args!("prices have risen: {}{more}. {advice}", named.join("; ")));
+                .say(format_args!("prices have risen: {}{more}{advice}", named.join("; ")));
         }
     }
 

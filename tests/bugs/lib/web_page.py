@@ -36,6 +36,12 @@ class Site(Cluster):
         self.page = re.search(r"web wallet is at (\S+)", (self.root / "child-0.log").read_text())[1]
         return self
 
+    def set_output_rate(self, dollars):
+        file = self.dir / "prices.toml"
+        file.write_text(re.sub(r'(?m)^output = "\$.*?"', f'output = "${dollars}"', file.read_text()))
+        run("provision", "--cluster", self.dir)
+        time.sleep(5)
+
     def pay_in(self, code, dollars):
         run("deposit", "--cluster", self.dir, code, dollars)
 
