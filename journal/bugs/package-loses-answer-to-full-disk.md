@@ -23,6 +23,10 @@ Surviving a failure showed what a crash had hidden, all by reading:
 **A repeat after reopening** paid twice, since no wallet of the package took over another's calls. Having each do so was rejected: a program that exits right after an answer has not saved that fact,
 and its next run would be refused. So only a program that has itself seen a wallet end under a call inherits.
 
+A tester (a model) found three holes in the first form of this fix. Whether to inherit was decided at the opening, which may come before the loss. It is now decided at each call (`early-reopening-pays-twice`).
+And the file of accepted prices was still written by `blocking`, whose failure the fix had made silent (`package-forgets-accepted-prices`). Every writer must use `saving`.
+Lastly, a disk that is really full, unlike a quota, makes Chromium close the database (`page-stays-shut-after-full-disk`). The store now connects again and reads everything anew, if it finds the same wallet there.
+
 **Tests.** `package-and-proxy-under-faults` puts both clients through a disk with no bytes or no inodes, EMFILE, a restarted relay, two of these at once and a suspension.
 `page-loses-answer-to-quota` does so for Chromium's quota and cleared data. Its first form raced with Chromium, which notices a lowered quota late.
 `tests/outside/package/money.test.js` has the repeat.

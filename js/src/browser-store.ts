@@ -71,17 +71,50 @@ export async function erase(name: string): Promise<void> {
 /** `changed` hears when another tab has written, or the site's data has been cleared. */
 export async function openStore(name: string, changed: () => void): Promise<Store> {
   await take(lockName(name, "open"), "shared");
-  const [database, others] = [await connect(name), new BroadcastChannel(lockName(name, "news"))];
-  others.onmessage = database.onclose = changed;
-  database.onversionchange = () => {
-    database.close();
-    changed();
-  };
+  const others = new BroadcastChannel(lockName(name, "news"));
+  others.onmessage = changed;
   const [held, prefix] = [new Map<string, () => void>(), lockName(name, "file ")];
   const forgotten = new Set<string>();
-  let seen = 0;
+  const known = new Set<string>();
+  let [seen, identity] = [0, ""];
+  let database: IDBDatabase;
+  let line: "open" | "closed" | "gone";
+
+  function use(connection: IDBDatabase): void {
+    [database, line] = [connection, "open"];
+    connection.onclose = connection.onversionchange = () => {
+      connection.close();
+      line = "closed";
+      changed();
+    };
+  }
+  use(await connect(name));
+
+  function note(changes: Change[]): void {
+    for (const change of changes) {
+      known.add(change.name);
+      if (change.name === "wallet") identity = String(change.bytes);
+    }
+  }
+
+  /** A browser closes the database when its disk fails, and also when it is cleared. Only the same wallet goes on. */
+  async function reconnect(): Promise<void> {
+    const connection = await connect(name);
+    try {
+      const found = await result(connection.transaction(LOG).objectStore(LOG).index(BY_NAME).get("wallet") as IDBRequest<Change | undefined>);
+      if (String(found?.bytes) === identity) use(connection);
+      else line = "gone";
+    } finally {
+      if (line !== "open") connection.close();
+    }
+    // Changes that were not synced may be lost, and their keys given out again.
+    seen = 0;
+    known.forEach((it) => forgotten.add(it));
+  }
 
   async function news(): Promise<Change[]> {
+    if (line === "closed") await reconnect();
+    if (line === "gone") throw new Error("the wallet's storage has been cleared or replaced, so it must be opened again");
     const log = database.transaction(LOG).objectStore(LOG);
     const lists = [log.getAllKeys(IDBKeyRange.lowerBound(seen, true)), ...[...forgotten].map((it) => log.index(BY_NAME).getAllKeys(it))];
     const keys = [...new Set((await Promise.all(lists.map(result))).flat() as number[])].sort((one, other) => one - other);
@@ -89,6 +122,7 @@ export async function openStore(name: string, changed: () => void): Promise<Stor
     const undone = [...forgotten].map((it) => ({ name: it, offset: 0 }));
     seen = Math.max(seen, keys.at(-1) ?? 0);
     forgotten.clear();
+    note(changes);
     return [...undone, ...changes];
   }
 
@@ -127,6 +161,7 @@ export async function openStore(name: string, changed: () => void): Promise<Stor
       });
       // The keys of a transaction that fails are given out again.
       seen = newest;
+      note(changes);
       if (durability === "strict") others.postMessage(null);
     },
 

@@ -9,6 +9,8 @@ export const BASE_URL = "https://quietmeter.invalid";
 const WITHOUT_BODY = [204, 205, 304];
 
 let count = 0;
+/** The storages whose wallets have ended under this program's calls. It may repeat those with another opening. */
+const interrupted = new Set<string>();
 
 export interface Call {
   response: Response;
@@ -28,8 +30,8 @@ async function bodyOf(request: Request, signal?: AbortSignal): Promise<Uint8Arra
   return new Uint8Array(await source.arrayBuffer().finally(() => signal?.throwIfAborted()));
 }
 
-/** Only the path and the query of a URL count. `onLoss` hears if the wallet ends before the answer does. */
-export async function pay(link: Link<Work>, request: Request, signal: AbortSignal | undefined, onLoss: () => void): Promise<Call> {
+/** Only the path and the query of a URL count. */
+export async function pay(link: Link<Work>, storage: string, request: Request, signal?: AbortSignal): Promise<Call> {
   const [{ pathname, search }, id] = [new URL(request.url), ++count];
   const sent = await bodyOf(request, signal);
   signal?.throwIfAborted();
@@ -43,14 +45,14 @@ export async function pay(link: Link<Work>, request: Request, signal: AbortSigna
   };
   const stop = (cause: unknown) => {
     if (hasEnded) return;
-    if (cause instanceof WalletError && ["closed", "wallet_failed"].includes(cause.code)) onLoss();
+    if (cause instanceof WalletError && ["closed", "wallet_failed"].includes(cause.code)) interrupted.add(storage);
     fail(cause);
     end();
   };
   const abort = () => stop(signal?.reason);
   signal?.addEventListener("abort", abort);
   const failed = new Promise<never>((_, reject) => (fail = reject));
-  const receipt = link.call("begin", id, request.method, pathname + search, [...request.headers], sent);
+  const receipt = link.call("begin", id, request.method, pathname + search, [...request.headers], sent, interrupted.has(storage));
   receipt.catch(stop);
   const head = await Promise.race([failed, link.call("head", id).catch((cause) => (stop(cause), failed))]);
 

@@ -18,8 +18,6 @@ export interface Platform {
 }
 
 let platform: Platform;
-/** The storages whose wallets have ended under this program's calls. It may open one again, and repeat those. */
-const interrupted = new Set<string>();
 
 export function runOn(own: Platform): void {
   platform = own;
@@ -88,7 +86,7 @@ export class Wallet {
     const emit = emitter({ onEvent });
     const link = startWorkers(() => platform.startWorker(), emit);
     try {
-      const opening = { storage, checkedKeys, options, setup, words, inherits: interrupted.has(storage) };
+      const opening = { storage, checkedKeys, options, setup, words };
       return new Wallet(await link.call("open", opening), storage, link, emit);
     } catch (cause) {
       await link.close(cause as WalletError);
@@ -107,7 +105,7 @@ export class Wallet {
     // Node.js stops telling a request's own signal once that request has been collected.
     const signal = init?.signal ?? (input instanceof Request ? input.signal : undefined);
     const call = await following(request, async (step) => {
-      const [paid, path] = [await pay(this.#link, step, signal, () => interrupted.add(this.#storage)), new URL(step.url).pathname];
+      const [paid, path] = [await pay(this.#link, this.#storage, step, signal), new URL(step.url).pathname];
       paid.receipt.then((receipt) => receipt && this.#emit({ type: "receipt", path, receipt }), () => {});
       return paid;
     });

@@ -21,8 +21,6 @@ export interface Opening {
   options: Omit<Options, "storage" | "checkedKeys" | "onEvent">;
   setup?: Partial<Setup>;
   words?: string;
-  /** Its app has lost answers with an earlier opening, and may repeat their requests. */
-  inherits: boolean;
 }
 
 export interface Head {
@@ -116,8 +114,8 @@ function work(ground: Ground, owner: Owner) {
     command: async (command: object): Promise<unknown> => JSON.parse(await wallet.command(JSON.stringify(command))),
 
     /** Begins a call, and ends with its receipt, if it has one. */
-    async begin(id: number, method: string, target: string, headers: [string, string][], body: Uint8Array): Promise<Receipt | null> {
-      const call = wallet.call(method, target, headers.flat(), body);
+    async begin(id: number, method: string, target: string, headers: [string, string][], body: Uint8Array, inherits: boolean): Promise<Receipt | null> {
+      const call = wallet.call(method, target, headers.flat(), body, inherits);
       calls.set(id, call);
       return JSON.parse(await call.receipt()) as Receipt | null;
     },

@@ -35,7 +35,7 @@ export function report(error: unknown): void {
   byId("trouble").hidden = false;
 }
 
-/** The first click of a double click can put another button, or another meaning, under the second. */
+/** The first click of a double click can put another button, or another meaning, under the second. So can a held key. */
 export function ignoreSecondClicks(): void {
   const ignore = (event: MouseEvent): void => {
     if (event.detail < 2 || !(event.target as Element).closest("button, .button")) return;
@@ -43,6 +43,9 @@ export function ignoreSecondClicks(): void {
     event.stopPropagation();
   };
   addEventListener("click", ignore, { capture: true });
+  addEventListener("keydown", (event) => {
+    if (event.repeat && event.key === "Enter" && (event.target as Element).closest("button, .button")) event.preventDefault();
+  });
 }
 
 /** Has a button do `work`, one press at a time, and reports a failure. The button keeps the keyboard meanwhile. */

@@ -34,14 +34,22 @@ pub struct Call {
 #[wasm_bindgen]
 impl Wallet {
     /// `headers` are names and values in turn.
-    pub fn call(&self, method: &str, target: &str, headers: Vec<String>, body: Vec<u8>) -> Call {
+    pub fn call(
+        &self,
+        method: &str,
+        target: &str,
+        headers: Vec<String>,
+        body: Vec<u8>,
+        inherits: bool,
+    ) -> Call {
         let head = Request::builder().method(method).uri(target);
         let head =
             headers.as_chunks().0.iter().fold(head, |head, [name, value]| head.header(name, value));
         let request = head.body(Bytes::from(body));
         let ((give_head, head), (give_receipt, receipt)) = (oneshot::channel(), oneshot::channel());
         let ((give, pieces), stop) = (mpsc::channel(1), self.closing.child_token());
-        let work = carry(self.clone(), request, give_head, give, give_receipt);
+        let desk = if inherits { &self.heir } else { &self.desk }.clone();
+        let work = carry(Self { desk, ..self.clone() }, request, give_head, give, give_receipt);
         run::spawn(stop.clone().run_until_cancelled_owned(Box::pin(work)));
         Call { head: Some(head).into(), pieces: pieces.into(), receipt: Some(receipt).into(), stop }
     }

@@ -37,7 +37,7 @@ impl Wallet {
 }
 
 async fn obey(
-    Wallet { inner: wallet, desk, closing }: Wallet,
+    Wallet { inner: wallet, desk, heir, closing }: Wallet,
     command: Command,
 ) -> Result<Value, Error> {
     // It brings what other tabs have saved.
@@ -71,6 +71,9 @@ async fn obey(
         Command::AcceptRelays { urls } => json!(wallet.accept_relays(&urls).await?),
         Command::Close => {
             desk.host.close();
+            heir.host.close();
+            // Other openings must know of that before the app hears of a loss.
+            blocking(|| ()).await;
             closing.cancel();
             tokio::task::yield_now().await;
             wallet.finish_stops().await;

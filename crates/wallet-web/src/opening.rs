@@ -12,12 +12,10 @@ use wasm_bindgen::prelude::*;
 use crate::{Failure, as_a_task, bad_input, parse, say};
 
 #[derive(Deserialize)]
-#[serde(rename_all = "camelCase")]
 struct Opening {
     options: Options,
     setup: Option<Setup>,
     words: Option<String>,
-    inherits: bool,
 }
 
 /// A cap whose name is mistyped must not pass for none.
@@ -49,6 +47,8 @@ struct Setup {
 pub struct Wallet {
     pub(crate) inner: library::Wallet,
     pub(crate) desk: Arc<Desk>,
+    /// For an app that has lost answers with another opening of this wallet, and may repeat their requests.
+    pub(crate) heir: Arc<Desk>,
     /// It stops all calls.
     pub(crate) closing: CancellationToken,
 }
@@ -57,11 +57,11 @@ pub struct Wallet {
 impl Wallet {
     /// Takes the JSON of an `Opening`.
     pub async fn open(opening: String) -> Result<Wallet, Failure> {
-        let Opening { options, setup, words, inherits } = parse(&opening)?;
+        let Opening { options, setup, words } = parse(&opening)?;
         let words = words.as_deref().map(Words::parse).transpose();
         let words = words.map_err(|cause| Failure::new("bad_words", cause))?;
         let setup = setup.map(Setup::read).transpose()?;
-        Ok(as_a_task(open(options.read(), setup, words, inherits)).await?)
+        Ok(as_a_task(open(options.read(), setup, words)).await?)
     }
 
     /// Its id.
@@ -74,7 +74,6 @@ async fn open(
     options: library::Options,
     setup: Option<library::Setup>,
     words: Option<Words>,
-    inherits: bool,
 ) -> Result<Wallet, Error> {
     let dir = Path::new("");
     // The first transaction brings the files.
@@ -88,7 +87,7 @@ async fn open(
             saving(|| library::Wallet::open_with(dir, options)).await?
         }
     };
-    let (host, closing) = (Host::new(&inner, inherits, true), CancellationToken::new());
+    let (host, closing) = (Host::new(&inner, false, true), CancellationToken::new());
     let (own, desk) = (inner.clone(), Arc::new(Desk::new(&inner, host.clone())));
     tokio::spawn(closing.clone().run_until_cancelled_owned(async move {
         let keep_saving = async {
@@ -97,7 +96,8 @@ async fn open(
         };
         tokio::join!(own.keep_warm(), keep_saving)
     }));
-    Ok(Wallet { inner, desk, closing })
+    let heir = Arc::new(Desk::new(&inner, Host::new(&inner, true, true)));
+    Ok(Wallet { inner, desk, heir, closing })
 }
 
 /// Finds the money as the command does, for no fee. A wallet that stays would begin its upkeep before it knew what
