@@ -126,7 +126,7 @@ export class Wallet {
   }
 
   /**
-   * Gets a stream again from its first byte, at no further cost, up to 30 s after its tab or process has gone.
+   * Gets a stream again from its first byte, at no further cost, for as long as its gateway keeps it.
    * The reply has a new bookmark and no receipt. Its charge reaches the history with the next {@link balance}.
    */
   async resume(bookmark: string, { signal }: { signal?: AbortSignal } = {}): Promise<Response> {
