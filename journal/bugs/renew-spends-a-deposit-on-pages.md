@@ -16,6 +16,7 @@ whatever it was wanted for. The step that ends staleness came only once no page 
 
 Two more losses lay behind it. Past 1,024 deposits, pages dropped old ones whose gates the balance still needed, so that the next rotation stranded the rest. They now stay while needed.
 And used gates are listed for a lifetime, at 12 bytes each, so 2,000 deposits overfilled a page at their second rotation. Such a page now has one bit for each.
+At the other end, 200 deposits of 100 base fees each could not enter, since none could pay for a page of them all. A page now takes in as many as its richest lane can pay for.
 
 **Tests.** `purses/model/upkeep.rs`, with up to 2,400 deposits and four rotations, and with balances of 4 to 120 base fees. Its first two tests failed before the fix.
 

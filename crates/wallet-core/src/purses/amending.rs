@@ -1,5 +1,6 @@
 //! Filing the next common page: what it takes in, who pays for it, and what follows (F2).
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use quietmeter_credit::TicketId;
@@ -128,14 +129,18 @@ impl Purses {
         let mut arrivals = self.arrivals();
         arrivals.retain(|it| lanes(it).all(|(_, it)| self.may_be_listed(it)));
         // A crossing waits for what comes from an allowance.
-        arrivals.sort_by_key(|it| it.0.index() == 0);
-        let (all, mut leaves) = (arrivals.len(), self.common.listing.leaves.len());
+        arrivals.sort_by_key(|it| (it.0.index() == 0, Reverse(it.1)));
+        let (all, listed) = (arrivals.len(), self.common.listing.leaves.len());
+        let payers = arrivals.iter().flat_map(lanes).chain(self.lanes.at(Place::Common));
+        let (richest, mut leaves) = (payers.map(|it| it.1.value()).max().unwrap_or(0), listed);
         arrivals.retain(|it| {
             let more = lanes(it).count() * limits::TIP_BYTES + limits::LEAF_BYTES;
             let fits = match it.0.index() {
                 0 => leaves < limits::DEPOSITS && bytes + more <= limits::DEPOSIT_BYTES,
                 _ => bytes + more <= limits::SHEET_BYTES,
             };
+            // One lane pays for the page, so small deposits enter a few at a time.
+            let fits = fits && (leaves == listed || self.scene.page_cost(bytes + more) <= richest);
             if fits {
                 (bytes, leaves) = (bytes + more, leaves + 1);
             }

@@ -73,7 +73,7 @@ impl Purses {
             !self.is_page_stale(epoch) && self.common.signposted >= Some(scene.period_of(epoch));
         if !is_paged && all > 0 {
             Some(Unrenewed::NoPage(all))
-        } else if unlisted > 0 && self.payer(self.common_page_cost()) == Err(None) {
+        } else if unlisted > 0 && self.common.listing.leaves.len() < limits::DEPOSITS {
             Some(Unrenewed::NoPage(unlisted))
         } else if unlisted > 0 {
             Some(Unrenewed::TooManyDeposits(unlisted))

@@ -173,7 +173,7 @@ impl Purses {
 
     /// For when no lane at hand can pay for a page.
     pub(super) fn close_for_fees(&mut self) -> Progress {
-        let enough = 2 * self.kept_in_common();
+        let enough = 2 * self.common_page_cost();
         let own =
             self.held.keys().find(|id| self.lanes.sum(Place::Held(**id)).value > enough).copied();
         let other =
@@ -182,7 +182,7 @@ impl Purses {
             _ if self.closings.values().any(|it| !it.is_finished) => return Progress::Blocked,
             (Some(purse), _) => self.close_own(purse),
             (None, Some((_, purse))) => self.close_other(purse),
-            (None, None) => return Progress::Done,
+            (None, None) => return self.merge_common(),
         }
         Progress::Working
     }

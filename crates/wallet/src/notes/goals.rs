@@ -7,7 +7,7 @@ use quietmeter_credit::TicketId;
 use quietmeter_protocol::Epoch;
 use quietmeter_wallet_core::error::{Error, Result};
 use quietmeter_wallet_core::notes::books;
-use quietmeter_wallet_core::purses::{Goal, Totals};
+use quietmeter_wallet_core::purses::{Goal, Totals, Unrenewed};
 use quietmeter_wallet_core::stored::State;
 use quietmeter_wallet_core::stored::slots::SlotId;
 
@@ -62,7 +62,11 @@ impl Device {
             None => return Err(Error::NotRenewed(self.peek(|it| it.purses.totals().balance))),
         }
         if let (Goal::Renew, Some(left)) = (goal, self.peek(|inner| inner.purses.unrenewed())) {
-            return Err(left.into());
+            let is_a_holder = self.wallet.home.identity.holding.is_some();
+            return Err(match left {
+                Unrenewed::NoGate(_) if is_a_holder => Error::AllowanceWaits,
+                left => left.into(),
+            });
         }
         let (after, fee) = self.peek(|inner| (inner.fees, inner.scene.fee.nanos().max(1)));
         let base_fees = (after.paid - before.paid).div_ceil(fee) as usize;

@@ -95,10 +95,10 @@ impl Purses {
         // A visitor is never saved, so the next one has only the signposts to begin from.
         let paged = self.common.signposted.map_or(0, |it| it * scene.period_length()).max(known);
         match totals.last_epoch {
-            Some(last) if totals.balance > self.common_page_cost() => {
+            Some(last) if totals.balance > 3 * self.common_page_cost() => {
                 paged.min(last.saturating_sub(scene.lifetime))
             }
-            // What cannot pay for its own page is dust.
+            // What cannot pay for its own pages is dust.
             _ => scene.period_start(),
         }
     }

@@ -262,7 +262,8 @@ impl Store {
             } else {
                 id.plus(1)
             });
-            if (is_second || is_forked) && !self.has_gaps
+            if (is_second || is_forked)
+                && !self.has_gaps
                 && !matches!(id, PageId::Common { number: 0, .. })
             {
                 self.blame("a page was filed twice");

@@ -134,3 +134,14 @@ fn upkeep_needs_no_consent_and_puts_dear_pages_off() {
         }
     }
 }
+
+#[test]
+fn many_deposits_enter_of_which_none_could_pay_for_a_page_of_them_all() {
+    for fees in [30, 100] {
+        let mut world = funded(fees * FEE, false);
+        (1..200).for_each(|_| world.deposit(fees * FEE, 0));
+        world.fund(0);
+        assert!(world.renewal() < 200 * 15);
+        world.assert_all_is_renewed();
+    }
+}

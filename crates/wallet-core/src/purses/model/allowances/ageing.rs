@@ -44,3 +44,24 @@ fn the_words_of_an_owner_who_has_allowed_everything_still_find_it() {
         world.assert_the_owner_has_all();
     }
 }
+
+#[test]
+fn an_allowance_that_is_nearly_spent_fails_no_renewal_and_can_be_topped_up() {
+    for fees in (100..400).step_by(3) {
+        let (mut world, key) = allowed(CENT, 0, None);
+        world.start_holder(1, key, false);
+        assert!(world.can_pay(1, CENT - fees * FEE));
+        for _ in 0..30 {
+            world.finish();
+            world.sleep(30);
+            assert!(world.reach(0, Goal::Renew), "{fees}");
+            let purses = &world.devices[0].purses;
+            assert_eq!(
+                (purses.unrenewed(), purses.allowances()[0].altered),
+                (None, false),
+                "{fees}"
+            );
+        }
+        assert!(world.allow(DOLLAR, Some(1)) == Ok(1) && world.can_pay(1, 90 * CENT), "{fees}");
+    }
+}
