@@ -202,6 +202,26 @@ fn the_rest_that_a_command_leaves_of_the_proxys_purse_is_counted_exactly() {
 }
 
 #[test]
+fn a_snapshot_also_finds_out_about_a_call_of_another_size() {
+    let tiers = [CENT / 10, CENT, 20 * CENT, DOLLAR];
+    for (last, next) in tiers.into_iter().flat_map(|last| tiers.map(|next| (last, next))) {
+        let mut world = funded(20 * DOLLAR, false);
+        // The first lane is left too small for the larger calls.
+        world.call(0, demand(20 * CENT, 20 * CENT, 1), 19 * CENT);
+        world.poll(0);
+        world.finish();
+        world.pay(0, last);
+        let snapshot = world.snapshot(0);
+        world.restart(0);
+        world.pay(0, next);
+        world.start(0, snapshot, None, (false, false));
+        assert!(world.reach(0, CHECK));
+        let totals = world.devices[0].purses.totals();
+        assert!(totals.balance - totals.elsewhere <= world.left(), "{last} {next}");
+    }
+}
+
+#[test]
 fn a_snapshot_finds_out_that_it_is_old_for_at_most_one_fee() {
     for case in 0..16 {
         let [checks_before, checks_after, sleeps, stays] = [1, 2, 4, 8].map(|bit| case & bit > 0);
