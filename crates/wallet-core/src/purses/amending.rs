@@ -390,6 +390,14 @@ impl Purses {
         self.edit_common().signposted = self.common.signposted.max(Some(period));
     }
 
+    /// A search reads it beside the signposts, so it is one if its `oldest` note is of its own period.
+    pub(super) fn saw_page_0(&mut self, epoch: Epoch, oldest: Epoch) {
+        let period = self.scene.period_of(epoch);
+        if oldest >= period * self.scene.period_length() {
+            self.saw_signpost(period);
+        }
+    }
+
     fn page_filed(&mut self, number: u64, epoch: Epoch, Filing { amendment, oldest, .. }: Filing) {
         let mut listing = std::mem::take(&mut self.common.listing);
         self.amend(&mut listing, &amendment);
@@ -399,9 +407,8 @@ impl Purses {
         let spends = common.spends.saturating_sub(amendment.spends)
             + u32::from(amendment.is_paid_by_a_new_lane);
         (common.listing, common.spends, common.paged_oldest) = (listing, spends, oldest);
-        // A search reads page 0 beside the signposts.
-        if number == 0 && oldest >= self.scene.period_of(epoch) * self.scene.period_length() {
-            self.saw_signpost(self.scene.period_of(epoch));
+        if number == 0 {
+            self.saw_page_0(epoch, oldest);
         }
         for (place, tip) in amendment.lanes {
             let is_it = |lane: &Lane| {

@@ -206,6 +206,11 @@ impl Purses {
                 if let (PageId::Signpost { period }, Some(_)) = (id, &page) {
                     self.saw_signpost(period);
                 }
+                if let PageId::Common { number: 0, .. } = id
+                    && let Some((_, Some(Text::Common(sheet)))) = &page
+                {
+                    self.saw_page_0(sheet.epoch, self.oldest_of(&sheet.tips));
+                }
                 let Some(search) = self.searches.get_mut(&subject).filter(|it| it.began == began)
                 else {
                     return;

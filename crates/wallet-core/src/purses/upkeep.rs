@@ -28,8 +28,11 @@ impl Purses {
             }
             self.merge_idle();
             // The first call then waits for no draw, and no time ties it to the deposit's entry.
-            let is_without =
-                self.held.is_empty() && self.closings.is_empty() && self.wishes.is_empty();
+            // Beside another's purse it does wait, or recovering a wallet only to look at it would cost fees.
+            let is_without = self.held.is_empty()
+                && self.closings.is_empty()
+                && self.wishes.is_empty()
+                && self.common.listing.purses.is_empty();
             if is_without && !self.common.live.has_drawn && self.calls.waiting() == 0 {
                 self.draw(0, 0);
             }
