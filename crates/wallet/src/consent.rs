@@ -15,7 +15,7 @@ use quietmeter_wallet_core::error::{Error, Result};
 use quietmeter_wallet_core::request::Request;
 
 use crate::disk::files::{Files, Name};
-use crate::home::{Home, blocking};
+use crate::home::{Home, saving};
 use crate::limits;
 
 /// Keeps the file `prices`, and holds calls and fees against it.
@@ -79,7 +79,7 @@ impl Consent {
             files.write(Name::Prices, |_| changed.to_json()).map(|_| changed)
         };
         let state = self.home.state.clone();
-        let accepted = Arc::new(blocking(move || state.locked(update)).await?);
+        let accepted = Arc::new(saving(move || state.locked(update)).await?);
         *self.accepted.lock() = Some(accepted.clone());
         Ok(accepted)
     }
