@@ -88,6 +88,8 @@ pub(super) struct Live {
     pub returned: BTreeMap<PurseId, Note>,
     /// The deposits that a restored ledger lacks.
     pub lost: Vec<TicketId>,
+    /// It has adopted a purse that is either too new for it to know, or closed already. Catching up tells which.
+    pub has_an_unlisted_purse: bool,
     pub audit: Audit,
     /// What the last renewal has left undone.
     pub unrenewed: Option<Unrenewed>,

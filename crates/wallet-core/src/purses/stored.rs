@@ -259,6 +259,8 @@ impl Purses {
         let tick = self.tick();
         self.catch_up(tick);
         self.take_in_returns();
+        self.common.live.has_an_unlisted_purse |=
+            taken.iter().any(|it| !self.common.listing.purses.contains_key(it));
         self.witness.may_be_shown |= !taken.is_empty();
         self.is_stirred = true;
         Ok(())

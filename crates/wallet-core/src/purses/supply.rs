@@ -24,6 +24,13 @@ impl Purses {
         if self.calls.waiting() > 0 {
             self.stop_calls_if_ended();
             self.keep_within_the_cap();
+            if self.common.live.has_an_unlisted_purse {
+                if !self.is_caught_up() && self.trouble.since.is_none() {
+                    return;
+                }
+                self.review_held(false);
+                self.common.live.has_an_unlisted_purse = false;
+            }
             if self.renew_witness() == Progress::Working {
                 return;
             }
