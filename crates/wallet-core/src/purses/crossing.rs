@@ -156,10 +156,23 @@ impl Purses {
         if progress != Progress::Done || lanes.clone().any(|it| is_entering(it.1)) {
             return progress.max(Progress::Blocked);
         }
-        let largest = lanes.filter(|it| it.1.is_movable(&scene)).max_by_key(|it| it.1.value());
-        largest
-            .map(|it| it.0)
-            .map_or(Progress::Done, |key| self.send_to_a_gate(key, generation + 1))
+        let has_a_gate = |lane: &Lane| {
+            let given = Gate::GivenTo(lane_of(lane.ticket()));
+            self.common.listing.gates.values().any(|it| *it == given)
+        };
+        let mut lanes = Vec::from_iter(lanes.filter(|it| it.1.is_movable(&scene)));
+        lanes.sort_by_cached_key(|it| (has_a_gate(it.1), it.1.value()));
+        match lanes[..] {
+            // The money is more than one lane holds. Unless each gate is filled, the last of it would find none.
+            [(source, _), .., (sender, lane)]
+                if lane.value() + scene.merge_cost() < MOST && !planted!(self, WastesAGate) =>
+            {
+                self.hold(sender, source);
+                Progress::Working
+            }
+            [.., (sender, _)] => self.send_to_a_gate(sender, generation + 1),
+            [] => Progress::Done,
+        }
     }
 
     fn send_to_a_gate(&mut self, key: Key, generation: Generation) -> Progress {

@@ -45,6 +45,7 @@ pub enum Mistake {
     TrustsAnOldCopy,
     TrustsAnyCancel,
     WaitsForAPageInVain,
+    WastesAGate,
     // Those of allowances.
     CrossesBeforeARecall,
     EndsDespiteATopUp,

@@ -1,5 +1,6 @@
 //! What upkeep costs and keeps alive, for wallets with very many deposits, with almost nothing, or after a price rise.
 
+use super::Mistake;
 use super::scenarios::{CENT, DOLLAR, FEE, funded};
 use super::world::World;
 use crate::purses::*;
@@ -144,4 +145,24 @@ fn many_deposits_enter_of_which_none_could_pay_for_a_page_of_them_all() {
         assert!(world.renewal() < 200 * 15);
         world.assert_all_is_renewed();
     }
+}
+
+#[test]
+fn more_money_than_one_lane_holds_crosses_whole() {
+    let crosses = |seed, mistake| {
+        let mut world = World::new(seed, 365, FEE, mistake);
+        for _ in 0..world.pick(&[2, 3, 3, 7]) {
+            let dollars = world.pick(&[10_000, 150_000, 200_000, 281_000, 281_474]);
+            world.deposit(dollars * DOLLAR, 0);
+        }
+        world.start(0, Default::default(), None, (false, false));
+        world.fund(0);
+        world.pay(0, CENT);
+        (0..2).all(|_| {
+            world.change_keys();
+            world.renewal() < 2000 && world.devices[0].purses.unrenewed().is_none()
+        }) && world.left() - world.restore() < 1000 * FEE
+    };
+    assert_eq!((0..200).find(|seed| !crosses(*seed, None)), None);
+    assert!(!(0..200).all(|seed| crosses(seed, Some(Mistake::WastesAGate))));
 }
