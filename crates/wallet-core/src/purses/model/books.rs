@@ -117,6 +117,24 @@ fn a_wallet_with_no_copy_has_exact_books_that_name_none() {
     assert!(faults.is_empty(), "{} seeds: {:#?}", faults.len(), &faults[..faults.len().min(20)]);
 }
 
+#[test]
+fn a_closed_purse_is_not_adopted_again() {
+    for waits in [true, false] {
+        let mut world = funded(20 * DOLLAR, false);
+        world.pay(PROXY, CENT);
+        world.open_a_slot(COMMAND, false);
+        assert!(world.reach(COMMAND, Goal::Gather));
+        let records = world.snapshot(PROXY);
+        let purses = &mut world.devices[COMMAND].purses;
+        purses.adopt(records).unwrap();
+        purses.common.live.has_an_unlisted_purse &= waits;
+        world.call(COMMAND, demand(CENT, CENT, 1 << 32), FEE);
+        world.poll(COMMAND);
+        assert!(world.run_until(|it| it.store.paid.len() == 2));
+        assert_eq!(world.store.fault.is_none(), waits, "{:?}", world.store.fault);
+    }
+}
+
 /// A proxy that has begun to close its purse for a large call, while a small one runs there.
 fn closing_beside_a_call(mistake: Option<Mistake>) -> World {
     let mut world = funded(20 * DOLLAR, true);
