@@ -150,6 +150,7 @@ impl Session {
         self.keep_time();
         self.wind_up();
         while !self.socket.is_writing()
+            && !self.meter.awaits_settings(self.began.elapsed())
             && (self.meter.is_covered() || !self.is_open())
             && let Some(line) = self.inbox.line()
         {

@@ -202,6 +202,11 @@ impl<T> SocketMeter<T> {
         self.worst().saturating_mul(count).saturating_add(time)
     }
 
+    /// Whether a response could yet begin as audio that has no price, which is the API's default.
+    pub fn awaits_settings(&self, now: Duration) -> bool {
+        !self.terms[0].speaks && !self.realtime.is_set_up && now < limits::SET_UP_TIME
+    }
+
     /// Whether more work may begin.
     pub fn is_covered(&self) -> bool {
         self.cover.for_new_work() >= self.needed()

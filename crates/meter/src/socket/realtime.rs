@@ -37,6 +37,8 @@ const MODALITIES: [&str; 2] = ["output_modalities", "modalities"];
 pub(super) struct Realtime {
     pub running: Running,
     line: SessionLine,
+    /// The server has shown the session's settings.
+    pub is_set_up: bool,
     /// The models that the app has named for transcription, newest first.
     scribes: Vec<(String, Schedule)>,
     /// While the server says that it transcribes: the name of that model.
@@ -191,6 +193,7 @@ impl Realtime {
         let scribes_rates = self.scribes_rates(opened);
         match text(member(message, "type")?)? {
             kind @ (b"session.created" | b"session.updated") => {
+                self.is_set_up = true;
                 let session = member(message, "session")?;
                 let scribe = TRANSCRIPTION.into_iter().find_map(|path| at(session, path));
                 self.scribe =

@@ -201,16 +201,14 @@ impl Way {
                 Ok(session) => session,
                 Err(cause) => return refuse(wallet.explain(&cause)).await,
             };
-        // A gateway of 0.4.0 goes on for ever.
-        let mut given_up = pin!(async {
-            finish.cancelled().await;
-            _ = sender.send(Session::FINISH).await;
-            sleep(limits::LINGER_TIME).await
-        });
+        let mut asking = pin!(finish.cancelled().then(|()| sender.send(Session::FINISH)).fuse());
+        // A gateway of 0.4.0 goes on for ever. Any other may be behind a line that is down for a while.
+        let mut given_up = pin!(finish.cancelled().then(|()| sleep(limits::DRAIN_TIME)));
         let (name, mut has_begun, mut ready) = (to_raw_value(&name).ok()?, false, Vec::new());
         loop {
             let heard = tokio::select! {
                 biased;
+                _ = &mut asking => continue,
                 heard = receiver.recv() => heard?,
                 () = &mut given_up => return None,
             };
