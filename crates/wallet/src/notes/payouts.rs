@@ -29,7 +29,7 @@ pub(crate) async fn withdraw(wallet: &Wallet, order: &Order) -> Result<Result<Vo
             Some(Told::Withdrawn(Withdrawn::Voucher(voucher))) => Ok(Ok(voucher)),
             Some(Told::Withdrawn(Withdrawn::Refused(refusal))) => Ok(Err(refusal)),
             Some(Told::Withdrawn(Withdrawn::NeedsOffer)) => {
-                most = Some(wallet.largest_payout().await?);
+                most = Some(wallet.offer_for(&order.payee).await?);
                 continue;
             }
             None if device.peek(|inner| inner.trouble.is_none()) => Ok(Err(Refusal::HeldUp)),

@@ -77,13 +77,6 @@ impl Wallet {
         let state = self.home.state.snapshot().await?;
         let is_known = state.lanes.withdrawal(payee).is_some()
             || saved_in_purses(self, &state, payee)?.is_some();
-        // An earlier release may have made a payout for it.
-        if let Some(spelt) = payee.unmasked().filter(|_| !is_known) {
-            return Err(Error::Input(format!(
-                "nothing was withdrawn, since the reference has characters that do not show as what they \
-                 are: {spelt}. Type it in place of pasting it"
-            )));
-        }
         let (instead_of, is_recalled) = match which {
             WhichPayout::InsteadOf(former) => (Some(former), false),
             WhichPayout::Any => (state.instead_of.get(payee).cloned(), true),
@@ -177,7 +170,7 @@ impl Wallet {
                 Action::AskForOffer if is_by_notes => {
                     return Box::pin(self.fulfil_from_purses(&run.order, fee)).await;
                 }
-                Action::AskForOffer => run.offered(self.largest_payout().await?),
+                Action::AskForOffer => run.offered(self.offer_for(&payee).await?),
                 Action::Prove(payout, proof) => {
                     proofs.next().ok_or(Error::NoVoucher("the lanes kept changing".into()))?;
                     match proof {
@@ -368,6 +361,18 @@ impl Wallet {
                 Ok(if is_redeemed { Fate::Redeemed } else { Fate::Dead })
             }
         }
+    }
+
+    /// The largest new payout for `payee`. A reference that looks like another is refused only here, since an
+    /// earlier release may have made a payout for it.
+    pub(crate) async fn offer_for(&self, payee: &Payee) -> Result<Money> {
+        if let Some(spelt) = payee.unmasked() {
+            return Err(Error::Input(format!(
+                "nothing was withdrawn, since the reference has characters that do not show as what they \
+                 are: {spelt}. Type it in place of pasting it"
+            )));
+        }
+        self.largest_payout().await
     }
 
     pub(crate) async fn largest_payout(&self) -> Result<Money> {
