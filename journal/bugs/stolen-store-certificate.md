@@ -31,3 +31,13 @@ The runbook says to revoke and run `rotate --now`.
 `crates/sim/tests/scenes/liars.rs` and `a_peer_can_file_no_record_further_ahead_than_a_gateway_can` cover what was closed.
 
 **Cost.** A node that is cut off from the ledger while a horizon rises cannot be read by its peers until it is back.
+
+## A further design, checked against the code
+
+A model read the store against this design, and built none of it: gateways put a MAC on each claim, accept and decided mark, and quorums become four of five.
+
+- **MACs end forged states, and not minting.** They would turn the expected failure green while a liar could still grant two real spends of one ticket. So they must not land before a test of that.
+- **A MAC has no cheap place.** A paid call's state is a head of 32 bytes, and any annex makes it a *long* state, which disks keep apart. Tables have fixed entries of 73 bytes. It takes new formats of the log, tables, sealed files and links, and replicas of 0.4.0 would drop it when they copy.
+- **Replicas decide orphans themselves** (`Replica::sweep`), and have no key. If only gateways propose, the refund within 10 s and the horizon (S10) come to depend on a gateway.
+- **One answer of `Decided` ends an operation** (`coordinator/operation.rs`). It would have to be passed over if its MAC fails. But a replica keeps one settlement for a key and takes a peer's word for it, so a liar could put a forged one on every honest replica first, and the lane would be lost in place of doubled.
+- **Four of five** shares an honest replica, but survives only one dead node, so it takes five regions to survive the loss of one. `majority` is used in 50 places in the store's rules and the map, and benching, covers, waivers and reopening each argue from it. The default cluster has three nodes, where no quorum but all three will do.

@@ -49,3 +49,18 @@ We weighed it once more when notes became the default, and it stays. Besides tha
 A mistake there makes the audit wrong, and the audit is what shows a thief's minting.
 
 **Test.** `nor_do_the_amounts_on_a_disk_pair_one_wallets_calls` is expected to fail. `with_notes_no_disk_pairs_calls_by_their_reserves` prints the table above.
+
+## A further design, checked against the code
+
+A model read the store against this design, and built none of it: close an epoch as S10 does, save its totals, seal it with charges of zero, and have gateways pad the charges of open epochs under a key that store nodes lack.
+
+| Part | What the code says |
+|---|---|
+| Closing as S10 does | S10 closes by *floor*, and then refuses such floors. A renewal's floor is a lifetime back, so that cannot close a young epoch. It takes a new closing by *filing epoch*, with its own place in the map and in views |
+| Late records keep their charges | A recovery files under the claim's epoch, and so does a gateway that is cut off from the ledger. Lateness must be part of the decided value, or one replica counts a record in the saved totals and another adds it again |
+| Comparing by count and fingerprint | `Totals` is compared whole, `charged` included, in `Cursors::next_span` and `after`, and cursors are stored. A replica of 0.4.0 would never match a sealed peer, and would read it for ever |
+| Charges of zero | `sealed_block.rs` packs charges by width, so the format needs no change and shrinks. Before notes the refund is not masked and reserves are public tiers, so the refund gives the charge away |
+| Pads that the audit takes off | A pad must follow from the store key, and the audit sees only sums. A pad that is linear in the key comes off with `fingerprint`, and would pass `stored-charges-pair-calls`. But charges are small and many are the base fee, so a few records give the pad away. A real pad needs every key sent to the auditor, 14 bytes for each call or 300 GB a day at full load, before each epoch is pruned. Observers would need the key, and sweeps have none |
+
+The first four would cut a lifetime of charges to the open epochs, and are the step to build, in the simulator first. They would not turn either test green, since both read a live epoch.
+No pad can meet the promise against the provider, who has the key.

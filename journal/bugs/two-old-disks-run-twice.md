@@ -28,3 +28,7 @@ as long as the ledger is down. Closing it would put the ledger on the path of ev
 
 **Cost.** A start asks the ledger one more question. A busy cluster adds up to ten small entries a second to the ledger's log, which show in which seconds a node voted.
 The store's log has format 3, so going back needs an empty directory. A node is protected once it and every ledger node are upgraded.
+
+**Checked again.** `two_copies_from_after_their_last_marks_grant_no_second_claim` now shows what remains, and is expected to fail. A grant is on two disks of three, and if both go back before any peer or the ledger has heard of it, no node holds a trace.
+So only a third write before the backend runs can close the window: all three replicas, or [four of five](stolen-store-certificate.md#a-further-design-checked-against-the-code). The first refuses calls whenever a node is down. Neither was built.
+A cheaper step would have each reply carry the replica's count of votes, and running gateways show the highest that they have seen at a rejoin. It would fail only if those gateways restart too, but needs a new version of the store's protocol.

@@ -64,6 +64,13 @@ fn no_claim_at_a_home_is_refused_while_nodes_restart_in_turn() {
     assert_eq!(run(HOME_SEEDS + 9524..HOME_SEEDS + 9525).violations, []);
 }
 
+/// One gateway still says that the home is closing, 7 s after its last map. The seed skews clocks.
+#[test]
+#[should_panic(expected = "cannot get their refunds")]
+fn every_gateway_heeds_a_closing_in_time() {
+    assert_eq!(run(HOME_SEEDS + 9011..HOME_SEEDS + 9012).violations, []);
+}
+
 /// In this seed a node starts just after a rollback into a restore, whose first map lacked that node.
 #[test]
 fn a_node_that_starts_during_a_restore_waits_for_a_map_with_its_name() {

@@ -47,6 +47,23 @@ fn two_earlier_copies_do_not_vouch_for_each_other_even_if_the_operator_does() {
     assert!([x, y].iter().all(|pid| stage.votes(*pid) && !stage.grants(*pid, B)));
 }
 
+/// To the ledger and to the third replica, this is a power cut in which nothing was granted.
+#[test]
+#[should_panic(expected = "a spend runs twice")]
+fn two_copies_from_after_their_last_marks_grant_no_second_claim() {
+    let mut stage = Stage::new(3, 0);
+    let copies = [X, Y].map(|pid| stage.backup(pid));
+    let marks = stage.marks.clone();
+    assert!(stage.grants(X, A) && stage.grants(Y, A));
+    stage.marks = marks;
+    let [x, y] = [X, Y].map(|pid| stage.restore(pid, &copies[pid]));
+    stage.talk(&[x, y, Z], A_WHILE);
+    assert!(
+        ![x, y].iter().all(|it| stage.votes(*it) && stage.grants(*it, B)),
+        "a spend runs twice"
+    );
+}
+
 #[test]
 fn one_start_on_empty_mounts_does_not_condemn_the_true_disks() {
     let mut stage = Stage::new(3, 0);
