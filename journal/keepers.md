@@ -58,3 +58,4 @@ With 300 store nodes, that is one in a hundred of the cuts that kill one node. W
 ## What is left
 
 With every list lost, and a backup from before a rotation, a refunded voucher can still be replayed. Gateways that kept running used to prevent that, if they were near enough. It takes most disks of both the ledger and shard 0.
+[Spares and a hold](bugs/refunded-voucher-is-paid-too.md) came later.

@@ -9,7 +9,7 @@ Two tickets for one payout mint if the older can be filed below the other's floo
 |---|---|
 | Is first asked about while its generation lasts | The epoch before that, which the ledger records |
 | Is first asked about later | The generation's last. That needs no record, so no cap on records can stop a crossing |
-| Has no record, and the lists were lost | Its own |
+| Has no record, and the lists were lost | Its own, until [a later fix](bugs/late-wallet-loses-voided-voucher.md) bounded the doubt |
 
 ## The model
 

@@ -25,3 +25,4 @@ One idea is left, for the moment before the copy alone, and was not built. The l
 That takes a new entry in the log. Every wallet with an open payout would then be unable to cross, and so to pay, while shard 0's members cannot write the file or the ledger fails before their report.
 
 **How it ended.** That idea became the [keepers](../keepers.md). Only the loss of every list is left.
+Such a voucher is now [held in doubt](refunded-voucher-is-paid-too.md).

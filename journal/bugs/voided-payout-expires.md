@@ -57,3 +57,5 @@ A second ticket is safe only if its spend is sure to find a spend of the first, 
 | File a note in the store at every telling, to outlive a restore | Gateways of 0.3.0 file none, and a note can be pruned as soon as the payout is, which is when it would be needed |
 
 So `balance` still gives the date.
+
+[A later fix](late-wallet-loses-voided-voucher.md) mended most of this for generations of notes.

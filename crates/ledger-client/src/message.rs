@@ -92,6 +92,7 @@ impl Request {
             Self::Keeper(_) | Self::FollowMap(..) | Self::BackupSteps(_) => 4,
             Self::Present(..) | Self::Presences | Self::WatchHomes(_) => 4,
             Self::Payouts(PayoutQuestion::Return(..) | PayoutQuestion::ToldBefore(_)) => 4,
+            Self::Payouts(PayoutQuestion::ReturnOf(..) | PayoutQuestion::Confirm(_)) => 5,
             _ => OLDEST_SPOKEN,
         }
     }

@@ -42,6 +42,10 @@ pub enum PayoutQuestion {
     Return(Unpaid, IfOpen),
     /// The page of tellings that ends before this position.
     ToldBefore(u64),
+    /// As `Return`, with the payout's epoch.
+    ReturnOf(Unpaid, IfOpen, Epoch),
+    /// As `Replay`, for redemptions that are known to have taken effect.
+    Confirm(Vec<Voucher>),
 }
 
 /// Variants are only ever added, at the end.
@@ -59,6 +63,8 @@ pub enum PayoutAnswer {
     Recalled(bool),
     /// With the position before which there may be more.
     Told(Tellings, u64),
+    /// To `Return`: ask `ReturnOf`.
+    Undated,
 }
 
 /// What a void does if the payout may be too old for its money to return. A voucher does not show its age.
@@ -161,8 +167,19 @@ impl LedgerClient {
     }
 
     /// Either, for a generation of notes.
-    pub async fn give_back(&self, payout: Unpaid, how: IfOpen) -> Result<Option<Closure>, Error> {
-        self.closure(PayoutQuestion::Return(payout, how)).await
+    pub async fn give_back(
+        &self,
+        payout: Unpaid,
+        how: IfOpen,
+        made_in: Epoch,
+    ) -> Result<Option<Closure>, Error> {
+        match self.ask_payouts(PayoutQuestion::Return(payout, how)).await? {
+            PayoutAnswer::Closed(closed) => Ok(closed),
+            PayoutAnswer::Undated => {
+                self.closure(PayoutQuestion::ReturnOf(payout, how, made_in)).await
+            }
+            _ => Err(Error::Mismatch),
+        }
     }
 
     async fn closure(&self, question: PayoutQuestion) -> Result<Option<Closure>, Error> {
@@ -245,9 +262,14 @@ impl LedgerClient {
         self.verdicts(PayoutQuestion::Redeem(voucher)).await?.pop().ok_or(Error::Mismatch)
     }
 
-    /// Tells a restored ledger of vouchers that were redeemed. Operator or billing only.
+    /// Tells a restored ledger of vouchers that were sent to be redeemed. Operator or billing only.
     pub async fn replay(&self, vouchers: &[Voucher]) -> Result<Vec<Verdict>, Error> {
         self.in_batches(vouchers, PayoutQuestion::Replay).await
+    }
+
+    /// The same for those that are to be paid even if they could have lapsed.
+    pub async fn replay_confirmed(&self, vouchers: &[Voucher]) -> Result<Vec<Verdict>, Error> {
+        self.in_batches(vouchers, PayoutQuestion::Confirm).await
     }
 
     /// The same for vouchers that were voided.

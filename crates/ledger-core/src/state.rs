@@ -20,7 +20,7 @@ use crate::limits::{DATE_ERROR_MS, DATES, TICK_MS};
 use crate::map::MapFacts;
 use crate::payouts::{self, AppendStubs, Now, Pause, Payouts, Verdict};
 use crate::trail::{ShortTrail, Trail};
-use crate::{Calendar, FIRST_FORMAT, FORMAT, Format, NOTES_SINCE, checkpoints};
+use crate::{Calendar, FIRST_FORMAT, FORMAT, Format, GAPS_SINCE, NOTES_SINCE, checkpoints};
 
 /// The deposits themselves, which are the only part of the state that grows.
 pub trait Leaves {
@@ -346,7 +346,17 @@ impl State {
         let has_old_payouts = !ages.is_empty() && self.generations_age() >= ages.start;
         let (epoch, is_unsure) = (self.head().epoch, self.map.awaits_nodes());
         let has_notes = self.has_notes(generation);
-        Now { generation, epoch, time, is_unsure, has_old_payouts, has_notes }
+        let minds_gaps = self.format >= GAPS_SINCE;
+        Now {
+            generation,
+            epoch,
+            time,
+            is_unsure,
+            has_old_payouts,
+            has_notes,
+            lifetime: self.lifetime,
+            minds_gaps,
+        }
     }
 
     /// Whether the first payouts of this generation are too old for a void to bring their money back.

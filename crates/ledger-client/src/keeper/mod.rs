@@ -1,6 +1,6 @@
 //! A keeper: a store node that syncs the ledger's facts before the ledger reveals them (D1 to D8).
 //!
-//! Every store node runs this, and the ledger gives work only to those of shard 0. It needs neither a map
+//! Every store node runs this, and the ledger gives work only to those of shard 0 and a few spares. It needs neither a map
 //! nor a start, since the ledger gives those only after it has heard its keepers.
 
 mod files;

@@ -1,4 +1,4 @@
-//! The ledger reveals only what shard 0's nodes, its *keepers*, have synced (D1 to D8 in `docs/spec/ledger.md`).
+//! The ledger reveals only what shard 0's nodes, its *keepers*, have synced (D1 to D9 in `docs/spec/ledger.md`).
 //!
 //! Raft cannot notice that all of its disks have gone back, and a backup lacks whatever came after it. So
 //! each *fact* also goes to disks that are not the ledger's, and is *kept* once a majority of them has it.
@@ -16,7 +16,7 @@ use std::io;
 use std::sync::Arc;
 
 use quietmeter_protocol::{Chain, Epoch, Head, HomeList, Schedule};
-use quietmeter_shardmap::{Command, ShardId, Version};
+use quietmeter_shardmap::{Command, Duty, ShardId, Version};
 use serde::{Deserialize, Serialize};
 
 pub use self::hearing::{Hearing, Keeper, Record, Ruling, Standing, Vouch, Vouching, Wait};
@@ -27,6 +27,8 @@ use crate::state::State;
 
 /// The shard whose nodes are the keepers.
 pub const KEEPERS: ShardId = ShardId(0);
+/// So many other store nodes get the keepers' record too.
+const SPARES: usize = 3;
 /// A ledger of an earlier format counts no facts, so none waits.
 pub const KEPT_SINCE: Format = 4;
 
@@ -192,6 +194,14 @@ impl State {
     pub fn is_keeper(&self, name: &str) -> bool {
         self.keepers().iter().flatten().any(|(keeper, _)| keeper == name)
             || self.added.keeping.roll.as_ref().is_some_and(|roll| roll.named.contains_key(name))
+    }
+
+    /// Whether it is a keeper or a *spare*. Nothing waits for a spare's copy, but a restore that has lost the
+    /// keepers' goes on from it, and so lacks moments where a backup lacks hours (D9).
+    pub fn is_given_the_record(&self, name: &str) -> bool {
+        let serving = self.map.nodes().filter(|(_, node)| node.duty == Duty::Serving);
+        let others = serving.map(|(_, node)| &node.spec.name).filter(|it| !self.is_keeper(it));
+        self.is_keeper(name) || others.take(SPARES).any(|spare| spare == name)
     }
 
     /// Whether this is a restored ledger that has yet to take the keepers' list (D6).
@@ -372,7 +382,7 @@ impl State {
     /// The list has all that was closed before `epoch`, and may lack anything since.
     fn doubt_list(&mut self, epoch: Epoch) {
         let mut then = self.now();
-        then.generation = self.added.schedule.of(epoch);
+        (then.generation, then.epoch) = (self.added.schedule.of(epoch), epoch);
         self.added.payouts.note_whole_generations(then);
         self.added.payouts.pause(Pause::Restored);
     }

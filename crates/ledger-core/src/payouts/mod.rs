@@ -3,6 +3,7 @@
 //! The redemptions and voids only grow, so they lie beside the state as the deposits do. `serve` checks a voucher's signature before
 //! anything of it enters the log.
 
+mod replays;
 mod returns;
 mod tellings;
 mod terms;
@@ -15,11 +16,11 @@ use std::io;
 use quietmeter_protocol::{Epoch, Generation, Money, PaidTo, Voucher, VoucherId};
 use serde::{Deserialize, Serialize};
 
-pub use self::returns::{Return, Tellings};
+pub use self::returns::{Asked, Return, Tellings};
 pub use self::terms::{
     Fate, IfOpen, Pause, PayoutSetting, Redemption, Unpaid, Verdict, Voids, VoucherRefusal,
 };
-use crate::{Format, NOTES_SINCE};
+use crate::{Format, GAPS_SINCE, NOTES_SINCE};
 
 const HOUR_MS: u64 = 3_600_000;
 /// The daily limit counts this hour and so many before it, which covers any 24 hours.
@@ -150,6 +151,10 @@ pub enum Entry {
     Tell(Unpaid, Option<Epoch>),
     /// A gateway asks about a payout of a generation of notes (W12).
     Return(Unpaid, IfOpen),
+    /// The same with the payout's epoch, which matters once the lists have been lost.
+    ReturnOf(Unpaid, IfOpen, Epoch),
+    /// A replay of redemptions that billing knows to have taken effect.
+    Confirm(Vec<Stub>),
 }
 
 impl Entry {
@@ -164,6 +169,7 @@ impl Entry {
             | Self::Renew(..)
             | Self::Tell(..) => 3,
             Self::Return(..) => NOTES_SINCE,
+            Self::ReturnOf(..) | Self::Confirm(_) => GAPS_SINCE,
         }
     }
 }
@@ -181,6 +187,9 @@ pub struct Now {
     pub has_old_payouts: bool,
     /// It is one of notes. So are all that follow.
     pub has_notes: bool,
+    pub lifetime: Epoch,
+    /// The ledger's format is at least [`GAPS_SINCE`].
+    pub minds_gaps: bool,
 }
 
 /// Stored as JSON, so a field can be added, and must never be renamed.
@@ -204,6 +213,12 @@ pub struct Payouts {
     /// During a restore's pause: no redemption of an earlier generation than this has been forgotten.
     #[serde(skip_serializing_if = "Option::is_none")]
     whole_before: Option<Generation>,
+    /// Likewise, the epoch of the last state that is not lost.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    whole_until: Option<Epoch>,
+    /// Some of the replayed vouchers that are in doubt. The pause lasts until each is paid or voided.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    undecided: Vec<VoucherId>,
     /// A restore may have lost gateways' voids of this generation, so payouts stay off while it lasts.
     #[serde(skip_serializing_if = "Option::is_none")]
     off_during: Option<Generation>,
@@ -212,6 +227,9 @@ pub struct Payouts {
     /// The generations of notes whose tellings may have been lost with the lists (W12).
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     doubted: BTreeSet<Generation>,
+    /// When those were made. A loss under an earlier format has no entry.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    gaps: BTreeMap<Generation, returns::Gap>,
 }
 
 impl Payouts {
@@ -225,6 +243,9 @@ impl Payouts {
     /// For a restore, before it applies entries that the lost ledger may never have committed.
     pub fn note_whole_generations(&mut self, now: Now) {
         self.whole_before = Some(self.first_unended(now));
+        if self.pause != Some(Pause::Restored) {
+            self.whole_until = now.minds_gaps.then_some(now.epoch);
+        }
     }
 
     /// The first generation whose redemptions the ledger may not have in full. Any other voucher of an
@@ -371,8 +392,10 @@ impl Payouts {
                 Ok(Redemption::Redeemable) => self.record(stub, now, stubs)?,
                 other => other,
             }],
-            Entry::Replay(all) => {
-                all.iter().map(|stub| self.replay(stub, now, stubs)).collect::<io::Result<_>>()?
+            Entry::Replay(all) | Entry::Confirm(all) => {
+                let is_confirmed = matches!(entry, Entry::Confirm(_)) || !now.minds_gaps;
+                let replay = |stub| self.replay(stub, is_confirmed, now, stubs);
+                all.iter().map(replay).collect::<io::Result<_>>()?
             }
             Entry::Recall(ended) => {
                 if self.pause == Some(Pause::Restored) && self.ended_before(ended.next) == *ended {
@@ -390,8 +413,12 @@ impl Payouts {
             Entry::Tell(unpaid, renewed_in) => {
                 self.tell(*unpaid, *renewed_in, now, stubs).map(|()| Vec::new())?
             }
-            Entry::Return(unpaid, if_open) => {
-                self.give_back(unpaid, *if_open, now, stubs).map(|()| Vec::new())?
+            &Entry::Return(payout, how) => self
+                .give_back(&Asked { payout, how, made_in: None }, now, stubs)
+                .map(|()| Vec::new())?,
+            &Entry::ReturnOf(payout, how, epoch) => {
+                let asked = Asked { payout, how, made_in: Some(epoch) };
+                self.give_back(&asked, now, stubs).map(|()| Vec::new())?
             }
             Entry::Remind(all) => {
                 let mut verdicts = Vec::new();
@@ -406,28 +433,11 @@ impl Payouts {
                 verdicts
             }
             Entry::ReplayVoids(all) => {
-                let replay = |unpaid: &Unpaid| match self.repeated_void(&unpaid.id, stubs)? {
-                    Some(repeat) => Ok(repeat),
-                    None if self.pause == Some(Pause::Restored) => {
-                        self.record_void(&Stub::void(Voider::Billing, unpaid), now, stubs)
-                    }
-                    None => Ok(Err(VoucherRefusal::NotReplaying)),
-                };
+                let replay = |unpaid| self.replay_void(unpaid, now, stubs);
                 all.iter().map(replay).collect::<io::Result<_>>()?
             }
         };
         Ok(Ok(verdicts))
-    }
-
-    /// It may have been paid already, so only knowing that it was not can refuse it: not the limit, nor
-    /// a switch that came after the backup.
-    fn replay(&mut self, stub: &Stub, now: Now, to: &mut impl AppendStubs) -> io::Result<Verdict> {
-        Ok(match self.repeat(stub, to)? {
-            Some(repeat) => repeat,
-            None if self.pause != Some(Pause::Restored) => Err(VoucherRefusal::NotReplaying),
-            None if stub.generation < self.first_unended(now) => Err(VoucherRefusal::Lapsed),
-            None => self.record(stub, now, to)?,
-        })
     }
 
     fn repeat(&self, stub: &Stub, stubs: &impl Stubs) -> io::Result<Option<Verdict>> {
@@ -440,6 +450,7 @@ impl Payouts {
 
     fn close(&mut self, stub: &Stub, to: &mut impl AppendStubs) -> io::Result<()> {
         assert!(to.stub(&stub.id, self.tally.count)?.is_none(), "a payout has one fate");
+        self.undecided.retain(|id| *id != stub.id);
         to.append_stub(&mut self.tally, stub)
     }
 
@@ -516,6 +527,13 @@ impl Payouts {
             }
             PayoutSetting::Resume { .. } if now.is_unsure => {
                 return Err(UNFINISHED_RESTORE.into());
+            }
+            PayoutSetting::Resume { .. } if !self.undecided.is_empty() => {
+                return Err(
+                    "some replayed vouchers are in doubt, and their wallets would get back money that \
+                     billing may have paid: replay each again, with --confirmed or with --voids"
+                        .into(),
+                );
             }
             PayoutSetting::Resume { redemptions: None } => {
                 return Err(format!(

@@ -2,7 +2,8 @@
 //!
 //! Two tickets for one payout mint if the older can be filed below the other's floor. So the epoch is
 //! recorded before anyone is told of it, or else follows from the switch. Once the lists have been lost, a
-//! second ticket cannot be ruled out. It then has the payout's own epoch, and is filed too late to be missed.
+//! second ticket cannot be ruled out. It then has an epoch that no lost ticket's is below, and is filed too late
+//! to be missed.
 
 #[cfg(test)]
 mod model;
@@ -14,7 +15,31 @@ use quietmeter_protocol::{Epoch, Generation, Money, VoucherId};
 use serde::{Deserialize, Serialize};
 
 use super::tellings::beside;
-use super::{AppendStubs, IfOpen, Now, Pause, Payouts, Stub, Stubs, Unpaid, Voider};
+use super::{AppendStubs, Entry, IfOpen, Now, Pause, Payouts, Stub, Stubs, Unpaid, Voider};
+
+/// A gateway's question about a payout.
+#[derive(Clone, Copy, Debug)]
+pub struct Asked {
+    pub payout: Unpaid,
+    pub how: IfOpen,
+    /// The payout's own epoch, which the ledger is told only after [`Return::Undated`].
+    pub made_in: Option<Epoch>,
+}
+
+impl From<Asked> for Entry {
+    fn from(Asked { payout, how, made_in }: Asked) -> Self {
+        made_in.map_or(Self::Return(payout, how), |epoch| Self::ReturnOf(payout, how, epoch))
+    }
+}
+
+/// Bounds the tellings that were lost: none named an epoch before `first`, or was of a payout after `last`.
+///
+/// Stored as JSON, so a field must never be renamed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Gap {
+    first: Epoch,
+    last: Epoch,
+}
 
 /// How a payout of a generation of notes stands.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -24,6 +49,8 @@ pub enum Return {
     Untold,
     /// The ledger may have forgotten how it ended, and waits for the operator.
     Unknown,
+    /// It depends on whether the payout was made before the lists were lost.
+    Undated,
     Redeemed(Stub),
     /// Its ticket names this epoch, or its own if that is later or there is none.
     In(Option<Epoch>),
@@ -61,7 +88,7 @@ impl Payouts {
     /// `last` is the last epoch of the payout's generation, if that has an end.
     pub fn returned(
         &self,
-        payout: &Unpaid,
+        asked @ Asked { payout, .. }: &Asked,
         last: Option<Epoch>,
         now: Now,
         stubs: &impl Stubs,
@@ -78,18 +105,29 @@ impl Payouts {
             Some(told) => Return::In(told.renewed_in()),
             // A gateway that lags could still file a ticket of the payout's own epoch below a lost one's floor.
             None if self.pause == Some(Pause::Restored) && !has_ended => Return::Unknown,
+            None if asked.made_in.is_none() && self.gaps.contains_key(&payout.generation) => {
+                Return::Undated
+            }
             None if stub.is_none() && !has_ended => Return::Open,
-            None if self.doubted.contains(&payout.generation) => Return::In(None),
+            None if let Some(epoch) = self.epoch_in_doubt(asked) => Return::In(epoch),
             None if has_ended => Return::In(Some(last.expect("the generation has ended"))),
             None => Return::Untold,
         })
     }
 
-    /// Whether [`Entry::Return`](super::Entry::Return) would change anything.
-    pub fn would_give_back(&self, found: Return, payout: &Unpaid, how: IfOpen, now: Now) -> bool {
-        let is_doubted = self.doubted.contains(&payout.generation);
-        let voids = how == IfOpen::Void || how == IfOpen::Renew && !is_doubted;
-        payout.generation == now.generation
+    /// `None` unless the payout may have a ticket that was lost. Otherwise, what [`Return::In`] has for it.
+    fn epoch_in_doubt(&self, Asked { payout, made_in, .. }: &Asked) -> Option<Option<Epoch>> {
+        let gap = self.gaps.get(&payout.generation);
+        let is_later = gap.is_some_and(|gap| *made_in > Some(gap.last));
+        (self.doubted.contains(&payout.generation) && !is_later).then_some(gap.map(|it| it.first))
+    }
+
+    /// Whether the question's [`Entry`] would change anything.
+    pub fn would_give_back(&self, found: Return, asked: &Asked, now: Now) -> bool {
+        let is_alive = |epoch: Epoch| now.epoch < epoch.saturating_add(now.lifetime);
+        let can_renew = self.epoch_in_doubt(asked).is_none_or(|it| it.is_some_and(is_alive));
+        let voids = asked.how == IfOpen::Void || asked.how == IfOpen::Renew && can_renew;
+        asked.payout.generation == now.generation
             && (found == Return::Untold
                 || found == Return::Open && voids && self.takes_old_voids(now))
     }
@@ -98,35 +136,42 @@ impl Payouts {
     /// between, and gateways may since have copied a list that lacks this telling.
     pub(super) fn give_back(
         &mut self,
-        payout: &Unpaid,
-        how: IfOpen,
+        asked @ Asked { payout, .. }: &Asked,
         now: Now,
         stubs: &mut impl AppendStubs,
     ) -> io::Result<()> {
         if payout.generation != now.generation {
             return Ok(());
         }
-        let found = self.returned(payout, None, now, stubs)?;
-        if !self.would_give_back(found, payout, how, now) {
+        let found = self.returned(asked, None, now, stubs)?;
+        if !self.would_give_back(found, asked, now) {
             return Ok(());
         }
         let told = match found {
             Return::Untold => Unpaid { id: beside(&payout.id), amount: Money::ZERO, ..*payout },
             _ => *payout,
         };
-        let stub = match self.doubted.contains(&payout.generation) {
-            true => Stub::void(Voider::Gateway, &told),
-            // Never the present epoch. After a loss of the lists, a ticket of the payout's own could
-            // still be filed in the one before.
-            false => Stub::renewal(&told, now.epoch - 1),
+        // Never the present epoch. After a loss of the lists, an older ticket could still be filed in the
+        // one before.
+        let stub = match self.epoch_in_doubt(asked).unwrap_or(Some(now.epoch - 1)) {
+            Some(epoch) => Stub::renewal(&told, epoch),
+            None => Stub::void(Voider::Gateway, &told),
         };
         self.record_void(&stub, now, stubs).map(drop)
     }
 
     /// For the end of a pause for lost lists.
     pub(super) fn doubt_returns(&mut self, now: Now) {
-        if now.has_notes {
-            self.doubted.extend(self.first_unended(now)..=now.generation);
+        // A telling names the epoch before, and a node's file can be in one that was never kept.
+        let first = self.whole_until.unwrap_or(0).saturating_sub(2);
+        for generation in (self.first_unended(now)..=now.generation).filter(|_| now.has_notes) {
+            let first = match self.doubted.insert(generation) {
+                true => first,
+                false => self.gaps.get(&generation).map_or(0, |earlier| earlier.first.min(first)),
+            };
+            if now.minds_gaps {
+                self.gaps.insert(generation, Gap { first, last: now.epoch });
+            }
         }
     }
 

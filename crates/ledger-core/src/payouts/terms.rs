@@ -106,6 +106,11 @@ pub enum VoucherRefusal {
          `even_if_expired` in the API"
     )]
     MayHaveExpired,
+    #[error(
+        "its wallet may have had this payout back, unless the lost ledger redeemed it first. Replay it \
+         with --confirmed, or `confirmed` in the API, to pay it, or as a void to leave it unpaid"
+    )]
+    InDoubt,
 }
 
 /// The outcome for one voucher.

@@ -138,6 +138,30 @@ fn gateways_void_only_in_an_old_generation_and_only_so_many_a_day() {
 }
 
 #[test]
+fn a_replay_that_may_have_been_refunded_is_held_until_billing_decides_it() {
+    let endings: [fn(&mut Now); 2] = [|now| now.generation = 1, |now| now.has_old_payouts = true];
+    for end in endings {
+        let (mut rig, [early, paid, unpaid]) =
+            (Rig::open(), [1, 2, 3].map(|it| stub(0, it, "1", "a")));
+        rig.set(PayoutSetting::Off).unwrap();
+        rig.2.minds_gaps = true;
+        rig.restore();
+        assert_eq!(rig.replay(early), Ok(Redemption::Redeemed));
+        end(&mut rig.2);
+        assert_eq!([paid, unpaid].map(|it| rig.replay(it)), [Err(VoucherRefusal::InDoubt); 2]);
+        let resume = PayoutSetting::Resume { redemptions: Some(1) };
+        for decision in [Entry::Confirm(vec![paid]), Entry::ReplayVoids(vec![unpaid.into()])] {
+            assert!(rig.set(resume).unwrap_err().contains("in doubt"));
+            assert_eq!(rig.fate(unpaid), Fate::Open);
+            assert!(rig.apply(decision).unwrap()[0].is_ok());
+        }
+        rig.set(resume).unwrap();
+        let fates = [Ok(Redemption::AlreadyRedeemed), Err(VoucherRefusal::Lapsed)];
+        assert_eq!([paid, unpaid].map(|it| rig.redeem(it)), fates);
+    }
+}
+
+#[test]
 fn a_restored_ledger_voids_only_what_billing_replays() {
     let (mut rig, paid, unpaid) = (Rig::open(), stub(0, 1, "1", "a"), stub(0, 2, "2", "b"));
     let replay =

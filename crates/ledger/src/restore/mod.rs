@@ -89,7 +89,10 @@ pub async fn restore<F: Future<Output = Option<Bytes>>>(
             io::copy(&mut fs::File::open(file)?, &mut draft.file())?;
             let disk = Disk::open(draft.path(), Purpose::Backup)?;
             let (mut state, log) = read(config, &disk).await?;
-            state.added.payouts.note_whole_generations(state.now());
+            // The restored ledger has the newest format, whichever its file had.
+            let mut then = state.now();
+            then.minds_gaps = true;
+            state.added.payouts.note_whole_generations(then);
             // The log's payouts are left out, so the list is as it was before the log.
             let is_backup = disk.read(Reading::get).await? == Some(Purpose::Backup);
             let recovery = state.added.keeping.to_recover(is_backup);

@@ -65,6 +65,8 @@ struct ToVoid {
 #[serde(deny_unknown_fields)]
 struct Replayed {
     vouchers: Vec<Voucher>,
+    #[serde(default)]
+    confirmed: bool,
 }
 
 /// Why a whole request was turned down.
@@ -194,7 +196,7 @@ async fn route(
             judge(node, Presented { voucher }, void).await
         }
         (Method::POST, "/v1/vouchers/replay") => {
-            replay(node, read_order(node, caller, body).await?, Closed::Redeemed).await
+            replay(node, read_order(node, caller, body).await?, Closed::Sent).await
         }
         (Method::POST, "/v1/vouchers/replay-voids") => {
             replay(node, read_order(node, caller, body).await?, Closed::Voided).await
@@ -329,12 +331,13 @@ async fn judge(
 
 async fn replay(
     node: &Node,
-    Replayed { vouchers }: Replayed,
+    Replayed { vouchers, confirmed }: Replayed,
     how: Closed,
 ) -> Result<String, Rejection> {
     if vouchers.len() > BATCH {
         return Err(too_large(BATCH, "vouchers"));
     }
+    let how = if confirmed && matches!(how, Closed::Sent) { Closed::Redeemed } else { how };
     let verdicts = vouchers.iter().zip(payouts::replay(node, &vouchers, how).await?);
     let results = verdicts.map(|(voucher, verdict)| verdict_as_json(voucher, verdict));
     Ok(json!({"results": Vec::from_iter(results)}).to_string())

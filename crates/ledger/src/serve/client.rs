@@ -160,9 +160,7 @@ pub async fn answer(
         }
         Request::SealingKeys(asked) => sealing::for_gateway(&node, asked).map(Success::SealingKeys),
         Request::ReturnSealingKeys(ring) => sealing::take_back(&node, ring).await,
-        Request::Payouts(question) => {
-            payouts::answer(&node, question, caller.role == Role::Gateway && format < 4).await
-        }
+        Request::Payouts(question) => payouts::answer(&node, question, caller.role, format).await,
         Request::Calendar => {
             Ok(Success::Calendar(node.replica()?.current().await?.state.calendar()))
         }

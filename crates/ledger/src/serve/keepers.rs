@@ -83,7 +83,10 @@ async fn show(
     if counts {
         replica.keepers.hear(name, Some(keeper.clone()), state);
     }
-    if !counts || state.format < KEPT_SINCE || !(state.is_recovering() || state.is_keeper(name)) {
+    if !counts
+        || state.format < KEPT_SINCE
+        || !(state.is_recovering() || state.is_given_the_record(name))
+    {
         sleep(WATCH_HOLD).await;
         return Ok(None);
     }
@@ -96,7 +99,9 @@ async fn show(
     let state = &replica.applied().state;
     match replica.keepers.are_awaited() {
         true => Ok(Some(KeeperAnswer::HandBack(state.added.payouts.tally))),
-        false if state.is_keeper(name) => Ok(news(node, &keeper).await?.map(KeeperAnswer::Sync)),
+        false if state.is_given_the_record(name) => {
+            Ok(news(node, &keeper).await?.map(KeeperAnswer::Sync))
+        }
         false => Ok(None),
     }
 }

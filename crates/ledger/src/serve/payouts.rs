@@ -7,8 +7,11 @@ use quietmeter_ledger_client::{
     Closure, Fate, IfExpired, IfOpen, Pause, PayoutAnswer, PayoutQuestion, PayoutSetting,
     PayoutStatus, Unpaid, Verdict, VoucherRefusal,
 };
-use quietmeter_ledger_core::payouts::{Entry, Payouts, Return, Stub, UNFINISHED_RESTORE, Voider};
+use quietmeter_ledger_core::payouts::{
+    Asked, Entry, Payouts, Return, Stub, UNFINISHED_RESTORE, Voider,
+};
 use quietmeter_ledger_core::state::{Change, Outcome, State};
+use quietmeter_ledger_core::{Format, GAPS_SINCE};
 use quietmeter_protocol::{Epoch, Generation, Money, PaidTo, Voucher, VoucherId};
 use quietmeter_transport::Role;
 
@@ -26,20 +29,20 @@ pub fn is_allowed(role: Role, question: &PayoutQuestion) -> bool {
     match question {
         Status => matches!(role, Role::Gateway | Role::Billing | Role::Operator),
         Fate(..) | Close(_) | Renew(_) | Remind(_) | RedeemedBefore(_) => role == Role::Gateway,
-        Return(..) | ToldBefore(_) => role == Role::Gateway,
+        Return(..) | ReturnOf(..) | ToldBefore(_) => role == Role::Gateway,
         Recall(_) => matches!(role, Role::Gateway | Role::Store),
-        Check(_) | Redeem(_) | Replay(_) | Void(..) | ReplayVoids(_) | Voids => {
+        Check(_) | Redeem(_) | Replay(_) | Confirm(_) | Void(..) | ReplayVoids(_) | Voids => {
             matches!(role, Role::Billing | Role::Operator)
         }
         Set(_) | Backup(_) => role == Role::Operator,
     }
 }
 
-/// `is_outdated` says that a gateway of 0.3.1 asks.
-pub async fn answer(node: &Node, question: PayoutQuestion, is_outdated: bool) -> Response {
+/// `role` and `format` are the caller's.
+pub async fn answer(node: &Node, question: PayoutQuestion, role: Role, format: Format) -> Response {
     Ok(Success::Payouts(match question {
-        // Its wallets read no slips (W10), and would repeat a payout that an upgraded copy has made.
-        PayoutQuestion::Status if is_outdated => {
+        // Wallets of 0.3.1 read no slips (W10), and would repeat a payout that an upgraded copy has made.
+        PayoutQuestion::Status if role == Role::Gateway && format < 4 => {
             PayoutAnswer::Status(PayoutStatus { daily_limit: None, ..status(node).await? })
         }
         PayoutQuestion::Status => PayoutAnswer::Status(status(node).await?),
@@ -53,7 +56,15 @@ pub async fn answer(node: &Node, question: PayoutQuestion, is_outdated: bool) ->
             PayoutAnswer::Closed(close_for_gateway(node, payout, true).await?)
         }
         PayoutQuestion::Return(payout, how) => {
-            PayoutAnswer::Closed(give_back(node, payout, how).await?)
+            match give_back(node, Asked { payout, how, made_in: None }).await? {
+                PayoutAnswer::Undated if format < GAPS_SINCE => {
+                    return Err(refused("the lists of payouts were lost: upgrade this gateway"));
+                }
+                answer => answer,
+            }
+        }
+        PayoutQuestion::ReturnOf(payout, how, epoch) => {
+            give_back(node, Asked { payout, how, made_in: Some(epoch) }).await?
         }
         PayoutQuestion::ToldBefore(position) => {
             let (payouts, stubs, start) = stubs_before(node, position).await?;
@@ -84,6 +95,9 @@ pub async fn answer(node: &Node, question: PayoutQuestion, is_outdated: bool) ->
             PayoutAnswer::Vouchers(vec![redeem(node, &voucher).await?])
         }
         PayoutQuestion::Replay(vouchers) => {
+            PayoutAnswer::Vouchers(replay(node, &vouchers, Closed::Sent).await?)
+        }
+        PayoutQuestion::Confirm(vouchers) => {
             PayoutAnswer::Vouchers(replay(node, &vouchers, Closed::Redeemed).await?)
         }
         PayoutQuestion::Set(setting) => {
@@ -157,23 +171,24 @@ async fn closure(node: &Node, payout: Unpaid) -> Result<Option<Closure>, Failure
 }
 
 /// W12. Here too, what would change nothing stays out of the log.
-async fn give_back(node: &Node, payout: Unpaid, how: IfOpen) -> Result<Option<Closure>, Failure> {
+async fn give_back(node: &Node, asked: Asked) -> Result<PayoutAnswer, Failure> {
     let agreed = node.replica()?.agreed().await?;
-    check_rule(&agreed.state, payout.generation, true)?;
+    check_rule(&agreed.state, asked.payout.generation, true)?;
     let read = move |disk: &Reading| {
         let (added, now) = (&agreed.state.added, agreed.state.now());
-        let last = added.schedule.last_epoch(payout.generation);
-        let found = added.payouts.returned(&payout, last, now, disk)?;
-        Ok((found, added.payouts.would_give_back(found, &payout, how, now)))
+        let last = added.schedule.last_epoch(asked.payout.generation);
+        let found = added.payouts.returned(&asked, last, now, disk)?;
+        Ok((found, added.payouts.would_give_back(found, &asked, now)))
     };
     match node.disk.read(read).await.map_err(unavailable)? {
         (_, true) => {
-            propose(node, Entry::Return(payout, how)).await?;
-            Box::pin(give_back(node, payout, IfOpen::Leave)).await
+            propose(node, asked.into()).await?;
+            Box::pin(give_back(node, Asked { how: IfOpen::Leave, ..asked })).await
         }
-        (Return::Open, _) => Ok(None),
-        (Return::Redeemed(stub), _) => Ok(Some(redeemed(&stub))),
-        (Return::In(epoch), _) => Ok(Some(lapsed(epoch))),
+        (Return::Undated, _) => Ok(PayoutAnswer::Undated),
+        (Return::Open, _) => Ok(PayoutAnswer::Closed(None)),
+        (Return::Redeemed(stub), _) => Ok(PayoutAnswer::Closed(Some(redeemed(&stub)))),
+        (Return::In(epoch), _) => Ok(PayoutAnswer::Closed(Some(lapsed(epoch)))),
         (Return::Unknown | Return::Untold, _) => Err(refused(MAY_LACK_REDEMPTIONS)),
     }
 }
@@ -293,6 +308,8 @@ async fn close(node: &Node, entry: Entry) -> Result<Verdict, Failure> {
 /// What the lost ledger had done with the vouchers of a replay.
 #[derive(Clone, Copy)]
 pub enum Closed {
+    /// It had redeemed those that reached it.
+    Sent,
     Redeemed,
     Voided,
 }
@@ -309,7 +326,8 @@ pub async fn replay(
     let stubs = genuine(node, vouchers).await?;
     let all = stubs.iter().flatten().copied();
     let entry = match how {
-        Closed::Redeemed => Entry::Replay(all.collect()),
+        Closed::Sent => Entry::Replay(all.collect()),
+        Closed::Redeemed => Entry::Confirm(all.collect()),
         Closed::Voided => Entry::ReplayVoids(all.map(Unpaid::from).collect()),
     };
     let mut verdicts = propose(node, entry).await?.into_iter();

@@ -129,7 +129,7 @@ impl Cluster {
             slots.iter().all(|slot| fs::metadata(slot).is_ok_and(|it| it.len() > 0))
         };
         until("the keepers' first records", async || {
-            !self.has_a_store || self.keepers.iter().filter(has_record).count() == 3
+            !self.has_a_store || self.keepers.iter().filter(has_record).count() == stores.min(6)
         })
         .await;
     }

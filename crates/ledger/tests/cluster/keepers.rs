@@ -7,12 +7,14 @@ use quietmeter_ledger_client::limits::BATCH;
 use quietmeter_ledger_client::{
     Error, Fate, IfExpired, LedgerClient, PayoutSetting, Redemption, Vouch, VoucherRefusal,
 };
+use quietmeter_ledger_core::keeping::KEEPERS;
 use quietmeter_protocol::Chain;
+use quietmeter_shardmap::NodeId;
 use quietmeter_testkit::until;
 use quietmeter_transport::Role;
 
 use crate::harness::{Cluster, Keeper, topology};
-use crate::payouts::{paying, voucher};
+use crate::payouts::{paying, paying_beside, voucher};
 use crate::rollback::{
     back_up, halted, lose_and_restore, newest, put_the_ledger_back, redeem, snapshot,
 };
@@ -203,6 +205,32 @@ async fn a_restore_forgets_no_payout_setting_or_switch_and_needs_no_replay() {
         cluster.keepers[down].running = None;
         operator.set_payouts(PayoutSetting::Off).await.unwrap();
     }
+}
+
+#[tokio::test]
+async fn a_spare_gives_a_restore_the_list_when_every_keepers_disk_is_wiped() {
+    let mut cluster = paying_beside(4).await;
+    let (operator, file) = (cluster.operator(), back_up(&cluster).await);
+    let [paid, lapsed] = [0, 1].map(|number| voucher(&cluster, 0, number, "a"));
+    operator.redeem(paid.clone()).await.unwrap().unwrap();
+    operator.switch(1, true).await.unwrap();
+    operator.redeem(voucher(&cluster, 1, 2, "a")).await.unwrap().unwrap();
+    let map = operator.watch_map().await.borrow().clone();
+    let is_seated = |at: usize| map.shard(KEEPERS).unwrap().seat_of(NodeId(at as u32)).is_some();
+    let spare = cluster.keepers[(0..4).find(|at| !is_seated(*at)).unwrap()].disk.path().to_owned();
+    // It begins on a third stub only once the record of the second is synced.
+    for stubs in [2, 3] {
+        let length = || std::fs::metadata(spare.join("keeper-list-0")).map_or(0, |it| it.len());
+        until("the spare's copy", async || length() >= stubs * 64).await;
+        operator.redeem(voucher(&cluster, 1, 3, "a")).await.unwrap().unwrap();
+    }
+    lose_and_restore(&mut cluster, &file).await;
+    (0..4).filter(|at| is_seated(*at)).for_each(|at| cluster.keepers[at] = Keeper::default());
+    cluster.start_restored().await;
+    crate::showing::show(&cluster, 3, Default::default()).await.unwrap();
+    until("the vouching", async || operator.vouch_for_keepers(Vouch::Loss).await.is_ok()).await;
+    let replayed = operator.replay(&[paid, lapsed]).await.unwrap();
+    assert_eq!(replayed, [Ok(Redemption::AlreadyRedeemed), Err(VoucherRefusal::Lapsed)]);
 }
 
 #[tokio::test]

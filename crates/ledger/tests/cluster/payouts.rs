@@ -23,7 +23,12 @@ pub fn voucher(cluster: &Cluster, generation: Generation, number: u64, payee: &s
 
 /// With payouts on, and generation 1 announced.
 pub async fn paying() -> Cluster {
-    let cluster = Cluster::founded(3).await;
+    paying_beside(3).await
+}
+
+pub async fn paying_beside(stores: usize) -> Cluster {
+    let mut cluster = Cluster::new(3, crate::harness::DAY_MS);
+    cluster.found(stores).await;
     let (deployment, offline) = (&cluster.deployment, HeadKey::from_seed(&[8; 32]));
     let first = Notices::begin(deployment, &head_key(), offline.public(), key(0).public()).unwrap();
     let spend = Setup { verifying_key: vec![2], proving_key_sha256: [2; 32] };
@@ -135,7 +140,8 @@ async fn a_restored_ledger_without_lists_pays_nothing_twice_and_lapses_only_what
     assert!(resume(3).await.unwrap_err().to_string().contains("only 1 of billing's 3"));
     let replayed = operator.replay(&[backed_up, later.clone(), current.clone()]).await.unwrap();
     let [old, new] = [Redemption::AlreadyRedeemed, Redemption::Redeemed].map(Ok);
-    assert_eq!(replayed, [old, new, new]);
+    assert_eq!(replayed, [old, Err(VoucherRefusal::InDoubt), new]);
+    assert_eq!(operator.replay_confirmed(std::slice::from_ref(&later)).await.unwrap(), [new]);
     resume(3).await.unwrap();
     assert_eq!((fate(&later).await, fate(&unpaid).await), (Fate::Redeemed, Fate::Lapsed));
     assert_eq!(operator.redeem(current).await.unwrap(), old);

@@ -65,6 +65,9 @@ pub enum PayoutsCommand {
         /// These are vouchers that billing has voided
         #[arg(long)]
         voids: bool,
+        /// Billing knows that these were redeemed, so take them even if they could have lapsed
+        #[arg(long, conflicts_with = "voids")]
+        confirmed: bool,
     },
     /// End the pause that follows `restore` or `reopen`
     Resume {
@@ -142,7 +145,9 @@ impl PayoutsCommand {
                 let verdict = ledger.void(voucher.clone(), IfExpired::of(even_if_expired)).await?;
                 return show(&report, &voucher, verdict);
             }
-            Self::Replay { at, file, voids } => return at.operator()?.replay(&file, voids).await,
+            Self::Replay { at, file, voids, confirmed } => {
+                return at.operator()?.replay(&file, voids, confirmed).await;
+            }
             Self::On { at, daily_limit } => {
                 ensure!(daily_limit >= PAYOUT_UNIT, "the smallest payout is {PAYOUT_UNIT}");
                 (at, PayoutSetting::On { daily_limit })
@@ -213,7 +218,7 @@ impl Operator {
         }
     }
 
-    async fn replay(&self, file: &Path, are_voids: bool) -> Result<()> {
+    async fn replay(&self, file: &Path, are_voids: bool, are_confirmed: bool) -> Result<()> {
         let place = |line| format!("line {line} of {}", file.display());
         let text = std::fs::read_to_string(file);
         let text = text.with_context(|| format!("cannot read {} as UTF-8", file.display()))?;
@@ -233,6 +238,7 @@ impl Operator {
         let before = closed().await?;
         let verdicts = match are_voids {
             true => self.ledger.replay_voids(&vouchers).await?,
+            false if are_confirmed => self.ledger.replay_confirmed(&vouchers).await?,
             false => self.ledger.replay(&vouchers).await?,
         };
         // `resume` counts payouts, and one may be on several lines.

@@ -524,30 +524,32 @@ async fn store_nodes_keep_a_refunded_voucher_from_being_replayed(scheme: Scheme)
 }
 common::under_each_scheme!(store_nodes_keep_a_refunded_voucher_from_being_replayed);
 
-#[tokio::test]
-#[should_panic(expected = "a refunded voucher is paid too")]
-async fn a_refunded_voucher_is_not_replayed_when_every_list_of_redemptions_is_lost() {
-    let replayed = async {
-        let (testbed, _, [_, refunded]) =
-            with_two_redemptions_in_doubt(OnDisk::Nowhere, Scheme::Notes).await?;
-        anyhow::Ok(testbed.operator.ledger.replay(&[refunded.parse()?]).await?)
-    };
-    assert!(replayed.await.unwrap()[0].is_err(), "a refunded voucher is paid too");
-}
-
-#[tokio::test]
-async fn billing_replays_a_redemption_whose_answer_was_lost_if_the_lists_are_lost() -> Result<()> {
-    let (testbed, wallet, [arrived, _]) =
-        with_two_redemptions_in_doubt(OnDisk::Nowhere, Scheme::Notes).await?;
+async fn with_every_list_lost_a_voucher_that_may_have_been_refunded_is_held_in_doubt(
+    scheme: Scheme,
+) -> Result<()> {
+    let (testbed, wallet, [arrived, refunded]) =
+        with_two_redemptions_in_doubt(OnDisk::Nowhere, scheme).await?;
     let sent = testbed.scratch("sent.txt");
-    std::fs::write(&sent, &arrived)?;
-    let replayed = operator(&testbed, &["payouts", "replay", sent.to_str().unwrap()]).await?;
-    assert!(replayed.contains("lacked 1"), "{replayed}");
-    operator(&testbed, &["payouts", "resume", "--redemptions", "1"]).await?;
+    let replay = async |voucher: &str, flags: &[&str]| {
+        std::fs::write(&sent, voucher)?;
+        operator(&testbed, &[&["payouts", "replay", sent.to_str().unwrap()], flags].concat()).await
+    };
+    for voucher in [&arrived, &refunded] {
+        fails(replay(voucher, &[]).await, "may have had this payout back");
+        fails(redeem(&testbed, voucher).await, "paused");
+    }
+    fails(operator(&testbed, &["payouts", "resume", "--redemptions", "0"]).await, "in doubt");
+    assert!(replay(&arrived, &["--confirmed"]).await?.contains("lacked 1"));
+    replay(&refunded, &["--voids"]).await?;
+    operator(&testbed, &["payouts", "resume", "--redemptions", "1", "--voids", "1"]).await?;
     assert_eq!(redeem(&testbed, &arrived).await?["status"], "already_redeemed");
+    fails(redeem(&testbed, &refunded).await, "lapsed");
     assert_eq!(add_up(&testbed, &wallet).await?, 40 * CENT);
     Ok(())
 }
+common::under_each_scheme!(
+    with_every_list_lost_a_voucher_that_may_have_been_refunded_is_held_in_doubt
+);
 
 #[tokio::test]
 async fn a_wallet_with_a_payout_catches_up_and_pays_while_the_ledger_is_down() -> Result<()> {

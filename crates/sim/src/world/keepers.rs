@@ -187,7 +187,7 @@ impl World {
 
         for (kid, keeper) in std::mem::take(&mut self.keepers.waiting) {
             let node = self.keepers.running.get(&kid).map(|it| it.node);
-            if !node.is_some_and(|node| current.state.is_keeper(&self.name_of(node))) {
+            if !node.is_some_and(|node| current.state.is_given_the_record(&self.name_of(node))) {
                 continue;
             }
             let (history, lags) = (current.state.history, self.dice.percent(30));

@@ -57,9 +57,15 @@ impl Fates {
     }
 
     /// In a generation of notes (W12). `None` if neither the ledger nor the copy says.
-    pub async fn returned(&self, payout: Unpaid, how: IfOpen, window: &Window) -> Option<Ending> {
-        if let Ok(closed) = by(Instant::now() + FATE_TIME, self.ledger.give_back(payout, how)).await
-        {
+    pub async fn returned(
+        &self,
+        payout: Unpaid,
+        how: IfOpen,
+        made_in: Epoch,
+        window: &Window,
+    ) -> Option<Ending> {
+        let asked = self.ledger.give_back(payout, how, made_in);
+        if let Ok(closed) = by(Instant::now() + FATE_TIME, asked).await {
             return Some(closed.map_or(Fate::Open.into(), Ending::from));
         }
         let copied = self.copied.lock();

@@ -58,7 +58,7 @@ impl Refunds {
             _ => IfOpen::Leave,
         };
         let known = match era.has_notes() {
-            true => self.fates.returned(unpaid, if_open, &window).await,
+            true => self.fates.returned(unpaid, if_open, epoch, &window).await,
             false => self.ending_before_notes(unpaid, &payout, if_open, &window, holder).await?,
         };
         let is_unsure = known.is_none();
