@@ -53,7 +53,7 @@ impl Payouts {
             let resume = async {
                 let _alone = self.desk.write().await;
                 let redeemed = self.redeemed.lock().clone();
-                for verdict in operator.ledger.replay(&redeemed).await? {
+                for verdict in operator.ledger.replay_confirmed(&redeemed).await? {
                     verdict?;
                 }
                 operator.open_payouts().await?;

@@ -231,7 +231,7 @@ async fn through_a_rotation_and_a_restore_each_payout_is_either_paid_or_returned
     assert_eq!(waiting.withdrawn, 3 * DOLLAR, "neither may lapse before billing has replayed");
     fails(operator(&testbed, &["payouts", "resume", "--redemptions", "1"]).await, "only 0 of");
     std::fs::write(records, format!("\u{feff}{}\r\n\r\n", paid.trim()))?;
-    operator(&testbed, &["payouts", "replay", records]).await?;
+    operator(&testbed, &["payouts", "replay", records, "--confirmed"]).await?;
     operator(&testbed, &["payouts", "resume", "--redemptions", "1"]).await?;
     assert_eq!(redeem(&testbed, &paid).await?["status"], "already_redeemed");
     fails(redeem(&testbed, &held).await, "lapsed");

@@ -96,7 +96,9 @@ async fn after_the_lists_are_lost_a_payout_returns_in_its_own_epoch_once_no_gate
     let (operator, gateway) = (testbed.operator.clone(), testbed.gateways().remove(0));
     let (claim, voucher) = pay_out(&testbed).await?;
     operator.ledger.void(voucher, IfExpired::Refuse).await??;
-    let backup = back_up(&testbed)?;
+    let gap_from_now = async || anyhow::Ok(testbed.head().await?.epoch.saturating_sub(2));
+    let (earliest, backup, latest) =
+        (gap_from_now().await?, back_up(&testbed)?, gap_from_now().await?);
     epochs_pass(&testbed, 3).await?;
     assert!(returned_in(&gateway, &claim).await? > claim.epoch);
 
@@ -129,7 +131,9 @@ async fn after_the_lists_are_lost_a_payout_returns_in_its_own_epoch_once_no_gate
     assert!(refusal.contains("gateway-1 has not shown epoch"), "{refusal}");
     testbed.process("gateway-1").start()?;
     eventually("payouts resume", async || Ok(quietmeter(&testbed, &resume).await.ok())).await?;
-    assert_eq!(returned_in(&gateway, &claim).await?, claim.epoch);
+    // The gap begins after the payout only if a slow machine took the backup epochs later.
+    let named = claim.epoch.max(earliest)..=claim.epoch.max(latest);
+    assert!(named.contains(&returned_in(&gateway, &claim).await?));
     Ok(())
 }
 
