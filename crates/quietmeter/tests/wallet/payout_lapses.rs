@@ -167,7 +167,7 @@ async fn a_counterfoil_gets_the_ticket_that_was_given_before_with_or_without_the
         let refusal: ErrorBody = serde_json::from_slice(fetch::get(&url).await?.body())?;
         let counterfoil = refusal.error.payout.and_then(|it| it.counterfoil).unwrap();
         if payee == "voided" {
-            operator(&testbed, &["payouts", "void", &voucher]).await?;
+            operator(&testbed, &["payouts", "void", &voucher, "--even-if-expired"]).await?;
             given.push(ticket_at(&url).await?);
         }
         payouts.push((format!("{url}&counterfoil={counterfoil}"), url, counterfoil.payout().epoch));
