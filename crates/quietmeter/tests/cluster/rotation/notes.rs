@@ -131,8 +131,9 @@ async fn after_the_lists_are_lost_a_payout_returns_in_its_own_epoch_once_no_gate
     assert!(refusal.contains("gateway-1 has not shown epoch"), "{refusal}");
     testbed.process("gateway-1").start()?;
     eventually("payouts resume", async || Ok(quietmeter(&testbed, &resume).await.ok())).await?;
-    // The gap begins after the payout only if a slow machine took the backup epochs later.
-    let named = claim.epoch.max(earliest)..=claim.epoch.max(latest);
+    // The gap begins after the payout only if a slow machine took the backup epochs later. A backup
+    // can be in an epoch that is not yet shown.
+    let named = claim.epoch.max(earliest)..=claim.epoch.max(latest + 1);
     assert!(named.contains(&returned_in(&gateway, &claim).await?));
     Ok(())
 }
