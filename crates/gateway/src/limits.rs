@@ -138,6 +138,12 @@ pub const PACKED_ROW_BYTES: usize = 544;
 pub const RESUMED_PIECE_BYTES: usize = 32 << 10;
 /// at most this far ahead of its caller, and its call writes at most as far ahead of that.
 pub const RESUMED_WINDOW_BYTES: usize = 128 << 10;
+/// How long a settlement waits to hear that its answer has left this process. Silence is charged.
+pub const HANDOVER_TIME: Duration = Duration::from_secs(5);
+/// A delivered row stays past its half minute while rows take under one part in so many of their room,
+pub const SPARE_ROOM_SHARE: usize = 3;
+/// with its own memory counted so many times, so that long answers go first.
+pub const SPARE_ROW_WEIGHT: usize = 16;
 /// How long other gateways have to say whether they have a row.
 pub const ASKING_TIME: Duration = Duration::from_millis(1500);
 /// How long a stop waits for its call's refund ticket.

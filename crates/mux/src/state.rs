@@ -287,6 +287,16 @@ impl Connection {
         self.roll_calls
     }
 
+    /// How many pongs show that the peer has read all that is queued. The ping shares the next write.
+    pub fn ping_behind(&mut self) -> u64 {
+        self.out.is_empty().then(|| self.wake_driver());
+        if self.phase != Phase::Closed {
+            Frame { kind: frame::PING, flags: 0, stream: 0, payload: &COUNTED }.put(&mut self.out);
+        }
+        self.roll_calls += 1;
+        self.roll_calls
+    }
+
     /// Has the next pong wake this stream. A peer that never answers must not make the list grow.
     pub fn await_pong(&mut self, id: u32) {
         if self.hearing.len() > 2 * self.streams.len() {

@@ -199,11 +199,21 @@ impl Stream {
     /// with a peer that does not ping.
     pub async fn hear_out(&mut self, is_behind: bool) {
         let pongs = self.connection.lock().call_roll(Instant::now(), is_behind);
+        _ = self.hear(pongs).await;
+    }
+
+    /// For a server: resolves once the peer has read all that has been sent so far.
+    pub async fn handed_over(&mut self) -> Result<(), Error> {
+        let pongs = self.connection.lock().ping_behind();
+        self.hear(pongs).await
+    }
+
+    async fn hear(&mut self, pongs: u64) -> Result<(), Error> {
         poll_fn(|cx| {
             let mut connection = self.connection.lock();
             let (is_heard, stream) = (connection.pongs >= pongs, connection.stream(self.id));
             if is_heard || stream.error.is_some() {
-                return Poll::Ready(());
+                return Poll::Ready(stream.error.map_or(Ok(()), Err));
             }
             _ = stream.wait::<()>(cx.waker());
             if !std::mem::replace(&mut stream.is_hearing, true) {

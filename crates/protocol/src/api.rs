@@ -97,6 +97,9 @@ pub const RETURNED_HEADERS: [&str; 8] = [
     "x-should-retry",
 ];
 
+/// The message of the one refusal of a relay's after which the call may be running.
+pub const GATEWAY_LOST: &str = "the relay lost its gateway, which may or may not have the call";
+
 /// The header or trailer that carries a refund ticket.
 pub const REFUND_HEADER: &str = "quietmeter-refund";
 /// The reply header that gives the output cap, if the gateway added it or lowered the caller's.

@@ -5,9 +5,9 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
-/// How long a gateway keeps an answer that has no connection, or whose last byte has left.
+/// How long a gateway is sure to keep an answer that has no connection, or whose last byte has left.
 pub const RESUME_TIME: std::time::Duration = std::time::Duration::from_secs(30);
-/// How long it keeps one whose reader is connected and takes nothing.
+/// How long it keeps one whose reader is connected and takes nothing, or any paid one while it has room.
 pub const STALL_TIME: std::time::Duration = std::time::Duration::from_secs(600);
 
 /// 128 random bits, drawn for one call. Whoever has them can read its answer, so they cannot be printed.

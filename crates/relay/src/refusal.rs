@@ -21,8 +21,7 @@ impl Refusal {
     pub const NO_TIME: Self = Self(Code::Overloaded, "the relay has no time for another call");
     pub const NO_MEMORY: Self = Self(Code::Overloaded, "the relay has no memory for this call");
     pub const NO_GATEWAY: Self = Self(Code::Overloaded, "the relay has no gateway for this call");
-    pub const LOST: Self =
-        Self(Code::Overloaded, "the relay lost its gateway, which may or may not have the call");
+    pub const LOST: Self = Self(Code::Overloaded, quietmeter_protocol::api::GATEWAY_LOST);
     pub const UNKNOWN: Self = Self(
         Code::UnknownRoute,
         "this is a Quietmeter relay, which takes only sealed calls: give its URL to --relay",

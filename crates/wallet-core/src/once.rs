@@ -421,6 +421,26 @@ mod tests {
         assert!(pays(&once, late + TEN_MINUTES, asker(0, 1, true)));
     }
 
+    /// A known issue: the roll is not synced.
+    #[test]
+    #[should_panic(expected = "a new call is refused")]
+    fn a_call_like_one_that_was_answered_before_a_crash_is_paid_for() {
+        let (mut once, on_disk) = paying(1, true);
+        on_disk.clone().leave(0, 0);
+        once.handle(0, Input::Roll { proxy: 1, roll: on_disk, is_running: false });
+        once.handle(0, Input::Decided(TicketId::first(1, 0), Some((7, Money::MAX))));
+        assert!(pays(&once, 0, asker(0, 2, true)), "a new call is refused");
+    }
+
+    /// A known issue.
+    #[test]
+    #[should_panic(expected = "it is paid for twice")]
+    fn a_repeat_of_a_call_whose_run_was_killed_is_not_paid_for() {
+        let (mut once, roll) = paying(1, false);
+        once.handle(0, Input::Roll { proxy: 1, roll, is_running: false });
+        assert!(!pays(&once, 0, asker(0, 2, false)), "it is paid for twice");
+    }
+
     #[test]
     fn past_the_limit_only_the_oldest_orphan_goes() {
         let (mut once, roll) = paying(limits::LOST_CALLS as u64 + 1, true);

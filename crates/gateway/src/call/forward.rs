@@ -7,7 +7,7 @@ use std::task::Poll;
 use std::time::Instant;
 
 use futures_util::FutureExt;
-use futures_util::future::OptionFuture;
+use futures_util::future::{OptionFuture, maybe_done};
 use quietmeter_meter::dialect::mcp;
 use quietmeter_meter::{Calls, Charge, HangUp, Kind, StreamMeter, UnlistedCalls, socket};
 use quietmeter_protocol::RefundTicket;
@@ -44,6 +44,8 @@ pub struct Forward<'a, C> {
 /// What the quote says about the reply.
 pub struct Expected {
     pub kind: Kind,
+    /// Its caller takes a stream's ticket after the last event.
+    pub is_ticket_last: bool,
     pub added_cap: Option<u64>,
     pub calls: Option<Box<Calls>>,
     pub unlisted_calls: Option<Box<UnlistedCalls>>,
@@ -114,7 +116,7 @@ impl<C: Caller> Forward<'_, C> {
             let calls = (*calls, expected.unlisted_calls);
             return Box::pin(self.scatter(pool, request, calls, payment)).await;
         }
-        let is_ticket_last = request.head.wants_its_ticket_last;
+        let is_ticket_last = expected.is_ticket_last;
         // Boxed, so that an open stream does not carry the state of this phase.
         let Some((stream, payment)) = Box::pin(self.begin(pool, request, expected, payment)).await
         else {
@@ -316,7 +318,7 @@ impl<C: Caller> Forward<'_, C> {
         refusal.with(ticket).of_a_cleared_call().send(self.gateway, self.caller).await;
     }
 
-    /// Sends a whole reply. A caller that takes trailers gets it without waiting for the store.
+    /// Sends a whole reply. A caller that takes trailers gets it before it is settled (A8).
     pub(super) async fn deliver(
         &mut self,
         status: u16,
@@ -339,10 +341,32 @@ impl<C: Caller> Forward<'_, C> {
             let ticket = payment.settle_now(charge).await;
             return self.caller.reply(ReplyHead { status, headers, ticket }, body).await;
         }
-        let ticket = payment.settle(charge);
         self.caller.begin(ReplyHead { status, headers, ticket: None }, Ending::Ticket);
-        if self.caller.send(body).await.is_ok() {
+        let (is_sent, ticket) = {
+            let sending = async {
+                self.caller.send(body).await.is_ok() && (self.caller.hand_over().await, true).1
+            };
+            let mut sending = std::pin::pin!(maybe_done(sending));
+            // A caller that has gone may need its refund ticket long before its row goes.
+            tokio::select! {
+                biased;
+                () = &mut sending => {}
+                Some(()) = OptionFuture::from(self.row.as_ref().map(FirstLink::is_unread)) => {}
+            }
+            let ticket = payment.settle(charge);
+            sending.as_mut().await;
+            (sending.take_output(), ticket)
+        };
+        if is_sent == Some(true) {
             self.caller.end(&[], Trailers { ticket: ticket.await, is_estimate: false }).await;
+        }
+    }
+
+    /// Comes between an answer's last byte and its settlement, so that this gateway's death cannot
+    /// leave the answer both lost and charged (A8).
+    pub(super) async fn hand_over(&mut self) {
+        if self.reads_on_until.is_none() {
+            _ = Box::pin(self.caller.hand_over()).await;
         }
     }
 

@@ -201,12 +201,19 @@ fn prepare<'a>(
         reply_headers.push(UNITS_HEADER.into());
     }
     let is_json = body_type == BodyType::Json;
-    let is_paid = claimed.is_some();
+    let (is_paid, is_ticket_last) = (claimed.is_some(), head.wants_its_ticket_last);
     let request =
         Box::new(Outgoing { head, is_json, body, wanted, tagging, is_paid, reply_headers, memory });
     let till = gateway.stats.takings.of(model.as_deref());
     let (calls, unlisted_calls) = (calls.map(Box::new), unlisted_calls.map(Box::new));
-    let expected =
-        Expected { kind, added_cap, calls, unlisted_calls, units_at, session: quote.session };
+    let expected = Expected {
+        kind,
+        is_ticket_last,
+        added_cap,
+        calls,
+        unlisted_calls,
+        units_at,
+        session: quote.session,
+    };
     Cleared { request, pool, descriptor, expected, tariff, price, till, claimed }
 }

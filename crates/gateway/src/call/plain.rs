@@ -4,10 +4,13 @@
 use std::time::{Duration, Instant};
 
 use quietmeter_meter::{Api, Charge, HangUp, Head, Kind, Label, ReplyMeter};
-use quietmeter_protocol::api::{CHARGE_HEADER, Code, ESTIMATE_COMMENT, ESTIMATED, UNITS_HEADER};
+use quietmeter_protocol::api::{
+    CHARGE_HEADER, Code, ESTIMATE_COMMENT, ESTIMATED, REST_COMMENT, UNITS_HEADER,
+};
 
 use super::forward::{Expected, Forward, Stop, counted, length_header};
 use super::settle::Payment;
+use super::stream::is_labelled_events;
 use crate::exchange::{Caller, Ending, Refusal, Trailers};
 use crate::http::header;
 use crate::limits;
@@ -27,6 +30,8 @@ struct Shape {
     /// It is one JSON document, of which a part is of no use.
     is_json: bool,
     is_events: bool,
+    /// Its caller can be told that the events have ended, before their ticket comes.
+    is_ticket_last: bool,
     /// No wallet could use more of it.
     most_bytes: usize,
     /// Its charge, if that does not depend on what follows the head.
@@ -38,11 +43,6 @@ impl Shape {
     fn awaits_trailer(&self, answer: &BackendReply, takes_trailers: bool) -> bool {
         self.known.is_none() && !self.is_json && takes_trailers && answer.has_trailers_to_come()
     }
-
-    /// A reply that is of no use in part costs the base fee if it breaks off, so its ticket waits.
-    fn charge_ahead(&self, takes_trailers: bool) -> Option<Charge> {
-        self.known.filter(|_| !((self.is_short || self.is_json) && takes_trailers))
-    }
 }
 
 impl<C: Caller> Forward<'_, C> {
@@ -50,7 +50,7 @@ impl<C: Caller> Forward<'_, C> {
         &mut self,
         mut answer: BackendReply,
         is_stream: bool,
-        Expected { kind, calls, unlisted_calls, units_at, .. }: Expected,
+        Expected { kind, calls, unlisted_calls, units_at, is_ticket_last, .. }: Expected,
         payment: Payment<'_>,
     ) {
         let (tariff, length, head) = (payment.tariff, answer.length(), &mut answer.head);
@@ -72,6 +72,7 @@ impl<C: Caller> Forward<'_, C> {
             is_short,
             is_json: label == Label::Json || (is_rpc && label != Label::Stream),
             is_events: is_stream,
+            is_ticket_last: is_ticket_last && is_labelled_events(&answer),
             most_bytes: if is_rpc && label != Label::Stream {
                 limits::RPC_REPLY_BYTES
             } else {
@@ -113,7 +114,8 @@ impl<C: Caller> Forward<'_, C> {
         {
             let is_guess = has_no_trailer && meter.is_bound_to_guess();
             answer.head.headers.extend(is_guess.then_some(header(CHARGE_HEADER, ESTIMATED)));
-            let charge = shape.charge_ahead(takes_trailers);
+            // Only a caller that takes no ticket after the body pays before it (A8).
+            let charge = shape.known.filter(|_| !takes_trailers || payment.is_free());
             for piece in body.chunks(limits::READ_BYTES).filter(|_| charge.is_none()) {
                 if piece.len() == limits::READ_BYTES {
                     self.holder.turn_to_move(piece.len()).await;
@@ -223,15 +225,23 @@ impl<C: Caller> Forward<'_, C> {
             _ if is_whole => meter.ended(trailer.as_deref()),
             Some(Stop::HungUp) => meter.stopped(),
             _ if held_up >= HOLDING_UP => meter.stopped(),
-            _ if shape.is_json || shape.is_short => tariff.failed(),
+            _ if shape.is_json || shape.is_short || shape.known.is_some() => tariff.failed(),
             _ => meter.broken(),
         };
+        if !is_whole || self.reads_on_until.is_some() {
+            self.hand_over().await;
+            return drop(payment.settle(charge));
+        }
+        let (is_estimate, mut marks) = (charge.is_estimate(), String::new());
+        if shape.is_events && last_byte == Some(b'\n') {
+            marks.extend(is_estimate.then(|| format!("{ESTIMATE_COMMENT}\n")));
+            marks.extend(shape.is_ticket_last.then(|| format!("{REST_COMMENT}0\n")));
+        }
+        let is_sent = marks.is_empty() || self.caller.send(marks.as_bytes()).await.is_ok();
+        self.hand_over().await;
         let ticket = payment.settle(charge);
-        if is_whole && self.reads_on_until.is_none() {
-            let is_estimate = charge.is_estimate();
-            let is_marked = shape.is_events && last_byte == Some(b'\n') && is_estimate;
-            let mark = if is_marked { format!("{ESTIMATE_COMMENT}\n") } else { String::new() };
-            self.caller.end(mark.as_bytes(), Trailers { ticket: ticket.await, is_estimate }).await;
+        if is_sent {
+            self.caller.end(&[], Trailers { ticket: ticket.await, is_estimate }).await;
         }
     }
 

@@ -5,7 +5,6 @@ use std::pin::pin;
 use std::time::Duration;
 
 use futures_util::FutureExt;
-use futures_util::future::maybe_done;
 use quietmeter_meter::{Flow, HangUp, StreamMeter};
 use quietmeter_protocol::api::{
     Code, ESTIMATE_COMMENT, REFUND_COMMENT, REST_COMMENT, TOKENS_COMMENT,
@@ -27,6 +26,8 @@ const EVENT_STREAM: &str = "text/event-stream";
 /// How long, and how far, counts are looked for after the last event of a stream that had none.
 const LATE_COUNTS_TIME: std::time::Duration = std::time::Duration::from_millis(500);
 const LATE_COUNTS_BYTES: usize = 4 * limits::READ_BYTES;
+/// How long the last event waits for the end of the backend's reply.
+const ENDING_TIME: Duration = Duration::from_millis(20);
 
 /// How a stream came to its end.
 enum End {
@@ -96,11 +97,7 @@ impl<C: Caller> Forward<'_, C> {
     ) {
         let answer = &mut stream.answer;
         // Under any other label, a wallet would not look for the ticket and the app would get it.
-        if !answer
-            .head
-            .header("content-type")
-            .is_some_and(|it| it.starts_with(EVENT_STREAM.as_bytes()))
-        {
+        if !is_labelled_events(answer) {
             answer.head.headers.retain(|(name, _)| name != "content-type");
             answer.head.headers.push(header("content-type", EVENT_STREAM));
         }
@@ -111,7 +108,7 @@ impl<C: Caller> Forward<'_, C> {
         Box::pin(self.close_stream(stream, end, *payment, is_ticket_last)).await
     }
 
-    /// Settles, and sends the refund ticket and the last event.
+    /// Sends the last event, settles, and sends the refund ticket. Some callers need that before the event.
     async fn close_stream(
         &mut self,
         stream: Box<Metered>,
@@ -130,7 +127,6 @@ impl<C: Caller> Forward<'_, C> {
             self.gateway.stats.refused(Code::BackendFailed);
         }
         let (charge, events) = (meter.charge(), meter.all_events());
-        let mut ticket = pin!(maybe_done(payment.settle(charge)));
         drop(meter);
         // A backend that was cut off must stop now, and not once the store has answered.
         let (mut last, mut answer) = match end {
@@ -139,7 +135,7 @@ impl<C: Caller> Forward<'_, C> {
                 drop(answer);
                 (Refusal::new(Code::BackendFailed, cause).as_event(events), None)
             }
-            _ => return,
+            _ => return drop(payment.settle(charge)),
         };
         // No blank line follows: one SDK takes a comment that stands alone for an empty event.
         let mut ending = Vec::new();
@@ -151,27 +147,27 @@ impl<C: Caller> Forward<'_, C> {
         }
         let mut memory = self.holder.memory();
         memory.set(last.capacity().saturating_sub(limits::UNCOUNTED_BYTES));
-        // The length of the rest is known only once the backend has ended, which one that lingers does
-        // after the store has answered.
-        let is_ticket_last = is_ticket_last
-            && tokio::select! {
-                biased;
-                () = &mut ticket => false,
-                has_ended = read_out(answer.as_mut(), &mut last) => has_ended,
-            };
         if is_ticket_last {
-            if let Some(answer) = answer.take() {
-                answer.mask().answer(&mut last);
-                self.kept.put(answer);
+            if timeout(ENDING_TIME, read_out(answer.as_mut(), &mut last)).await == Ok(true) {
+                if let Some(answer) = answer.take() {
+                    answer.mask().answer(&mut last);
+                    self.kept.put(answer);
+                }
+                _ = writeln!(ending, "{REST_COMMENT}{}", last.len());
+                ending.append(&mut last);
+            } else {
+                // The backend lingers, so the length of the rest is not known. The ticket needs a line of its own.
+                answer.iter().for_each(|it| _ = it.mask().answer(&mut last));
+                let lines = memchr::memrchr(b'\n', &last).map_or(0, |at| at + 1);
+                ending.extend(last.drain(..lines));
             }
-            _ = writeln!(ending, "{REST_COMMENT}{}", last.len());
-            ending.append(&mut last);
             if Box::pin(self.caller.send(&std::mem::take(&mut ending))).await.is_err() {
-                return;
+                return drop(payment.settle(charge));
             }
         }
-        ticket.as_mut().await;
-        if let Some(ticket) = ticket.take_output().flatten() {
+        answer.iter_mut().for_each(BackendReply::leave_crowd);
+        self.hand_over().await;
+        if let Some(ticket) = payment.settle(charge).await {
             _ = writeln!(ending, "{REFUND_COMMENT}{ticket}");
         }
         ending.append(&mut last);
@@ -274,6 +270,10 @@ impl<C: Caller> Forward<'_, C> {
         outlet.into_iter().for_each(|it| self.caller.take_back(it));
         (stream, piece)
     }
+}
+
+pub(super) fn is_labelled_events(answer: &BackendReply) -> bool {
+    answer.head.header("content-type").is_some_and(|it| it.starts_with(EVENT_STREAM.as_bytes()))
 }
 
 /// Adds the rest of the body to `last`. False if that fails or is long.

@@ -140,6 +140,11 @@ pub trait Caller: Send {
     /// Waits while the caller is behind, and fails once it has left or stopped reading.
     fn send(&mut self, piece: &[u8]) -> impl Future<Output = Result<(), Fault>> + Send;
 
+    /// Resolves once all that has been sent would arrive even if this process died, or never will.
+    fn hand_over(&mut self) -> impl Future<Output = Result<(), Fault>> + Send {
+        std::future::ready(Ok(()))
+    }
+
     /// Sends the last piece.
     fn end(&mut self, piece: &[u8], trailers: Trailers) -> impl Future<Output = ()> + Send;
 }

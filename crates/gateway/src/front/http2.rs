@@ -252,6 +252,10 @@ impl Caller for Exchange<'_> {
         self.write(piece, false).await
     }
 
+    async fn hand_over(&mut self) -> Result<(), Fault> {
+        Ok(self.stream.handed_over().await?)
+    }
+
     async fn end(&mut self, piece: &[u8], trailers: Trailers) {
         let fields = trailers.fields();
         if self.write(piece, fields.is_empty()).await.is_ok() && !fields.is_empty() {

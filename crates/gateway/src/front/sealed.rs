@@ -227,6 +227,10 @@ impl<C: Caller> Caller for Sealed<'_, C> {
         }
     }
 
+    fn hand_over(&mut self) -> impl Future<Output = Result<(), Fault>> + Send {
+        self.outer.hand_over()
+    }
+
     async fn end(&mut self, piece: &[u8], trailers: Trailers) {
         let sealed = self.last_bytes(if self.takes_body { piece } else { &[] }, trailers);
         let _waiting = self.count(&sealed);

@@ -98,7 +98,7 @@ impl Rows {
             let most = gauge!("quietmeter_gateway_row_bytes_limit");
             let unlinked = gauge!("quietmeter_gateway_unlinked_gateways");
             loop {
-                self.table.expire(now());
+                self.table.expire(now(), !self.peers.is_draining());
                 let limit = budget.for_rows();
                 self.table.fit(limit, budget.most_for_rows());
                 budget.count_rows(self.memory());
@@ -253,6 +253,12 @@ async fn pass_on(mut question: Question, head: Head, offset: u64, caller: &mut i
                     question.has_passed_on(piece.len());
                     if piece.len() == limits::RESUMED_PIECE_BYTES {
                         caller.holder().turn_to_move(piece.len()).await;
+                    }
+                }
+                (Part::HandOver, _) => {
+                    if let Ok(handed) = timeout(limits::HANDOVER_TIME, caller.hand_over()).await {
+                        handed.ok()?;
+                        question.has_handed_over();
                     }
                 }
                 (Part::End(trailers), _) => break caller.end(&[], *trailers).await,

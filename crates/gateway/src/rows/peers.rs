@@ -23,7 +23,7 @@ use tokio::time::timeout;
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::row::{Part, Row};
+use super::row::{Handover, Part, Row};
 use super::shortcut::{Lent, Tap};
 use super::table::{Entry, Table, now};
 use crate::exchange::Caller;
@@ -59,7 +59,7 @@ pub enum Wish {
 enum Message {
     Ask(u64, Wish, Resume),
     Answer(u64, Part),
-    /// So many more bytes of the body have been passed on.
+    /// So many more bytes of the body have been passed on. None answers a [`Part::HandOver`].
     Passed(u64, u32),
     /// The request is over.
     Forget(u64),
@@ -106,6 +106,8 @@ struct Asker {
 struct Served {
     /// The bytes that may still be sent.
     window: Arc<Semaphore>,
+    /// The row that it is about.
+    entry: Option<Arc<Entry>>,
     _task: AbortOnDropHandle<()>,
 }
 
@@ -159,6 +161,10 @@ impl Peers {
     /// Whether a caller could reach this gateway's rows through another.
     pub fn has_a_way_in(&self) -> bool {
         self.others.lock().iter().any(|it| !it.is_draining.load(Relaxed))
+    }
+
+    pub fn is_draining(&self) -> bool {
+        self.is_draining.load(Relaxed)
     }
 
     pub fn announce_drain(&self) {
@@ -338,6 +344,11 @@ impl Session {
             Message::Answer(number, part) => {
                 let mut asked = self.asked.lock();
                 let Some(asker) = asked.get_mut(&number) else { return };
+                let part = if matches!(&part, Part::Body(it) if it.is_empty()) {
+                    Part::HandOver
+                } else {
+                    part
+                };
                 let (passed, part) = match &mut asker.lent {
                     Some(lent) => lent.offer(part),
                     None => (0, Some(part)),
@@ -358,9 +369,14 @@ impl Session {
                 });
                 let served = Served {
                     window: Semaphore::new(0).into(),
+                    entry: None,
                     _task: AbortOnDropHandle::new(task),
                 };
                 self.served.lock().insert(number, served);
+            }
+            Message::Passed(number, 0) => {
+                let entry = self.served.lock().get(&number).and_then(|it| it.entry.clone());
+                entry.inspect(|it| it.change(|row| row.handover = Handover::Done));
             }
             Message::Passed(number, bytes) => {
                 self.served.lock().get(&number).inspect(|it| it.window.add_permits(bytes as usize));
@@ -376,6 +392,7 @@ impl Session {
         let Some(entry) = self.table.find(token) else { return Some(Part::Unknown) };
         let (session, window) =
             (self.clone(), Arc::new(Semaphore::new(limits::RESUMED_WINDOW_BYTES)));
+        let about = Some(entry.clone());
         let task = if wish == Wish::Stop {
             entry.change(Row::close);
             tokio::spawn(async move {
@@ -395,7 +412,9 @@ impl Session {
                 session.answer(number, why).await
             })
         };
-        self.served.lock().insert(number, Served { window, _task: AbortOnDropHandle::new(task) });
+        self.served
+            .lock()
+            .insert(number, Served { window, entry: about, _task: AbortOnDropHandle::new(task) });
         None
     }
 
@@ -407,6 +426,8 @@ impl Session {
             // Room first, so that a stalled reader's bytes stay in the row, where they are counted.
             let room = window.acquire_many(limits::RESUMED_PIECE_BYTES as u32).await;
             let (mut room, part) = (room.expect("it is never closed"), entry.read_on(tap).await?);
+            let part =
+                if let Part::HandOver = part { Part::Body(Default::default()) } else { part };
             let Part::Body(piece) = &part else { break self.answer(number, part).await };
             room.split(piece.len()).expect("no piece is longer").forget();
             self.answer(number, part).await;
@@ -440,6 +461,11 @@ impl Question {
             caller.take_back(lent.expect("only this takes it").outlet);
         }
         Some(next)
+    }
+
+    /// Answers a [`Part::HandOver`].
+    pub fn has_handed_over(&self) {
+        self.session.send(Message::Passed(self.number, 0));
     }
 
     /// Makes room for as many more bytes.

@@ -11,14 +11,14 @@ use quietmeter_mux::Span;
 use quietmeter_protocol::{RESUME_TIME, RefundTicket, Resume, STALL_TIME};
 
 use super::Rows;
-use super::row::{Head, Row};
+use super::row::{Handover, Head, Row};
 use super::table::{Entry, now};
 use crate::exchange::{Caller, Ending, Outlet, ReplyHead, Trailers};
 use crate::http::Fault;
-use crate::limits::SEALED_PIECE_BYTES;
+use crate::limits::{HANDOVER_TIME, SEALED_PIECE_BYTES};
 use crate::load::holder::Holder;
 
-/// Has hung up only once it has sent a stop, or has had no connection for [`RESUME_TIME`]. Without a
+/// Has hung up only once it has sent a stop, or its row has gone for want of a connection. Without a
 /// token it is just the caller that it wraps.
 pub struct Resumable<'a, C: Caller> {
     caller: &'a mut C,
@@ -72,6 +72,11 @@ impl FirstLink {
     pub fn spans(&self) -> [Span; 4] {
         let [block, pattern, end] = self.entry.look(Row::spans);
         [Span::of(&*self.entry), block, pattern, end]
+    }
+
+    /// Resolves once the answer has no link at all.
+    pub fn is_unread(&self) -> impl Future<Output = ()> {
+        self.entry.until(|row| row.has_no_reader().then_some(()))
     }
 
     fn is_lost(&self) -> impl Future<Output = ()> {
@@ -276,6 +281,24 @@ impl<C: Caller> Caller for Resumable<'_, C> {
             }
             self.holder.turn_to_move(next.len()).await;
         }
+    }
+
+    async fn hand_over(&mut self) -> Result<(), Fault> {
+        let handing = async {
+            let Some(first) = self.first.clone() else { return self.caller.hand_over().await };
+            first.entry.write(|row| row.handover = Handover::Due);
+            if !first.has_lost() {
+                let handed =
+                    first.attend(self.holder, std::pin::pin!(self.caller.hand_over())).await;
+                match handed {
+                    Ok(()) => first.entry.write(|row| row.handover = Handover::Done),
+                    Err(patience) => self.unlink(patience),
+                }
+            }
+            let is_over = |row: &Row| row.handover == Handover::Done || row.has_no_reader();
+            first.entry.until(|row| is_over(row).then_some(Ok(()))).await
+        };
+        tokio::time::timeout(HANDOVER_TIME, handing).await.unwrap_or(Err(Fault::TimedOut))
     }
 
     async fn end(&mut self, piece: &[u8], trailers: Trailers) {

@@ -14,7 +14,8 @@ use crate::exchange::{Ending, ReplyHead, Trailers};
 use crate::http::Header;
 use crate::limits::{
     ASKING_PERIOD, EVENT_BLOCK_BYTES, LAST_RESUMES_TIME, OWED_TAIL_BYTES, PACKED_ROW_BYTES,
-    PACKED_TAIL_BYTES, RESUMED_PIECE_BYTES, RESUMED_WINDOW_BYTES, ROW_BYTES,
+    PACKED_TAIL_BYTES, RESUMED_PIECE_BYTES, RESUMED_WINDOW_BYTES, ROW_BYTES, SPARE_ROOM_SHARE,
+    SPARE_ROW_WEIGHT,
 };
 
 /// The head of an answer, and what follows its body.
@@ -59,6 +60,9 @@ pub enum Part {
     Broken,
     /// What a session answers to a letter.
     Count(u64),
+    /// The call waits to hear that all before this has left. Between gateways it is an empty body,
+    /// which older ones ignore.
+    HandOver,
 }
 
 /// The connection that an answer goes out on.
@@ -66,8 +70,18 @@ pub enum Part {
 enum Link {
     /// That of the request with this turn.
     Held(u32),
-    /// There is none. The row goes at `until`, which a sign of life moves, up to `latest`.
+    /// There is none. The row is owed until `until`, which a sign of life moves. It goes by `latest`.
     Lost { until: Instant, latest: Instant },
+}
+
+/// How far the body has come in leaving the gateways, which its call's settlement waits for.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Handover {
+    /// Nothing waits, or it has left.
+    Done,
+    Due,
+    /// The present link has been asked about it.
+    Asked,
 }
 
 enum End {
@@ -95,6 +109,7 @@ pub struct Row {
     is_sought: bool,
     /// How much of the body the present or the last link has been given.
     sent: u64,
+    pub handover: Handover,
     /// With its time.
     end: Option<(End, Instant)>,
     /// Nobody will get any more of it, so its call must stop.
@@ -122,6 +137,7 @@ impl Row {
             growth: Growth::default(),
             packed: None,
             is_sought: false,
+            handover: Handover::Done,
             sent,
             end,
             is_closed,
@@ -186,6 +202,10 @@ impl Row {
 
     pub fn is_closed(&self) -> bool {
         self.is_closed
+    }
+
+    pub fn has_no_reader(&self) -> bool {
+        self.is_closed || self.goes_at().is_some()
     }
 
     /// Whether the answer still goes to the request with this turn.
@@ -261,8 +281,23 @@ impl Row {
 
     /// Whether a gateway that drains must stay for it. Each sign of life begins the wait anew.
     pub fn holds_up_a_drain(&self, now: Instant) -> bool {
-        let is_quiet = self.goes_at().is_some_and(|at| at + LAST_RESUMES_TIME <= now + RESUME_TIME);
-        self.is_paid && !self.is_closed && !(self.is_delivered() && is_quiet)
+        let wait = if self.is_delivered() { LAST_RESUMES_TIME } else { RESUME_TIME };
+        let is_quiet = self.goes_at().is_some_and(|at| at + wait <= now + RESUME_TIME);
+        self.is_paid && !self.is_closed && !is_quiet
+    }
+
+    /// Until when it stays though its time is up, if rows take `used` of their `room`. Its caller may be
+    /// cut off, and then cannot ask (A2, A6).
+    pub fn overtime(&self, now: Instant, used: usize, room: usize) -> Option<Instant> {
+        let Link::Lost { latest, .. } = self.link else { return None };
+        let is_worth_it = match &self.end {
+            // One that was settled as it began, as a session is, may never end.
+            None => used < room && self.head().is_none_or(|head| head.ticket.is_none()),
+            Some(_) if !self.is_delivered() || self.handover != Handover::Done => used < room,
+            Some(_) => used + SPARE_ROW_WEIGHT * self.memory() < room / SPARE_ROOM_SHARE,
+        };
+        (self.is_paid && !self.is_closed && is_worth_it && now < latest)
+            .then(|| latest.min(now + RESUME_TIME))
     }
 
     /// Whether much waits in it for a caller who has resumed. Nothing waits for a first link: the
@@ -314,6 +349,9 @@ impl Row {
             return Part::Beyond;
         } else if is_newest && (waits || self.head.is_some()) {
             (self.link, self.sent, self.is_resumed) = (Link::Held(turn), offset, true);
+            if self.handover == Handover::Asked {
+                self.handover = Handover::Due;
+            }
             return Part::Taken { is_due, is_paid: self.is_paid };
         } else if is_newest || turn == 0 {
             self.renew(now);
@@ -327,6 +365,9 @@ impl Row {
             let piece = self.tail.read(self.sent, RESUMED_PIECE_BYTES);
             self.sent += piece.len() as u64;
             return Some(Part::Body(piece.into()));
+        } else if self.handover == Handover::Due {
+            self.handover = Handover::Asked;
+            return Some(Part::HandOver);
         }
         self.end.as_ref().map(|(end, _)| match end {
             End::Whole(trailers) => Part::End(trailers.clone()),

@@ -123,13 +123,8 @@ impl Table {
         self.shard(entry.token).lock().reviews.push(Reverse((at, entry.token.0)));
     }
 
-    /// Closes and drops the rows whose time is up.
-    pub fn expire(&self, now: Instant) {
-        self.expire_those(now, |_| true);
-    }
-
-    /// Closes and drops those of the rows whose time is up by `then` that `may_go`.
-    fn expire_those(&self, then: Instant, may_go: impl Fn(&Row) -> bool) {
+    /// Closes and drops the rows whose time is up by `then`, but for those that it `gives_overtime`.
+    pub fn expire(&self, then: Instant, gives_overtime: bool) {
         let (mut gone, mut later) = (Vec::new(), Vec::new());
         for shard in &self.shards {
             let mut locked = shard.lock();
@@ -141,12 +136,13 @@ impl Table {
                 if shared.review != Some(at) {
                     continue;
                 }
-                let goes_at = shared.row.goes_at();
+                let [used, room] = [&entry.room.used, &entry.room.limit].map(|it| it.load(Relaxed));
+                let overtime = shared.row.overtime(then, used, room).filter(|_| gives_overtime);
+                let goes_at =
+                    shared.row.goes_at().map(|at| overtime.filter(|_| at <= then).unwrap_or(at));
                 shared.review = goes_at;
                 match goes_at {
-                    Some(at) if at > then || !may_go(&shared.row) => {
-                        later.push(Reverse((at, token)))
-                    }
+                    Some(at) if at > then => later.push(Reverse((at, token))),
                     Some(_) => {
                         entry.change_locked(&mut shared, Row::close);
                         drop(shared);
@@ -491,7 +487,7 @@ mod tests {
         }
         assert!(3 * table.memory() < unpacked, "{} of {unpacked}", table.memory());
         tokio::time::advance(RESUME_TIME - Duration::from_secs(1)).await;
-        table.expire(now());
+        table.expire(now(), true);
         (0..9).for_each(|_| table.fit(0, usize::MAX));
         for entry in (0..50).map(|number| table.find(Token([number; 16])).unwrap()) {
             entry.pack_if_crowded();
@@ -507,7 +503,7 @@ mod tests {
             assert!(body == events.concat().as_bytes());
             table.leave(&entry, 2, RESUME_TIME);
         }
-        table.expire(now() + RESUME_TIME);
+        table.expire(now() + RESUME_TIME, true);
         assert_eq!(table.memory(), 0);
     }
 
@@ -625,19 +621,43 @@ mod tests {
     }
 
     #[test]
-    fn a_row_goes_half_a_minute_after_its_last_link_and_gives_all_its_memory_back() {
+    fn paid_rows_stay_for_ten_minutes_as_room_allows_and_delivered_ones_give_way_first() {
+        for (room, stay) in [
+            (1 << 20, [true, true, true, false]),
+            (40_000, [true, true, false, false]),
+            (0, [false; 4]),
+        ] {
+            let table = Table::new();
+            // A running call, an unsent answer, a delivered one, and a free one.
+            let rows =
+                [(0, 0), (1, 9), (2, 0), (200, 9)].map(|(it, unsent)| row(&table, it, 999, unsent));
+            rows[1..]
+                .iter()
+                .for_each(|it| it.write(|row| row.end(Some(Trailers::default()), now())));
+            rows.iter().for_each(|it| table.leave(it, 1, RESUME_TIME));
+            table.fit(room, usize::MAX);
+            (1..20).for_each(|step| table.expire(now() + step * RESUME_TIME, true));
+            assert_eq!(rows.map(|it| !it.look(Row::is_closed)), stay);
+            table.expire(now() + STALL_TIME, true);
+            assert_eq!(table.memory(), 0);
+        }
+    }
+
+    #[test]
+    fn without_overtime_a_row_goes_half_a_minute_after_its_last_link_and_gives_all_its_memory_back()
+    {
         let (table, second) = (Table::new(), Duration::from_secs(1));
         let (rows, before) = ([0, 1, 2].map(|number| row(&table, number, 999, 0)), now());
         rows[..2].iter().for_each(|it| table.leave(it, 1, RESUME_TIME));
         table.leave(&rows[2], 1, STALL_TIME);
-        table.expire(before + RESUME_TIME - second);
+        table.expire(before + RESUME_TIME - second, false);
         assert!(can_resume(&rows[1], 2, 0));
-        table.expire(now() + RESUME_TIME);
+        table.expire(now() + RESUME_TIME, false);
         assert!(
             !can_resume(&rows[0], 2, 0) && can_resume(&rows[1], 3, 0) && can_resume(&rows[2], 3, 0)
         );
         rows.into_iter().for_each(|it| table.leave(&it, 3, RESUME_TIME));
-        table.expire(now() + RESUME_TIME);
+        table.expire(now() + RESUME_TIME, false);
         assert!(!table.has_answers() && table.memory() == 0);
     }
 

@@ -198,7 +198,21 @@ async fn a_reply_that_its_backend_broke_off_is_never_resumed_as_a_whole_one() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_stop_ends_a_call_at_once_and_a_bare_hang_up_after_half_a_minute() {
+async fn a_call_is_settled_only_once_its_answer_has_left_the_gateway() {
+    let (rig, gateway) = Rig::start().await;
+    let (key, narrow) =
+        (Link::to(&gateway).await.key(&rig).await, Link::with_window(&gateway, 199).await);
+    for request in [Call::chat("hi"), Call::post("/echo", "7".repeat(2 << 20))] {
+        let (call, _) = Turns::of(&rig, &gateway, request.with("te", "trailers"));
+        let (body, reader) = narrow.begin(&key, &call).await;
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        assert_eq!(call.to(&gateway).await.refusal(), "409 in_progress");
+        assert!(rig.charge(&open(reader, &whole(body).await)) > BASE_FEE);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stop_ends_a_call_at_once_and_a_bare_hang_up_leaves_it_to_be_resumed() {
     let (rig, gateway) = Rig::start().await;
     let other = beside(&rig, &gateway).await;
     let [(stopped, mut turns), (left, mut late)] = [(); 2].map(|()| {
@@ -215,10 +229,13 @@ async fn a_stop_ends_a_call_at_once_and_a_bare_hang_up_after_half_a_minute() {
     assert_eq!(stop.to(&gateway).await.ticket(), rig.refund(&other, &stopped).await.ticket());
     assert_eq!(turns.next(RESUME_PATH, 0).to(&other).await.refusal(), "410 answer_gone");
     rig.until_open(1).await;
+    tokio::time::sleep((RESUME_TIME * 4 / 3).saturating_sub(began.elapsed())).await;
+    assert_eq!(rig.backend_count("open").await, 1);
+    let mut resumed = late.next(RESUME_PATH, 0).begin(&other).await;
+    assert!(resumed.status() == 200 && first(99, resumed.body_mut()).await.len() == 99);
+    late.next(STOP_PATH, 0).to(&other).await;
     rig.until_open(0).await;
-    assert!(began.elapsed() >= RESUME_TIME);
     assert!(rig.charge(&rig.refund(&other, &left).await) > rig.charge(&reply));
-    assert_eq!(late.next(RESUME_PATH, 0).to(&other).await.refusal(), "410 answer_gone");
 }
 
 #[tokio::test(flavor = "multi_thread")]

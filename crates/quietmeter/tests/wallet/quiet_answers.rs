@@ -62,12 +62,15 @@ async fn selling_a_download() -> Result<Testbed> {
     Ok(common::start(Shape { backend_url: Some(backend.url), ..Shape::default() }).await)
 }
 
-async fn begun(testbed: &Testbed, url: &str) -> Result<Answer> {
-    let wallet = wallet_via(testbed, "w", &[url]).await?;
+/// Only a caller that seems to take no trailers pays first.
+async fn begun(testbed: &Testbed, url: &str) -> Result<(Answer, Line)> {
+    let line = Line::to(url)?;
+    *line.up.hides.lock().unwrap() = Some("te: trailers");
+    let wallet = wallet_via(testbed, "w", &[&line.url]).await?;
     let answer = wallet.call(&Request::post("/echo", "{}")?).await?;
     let is_paid = |entry: &quietmeter_wallet::Entry| matches!(entry.event, Event::Call { .. });
     ensure!(wallet.history().await?.iter().any(is_paid), "the ticket did not come in the head");
-    Ok(answer)
+    Ok((answer, line))
 }
 
 #[tokio::test]
@@ -76,7 +79,7 @@ async fn an_answer_that_was_paid_first_ends_when_its_gateway_freezes_behind_a_ba
     let mut testbed = selling_a_download().await?;
     let [own, rest] = [0, 1].map(|number| port_of(&testbed.gateways()[number]));
     let url = balancer(Ports { spend: own, own_sector: own, rest }).await?;
-    let mut answer = begun(&testbed, &url).await?;
+    let (mut answer, _way) = begun(&testbed, &url).await?;
     testbed.process("gateway-0").signal(Signal::STOP);
     assert!(matches!(timeout(AT_LAST, answer.bytes()).await?, Err(Error::Interrupted(_))));
     Ok(())
@@ -89,7 +92,7 @@ async fn a_quiet_answer_at_a_back_up_is_kept_though_its_sectors_gateway_is_silen
     let (line, own_sector) = (Line::to(back_up)?, mute.local_addr()?.port());
     let ports = Ports { spend: port_of(&line.url), own_sector, rest: port_of(back_up) };
     let url = balancer(ports).await?;
-    let mut answer = begun(&testbed, &url).await?;
+    let (mut answer, _way) = begun(&testbed, &url).await?;
     line.stall();
     assert_eq!(timeout(AT_LAST, answer.bytes()).await??.len(), BYTES);
     Ok(())

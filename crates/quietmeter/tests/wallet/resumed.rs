@@ -136,6 +136,22 @@ async fn direct_answers_come_by_another_gateway_when_the_line_to_theirs_dies() -
     all_arrive_whole(testbed, fault).await
 }
 
+/// The relay takes each answer whole, so to the gateways all seem to have been delivered.
+#[tokio::test]
+async fn answers_outlive_a_line_to_their_relay_that_is_silent_for_long() -> Result<()> {
+    let testbed = common::start(Shape::default()).await;
+    let line = Line::to(&testbed.urls(NodeRole::Relay)[0])?;
+    testbed.wallet("w", "20").await?;
+    Cli(testbed.scratch("w")).run(&["gateways", "--relay", &line.url]).await?;
+    let fault = async |_: &mut Testbed| {
+        line.set_refusing(true);
+        line.stall_the_open();
+        sleep(RESUME_TIME + Duration::from_secs(20)).await;
+        line.set_refusing(false);
+    };
+    all_arrive_whole(testbed, fault).await
+}
+
 #[tokio::test]
 async fn a_long_reply_is_whole_however_often_its_connection_breaks() -> Result<()> {
     let testbed = common::start(Shape::default()).await;

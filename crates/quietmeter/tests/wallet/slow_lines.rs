@@ -176,28 +176,33 @@ async fn an_upload_behind_a_proxy_passes_a_silent_relay_before_its_connection_is
     Ok(())
 }
 
+/// The wait ends after ten minutes, which the tests of the wallet's `resume` show.
 #[tokio::test]
-async fn a_dead_line_ends_a_call_that_waits_and_an_answer_that_has_begun() -> Result<()> {
+async fn a_dead_line_holds_a_call_that_waits_and_an_answer_that_has_begun() -> Result<()> {
     let testbed = common::start(Shape::default()).await;
     let (wallet, line) = behind_a_line(&testbed).await?;
-    let endless = chat("[sim tokens=900 pace=1s]").replacen('{', r#"{"stream":true,"#, 1);
-    let mut begun = wallet.call(&Request::post(CHAT, endless)?).await?;
+    let long = chat("[sim tokens=60 pace=1s]").replacen('{', r#"{"stream":true,"#, 1);
+    let mut begun = wallet.call(&Request::post(CHAT, long)?).await?;
     let cut = async {
         until_runs(&testbed, "waits", 1).await?;
         line.stall();
-        anyhow::Ok(begun.bytes().await)
+        tokio::time::sleep(Duration::from_secs(75)).await;
+        line.stall_the_open();
+        anyhow::Ok(begun.bytes().await?)
     };
-    let both = async { tokio::join!(pay(&wallet, "[sim mark=waits delay=60s]"), cut) };
-    let (waiting, rest) = timeout(AT_LAST, both).await?;
-    assert!(!waiting.unwrap_err().downcast::<Error>()?.is_transient());
-    assert!(matches!(rest?, Err(Error::Interrupted(_))));
+    let both = async { tokio::try_join!(pay(&wallet, "[sim mark=waits delay=60s]"), cut) };
+    let (_, rest) = timeout(AT_LAST, both).await??;
+    assert!(rest.ends_with(b"data: [DONE]\n\n") && testbed.runs("waits").await? == 1);
     Ok(())
 }
 
 #[tokio::test]
 async fn an_answer_that_was_paid_first_ends_when_its_gateway_freezes() -> Result<()> {
     let mut testbed = common::start(Shape::default()).await;
-    let wallet = wallet_via(&testbed, "w", &[&testbed.gateways()[0]]).await?;
+    // Only a caller that seems to take no trailers pays first.
+    let line = Line::to(&testbed.gateways()[0])?;
+    *line.up.hides.lock().unwrap() = Some("te: trailers");
+    let wallet = wallet_via(&testbed, "w", &[&line.url]).await?;
     // More than the sockets hold.
     let mut answer = wallet.call(&Request::post("/echo", vec![b'7'; 30 << 20])?).await?;
     testbed.process("gateway-0").signal(Signal::STOP);

@@ -1,7 +1,8 @@
 //! Keeping hold of one call's answer, whatever becomes of the connections that carry it.
 //!
 //! The gateway that runs a call, its *owner*, keeps the answer for [`RESUME_TIME`] after it last heard of
-//! the caller, and gives it to whichever request has the call's token and the highest *turn*. A *link* is
+//! the caller, and a paid one for up to [`STALL_TIME`].
+//! It gives it to whichever request has the call's token and the highest *turn*. A *link* is
 //! such a request that is open. A [`Resumption`] decides when to make another, which one to read, when
 //! to give up, and how to stop the call. Nothing here can pay or run anything, so asking is always safe.
 //!
@@ -11,10 +12,10 @@
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use quietmeter_protocol::{GatewayName, RESUME_TIME, Resume, Token};
+use quietmeter_protocol::{GatewayName, RESUME_TIME, Resume, STALL_TIME, Token};
 use rand::RngExt;
 use rand::rngs::StdRng;
 
@@ -131,6 +132,8 @@ struct Search {
     next_look_up: Option<Millis>,
     /// A gateway has looked for the owner in vain.
     is_missed: bool,
+    /// Some gateway has been heard, so the wallet is not cut off.
+    is_heard: bool,
     /// A try has gone unanswered. A gateway that is being stopped, or is overloaded, turns them away at
     /// once and still finishes its calls.
     met_silence: bool,
@@ -147,6 +150,8 @@ pub struct Resumption {
     turn: Turn,
     owner: Option<GatewayName>,
     links: BTreeMap<Turn, Health>,
+    /// The offers that a gateway may have taken unheard.
+    left: BTreeSet<Turn>,
     /// The owner has had to be searched for, so each of them may have died unnoticed.
     wants_a_link: bool,
     /// The offers up to this one should be joined by another.
@@ -203,6 +208,7 @@ impl Resumption {
             turn: TOUCH,
             owner: None,
             links: BTreeMap::new(),
+            left: BTreeSet::new(),
             wants_a_link: false,
             overdue: TOUCH,
             read: None,
@@ -242,6 +248,15 @@ impl Resumption {
         let resume = self.next_turn();
         self.links.insert(resume.turn, Health::Uploading);
         resume
+    }
+
+    /// Whether an offer `has_left`: its line was up, and nothing has turned it away.
+    pub fn set_left(&mut self, turn: Turn, has_left: bool) {
+        if has_left {
+            self.left.insert(turn)
+        } else {
+            self.left.remove(&turn)
+        };
     }
 
     /// An offer should have been answered by now.
@@ -312,6 +327,7 @@ impl Resumption {
         (self.fate, self.unanswered_at) = (fate, None);
         if self.stage == Stage::Wanted {
             self.search_in(Duration::ZERO).is_missed = true;
+            self.reached_a_gateway();
         }
     }
 
@@ -371,6 +387,9 @@ impl Resumption {
         if ask == Ask::Await {
             self.closed(resume.turn, now);
         }
+        if word == Word::Missing {
+            self.reached_a_gateway();
+        }
         let Some(mut search) = self.search else { return };
         if is_newest {
             // Whoever turns tries away has enough to do, and the link may well be sound.
@@ -400,7 +419,10 @@ impl Resumption {
     pub fn looked_up(&mut self, fate: Fate, now: Millis) {
         let now = self.clock.read(now);
         self.is_looking_up = false;
-        self.unanswered_at.take_if(|_| fate != Fate::Unknown);
+        if fate != Fate::Unknown {
+            self.unanswered_at = None;
+            self.reached_a_gateway();
+        }
         if self.lacks_a_ticket() {
             self.fate = fate;
         }
@@ -588,7 +610,27 @@ impl Resumption {
             self.rest();
             return None;
         }
-        Some(if self.is_gone { GONE } else { SILENT })
+        let waits_on = self.may_be_kept() && quiet < STALL_TIME;
+        (!waits_on).then_some(if self.is_gone { GONE } else { SILENT })
+    }
+
+    /// Whether an owner that is out of reach may have the answer, and will charge for it.
+    fn may_be_kept(&self) -> bool {
+        let may_have_run = self.owner.is_some() || self.read.is_some() || !self.left.is_empty();
+        let is_cut_off = self.search.is_some_and(|search| !search.is_heard);
+        let is_open = self.fate == Fate::Running || (self.fate == Fate::Unknown && is_cut_off);
+        (self.kind, self.stage) == (Kind::Paid, Stage::Wanted)
+            && !self.is_gone
+            && may_have_run
+            && is_open
+    }
+
+    /// A search that has waited an outage out gets its whole time from now.
+    fn reached_a_gateway(&mut self) {
+        let since = self.may_be_kept().then_some(self.clock.own);
+        if let Some(search) = self.search.as_mut().filter(|search| !search.is_heard) {
+            (search.is_heard, search.since) = (true, since.unwrap_or(search.since));
+        }
     }
 
     fn give_up(&mut self, cause: &'static str) -> Action {
@@ -614,8 +656,9 @@ impl Resumption {
         if self.search.is_none() && self.lacks_a_ticket() {
             self.fate = Fate::Unknown;
         }
-        let (tries, is_missed, met_silence) = Default::default();
-        let new = Search { since: now, tries, next_try, next_look_up, is_missed, met_silence };
+        let (tries, is_missed, is_heard, met_silence) = Default::default();
+        let new =
+            Search { since: now, tries, next_try, next_look_up, is_missed, is_heard, met_silence };
         let search = self.search.get_or_insert(new);
         search.next_try = search.next_try.min(next_try);
         search.next_look_up = search.next_look_up.or(next_look_up);

@@ -368,6 +368,28 @@ fn an_outage_is_reported_soon_and_its_last_offer_gets_the_whole_wait() {
 }
 
 #[test]
+fn a_paid_call_that_may_have_run_waits_ten_minutes_for_an_outage_to_end() {
+    for word in [Some(Word::Nothing), None] {
+        let (mut headless, offer) = machine(Kind::Paid, 1);
+        headless.set_left(offer.turn, true);
+        headless.closed(offer.turn, 0);
+        headless.unanswered(0);
+        assert_eq!(given_up(headless, word, Fate::Unknown), Some(600), "{word:?}");
+        let (mut waiting, offer) = machine(Kind::Paid, 1);
+        waiting.set_left(offer.turn, true);
+        for mut on_a_dead_line in [waiting, begun(Kind::Paid, 1)] {
+            on_a_dead_line.set_mute(1, true, 0);
+            assert_eq!(given_up(on_a_dead_line, word, Fate::Unknown), Some(600), "{word:?}");
+        }
+        for (kind, second) in [(Kind::Paid, 600), (Kind::Free, 30)] {
+            let mut broken = begun(kind, 1);
+            broken.closed(1, 0);
+            assert_eq!(given_up(broken, word, Fate::Unknown), Some(second), "{word:?}");
+        }
+    }
+}
+
+#[test]
 fn offers_go_on_once_a_try_has_reached_a_gateway() {
     let (last_offer, _) = outage(Some(Word::Nothing), 20_000);
     assert!((20_000..23_000).contains(&last_offer), "{last_offer}");

@@ -144,6 +144,14 @@ impl Pulse {
         self.0.moved.rises_within(time).await
     }
 
+    /// Sends a ping. The result says whether the connection may have been up since, which one that has
+    /// no pings cannot show.
+    pub fn test(&self) -> impl Fn() -> bool {
+        let before = self.0.lived.get();
+        self.0.ping.notify_one();
+        move || !self.has_pings() || self.0.lived.get() != before
+    }
+
     /// Sends a ping, and says whether anything arrives in time.
     pub async fn answers(&self, within: Duration) -> bool {
         let (answered, ()) = tokio::join!(biased; self.0.lived.rises_within(within), async {

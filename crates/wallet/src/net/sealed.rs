@@ -8,7 +8,7 @@ use http::{HeaderMap, HeaderName, HeaderValue, Request, Response, StatusCode};
 use hyper::body::Frame;
 use quietmeter_protocol::Sector;
 use quietmeter_protocol::api::{
-    Code, DETOUR_HEADER, SEALED_PATH, SEALED_REPLY_TYPE, SEALED_REQUEST_TYPE,
+    Code, DETOUR_HEADER, GATEWAY_LOST, SEALED_PATH, SEALED_REPLY_TYPE, SEALED_REQUEST_TYPE,
 };
 use quietmeter_seal::{Field, Part, ReplyReader, SealingKey};
 use rand::seq::IteratorRandom;
@@ -32,6 +32,14 @@ impl From<String> for Unanswered {
     fn from(cause: String) -> Self {
         Self { cause, wants_a_new_key: false }
     }
+}
+
+const NO_KEY: &str = "it says that no gateway has the sealing key";
+const UNSEALED: &str = "in place of a sealed reply";
+
+/// Whether a request that failed for this `cause` is said to have been turned away unopened.
+pub(crate) fn was_turned_away(cause: &str) -> bool {
+    cause == NO_KEY || cause.ends_with(UNSEALED)
 }
 
 pub(crate) fn any_sector() -> Sector {
@@ -72,10 +80,15 @@ pub(crate) async fn open(
     if head.status != StatusCode::OK || !has_media_type(&head.headers, SEALED_REPLY_TYPE) {
         let body = outer.whole(&mut head, limits::REFUSAL_BYTES, limits::READ_TIME);
         let body = body.await.unwrap_or_default();
-        let wants_a_new_key = refusal_in(&body).is_some_and(|it| it.code == Code::UnknownKey);
-        let cause = match wants_a_new_key {
-            true => "it says that no gateway has the sealing key".into(),
-            false => format!("it answered {} in place of a sealed reply", head.status),
+        let refusal = refusal_in(&body).filter(|it| it.message != GATEWAY_LOST);
+        let wants_a_new_key = refusal.as_ref().is_some_and(|it| it.code == Code::UnknownKey);
+        let may_have_passed = refusal.is_none() && head.status.is_server_error();
+        let cause = match (wants_a_new_key, head.status) {
+            (true, _) => NO_KEY.into(),
+            (false, status) if may_have_passed => {
+                format!("it answered {status} {UNSEALED}, and may have passed the request on")
+            }
+            (false, status) => format!("it answered {status} {UNSEALED}"),
         };
         return Err(Unanswered { cause, wants_a_new_key });
     }

@@ -33,7 +33,7 @@ use super::settlement::says_unrun;
 use crate::clock::now;
 use crate::limits;
 use crate::net::gateways::{Channel, Found, Line, refusal_in, ticket_in};
-use crate::net::sealed::any_sector;
+use crate::net::sealed::{any_sector, was_turned_away};
 use crate::net::way::Hop;
 use crate::net::{Body, Piece};
 use crate::platform::{Instant, sleep, timeout};
@@ -115,13 +115,24 @@ impl Pursuit {
             overdue.notify_one();
             call.until(|it| !it.is_open(resume.turn)).await;
         };
+        // An offer that was made into an outage must not wait for an answer as one that has left does.
+        let was_up = (call.kind == Kind::Paid).then(|| line.pulse.test());
+        let tell_its_way = |may_have_passed: bool| {
+            let has_left = may_have_passed && was_up.as_ref().is_some_and(|it| it());
+            call.tell(|it, _| it.set_left(resume.turn, has_left))
+        };
         let mut reply = tokio::select! {
             biased;
             reply = channel.send(request, Some(call.sector)) => reply,
             () = is_given_up => Err(SILENT.into()),
             never = call.watch_backlog(&line) => match never {},
-            never = Box::pin(call.watch_offer(&line, resume.turn, bytes)) => match never {},
+            never = Box::pin(call.watch_offer(&line, resume.turn, bytes, || tell_its_way(true))) => match never {},
         };
+        tell_its_way(match &reply {
+            // So a balancer says that it has lost its gateway.
+            Ok(reply) => matches!(reply.status().as_u16(), 502 | 504),
+            Err(cause) => !was_turned_away(cause),
+        });
         if !reply.as_ref().is_ok_and(|reply| reply.headers().contains_key(ANSWER_HEADER)) {
             call.tell(|it, now| it.closed(resume.turn, now));
         }
@@ -463,7 +474,13 @@ impl Call {
     }
 
     /// Tells the machine when an offer of so many `bytes` should have been answered, and then of its pongs.
-    async fn watch_offer(&self, line: &Line, turn: Turn, bytes: usize) -> Infallible {
+    async fn watch_offer(
+        &self,
+        line: &Line,
+        turn: Turn,
+        bytes: usize,
+        on_doubt: impl Fn(),
+    ) -> Infallible {
         let (Line { hop, pulse }, gateways) = (line, &self.wallet.home.gateways);
         let silence = if self.kind == Kind::Free { limits::SILENCE / 2 } else { limits::SILENCE };
         let is_mute = async {
@@ -482,6 +499,7 @@ impl Call {
             is_mute = is_mute => is_mute,
             () = pulse.dead(|| Box::pin(gateways.probe(hop))) => pulse.has_pings(),
         };
+        on_doubt();
         self.tell(|it, now| it.doubt(turn, now));
         if is_mute {
             self.while_mute(line, turn).await;
