@@ -52,7 +52,8 @@ pub(crate) async fn pay(
     loop {
         let next = match outcome {
             Outcome::Answered(reply, sent) => {
-                let answer = Answer::new(wallet, reply, Some(sent)).await;
+                let mut answer = Answer::new(wallet, reply, Some(sent)).await;
+                answer.may_act = !payer.only_answers;
                 return Ok(answer.holding(held, is_a_models));
             }
             Outcome::Settled(settled, delivery) => {
