@@ -126,7 +126,12 @@ impl Parts {
         }
         let price = sum(calls.iter().map(|call| call.price));
         let mut meter = CallMeter::new(
-            Calls { each: calls, is_batch: self.calls.is_batch, ..Calls::default() },
+            Calls {
+                each: calls,
+                is_batch: self.calls.is_batch,
+                is_answered_here: true,
+                ..Calls::default()
+            },
             false,
         );
         meter.feed_whole(reply);
@@ -137,7 +142,10 @@ impl Parts {
         if self.calls.is_batch && reply.starts_with(b"{") {
             // One error for the whole part is each call's.
             let Some(error) = scan::member(reply, "error") else {
-                return self.strays.push(reply.into());
+                return match scan::member(reply, "id") {
+                    Some(_) => self.strays.push(reply.into()),
+                    None => self.unanswered(part, Unanswered::Failed),
+                };
             };
             return self.answer_all(part, |id| {
                 [format!(r#"{{"jsonrpc":"2.0","id":{id},"error":"#).as_bytes(), error, b"}"]

@@ -212,6 +212,9 @@ impl PriceTable {
             let quote = self.quote_on(route, &mended)?;
             Ok(Quote { edited_body: quote.edited_body.or(Some(mended)), ..quote })
         })?;
+        // MCP's older transport names its session in the query.
+        let may_be_older = route.api == Api::Mcp && !query.is_empty();
+        quote.calls.iter_mut().for_each(|it| it.is_answered_here = !may_be_older);
         quote.reply_headers.clone_from(&route.reply_headers);
         Ok(quote)
     }

@@ -144,8 +144,9 @@ impl ReplyMeter {
     }
 
     /// The charge if it has ended in good order.
-    pub fn ended(&self, trailer: Option<&[u8]>) -> Charge {
-        match &self.reader {
+    pub fn ended(mut self, trailer: Option<&[u8]>) -> Charge {
+        match &mut self.reader {
+            Reader::Calls(meter) => (meter.end(), meter.charge(&self.tariff)).1,
             Reader::Units(meter) => meter.delivered(trailer),
             _ => self.stopped(),
         }

@@ -311,7 +311,9 @@ impl UnitMeter {
         let is_first = self.start.is_empty();
         let start = if is_first { bytes.trim_ascii_start() } else { bytes };
         self.start.extend(start.iter().take(NOTICE_BYTES + 1 - self.start.len()));
-        if let Some(first) = start.first().filter(|_| is_first && self.label != Label::Other) {
+        // An event stream may begin with any field, but speech comes under any label.
+        let may_be_media = self.label == Label::Json || self.terms.media().is_counted_by_request;
+        if let Some(first) = start.first().filter(|_| is_first && may_be_media) {
             self.walker.take_if(|_| !b"{[:deir\xef".contains(first));
         }
         let Self { walker: Some(walker), found, terms, .. } = self else { return };

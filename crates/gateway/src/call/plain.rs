@@ -63,7 +63,8 @@ impl<C: Caller> Forward<'_, C> {
         let label = Label::of(head.header("content-type").unwrap_or_default());
         let is_open_ended = length.is_none() && head.status != 206;
         let said = Head { label, is_open_ended, units: units.as_deref() };
-        let mut meter = ReplyMeter::new(tariff, calls.map(|it| *it), units_at.as_deref(), said);
+        let calls = calls.map(|it| it.in_a_reply_of(head.status));
+        let mut meter = ReplyMeter::new(tariff, calls, units_at.as_deref(), said);
         let (takes_trailers, is_rpc) =
             (self.caller.takes_trailers(), kind == Kind::Paid(Api::JsonRpc));
         let is_short = length.is_some_and(|it| it <= limits::SHORT_REPLY_BYTES as u64);
@@ -135,7 +136,7 @@ impl<C: Caller> Forward<'_, C> {
             return self.pass_on(answer, body, None).await;
         }
         let trailer = match tariff.counts_units() && is_success {
-            true => Box::pin(self.units_trailer(&mut answer)).await,
+            true => Box::pin(self.units_trailer(&mut answer)).await.flatten(),
             false => None,
         };
         let (mask, is_long) = (answer.mask().clone(), body.len() > limits::SHORT_REPLY_BYTES);
@@ -218,11 +219,12 @@ impl<C: Caller> Forward<'_, C> {
         }
         let trailer = match awaits_report && is_whole {
             true => self.units_trailer(&mut answer).await,
-            false => None,
+            false => Some(None),
         };
         self.kept.put(answer);
         let charge = match stop {
-            _ if is_whole => meter.ended(trailer.as_deref()),
+            _ if is_whole && let Some(trailer) = trailer => meter.ended(trailer.as_deref()),
+            _ if is_whole => meter.broken(),
             Some(Stop::HungUp) => meter.stopped(),
             _ if held_up >= HOLDING_UP => meter.stopped(),
             _ if shape.is_json || shape.is_short || shape.known.is_some() => tariff.failed(),
@@ -245,7 +247,8 @@ impl<C: Caller> Forward<'_, C> {
         }
     }
 
-    async fn units_trailer(&mut self, answer: &mut BackendReply) -> Option<Vec<u8>> {
-        self.attend(answer.units_trailer(), HangUp::ReadOn).await.ok().flatten()
+    /// `None` if the backend broke off before it could have sent one.
+    async fn units_trailer(&mut self, answer: &mut BackendReply) -> Option<Option<Vec<u8>>> {
+        self.attend(answer.units_trailer(), HangUp::ReadOn).await.ok()
     }
 }

@@ -30,6 +30,10 @@ fn calls_that_are_turned_away_are_not_charged() {
         (&batch, limited(30), 30),
         (&one, error(1.into(), -32005), 0),
         (&one, json!({"error": "over the limit"}), 0),
+        (&batch, json!({"detail": "busy"}), 0),
+        (&batch, json!([]), 0),
+        (&batch, json!([{"id": 0, "result": 1}, {"id": 1, "result": null}]), 2),
+        (&one, json!("no healthy upstream"), 0),
         // A reverted `eth_call` has run.
         (&one, error(1.into(), 3), 1),
         (&with_notification, json!([error(1.into(), -32602)]), 1),
