@@ -162,17 +162,6 @@ impl<C: Caller> Forward<'_, C> {
         }
     }
 
-    /// An MCP server's news. It may be silent from the start and has no end, so it is settled first,
-    /// holds none of the caller's money, and ends when the gateway stops. Its client then asks again.
-    async fn listen(&mut self, mut answer: BackendReply, payment: Payment<'_>) {
-        let (gateway, charge) = (self.gateway, payment.tariff.abandoned());
-        let ticket = payment.settle_now(charge).await;
-        self.begin_open(&mut answer, ticket, Ending::Plain);
-        // A comment, with which the head leaves.
-        let start = [b":\n", &*answer.arrived().unwrap_or_default()].concat();
-        self.pass_on_until(answer, start, Some(gateway.stopping.cancelled())).await
-    }
-
     /// Gets as far as the head of a reply. `None` means that the call has been ended and settled.
     async fn ask<'p>(
         &mut self,
@@ -374,19 +363,11 @@ impl<C: Caller> Forward<'_, C> {
     /// whole answer already, so the reply ends in good order whatever the backend does.
     pub(super) async fn pass_on(
         &mut self,
-        answer: BackendReply,
-        held: Vec<u8>,
-        deadline: Option<tokio::time::Instant>,
-    ) {
-        self.pass_on_until(answer, held, deadline.map(sleep_until)).await
-    }
-
-    async fn pass_on_until(
-        &mut self,
         mut answer: BackendReply,
         mut held: Vec<u8>,
-        end: Option<impl Future<Output = ()>>,
+        deadline: Option<tokio::time::Instant>,
     ) {
+        let end = deadline.map(sleep_until);
         let (mut memory, has_end) = (self.holder.memory(), end.is_some());
         let mut end = std::pin::pin!(OptionFuture::from(end));
         has_end.then(|| answer.leave_crowd());

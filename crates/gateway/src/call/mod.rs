@@ -9,6 +9,7 @@ mod built_in;
 mod forward;
 mod gather;
 mod instalment;
+mod listen;
 pub mod models;
 mod named;
 mod pages;
