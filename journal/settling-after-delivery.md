@@ -41,5 +41,7 @@ made with the network down for ten minutes. So a paid offer goes with a ping, an
 - A busy gateway can forget an answer that a relay took while its wallet's line was silent for over 30 s. The design for that is not built: the gateway puts a sealed handle outside each reply, and the relay sends it back
   only if the wallet has not answered a ping within 10 s. That costs nothing and shows nothing while all is well.
 - A body with no length that is no event stream shows its end only with its ticket. A gateway that dies within that round trip to the store leaves it broken and charged.
+- An event stream at one price is still settled first, so it stays charged if it is cut, and while it runs it gets no overtime. Settling it last was tried: the store then shows it running, and
+  `relayed-answer-hangs-behind-balancer` waited without end for a gateway that was cut off.
 - A line that dies in the one round trip between an offer and its pong is taken for one that was down already, and gets 30 s.
 - A gateway that is stopping gives no overtime, or one killed wallet would hold each restart up for ten minutes.

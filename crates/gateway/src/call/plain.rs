@@ -115,8 +115,9 @@ impl<C: Caller> Forward<'_, C> {
         {
             let is_guess = has_no_trailer && meter.is_bound_to_guess();
             answer.head.headers.extend(is_guess.then_some(header(CHARGE_HEADER, ESTIMATED)));
-            // Only a caller that takes no ticket after the body pays before it (A8).
-            let charge = shape.known.filter(|_| !takes_trailers || payment.is_free());
+            // A feed of events may never end. Any other body is paid for after it has left, if it can be (A8).
+            let charge =
+                shape.known.filter(|_| shape.is_events || !takes_trailers || payment.is_free());
             for piece in body.chunks(limits::READ_BYTES).filter(|_| charge.is_none()) {
                 if piece.len() == limits::READ_BYTES {
                     self.holder.turn_to_move(piece.len()).await;
