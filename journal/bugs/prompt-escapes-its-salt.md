@@ -20,6 +20,7 @@ Reading for the same mistake gave more ways to put text before the line, which w
 Refusing the completions route at `provision` was rejected: every price file that `dev` has written would stop loading.
 
 **Cost.** Some prompts have more lines, each billed as input. The reserve is unchanged, so that wallets of 0.4.0 reserve enough, since a token for each byte leaves ample slack. A line from a salt of the app's own spelling changes once.
+At first the completions API did reserve for a line, and a tester, a model, saw a wallet of 0.4.0 refused for 3 calls of 60. The slack does not cover a batch of dozens of very short prompts, where the provider bears the rest: `batch-of-prompts-outgrows-its-reserve`.
 What a backend writes before a tool's description, such as that tool's name, is still shared. So is a session's audio while it has no instructions.
 
 **Tests.** `whatever_a_backend_may_put_first_has_the_line` and `a_request_with_no_sure_place_for_the_line_is_refused`. 316 recorded exchanges gave the same statuses, answers and bills as with 0.4.0.

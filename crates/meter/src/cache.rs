@@ -121,7 +121,9 @@ impl Isolation {
     pub(crate) fn prompt_bytes(self, bytes: usize) -> usize {
         let field =
             self.given.map_or(0, |it| r#""":,"#.len() + CACHE_SALT.len() + usize::from(it.bytes));
-        bytes - field + if self.method == PromptCache::FirstLine { LINE_BYTES } else { 0 }
+        // Wallets of 0.4.0 reserve for no line on the completions API.
+        let has_line = self.method == PromptCache::FirstLine && self.api != Api::OpenaiCompletions;
+        bytes - field + if has_line { LINE_BYTES } else { 0 }
     }
 
     /// `body` with the salt in its `places`. [`Self::under`] must have come first.

@@ -77,6 +77,8 @@ fn the_line_is_reserved_for_and_a_salt_is_not_and_a_shared_cache_is_published() 
         price("prompt_cache = 'shared'", None)
     );
     assert_eq!(price("", Some("mine")), price("prompt_cache = 'shared'", None) + 31_000);
+    let completion = |setting| quote(setting, "/v1/completions", None).price;
+    assert_eq!(completion(""), completion("prompt_cache = 'shared'"));
     let is_shared = |setting, path| quote(setting, path, None).isolation.is_shared();
     assert!(
         is_shared("prompt_cache = 'shared'", CHAT)
