@@ -6,8 +6,10 @@ A model found it while testing 0.4.0. Script: `open-socket-stalls-wallet-after-r
 
 **Cause.** The crossing waited for the instalment. That was settled only once another had come, which waited for the crossing.
 
-**Fix.** The gateway that lent it tells the session of the switch. The session begins no more work on it, settles it once nothing is running, and waits five minutes for the next. The model in `cover.rs` has that step.
+**Fix.** The gateway that lent it tells the session of the switch. The session settles it once nothing is running, and waits five minutes for the next. The model in `cover.rs` has that step.
 Work that the server begins by itself meanwhile is charged to the next instalment.
+
+**Wrong guesses.** At first no message passed on an outdated instalment. A model that tested this showed that running work may need one to end, in `open-microphone-stalls-wallet-after-rotation` and `rotation-holds-back-realtime-cancel`.
 
 **Cost.** The seconds of the crossing are free.
 

@@ -68,14 +68,15 @@ impl<T> Cover<T> {
         self.open.iter_mut().for_each(|it| it.is_recalled = true);
     }
 
-    /// Has those that are open cover no new work, and be settled as soon as none is running.
+    /// Has those that are open settled as soon as no work is running.
     pub fn outdate(&mut self) {
         self.open.iter_mut().for_each(|it| (it.is_recalled, it.is_outdated) = (true, true));
     }
 
-    /// What can be charged for work that has yet to begin.
-    pub fn for_new_work(&self) -> u64 {
-        self.open.iter().filter(|it| !it.is_outdated).map(Instalment::left).sum()
+    /// What can be charged for work that has yet to begin. Outdated ones count while other work keeps them open,
+    /// since that may need the app's next messages to end.
+    pub fn for_new_work(&self, is_idle: bool) -> u64 {
+        self.open.iter().filter(|it| !(it.is_outdated && is_idle)).map(Instalment::left).sum()
     }
 
     /// What can still be charged.
@@ -162,7 +163,7 @@ mod model {
                     it.cover.add(it.lent, WORTH, it.now);
                     it.lent += 1;
                 }
-                1 if it.cover.for_new_work() >= needed(&it) + WORST => {
+                1 if it.cover.for_new_work(it.running == 0) >= needed(&it) + WORST => {
                     (it.running, it.is_spare_taken) = (it.running + 1, false)
                 }
                 2 if it.running > 0 && !it.is_spare_taken => {
@@ -178,7 +179,7 @@ mod model {
                     it.has_crashed = true;
                 }
                 7 if it.cover.staying(it.now) > 0 => it.cover.recall(),
-                8 if it.cover.for_new_work() > 0 => it.cover.outdate(),
+                8 if it.cover.for_new_work(true) > 0 => it.cover.outdate(),
                 _ => return None,
             }
             while let Some(due) = it.cover.due(needed(&it), it.running == 0, it.now) {

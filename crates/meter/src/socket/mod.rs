@@ -209,7 +209,7 @@ impl<T> SocketMeter<T> {
 
     /// Whether more work may begin.
     pub fn is_covered(&self) -> bool {
-        self.cover.for_new_work() >= self.needed()
+        self.cover.for_new_work(self.is_idle()) >= self.needed()
     }
 
     /// Whether it cannot go on past the settling of its old instalments, unless its wallet pays. One that

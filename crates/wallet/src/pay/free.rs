@@ -64,9 +64,16 @@ pub(crate) async fn unblock(
             () = switch => {}
         }
     }
-    match call(wallet, request).await {
-        Ok(answer) if answer.status != StatusCode::PAYMENT_REQUIRED => Ok(answer),
-        _ => paid.await,
+    let began = Instant::now();
+    loop {
+        match call(wallet, request).await {
+            Ok(answer) if answer.status != StatusCode::PAYMENT_REQUIRED => return Ok(answer),
+            // Paying would wait for the tool, so a line that is down is waited for here.
+            Err(cause) if cause.is_transient() && began.elapsed() < limits::QUEUE_TIME => {
+                sleep(limits::RETRY_PAUSE).await
+            }
+            _ => return paid.await,
+        }
     }
 }
 
