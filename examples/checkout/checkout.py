@@ -156,6 +156,7 @@ def main() -> None:
         ledger = Ledger(options.cluster or parser.error("name the cluster's directory with --cluster"))
     except (OSError, ValueError) as error:
         parser.error(str(error))
+    stripe.enable_telemetry = False
     client = stripe.StripeClient(secret("STRIPE_SECRET_KEY"), base_addresses={"api": options.stripe})
     shop = Shop(Orders(options.orders), ledger, client)
     if options.command == "reconcile":

@@ -251,6 +251,19 @@ mod tests {
         assert!(!view.offer_heads(lost, Spare, at(999)) && view.shows_heads(&restored));
     }
 
+    /// Known issue: a head has no date, so the lost ones look like successors of the restored.
+    #[test]
+    #[should_panic(expected = "the lost heads are still shown")]
+    fn nor_does_one_of_its_own_gateways_that_missed_a_restore() {
+        let (mut view, at, [restored, lost]) =
+            (View::default(), clock(), [head(1, 10), head(9, 90)]);
+        for second in 0..99 {
+            view.offer_heads(lost, Usual, at(second));
+            view.offer_heads(restored, Current, at(second));
+        }
+        assert!(view.shows_heads(&restored), "the lost heads are still shown");
+    }
+
     #[test]
     fn a_provider_that_offers_a_new_key_at_each_fetch_gets_one_shown_in_half_a_minute() {
         let (mut view, at) = (View::default(), clock());

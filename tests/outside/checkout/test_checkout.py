@@ -283,6 +283,7 @@ class Payments(Shop):
     def test_a_request_with_old_figures_refunds_nothing_of_an_order_that_another_has_funded(self):
         code = self.code()
         intent, _ = self.pay(self.session(code))
+        stripe.enable_telemetry = False
         client = stripe.StripeClient("sk_test_mock", base_addresses={"api": self.stripe_url})
         slow = shop.Shop(Orders(self.database), self.ledger, client)
         decide = slow.decide

@@ -152,7 +152,6 @@ fn nor_does_a_disk_place_the_turns_of_conversations_in_thin_or_heavy_traffic() -
     assert!(
         found.contains(&(NUMBER, Aim::Placing)) && found.contains(&(NUMBER, Aim::Conversation))
     );
-    let ageless = |path: &Path| Config { log_age: Duration::MAX / 4, ..Config::new(path) };
     let found = links("planted, a log", &converse(ageless, 48, 3_000)?, &BY_ALL_BUT_AMOUNTS);
     assert!(found.contains(&(PLACE, Aim::Placing)) && found.contains(&(PLACE, Aim::Conversation)));
     Ok(())
@@ -203,6 +202,18 @@ fn nor_do_the_amounts_on_a_disk_pair_one_wallets_calls() {
     let records = call_in_turns(hasty, 48, 3_000, alike).unwrap();
     let found = links("amounts", &records, &BY_AMOUNTS);
     assert_eq!(found, [], "stored amounts pair calls of one wallet");
+}
+
+/// Known issue: a node that is down replaces no log.
+#[test]
+#[should_panic(expected = "the log shows the order of calls")]
+fn nor_does_the_disk_of_a_node_that_has_crashed_place_its_last_calls() {
+    let found = links("crashed", &converse(ageless, 48, 3_000).unwrap(), &BY_ALL_BUT_AMOUNTS);
+    assert_eq!(found, [], "the log shows the order of calls");
+}
+
+fn ageless(path: &Path) -> Config {
+    Config { log_age: Duration::MAX / 4, ..Config::new(path) }
 }
 
 fn hasty(path: &Path) -> Config {
