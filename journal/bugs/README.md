@@ -4,15 +4,19 @@ One file for each bug, or for several with one cause: who found it, how it showe
 [What they cost a call](../cost-of-fixes.md) was timed for all together.
 
 - [Snapshots of a restore that was given up went on as the ledger](abandoned-restore-goes-on.md)
+- [A request that can act was run twice](acting-request-runs-twice.md)
 - [Private ports listened on every interface](admin-on-public-address.md)
+- [An allowance expired before the date that its owner was shown](allowance-expires-before-the-date-shown.md)
 - [A provider could alter the state in another copy's refund ticket](altered-state-of-a-copys-spend.md)
 - [An HTTP/2 backend that answers an upload and reads no more holds it for ten minutes](answered-upload-hangs.md)
 - [After 4,096 pruned epochs, an audit counted an ended generation's payouts again](audit-counts-lapsed-payouts.md)
 - [A second upgrade took true disks for outdated ones](back-then-upgrade-shuts-store.md)
 - [A backend's reload failed calls that it never read](backend-reload-fails-calls.md)
+- [A backend's comment ended a stream as if it were whole](backends-comment.md)
 - [A restored wallet withdrew again, or printed another payout's voucher](backup-withdraws-again.md)
 - [Bad files on two nodes shut shards that had none](bad-files-shut-other-shards.md)
 - [A mistyped port meant port 80](bad-port-means-80.md)
+- [A page of a later epoch was read under an old head](balance-loses-a-purse-as-epoch-turns.md)
 - [`balance` ties a wallet's first call to its deposit](balance-shows-first-ticket.md)
 - [The shipped balancer dropped paid replies and listed headers](balancer-drops-listed-header.md)
 - [A ledger that had gone back moved money before it met a witness that knew](blank-witness-ends-the-hearing.md)
@@ -29,31 +33,49 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [The checkout both refunded and funded a payment, or did neither](checkout-old-orders.md)
 - [A head said what only the reply's end could know](chunked-estimate-not-marked.md)
 - [An altered wallet can park credit past its lifetime](credit-outlives-its-lifetime.md). Not wholly fixed
+- [Long messages both ways stalled a session](crossing-messages-stall-session.md)
 - [A rotation had every wallet read the whole tree](crossing-reads-whole-tree.md)
+- [A crossing waited a whole epoch for payouts that had been closed](crossing-stops-asking.md)
 - [Ctrl-C missed a command with a process group of its own](ctrl-c-misses-command.md)
+- [An upload that an HTTP/2 backend never had whole was charged as if it had run](cut-http2-upload-is-charged-as-run.md)
 - [One cut link stalled a drain for five minutes](cut-link-stalls-drain.md)
 - [Half a reply arrived as a whole one, and a 204 arrived with a body](cut-reply-looks-whole.md)
+- [A damaged proving key left no page at all](damaged-key-cache-shuts-page.md)
+- [Setting the date gave the package a new daily cap](date-resets-packages-daily-cap.md)
 - [A reply that an orderly close had cut looked whole](dead-backend-stream-ends-well.md)
 - [A dead shard was a final error behind a relay](dead-shard-final-error.md)
 - [Cheap calls starved a dear one](dear-call-starves.md)
 - [`deposit` said "nothing changed" of what it had just done](deposit-says-nothing-changed.md)
 - [A ledger disk from before a restore never caught up, and blamed the sound nodes](disk-from-before-restore-blames-others.md)
 - [With 1.4 s between all regions, no deposit is funded](distant-regions-have-no-ledger.md)
+- [A double click paid for an answer and stopped it](double-click-stops-paid-answer.md)
 - [A draining relay cut the end off a paid answer](drain-cuts-slow-reader.md)
+- [A proxy that was stopped forgot a reply that had not left](drain-forgets-unsent-reply.md)
+- [A drain cut the middle out of a Realtime answer](drain-leaves-hole-in-realtime-answer.md)
+- [A drain lost a tool's result on MCP's older transport](drain-loses-paid-tool-result.md)
 - [An early success cut its upload off, and was charged in full](early-answer-cuts-upload.md)
+- [A transcription was free if the app left before its report](early-close-makes-transcription-free.md)
+- [A notification was taken for a subscription's answer](early-notification-hangs-subscription.md)
 - [An unredeemed payout expired, though its wallet was renewed in time](early-renewal-loses-voucher.md)
 - [A wallet that was renewed early lost its unredeemed payout](early-wallet-loses-voucher.md)
 - [An emptied wallet never asked about its unredeemed voucher](emptied-wallet-loses-voucher.md)
+- [An empty argument made an MCP tool fail](empty-argument-fails-mcp-tool.md)
 - [Exact reserves linked a wallet's calls](exact-reserve-links-calls.md)
+- [Expired credit kept calls waiting after a rotation, and was written off twice](expired-purse-stays-listed.md)
+- [A failed `--instead-of`, repeated without the option, made a second payout](failed-instead-of-withdraws-again.md)
 - [A failed job, or one that reported 3 units, cost the whole reserve](failed-job-costs-max-units.md)
+- [A backend's failure reached the app as a normal close](failed-session-closes-as-normal.md)
 - [One unsigned `paid_out` emptied the balance and linked the next calls](false-paid-out.md)
 - [False proofs from a relay's users got its other users refused](false-proofs-crowd-relay.md)
 - [Fixed waits that a slow link always missed](far-gateway-never-sees-roots.md)
 - [A relay that was a second from its gateways never became ready](far-relay-is-never-ready.md)
+- [Chaos found the audit one page's fee too high](fee-after-the-last-balance.md)
 - [A healthy ledger refused deposits when over 32 came at once](few-deposits-at-once-refused.md)
 - [A name whose first address was silent was never reached](first-address-silent.md)
 - [With five replicas, shards stayed shut beside a working majority](five-replicas-two-benched-stay-shut.md)
 - [A flood took the memory that was freed for a paid upload](flood-takes-the-room-that-is-made.md)
+- [Calls went into a dead HTTP/2 connection, and were charged in full](forgotten-http2-link-charges-unrun-calls.md)
+- [A ledger test failed one run in a hundred](founding-before-the-keepers.md)
 - [A back-up answered the ping for a gateway that was cut off](free-call-hangs-behind-balancer.md)
 - [An answer in an unexpected shape was nearly free](free-embeddings.md)
 - [A job whose units were not reported cost the base fee](free-transcription.md)
@@ -67,18 +89,22 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [Followers deposed a healthy leader that had once restarted](healthy-leader-deposed.md)
 - [Holding JSON timed apps out, and a 502 had curl pay twice](held-json-times-app-out.md)
 - [The wallet gave calls up by the clock](hiccup-pays-for-nothing.md)
+- [A hostile holder could hold up its owner, and can still keep the rest](holder-holds-up-its-owner.md)
 - [Callers who paid nothing took a gateway past its memory](http2-memory.md)
 - [A node whose disk hung counted as healthy](hung-disk-is-never-benched.md)
 - [A store node whose sync hung did not end on SIGTERM](hung-store-never-stops.md)
 - [A provider got an app's user ids past the wallet](identity-fields-by-other-path.md)
 - [Gateways and relays said that they were ready when they could not serve](idle-gateway-ready-without-store.md)
 - [`provision` took a PEM file with which the gateway could not start](indented-pem.md)
+- [A lent instalment held a stopping gateway for five minutes](instalment-holds-up-drain.md)
 - [`--instead-of` forgot the first voucher, paid twice, or took the whole balance](instead-of-pays-twice.md)
+- [Invisible characters made a second payout, and split a recovery word](invisible-marks.md)
 - [A pause for unsteady keys looked like a final error](key-breaks-look-final.md)
 - [A caller could read the backend's key](key-shows-in-pieces.md)
 - [LangChain and viem repeated a lost call unrecognised](langchain-retry-pays-twice.md)
 - [A large request aborted a gateway that could start no thread](large-request-needs-a-thread.md)
 - [A ledger node on a narrow link never got a large entry](large-request-strands-ledger-node.md)
+- [The last offer in an outage had no wait of its own](last-offer-in-an-outage.md)
 - [A call that a busy HTTP/2 backend turned away unread was reported as run](late-goaway-fails-call.md)
 - [A relay that was 2 s behind threw away paid answers](late-relay-loses-calls.md)
 - [A late void destroyed a good voucher](late-void-destroys-voucher.md)
@@ -88,13 +114,19 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A few restarts of the ledger stopped every running wallet](ledger-restarts-stop-wallets.md)
 - [A ledger that was put back from snapshots forked in silence](ledger-snapshots-lose-deposits.md)
 - [Four suspects in the wallet's files](linked-state-has-no-locks.md)
+- [A wallet with no copy showed too much, and listed money as found again](lone-wallets-books.md)
 - [Headers that were too long looked like an outage](long-head-looks-like-outage.md)
 - [One unpaid request cut everybody's running calls](long-path-breaks-others.md)
 - [An app that paused for five minutes lost the end of a paid answer](long-pause-loses-answers-end.md)
+- [A long recording held up the app's ping](long-recording-loses-response.md)
 - [When a region lost power, refunds took over 10 s](lost-region-delays-refund.md)
+- [A lost subscription dropped the paid calls on its socket](lost-subscription-drops-calls.md)
 - [A voucher or code that was pasted from mail was refused](mail-wraps-voucher.md)
+- [A request with 128 keys ended its gateway](many-keys-kill-gateways.md)
+- [A funded session was closed for want of money](many-responses-close-session.md)
 - [With 4,096 shards on three nodes, the store spun and refused everything](many-shards-stall-store.md)
 - [The day's cap let too much through, or nothing](max-day-processes.md)
+- [A tool that asked for a visit to a page was charged twice](mcp-consent-charged-twice.md)
 - [One MCP call got another's result](mcp-swaps-answers.md)
 - [A copy of the wallet spent a merge's target](merge-lost.md)
 - [A strict backend lost its place in the list of models](model-list-lost-to-added-query.md)
@@ -102,10 +134,12 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A node with a DNS name listened on IPv4 alone](named-node-not-on-ipv6.md)
 - [A nearly full node never pruned](nearly-full-node-never-prunes.md)
 - [The gateway and its backend read one request differently](nested-repeated-key.md)
+- [A new allowance emptied an older one](new-allowance-empties-an-older-one.md)
 - [A gateway that restarted with the ledger got the sealing keys replaced](new-gateway-spoils-key-return.md)
 - [A new model's prompts went to the default backend](new-model-goes-to-wrong-backend.md)
 - [A seat that is moving needed the ledger to vote again](newcomer-needs-ledger-to-vote.md). Not wholly fixed
 - [A wallet could go back one root and no more](no-fallback-after-two-roots.md)
+- [A reply that no wallet could read was charged in full](odd-reply-head.md)
 - [A crossing used up a gate that other money needed](old-backup-burns-gate.md)
 - [An old backup counted one payout twice](old-backup-counts-payout-twice.md)
 - [An old backup showed a voided payout as withdrawn](old-backup-shows-voided-payout.md)
@@ -114,31 +148,53 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [An old `wallet` file changed or erased the owner's relay or proxy](old-file-drops-chosen-relay.md)
 - [A call waited for a payout as if it were a running call](old-gateway-payout-hangs-call.md)
 - [A wallet that had ever withdrawn could not cross a switch while the ledger was down](old-payout-needs-ledger.md)
+- [A deposit that an old program found after the change to notes stopped the wallet](old-program-opens-lane-for-notes.md)
 - [Half of an erased sealing key stayed in a gateway's memory](old-sealing-key-stays-in-memory.md)
 - [A replaced store process took its name back](old-store-ousts-replacement.md)
 - [One code number in two forms lost a deposit](one-code-in-two-forms.md)
 - [One crash while a seat moved shut shards until that node returned](one-crash-during-drain-shuts-shards.md)
 - [One cut link had a running call refunded](one-cut-link-makes-calls-free.md)
+- [An open socket stalled its wallet after a rotation](open-socket-stalls-crossing.md)
 - [Ordinary requests were refused for their characters](ordinary-characters-refused.md)
 - [Another API's request was taken for a model's](other-api-taken-for-model.md)
 - [In an outage, calls took minutes to fail](outage-queues-calls.md)
-- [The last offer in an outage had no wait of its own](last-offer-in-an-outage.md)
-- [A proxy that was stopped forgot a reply that had not left](drain-forgets-unsent-reply.md)
 - [New changes hid the ones that a ledger had lost](outnumbered-change-goes-unnoticed.md)
+- [A stalled upload ignored its signal](package-ignores-abort-during-upload.md)
+- [The package did not follow redirects](package-ignores-redirects.md)
+- [A failed write ended every answer of the package](package-loses-answer-to-full-disk.md)
+- [The package paid for an SDK's probe](package-pays-for-sdks-probe.md)
+- [The package reported a call that never left as lost](package-reports-unsent-call-as-lost.md)
+- [viem polled a forgotten filter for ever](package-transport-stalls-event-watch.md)
 - [Lost packets, a dead relay or a long pause cost a paid answer](packet-loss-loses-paid-answers.md)
+- [The page did not say that an answer was cut, or that a stopped one had a cost](page-hides-how-an-answer-ended.md)
+- [One failed load of a prover stopped a page until a reload](page-keeps-failed-prover.md)
+- [The Money card kept a reserve that had been settled](page-keeps-settled-reserve.md)
+- [The page showed an expired code for good](page-offers-expired-code.md)
+- [The page showed a lost wallet's deposit code](page-offers-lost-wallets-code.md)
+- [Pay in never recovered from an outage](page-shows-no-code-after-outage.md)
 - [The fixes for slow readers and cut replies lost paused answers, and held streams back](paused-app-loses-answer.md)
 - [A backup counted only part of a payout](payout-counted-before-its-merge.md)
 - [An upload hung if its backend answered before it had read all of it](piped-upload-hangs.md)
 - [Large piped uploads push each other out of a small gateway](piped-uploads-starve-each-other.md)
+- [A pool lost paid jobs by the shapes of their ids](pool-loses-jobs.md)
+- [A pool left a tag on a container's id, and gave a task two ids](pool-misses-ids.md)
+- [The words of an owner who had allowed everything lost the allowance](poor-owners-words-lose-allowance.md)
+- [Gateways aborted on a prefetch](prefetch-overflows.md)
+- [A cut in prices made a session pay thousands of fees](price-cut-ends-session.md)
 - [The guard on redirects missed a kept POST, and stopped honest calls](price-guard-by-kept-post.md)
 - [Prices counted as accepted that nobody had accepted](price-guard-by-later-table.md)
 - [A provider got round the limit on price rises](price-guard-by-other-path.md)
+- [Credit expired after a price rise, or was spent on pages](price-rise-expires-credit.md)
 - [A running proxy paid a thirtyfold rise unseen](price-rise-paid-unseen.md)
 - [Two commands took the wrong branch when run a second time](prices-differ-needs-secrets.md)
+- [A prompt could escape its cache salt](prompt-escapes-its-salt.md)
 - [`provision` took settings on which no gateway starts](provision-takes-unusable-settings.md)
 - [How the proxy's connections ended](proxy-cut-reply-looks-whole.md)
+- [A busy or restarted proxy lost a paid tool's result](proxy-forgets-mcp-calls.md)
 - [A restarted proxy paid for the repeat of the call that it had dropped](proxy-restart-pays-twice.md)
 - [One proof that was raced at dozens of gateways ran nowhere](race-runs-nowhere.md)
+- [Realtime sessions sold audio and models that had no price](realtime-sells-unpriced-work.md)
+- [Realtime reports were misread](realtime-usage-misread.md)
 - [A rebuilt directory let a restore turn payouts back on](rebuilt-directory-turns-payouts-on.md)
 - [`redeem` said "nothing changed" of what it had just done](redeem-says-nothing-changed.md)
 - [Across a rotation and a restore, a payout was neither paid nor returned](redemption-lost.md)
@@ -150,8 +206,11 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A ping did not say which call it was about](relayed-free-call-hangs-behind-balancer.md)
 - [`renew` failed beside a healthy call](renew-fails-beside-running-call.md)
 - [`renew` succeeded and left a due payout to expire](renew-skips-due-voucher.md)
+- [`renew` spent a whole deposit on empty pages](renew-spends-a-deposit-on-pages.md)
 - [`renew` succeeded without renewing](renew-succeeds-unrenewed.md)
 - [A relay that was set up or renewed by the manual reached no gateway](renewal-strands-relay.md)
+- [`reopen` emptied an allowance](reopen-empties-allowance.md)
+- [After `reopen`, a payout that the store had forgotten never ended](reopen-strands-payout.md)
 - [`reopen` forgot calls from before the time that it printed](reopen-window-too-short.md)
 - [A ledger that had lost roots left wallets dead](repair-keeps-lost-tree.md)
 - [The worse of two copies of the state won](repair-undoes-newer-state.md)
@@ -178,6 +237,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A third restore within 71 minutes never ended](restore-version-falls.md)
 - [After a restore with payouts off, the audit said that credit was minted](restore-with-payouts-off-fails-audit.md)
 - [Four restores in an hour stopped running wallets](restores-stop-wallets.md)
+- [A repeated `allow` granted twice](retried-allow-grants-twice.md)
 - [A payout that had come back locked a backup's money](returned-payout-locks-backup.md)
 - [One `revoke` with a wrong date spoiled the name's next certificates](revoke-with-fast-clock.md)
 - [`revoke` succeeded while the revoked gateway went on selling](revoked-gateway-goes-on.md)
@@ -185,6 +245,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A ledger that went back was noticed only if it had lost a head](rolled-back-ledger-redeems-again.md)
 - [A private root with no basicConstraints was refused](root-without-constraints-refused.md)
 - [The rotation after a theft could switch to the stolen seed](rotate-now-reuses-seed.md)
+- [A rotation kept a client's answer from the tool that waited for it](rotation-loses-paid-tool-result.md)
 - [Old generations and old deposits outgrew memory, or were forgotten](rotations-outgrow-memory.md)
 - [Changes to `[[round_trips]]` never reached the ledger](round-trips-never-reach-ledger.md)
 - [A route that became free ran again and again](route-made-free-runs-again.md)
@@ -203,15 +264,19 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [The secret alone lost a young deposit that was merged into an old lane](secret-misses-young-deposit.md)
 - [Any user could spend through `serve`, and a new model could cost anything](serve-and-new-prices-were-open.md)
 - [`serve` exited if it started offline after a change of key](serve-exits-after-rotation.md)
+- [A gateway opened a session for a caller that had left](session-opens-for-nobody.md)
+- [A stream could not be resumed without a session](sessionless-resume-loses-result.md)
+- [A cut of one second lost a paid batch](short-cut-loses-batch.md)
 - [A cut of 3.5 s cost a gateway its running calls' charges](short-cut-makes-calls-free.md)
 - [`wallet run` with a short command never renewed](short-run-never-renews.md)
 - [When open links fell silent, a deposit took 9 to 21 s](silent-links-hide-deposits.md)
-- [A deposit that an old program found after the change to notes stopped the wallet](old-program-opens-lane-for-notes.md)
 - [A slow crossing gave up while it was getting on](slow-crossing-gives-up.md)
 - [A slow free call ran twice, and a frozen gateway behind a balancer hung one](slow-free-call-runs-twice.md)
 - [Three more ways to lose a paid answer by pausing or on a slow line](slow-json-cut-pays-twice.md)
 - [A leader that was slow, or whose clock had stopped, kept the lead](slow-leader-stops-ledger.md)
 - [Deposits failed when every ledger node's disk was slow](slow-ledger-disks-stop-deposits.md)
+- [One paused download failed other callers' calls](slow-reader-fails-others-http2-calls.md)
+- [With notes, a restored snapshot called its balance current](snapshot-and-witness.md)
 - [`balance` called a wrong figure current](snapshot-balance.md)
 - [A snapshot missed a payout that 0.3.0 had made](snapshot-misses-old-payout.md)
 - [A snapshot of a 0.3.0 wallet withdrew again for a second reference](snapshot-misses-old-second-reference.md)
@@ -227,6 +292,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [One store node's certificate can mint credit](stolen-store-certificate.md). Not wholly fixed
 - [A stopped call was charged too little or too much](stop-behind-backlog-underpays.md)
 - [A stopped or broken call cost more than the finished one, or far less than its work](stop-costs-more.md)
+- [A stopping proxy cut its sockets at once](stopping-proxy-cuts-sockets.md)
 - [The documented way back to 0.2.0 failed](store-cannot-go-back.md)
 - [A store node exited on a passing disk fault](store-exits-when-volume-drops-out.md)
 - [One message from a store node expired all credit, or spoilt every later restore](store-sets-epoch.md)
@@ -237,6 +303,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A call that was suspended in its proof kept its lane](suspended-proof-blocks-wallet.md)
 - [A gateway that thawed ran calls that had been refunded](thawed-gateway-runs-cancelled-call.md)
 - [A thief behind a relay could keep its other users from crossing](thief-uses-up-crossings.md)
+- [A split that was answered without its ticket hung every call](ticketless-split-hangs-calls.md)
 - [Stalled TLS callers, and a large tree, took a gateway past its memory](tls-outgrows-its-count.md)
 - [Two copies sent to one gate](two-copies-one-gate.md). Not wholly fixed
 - [Two store nodes on outdated disks let spends run twice](two-old-disks-run-twice.md)
@@ -257,11 +324,3 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [The waits of a call, measured against the manual](waits-against-the-manual.md). Not wholly fixed
 - [`withdraw` took only a part, or gave a false reason for failing](withdraw-all.md)
 - [Lists of names mistook work for errors, and errors for work](work-after-error-is-free.md)
-- [A split that was answered without its ticket hung every call](ticketless-split-hangs-calls.md)
-- [A ledger test failed one run in a hundred](founding-before-the-keepers.md)
-- [Chaos found the audit one page's fee too high](fee-after-the-last-balance.md)
-- [A wallet with no copy showed too much, and listed money as found again](lone-wallets-books.md)
-- [With notes, a restored snapshot called its balance current](snapshot-and-witness.md)
-- [Expired credit kept calls waiting after a rotation, and was written off twice](expired-purse-stays-listed.md)
-- [Gateways aborted on a prefetch](prefetch-overflows.md)
-- [A crossing waited a whole epoch for payouts that had been closed](crossing-stops-asking.md)
