@@ -1,0 +1,32 @@
+# An expected failure must fail for its reason
+
+## The problem
+
+0.4.0 listed 27 known issues, and twelve had no test. Testers, which were models, then wrote 93 scripts for open bugs. The runner took any exit status of an open bug's script as fine.
+So a script whose set-up had rotted went on "failing", and one whose bug was gone stayed in the README.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Require exit status 1 | Python gives that for any exception, and `need` for any step that fails |
+| Rewrite each script to keep status 1 for its verdict | A script with two checks can still fail for the wrong one |
+| **Require status 1, and a pattern in the last line** | Chosen. Anything else fails the run, holding too |
+
+Scripts that make load judge the machine as well as the product. Each now has eight cores of its own, and says by status 3 that its control found the machine unfit. That, or holding, is reported and fails nothing.
+A wrong answer or any other broken step does. So a fix for overload will not be noticed by the runner alone.
+
+## A script that passed by chance
+
+`expired-purse-is-blamed-on-a-copy` showed its bug in one wallet of three. We took that for a race and tried sixteen wallets, and none showed it. Waking ten wallets in five different epochs did:
+it shows exactly when a wallet next runs in the first epoch after its purse has expired, in four of four, and in none of sixteen otherwise. The old script met that epoch if none turned during a sleep of 2 s. It now aims at it.
+
+## Tests that failed under overload
+
+Seventeen of them ran at once on two cores. Both forms of `a_counterfoil_gets_the_ticket_that_was_given_before…` failed, and the other fifteen passed.
+That test voids a voucher without `--even-if-expired`, which the ledger rightly refuses once its key is a lifetime old. There that is 40 s, so the test relied on a quick set-up.
+The failures of `a_program_that_only_calls…`, `…suspended_for_long…` and a thief's test did not repeat, and are still not traced.
+
+## Bugs that have no test
+
+Four were seen once or only on many machines, and never repeated. Two need a program of an earlier release. The README lists them apart.
