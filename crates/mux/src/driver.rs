@@ -4,8 +4,6 @@ use std::cell::RefCell;
 use std::future::poll_fn;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -98,7 +96,7 @@ pub fn connect(
     let connection = Arc::new(Mutex::new(Connection::new(settings, true)));
     let mut driver = Driver::new(socket, connection.clone(), |_, _| {}, ());
     let heard = driver.heard.insert(watch::Sender::new(Instant::now())).subscribe();
-    (Client { connection, heard, pinged_after: u64::MAX.into() }, driver.run(Vec::new()))
+    (Client { connection, heard }, driver.run(Vec::new()))
 }
 
 /// Begins requests on one connection.
@@ -106,8 +104,6 @@ pub struct Client {
     connection: Arc<Mutex<Connection>>,
     /// When bytes last came.
     heard: watch::Receiver<Instant>,
-    /// The count of [`Client::reads`] at which a sign of life was last asked for.
-    pinged_after: AtomicU64,
 }
 
 impl Client {
@@ -178,12 +174,13 @@ impl Client {
         if heard.borrow_and_update().elapsed() <= age {
             return Ok(());
         }
-        // One for each silence, however many wait. Servers close a connection that pings often.
-        let reads = self.reads();
-        if self.pinged_after.swap(reads, Relaxed) != reads {
-            self.ping();
-        }
+        self.ping();
         heard.changed().await.map_err(|_| Error::Lost)
+    }
+
+    /// It takes no more requests, and closes after its last stream.
+    pub fn retire(&self) {
+        self.connection.lock().drain();
     }
 
     /// Whether the server has to hold a reply back, because that has not been read.
@@ -196,7 +193,7 @@ impl Client {
 
 impl Drop for Client {
     fn drop(&mut self) {
-        self.connection.lock().drain();
+        self.retire();
     }
 }
 

@@ -14,7 +14,7 @@ use quietmeter_mux::Client;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, timeout};
 
-use self::sharing::{Company, Sharing, is_alive};
+use self::sharing::{Company, Sharing, Sounding};
 use super::Backend;
 use super::backend::Connection;
 use super::early::{EarlyRoom, refuses_the_rest};
@@ -147,10 +147,17 @@ impl Kept {
         loop {
             let (running, has_others) = pool.pick(&tried.servers, request.wanted)?;
             let server = &running.0.clone();
-            let kept = (!tried.kept_connection).then(|| self.take(server, company, request));
-            let silent = match kept.flatten() {
-                Some(Way::Shared(client)) if !Box::pin(is_alive(&client)).await => Some(client),
-                Some(way) => return Some(Link { server: running, way, was_kept: true }),
+            let kept = (!tried.kept_connection).then_some(&self.servers[server.number]);
+            let shared = kept.zip(company).and_then(|(kept, it)| kept.lock().shared.choose(it));
+            let silent = match shared {
+                Some(shared) => match Box::pin(shared.sound()).await {
+                    Sounding::Usable(client) => return Some(Link::kept(running, client)),
+                    Sounding::GivenUp => continue,
+                    Sounding::Silent(silent) => Some(silent),
+                },
+                None if let Some(wire) = kept.and_then(|it| it.lock().idle(server, request)) => {
+                    return Some(Link { server: running, way: Way::Own(wire), was_kept: true });
+                }
                 None => None,
             };
             let patience = if has_others { limits::FAIL_OVER_TIME } else { limits::CONNECT_TIME };
@@ -161,18 +168,13 @@ impl Kept {
                     server.connected(&connection);
                     let link = Link::new(running, connection);
                     if let (Way::Shared(client), Some(company)) = (&link.way, company) {
-                        let shared = &mut self.servers[server.number].lock().shared;
-                        shared.add(company, client.clone(), silent.as_ref());
+                        self.servers[server.number].lock().shared.add(company, client.clone());
                     }
                     return Some(link);
                 }
                 // The server itself is stalled, then, and may yet go on.
-                Err(_) if let Some(client) = silent.filter(|it| !has_others && it.is_open()) => {
-                    return Some(Link {
-                        server: running,
-                        way: Way::Shared(client),
-                        was_kept: true,
-                    });
+                Err(_) if !has_others && let Some(silent) = silent => {
+                    return Some(Link::kept(running, silent.bear_with()));
                 }
                 Err(error) => server.is_down(&error),
             }
@@ -183,16 +185,6 @@ impl Kept {
 
     pub fn close_expired(&self) {
         self.servers.iter().for_each(|connections| connections.lock().close_expired());
-    }
-
-    fn take(&self, server: &Server, company: Option<Company>, request: &Outgoing) -> Option<Way> {
-        let mut kept = self.servers[server.number].lock();
-        if let Some(client) = company.and_then(|it| kept.shared.choose(it)) {
-            return Some(Way::Shared(client));
-        }
-        kept.close_expired();
-        std::iter::from_fn(|| kept.idle.pop_back_if(|_| request.may_follow(server)))
-            .find_map(|(mut wire, ..)| wire.is_quiet().then_some(Way::Own(wire)))
     }
 
     /// Keeps the connection if both its request and its reply have been read to the end.
@@ -217,6 +209,12 @@ impl Kept {
 }
 
 impl Connections {
+    fn idle(&mut self, server: &Server, request: &Outgoing) -> Option<Wire> {
+        self.close_expired();
+        std::iter::from_fn(|| self.idle.pop_back_if(|_| request.may_follow(server)))
+            .find_map(|(mut wire, ..)| wire.is_quiet().then_some(wire))
+    }
+
     fn close_expired(&mut self) {
         let now = Instant::now();
         while self.idle.pop_front_if(|(_, expires, _)| *expires < now).is_some() {}
@@ -225,6 +223,10 @@ impl Connections {
 }
 
 impl Link {
+    fn kept(server: Running, client: Arc<Client>) -> Self {
+        Self { server, way: Way::Shared(client), was_kept: true }
+    }
+
     pub(super) fn new(server: Running, connection: Connection) -> Self {
         let way = match connection {
             Connection::Own(wire) => Way::Own(wire),

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use quietmeter_mux::Client;
+use tokio::sync::{Mutex, OwnedMutexGuard};
 use tokio::time::timeout;
 
 use crate::limits;
@@ -23,29 +24,81 @@ pub(super) enum Company {
 
 /// Calls take the first that suits, so the others fall idle and close.
 #[derive(Default)]
-pub(super) struct Sharing(Vec<(Company, Arc<Client>)>);
+pub(super) struct Sharing(Vec<Candidate>);
+
+#[derive(Clone)]
+pub(super) struct Candidate {
+    company: Company,
+    client: Arc<Client>,
+    /// Its count of reads when its server was found stalled. One call at a time looks into a silence.
+    stalled_at: Arc<Mutex<Option<u64>>>,
+}
+
+pub(super) enum Sounding {
+    Usable(Arc<Client>),
+    Silent(Silent),
+    GivenUp,
+}
+
+/// Other calls wait while this one dials anew. Dropping it gives the connection up.
+pub(super) struct Silent {
+    client: Arc<Client>,
+    stalled_at: OwnedMutexGuard<Option<u64>>,
+    is_borne_with: bool,
+}
 
 impl Sharing {
     /// A server bounds what it holds for one connection. Node.js resets its new streams past 10 MB.
-    pub fn choose(&self, company: Company) -> Option<Arc<Client>> {
-        let theirs = self.0.iter().filter(|it| it.0 == company).map(|(_, client)| client);
-        let mut usable = theirs.filter(|it| it.has_room() && it.is_responsive()).enumerate();
-        let suits = usable.find(|(at, it)| at + 1 == HELD_UP_CONNECTIONS || !it.holds_a_reply_up());
-        suits.map(|(_, client)| client.clone())
+    pub fn choose(&self, company: Company) -> Option<Candidate> {
+        let theirs = self.0.iter().filter(|it| it.company == company);
+        let usable = theirs.filter(|it| it.client.has_room() && it.client.is_responsive());
+        let suits = |at, it: &Candidate| at == HELD_UP_CONNECTIONS || !it.client.holds_a_reply_up();
+        (1..).zip(usable).find(|(at, it)| suits(*at, it)).map(|(_, it)| it.clone())
     }
 
-    /// The `silent` one gets no more calls, and closes after its last.
-    pub fn add(&mut self, company: Company, client: Arc<Client>, silent: Option<&Arc<Client>>) {
-        self.0.retain(|(_, it)| !silent.is_some_and(|silent| Arc::ptr_eq(it, silent)));
-        self.0.push((company, client));
+    pub fn add(&mut self, company: Company, client: Arc<Client>) {
+        self.0.push(Candidate { company, client, stalled_at: Arc::default() });
     }
 
     pub fn forget_closed(&mut self) {
-        self.0.retain(|(_, client)| client.is_open());
+        self.0.retain(|it| it.client.is_open());
     }
 }
 
-/// A request that is written to a dead connection may have run, for all that anyone can tell, and is charged.
-pub(super) async fn is_alive(client: &Client) -> bool {
-    timeout(limits::CROSSING_TIME, client.sign_of_life(TRUSTED_SILENCE)).await == Ok(Ok(()))
+impl Candidate {
+    /// A request that is written to a dead connection may have run, for all that anyone can tell, and is charged.
+    pub async fn sound(self) -> Sounding {
+        let (client, stalled_at) = (self.client, self.stalled_at.lock_owned().await);
+        if !client.is_open() {
+            return Sounding::GivenUp;
+        }
+        let answer = timeout(limits::CROSSING_TIME, client.sign_of_life(TRUSTED_SILENCE));
+        if *stalled_at == Some(client.reads()) || answer.await == Ok(Ok(())) {
+            return Sounding::Usable(client.clone());
+        }
+        match client.is_open() {
+            true => Sounding::Silent(Silent {
+                client: client.clone(),
+                stalled_at,
+                is_borne_with: false,
+            }),
+            false => Sounding::GivenUp,
+        }
+    }
+}
+
+impl Silent {
+    /// Calls take it unasked until this silence ends.
+    pub fn bear_with(mut self) -> Arc<Client> {
+        (*self.stalled_at, self.is_borne_with) = (Some(self.client.reads()), true);
+        self.client.clone()
+    }
+}
+
+impl Drop for Silent {
+    fn drop(&mut self) {
+        if !self.is_borne_with {
+            self.client.retire();
+        }
+    }
 }

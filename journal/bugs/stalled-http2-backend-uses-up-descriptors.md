@@ -1,0 +1,11 @@
+# A stalled HTTP/2 backend used up a gateway's descriptors
+
+Script: `stalled-http2-backend-uses-up-descriptors`. Found by a model that tried to break [the fix for dead connections](forgotten-http2-link-charges-unrun-calls.md), which caused it. No release had it.
+
+**How it showed.** While a backend stalled, each new call found the kept connection silent and dialled its own. With a limit of 256 files, the gateway then took no callers.
+
+**Cause.** The first fix sent one ping for all who waited, and overlooked that each went on to dial.
+
+**Fix.** One call at a time looks into a silence, and the others wait for what it finds: a new connection, or a server that is stalled itself.
+
+**Test.** The script. **Cost.** An uncontended lock for each call on a shared connection.
