@@ -10,14 +10,19 @@ const MOST_REDIRECTS = 20;
 /** Has `send` make each request on the way to the last reply. */
 export async function following(first: Request, send: (request: Request) => Promise<Call>): Promise<Call> {
   const receipts: Call["receipt"][] = [];
-  for (let request = first; ; ) {
+  for (let request = first, before: Call | undefined; ; ) {
     const call = await send(request);
     const { response } = call;
     receipts.push(call.receipt);
     const target = REDIRECTS.includes(response.status) && first.redirect !== "manual" && response.headers.get("location");
     if (!target) {
-      if (request === first) return call;
+      if (!before) return call;
       const receipt = Promise.all(receipts).then(sum, () => null);
+      if (response.headers.get("x-should-retry") === "true") {
+        // The app would repeat the first request, which has run. The redirect tells it where to go on.
+        await response.body?.cancel();
+        return { ...before, response: new Response(null, before.response), receipt };
+      }
       return { ...call, response: Object.defineProperty(response, "redirected", { value: true }), receipt };
     }
     // Cancelling it would stop a paid call, and a break in it must not lose the way to the result.
@@ -25,6 +30,7 @@ export async function following(first: Request, send: (request: Request) => Prom
     if (first.redirect === "error") throw new TypeError(`unexpected redirect to ${target}`);
     if (receipts.length > MOST_REDIRECTS) throw new TypeError("too many redirects");
     const headers = [...first.headers].filter(([name]) => !name.startsWith("content-"));
+    before = call;
     request = new Request(new URL(target, request.url), { method: first.method === "HEAD" ? "HEAD" : "GET", headers });
   }
 }

@@ -18,9 +18,14 @@ interface Reply {
 
 /** Throws a node's error as viem's own transports do. viem tells a forgotten filter, for one, by the error's class. */
 async function refuse(body: Parameters<Request>[0], error: { code: number; message: string }, url: string): Promise<never> {
-  // A page with no bundler may have no module of this name. viem still reads the code and the data, as of a revert.
-  const viem = await import("viem").catch(() => undefined);
-  if (!viem) throw Object.assign(new Error(), error, { details: error.message });
+  let viem: typeof import("viem");
+  // Bundlers take an import for optional only in a `try`.
+  try {
+    viem = await import("viem");
+  } catch {
+    // A page with no bundler may have no module of this name. viem still reads the code and the data, as of a revert.
+    throw Object.assign(new Error(), error, { details: error.message });
+  }
   const request = () => Promise.reject(new viem.RpcRequestError({ body, error, url }));
   return viem.custom({ request }, { retryCount: 0 })({}).request(body);
 }

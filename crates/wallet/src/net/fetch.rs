@@ -32,7 +32,10 @@ const IN_THE_QUERY: [(&str, &str); 2] = [(DETOUR_HEADER, "detour"), (news::HEADE
 /// A relay that has sent something so lately counts as connected.
 const LIVE_TIME: Duration = Duration::from_millis(250);
 
-/// When a relay last did.
+/// What a browser opens to one host without HTTPS. A further request waits for one of them.
+const CONNECTIONS: usize = 6;
+
+/// When a relay last sent something. Its pool and each open exchange hold this.
 type HeardAt = Arc<Mutex<Option<Instant>>>;
 
 pub(crate) struct Connector {
@@ -97,7 +100,9 @@ impl Pool {
     /// sign of life, as it would a handshake, or else an outage would leave each call in doubt.
     pub async fn connection(&self, bytes: usize) -> Result<Connection, Miss> {
         let is_silent = || self.heard_at.lock().is_none_or(|at| at.elapsed() > LIVE_TIME);
-        if bytes > 0 && is_silent() {
+        // A greeting that waits for a connection would make a healthy relay look dead.
+        let would_wait = Arc::strong_count(&self.heard_at) > CONNECTIONS;
+        if bytes > 0 && is_silent() && !would_wait {
             let _turn = self.greeting.lock().await;
             if is_silent() {
                 self.greet().await?;
