@@ -79,6 +79,8 @@ struct Machine {
     losses: Vec<Guest>,
     /// The guests that have left since the rolls were last saved.
     unsaved: Vec<Guest>,
+    /// The tickets of spends that were refused for now.
+    refused: Vec<TicketId>,
     booted_at: Millis,
     date_offset: Millis,
     refusals: Vec<Loss>,
@@ -105,6 +107,7 @@ impl Machine {
             wishes,
             losses,
             unsaved,
+            refused: Vec::new(),
             booted_at,
             date_offset,
             refusals,
@@ -310,6 +313,7 @@ impl Machine {
                 let salts = guest.spends.iter().map(|(_, salt)| *salt).collect();
                 let spends = Spends { ticket, salts, may_repeat: true };
                 self.tell(Input::Refused(Self::asker(&guest), spends));
+                self.refused.push(ticket);
                 self.losses.push(guest.clone());
             }
             _ => {}
@@ -381,6 +385,12 @@ fn run(seed: u64, mistake: Option<Mistake>) -> Result<Vec<Loss>, String> {
     (0..1500).for_each(|_| machine.step());
     machine.running().into_iter().for_each(|proxy| machine.stop(proxy));
     machine.call_the_rolls(0);
+    // A refused spend can run, and so keeps its entry, until its ticket is used for something else.
+    for ticket in Vec::from_iter(machine.world.lanes.tickets()) {
+        if machine.refused.contains(&ticket) {
+            machine.tell(Input::Decided(ticket, None));
+        }
+    }
     machine.world.now = after(machine.world.now, limits::DOUBT_MEMORY);
     machine.tell(Input::Tick);
     let Machine { world: World { mut store, network, epoch, .. }, wishes, .. } = machine;
