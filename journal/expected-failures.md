@@ -27,6 +27,8 @@ Seventeen of them ran at once on two cores. Both forms of `a_counterfoil_gets_th
 That test voids a voucher without `--even-if-expired`, which the ledger rightly refuses once its key is a lifetime old. There that is 40 s, so the test relied on a quick set-up.
 The failures of `a_program_that_only_calls…`, `…suspended_for_long…` and a thief's test did not repeat, and are still not traced.
 
+`credit_survives_any_sleep_within_its_lifetime_and_no_longer` failed once, at a load of 270 on 32 cores. Its epochs last a second, so a proof that waits two seconds for a core is stale, and the proxy's renewals never arrived. It still relies on that much speed.
+
 ## Bugs that have no test
 
-Four were seen once or only on many machines, and never repeated. Two need a program of an earlier release. The README lists them apart.
+Some were seen once or only on many machines, some need an earlier release, and the rest are what fixes left and nobody has yet reproduced. The README lists them apart.

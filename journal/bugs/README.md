@@ -17,6 +17,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [Bad files on two nodes shut shards that had none](bad-files-shut-other-shards.md)
 - [A mistyped port meant port 80](bad-port-means-80.md)
 - [A page of a later epoch was read under an old head](balance-loses-a-purse-as-epoch-turns.md)
+- [A restored snapshot missed calls of another size](balance-misses-calls-of-another-size.md)
 - [`balance` ties a wallet's first call to its deposit](balance-shows-first-ticket.md)
 - [The shipped balancer dropped paid replies and listed headers](balancer-drops-listed-header.md)
 - [A ledger that had gone back moved money before it met a witness that knew](blank-witness-ends-the-hearing.md)
@@ -32,6 +33,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [Failures were billed as work, and work as failure](charged-for-nothing.md)
 - [The checkout both refunded and funded a payment, or did neither](checkout-old-orders.md)
 - [A head said what only the reply's end could know](chunked-estimate-not-marked.md)
+- [A call was offered a spent ticket of a closed purse](closed-purse-is-adopted.md)
 - [An altered wallet can park credit past its lifetime](credit-outlives-its-lifetime.md). Not wholly fixed
 - [Long messages both ways stalled a session](crossing-messages-stall-session.md)
 - [A rotation had every wallet read the whole tree](crossing-reads-whole-tree.md)
@@ -43,8 +45,11 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A damaged proving key left no page at all](damaged-key-cache-shuts-page.md)
 - [Setting the date gave the package a new daily cap](date-resets-packages-daily-cap.md)
 - [A reply that an orderly close had cut looked whole](dead-backend-stream-ends-well.md)
+- [A dead gateway's download stayed charged](dead-gateway-keeps-charge.md)
+- [A killed gateway loses a paid result on MCP's older transport](dead-listener-loses-tool-result.md)
 - [A dead shard was a final error behind a relay](dead-shard-final-error.md)
 - [Cheap calls starved a dear one](dear-call-starves.md)
+- [A backend's death before its trailer cost the maximum](death-before-trailer.md)
 - [`deposit` said "nothing changed" of what it had just done](deposit-says-nothing-changed.md)
 - [A ledger disk from before a restore never caught up, and blamed the sound nodes](disk-from-before-restore-blames-others.md)
 - [With 1.4 s between all regions, no deposit is funded](distant-regions-have-no-ledger.md)
@@ -53,6 +58,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A proxy that was stopped forgot a reply that had not left](drain-forgets-unsent-reply.md)
 - [A drain cut the middle out of a Realtime answer](drain-leaves-hole-in-realtime-answer.md)
 - [A drain lost a tool's result on MCP's older transport](drain-loses-paid-tool-result.md)
+- [A duplicated tab took the first tab's answer](duplicated-tab-cuts-paid-answer.md)
 - [An early success cut its upload off, and was charged in full](early-answer-cuts-upload.md)
 - [A transcription was free if the app left before its report](early-close-makes-transcription-free.md)
 - [A notification was taken for a subscription's answer](early-notification-hangs-subscription.md)
@@ -72,6 +78,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [Chaos found the audit one page's fee too high](fee-after-the-last-balance.md)
 - [A healthy ledger refused deposits when over 32 came at once](few-deposits-at-once-refused.md)
 - [A name whose first address was silent was never reached](first-address-silent.md)
+- [A first response ran as audio before its session was set to text](first-response-outruns-text-setting.md)
 - [With five replicas, shards stayed shut beside a working majority](five-replicas-two-benched-stay-shut.md)
 - [A flood took the memory that was freed for a paid upload](flood-takes-the-room-that-is-made.md)
 - [Calls went into a dead HTTP/2 connection, and were charged in full](forgotten-http2-link-charges-unrun-calls.md)
@@ -108,12 +115,14 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A call that a busy HTTP/2 backend turned away unread was reported as run](late-goaway-fails-call.md)
 - [A relay that was 2 s behind threw away paid answers](late-relay-loses-calls.md)
 - [A late void destroyed a good voucher](late-void-destroys-voucher.md)
+- [A late wallet lost a voided voucher, after lost lists or a lost answer](late-wallet-loses-voided-voucher.md)
 - [A pause could end a lease, and a repeat could prolong one](leases-after-pauses-and-repeats.md)
 - [A ledger node with a new address never rejoined](ledger-address-change.md)
 - [Nodes exited over a passing shortage](ledger-exits-on-failing-sync.md)
 - [A few restarts of the ledger stopped every running wallet](ledger-restarts-stop-wallets.md)
 - [A ledger that was put back from snapshots forked in silence](ledger-snapshots-lose-deposits.md)
 - [Four suspects in the wallet's files](linked-state-has-no-locks.md)
+- [An idle stream holds a stopping relay for ten minutes](listener-holds-up-relay.md)
 - [A wallet with no copy showed too much, and listed money as found again](lone-wallets-books.md)
 - [Headers that were too long looked like an outage](long-head-looks-like-outage.md)
 - [One unpaid request cut everybody's running calls](long-path-breaks-others.md)
@@ -139,6 +148,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A new model's prompts went to the default backend](new-model-goes-to-wrong-backend.md)
 - [A seat that is moving needed the ledger to vote again](newcomer-needs-ledger-to-vote.md). Not wholly fixed
 - [A wallet could go back one root and no more](no-fallback-after-two-roots.md)
+- [A stream's report was missed for how its lines were written](odd-line-ends.md)
 - [A reply that no wallet could read was charged in full](odd-reply-head.md)
 - [A crossing used up a gate that other money needed](old-backup-burns-gate.md)
 - [An old backup counted one payout twice](old-backup-counts-payout-twice.md)
@@ -157,21 +167,27 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [An open socket stalled its wallet after a rotation](open-socket-stalls-crossing.md)
 - [Ordinary requests were refused for their characters](ordinary-characters-refused.md)
 - [Another API's request was taken for a model's](other-api-taken-for-model.md)
+- [An outage of 40 s lost a paid answer](outage-loses-paid-answer.md)
+- [An outage of over 30 s loses a paid Realtime response](outage-loses-realtime-response.md)
 - [In an outage, calls took minutes to fail](outage-queues-calls.md)
 - [New changes hid the ones that a ledger had lost](outnumbered-change-goes-unnoticed.md)
 - [A stalled upload ignored its signal](package-ignores-abort-during-upload.md)
 - [The package did not follow redirects](package-ignores-redirects.md)
 - [A failed write ended every answer of the package](package-loses-answer-to-full-disk.md)
+- [webpack could not bundle the package without viem](package-needs-viem-to-bundle.md)
 - [The package paid for an SDK's probe](package-pays-for-sdks-probe.md)
 - [The package reported a call that never left as lost](package-reports-unsent-call-as-lost.md)
 - [viem polled a forgotten filter for ever](package-transport-stalls-event-watch.md)
 - [Lost packets, a dead relay or a long pause cost a paid answer](packet-loss-loses-paid-answers.md)
+- [The page accepted a price that it had not shown](page-accepts-unseen-price.md)
+- [Recovering a wallet in the page cost fees](page-charges-for-recovery.md)
 - [The page did not say that an answer was cut, or that a stopped one had a cost](page-hides-how-an-answer-ended.md)
 - [One failed load of a prover stopped a page until a reload](page-keeps-failed-prover.md)
 - [The Money card kept a reserve that had been settled](page-keeps-settled-reserve.md)
 - [The page showed an expired code for good](page-offers-expired-code.md)
 - [The page showed a lost wallet's deposit code](page-offers-lost-wallets-code.md)
 - [Pay in never recovered from an outage](page-shows-no-code-after-outage.md)
+- [The page showed an old rate, and reported no rise](page-shows-old-rate-after-rise.md)
 - [The fixes for slow readers and cut replies lost paused answers, and held streams back](paused-app-loses-answer.md)
 - [A backup counted only part of a payout](payout-counted-before-its-merge.md)
 - [An upload hung if its backend answered before it had read all of it](piped-upload-hangs.md)
@@ -198,7 +214,9 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A rebuilt directory let a restore turn payouts back on](rebuilt-directory-turns-payouts-on.md)
 - [`redeem` said "nothing changed" of what it had just done](redeem-says-nothing-changed.md)
 - [Across a rotation and a restore, a payout was neither paid nor returned](redemption-lost.md)
+- [A job that answered 303 was paid twice](redirected-job-is-paid-twice.md)
 - [A refill over a thin link fetched its pages again and again](refill-over-thin-link.md)
+- [With every list lost, a refunded voucher was paid too](refunded-voucher-is-paid-too.md)
 - [After a stall of the store, repeating `withdraw` took the money twice](refused-payout-made-twice.md)
 - [A relay whose gateways were cut off from the ledger showed no new deposit](relay-keeps-stale-heads.md)
 - [A stall between relay and gateway lost paid answers](relay-stall-loses-paid-answers.md)
@@ -246,6 +264,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A private root with no basicConstraints was refused](root-without-constraints-refused.md)
 - [The rotation after a theft could switch to the stolen seed](rotate-now-reuses-seed.md)
 - [A rotation kept a client's answer from the tool that waited for it](rotation-loses-paid-tool-result.md)
+- [A rotation stranded part of a very large balance](rotation-strands-large-balance.md)
 - [Old generations and old deposits outgrew memory, or were forgotten](rotations-outgrow-memory.md)
 - [Changes to `[[round_trips]]` never reached the ledger](round-trips-never-reach-ledger.md)
 - [A route that became free ran again and again](route-made-free-runs-again.md)
@@ -266,6 +285,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [`serve` exited if it started offline after a change of key](serve-exits-after-rotation.md)
 - [A gateway opened a session for a caller that had left](session-opens-for-nobody.md)
 - [A stream could not be resumed without a session](sessionless-resume-loses-result.md)
+- [A page's seventh call failed where it used to wait](seventh-call-fails-in-browser.md)
 - [A cut of one second lost a paid batch](short-cut-loses-batch.md)
 - [A cut of 3.5 s cost a gateway its running calls' charges](short-cut-makes-calls-free.md)
 - [`wallet run` with a short command never renewed](short-run-never-renews.md)
@@ -286,6 +306,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A request that had run was sent again, or the app was told to send it again](spend-sent-twice.md)
 - [A stale spend was told that its ticket was unspent, after a later proof had spent it](spent-ticket-called-unspent.md)
 - [Store nodes that had been down ended the wait for a witness](stale-witness-ends-the-hearing.md)
+- [A stalled HTTP/2 backend used up a gateway's descriptors](stalled-http2-backend-uses-up-descriptors.md)
 - [`status` and `node` went by the topology where the ledger knows better](status-dead-member.md)
 - [`status` was healthy while calls were refused, or an audit had failed](status-healthy-on-full-disks.md)
 - [A restore's pause of payouts did not show](status-hidden-pause.md)
@@ -293,6 +314,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A stopped call was charged too little or too much](stop-behind-backlog-underpays.md)
 - [A stopped or broken call cost more than the finished one, or far less than its work](stop-costs-more.md)
 - [A stopping proxy cut its sockets at once](stopping-proxy-cuts-sockets.md)
+- [A stopping proxy still dropped charged notifications](stopping-proxy-drops-notifications.md)
 - [The documented way back to 0.2.0 failed](store-cannot-go-back.md)
 - [A store node exited on a passing disk fault](store-exits-when-volume-drops-out.md)
 - [One message from a store node expired all credit, or spoilt every later restore](store-sets-epoch.md)
@@ -307,6 +329,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [Stalled TLS callers, and a large tree, took a gateway past its memory](tls-outgrows-its-count.md)
 - [Two copies sent to one gate](two-copies-one-gate.md). Not wholly fixed
 - [Two store nodes on outdated disks let spends run twice](two-old-disks-run-twice.md)
+- [A maintenance page cost a whole batch](unanswered-calls-charged.md)
 - [Undoing a restore node by node discarded the true ledger](undone-restore-discards-the-ledger.md)
 - [A job with no report: failed and charged, or finished and free](unknown-failure-costs-max-units.md). Not wholly fixed
 - [A copy destroyed the money in a merge that 0.3.0 made](unmarked-merge-lost.md). Not wholly fixed
