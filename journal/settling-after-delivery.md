@@ -45,3 +45,7 @@ made with the network down for ten minutes. So a paid offer goes with a ping, an
   `relayed-answer-hangs-behind-balancer` waited without end for a gateway that was cut off.
 - A line that dies in the one round trip between an offer and its pong is taken for one that was down already, and gets 30 s.
 - A gateway that is stopping gives no overtime, or one killed wallet would hold each restart up for ten minutes.
+
+## A test that this changed
+
+The browser's test of a tab that crashes in mid-call used a stream of five minutes, and counted on its being stopped after 30 s. It now has one of a minute, with the same checks.

@@ -183,7 +183,8 @@ test("an answer goes on after a reload, and is paid for once", patience, async (
 });
 
 test("the next tab collects the refund of one that was killed in mid-call", patience, async () => {
-  await (await send(page, SLOW)).getByText(/\w/).waitFor();
+  // The gateway cannot tell a crash from an outage, so this runs to its end, a minute later.
+  await (await send(page, "[sim tokens=200 pace=300ms]")).getByText(/\w/).waitFor();
   const crashed = page.waitForEvent("crash");
   (await context.newCDPSession(page)).send("Page.crash").catch(() => {});
   await crashed;
