@@ -138,3 +138,19 @@ The wallet's CPU varies by 25% among the old runs and by 39% among the new, so t
 The server's figure for `40e9f17` was 919 µs in the section above and is 1,209 here, on another machine. Compare only within a section.
 
 Not timed: chat, direct calls, the `per-call` route, the wallet's other scenes, repeated or dropped calls, jobs, large uploads, distant nodes or backends, the highest rate, overload, faults, memory, a processor with IFMA, or any one fix alone.
+
+## From e28820b5 to 82bb6fd0
+
+The first two commands above, in turn, three times each with no warm-up, on 32 virtual cores of an AMD EPYC on a shared host. No answer was wrong.
+
+| Commit | Run | Short: server | Relay | p99 | Chat: server | Relay | p99 | Chats that failed | Held back, s |
+|---|---|---:|---:|---:|---:|---:|---:|---:|---:|
+| Old | 1 | 1,900 | 167 | 22.8 | 4,269 | 4,115 | 23.3 | 0 | 0.3 |
+| | 2 | 2,258 | 236 | 55.3 | 4,705 | 4,720 | 32.3 | 0 | 73 |
+| | 3 | 1,986 | 175 | 31.4 | 3,880 | 4,120 | 24.4 | 0 | 4.5 |
+| New | 1 | 1,997 | 187 | 24.4 | 8,033 | 9,572 | 659 | **1,844** | 193 |
+| | 2 | 2,245 | 264 | 317, void | 5,796 | 5,862 | 440 | **543** | 617 |
+| | 3 | 2,075 | 195 | 27.0 | 6,060 | 6,670 | 309 | **354** | 306 |
+
+A short call's server CPU is inside the old range. **Chat was far worse in all three new runs, and calls failed.** The host held the cores back for minutes in just those runs, and the relay, whose forwarding did not change, rose as much as the gateway.
+That points to the host. But three of three is unlikely to be chance, and the new code may cause that wait. It is not traced, and counts as a regression until it has been run again.

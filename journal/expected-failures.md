@@ -32,3 +32,11 @@ The failures of `a_program_that_only_calls…`, `…suspended_for_long…` and a
 ## Bugs that have no test
 
 Some were seen once or only on many machines, some need an earlier release, and the rest are what fixes left and nobody has yet reproduced. The README lists them apart.
+
+## Two more tests that failed once
+
+`nodes_are_added_drained_and_replaced_unasked` counted 55 refusals in a whole run. Twenty at a time, it failed 2 of 30 on 0.4.0's program and none of 30 on the new one.
+It killed its last founder as soon as the ledger showed the newcomers caught up. In 14 of 28 runs they did not yet have a vote in the map that gateways get, so that kill was a second fault, which may refuse calls.
+It now waits for that map, and checks the same. The runs were too few to show that this was the only cause.
+
+`renewals_go_on_under_their_cap_when_the_base_fee_has_risen` failed once with notes, at a load of 300, with a stale spend. It too has epochs of a second, and is unchanged.
