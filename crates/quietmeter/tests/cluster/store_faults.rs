@@ -257,12 +257,6 @@ async fn nodes_are_added_drained_and_replaced_unasked() -> Result<()> {
     testbed.process("store-0").kill();
     testbed.process("store-1").kill();
     until_seatless(&testbed, "store-1").await?;
-    // A newcomer that has caught up has no vote until the map that gateways get shows it off the bench.
-    let mut maps = testbed.operator.ledger.watch_map().await;
-    let all_vote = |map: &Arc<quietmeter_shardmap::ShardMap>| {
-        map.shards().all(|(_, shard)| shard.seats.iter().all(|seat| seat.votes()))
-    };
-    maps.wait_for(all_vote).await?;
     // The last of the founders, so every early spend is now known only from copies.
     testbed.process("store-2").kill();
     traffic.pays(100).await?;
