@@ -19,7 +19,7 @@ use tokio::sync::{mpsc, oneshot};
 use crate::limits;
 
 /// What a session is told. Each gets one number for an answer.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub enum Letter {
     /// An instalment of so many nano-dollars is claimed. The answer, when it is due, is its charge.
     Lend(u64),
