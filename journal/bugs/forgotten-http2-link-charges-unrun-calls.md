@@ -19,4 +19,4 @@ With no answer in a second, the call dials anew, and the old connection gets no 
 
 **Cost.** A call on a quiet connection takes one more round trip to its backend, as a kept one does in HTTP/1.1.
 
-**Left.** Calls that are written in the 100 ms after a connection dies unseen are charged like those that were already on it.
+**Left.** Calls that are written in the 100 ms after a connection dies unseen were charged like those that were already on it, until [a later fix](dying-http2-link-charges-unrun-call.md).

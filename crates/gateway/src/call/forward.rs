@@ -187,8 +187,12 @@ impl<C: Caller> Forward<'_, C> {
         let (wanted, tagging) =
             (std::mem::take(&mut request.reply_headers), request.tagging.take());
         drop(request);
+        let written = sent.written.clone();
         let answer = self.attend(sent.answer(has_body, &wanted), tariff.on_hang_up()).await;
         match answer {
+            Err(Stop::HungUp) if written.went_unheard().await => {
+                drop(payment.settle(tariff.failed()))
+            }
             Err(stop) => self.stopped(stop, payment).await,
             Ok(answer) if answer.head.status == 401 => {
                 drop(answer);
@@ -236,7 +240,9 @@ impl<C: Caller> Forward<'_, C> {
             match self.attend(link.send(request, &mut tried), tariff.on_hang_up()).await {
                 Ok(None) => has_written = true,
                 Ok(Some(sent)) => return Ok(sent),
-                Err(Stop::HungUp) if !tried.is_sent => return Err(Unsent::Left(tariff.failed())),
+                Err(Stop::HungUp) if !tried.is_sent || tried.written.went_unheard().await => {
+                    return Err(Unsent::Left(tariff.failed()));
+                }
                 Err(stop) => return Err(Unsent::Stopped(stop)),
             }
         }

@@ -144,12 +144,15 @@ impl<C: Caller> Forward<'_, C> {
         memory: &mut Memory,
     ) -> Result<(Name, BackendHead, Vec<u8>), Miss> {
         let sent = self.send(pool, request, payment, has_written).await.map_err(Miss::Unsent)?;
-        let mut body = Vec::new();
+        let (mut body, written) = (Vec::new(), sent.written.clone());
         let read = async {
             let mut answer = sent.answer(true, &request.reply_headers).await?;
             answer.collect(&mut body, usize::MAX, memory).await.map(|()| answer)
         };
         let answer = self.attend(read, payment.tariff.on_hang_up()).await;
+        if matches!(answer, Err(Stop::HungUp)) && written.went_unheard().await {
+            return Err(Miss::Unsent(Unsent::Left(payment.tariff.failed())));
+        }
         let answer = answer.map_err(|stop| Miss::Unsent(Unsent::Stopped(stop)))?;
         if answer.is_unreadable {
             let fault = Fault::Malformed("it has an unknown Content-Encoding");

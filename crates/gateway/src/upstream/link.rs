@@ -14,7 +14,7 @@ use quietmeter_mux::Client;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, timeout};
 
-use self::sharing::{Company, Sharing, Sounding};
+use self::sharing::{Company, Sharing, Sounding, Written};
 use super::Backend;
 use super::backend::Connection;
 use super::early::{EarlyRoom, refuses_the_rest};
@@ -87,6 +87,7 @@ enum Way {
 pub(crate) struct Sent {
     pub(super) server: Running,
     pub(super) line: Line,
+    pub written: Written,
     reuse: Reuse,
     at: Instant,
     /// Its body left with no answer to its `Expect`.
@@ -121,6 +122,7 @@ pub(crate) struct Tried {
     kept_connection: bool,
     /// The try that is under way has sent the whole request.
     pub is_sent: bool,
+    pub written: Written,
 }
 
 impl Kept {
@@ -265,7 +267,7 @@ impl Link {
         tried: &mut Tried,
     ) -> Result<Option<Sent>, Fault> {
         let Self { server, way, was_kept } = self;
-        tried.is_sent = false;
+        (tried.is_sent, tried.written) = Default::default();
         let backend = backend.unwrap_or(&server.0.backend);
         let mut heard = Heard::Invitation;
         let line = match way {
@@ -288,6 +290,7 @@ impl Link {
             }
             Way::Shared(client) => {
                 let head = backend.fields(head, is_json, body.len());
+                tried.written = Written::to(&server.0, &client);
                 Shared::ask(&client, &head, body, &mut early, &mut tried.is_sent, &server.0.uploads)
                     .await
                     .map(|it| it.map(|it| (it, Reuse::Always)))
@@ -296,7 +299,16 @@ impl Link {
         match line.inspect_err(|_| server.0.replied(None))? {
             Some((line, reuse)) => {
                 let (at, is_uninvited) = (Instant::now(), heard == Heard::Nothing);
-                return Ok(Some(Sent { server, line, reuse, at, is_uninvited, _early: early }));
+                let written = std::mem::take(&mut tried.written);
+                return Ok(Some(Sent {
+                    server,
+                    line,
+                    written,
+                    reuse,
+                    at,
+                    is_uninvited,
+                    _early: early,
+                }));
             }
             None if was_kept => tried.kept_connection = true,
             None => {

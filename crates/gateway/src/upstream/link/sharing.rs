@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use quietmeter_mux::Client;
 use tokio::sync::{Mutex, OwnedMutexGuard};
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, timeout};
 
+use super::Server;
 use crate::limits;
 
 /// A connection that has been silent for longer must answer a ping before it is given a call.
@@ -47,6 +48,34 @@ pub(super) struct Silent {
     is_borne_with: bool,
 }
 
+/// The shared connection that a request was written to, and when.
+#[derive(Clone, Default)]
+pub(crate) struct Written(Option<(Arc<Server>, Arc<Client>, Instant)>);
+
+impl Written {
+    pub(super) fn to(server: &Arc<Server>, client: &Arc<Client>) -> Self {
+        Self(Some((server.clone(), client.clone(), Instant::now())))
+    }
+
+    /// Whether the connection has died with no word since. The call would then have failed had its caller
+    /// stayed, so leaving costs no more than that. A server that takes no new connection either may
+    /// only be busy with this call, and is waited for.
+    pub async fn went_unheard(&self) -> bool {
+        let Some((server, client, at)) = &self.0 else { return false };
+        let is_overtaken = async {
+            sleep(limits::CROSSING_TIME).await;
+            Box::pin(server.backend.connect()).await.ok()?;
+            sleep(limits::CROSSING_TIME).await;
+            Some(())
+        };
+        tokio::select! {
+            biased;
+            sign = client.sign_of_life(at.elapsed()) => sign.is_err(),
+            Some(()) = Box::pin(is_overtaken) => (client.retire(), true).1,
+        }
+    }
+}
+
 impl Sharing {
     /// A server bounds what it holds for one connection. Node.js resets its new streams past 10 MB.
     pub fn choose(&self, company: Company) -> Option<Candidate> {
@@ -66,7 +95,7 @@ impl Sharing {
 }
 
 impl Candidate {
-    /// A request that is written to a dead connection may have run, for all that anyone can tell, and is charged.
+    /// A request that is written to a dead connection may have run, for all that anyone can tell, and so fails.
     pub async fn sound(self) -> Sounding {
         let (client, stalled_at) = (self.client, self.stalled_at.lock_owned().await);
         if !client.is_open() {

@@ -1,0 +1,15 @@
+# A call on a connection that had just died cost its whole price
+
+Script: `dying-http2-link-charges-unrun-call`. The model that fixed [forgotten connections](forgotten-http2-link-charges-unrun-calls.md) found it by reading.
+
+**How it showed.** A backend's HTTP/2 connection fell silent just as a call was written to it. The app gave up, and paid $1 for a call that no server had. Had it waited for the connection to fail, it would have paid the base fee.
+
+**Cause.** Every hang-up after the write was charged as a cancelled run.
+
+**Fix.** If nothing has come on the connection since the write, the gateway pings, and settles once there is an answer, the connection has failed, or a new one has overtaken it. In the last two cases the call costs the base fee. Parts of a JSON-RPC batch do the same.
+
+**What lost.** A ping before every call leaves the same gap, one round trip wide. A time limit on the ping would make calls cheap at a backend whose one thread is busy with them. The kernel's acknowledgements may be a proxy's.
+
+**Test.** The script.
+
+**Cost.** Such a call's refund ticket takes 2 s, or up to a minute if the whole server is silent. A connection in HTTP/1.1 has no ping, so a call that is stopped on a dead one is charged as before.
