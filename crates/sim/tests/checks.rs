@@ -51,9 +51,8 @@ fn rivals_at_a_home_are_not_told_that_it_has_no_majority() {
     }
 }
 
-/// Its overloaded spread shard refuses the second claim. The home then closes, and a cancel wins there.
+/// Its overloaded spread shard refuses the second claim. The home then closes, and a cancel is tried there.
 #[test]
-#[should_panic(expected = "running call was robbed")]
 fn a_call_that_started_early_keeps_its_charge_when_its_home_closes() {
     assert_eq!(run(HOME_SEEDS + 9643..HOME_SEEDS + 9644).violations, []);
 }

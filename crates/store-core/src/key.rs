@@ -3,7 +3,7 @@
 use std::fmt;
 
 use quietmeter_protocol::{Nullifier, PageName, Sector};
-use quietmeter_shardmap::{Layout, ShardId, StoreKey};
+use quietmeter_shardmap::{Layout, ShardId, Site, StoreKey};
 use serde::{Deserialize, Serialize};
 
 /// A secretly keyed hash of a nullifier, cut to 112 bits. It is uniform within a shard.
@@ -59,6 +59,12 @@ pub struct HomeKey {
     pub sector: Sector,
     /// Picks the shard within the sector's cell.
     pub draw: u64,
+}
+
+impl HomeKey {
+    pub fn slot_at(self, home: &Site) -> Slot {
+        Slot { shard: home.shard_for(self.sector, self.draw), key: self.key }
+    }
 }
 
 /// Turns nullifiers into slots. Only gateways need one, so a store node never sees a nullifier.

@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use quietmeter_protocol::Epoch;
+use quietmeter_protocol::{Element, Epoch};
 use quietmeter_shardmap::majority;
 
 use crate::{
@@ -40,6 +40,7 @@ pub fn vote(slot: Undecided, tag: Tag, question: &Question) -> (ReplicaAnswer, O
     let running =
         slot.running && slot.record.as_ref().is_none_or(|record| record.accepted.is_none());
     let open = |record| (ReplicaAnswer::Open { record: Box::new(record), running }, None);
+    let is_only_named = running && slot.record.is_none();
     let is_replaced =
         slot.record.as_ref().is_some_and(|it| it.is_page_after(question.latest_epoch()));
     match question.clone() {
@@ -48,6 +49,11 @@ pub fn vote(slot: Undecided, tag: Tag, question: &Question) -> (ReplicaAnswer, O
         }
         _ if *question.epochs().start() < slot.lowest_floor => (ReplicaAnswer::Expired, None),
         _ if is_replaced => (ReplicaAnswer::Expired, None),
+        // A call that started at its home may have nothing else to guard it, once that has closed (H5).
+        // The home itself, whose terms are blank, may be named a key that it has long since filed.
+        Question::Claim(terms) if is_only_named && terms.state != Element::default().into() => {
+            (ReplicaAnswer::Running, None)
+        }
         Question::Claim(terms) => match Record::claim(slot.record, tag, terms) {
             own if own.is_granted_to(tag) => (ReplicaAnswer::Yes, Some(own)),
             other => open(other),

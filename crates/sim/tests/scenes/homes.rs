@@ -6,7 +6,7 @@ use quietmeter_protocol::{Element, Home, Money, Sector};
 use quietmeter_shardmap::{Command, NodeId, NodeSpec, ShardId, ShardMap, Topology};
 use quietmeter_store_core::{
     Accepted, Ballot, Coordinator, Effect, HomeKey, Homed, Job, Key, Kind, Outcome, Question,
-    ReplicaAnswer, Reply, Request, Settlement, Slot, Terms, Tick, Unavailable, Work,
+    ReplicaAnswer, Reply, Request, Settlement, Slot, Terms, Tick, Unavailable, Work, rules,
 };
 
 /// A gateway whose home grants every claim at once.
@@ -220,4 +220,19 @@ fn a_silent_home_and_a_silent_spread_shard_refuse_within_three_seconds_together(
     }
     assert!(matches!(told, Some(Outcome::Unavailable(Unavailable::NoMajority))));
     assert_eq!(gateway.now, 3_000);
+}
+
+#[test]
+fn a_closed_homes_ticket_is_not_cancelled_while_its_call_is_named_as_running() {
+    let mut gateway = Gateway { spread: None, ..Gateway::new() };
+    gateway.map.apply(&Command::CloseHome(gateway.home)).unwrap();
+    gateway.coordinator.on_map(Arc::new(gateway.map.clone()));
+    gateway.pass(0);
+    gateway.pass(5_000);
+    let cancel = Work::BuiltIn { fee: Money::ZERO };
+    gateway.spend(cancel, 1);
+    let Request::Ask { tag, question, .. } = &gateway.sent[0] else { panic!("it asked nobody") };
+    let named = rules::Undecided { record: None, running: true, lowest_floor: 0 };
+    gateway.spread = Some(rules::vote(named, *tag, question).0);
+    assert!(matches!(gateway.spend(cancel, 1), Some(Outcome::InProgress)));
 }

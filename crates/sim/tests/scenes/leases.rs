@@ -39,9 +39,10 @@ fn a_replica_that_the_gateway_cannot_reach_finds_no_majority_to_refund_with() {
 }
 
 #[test]
-fn a_lease_without_a_record_bars_only_a_refund_and_only_until_it_ends() {
+fn a_lease_without_a_record_bars_a_refund_and_a_claim_but_only_until_it_ends() {
     let mut stage = Stage::new(3, 0);
-    [X, Y, Z].into_iter().for_each(|pid| stage.name_call(pid));
+    [X, Z].into_iter().for_each(|pid| stage.name_call(pid));
+    assert!(!stage.grants(Z, B));
     assert_eq!(stage.ask(X, 0, Question::LookUp(0..=9)).answer, ReplicaAnswer::Nothing);
     assert_eq!(stage.ask(X, 0, prepare(1, proof(A))).answer, ReplicaAnswer::Promised(None));
 
@@ -114,10 +115,10 @@ fn a_cover_does_not_keep_an_orphan_from_its_refund() {
 fn a_repeat_whose_claim_was_pinned_does_not_keep_an_orphan_from_its_refund() {
     for is_named in [false, true] {
         let mut stage = Stage::new(3, 0);
+        assert!(stage.grants(Z, B));
         if is_named {
             stage.name_call(Z);
         }
-        assert!(stage.grants(Z, B));
         stage.ask(Z, 0, prepare(1, proof(A)));
         stage.release(Z, B);
         stage.idle(COVER_LEASE);

@@ -415,7 +415,8 @@ impl Operation {
         let Question::Claim(terms) = self.question.clone() else { return self.recover(wire) };
         self.release(wire);
         if self.evidence.terms().is_none() {
-            return Next::Finish(Outcome::Unavailable(Unavailable::Expired));
+            let expired = Outcome::Unavailable(Unavailable::Expired);
+            return Next::Finish(if self.evidence.running { Outcome::InProgress } else { expired });
         }
         let patient = self.setbacks <= MAX_TIES && wire.now - self.begun < DEADLINE / 3;
         if patient && rival.is_none() && self.evidence.is_tie(self.poll.majority()) {

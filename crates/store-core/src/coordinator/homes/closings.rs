@@ -42,6 +42,11 @@ impl Closings {
         }
     }
 
+    /// The homes whose closing, if they have closed, is too recent.
+    pub fn recent(&self) -> impl Iterator<Item = Home> {
+        self.0.iter().flat_map(|seen| &seen.homes).copied()
+    }
+
     pub fn is_heeded(&self, now: Tick, home: Home) -> bool {
         let old = self.0.front().filter(|seen| seen.is_old(now));
         old.is_some_and(|seen| u64::from(home) <= seen.version && !seen.homes.contains(&home))

@@ -22,6 +22,11 @@ pub(super) struct Health {
     failed: FxHashMap<ShardId, (Tick, Unavailable)>,
 }
 
+pub(super) fn reaches(wire: &Wire, shard: ShardId) -> bool {
+    let up = wire.members(shard).filter(|node| !wire.links.is_down(*node));
+    up.count() >= majority(wire.members(shard).count())
+}
+
 impl Health {
     pub fn began(&mut self, now: Tick, it: &Passage) {
         if !is_wide(&(it.terms.floor..=it.terms.epoch)) {
@@ -50,8 +55,7 @@ impl Health {
 
     /// Why a second claim would most likely fail.
     pub fn refusal(&self, now: Tick, wire: &Wire, shard: ShardId) -> Option<Unavailable> {
-        let up = wire.members(shard).filter(|node| !wire.links.is_down(*node)).count();
-        if up < majority(wire.members(shard).count()) {
+        if !reaches(wire, shard) {
             return Some(Unavailable::NoMajority);
         }
         self.failed.get(&shard).filter(|(at, _)| now < at + REST_AFTER_FAILURE).map(|it| it.1)

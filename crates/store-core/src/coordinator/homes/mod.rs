@@ -6,8 +6,10 @@
 mod closings;
 mod health;
 
-use quietmeter_protocol::{Element, Home, Money};
-use quietmeter_shardmap::HomeState;
+use std::collections::BTreeSet;
+
+use quietmeter_protocol::{Element, Epoch, Home, Money};
+use quietmeter_shardmap::{HomeState, ShardId};
 use rustc_hash::FxHashMap;
 
 use self::closings::Closings;
@@ -158,12 +160,12 @@ impl Coordinator {
         }
         match self.wire.map.home(home) {
             HomeState::Open(site) => {
-                let at_home = Slot { shard: site.shard_for(key.sector, key.draw), key: key.key };
+                let at_home = key.slot_at(site);
                 self.go_on(now, it, Stage::AtHome, |wire, _| {
                     Operation::claim(wire, job, at_home, blank)
                 });
             }
-            HomeState::Closed if self.homes.closings.is_heeded(now, home) => {
+            HomeState::Closed if self.heeds_closing(now, home) => {
                 self.count(Turn::Closed);
                 self.bar(now, it, false);
             }
@@ -176,6 +178,37 @@ impl Coordinator {
                 self.wire.done(job, Outcome::Unavailable(Unavailable::HomeUnseen));
             }
         }
+    }
+
+    /// H8: what `home` knows of a ticket that was spent in `epoch` or the one before. It ends in
+    /// [`Outcome::Settled`], with a blank, or in [`Outcome::Barred`] if the ticket may have run.
+    pub fn look_up_at_home(&mut self, now: Tick, job: Job, home: Home, key: HomeKey, epoch: Epoch) {
+        self.homes.closings.note(now, &self.wire.map);
+        let outcome = match self.wire.map.home(home) {
+            HomeState::Open(site) => {
+                return self.look_up(now, job, key.slot_at(site), epoch.saturating_sub(1)..=epoch);
+            }
+            HomeState::Unseen => Outcome::Unavailable(Unavailable::HomeUnseen),
+            HomeState::Closed if self.heeds_closing(now, home) => Outcome::Barred(None),
+            HomeState::Closed => Outcome::Unavailable(Unavailable::HomeClosing),
+        };
+        self.wire.done(job, outcome);
+    }
+
+    /// Whether the links to a majority of `shard` are up.
+    pub fn reaches(&self, shard: ShardId) -> bool {
+        health::reaches(&self.wire, shard)
+    }
+
+    /// H7: those whose closing it has yet to heed.
+    pub fn closing_homes(&mut self, now: Tick) -> BTreeSet<Home> {
+        let (map, closings) = (&self.wire.map, &mut self.homes.closings);
+        closings.note(now, map);
+        closings.recent().filter(|home| map.home(*home) == HomeState::Closed).collect()
+    }
+
+    fn heeds_closing(&self, now: Tick, home: Home) -> bool {
+        self.homes.closings.is_heeded(now, home)
     }
 
     /// H4: at `at`, the ledger had no newer map than the one that this coordinator has been given.
@@ -237,9 +270,12 @@ impl Coordinator {
             }
             (Stage::Started(since, end), outcome) => {
                 self.homes.health.ended(now, since, &it, &outcome);
+                let has_expired = matches!(outcome, Outcome::Unavailable(Unavailable::Expired));
                 let permit = if let Outcome::Won(permit) = outcome { Some(permit) } else { None };
                 match permit {
                     Some(_) => self.hand_over(now, &mut it),
+                    // No replica would take its charge, so a lease would only hold up its cancel.
+                    None if has_expired => self.count(Turn::Unclaimed),
                     // The spread shard may know nothing of the call, so the home goes on guarding it.
                     None => self.name_unclaimed(it.slot),
                 }
@@ -278,7 +314,6 @@ impl Coordinator {
             let (slot, terms, early) = (it.slot, it.terms.clone(), Some(it.id));
             let permit =
                 Permit { slot, terms, involved: [false; _], distance: home.distance, early };
-            self.running.insert(slot, now);
             self.wire.done(it.id, Outcome::Won(permit));
         }
         it.home = Some(home);
@@ -291,9 +326,11 @@ impl Coordinator {
     }
 
     /// No claim has brought the call a lease, and it may begin to settle before the next heartbeat. A
-    /// look-up would then find its record, and refund it.
+    /// look-up would then find its record, and refund it. Named any sooner, it would bar its own claim.
     fn name_unclaimed(&mut self, slot: Slot) {
         self.count(Turn::Unclaimed);
+        let now = self.wire.now;
+        self.running.insert(slot, now);
         for node in Vec::from_iter(self.wire.members(slot.shard)) {
             self.wire.send(node, Request::Running(vec![slot]), 0);
         }
