@@ -12,7 +12,7 @@ use quietmeter_meter::PriceTable;
 use quietmeter_mirror::Following;
 use quietmeter_protocol::api::{self, Code};
 use quietmeter_protocol::{
-    Counterfoil, Deployment, Epoch, Generation, Notices, Nullifier, RefundReply, SignedHead,
+    Counterfoil, Deployment, Epoch, Generation, Home, Notices, Nullifier, RefundReply, SignedHead,
     Statement,
 };
 use quietmeter_seal::OpeningKey;
@@ -162,7 +162,7 @@ impl Public {
             }
             target => {
                 let question = target.strip_prefix(api::REFUNDS_PATH).ok_or_else(unknown)?;
-                let found = look_up(gateway, question, caller.holder()).await?;
+                let found = look_up(gateway, question, request.home, caller.holder()).await?;
                 let body;
                 (body, ticket) = ticketed(&found, Some(found.refund_ticket.clone()));
                 (FRESH_JSON, body.into())
@@ -205,6 +205,7 @@ impl Public {
 async fn look_up(
     gateway: &Gateway,
     question: &str,
+    home: Option<Home>,
     holder: &Holder,
 ) -> Result<RefundReply, Refusal> {
     let invalid = || {
@@ -223,8 +224,7 @@ async fn look_up(
             .find_by(&counterfoil.ok_or_else(invalid)?, generation, holder)
             .await;
     }
-    let found = gateway.refunds.find(generation, nullifier, epochs, holder).await?;
-    found.ok_or_else(|| Refusal::new(Code::NotSpent, "no such spend is filed in those epochs"))
+    gateway.refunds.look_up(generation, (nullifier, home), epochs, holder).await
 }
 
 /// That of an old generation is read for each caller, and counted against it.

@@ -128,6 +128,8 @@ pub const LAST: &str = "last";
 pub const REST_COMMENT: &str = ": quietmeter-rest ";
 /// The reply header with the length of a body that a ticket follows, which rules out `Content-Length`.
 pub const LENGTH_HEADER: &str = "quietmeter-length";
+/// Tells a look-up its ticket's home, as a number, so that no other is asked. With 0, none is.
+pub const HOME_HEADER: &str = "quietmeter-home";
 /// Tells a balancer the sector of a request that shows no spend, as a number.
 pub const SECTOR_HEADER: &str = "quietmeter-sector";
 /// The request header that holds a [`Resume`](crate::Resume).

@@ -19,6 +19,7 @@ use quietmeter_transport::{Credentials, Rest};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
 
 use crate::driver::{Claiming, Command, Driver, PageJob, Responder};
+use crate::homes::SilentHomes;
 use crate::limits::{BEHIND_AFTER, CROWDED_JOBS, NEW_JOBS};
 use crate::mask::Masked;
 
@@ -63,6 +64,15 @@ pub enum LookUp {
     PaidOut(Payout),
 }
 
+/// What a home says of a ticket (H8).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum AtHome {
+    Unused,
+    Running,
+    /// A spend of it has been let through, or the home has closed and nobody can tell.
+    Barred,
+}
+
 /// What the store says of a page's name.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Named {
@@ -92,6 +102,8 @@ pub struct StoreClient {
     room: Arc<Semaphore>,
     untaken: Arc<Untaken>,
     ready: watch::Receiver<bool>,
+    maps: watch::Receiver<Arc<ShardMap>>,
+    silent_homes: watch::Receiver<SilentHomes>,
     rest: Rest,
     locator: Locator,
     has_masks: bool,
@@ -106,15 +118,16 @@ impl StoreClient {
     pub fn start(config: Config) -> io::Result<Self> {
         let (commands, inbox) = mpsc::unbounded_channel();
         let (announce_ready, ready) = watch::channel(false);
+        let (announce_silent, silent_homes) = watch::channel(SilentHomes::default());
         let rest = Rest::default();
         let (locator, layout) = (Locator::new(&config.store_key), config.maps.borrow().layout());
-        let untaken = Arc::<Untaken>::default();
+        let (untaken, maps) = (Arc::<Untaken>::default(), config.maps.clone());
         let driver = Driver::run(
             config,
             (inbox, untaken.clone()),
             commands.downgrade(),
             rest.clone(),
-            announce_ready,
+            (announce_ready, announce_silent),
         );
         let runtime = rest.runtime()?;
         std::thread::Builder::new().name("store-client".into()).spawn(move || {
@@ -127,6 +140,8 @@ impl StoreClient {
             room: Arc::new(Semaphore::new(NEW_JOBS)),
             untaken,
             ready,
+            maps,
+            silent_homes,
             rest,
             locator,
             has_masks: false,
@@ -221,6 +236,29 @@ impl StoreClient {
         self.submit(|room, responder| {
             Command::LookUp(self.slot(&nullifier), self.masked(nullifier), epochs, room, responder)
         })
+    }
+
+    /// Asks `home` about a ticket that may have been spent in `epoch` or the one before.
+    pub fn look_up_at(&self, home: Home, nullifier: Nullifier, epoch: Epoch) -> Pending<AtHome> {
+        let key = self.locator.at_home(&nullifier);
+        self.submit(|room, responder| Command::LookUpAtHome(home, key, epoch, room, responder))
+    }
+
+    /// Whether a claim of this ticket could only fail just now, for want of its home (H7).
+    pub fn is_held_up(&self, home: Home, nullifier: &Nullifier) -> bool {
+        let silent = self.silent_homes.borrow();
+        !silent.is_empty()
+            && silent.hold_up(&self.maps.borrow(), home, self.locator.at_home(nullifier))
+    }
+
+    /// It changes whenever [`Self::is_held_up`] may.
+    pub fn silent_homes(&self) -> watch::Receiver<SilentHomes> {
+        self.silent_homes.clone()
+    }
+
+    /// Those that a ticket can be spent at.
+    pub fn open_homes(&self) -> Vec<Home> {
+        self.maps.borrow().homes().filter(|(_, site)| site.is_open()).map(|it| it.0).collect()
     }
 
     /// Whether the call is sure not to have been refunded, as it is while a pause or a cut outlasts its
@@ -437,6 +475,8 @@ mod tests {
             room: Semaphore::new(NEW_JOBS).into(),
             untaken: Arc::default(),
             ready: watch::channel(true).1,
+            maps: watch::channel(map()).1,
+            silent_homes: watch::channel(SilentHomes::default()).1,
             rest: Rest::default(),
             locator: Locator::new(&[0; 32]),
             has_masks: false,

@@ -5,11 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use metrics::{Counter, Gauge, counter, gauge};
-use quietmeter_protocol::{Annex, Claim, Epoch, Money, Record};
+use quietmeter_protocol::{Annex, Claim, Epoch, Home, Money, Record};
 use quietmeter_shardmap::{NodeId, ShardId, ShardMap, Version};
 use quietmeter_store_core::{
-    Coordinator, Effect, Homed, Job, Kind, Outcome, PAGES_SINCE, Permit, ReplicaAnswer, Reply,
-    Request, ShardAudit, Slot, Terms, Tick, Turn, Unavailable,
+    Coordinator, Effect, HomeKey, Homed, Job, Kind, Outcome, PAGES_SINCE, Permit, ReplicaAnswer,
+    Reply, Request, ShardAudit, Slot, Terms, Tick, Turn, Unavailable,
 };
 use quietmeter_store_link::{Clock, Mesh, MeshEvent};
 use quietmeter_transport::{Load, Rest};
@@ -18,9 +18,12 @@ use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep_until};
 
 use crate::client::Untaken;
-use crate::limits::{CROWD, FIRST_CONTACT, FULL_RATE, POLL_GAP, SETTLE_SLACK, URGENT_POLL_GAP};
+use crate::homes::SilentHomes;
+use crate::limits::{
+    CROWD, FIRST_CONTACT, FULL_RATE, HOMES_GAP, POLL_GAP, SETTLE_SLACK, URGENT_POLL_GAP,
+};
 use crate::mask::Masked;
-use crate::{ClaimOutcome, Claimed, Config, LookUp, Named, Urgency};
+use crate::{AtHome, ClaimOutcome, Claimed, Config, LookUp, Named, Urgency};
 
 pub type Responder<T> = oneshot::Sender<Result<T, Unavailable>>;
 
@@ -28,6 +31,7 @@ pub type Responder<T> = oneshot::Sender<Result<T, Unavailable>>;
 pub enum Command {
     Claim(Claiming, OwnedSemaphorePermit, Responder<ClaimOutcome>),
     LookUp(Slot, Masked, RangeInclusive<Epoch>, OwnedSemaphorePermit, Responder<LookUp>),
+    LookUpAtHome(Home, HomeKey, Epoch, OwnedSemaphorePermit, Responder<AtHome>),
     PayOut(Slot, Masked, Claim, OwnedSemaphorePermit, Responder<LookUp>),
     Settle(Masked, Permit, Money, Urgency, Responder<Record>),
     Page(Slot, PageJob, OwnedSemaphorePermit, Responder<Named>),
@@ -66,6 +70,10 @@ enum Waiter {
     LookUp {
         masked: Masked,
         responder: Responder<LookUp>,
+        _room: OwnedSemaphorePermit,
+    },
+    AtHome {
+        responder: Responder<AtHome>,
         _room: OwnedSemaphorePermit,
     },
     Settle {
@@ -107,7 +115,7 @@ impl Driver {
         (mut inbox, untaken): (mpsc::UnboundedReceiver<Vec<Command>>, Arc<Untaken>),
         commands: mpsc::WeakUnboundedSender<Vec<Command>>,
         rest: Rest,
-        ready: watch::Sender<bool>,
+        (ready, silent_homes): (watch::Sender<bool>, watch::Sender<SilentHomes>),
     ) {
         let Config { credentials, mut maps, .. } = config;
         let map = maps.borrow_and_update().clone();
@@ -136,7 +144,7 @@ impl Driver {
 
         let mut ready_by = Some(Instant::now() + FIRST_CONTACT);
         let mut alarm = std::pin::pin!(sleep_until(Instant::now()));
-        let mut has_users = true;
+        let (mut has_users, mut homes_due) = (true, Instant::now());
         while has_users || !driver.coordinator.is_idle() {
             let mut batch = None;
             tokio::select! {
@@ -152,7 +160,17 @@ impl Driver {
             let now = Instant::now();
             *untaken.lock() = None;
             let more = std::iter::from_fn(|| inbox.try_recv().ok());
-            let next = driver.step(now, batch.into_iter().chain(more).flatten());
+            let mut next = driver.step(now, batch.into_iter().chain(more).flatten());
+            if now >= homes_due {
+                homes_due = now + HOMES_GAP;
+                let map = maps.borrow().clone();
+                let silent =
+                    SilentHomes::of(&mut driver.coordinator, &map, driver.clock.tick_at(now));
+                silent_homes.send_if_modified(|it| std::mem::replace(it, silent) != *it);
+            }
+            if !silent_homes.borrow().is_empty() {
+                next = next.min(homes_due);
+            }
             if ready_by.take_if(|by| now >= *by || driver.mesh.has_tried_all()).is_some() {
                 ready.send_replace(true);
             }
@@ -259,6 +277,10 @@ impl Driver {
                 self.coordinator.look_up(tick, job, slot, epochs);
                 Waiter::LookUp { masked, responder, _room }
             }
+            Command::LookUpAtHome(home, key, epoch, _room, responder) => {
+                self.coordinator.look_up_at_home(tick, job, home, key, epoch);
+                Waiter::AtHome { responder, _room }
+            }
             Command::PayOut(slot, masked, claim, _room, responder) => {
                 self.coordinator.claim(
                     tick,
@@ -339,6 +361,14 @@ impl Driver {
                         .map(|it| it.map_or_else(LookUp::PaidOut, LookUp::Settled)),
                 };
                 let _ = responder.send(result);
+            }
+            Waiter::AtHome { responder, .. } => {
+                let _ = responder.send(match outcome {
+                    Outcome::NotFound => Ok(AtHome::Unused),
+                    Outcome::InProgress => Ok(AtHome::Running),
+                    Outcome::Settled(_) | Outcome::Barred(_) => Ok(AtHome::Barred),
+                    other => Err(refusal(other)),
+                });
             }
             Waiter::Settle { masked, urgency, responder } => {
                 self.can_wait -= usize::from(urgency == Urgency::Unhurried);

@@ -7,13 +7,16 @@
 mod audit;
 mod client;
 mod driver;
+mod homes;
 mod inspect;
 mod limits;
 mod mask;
 
 pub use audit::{Audit, AuditError, Totals, audit};
 pub use client::{
-    ClaimOutcome, Claimed, Config, LookUp, Named, PageClient, Pending, Spent, StoreClient, Urgency,
+    AtHome, ClaimOutcome, Claimed, Config, LookUp, Named, PageClient, Pending, Spent, StoreClient,
+    Urgency,
 };
+pub use homes::SilentHomes;
 pub use inspect::inspect;
 pub use quietmeter_store_core::{Payout, Unavailable, Work, wide};

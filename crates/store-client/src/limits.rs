@@ -27,3 +27,5 @@ pub const SETTLE_SLACK: Duration = Duration::from_millis(25);
 
 /// A start waits this long for nodes that neither answer nor refuse.
 pub const FIRST_CONTACT: Duration = Duration::from_secs(3);
+/// How often the client looks which homes are silent.
+pub const HOMES_GAP: Duration = Duration::from_millis(100);

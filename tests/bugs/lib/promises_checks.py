@@ -170,7 +170,7 @@ class Check:
                 if home and it["code"] == "ticket_barred":
                     require(
                         "10 a ticket is barred only for a cause",
-                        it["kind"] != "look-up" and self.homes.may_be_barred(tries, it["ended"]),
+                        self.homes.may_be_barred(tries, it["ended"], by_any_spend=it["kind"] == "look-up"),
                         lambda: f"{name} {it['kind']} of home {home} {self.named(it['sent'], it['ended'])}",
                     )
                 if it["status"] >= 400:

@@ -23,14 +23,15 @@ class HomeRules:
         ends = [fault["end"] for fault in self.check.faults if fault["start"] < at]
         return at < max(self.closed_at[home], *ends, -1e9) + HEEDED + NOTICED
 
-    def may_be_barred(self, tries, at):
+    def may_be_barred(self, tries, at, by_any_spend=False):
         """H6: its home has closed, or a built-in call won that and a fault kept it from the spread shard."""
         check, first = self.check, min(it["sent"] for it in tries)
         # A fault can hold up the list that shows a closing.
         listed = max([at, *(fault["over"] for fault in check.during(at, at))]) + NOTICED
         # Nothing else makes a built-in call with a ticket that `sign` has used, until the last replay is over.
         is_contested = (
-            check.is_aging
+            by_any_spend
+            or check.is_aging
             or tries[0]["wallet"] in COPIED
             or any("rotation" in fault["kind"] for fault in check.during(first, at))
         )
@@ -61,13 +62,11 @@ class HomeRules:
         return PROMPT + self.r["options"].get("distance", 0) / 1000
 
     def may_seem_unspent(self, asked, run, tries):
-        """H8: its second claim is on its way, or was stopped. If it still lacks once the faults are over, the
-        call must never be charged."""
+        """H8: its second claim was stopped, and even then it is never called `not_spent`. If that claim still
+        lacks once the faults are over, the call must never be charged."""
         tickets = [it for it in tries if it["ticket"]]
-        if any(it["ended"] < asked["sent"] for it in tickets):
+        if asked["code"] == "not_spent" or any(it["ended"] < asked["sent"] for it in tickets):
             return False
-        if asked["sent"] < run["at"] + self.flight():
-            return True
         faults = self.check.during(run["at"], run["at"] + self.flight())
         return self.may_be_hidden(run) and (
             any(asked["sent"] < fault["over"] for fault in faults)
@@ -154,10 +153,11 @@ def plants(r, base):
         "10 a ticket is barred only for a cause": [
             story(barred, runs=False, closed_at=-70),
             *[story(barred, runs=False, amid=[killed])] * (not base.is_aging),
-            story(reply("look-up", -100, 409, "ticket_barred"), runs=False, closed_at=-110),
+            story(reply("look-up", -100, 409, "ticket_barred"), runs=False, closed_at=-70),
         ],
         "13 an accepted spend is never called unspent": [
-            story(not_spent(-100 + base.homes.flight() + 0.1), served),
+            story(not_spent(-99.95), served),
+            story(not_spent(-99.5), served, amid=[killed]),
             story(not_spent(-95), served, amid=elsewhere),
             story(not_spent(-80), served, amid=[killed]),
             story(served, reply("replay", -40, 409, "ticket_barred"), closed_at=-48),

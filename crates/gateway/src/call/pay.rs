@@ -111,7 +111,7 @@ async fn claim(
     caller: &mut impl Caller,
 ) -> Result<(Quote, (Claimed, Paying)), Refusal> {
     let holder = &caller.holder().clone();
-    let (claim, source) = (spend.claim, holder.source());
+    let (claim, home, source) = (spend.claim, spend.home(), holder.source());
     // A price table could sell another method at a built-in path, and that would run the backend.
     let is_built_in = quote.as_ref().is_ok_and(|quote| quote.kind == Kind::BuiltIn);
     let purpose = if is_built_in { purpose } else { Purpose::Call };
@@ -176,5 +176,5 @@ async fn claim(
         (Err(unfit @ (Unfit::Stale(_) | Unfit::Ended)), _) => unfit.into(),
         (Err(unfit), _) => return Err(unfit.into()),
     };
-    Err(gateway.refunds.unless_spent(&claim, refusal, holder).await)
+    Err(Box::pin(gateway.refunds.unless_started((&claim, home), refusal, holder)).await)
 }

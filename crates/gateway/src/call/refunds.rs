@@ -1,6 +1,7 @@
 //! Settles calls, finds earlier settlements, and signs the refund tickets of both (C9).
 
 mod fates;
+mod homes;
 mod lapses;
 mod payouts;
 

@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 
 use httparse::{EMPTY_HEADER, Status};
 use quietmeter_meter::dialect::headers::joined;
-use quietmeter_protocol::api::{LAST, RESUME_HEADER, RETURNED_HEADERS, TICKET_HEADER};
-use quietmeter_protocol::{DecodeError, FORWARDED_HEADERS, Resume, Spend, quoted};
+use quietmeter_protocol::api::{HOME_HEADER, LAST, RESUME_HEADER, RETURNED_HEADERS, TICKET_HEADER};
+use quietmeter_protocol::{DecodeError, FORWARDED_HEADERS, Home, Resume, Spend, quoted};
 
 use super::{Body, Fault};
 use crate::limits;
@@ -22,7 +22,7 @@ pub const fn header(name: &'static str, value: &'static str) -> Header {
 }
 
 /// The headers that are read on every route.
-const READ: [&str; 7] = [
+const READ: [&str; 8] = [
     FORWARDED_HEADERS[0],
     FORWARDED_HEADERS[1],
     FORWARDED_HEADERS[2],
@@ -30,6 +30,7 @@ const READ: [&str; 7] = [
     quoted::HEADER,
     RESUME_HEADER,
     TICKET_HEADER,
+    HOME_HEADER,
 ];
 /// What else wallets and relays send with every request. No route can list these.
 const NEVER_LISTED: [&str; 5] = ["connection", "content-length", "host", "incremental", "te"];
@@ -53,6 +54,8 @@ pub struct RequestHead {
     pub resume: Option<Resume>,
     /// What [`TICKET_HEADER`] says.
     pub wants_its_ticket_last: bool,
+    /// What [`HOME_HEADER`] says.
+    pub home: Option<Home>,
     /// Until the route is known: the other headers, each as `name:value` and a line feed.
     others: Vec<u8>,
     /// From then on: those that the backend gets beside [`Self::forwarded`].
@@ -110,7 +113,10 @@ impl RequestHead {
             }
         }
         others.shrink_to(limits::UNCOUNTED_BYTES);
-        let [forwarded @ .., authorization, quoted, resume, ticket] = read;
+        let [forwarded @ .., authorization, quoted, resume, ticket, home] = read;
+        let name = |it| Home::try_from(str::from_utf8(it).ok()?.parse::<u64>().ok()?).ok();
+        let unreadable = Fault::Malformed("Quietmeter-Home is a home's number");
+        let home = home.map(|it| name(it).ok_or(unreadable)).transpose()?;
         let unreadable =
             Fault::Malformed("Quietmeter-Resume is a token, a turn, an offset and perhaps a name");
         let resume = resume.map(|it| Resume::parse(it).ok_or(unreadable)).transpose()?;
@@ -128,6 +134,7 @@ impl RequestHead {
             quoted,
             resume,
             wants_its_ticket_last: ticket == Some(LAST.as_bytes()),
+            home,
             others,
             listed: Vec::new(),
         })

@@ -3,10 +3,12 @@
 use std::cell::Cell;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use http::{HeaderValue, Request, Uri, header};
-use quietmeter_protocol::api::{Code, LAST, REFUNDS_PATH, RESUME_HEADER, TICKET_HEADER};
+use quietmeter_protocol::api::{
+    BUILT_IN_PATH, Code, HOME_HEADER, LAST, REFUNDS_PATH, RESUME_HEADER, TICKET_HEADER,
+};
 use quietmeter_protocol::{GatewayName, Home, Money, RefundTicket, Resume, Token};
 use quietmeter_transport::Backoff;
 
@@ -303,23 +305,12 @@ impl Call<'_> {
         Ok(Some(ticket))
     }
 
-    /// For a call that has run. A look-up does not see a claim that only a home holds (H8), so such a
-    /// ticket may be called unspent until its second claim lands or its home closes.
+    /// For a call that has run. Only the loss of its home can leave it without a ticket (H8).
     async fn fetch_ticket(&self) -> Result<Option<RefundTicket>> {
-        let deadline = Instant::now() + REFUND_WITHIN;
-        loop {
-            if let Some(ticket) = collect(self.worker, self.lane).await? {
-                return Ok(Some(ticket));
-            }
-            let may_be_hidden = self.lane.home() != Home::NONE && Instant::now() < deadline;
-            ensure!(may_be_hidden, "a served spend is called unspent");
-            if !self.has_open_home() {
-                self.worker.note("served by a home that was then lost");
-                return Ok(None);
-            }
-            self.worker.note("a served spend was not yet on its spread shard");
-            tokio::time::sleep(Duration::from_secs(1)).await;
-        }
+        let found = await_fate(self.worker, self.lane).await?;
+        ensure!(found != Err(Code::NotSpent), "a served spend is called unspent");
+        found.is_err().then(|| self.worker.note("served by a home that was then lost"));
+        Ok(found.ok())
     }
 
     fn has_open_home(&self) -> bool {
@@ -342,7 +333,11 @@ impl Call<'_> {
             Conduct::HangUp => request,
             _ => request.header(RESUME_HEADER, resume.to_header()),
         };
-        self.exchange(aim, request.body(self.order.body.clone())?).await
+        let outcome = self.exchange(aim, request.body(self.order.body.clone())?).await?;
+        if outcome.may_yet_arrive() {
+            self.worker.unanswered.borrow_mut().insert(self.lane.nullifier());
+        }
+        Ok(outcome)
     }
 
     /// Sends a request for this call's answer.
@@ -382,13 +377,20 @@ fn anew() -> Resume {
     Resume { token: Token(rand::random()), turn: 1, offset: 0, gateway: None }
 }
 
-/// The ticket of a lane that has been offered, or `None` if no offer was accepted.
+/// The ticket of a lane that has been offered, or `None` if no offer has been charged.
 pub async fn collect(worker: &Worker, lane: &Lane) -> Result<Option<RefundTicket>> {
+    await_fate(worker, lane).await.map(Result::ok)
+}
+
+/// The same, with the code that says so.
+async fn await_fate(worker: &Worker, lane: &Lane) -> Result<Result<RefundTicket, Code>> {
     let (deadline, mut pause) = (Instant::now() + REFUND_WITHIN, Duration::from_millis(20));
     loop {
         match look_up(worker, lane).await? {
-            Outcome::Served(Answered { reply, .. }) => return ticket_of(&reply).map(Some),
-            Outcome::Refused(Code::NotSpent, ..) => return Ok(None),
+            Outcome::Served(Answered { reply, .. }) => return ticket_of(&reply).map(Ok),
+            Outcome::Refused(code @ (Code::NotSpent | Code::TicketBarred), ..) => {
+                return Ok(Err(code));
+            }
             _ => ensure!(Instant::now() < deadline, "a refund is stranded"),
         }
         tokio::time::sleep(pause).await;
@@ -396,14 +398,39 @@ pub async fn collect(worker: &Worker, lane: &Lane) -> Result<Option<RefundTicket
     }
 }
 
+/// Spends the lane's ticket on a built-in call, and returns the refund ticket of whichever spend has won.
+pub async fn cancel(worker: &Worker, lane: &mut Lane) -> Result<RefundTicket> {
+    let (Shared { mint, deployment, prices, .. }, began) = (&*worker.shared, Instant::now());
+    let reserve = deployment.reserve_tiers.iter().find(|tier| **tier >= prices.base_fee());
+    let reserve = *reserve.context("no tier covers the base fee")?;
+    loop {
+        let terms = Terms { head: worker.head().0, reserve, split: false };
+        let spend = lane.spend(mint, terms, BUILT_IN_PATH, b"");
+        let request = Request::post(BUILT_IN_PATH)
+            .header(header::CONTENT_TYPE, "application/json")
+            .header(header::AUTHORIZATION, spend.to_authorization());
+        match ask(worker, lane, request.body(Bytes::new())?).await? {
+            Outcome::Served(it) if it.reply.ticket.is_some() => return ticket_of(&it.reply),
+            Outcome::Spent(ticket) => return Ok(ticket),
+            _ => ensure!(began.elapsed() < REFUND_WITHIN, "a ticket cannot be cancelled"),
+        }
+        tokio::time::sleep(Duration::from_secs(1)).await;
+    }
+}
+
 /// Asks once for the ticket of a lane.
 pub async fn look_up(worker: &Worker, lane: &Lane) -> Result<Outcome> {
-    let (due, reading, sector) = (Instant::now(), Reading::Promptly, lane.nullifier().sector());
     let Some((first, last)) = lane.offered() else {
-        return Ok(Outcome::Refused(Code::NotSpent, due, String::new()));
+        return Ok(Outcome::Refused(Code::NotSpent, Instant::now(), String::new()));
     };
     let target = format!("{REFUNDS_PATH}{}?epoch={last}&from={first}", lane.nullifier().0);
-    let request = Request::get(&target).body(Bytes::new())?;
+    let request =
+        Request::get(&target).header(HOME_HEADER, u64::from(lane.home())).body(Bytes::new())?;
+    ask(worker, lane, request).await
+}
+
+async fn ask(worker: &Worker, lane: &Lane, request: Request<Bytes>) -> Result<Outcome> {
+    let (due, reading, sector) = (Instant::now(), Reading::Promptly, lane.nullifier().sector());
     let message = worker.address(request, worker.shared.balancer.aim(sector), sector);
     outcome(worker.wire.send(Outgoing { due, limit: SILENCE, reading, message }).await.reply)
 }

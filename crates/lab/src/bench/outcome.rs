@@ -4,7 +4,7 @@ use std::time::Instant;
 
 use anyhow::{Context, Result};
 use quietmeter_protocol::RefundTicket;
-use quietmeter_protocol::api::{Code, ErrorBody};
+use quietmeter_protocol::api::{Code, ErrorBody, GATEWAY_LOST};
 
 use super::client::{Answered, Failure};
 use crate::caller::Reply;
@@ -25,6 +25,14 @@ pub enum Outcome {
 }
 
 impl Outcome {
+    /// Whether the request may still be in some queue.
+    pub fn may_yet_arrive(&self) -> bool {
+        match self {
+            Self::Outer(cause, _) => cause.contains(GATEWAY_LOST),
+            other => matches!(other, Self::Lost),
+        }
+    }
+
     /// Whether the same request may fare better later.
     pub fn is_passing(&self) -> bool {
         match self {

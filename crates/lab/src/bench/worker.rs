@@ -3,6 +3,7 @@
 //! It works ahead of the schedule and in batches, and leaves the keeping of time to its [`Wire`].
 
 use std::cell::{Cell, RefCell};
+use std::collections::HashSet;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -13,7 +14,9 @@ use futures_util::StreamExt;
 use http::Request;
 use quietmeter_ledger_client::Window;
 use quietmeter_meter::PriceTable;
-use quietmeter_protocol::{Deployment, Head, Home, Money, RefundTicket, Sector, Spend, Token};
+use quietmeter_protocol::{
+    Deployment, Head, Home, Money, Nullifier, RefundTicket, Sector, Spend, Token,
+};
 use rand_distr::{Distribution, Zipf};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio_util::task::TaskTracker;
@@ -78,6 +81,8 @@ pub struct Worker {
     pub wire: Wire,
     pub hashes: Batch<Unhashed, Hashes>,
     pub proofs: Batch<Unproved, Spend>,
+    /// The tickets of requests that may still be in some queue.
+    pub unanswered: RefCell<HashSet<Nullifier>>,
     signatures: Batch<RefundTicket, Result<Signed>>,
     wallets: RefCell<Vec<Wallet>>,
     wallet_choice: Zipf<f64>,
@@ -105,6 +110,7 @@ impl Handle {
                 proofs: Batch::spawn_local(move |spends| forger.prove_all(spends)),
                 signatures: Batch::spawn_local(move |tickets| checker.check_all(tickets)),
                 wallets: RefCell::new(wallets),
+                unanswered: RefCell::default(),
                 tally: RefCell::default(),
                 plan: Cell::default(),
                 wallet_choice,
@@ -182,6 +188,7 @@ impl Worker {
         calls.close();
         calls.wait().await;
         self.resolve_doubts().await;
+        self.unanswered.take();
         Ok(self.tally.take())
     }
 
@@ -222,6 +229,10 @@ impl Worker {
                 if let Some(ticket) = call::collect(self, &lane).await? {
                     self.note("ticket found after the run");
                     self.redeem(wallet, &mut lane, &ticket).await?;
+                } else if self.may_yet_be_charged(&lane) {
+                    self.note("ticket cancelled after the run");
+                    let ticket = call::cancel(self, &mut lane).await?;
+                    self.redeem(wallet, &mut lane, &ticket).await?;
                 }
                 anyhow::Ok(())
             };
@@ -231,6 +242,13 @@ impl Worker {
             }
         };
         futures_util::stream::iter(doubtful).for_each_concurrent(LOOK_UPS_AT_ONCE, resolve).await;
+    }
+
+    /// A look-up does not shut out a request that comes after it. The end of its generation does.
+    fn may_yet_be_charged(&self, lane: &Lane) -> bool {
+        let (schedule, now) = (self.shared.mint.schedule(), self.head().0.epoch);
+        self.unanswered.borrow().contains(&lane.nullifier())
+            && lane.offered().is_some_and(|(first, _)| schedule.of(first) == schedule.of(now))
     }
 
     /// A wallet whose lanes are all busy passes its turn on, because an open loop cannot queue.

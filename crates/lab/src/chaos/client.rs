@@ -12,9 +12,11 @@ use parking_lot::Mutex;
 use quietmeter::operator::Operator;
 use quietmeter_deploy::Bundle;
 use quietmeter_meter::PriceTable;
-use quietmeter_protocol::api::{BUILT_IN_PATH, ErrorBody, REFUND_COMMENT, REFUNDS_PATH};
+use quietmeter_protocol::api::{
+    BUILT_IN_PATH, ErrorBody, HOME_HEADER, REFUND_COMMENT, REFUNDS_PATH,
+};
 use quietmeter_protocol::{
-    Chain, Epoch, Head, Height, Home, Money, Nullifier, ROOT_WINDOW, RefundTicket, SignedHead,
+    Chain, Epoch, Head, Height, Home, Money, ROOT_WINDOW, RefundTicket, SignedHead,
 };
 use quietmeter_simulated_backend::Behaviour;
 use serde_json::{Value, json};
@@ -207,9 +209,12 @@ impl Client {
         self.pay(self.ways.any(), paid, Reading::Promptly).await
     }
 
-    pub async fn look_up(&self, nullifier: Nullifier, (first, last): (Epoch, Epoch)) -> Exchange {
+    pub async fn look_up(&self, lane: &Lane) -> Exchange {
+        let (nullifier, (first, last)) =
+            (lane.nullifier(), lane.offered().expect("it was offered"));
         let target = format!("{REFUNDS_PATH}{}?epoch={last}&from={first}", nullifier.0);
-        let request = Request::get(target).body(Bytes::new()).expect("a valid request");
+        let request = Request::get(target).header(HOME_HEADER, u64::from(lane.home()));
+        let request = request.body(Bytes::new()).expect("a valid request");
         let way = self.ways.any();
         let request = self.ways.prepare(way, request, nullifier.sector());
         self.exchange(way, Ask::LookUp(nullifier), request, None, Reading::Promptly).await

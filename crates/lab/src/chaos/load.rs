@@ -12,7 +12,7 @@ use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
 use super::client::{Client, Paid, Wish};
-use super::history::{Ending, Exchange};
+use super::history::Ending;
 use crate::Lane;
 use crate::caller::Reading;
 
@@ -96,7 +96,7 @@ impl Load {
                 offers.push(again);
             }
             last = if !is_stale && rand::random_ratio(1, 3) {
-                self.look_up(lane).await
+                client.look_up(lane).await
             } else {
                 client.pay_anywhere(offers.last().expect("one was made")).await
             };
@@ -110,7 +110,7 @@ impl Load {
             let Some(spent) = self.draw_spent() else { continue };
             let client = &self.client;
             match rand::random_range(0..3) {
-                0 => drop(self.look_up(&spent.lane).await),
+                0 => drop(client.look_up(&spent.lane).await),
                 1 => drop(client.pay_anywhere(&spent.paid).await),
                 _ => {
                     let again = client.offer(&mut spent.lane.clone(), Wish::default())?;
@@ -146,10 +146,6 @@ impl Load {
             false => spent.len() as f64 * rand::random::<f64>(),
         };
         spent.iter().rev().nth(age as usize).cloned()
-    }
-
-    async fn look_up(&self, lane: &Lane) -> Exchange {
-        self.client.look_up(lane.nullifier(), lane.offered().expect("it was offered")).await
     }
 
     /// Returns whether to go on.

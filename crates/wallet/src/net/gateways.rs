@@ -10,7 +10,8 @@ use http::header::{AUTHORIZATION, RETRY_AFTER};
 use http::{HeaderMap, Request, Response, StatusCode};
 use parking_lot::Mutex;
 use quietmeter_protocol::api::{
-    Code, ErrorBody, ErrorDetail, REFUND_HEADER, REFUNDS_PATH, SEALING_KEYS_PATH, SECTOR_HEADER,
+    Code, ErrorBody, ErrorDetail, HOME_HEADER, REFUND_HEADER, REFUNDS_PATH, SEALING_KEYS_PATH,
+    SECTOR_HEADER,
 };
 use quietmeter_protocol::{
     Counterfoil, Deployment, DeploymentId, Epoch, FiledPage, Generation, Nullifier, Page, PageName,
@@ -479,7 +480,10 @@ impl Gateways {
 
     async fn find(&self, suspect: Option<&Hop>, target: &str) -> Result<Found> {
         let ask = |gateway| async move {
-            let reply = self.exchange(&gateway, get(target)?, limits::REFUSAL_BYTES).await?;
+            // The wallet asks only what was charged (F18), so a lost home holds up none of its look-ups.
+            let mut request = get(target)?;
+            request.headers_mut().insert(HOME_HEADER, 0.into());
+            let reply = self.exchange(&gateway, request, limits::REFUSAL_BYTES).await?;
             let body = serde_json::from_slice::<RefundReply>(reply.body()).ok();
             let closed =
                 body.as_ref().map(|it| Closed { paid_to: it.paid_to, proved_in: it.proved_in });

@@ -125,6 +125,9 @@ fn answer(
             require(ticket.is_some(), Promise::RightAnswer);
         }
         (Ask::LookUp(_), Ending::Refused(Code::NotSpent)) => {}
+        (Ask::LookUp(_), Ending::Refused(Code::TicketBarred)) => {
+            require(story.has_home(), Promise::RightAnswer);
+        }
         (Ask::Pay(mark), Ending::Refused(Code::StaleRoot)) => {
             require(!is_fresh(index, index.offers[mark], exchange), Promise::RootWindow);
         }
@@ -157,7 +160,7 @@ fn answer(
 /// Whether the answer denies a spend that the store should know.
 pub fn shows_forgetting(index: &Index<'_>, story: &Story<'_>, exchange: &Exchange) -> bool {
     let denies = match (exchange.ask, &exchange.answer) {
-        (Ask::LookUp(_), Ending::Refused(Code::NotSpent)) => true,
+        (Ask::LookUp(_), Ending::Refused(Code::NotSpent | Code::TicketBarred)) => true,
         (
             Ask::Pay(mark),
             Ending::Refused(Code::StaleRoot | Code::GenerationEnded | Code::TicketBarred),
@@ -172,8 +175,9 @@ fn must_be_known(index: &Index<'_>, story: &Story<'_>, exchange: &Exchange) -> b
     let mut earlier = story.exchanges.iter().take_while(|it| it.span.to < exchange.span.from);
     let epoch = story.winner().or(story.offers.first().copied()).map(|offer| offer.claim.epoch);
     let now = index.ledger_after(exchange.span.to).map(|head| head.epoch);
-    // A call can start on its home's grant, and look-ups ask no home (H8).
-    earlier.any(|it| it.ticket.is_some() || was_served(it) && !story.has_home())
+    // A call that started on its home's grant can leave its ticket barred and uncharged, but never unspent (H8).
+    let may_be_barred = story.has_home() && exchange.answer != Ending::Refused(Code::NotSpent);
+    earlier.any(|it| it.ticket.is_some() || was_served(it) && !may_be_barred)
         && epoch.zip(now).is_some_and(|(epoch, now)| now <= epoch + index.lifetime)
 }
 

@@ -1,0 +1,89 @@
+//! H8: a call can start before its spread shard knows of it, so its home is asked before anyone is told
+//! that a ticket is unspent.
+
+use std::ops::RangeInclusive;
+
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use quietmeter_protocol::api::Code;
+use quietmeter_protocol::{Claim, Epoch, Generation, Home, Nullifier, RefundReply};
+use quietmeter_store_client::AtHome;
+
+use super::Refunds;
+use crate::exchange::Refusal;
+use crate::load::holder::Holder;
+
+impl Refunds {
+    /// Answers a caller's look-up. If that names no `home`, the ticket may have any.
+    pub async fn look_up(
+        &self,
+        generation: Option<Generation>,
+        (nullifier, home): (Nullifier, Option<Home>),
+        epochs: RangeInclusive<Epoch>,
+        holder: &Holder,
+    ) -> Result<RefundReply, Refusal> {
+        let find = || self.find(generation, nullifier, epochs.clone(), holder);
+        if let Some(found) = find().await? {
+            return Ok(found);
+        }
+        let unspent = Refusal::new(Code::NotSpent, "no such spend is filed in those epochs");
+        let generation = generation.unwrap_or_else(|| self.generation_of(*epochs.start()));
+        if !self.is_barred(generation, (nullifier, home), *epochs.end(), holder).await? {
+            return Err(unspent);
+        }
+        // The second claim may have come meanwhile. If not, only a cancel frees the ticket, and a client
+        // that names no home sends one only after `not_spent`.
+        let code = if home.is_some() { Code::TicketBarred } else { Code::NotSpent };
+        let cause = "nothing is charged to this ticket, but its home may have let a call start; only a built-in call takes it now";
+        find().await?.ok_or_else(|| Refusal::new(code, cause))
+    }
+
+    /// As [`Self::unless_spent`], for a spend that may have a home.
+    pub async fn unless_started(
+        &self,
+        (claim, home): (&Claim, Home),
+        refusal: Refusal,
+        holder: &Holder,
+    ) -> Refusal {
+        let refusal = self.unless_spent(claim, refusal, holder).await;
+        if refusal.code.retryable() || refusal.code == Code::AlreadySpent {
+            return refusal;
+        }
+        let (generation, ticket) = (self.generation_of(claim.floor), (claim.nullifier, Some(home)));
+        match self.is_barred(generation, ticket, claim.epoch, holder).await {
+            Ok(false) => refusal,
+            Ok(true) => self.unless_spent(claim, refusal, holder).await,
+            Err(unknown) => unknown,
+        }
+    }
+
+    /// It fails if the ticket's call runs on its home's grant, or may do.
+    async fn is_barred(
+        &self,
+        generation: Generation,
+        (nullifier, home): (Nullifier, Option<Home>),
+        epoch: Epoch,
+        holder: &Holder,
+    ) -> Result<bool, Refusal> {
+        let store = &self.era(generation)?.store;
+        let homes = match home {
+            Some(Home::NONE) => return Ok(false),
+            Some(home) => vec![home],
+            None => store.open_homes(),
+        };
+        let _room = self.room(holder)?;
+        let ask = |home| store.look_up_at(home, nullifier, epoch);
+        let mut answers = FuturesUnordered::from_iter(homes.into_iter().map(ask));
+        // A ticket has one home, so the silence of others counts only if none knows it.
+        let mut otherwise = Ok(false);
+        while let Some(answer) = answers.next().await {
+            match answer {
+                Ok(AtHome::Unused) => {}
+                Ok(AtHome::Running) => return Err(Refusal::in_progress()),
+                Ok(AtHome::Barred) => return Ok(true),
+                Err(cause) => otherwise = Err(cause.into()),
+            }
+        }
+        otherwise
+    }
+}
