@@ -33,6 +33,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [Failures were billed as work, and work as failure](charged-for-nothing.md)
 - [The checkout both refunded and funded a payment, or did neither](checkout-old-orders.md)
 - [A head said what only the reply's end could know](chunked-estimate-not-marked.md)
+- [A running call was free when its home closed and its wallet cancelled it](closed-home-frees-running-call.md)
 - [A call was offered a spent ticket of a closed purse](closed-purse-is-adopted.md)
 - [An altered wallet can park credit past its lifetime](credit-outlives-its-lifetime.md). Not wholly fixed
 - [Long messages both ways stalled a session](crossing-messages-stall-session.md)
@@ -59,6 +60,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A drain cut the middle out of a Realtime answer](drain-leaves-hole-in-realtime-answer.md)
 - [A drain lost a tool's result on MCP's older transport](drain-loses-paid-tool-result.md)
 - [A duplicated tab took the first tab's answer](duplicated-tab-cuts-paid-answer.md)
+- [A call on a connection that had just died cost its whole price](dying-http2-link-charges-unrun-call.md)
 - [An early success cut its upload off, and was charged in full](early-answer-cuts-upload.md)
 - [A transcription was free if the app left before its report](early-close-makes-transcription-free.md)
 - [A notification was taken for a subscription's answer](early-notification-hangs-subscription.md)
@@ -128,6 +130,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [One unpaid request cut everybody's running calls](long-path-breaks-others.md)
 - [An app that paused for five minutes lost the end of a paid answer](long-pause-loses-answers-end.md)
 - [A long recording held up the app's ping](long-recording-loses-response.md)
+- [A look-up said `not_spent` of a call that was running at its home](look-up-denies-call-that-ran.md)
 - [When a region lost power, refunds took over 10 s](lost-region-delays-refund.md)
 - [A lost subscription dropped the paid calls on its socket](lost-subscription-drops-calls.md)
 - [A voucher or code that was pasted from mail was refused](mail-wraps-voucher.md)
