@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use quietmeter_protocol::Epoch;
 use serde::{Deserialize, Serialize};
 
-/// Each date is from one machine's clock, so no replicated rule may depend on it.
+/// Dates come from machines' clocks, so no replicated rule may depend on it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Calendar {
     pub epoch_ms: u64,

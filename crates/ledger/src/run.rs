@@ -168,7 +168,7 @@ async fn take_part(node: &Node, ready: &watch::Sender<bool>) -> anyhow::Result<(
             timers::publish_roots(node, replica),
             timers::mark_checkpoints(replica),
             timers::keep_time(node, replica),
-            calendar::keep_dates(replica),
+            calendar::keep_dates(node, replica),
             agree::compare_states(replica),
             scrub::scrub(node, replica),
             controller::control(node, replica),

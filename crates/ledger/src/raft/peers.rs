@@ -70,6 +70,8 @@ pub enum PeerRequest {
     Witnessed,
     /// As `Payments`, for the steps of the trail.
     Steps(Range<u64>),
+    /// The date by the node's own clock. It is answered with `Clock`, in milliseconds since 1970.
+    Date,
 }
 
 impl PeerRequest {
@@ -82,6 +84,7 @@ impl PeerRequest {
             Self::Snapshot { applied, .. } => applied.state.format,
             Self::Propose(change) => change.format(),
             Self::Steps(_) => 4,
+            Self::Date => 5,
             _ => OLDEST_SPOKEN,
         }
     }

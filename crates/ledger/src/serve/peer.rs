@@ -7,6 +7,7 @@ use std::time::Instant;
 use openraft::raft::AppendError;
 use quietmeter_ledger_core::Format;
 
+use crate::duties::calendar::date;
 use crate::duties::witness;
 use crate::node::Node;
 use crate::raft::copy::{Part, serve_part};
@@ -77,6 +78,7 @@ pub async fn answer(node: Arc<Node>, format: Format, (history, request): PeerCal
         PeerRequest::Propose(change) => PeerAnswer::Outcome(replica()?.commit(change).await?),
         PeerRequest::ReadIndex => PeerAnswer::ReadIndex(replica()?.read_index().await?),
         PeerRequest::Clock => PeerAnswer::Clock(replica()?.clock.lock().read(Instant::now())),
+        PeerRequest::Date => PeerAnswer::Clock(date().as_millis() as u64),
         PeerRequest::SealingKeys(request) => {
             PeerAnswer::SealingKeys(replica().map(|_| node.keys.answer(&request))?)
         }
