@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use quietmeter_protocol::{Dollars, Epoch};
 use serde::Serialize;
 
@@ -12,6 +12,8 @@ use super::Operator;
 
 /// The text shows so many of the last epochs, and the JSON all.
 const EPOCHS_SHOWN: usize = 31;
+/// How often the store is read, if a payout is voided during each reading.
+const READINGS: usize = 16;
 
 /// Amounts are nano-dollars.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -41,9 +43,25 @@ pub struct EpochTotals {
 }
 
 impl Operator {
+    pub async fn audit(&self) -> Result<Audit> {
+        for _ in 0..READINGS {
+            let (audit, is_exact) = self.read_books().await?;
+            if is_exact || audit.check().is_err() {
+                self.remember_audit(audit.check().is_ok());
+                return Ok(audit);
+            }
+        }
+        bail!(
+            "payouts were voided during each of {READINGS} readings, so none is exact: run this \
+             again while billing voids none"
+        )
+    }
+
+    /// Also says whether it is exact. If a void came while the store was read, `paid_out` may be too low.
+    ///
     /// Each figure is read before the one that must cover it. Otherwise a payout or a deposit in
     /// between would fail a sound cluster.
-    pub async fn audit(&self) -> Result<Audit> {
+    async fn read_books(&self) -> Result<(Audit, bool)> {
         // Watching would wait for ever on a ledger that is down, so first see that it is not.
         self.ledger.head().await?;
         let before = self.ledger.payouts().await?;
@@ -69,24 +87,22 @@ impl Operator {
         let ended: u128 = after.redeemed.range(..after.generation).map(|(_, sum)| sum).sum();
         let current = |sums: &BTreeMap<_, u128>| sums.get(&after.generation).copied().unwrap_or(0);
         let made: u128 = epochs.range(after.since..).map(|(_, it)| it.paid_out).sum();
-        let [most, least] =
-            [voids_before, voids_after].map(|voids| made.saturating_sub(current(&voids.amounts)));
-        // The two differ only if a void came while the store was read, which may have missed its payout.
+        let voided = current(&voids_after.amounts);
+        let standing = made.saturating_sub(voided);
         let redeemed = current(&before.redeemed);
         // Each of its other payouts has then been voided, or is sure to lapse.
-        let least = if may_lack_voids { 0 } else { least };
+        let standing = if may_lack_voids { redeemed.min(standing) } else { standing };
         let audit = Audit {
             deposited: ledger.deposited,
             charged: epochs.values().map(|totals| totals.charged).sum(),
-            paid_out: ended + redeemed.min(most).max(least),
+            paid_out: ended + standing,
             redeemed: ended + redeemed,
             open_claims: store.open_claims,
             deposits: ledger.deposits,
             spends: epochs.values().map(|totals| totals.spends).sum(),
             epochs,
         };
-        self.remember_audit(audit.check().is_ok());
-        Ok(audit)
+        Ok((audit, voided == current(&voids_before.amounts)))
     }
 }
 
