@@ -304,4 +304,11 @@ impl Cluster {
         }
         Ok(handout.notices)
     }
+
+    /// Whether `generation` has notes, and another `credit.proves_entries_only` than the topology.
+    pub fn has_other_design(&self, notices: &Notices, generation: Generation) -> bool {
+        let keys = PublicKeys::of(&self.deployment, notices, generation).expect("it is announced");
+        let wanted = self.topology.credit.recipe(keys.scheme);
+        keys.scheme == Scheme::Notes && wanted.is_ok_and(|it| it.design != keys.design())
+    }
 }

@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use crate::limits::MAX_NODES;
+use crate::moves::Moves;
 use crate::{
     Bench, Duty, Holding, Incarnation, Member, NamedView, Node, NodeId, NodeSpec, Refusal, Roster,
     Seat, Shard, ShardId, ShardMap, Showing, Standing, Version, ViewNumber,
@@ -232,7 +233,9 @@ impl ShardMap {
         }
         self.announcements.clear();
         self.close_all_homes(version);
-        self.moves = Default::default();
+        // What the operator has held back stays so. The rest told of processes that are gone.
+        let Moves { is_paused, in_maintenance, .. } = self.moves;
+        self.moves = Moves { is_paused, in_maintenance, ..Moves::default() };
         let lineage = self.lineage.restored(version);
         Ok(Self { version, muster: Some(Box::new(muster)), lineage, ..self })
     }

@@ -9,6 +9,7 @@ use std::io;
 use anyhow::{Result, bail, ensure};
 use quietmeter_credit::tree::Leaf;
 use quietmeter_ledger_client::Deposit;
+use quietmeter_ledger_core::deposit::Payment;
 use quietmeter_ledger_core::state::{Leaves, State};
 
 use super::later::Record;
@@ -31,13 +32,18 @@ impl<'a> Sorted<'a> {
         forgets_later_heads: bool,
         records: &'a [Record],
     ) -> Result<Self> {
-        let (size, leaves) =
-            (state.frontier.size(), Vec::from_iter(records.iter().map(|it| it.leaf)));
+        // With no index, only its payment tells a record from another for the same code and amount.
+        let sought = |it: &Record| (it.leaf, it.payment.filter(|_| it.index.is_none()));
+        let (size, leaves) = (state.frontier.size(), Vec::from_iter(records.iter().map(sought)));
         let places = disk.read(move |disk: &Reading| {
             let tree = disk.tree()?;
-            let find = |leaf: &Leaf| {
-                let found = tree.find(&leaf.commitment, size)?;
-                Ok(found.filter(|(_, amount)| *amount == leaf.amount).map(|(index, _)| index))
+            let find = |(leaf, payment): &(Leaf, Option<Payment>)| {
+                let Some((index, amount)) = tree.find(&leaf.commitment, size)? else {
+                    return Ok(None);
+                };
+                let is_another =
+                    payment.zip(tree.payment(index)?).is_some_and(|(own, held)| own != held);
+                Ok((amount == leaf.amount && !is_another).then_some(index))
             };
             leaves.iter().map(find).collect::<io::Result<Vec<_>>>()
         });

@@ -18,7 +18,7 @@ const PROVISION: &str = "Run `quietmeter provision`, and copy the new files. No 
 /// A gauge of expiry, whose certificate that is, the days of warning, and what to do. Public
 /// authorities' tools renew with 30 days left, so an earlier warning would always be on.
 const EXPIRIES: [(&str, &str, f64, &str); 2] = [
-    ("quietmeter_certificate_expiry_timestamp_seconds", "the certificate", WARNING_DAYS, PROVISION),
+    (OWN_EXPIRY, "the certificate", WARNING_DAYS, PROVISION),
     (
         "quietmeter_public_certificate_expiry_timestamp_seconds",
         "the public certificate",
@@ -26,6 +26,8 @@ const EXPIRIES: [(&str, &str, f64, &str); 2] = [
         "Renew it with its authority, run `quietmeter provision`, and copy the bundles.",
     ),
 ];
+const OWN_EXPIRY: &str = "quietmeter_certificate_expiry_timestamp_seconds";
+const IS_REVOKED: &str = "quietmeter_certificate_revoked";
 const BILLING_EXPIRY: &str = "quietmeter_ledger_billing_certificate_expiry_timestamp_seconds";
 
 /// For a certificate whose holder has left the topology.
@@ -37,6 +39,15 @@ pub fn stray(certificate: &Certificate) -> Concern {
     )
 }
 
+/// Whether its node runs on another certificate, as one that a copy of the directory has issued.
+pub fn is_replaced(listed: &Certificate, pages: &[Page]) -> bool {
+    pages.iter().any(|page| {
+        *page.node.name == listed.identity.name
+            && page.figure(IS_REVOKED) == Some(0.0)
+            && page.figure(OWN_EXPIRY) > Some(listed.expires as f64)
+    })
+}
+
 impl Operator {
     /// Call it after the ledger has been asked something, so that its revocations are known.
     pub(super) fn certificate_concerns(&self, pages: &[Page]) -> Result<Vec<Concern>> {
@@ -45,11 +56,11 @@ impl Operator {
         for certificate in self.cluster.certificates()? {
             let holder = &certificate.identity;
             let says_so = |page: &Page| {
-                *page.node.name == holder.name
-                    && page.figure("quietmeter_certificate_revoked") == Some(1.0)
+                *page.node.name == holder.name && page.figure(IS_REVOKED) == Some(1.0)
             };
             if self.cluster.employs(holder)
-                && (revoked.refuses(&certificate) || pages.iter().any(says_so))
+                && (revoked.refuses(&certificate) && !is_replaced(&certificate, pages)
+                    || pages.iter().any(says_so))
             {
                 // The nodes are whole without billing, and an upgrade that waits for that must go on.
                 let concern = if holder.role == Role::Billing { note } else { degraded };

@@ -9,10 +9,11 @@ use quietmeter_ledger_client::NOTES_SINCE;
 use quietmeter_ledger_client::Presences;
 use quietmeter_protocol::{Chain, Epoch, Generation, Notices, Schedule, Scheme};
 use quietmeter_shardmap::Concern;
-use quietmeter_transport::Role;
+use quietmeter_transport::{Certificate, Role};
 use tokio::time::{Instant, sleep};
 
 use super::Operator;
+use super::certificates::is_replaced;
 use super::page::Page;
 use super::revoke::Unaware;
 use super::status::{PATIENCE, degraded, some_of};
@@ -32,8 +33,8 @@ pub struct Rotation {
     pub generation: Generation,
     pub first_epoch: Epoch,
     pub has_begun: bool,
-    /// The topology asks for notes, and this generation was announced before it did.
-    is_short_of_notes: bool,
+    /// The topology asks for notes, or another design of them, and this generation was announced before it did.
+    is_outdated: bool,
     roll: Roll,
     /// A revoked gateway is not on the roll, which holds only if the store refuses it.
     unaware: Unaware,
@@ -56,12 +57,12 @@ impl Operator {
     /// `at_once` is for a theft. It waits for nothing, and goes on to a generation whose seed had not
     /// left `secrets/` before, passing through any that was on its way.
     ///
-    /// Generations are announced one ahead, so the way to notes leads through one more of the old scheme.
-    /// This goes on from there, if that has begun.
+    /// Generations are announced one ahead, so the way to notes, or to another design of them, leads
+    /// through one more of the old kind. This goes on from there, if that has begun.
     pub async fn rotate(&self, at_once: bool) -> Result<Rotation> {
         loop {
             let rotation = self.switch(at_once).await?;
-            if !(rotation.has_begun && rotation.is_short_of_notes) {
+            if !(rotation.has_begun && rotation.is_outdated) {
                 return Ok(rotation);
             }
         }
@@ -115,7 +116,8 @@ impl Operator {
             generation,
             first_epoch,
             has_begun: false,
-            is_short_of_notes: self.is_short_of_notes(&notices, generation),
+            is_outdated: self.is_short_of_notes(&notices, generation)
+                || self.cluster.has_other_design(&notices, generation),
             roll: Roll::default(),
             unaware: Unaware::default(),
         };
@@ -199,10 +201,20 @@ impl Operator {
     }
 
     /// It goes by certificates, since a gateway that has left the topology can still serve.
-    pub(super) fn unrevoked_gateways(&self) -> Result<Vec<String>> {
+    pub(super) fn unrevoked_gateways(
+        &self,
+        pages: &[Page],
+        processes: &Presences,
+    ) -> Result<Vec<String>> {
         let revoked = self.credentials.revoked();
+        // A stolen gateway could show any page, but the ledger would not hear it.
+        let is_back = |it: &Certificate| {
+            is_replaced(it, pages) && processes.keys().any(|(name, _)| *name == it.identity.name)
+        };
         let mut holders = self.cluster.certificates()?;
-        holders.retain(|it| self.cluster.employs(&it.identity) && !revoked.refuses(it));
+        holders.retain(|it| {
+            self.cluster.employs(&it.identity) && (!revoked.refuses(it) || is_back(it))
+        });
         holders.extend(self.cluster.strays(revoked)?);
         let gateways = holders.into_iter().filter(|it| it.identity.role == Role::Gateway);
         Ok(gateways.map(|it| it.identity.name).collect())
@@ -217,7 +229,7 @@ impl Operator {
         newest: Generation,
     ) -> Result<Roll> {
         let mut roll = Roll::default();
-        for name in self.unrevoked_gateways()? {
+        for name in self.unrevoked_gateways(pages, processes)? {
             let page = pages.iter().find(|page| *page.node.name == name && !page.text.is_empty());
             let shows =
                 |gauge, least| page.and_then(|it| it.figure(gauge)) >= Some(f64::from(least));
@@ -282,10 +294,10 @@ impl fmt::Display for Rotation {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { generation, first_epoch, .. } = self;
         match self.has_begun {
-            false if self.is_short_of_notes => write!(
+            false if self.is_outdated => write!(
                 f,
                 "generation {generation} will begin with the next epoch, {first_epoch}. It was \
-                 announced without notes, so run this again once it has begun"
+                 announced before `[credit]` changed, so run this again once it has begun"
             ),
             false => {
                 write!(f, "generation {generation} will begin with the next epoch, {first_epoch}")

@@ -50,6 +50,14 @@ pub fn home_concerns(map: &ShardMap, liveness: &Liveness, has_notes: bool) -> Ve
             let advice = "restart no other node of that region meanwhile, or the home may close";
             add(Severity::Degraded, format!("{home} lacks the votes of {nodes}"), advice);
         }
+        let seated = site.shards.iter().flat_map(|shard| shard.nodes());
+        let leaving = seated.filter(|id| map.nodes[id.0 as usize].duty == Duty::Draining);
+        let leaving = list(map, leaving.collect());
+        if !leaving.is_empty() {
+            let advice = "keep those nodes running until they hold no seats; a node of that region \
+                          in maintenance holds the moves up";
+            add(Severity::Note, format!("{home} has yet to move off {leaving}"), advice);
+        }
     }
     let (regions, unfit) = (regions(map), map.unfit_for_homes(liveness));
     if !map.homes.policy.is_on || map.is_restoring() {

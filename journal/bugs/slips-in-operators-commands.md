@@ -1,0 +1,14 @@
+# Four commands of the operator's each overlooked a case
+
+A model that tested the operator's tools found these. Each script failed before its fix, and is its test.
+
+| Script | How it showed | Cause | Fix |
+|---|---|---|---|
+| `rotate-leaves-proves-entries-only` | `rotate --now` left a change of `proves_entries_only` unapplied | Generations are announced one ahead, and it went on to a second only for another scheme | It also compares the design of notes |
+| `restore-refuses-a-code-paid-twice` | `restore` refused billing's file, which had a refused second payment of the same amount | It matched records to leaves by code and amount | A record with no index must match the leaf's payment too |
+| `status-hides-drain-held-up-at-a-home` | `status` no longer named a draining node that still had seats, which is the manual's sign to stop it | It looked only at spread shards | It names each home that has yet to move off |
+| `restore-forgets-maintenance` | After a restore, a node in maintenance lost its seats | The restore reset all state of moves | It keeps maintenance and the pause |
+
+**Cost.** A pause or maintenance that ended after the backup comes back with it, and `status` shows it.
+
+**Left.** If two records of one code both lack an index and are later than the backup, the first is taken.
