@@ -37,6 +37,6 @@ Some were seen once or only on many machines, some need an earlier release, and 
 
 `nodes_are_added_drained_and_replaced_unasked` counted 55 refusals in a whole run. Twenty at a time, it failed 2 of 30 on 0.4.0's program and none of 30 on the new one.
 It kills its last founder as soon as the ledger shows the newcomers caught up, and in 46 of 84 runs they did not yet have a vote in the map that gateways get. We took that for the cause, wrongly:
-with a wait for that map, 1 of 42 runs still failed, and none of 42 without. The wait was undone. Each failure had 54 to 58 refusals, which fits one gateway's six lanes for a second. It is not traced.
+with a wait for that map, 1 of 42 runs still failed, and none of 42 without. The wait was undone. It has since been [traced](bugs/second-fault-during-a-move.md).
 
 `renewals_go_on_under_their_cap_when_the_base_fee_has_risen` failed once with notes, at a load of 300, with a stale spend. It too has epochs of a second, and is unchanged.
