@@ -18,7 +18,8 @@ export async function following(first: Request, send: (request: Request) => Prom
     if (!target) {
       if (!before) return call;
       const receipt = Promise.all(receipts).then(sum, () => null);
-      if (response.headers.get("x-should-retry") === "true") {
+      if (!response.ok && response.headers.has("x-should-retry")) {
+        // Each of the wallet's refusals has that header, and reads as if nothing had been bought.
         // The app would repeat the first request, which has run. The redirect tells it where to go on.
         await response.body?.cancel();
         return { ...before, response: new Response(null, before.response), receipt };
