@@ -40,6 +40,14 @@ impl PriceTable {
             lines.extend(route.second_price.map(|price| named("second", price)));
             lines.extend(route.notification_price.map(|price| named("notification", price)));
             lines.extend(route.unit_price.map(|price| named(unit_of(route), price)));
+            let most = |what: &str| {
+                let line = route_line(route, all_units(route)?);
+                Some((format!("{}, {what}", line.item), line))
+            };
+            lines.extend(most("a call at most"));
+            if route.unreported_stream == Some(UnreportedStream::Reserve) {
+                lines.extend(most("a stream with no report at most"));
+            }
             lines.extend((0..route.variants.len()).map(|at| alone(variant_line(route, at))));
             lines.extend(
                 route.methods.keys().filter_map(|it| method_line(route, it, None)).map(alone),
@@ -161,13 +169,9 @@ impl PriceTable {
         let dearest = |rate: &dyn Fn(&Route) -> Option<Money>| {
             self.table.routes.iter().filter_map(rate).max().unwrap_or_default()
         };
-        let unit = |route: &Route| {
-            route.variants.iter().map(|it| it.unit_price).chain(route.unit_price).max()
-        };
         let method = dearest(&|route| {
             route.methods.values().chain(route.tools.values()).copied().chain(route.price).max()
         });
-        let all_units = |route: &Route| Some(cost_of(Units::whole(route.max_units?), unit(route)?));
         let call = method.max(dearest(&all_units));
         let mut rates = vec![self.base_fee(), call];
         let mut prompt = quote.tariff.terms().map(|terms| terms.input_bound);
@@ -186,7 +190,7 @@ impl PriceTable {
         }
         if quote.tariff.unit_terms().is_some() {
             rates.extend([
-                dearest(&|it| unit(it).filter(|_| quote.kind == Kind::Paid(it.api))),
+                dearest(&|it| dearest_unit(it).filter(|_| quote.kind == Kind::Paid(it.api))),
                 call,
             ]);
         }
@@ -240,6 +244,14 @@ impl Quote {
 
 fn cost_of(units: Units, unit_price: Money) -> Money {
     units.cost(unit_price).unwrap_or(Money::MAX)
+}
+
+fn dearest_unit(route: &Route) -> Option<Money> {
+    route.variants.iter().map(|it| it.unit_price).chain(route.unit_price).max()
+}
+
+fn all_units(route: &Route) -> Option<Money> {
+    Some(cost_of(Units::whole(route.max_units?), dearest_unit(route)?))
 }
 
 fn route_line(route: &Route, amount: Money) -> Line {
