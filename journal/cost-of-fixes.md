@@ -153,4 +153,11 @@ The first two commands above, in turn, three times each with no warm-up, on 32 v
 | | 3 | 2,075 | 195 | 27.0 | 6,060 | 6,670 | 309 | **354** | 306 |
 
 A short call's server CPU is inside the old range. **Chat was far worse in all three new runs, and calls failed.** The host held the cores back for minutes in just those runs, and the relay, whose forwarding did not change, rose as much as the gateway.
-That points to the host. But three of three is unlikely to be chance, and the new code may cause that wait. It is not traced, and counts as a regression until it has been run again.
+That points to the host. But three of three is unlikely to be chance, and the new code may cause that wait. So chat alone was run again, with dce34beb, whose code is the same:
+
+| Commit | Server, µs | Relay, µs | p99, ms | Chats that failed | Held back, s |
+|---|---|---|---|---|---|
+| Old | 4,732, 3,622, 4,132 | 4,478, 3,977, 4,436 | 25.1, 23.8, 25.0 | 0, 0, 0 | 0.6, 0.2, 1.2 |
+| New | 4,064, 4,778, 4,296 | 4,256, 4,540, 4,617 | 28.3, 27.6, 28.4 | 0, 0, 0 | 0.4, 0.7, 3.1 |
+
+On a quiet host nothing failed, and the server's median is inside the old range. The p99 of chat is 3 ms higher in every run. Which fix costs that is not known.
