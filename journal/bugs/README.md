@@ -221,6 +221,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A refill over a thin link fetched its pages again and again](refill-over-thin-link.md)
 - [With every list lost, a refunded voucher was paid too](refunded-voucher-is-paid-too.md)
 - [After a stall of the store, repeating `withdraw` took the money twice](refused-payout-made-twice.md)
+- [A refused second step hid a paid job's redirect](refused-step-hides-paid-redirect.md)
 - [A relay whose gateways were cut off from the ledger showed no new deposit](relay-keeps-stale-heads.md)
 - [A stall between relay and gateway lost paid answers](relay-stall-loses-paid-answers.md)
 - [Relayed calls used up a gateway's descriptors](relayed-calls-use-up-descriptors.md)
@@ -280,6 +281,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A cut reply had SDKs pay twice](sdk-pays-twice-for-cut-reply.md)
 - [Under overload, calls queued without limit and were charged after their callers had left](sealed-overload-collapses.md)
 - [Only one of several choices was billed](second-choice-is-free.md)
+- [A test killed a node before the last move was over](second-fault-during-a-move.md)
 - [The gateway's check of the rates was both too lax and too strict](second-price-rise-paid-unseen.md)
 - [A restored wallet withdrew again for a reference from `--instead-of`](second-reference-withdraws-again.md)
 - [A repeated `renew` passed over a lane whose call had long ended](second-renew-skips-lane.md)
@@ -293,6 +295,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A cut of 3.5 s cost a gateway its running calls' charges](short-cut-makes-calls-free.md)
 - [`wallet run` with a short command never renewed](short-run-never-renews.md)
 - [When open links fell silent, a deposit took 9 to 21 s](silent-links-hide-deposits.md)
+- [Four commands of the operator's each overlooked a case](slips-in-operators-commands.md)
 - [A slow crossing gave up while it was getting on](slow-crossing-gives-up.md)
 - [A slow free call ran twice, and a frozen gateway behind a balancer hung one](slow-free-call-runs-twice.md)
 - [Three more ways to lose a paid answer by pausing or on a slow line](slow-json-cut-pays-twice.md)
@@ -308,6 +311,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [Behind a proxy that buffers, a slow upload never arrived](socks-upload-never-arrives.md)
 - [A request that had run was sent again, or the app was told to send it again](spend-sent-twice.md)
 - [A stale spend was told that its ticket was unspent, after a later proof had spent it](spent-ticket-called-unspent.md)
+- [A copy of the operator's directory took a reissued node for revoked](stale-list-of-certificates.md)
 - [Store nodes that had been down ended the wait for a witness](stale-witness-ends-the-hearing.md)
 - [A stalled HTTP/2 backend used up a gateway's descriptors](stalled-http2-backend-uses-up-descriptors.md)
 - [`status` and `node` went by the topology where the ledger knows better](status-dead-member.md)
@@ -341,12 +345,15 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [An unread answer kept its lane](unread-answer-blocks-wallet.md)
 - [A body that the backend left unread failed the next caller's call](unread-post-fails-next-call.md)
 - [The app was told that a call ran which no backend saw](unrun-call-reported-as-run.md)
+- [A rise of `max_units` was accepted unseen](unseen-max-units.md)
 - [A restore demanded a rotation of a cluster that never had payouts](unused-payouts-force-rotation.md)
 - [`provision` wrote a setting on which 0.2.0 could not start](upgrade-bundle-stops-old-ledger.md)
 - [An upload silently lost its type](upload-loses-type.md)
 - [Large uploads made a gateway close a relay's shared connection](uploads-drop-relay-link.md)
+- [A void during an audit hid other payouts](void-during-audit.md)
 - [A payout that billing voided, or that lapsed at a switch, came back expired](voided-payout-expires.md). Not wholly fixed
 - [The money in a voucher that was never redeemed could not come back](voucher-lost.md)
 - [The waits of a call, measured against the manual](waits-against-the-manual.md). Not wholly fixed
 - [`withdraw` took only a part, or gave a false reason for failing](withdraw-all.md)
 - [Lists of names mistook work for errors, and errors for work](work-after-error-is-free.md)
+- [One node's wrong date went into the ledger for good](wrong-clock-sets-dates.md)
