@@ -2,7 +2,7 @@
 
 use serde_json::value::RawValue;
 
-use crate::dialect::{self, CAPS, CHOICES, Tool};
+use crate::dialect::{self, CAPS, CHOICES, Dialect, Tool};
 use crate::json::{Object, alike};
 use crate::table::{Model, OnHangUp, Route};
 use crate::{QuoteError, limits, scan};
@@ -11,12 +11,16 @@ use crate::{QuoteError, limits, scan};
 const WRAPPERS: [&str; 2] = ["extra_body", "chat_template_kwargs"];
 
 /// Fields with which a request changes what the backend has stored, or leaves a job running there.
-const ACTING: [&str; 4] = ["background", "container", "conversation", "thread"];
+const ACTING: [&str; 6] =
+    ["background", "container", "conversation", "previous_response_id", "store", "thread"];
+/// Names stored content in any API. Like a stored prompt, that can hold tools which no request shows.
+const CACHED: &str = "cached_content";
 
 /// Checks one request, and notes what its allowed features do to its bounds.
 pub(crate) struct Features<'a> {
     route: &'a Route,
     model: &'a Model,
+    dialect: &'a Dialect,
     tools: usize,
     /// Tools whose definitions the backend writes.
     pub predefined: u64,
@@ -31,10 +35,11 @@ pub(crate) struct Features<'a> {
 }
 
 impl<'a> Features<'a> {
-    pub fn new(route: &'a Route, model: &'a Model) -> Self {
+    pub fn new(route: &'a Route, model: &'a Model, dialect: &'a Dialect) -> Self {
         Self {
             route,
             model,
+            dialect,
             tools: 0,
             predefined: 0,
             adds_input: false,
@@ -72,7 +77,8 @@ impl<'a> Features<'a> {
 
     fn check_fields(&mut self, fields: &Object, streams: bool) -> Result<(), QuoteError> {
         for (key, value) in fields.members().filter(|(_, value)| !is_off(value)) {
-            self.acts |= ACTING.iter().any(|name| alike(key, name));
+            let mut acting = ACTING.iter().chain(self.dialect.stored).chain([&CACHED]);
+            self.acts |= acting.any(|name| alike(key, name));
             let Some(feature) = dialect::features().find(|feature| alike(key, feature.name)) else {
                 continue;
             };

@@ -53,7 +53,7 @@ pub(crate) fn price(
     let model = table.model(&name)?;
     let streams = dialect.cap.is_some() && request.get("stream", "true or false")? == Some(true);
     let survey = Survey::of(&request, dialect, model.image_tokens)?;
-    let mut features = Features::new(route, model);
+    let mut features = Features::new(route, model, dialect);
     features.check(&request, streams)?;
     survey.tools.iter().try_for_each(|tools| features.check_tools(tools, 0))?;
 

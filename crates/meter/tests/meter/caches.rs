@@ -170,6 +170,11 @@ fn a_request_that_can_act_does_not_only_answer() {
         (r#""tools":[{"type":"mcp"}]"#, false),
         (r#""conversation":"conv_1""#, false),
         (r#""background":true"#, false),
+        (r#""store":false,"previous_response_id":null,"prompt":null"#, true),
+        (r#""store":true"#, false),
+        (r#""previous_response_id":"resp_1""#, false),
+        (r#""prompt":{"id":"pmpt_1"}"#, false),
+        (r#""extra_body":{"cached_content":"c"}"#, false),
     ] {
         let body = format!(r#"{{"model":"sim",{members}}}"#);
         let quote = table.quote("POST", "/v1/responses", body.as_bytes()).unwrap();
