@@ -36,7 +36,9 @@ made with the network down for ten minutes. So a paid offer goes with a ping, an
 - A call that is running when the last relay fails takes ten minutes to end in an error, where it took 30 s.
 - A gateway's memory holds up to ten minutes of answers.
 
-## What is left
+## What was left
+
+[Waybills](waybills.md) have since mended the first, the third and the last of these, and what a killed wallet pays.
 
 - A busy gateway can forget an answer that a relay took while its wallet's line was silent for over 30 s. The design for that is not built: the gateway puts a sealed handle outside each reply, and the relay sends it back
   only if the wallet has not answered a ping within 10 s. That costs nothing and shows nothing while all is well.

@@ -123,10 +123,10 @@ pub async fn run(
     let (store_key, chain) = (store_key(&given.seeds[0]), given.notices.chain().clone());
     let page_key = page_key(&given.seeds[0]);
     let pools = upstream::Pools::new(config.backends, &given.seeds[0])?;
+    let rows = rows::Rows::new(credentials.clone(), config.peers, &given.seeds[0]);
     drop(given);
     let socket = front::bind(&config.listen).await?;
 
-    let rows = rows::Rows::new(credentials.clone(), config.peers);
     let (keys, key_source) =
         (keys::Keys::default(), ledger.clone().with_patience(limits::KEY_POLL));
     let join = async {

@@ -140,6 +140,8 @@ pub const RESUMED_PIECE_BYTES: usize = 32 << 10;
 pub const RESUMED_WINDOW_BYTES: usize = 128 << 10;
 /// How long a settlement waits to hear that its answer has left this process. Silence is charged.
 pub const HANDOVER_TIME: Duration = Duration::from_secs(5);
+/// Rows whose callers may lack them stay past their half minute in one part in so many of the room, however full it is.
+pub const DOUBTED_ROOM_SHARE: usize = 2;
 /// A delivered row stays past its half minute while rows take under one part in so many of their room,
 pub const SPARE_ROOM_SHARE: usize = 3;
 /// with its own memory counted so many times, so that long answers go first.
@@ -155,6 +157,8 @@ pub const SEARCHES: u32 = 500;
 /// For another gateway to take a connection as a link, and the pauses between tries.
 pub const KNOCK_TIME: Duration = Duration::from_secs(3);
 pub const REDIAL: Range<Duration> = Duration::from_millis(250)..Duration::from_secs(4);
+/// The pauses between a gateway's looks for another process at its own address.
+pub const NAMESAKE_LOOKS: Range<Duration> = Duration::from_millis(250)..Duration::from_secs(60);
 /// A link to a gateway is closed after four of these in silence.
 pub const PEER_HEARTBEAT: Duration = Duration::from_secs(1);
 /// Answers wait while so much is unwritten on it,

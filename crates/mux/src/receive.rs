@@ -244,6 +244,9 @@ impl Connection {
             self.answer(frame::PING, frame.payload);
         } else if frame.payload == COUNTED {
             self.pongs += 1;
+            while let Some((_, then)) = self.on_pong.pop_front_if(|(due, _)| *due <= self.pongs) {
+                then();
+            }
             for id in self.hearing.drain(..) {
                 if let Some(stream) = self.streams.get_mut(&id) {
                     stream.is_hearing = false;

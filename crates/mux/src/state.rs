@@ -1,5 +1,6 @@
 //! A connection's state, and what its own end does to it. No socket or clock is involved.
 
+use std::collections::VecDeque;
 use std::num::NonZeroU64;
 use std::sync::Arc;
 use std::task::{Poll, Waker};
@@ -25,6 +26,8 @@ use crate::{Error, Fields, Settings};
 pub const AFTER_WARNING: [u8; 8] = *b"draining";
 /// The payload of the pings whose answers are counted.
 pub const COUNTED: [u8; 8] = *b"counting";
+/// What each of [`Connection::on_pong`] is counted as.
+const ON_PONG_BYTES: usize = 128;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Phase {
@@ -100,6 +103,8 @@ pub struct Connection {
     pub roll_calls: u64,
     /// The streams that wait for the answer to one. All others sleep on.
     pub hearing: Vec<u32>,
+    /// What to do at so many pongs, soonest first. These outlive their streams.
+    pub on_pong: VecDeque<(u64, Box<dyn FnOnce() + Send>)>,
 }
 
 /// One stream.
@@ -203,6 +208,7 @@ impl Connection {
             was_silent: false,
             roll_calls: 0,
             hearing: Vec::new(),
+            on_pong: VecDeque::new(),
         };
         let own: &[_] = match is_client {
             true => &[(frame::ENABLE_PUSH, 0)],
@@ -241,7 +247,8 @@ impl Connection {
         let table = self.streams.capacity() * size_of::<(u32, Open)>();
         // The driver of a stalled connection does not see its queue fill.
         let stalled = if self.is_writing { self.queue_for(0) } else { 0 };
-        self.unread + self.out.capacity() + stalled + unfinished + table
+        let on_pong = self.on_pong.len() * ON_PONG_BYTES;
+        self.unread + self.out.capacity() + stalled + unfinished + table + on_pong
     }
 
     pub fn wake_driver(&mut self) {
@@ -475,6 +482,7 @@ impl Connection {
             self.go_away(if self.is_client { 0 } else { self.newest }, code);
         }
         (self.phase, self.outlet) = (Phase::Closed, None);
+        self.on_pong.clear();
         self.greeter.take().into_iter().for_each(Waker::wake);
         self.streams.values_mut().for_each(|stream| stream.fail(Error::Lost));
     }

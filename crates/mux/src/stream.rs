@@ -208,6 +208,24 @@ impl Stream {
         self.hear(pongs).await
     }
 
+    /// The same, but it calls `then`, even if the stream has gone. That is dropped uncalled if the connection
+    /// ends first, or the peer leaves too many pings unanswered. It must not use the connection.
+    pub fn once_handed_over(&mut self, then: impl FnOnce() + Send + 'static) {
+        let mut connection = self.connection.lock();
+        if connection.stream(self.id).error.is_none() {
+            let pongs = connection.ping_behind();
+            connection.on_pong.push_back((pongs, Box::new(then)));
+            if connection.on_pong.len() > 2 * connection.settings.streams as usize {
+                connection.on_pong.pop_front();
+            }
+        }
+    }
+
+    /// Whether it has been reset, while its connection lasted.
+    pub fn is_reset(&self) -> bool {
+        self.connection.lock().stream(self.id).error == Some(Error::Reset)
+    }
+
     async fn hear(&mut self, pongs: u64) -> Result<(), Error> {
         poll_fn(|cx| {
             let mut connection = self.connection.lock();

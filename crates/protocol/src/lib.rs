@@ -28,6 +28,7 @@ mod sector;
 mod spend;
 mod typed;
 mod voucher;
+pub mod waybill;
 mod wire;
 
 pub use counterfoil::Counterfoil;

@@ -13,6 +13,7 @@ use futures_util::future::FusedFuture;
 use futures_util::{FutureExt, poll};
 use quietmeter_budget::Paying;
 use quietmeter_mux::{Error, Fields, Stream};
+use quietmeter_protocol::waybill::{self, Waybill};
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
 use crate::front::Exchange;
@@ -21,14 +22,20 @@ use crate::gateways::{Gateways, Wish};
 use crate::link::{INCREMENTAL, Link, Mark};
 use crate::refusal::{NO_STORE, Refusal};
 use crate::shares::{Address, Caller, Held, Holder, Memory, Resource, Turn};
-use crate::{limits, strain};
+use crate::{Relay, limits, strain};
 
 /// Each connection to a draining gateway may turn a call away once.
 const ATTEMPTS: usize = limits::LINKS + 2;
 
+/// Which end has cut a reply short.
+enum Gone {
+    Caller,
+    Gateway,
+}
+
 /// An error means that no reply has been begun.
 pub async fn carry(
-    gateways: &Gateways,
+    Relay { gateways, waybills, .. }: &Relay,
     caller: &Caller,
     holder: &Holder,
     wish: Wish,
@@ -36,7 +43,13 @@ pub async fn carry(
 ) -> Result<(), Refusal> {
     // Boxed, so that an open stream does not carry the state of this phase.
     let (head, stream) = Box::pin(deliver(gateways, caller, holder, wish, exchange)).await?;
-    pass_back(head, stream, holder, exchange).await;
+    let waybill = head.text(waybill::HEADER).and_then(|it| Waybill::parse(it.as_bytes()));
+    let consignment = waybill.map(|it| waybills.consign(it));
+    match (pass_back(head, stream, holder, exchange).await, consignment) {
+        (Ok(()), Some(consignment)) => exchange.confirm(consignment),
+        (Err(Gone::Gateway), Some(consignment)) => consignment.broke_off(),
+        (Err(Gone::Caller), _) | (_, None) => {}
+    }
     Ok(())
 }
 
@@ -223,12 +236,12 @@ async fn pass_back(
     mut stream: Stream,
     holder: &Holder,
     exchange: &mut impl Exchange,
-) -> Option<()> {
+) -> Result<(), Gone> {
     // Only what a wallet needs is passed back, so a gateway cannot give a client a cookie to return.
     let kept = head.iter().filter(|(name, _)| matches!(*name, "content-type" | "retry-after"));
     let headers: Vec<_> =
         kept.chain([("cache-control", NO_STORE.as_bytes()), INCREMENTAL, ANY_ORIGIN]).collect();
-    exchange.begin(head.status()?, &headers);
+    exchange.begin(head.status().ok_or(Gone::Gateway)?, &headers);
     drop(headers);
     drop(head);
     exchange.splice(&mut stream);
@@ -236,12 +249,13 @@ async fn pass_back(
     loop {
         let mut piece = Vec::new();
         let reading = poll_fn(|cx| stream.poll_read(cx, &mut piece));
-        let is_last = unless_hung_up(exchange, reading).await.ok()?.ok()?;
+        let read = unless_hung_up(exchange, reading).await.map_err(|_| Gone::Caller)?;
+        let is_last = read.map_err(|_| Gone::Gateway)?;
         strain::count_work();
         let bytes = piece.capacity();
         let mut sending = pin!(exchange.send(piece, is_last));
         if let Poll::Ready(sent) = poll!(&mut sending) {
-            sent?;
+            sent.ok_or(Gone::Caller)?;
         } else {
             drop(paying);
             let mut piling_up = holder.memory();
@@ -250,11 +264,11 @@ async fn pass_back(
                 piling_up.set(bytes + stream.watch_unread(cx));
                 sending.poll_unpin(cx)
             });
-            counted.await?;
+            counted.await.ok_or(Gone::Caller)?;
             paying = getting_on(holder);
         }
         if is_last {
-            return Some(());
+            return Ok(());
         }
     }
 }

@@ -22,6 +22,7 @@ mod strain;
 mod throttle;
 mod trust;
 mod view;
+mod waybills;
 
 use std::num::NonZeroUsize;
 use std::sync::Arc;
@@ -39,6 +40,7 @@ use gateways::Gateways;
 use shares::{Address, Resource, Shares};
 use strain::Strain;
 pub use trust::GatewayTrust;
+use waybills::Waybills;
 
 /// Gives the certificate for each new connection, so that it can be renewed meanwhile.
 pub type Certificate = Arc<dyn Fn() -> Arc<rustls::ServerConfig> + Send + Sync>;
@@ -75,6 +77,7 @@ impl Config {
 struct Relay {
     gateways: Arc<Gateways>,
     cache: Arc<Cache>,
+    waybills: Arc<Waybills>,
     shares: Arc<Shares>,
     budget: Arc<Budget<Address>>,
     strain: Arc<Strain>,
@@ -127,6 +130,7 @@ async fn serve(
     let budget = Budget::new("relay", config.memory, shares.capacity(Resource::Connections));
     let relay = Arc::new(Relay {
         cache: Cache::start(gateways.clone(), config.memory),
+        waybills: Waybills::start(gateways.clone()),
         gateways,
         ready: ready.subscribe(),
         shares,
@@ -141,6 +145,7 @@ async fn serve(
         ready.send_replace(false);
     };
     tokio::join!(front::serve(listener, config.tls, &relay, &shutdown), watching);
+    relay.waybills.flush().await;
     Ok(())
 }
 

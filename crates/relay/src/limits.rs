@@ -89,6 +89,14 @@ pub const WRITE_TIME: Duration = Duration::from_secs(60);
 /// After a shutdown begins, for running calls.
 pub const DRAIN_TIME: Duration = Duration::from_secs(600);
 
+/// A report about a reply waits for up to this long, at random, and is then offered so many times.
+pub const REPORT_SPREAD: Duration = Duration::from_secs(2);
+pub const REPORT_TRIES: u32 = 12;
+/// After the last call, for those that are left.
+pub const LAST_REPORTS_TIME: Duration = Duration::from_secs(1);
+/// HTTP/1.1 has no pings. A caller that neither closes nor asks again in this time will not say what it has.
+pub const UNCONFIRMED_REPLY_TIME: Duration = Duration::from_secs(15);
+
 /// Connections to each gateway: a lost packet stalls only the calls on one. Half as many go to each
 /// of many gateways, or of many spares.
 pub const LINKS: usize = 4;

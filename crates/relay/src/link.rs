@@ -8,7 +8,7 @@ use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use http::Uri;
 use quietmeter_mux::{Client, Error, Fields, Stream};
-use quietmeter_protocol::{Sector, api};
+use quietmeter_protocol::{Sector, api, waybill};
 use rustls::pki_types::ServerName;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::{Mutex, Notify};
@@ -203,8 +203,12 @@ impl Link {
     /// Begins a sealed call. Its head says nothing of the caller (R2). On an error nothing was sent.
     pub fn post(&self, sector: Sector) -> Result<Stream, Error> {
         let (kind, sector) = (api::SEALED_REQUEST_TYPE.as_bytes(), sector.number().to_string());
-        let headers =
-            [("content-type", kind), INCREMENTAL, (api::SECTOR_HEADER, sector.as_bytes())];
+        let headers = [
+            ("content-type", kind),
+            INCREMENTAL,
+            (api::SECTOR_HEADER, sector.as_bytes()),
+            (waybill::HEADER, b"?1"),
+        ];
         self.backlog.begun();
         self.request("POST", api::SEALED_PATH, &headers)
     }
@@ -213,6 +217,13 @@ impl Link {
     pub async fn send(&self, stream: &mut Stream, request: &[u8]) -> Result<(), Error> {
         let _unsent = self.backlog.unsent();
         stream.send(request, true).await
+    }
+
+    /// Whether the gateway has passed all of these reports on.
+    pub async fn report(&self, lines: &str) -> Result<bool, Error> {
+        let mut stream = self.request("POST", waybill::PATH, &[])?;
+        stream.send(lines.as_bytes(), true).await?;
+        Ok(stream.head().await?.status() == Some(204))
     }
 
     /// The body at `path`, or `None` if the gateway has no such route.

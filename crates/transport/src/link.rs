@@ -218,6 +218,11 @@ impl Sender {
         }
     }
 
+    /// Whether the link has ended because nothing came, and not because either end closed it.
+    pub fn has_fallen_silent(&self) -> bool {
+        self.0.state.lock().silence > SILENT_HEARTBEATS
+    }
+
     pub fn flush(&self) {
         self.0.state.lock().flush();
     }

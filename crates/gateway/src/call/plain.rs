@@ -4,13 +4,14 @@
 use std::time::{Duration, Instant};
 
 use quietmeter_meter::{Api, Charge, HangUp, Head, Kind, Label, ReplyMeter};
+use quietmeter_protocol::STALL_TIME;
 use quietmeter_protocol::api::{
-    CHARGE_HEADER, Code, ESTIMATE_COMMENT, ESTIMATED, REST_COMMENT, UNITS_HEADER,
+    CHARGE_HEADER, Code, ESTIMATE_COMMENT, ESTIMATED, REFUND_COMMENT, REST_COMMENT, UNITS_HEADER,
 };
 
 use super::forward::{Expected, Forward, Stop, counted, length_header};
 use super::settle::Payment;
-use super::stream::is_labelled_events;
+use super::stream::{desertion, is_labelled_events};
 use crate::exchange::{Caller, Ending, Refusal, Trailers};
 use crate::http::header;
 use crate::limits;
@@ -115,9 +116,9 @@ impl<C: Caller> Forward<'_, C> {
         {
             let is_guess = has_no_trailer && meter.is_bound_to_guess();
             answer.head.headers.extend(is_guess.then_some(header(CHARGE_HEADER, ESTIMATED)));
-            // A feed of events may never end. Any other body is paid for after it has left, if it can be (A8).
-            let charge =
-                shape.known.filter(|_| shape.is_events || !takes_trailers || payment.is_free());
+            // A body is paid for after it has left, if its ticket can follow it (A8).
+            let can_follow = takes_trailers && (is_ticket_last || !shape.is_events);
+            let charge = shape.known.filter(|_| !can_follow || payment.is_free());
             for piece in body.chunks(limits::READ_BYTES).filter(|_| charge.is_none()) {
                 if piece.len() == limits::READ_BYTES {
                     self.holder.turn_to_move(piece.len()).await;
@@ -192,6 +193,8 @@ impl<C: Caller> Forward<'_, C> {
         let on_hang_up = if awaits_report { HangUp::ReadOn } else { HangUp::Cancel };
         let (mut held_up, mut memory) = (Duration::ZERO, self.holder.memory());
         let (mut last_byte, mut bytes) = (None, held.len());
+        let feeds_price = shape.known.filter(|_| shape.is_events);
+        let (row, feed_ends) = (self.row.clone(), tokio::time::Instant::now() + STALL_TIME);
         let stop = loop {
             last_byte = held.last().copied().or(last_byte);
             memory.set(counted(held.capacity(), &answer));
@@ -204,9 +207,24 @@ impl<C: Caller> Forward<'_, C> {
             memory.set(counted(held.capacity(), &answer));
             held_up += began.elapsed();
             let metered = held.len();
-            match self.attend(answer.next(), on_hang_up).await {
-                Ok(data) => self.append(&mut held, data).await,
-                Err(stop) => break Some(stop),
+            // A feed may never end, and must not hold its caller's money for ever.
+            let may_settle = feeds_price.is_some() && held.is_empty() && last_byte == Some(b'\n');
+            let next = tokio::select! {
+                biased;
+                () = tokio::time::sleep_until(feed_ends), if may_settle => None,
+                Some(()) = desertion(&row), if may_settle => None,
+                next = self.attend(answer.next(), on_hang_up) => Some(next),
+            };
+            match next {
+                Some(Ok(data)) => self.append(&mut held, data).await,
+                Some(Err(stop)) => break Some(stop),
+                None => {
+                    let ticket = payment.settle(feeds_price.expect("it is a feed")).await;
+                    let ticket = ticket.filter(|_| shape.is_ticket_last);
+                    let line = ticket.map(|it| format!("{REFUND_COMMENT}{it}\n"));
+                    drop(memory);
+                    return self.pass_on(answer, line.unwrap_or_default().into(), None).await;
+                }
             }
             meter.feed(&held[metered..]);
             bytes += held.len() - metered;

@@ -2,6 +2,7 @@
 
 use quietmeter_meter::socket;
 use quietmeter_protocol::api::{Code, OHTTP_KEYS_PATH, OWN_PATHS, PAGES_PATH};
+use quietmeter_protocol::waybill;
 use tokio::time::Instant;
 
 use super::pay::Tender;
@@ -35,6 +36,9 @@ pub async fn route(
     }
     if is_own && request.head.target.starts_with(PAGES_PATH) {
         return Box::pin(pages::answer_read(gateway, request, caller)).await.map(|()| None);
+    }
+    if request.head.target == waybill::PATH && request.head.method == "POST" {
+        return Box::pin(gateway.rows.take_reports(&request.body, caller)).await.map(|()| None);
     }
     if is_own {
         let Request { head, .. } = { request };

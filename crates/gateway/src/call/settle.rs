@@ -45,6 +45,8 @@ impl<'a> Payment<'a> {
         charge: Charge,
     ) -> impl Future<Output = Option<RefundTicket>> + use<'a> {
         let (signer, stats) = (self.signer, self.stats);
+        let is_waived = self.receipt.as_ref().is_some_and(Receipt::is_waived);
+        let charge = if is_waived { self.tariff.undelivered() } else { charge };
         // An answer with a row gives way by itself, since it can be kept without its connection.
         if self.receipt.is_none() {
             self.holder.settled();

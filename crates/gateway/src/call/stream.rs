@@ -5,6 +5,7 @@ use std::pin::pin;
 use std::time::Duration;
 
 use futures_util::FutureExt;
+use futures_util::future::OptionFuture;
 use quietmeter_meter::{Flow, HangUp, StreamMeter};
 use quietmeter_protocol::api::{
     Code, ESTIMATE_COMMENT, REFUND_COMMENT, REST_COMMENT, TOKENS_COMMENT,
@@ -188,6 +189,8 @@ impl<C: Caller> Forward<'_, C> {
         let mut count = |more: usize, Metered { answer, meter }: &Metered| {
             memory.set(counted(meter.held_bytes() + more, answer))
         };
+        // Once it has been seen so, and for as long as it stays so.
+        let mut is_deserted = false;
         let end = loop {
             let (bytes, flow, events) = match piece {
                 Piece::Read(Ok(data)) => {
@@ -226,10 +229,15 @@ impl<C: Caller> Forward<'_, C> {
             if gather.is_none() && meter.events() > 0 {
                 gather = Some(Gather::new().await);
             }
+            is_deserted = is_deserted && self.row.as_ref().is_some_and(FirstLink::is_deserted);
+            // A stop that saved its caller nothing could only lose the answer (A6).
+            if is_deserted && meter.on_hang_up() == HangUp::Cancel {
+                self.caller_has_left();
+            }
             // The meter is asked only once the caller has left, which keeps it off an event's path.
             let had_left = self.reads_on_until.is_some();
             let on_hang_up = if had_left { meter.on_hang_up() } else { HangUp::Cancel };
-            let gather = gather.as_ref().filter(|_| !had_left);
+            let gather = gather.as_ref().filter(|_| !had_left && !is_deserted);
             let later = gather.and_then(|it| it.waker(meter.events(), bytes, gather::longest()));
             if let Some(gather) =
                 gather.filter(|_| later.is_some() && counted(meter.held_bytes(), answer) == 0)
@@ -237,13 +245,18 @@ impl<C: Caller> Forward<'_, C> {
                 && (outlet.is_some() || self.row.as_ref().is_some_and(FirstLink::has_lost))
             {
                 gather.lend(Pump::new(stream, self.row.clone(), outlet));
-                (stream, piece) = self.await_pump(gather).await;
+                (stream, piece) = self.await_pump(gather, &mut is_deserted).await;
                 continue;
             }
             let next = {
                 // Pinned here, or each function that it passes through would have room for it.
                 let read = pin!(answer.next());
-                self.attend(gather::waking(later, read), on_hang_up).await
+                let row = self.row.clone().filter(|_| !had_left && !is_deserted);
+                tokio::select! {
+                    biased;
+                    Some(()) = desertion(&row) => (is_deserted = true, Ok(Vec::new())).1,
+                    next = self.attend(gather::waking(later, read), on_hang_up) => next,
+                }
             };
             let next = match next {
                 Err(Stop::HungUp) if !had_left => Ok(Vec::new()),
@@ -260,16 +273,26 @@ impl<C: Caller> Forward<'_, C> {
     }
 
     /// Sleeps until the pump halts or the caller leaves. It holds too little to be asked to give way.
-    async fn await_pump(&mut self, gather: &Gather) -> (Box<Metered>, Piece) {
+    async fn await_pump(
+        &mut self,
+        gather: &Gather,
+        is_deserted: &mut bool,
+    ) -> (Box<Metered>, Piece) {
         tokio::select! {
             biased;
             () = gather.halted() => {}
             () = self.caller.hung_up() => { self.caller_has_left(); }
+            Some(()) = desertion(&self.row) => *is_deserted = true,
         }
         let (Pump { stream, outlet, .. }, piece) = gather.take_back();
         outlet.into_iter().for_each(|it| self.caller.take_back(it));
         (stream, piece)
     }
+}
+
+/// `None` for a call that has no row.
+pub(super) fn desertion(row: &Option<FirstLink>) -> impl Future<Output = Option<()>> {
+    OptionFuture::from(row.as_ref().map(FirstLink::until_deserted))
 }
 
 pub(super) fn is_labelled_events(answer: &BackendReply) -> bool {

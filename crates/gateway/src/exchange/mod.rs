@@ -18,6 +18,7 @@ pub use ticketed::ticketed;
 use crate::http::{Fault, Header, RequestHead, header};
 use crate::load::holder::{Holder, Memory};
 use crate::load::unjudged::InLine;
+use crate::rows::Leg;
 
 /// A request that has arrived whole.
 pub struct Request {
@@ -110,6 +111,16 @@ pub trait Caller: Send {
     /// Whether it has left by now, for a call that has yet to run. It is not waited for.
     fn has_left(&mut self) -> bool {
         unconstrained(self.hung_up()).now_or_never().is_some()
+    }
+
+    /// Whether it has itself closed or reset the request. A line that is silent, or a relay that dies, has not.
+    fn has_closed(&mut self) -> bool {
+        false
+    }
+
+    /// Comes before the head of a paid answer. Returns whether its row will be told of its arrival (A9).
+    fn track(&mut self, _: Leg) -> bool {
+        false
     }
 
     /// Resolves when no hang-up can be waiting unread. `is_behind` says that this thread has not

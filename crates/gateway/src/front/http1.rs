@@ -11,6 +11,7 @@ use crate::exchange::{Caller, Ending, Refusal, ReplyHead, Trailers};
 use crate::http::{Body, Fault, RequestHead, Wire, push_header};
 use crate::limits;
 use crate::load::holder::{Holder, Memory};
+use crate::rows::{Leg, Rows, Word};
 
 /// A longer body is written from where it lies, and not copied behind its head.
 const COPIED_BYTES: usize = 64 << 10;
@@ -39,6 +40,8 @@ pub struct Connection {
     has_length: bool,
     /// For how long the caller may take nothing of it.
     patience: Duration,
+    /// The last reply, if that was a paid answer.
+    leg: Option<Leg>,
 }
 
 impl Connection {
@@ -58,6 +61,7 @@ impl Connection {
             takes_body: true,
             has_length: false,
             patience: limits::WRITE_TIME,
+            leg: None,
         }
     }
 
@@ -71,6 +75,19 @@ impl Connection {
         self.keep_alive &= !self.is_replying;
         self.head_bytes = 0;
         self.count_memory(0);
+    }
+
+    /// Once the wait for another request is over: tells the last answer's row what the connection has shown (A9).
+    pub fn report(&mut self, rows: &Rows) {
+        let Some(leg) = self.leg.take() else { return };
+        let word = if self.keep_alive && self.wire.has_moved_on() {
+            Word::Arrived
+        } else if self.wire.is_unacknowledged() {
+            return;
+        } else {
+            Word::Left
+        };
+        rows.peers.tell(leg.owner, &[(leg, word)]);
     }
 
     async fn read_head(&mut self) -> Result<RequestHead, Fault> {
@@ -242,6 +259,15 @@ impl Caller for Connection {
     async fn hung_up(&mut self) {
         self.wire.closed().await;
         self.keep_alive = false;
+    }
+
+    fn has_closed(&mut self) -> bool {
+        self.wire.has_ended
+    }
+
+    fn track(&mut self, leg: Leg) -> bool {
+        self.leg = self.keep_alive.then_some(leg);
+        self.keep_alive
     }
 
     fn hear_out(&mut self, _: bool) -> impl Future<Output = ()> + Send {

@@ -164,6 +164,10 @@ impl Upload for Exchange<'_> {
         self.stream.is_read()
     }
 
+    fn is_reset(&self) -> bool {
+        self.stream.is_reset()
+    }
+
     fn has_room_on_its_line(&self) -> bool {
         self.door.admits(self.holder.paying_beside(), || self.stream.lateness())
     }
@@ -202,6 +206,10 @@ impl Caller for Exchange<'_> {
 
     fn hung_up(&mut self) -> impl Future<Output = ()> + Send {
         self.stream.closed().map(drop)
+    }
+
+    fn has_closed(&mut self) -> bool {
+        self.is_reset()
     }
 
     async fn hear_out(&mut self, is_behind: bool) {

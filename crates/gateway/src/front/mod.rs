@@ -53,6 +53,11 @@ trait Upload: Caller {
 
     fn is_read(&self) -> bool;
 
+    /// Whether this one request has been reset, on a connection that others share.
+    fn is_reset(&self) -> bool {
+        false
+    }
+
     /// Whether its connection, if that is shared, can carry another paid call.
     fn has_room_on_its_line(&self) -> bool {
         true
@@ -74,6 +79,7 @@ trait Upload: Caller {
 /// Reads the rest of a request and answers it.
 async fn serve(context: &Context, head: RequestHead, caller: &mut impl Upload) {
     let gateway = &context.calls.gateway;
+    gateway.rows.peers.isolation.end();
     let is_sealed = head.method == "POST" && is_sealed_path(&head.target);
     let may_pay = is_sealed || head.spend.is_some();
     if may_pay && !caller.holder().source().is_suspect() {

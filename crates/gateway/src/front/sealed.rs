@@ -1,8 +1,11 @@
 //! Sealed calls (R1): a request inside another, whose reply goes back under the same seal.
 //!
-//! The outer request may have come by any front. Nothing of it but its body is looked at.
+//! The outer request may have come by any front. Only its body is looked at, and whether it wants a waybill.
+
+use std::sync::LazyLock;
 
 use quietmeter_protocol::api::{Code, REFUND_HEADER, SEALED_REPLY_TYPE};
+use quietmeter_protocol::waybill;
 use quietmeter_seal::{Error, ReplyWriter, key_id};
 
 use super::opener::Unsealed;
@@ -11,16 +14,18 @@ use crate::exchange::{Caller, Ending, NO_STORE, Outlet, Refusal, ReplyHead, Requ
 use crate::http::{Fault, Header, RequestHead, header, takes_trailers};
 use crate::load::holder::{Holder, Memory};
 use crate::load::io_thread;
+use crate::rows::{Leg, Waybills};
 use crate::{call, limits};
 
-/// All that a relay sees of any reply, refusals included. The last two ask it not to buffer.
+/// All that a relay sees of any reply, refusals included, beside a waybill. The last two ask it not to buffer.
 const OUTER_HEADERS: [Header; 4] = [
     header("content-type", SEALED_REPLY_TYPE),
     NO_STORE,
     header("incremental", "?1"),
     header("x-accel-buffering", "no"),
 ];
-const OUTER: ReplyHead = ReplyHead { status: 200, headers: &OUTER_HEADERS, ticket: None };
+/// The headers of the outer request that are read.
+static READ: LazyLock<[String; 1]> = LazyLock::new(|| [waybill::HEADER.into()]);
 
 /// Opens a request and answers it.
 pub async fn serve(context: &Context, outer: Box<Request>, caller: &mut impl Upload) {
@@ -33,11 +38,13 @@ pub async fn serve(context: &Context, outer: Box<Request>, caller: &mut impl Upl
 
 /// The request inside, and the way back for its answer. `None` means that it has been refused.
 async fn unseal<'a, C: Upload>(
-    context: &Context,
+    context: &'a Context,
     outer: Box<Request>,
     caller: &'a mut C,
 ) -> Option<(Box<Request>, Sealed<'a, C>)> {
-    let (gateway, Request { body, memory, .. }) = (&context.calls.gateway, *outer);
+    let (gateway, Request { mut head, body, memory, .. }) = (&context.calls.gateway, *outer);
+    head.keep_listed(|_, _| &*READ);
+    let waybills = (!{ head }.listed.is_empty()).then_some(&gateway.rows.waybills);
     // A large one waits in a queue of its own, which holds up no small one.
     let is_small = body.len() <= limits::SMALL_BODY_BYTES;
     let in_line = is_small.then(|| caller.holder().source().unjudged.enter());
@@ -64,7 +71,14 @@ async fn unseal<'a, C: Upload>(
         ..=limits::BODY_BYTES => context.door.admit(gateway, &head, caller).map(|()| head),
         _ => Err(TOO_LARGE.into()),
     });
-    let mut sealed = Sealed { outer: caller, writer: Some(writer), takes_trailers, takes_body };
+    let mut sealed = Sealed {
+        outer: caller,
+        writer: Some(writer),
+        takes_trailers,
+        takes_body,
+        waybills,
+        leg: None,
+    };
     match head {
         Ok(head) => Some((Request { head, body, memory, in_line }.into(), sealed)),
         Err(refusal) => {
@@ -131,9 +145,12 @@ struct Sealed<'a, C> {
     writer: Option<ReplyWriter>,
     takes_trailers: bool,
     takes_body: bool,
+    /// If its relay has promised to say what becomes of the reply.
+    waybills: Option<&'a Waybills>,
+    leg: Option<Leg>,
 }
 
-impl<C: Caller> Sealed<'_, C> {
+impl<C: Upload> Sealed<'_, C> {
     /// Sealed bytes are a copy, which waits for as long as the caller does not take it.
     fn count(&self, sealed: &Vec<u8>) -> Memory {
         let mut memory = self.holder().memory();
@@ -161,7 +178,7 @@ fn ticket_field(ticket: &str) -> (&str, &[u8]) {
     (REFUND_HEADER, ticket.as_bytes())
 }
 
-impl<C: Caller> Caller for Sealed<'_, C> {
+impl<C: Upload> Caller for Sealed<'_, C> {
     fn holder(&self) -> &Holder {
         self.outer.holder()
     }
@@ -172,6 +189,16 @@ impl<C: Caller> Caller for Sealed<'_, C> {
 
     fn hung_up(&mut self) -> impl Future<Output = ()> + Send {
         self.outer.hung_up()
+    }
+
+    /// A connection's end may be the relay's own.
+    fn has_closed(&mut self) -> bool {
+        self.outer.is_reset()
+    }
+
+    fn track(&mut self, leg: Leg) -> bool {
+        self.leg = Some(leg);
+        self.waybills.is_some()
     }
 
     fn hear_out(&mut self, is_behind: bool) -> impl Future<Output = ()> + Send {
@@ -208,7 +235,10 @@ impl<C: Caller> Caller for Sealed<'_, C> {
 
     fn begin(&mut self, head: ReplyHead<'_>, _: Ending) {
         self.write_head(head);
-        self.outer.begin(OUTER, Ending::Plain);
+        let waybill = self.waybills.map(|it| it.write(self.leg).to_string().into_bytes());
+        let waybill = waybill.map(|it| (waybill::HEADER.into(), it.into()));
+        let headers = &Vec::from_iter(OUTER_HEADERS.into_iter().chain(waybill));
+        self.outer.begin(ReplyHead { status: 200, headers, ticket: None }, Ending::Plain);
     }
 
     async fn send(&mut self, piece: &[u8]) -> Result<(), Fault> {

@@ -234,6 +234,7 @@ impl Place {
     async fn converse(self, mut caller: Connection) {
         let (workers, worker) = (&self.workers, self.worker());
         while caller.keep_alive && idle::wait(&mut caller.wire, &worker.draining).await {
+            caller.report(&workers.gateway.rows);
             if http2::is_spoken(&mut caller.wire).await {
                 return self.multiplex(caller.wire);
             } else if caller.wire.begins_with(KNOCK, Instant::now() + limits::HEAD_TIME).await {
@@ -248,6 +249,7 @@ impl Place {
             let _running = worker.calls.clone();
             caller.serve(&worker.context).await;
         }
+        caller.report(&workers.gateway.rows);
         caller.close().await;
     }
 

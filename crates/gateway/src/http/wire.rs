@@ -34,6 +34,8 @@ pub struct Wire {
     units: Option<Box<[u8]>>,
     /// A read has failed. The kernel says so once, and then reports an ordinary close.
     is_broken: bool,
+    /// A read or a write has met the peer's close or reset.
+    pub has_ended: bool,
     /// Without ending TLS first, so that only the message itself can show that it is whole.
     pub has_closed_abruptly: bool,
     alarm: Alarm,
@@ -48,6 +50,7 @@ impl Wire {
             framing: 0,
             units: None,
             is_broken: false,
+            has_ended: false,
             has_closed_abruptly: false,
             alarm,
         }
@@ -219,13 +222,17 @@ impl Wire {
         while !bytes.is_empty() {
             match Pin::new(&mut self.socket).poll_write(cx, bytes) {
                 Poll::Ready(Ok(written @ 1..)) => (*bytes, *deadline) = (&bytes[written..], None),
-                Poll::Ready(_) => return Poll::Ready(Err(Fault::Closed)),
+                Poll::Ready(_) => {
+                    self.has_ended = true;
+                    return Poll::Ready(Err(Fault::Closed));
+                }
                 Poll::Pending => break,
             }
         }
         if bytes.is_empty()
             && let Poll::Ready(flushed) = Pin::new(&mut self.socket).poll_flush(cx)
         {
+            self.has_ended |= flushed.is_err();
             return Poll::Ready(flushed.map_err(|_| Fault::Closed));
         }
         self.alarm.poll(cx, *deadline.get_or_insert_with(|| Instant::now() + patience))
@@ -274,6 +281,16 @@ impl Wire {
         {
             tokio::task::yield_now().await;
         }
+    }
+
+    /// Whether the peer has sent more, or closed in good order.
+    pub fn has_moved_on(&self) -> bool {
+        !self.unread.is_empty() || (self.has_ended && !self.is_broken)
+    }
+
+    /// Whether bytes are waiting for a peer that is still connected to acknowledge them.
+    pub fn is_unacknowledged(&self) -> bool {
+        !self.has_ended && socket::is_all_acknowledged(self.tcp()) == Some(false)
     }
 
     /// Ends the connection without ending TLS, so that nothing which was cut short looks whole.
@@ -340,6 +357,7 @@ impl Wire {
             let failure = read.err().map(|it| it.kind());
             self.has_closed_abruptly |= failure == Some(io::ErrorKind::UnexpectedEof);
             self.is_broken |= failure.is_some_and(|it| it != io::ErrorKind::UnexpectedEof);
+            self.has_ended |= landing.filled().is_empty();
             let end = if self.is_broken { Fault::Broken } else { Fault::Closed };
             Poll::Ready(if landing.filled().is_empty() { Err(end) } else { Ok(()) })
         })

@@ -11,9 +11,12 @@
 //! | `resumable` | The call that writes a row |
 //! | `peers` | The links over which a row is read, here or from another gateway |
 //! | `shortcut` | How a resumed stream's pieces pass the tasks at both ends of such a link |
+//! | `waybills` | What is heard of an answer after it has left |
+//! | `isolation` | Whether any answer can leave |
 //! | this one | The requests that resume and stop |
 
 mod growth;
+mod isolation;
 mod packed;
 mod peers;
 mod resumable;
@@ -21,8 +24,9 @@ mod row;
 mod shortcut;
 mod table;
 mod tail;
+mod waybills;
 
-use std::future::ready;
+use std::collections::HashMap;
 use std::pin::pin;
 use std::sync::Arc;
 
@@ -31,16 +35,18 @@ use futures_util::stream::FuturesUnordered;
 use metrics::{Counter, counter, gauge};
 use quietmeter_ledger_client::Peer;
 use quietmeter_protocol::api::{AWAIT_PATH, Code, GATEWAY_HEADER, RESUME_PATH, STOP_PATH};
+use quietmeter_protocol::waybill::{REPORTS, Report};
 use quietmeter_protocol::{RefundReply, Resume, STALL_TIME};
 use quietmeter_transport::Credentials;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 pub use peers::{KNOCK, Wish};
-use peers::{Peers, Question};
+use peers::{Peers, Question, Session};
 pub use resumable::{FirstLink, Receipt, Resumable};
 use row::{Head, Part};
 use table::{Table, now};
+pub use waybills::{Leg, Waybills, Word};
 
 use crate::exchange::{Caller, Ending, JSON, NO_STORE, Refusal, ReplyHead};
 use crate::http::Header;
@@ -54,6 +60,7 @@ use crate::sockets::{Address, Letter, Sessions};
 pub struct Rows {
     table: Arc<Table>,
     pub peers: Peers,
+    pub waybills: Waybills,
     /// What each answer with a row says of this gateway.
     name_header: Header,
     /// Of the questions that go to all other gateways.
@@ -75,13 +82,18 @@ impl Wish {
 
 impl Rows {
     /// [`Self::keep`] must be running.
-    pub fn new(credentials: Credentials, peers: watch::Receiver<Vec<Peer>>) -> Self {
+    pub fn new(
+        credentials: Credentials,
+        peers: watch::Receiver<Vec<Peer>>,
+        first_seed: &[u8; 32],
+    ) -> Self {
         let table = Arc::new(Table::new());
         let peers = Peers::new(&table, credentials, peers);
         Self {
             name_header: (GATEWAY_HEADER.into(), peers.own.name.to_string().into_bytes().into()),
             searches: Rate::per_second(2 * limits::SEARCHES),
             resumes: counter!("quietmeter_gateway_resumes_total"),
+            waybills: Waybills::new(first_seed),
             table,
             peers,
         }
@@ -98,7 +110,13 @@ impl Rows {
             let most = gauge!("quietmeter_gateway_row_bytes_limit");
             let unlinked = gauge!("quietmeter_gateway_unlinked_gateways");
             loop {
-                self.table.expire(now(), !self.peers.is_draining());
+                let (isolation, stays) = (&self.peers.isolation, !self.peers.is_draining());
+                // One that drains gets no requests in any case.
+                if !stays || isolation.is_certain(now()) {
+                    stays.then(|| self.table.waive_all());
+                    isolation.end();
+                }
+                self.table.expire(now(), stays);
                 let limit = budget.for_rows();
                 self.table.fit(limit, budget.most_for_rows());
                 budget.count_rows(self.memory());
@@ -142,10 +160,33 @@ impl Rows {
         letter: Letter,
         holder: &Holder,
     ) -> Result<Option<u64>, Refusal> {
-        let mut question =
-            self.peers.to(gateway).ok_or_else(unreachable)?.write(token, letter, holder);
-        let (part, _) = question.next().await.ok_or_else(unreachable)?;
+        let write = |it: Arc<Session>| it.write(token, letter.clone(), holder);
+        let questions = self.peers.to(gateway).into_iter().map(write).collect();
+        let (_, part) = best_of(questions).await.ok_or_else(unreachable)?;
         Ok(if let Part::Count(count) = part { Some(count) } else { None })
+    }
+
+    /// Passes a relay's reports on to their rows. After an error, nothing has been sent to `caller`.
+    pub async fn take_reports(&self, body: &[u8], caller: &mut impl Caller) -> Result<(), Refusal> {
+        let read = |text: &str| text.lines().take(REPORTS + 1).map(Report::parse).collect();
+        let reports: Option<Vec<_>> = str::from_utf8(body).ok().and_then(read);
+        let reports = reports.filter(|it| it.len() <= REPORTS).ok_or_else(|| {
+            let form = format!("the body is up to {REPORTS} lines of a word and a waybill");
+            Refusal::new(Code::InvalidRequest, form)
+        })?;
+        let mut by_owner = HashMap::<_, Vec<_>>::new();
+        for Report { waybill, has_arrived } in reports {
+            if let Some(leg) = self.waybills.read(waybill) {
+                let word = if has_arrived { Word::Arrived } else { Word::Left };
+                by_owner.entry(leg.owner).or_default().push((leg, word));
+            }
+        }
+        by_owner.retain(|owner, words| !self.peers.tell(*owner, words));
+        if !by_owner.is_empty() {
+            return Err(unreachable());
+        }
+        caller.reply(ReplyHead { status: 204, headers: &[NO_STORE], ticket: None }, &[]).await;
+        Ok(())
     }
 
     /// Answers a request about a row. After an error, nothing has been sent.
@@ -157,27 +198,38 @@ impl Rows {
     ) -> Result<(), Refusal> {
         let holder = &caller.holder().clone();
         let (mut question, mut part) = self.find(wish, resume, holder).await?;
-        let mut _paying = None;
+        let (session, mut paying) = (question.session.clone(), None);
+        let leg = Leg { owner: session.name, token: resume.token, turn: resume.turn };
+        let tell_if = |is_so: bool, word| _ = is_so.then(|| session.tell(&[(leg, word)]));
         match part {
             Part::Running { is_due: true } => holder.source().forgive(),
             Part::Taken { is_due, is_paid } => {
                 if is_paid {
                     // It counts as a paid call, which must not wash out an address's waste at will.
                     (!is_due).then(|| holder.source().wasted());
-                    _paying.insert(holder.paying()).won();
+                    paying.insert(holder.paying()).won();
                     holder.settled();
                     caller.bear_stalls(STALL_TIME);
                 }
                 self.resumes.increment(1);
                 part = tokio::select! {
                     next = question.next() => next.ok_or_else(unreachable)?.0,
-                    () = caller.hung_up() => return Ok(()),
+                    () = caller.hung_up() => {
+                        tell_if(caller.has_closed(), Word::Left);
+                        return Ok(());
+                    }
                 };
             }
             _ => {}
         }
         match part {
-            Part::Head(head) => pass_on(question, head, resume.offset, caller).await,
+            Part::Head(head) => {
+                tell_if(paying.is_some() && caller.track(leg), Word::Promised);
+                if pass_on(&mut question, head, resume.offset, caller).await.is_none() {
+                    tell_if(caller.has_closed(), Word::Left);
+                    caller.break_off();
+                }
+            }
             Part::Stopped(ticket) => {
                 let body = serde_json::to_vec(&RefundReply::from((*ticket).clone()))
                     .expect("it is plain data");
@@ -207,21 +259,19 @@ impl Rows {
         resume: Resume,
         holder: &Holder,
     ) -> Result<(Question, Part), Refusal> {
-        let ask = |session: Arc<peers::Session>| async move {
-            let mut question = session.ask(wish, resume, holder);
-            question.next().await.map(|(part, _)| (question, part))
+        let ask = |sessions: Vec<Arc<Session>>| {
+            best_of(sessions.into_iter().map(|it| it.ask(wish, resume, holder)).collect())
         };
         let has_it = |(_, part): &(Question, Part)| !matches!(part, Part::Unknown);
         let search = async {
             if let Some(name) = resume.gateway {
-                return Ok(ask(self.peers.to(name).ok_or_else(unreachable)?).await);
-            } else if let Some(found) = ask(self.peers.own.clone()).await.filter(has_it) {
+                return Ok(ask(self.peers.to(name)).await);
+            } else if let Some(found) = ask(vec![self.peers.own.clone()]).await.filter(has_it) {
                 return Ok(Some(found));
             } else if !holder.source().searches.allows(now()) || !self.searches.allows(now()) {
                 return Err(Refusal::new(Code::RateLimited, "too many searches for answers"));
             }
-            let answers = FuturesUnordered::from_iter(self.peers.all().into_iter().map(ask));
-            Ok(answers.filter_map(|found| ready(found.filter(has_it))).next().await)
+            Ok(ask(self.peers.all()).await.filter(has_it))
         };
         let settling = limits::STOPPING_TIME * u32::from(wish == Wish::Stop);
         timeout(limits::ASKING_TIME + settling, search)
@@ -231,12 +281,32 @@ impl Rows {
     }
 }
 
+/// The first answer from a process that has what was asked about. It is [`Part::Unknown`] only if all say so.
+async fn best_of(questions: Vec<Question>) -> Option<(Question, Part)> {
+    let hear = async |mut it: Question| it.next().await.map(|(part, _)| (it, part));
+    let mut answers = FuturesUnordered::from_iter(questions.into_iter().map(hear));
+    let (mut unknown, mut is_sure) = (None, true);
+    while let Some(answer) = answers.next().await {
+        match answer {
+            Some((_, Part::Unknown)) => unknown = answer,
+            None | Some((_, Part::Broken)) => is_sure = false,
+            found => return found,
+        }
+    }
+    unknown.filter(|_| is_sure)
+}
+
 fn unreachable() -> Refusal {
     Refusal::new(Code::AnswerUnreachable, "no gateway that has this answer was reached; ask again")
 }
 
-/// Sends an answer from `offset` on. Whatever stops that short breaks the reply off.
-async fn pass_on(mut question: Question, head: Head, offset: u64, caller: &mut impl Caller) {
+/// Sends an answer from `offset` on. After `None`, the reply must be broken off.
+async fn pass_on(
+    question: &mut Question,
+    head: Head,
+    offset: u64,
+    caller: &mut impl Caller,
+) -> Option<()> {
     let ending = match head.ending {
         Ending::After(length) => Ending::After(length.saturating_sub(offset)),
         other => other,
@@ -267,7 +337,5 @@ async fn pass_on(mut question: Question, head: Head, offset: u64, caller: &mut i
         }
         Some(())
     };
-    if cut.run_until_cancelled(sending).await.flatten().is_none() {
-        caller.break_off();
-    }
+    cut.run_until_cancelled(sending).await.flatten()
 }

@@ -3,6 +3,8 @@
 //! A link begins on the port that callers use, so it needs no setting. Each gateway dials every other
 //! that it has no link to, and either end may ask. So one that drains, and has stopped listening, can
 //! still be asked. A gateway reads its own rows in the same way, over a link that has no socket.
+//!
+//! Several processes may run under one name, as *namesakes*. A question to that name goes to each of them.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -23,9 +25,11 @@ use tokio::time::timeout;
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tokio_util::task::AbortOnDropHandle;
 
+use super::isolation::Isolation;
 use super::row::{Handover, Part, Row};
 use super::shortcut::{Lent, Tap};
 use super::table::{Entry, Table, now};
+use super::waybills::{Leg, Word};
 use crate::exchange::Caller;
 use crate::limits;
 use crate::load::holder::{Holder, Memory};
@@ -38,7 +42,7 @@ const COME_IN: u8 = b'+';
 
 const PROTOCOL: Protocol = Protocol {
     name: "rows",
-    version: 1,
+    version: 2,
     oldest_version: 1,
     max_message: 2 * limits::RESUMED_PIECE_BYTES,
     max_queued: limits::PEER_QUEUE_BYTES,
@@ -67,7 +71,14 @@ enum Message {
     Draining,
     /// A question for the session with this token.
     Write(u64, u128, Letter),
+    /// From version 2 on: what has become of answers that have left.
+    Words(Vec<(Leg, Word)>),
+    /// Likewise: the sender has a link to another process of the receiver's name.
+    Namesake,
 }
+
+/// Drawn by each process. From version 2 on it begins a link, first from the end that was dialled.
+type Process = u64;
 
 /// All of a gateway's links.
 pub struct Peers {
@@ -78,12 +89,17 @@ pub struct Peers {
     /// Oldest first. Two gateways that dial each other at once have two.
     others: Arc<Mutex<Vec<Arc<Session>>>>,
     is_draining: AtomicBool,
+    pub isolation: Arc<Isolation>,
 }
 
 /// One link, and the questions that are open on it each way.
 pub struct Session {
     /// Of the other end.
     pub name: GatewayName,
+    /// `None` in version 1.
+    process: Option<Process>,
+    /// Whether this end has ever learnt of a namesake of its own. It may have others that it has no link to.
+    has_namesakes: Arc<AtomicBool>,
     /// With the queue of messages that cannot wait for room. Each open question has a few at most.
     wire: Option<(Sender, mpsc::UnboundedSender<Message>)>,
     table: Arc<Table>,
@@ -133,20 +149,27 @@ impl Peers {
         credentials: Credentials,
         listed: watch::Receiver<Vec<Peer>>,
     ) -> Self {
-        let own = Session::new(&credentials.identity().name, None, table);
-        Self { credentials, listed, own, others: Arc::default(), is_draining: false.into() }
+        let whose = (&*credentials.identity().name, Some(rand::random()));
+        let own = Session::new(whose, None, table, Arc::default());
+        let (others, is_draining, isolation) = Default::default();
+        Self { credentials, listed, own, others, is_draining, isolation }
     }
 
-    /// The newest link to that gateway.
-    pub fn to(&self, name: GatewayName) -> Option<Arc<Session>> {
-        self.others.lock().iter().chain([&self.own]).rfind(|it| it.name == name).cloned()
+    /// One link to each process of that name.
+    pub fn to(&self, name: GatewayName) -> Vec<Arc<Session>> {
+        newest(self.others.lock().iter().chain([&self.own]).filter(|it| it.name == name))
     }
 
-    /// One link to each other gateway.
+    /// One link to each other process.
     pub fn all(&self) -> Vec<Arc<Session>> {
-        let newest =
-            HashMap::<_, _>::from_iter(self.others.lock().iter().map(|it| (it.name, it.clone())));
-        newest.into_values().collect()
+        newest(self.others.lock().iter())
+    }
+
+    /// Passes words on to the rows of `owner`. False if there is no link to it.
+    pub fn tell(&self, owner: GatewayName, words: &[(Leg, Word)]) -> bool {
+        let sessions = self.to(owner);
+        sessions.iter().for_each(|it| it.tell(words));
+        !sessions.is_empty()
     }
 
     /// How many of the listed gateways it has no link to.
@@ -154,7 +177,7 @@ impl Peers {
         self.listed
             .borrow()
             .iter()
-            .filter(|it| self.to(GatewayName::of(&it.name)).is_none())
+            .filter(|it| self.to(GatewayName::of(&it.name)).is_empty())
             .count()
     }
 
@@ -193,13 +216,21 @@ impl Peers {
     }
 
     async fn keep_linked_to(&self, peer: &Peer) {
-        let mut backoff = Backoff::new(limits::REDIAL.start, limits::REDIAL.end);
+        let name = GatewayName::of(&peer.name);
+        // Its own address may lead to a namesake, and to another each time.
+        let is_own = name == self.own.name;
+        let pauses = if is_own { limits::NAMESAKE_LOOKS } else { limits::REDIAL };
+        let mut backoff = Backoff::new(pauses.start, pauses.end);
+        let is_new = |process| self.to(name).iter().all(|it| it.process != process);
         loop {
-            match self.to(GatewayName::of(&peer.name)).map(|it| it.wire.clone()) {
-                Some(None) => return,
-                Some(Some((sender, _))) => (sender.closed().await, backoff.reset()).0,
+            match self.to(name).pop().filter(|_| !is_own).and_then(|it| it.wire.clone()) {
+                Some((sender, _)) => (sender.closed().await, backoff.reset()).0,
                 None => match self.dial(peer).await {
-                    Ok(link) => self.adopt(link),
+                    Ok((link, process)) if !is_own || is_new(process) => {
+                        self.introduce(&link);
+                        self.adopt(link, process);
+                    }
+                    Ok(_) => {}
                     Err(error) => tracing::debug!(peer.name, "no link to a gateway: {error:#}"),
                 },
             }
@@ -207,7 +238,7 @@ impl Peers {
         }
     }
 
-    async fn dial(&self, Peer { name, address }: &Peer) -> anyhow::Result<Link> {
+    async fn dial(&self, Peer { name, address }: &Peer) -> anyhow::Result<(Link, Option<Process>)> {
         let knock = async {
             let mut socket = quietmeter_dial::connect(address).await?;
             socket.write_all(KNOCK).await?;
@@ -216,7 +247,17 @@ impl Peers {
         };
         let socket = timeout(limits::KNOCK_TIME, knock).await??;
         let peer = Identity { name: name.clone(), role: Role::Gateway };
-        Ok(quietmeter_transport::connect_over(&self.credentials, socket, &peer, PROTOCOL).await?)
+        identify(
+            quietmeter_transport::connect_over(&self.credentials, socket, &peer, PROTOCOL).await?,
+        )
+        .await
+    }
+
+    /// An error shows again at the link's next use.
+    fn introduce(&self, link: &Link) {
+        if let Some(process) = self.own.process.filter(|_| link.version > 1) {
+            _ = link.sender.send(&process);
+        }
     }
 
     /// Takes a connection that has begun with [`KNOCK`], if a gateway's certificate follows.
@@ -226,17 +267,26 @@ impl Peers {
                 quietmeter_transport::accept(self.credentials.clone(), socket, PROTOCOL).await
             && link.peer.role == Role::Gateway
         {
-            self.adopt(link);
+            self.introduce(&link);
+            if let Ok((link, process)) = identify(link).await {
+                self.adopt(link, process);
+            }
         }
     }
 
-    fn adopt(&self, Link { peer, sender, mut receiver, .. }: Link) {
+    fn adopt(&self, Link { peer, sender, mut receiver, .. }: Link, process: Option<Process>) {
         let (queue, mut queued) = mpsc::unbounded_channel();
-        let session = Session::new(&peer.name, Some((sender.clone(), queue)), &self.own.table);
-        let others = self.others.clone();
+        let Session { table, has_namesakes, .. } = &*self.own;
+        let wire = Some((sender.clone(), queue));
+        let session = Session::new((&peer.name, process), wire, table, has_namesakes.clone());
+        let (others, isolation) = (self.others.clone(), self.isolation.clone());
         others.lock().push(session.clone());
-        let is_namesake = |it: &&Arc<Session>| it.name == session.name;
-        for old in others.lock().iter().rev().filter(is_namesake).skip(limits::LINKS_TO_A_PEER) {
+        isolation.end();
+        if let namesakes @ [_, _, ..] = &self.to(session.name)[..] {
+            namesakes.iter().for_each(|it| it.send_unless_old(Message::Namesake));
+        }
+        let is_same = |it: &&Arc<Session>| (it.name, it.process) == (session.name, process);
+        for old in others.lock().iter().rev().filter(is_same).skip(limits::LINKS_TO_A_PEER) {
             old.wire.iter().for_each(|(sender, _)| sender.close());
         }
         if self.is_draining.load(SeqCst) {
@@ -256,6 +306,9 @@ impl Peers {
             };
             tokio::select! { () = reading => {}, () = writing => {} }
             others.lock().retain(|it| !Arc::ptr_eq(it, &session));
+            if sender.has_fallen_silent() && others.lock().is_empty() {
+                isolation.suspect(now());
+            }
             drop((receiver, queued));
             session.asked.lock().clear();
             session.served.lock().clear();
@@ -263,15 +316,32 @@ impl Peers {
     }
 }
 
+/// The newest of `links` to each process.
+fn newest<'a>(links: impl Iterator<Item = &'a Arc<Session>>) -> Vec<Arc<Session>> {
+    let newest = HashMap::<_, _>::from_iter(links.map(|it| ((it.name, it.process), it)));
+    newest.into_values().cloned().collect()
+}
+
+/// Hears which process is at the other end.
+async fn identify(mut link: Link) -> anyhow::Result<(Link, Option<Process>)> {
+    if link.version == 1 {
+        return Ok((link, None));
+    }
+    let process = timeout(limits::KNOCK_TIME, link.receiver.receive()).await??;
+    Ok((link, Some(process)))
+}
+
 impl Session {
     fn new(
-        node: &str,
+        (node, process): (&str, Option<Process>),
         wire: Option<(Sender, mpsc::UnboundedSender<Message>)>,
         table: &Arc<Table>,
+        has_namesakes: Arc<AtomicBool>,
     ) -> Arc<Self> {
         let (name, table) = (GatewayName::of(node), table.clone());
         let (questions, asked, served, is_draining) = Default::default();
-        Self { name, wire, table, questions, asked, served, is_draining }.into()
+        Self { name, process, has_namesakes, wire, table, questions, asked, served, is_draining }
+            .into()
     }
 
     /// What waits to be passed on is counted against `holder`.
@@ -304,6 +374,23 @@ impl Session {
             Some((_, queue)) => _ = queue.send(message),
             None => self.receive(message),
         }
+    }
+
+    /// For a message that version 1 lacks.
+    fn send_unless_old(self: &Arc<Self>, message: Message) {
+        if self.process.is_some() {
+            self.send(message);
+        }
+    }
+
+    /// Passes words on to the other end's rows.
+    pub fn tell(self: &Arc<Self>, words: &[(Leg, Word)]) {
+        self.send_unless_old(Message::Words(words.into()));
+    }
+
+    /// What to say of a row or a session that this gateway's name is on, and that is not here (A4).
+    fn missing(&self) -> Part {
+        if self.has_namesakes.load(Relaxed) { Part::Broken } else { Part::Unknown }
     }
 
     /// Waits while the link's queue is full.
@@ -365,7 +452,7 @@ impl Session {
                 let session = self.clone();
                 let task = tokio::spawn(async move {
                     let count = session.table.sessions.deliver(token, letter).await;
-                    session.answer(number, count.map_or(Part::Unknown, Part::Count)).await
+                    session.answer(number, count.map_or(session.missing(), Part::Count)).await
                 });
                 let served = Served {
                     window: Semaphore::new(0).into(),
@@ -383,13 +470,19 @@ impl Session {
             }
             Message::Forget(number) => drop(self.served.lock().remove(&number)),
             Message::Draining => self.is_draining.store(true, Relaxed),
+            Message::Words(words) => {
+                words.into_iter().for_each(|(leg, word)| self.table.hear(leg, word))
+            }
+            Message::Namesake => self.has_namesakes.store(true, Relaxed),
         }
     }
 
     /// Acts on a question at once. Returns its answer, unless a task is to give that.
     fn serve(self: &Arc<Self>, number: u64, wish: Wish, resume: Resume) -> Option<Part> {
         let Resume { token, turn, offset, .. } = resume;
-        let Some(entry) = self.table.find(token) else { return Some(Part::Unknown) };
+        let Some(entry) = self.table.find(token) else {
+            return Some(resume.gateway.map_or(Part::Unknown, |_| self.missing()));
+        };
         let (session, window) =
             (self.clone(), Arc::new(Semaphore::new(limits::RESUMED_WINDOW_BYTES)));
         let about = Some(entry.clone());

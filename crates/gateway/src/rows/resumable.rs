@@ -13,9 +13,10 @@ use quietmeter_protocol::{RESUME_TIME, RefundTicket, Resume, STALL_TIME};
 use super::Rows;
 use super::row::{Handover, Head, Row};
 use super::table::{Entry, now};
+use super::waybills::{Leg, Word};
 use crate::exchange::{Caller, Ending, Outlet, ReplyHead, Trailers};
 use crate::http::Fault;
-use crate::limits::{HANDOVER_TIME, SEALED_PIECE_BYTES};
+use crate::limits::{HANDOVER_TIME, SEALED_PIECE_BYTES, TIDYING_PERIOD};
 use crate::load::holder::Holder;
 
 /// Has hung up only once it has sent a stop, or its row has gone for want of a connection. Without a
@@ -40,6 +41,11 @@ pub struct FirstLink {
 pub struct Receipt(Arc<Entry>);
 
 impl Receipt {
+    /// Whether its gateway has given the call up for nothing (A10).
+    pub fn is_waived(&self) -> bool {
+        self.0.look(|row| row.is_waived)
+    }
+
     pub fn give(self, ticket: RefundTicket) {
         self.0.write(|row| row.ticket = Some(Some(ticket.into())));
     }
@@ -77,6 +83,15 @@ impl FirstLink {
     /// Resolves once the answer has no link at all.
     pub fn is_unread(&self) -> impl Future<Output = ()> {
         self.entry.until(|row| row.has_no_reader().then_some(()))
+    }
+
+    /// See [`Row::is_deserted`].
+    pub fn is_deserted(&self) -> bool {
+        self.entry.look(Row::is_deserted)
+    }
+
+    pub fn until_deserted(&self) -> impl Future<Output = ()> {
+        self.entry.until(|row| row.is_deserted().then_some(()))
     }
 
     fn is_lost(&self) -> impl Future<Output = ()> {
@@ -128,8 +143,11 @@ impl<'a, C: Caller> Resumable<'a, C> {
         let first = resume.and_then(|Resume { token, turn, .. }| {
             Some(FirstLink { entry: rows.table.open(token, turn, is_paid)?, turn })
         });
-        if is_paid && first.is_some() {
+        if is_paid && let (Some(first), Some(Resume { token, turn, .. })) = (&first, resume) {
             caller.bear_stalls(STALL_TIME);
+            if caller.track(Leg { owner: rows.peers.own.name, token, turn }) {
+                first.entry.write(|row| row.hear(turn, Word::Promised));
+            }
         }
         Self { caller, holder, rows, first, is_linked: true }
     }
@@ -147,6 +165,9 @@ impl<'a, C: Caller> Resumable<'a, C> {
         if let Some(FirstLink { entry, turn }) = &self.first
             && std::mem::take(&mut self.is_linked)
         {
+            if self.caller.has_closed() {
+                entry.write(|row| row.hear(*turn, Word::Left));
+            }
             self.caller.break_off();
             self.rows.table.leave(entry, *turn, patience);
         }
@@ -298,7 +319,11 @@ impl<C: Caller> Caller for Resumable<'_, C> {
             let is_over = |row: &Row| row.handover == Handover::Done || row.has_no_reader();
             first.entry.until(|row| is_over(row).then_some(Ok(()))).await
         };
-        tokio::time::timeout(HANDOVER_TIME, handing).await.unwrap_or(Err(Fault::TimedOut))
+        let handed = tokio::time::timeout(HANDOVER_TIME, handing).await;
+        while self.first.is_some() && self.rows.peers.isolation.is_suspected() {
+            tokio::time::sleep(TIDYING_PERIOD).await;
+        }
+        handed.unwrap_or(Err(Fault::TimedOut))
     }
 
     async fn end(&mut self, piece: &[u8], trailers: Trailers) {
@@ -315,6 +340,9 @@ impl<C: Caller> Caller for Resumable<'_, C> {
 impl<C: Caller> Drop for Resumable<'_, C> {
     fn drop(&mut self) {
         let Some(FirstLink { entry, turn }) = &self.first else { return };
+        if self.is_linked && self.caller.has_closed() {
+            entry.write(|row| row.hear(*turn, Word::Left));
+        }
         entry.write(|row| (row.has_sent_all(*turn), row.end(None, now())));
         self.rows.table.leave(entry, *turn, RESUME_TIME);
         entry.pack_if_crowded();

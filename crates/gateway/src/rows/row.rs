@@ -10,12 +10,13 @@ use serde::{Deserialize, Serialize};
 use super::growth::Growth;
 use super::packed::Packed;
 use super::tail::Tail;
+use super::waybills::Word;
 use crate::exchange::{Ending, ReplyHead, Trailers};
 use crate::http::Header;
 use crate::limits::{
-    ASKING_PERIOD, EVENT_BLOCK_BYTES, LAST_RESUMES_TIME, OWED_TAIL_BYTES, PACKED_ROW_BYTES,
-    PACKED_TAIL_BYTES, RESUMED_PIECE_BYTES, RESUMED_WINDOW_BYTES, ROW_BYTES, SPARE_ROOM_SHARE,
-    SPARE_ROW_WEIGHT,
+    ASKING_PERIOD, DOUBTED_ROOM_SHARE, EVENT_BLOCK_BYTES, LAST_RESUMES_TIME, OWED_TAIL_BYTES,
+    PACKED_ROW_BYTES, PACKED_TAIL_BYTES, RESUMED_PIECE_BYTES, RESUMED_WINDOW_BYTES, ROW_BYTES,
+    SPARE_ROOM_SHARE, SPARE_ROW_WEIGHT,
 };
 
 /// The head of an answer, and what follows its body.
@@ -57,6 +58,7 @@ pub enum Part {
     Head(Head),
     Body(Bytes),
     End(Box<Trailers>),
+    /// As a first answer: it is not here, but another process of this name may have it.
     Broken,
     /// What a session answers to a letter.
     Count(u64),
@@ -95,6 +97,12 @@ pub struct Row {
     /// The highest turn so far.
     pub turn: u32,
     link: Link,
+    /// The turn of the present or the last link, and what is known of its far end.
+    word: (u32, Word),
+    /// Its half minute without a link is over.
+    is_overdue: bool,
+    /// Its call is to cost nothing (A10).
+    pub is_waived: bool,
     /// A later request than the call's own has taken it.
     is_resumed: bool,
     asked: Option<Instant>,
@@ -128,6 +136,9 @@ impl Row {
             is_paid,
             turn,
             link,
+            word: (turn, Word::None),
+            is_overdue: false,
+            is_waived: false,
             is_resumed: false,
             asked,
             head,
@@ -283,18 +294,56 @@ impl Row {
     pub fn holds_up_a_drain(&self, now: Instant) -> bool {
         let wait = if self.is_delivered() { LAST_RESUMES_TIME } else { RESUME_TIME };
         let is_quiet = self.goes_at().is_some_and(|at| at + wait <= now + RESUME_TIME);
-        self.is_paid && !self.is_closed && !is_quiet
+        self.is_paid && !self.is_closed && (!is_quiet || self.is_cut_off())
     }
 
-    /// Until when it stays though its time is up, if rows take `used` of their `room`. Its caller may be
-    /// cut off, and then cannot ask (A2, A6).
-    pub fn overtime(&self, now: Instant, used: usize, room: usize) -> Option<Instant> {
+    /// Takes in what is heard of the link with this turn. Words can be repeated, and overtake each other.
+    pub fn hear(&mut self, turn: u32, word: Word) {
+        if self.word.0 == turn && self.word.1 < word {
+            self.word.1 = word;
+        }
+    }
+
+    /// Whether its caller may lack some of the answer, for all that is known.
+    pub fn is_in_doubt(&self) -> bool {
+        match self.word.1 {
+            Word::None => !self.is_delivered() || self.handover != Handover::Done,
+            Word::Promised | Word::Left => true,
+            Word::Arrived => self.end.is_none(),
+        }
+    }
+
+    /// Whether that is so, and its caller has shown no sign of having left.
+    pub fn is_cut_off(&self) -> bool {
+        self.is_in_doubt() && self.word.1 != Word::Left
+    }
+
+    /// Whether its caller has closed its link, and not come back in half a minute (A6).
+    pub fn is_deserted(&self) -> bool {
+        self.is_overdue && self.word.1 == Word::Left
+    }
+
+    pub fn set_overdue(&mut self) {
+        self.is_overdue = true;
+    }
+
+    /// Gives its call up for nothing, unless that is settled.
+    pub fn waive(&mut self) {
+        if self.is_paid && self.end.is_none() && self.ticket.is_none() && !self.is_closed {
+            self.is_waived = true;
+            self.close();
+        }
+    }
+
+    /// Until when it stays though its time is up, if rows take `used` of their `room`, and those in doubt
+    /// that stay so take `doubted`. Its caller may be cut off, and then cannot ask (A2, A6).
+    pub fn overtime(&self, now: Instant, [used, doubted, room]: [usize; 3]) -> Option<Instant> {
         let Link::Lost { latest, .. } = self.link else { return None };
         let is_worth_it = match &self.end {
-            // One that was settled as it began, as a session is, may never end.
-            None => used < room && self.head().is_none_or(|head| head.ticket.is_none()),
-            Some(_) if !self.is_delivered() || self.handover != Handover::Done => used < room,
-            Some(_) => used + SPARE_ROW_WEIGHT * self.memory() < room / SPARE_ROOM_SHARE,
+            // A stream that was settled as it began, as a session is, may never end.
+            None if self.is_events && self.head().is_some_and(|it| it.ticket.is_some()) => false,
+            _ if self.is_in_doubt() => used < room || doubted < room / DOUBTED_ROOM_SHARE,
+            _ => used + SPARE_ROW_WEIGHT * self.memory() < room / SPARE_ROOM_SHARE,
         };
         (self.is_paid && !self.is_closed && is_worth_it && now < latest)
             .then(|| latest.min(now + RESUME_TIME))
@@ -343,17 +392,22 @@ impl Row {
         let (kept, is_newest) = (self.tail.kept().clone(), turn > self.turn);
         self.turn = self.turn.max(turn);
         let is_broken_there = matches!(self.end, Some((End::Broken, _))) && offset == kept.end;
+        if is_newest && is_broken_there {
+            self.word.1 = Word::Arrived;
+        }
         if self.is_closed || (is_newest && (offset < kept.start || is_broken_there)) {
             return Part::Gone;
         } else if is_newest && offset > kept.end {
             return Part::Beyond;
         } else if is_newest && (waits || self.head.is_some()) {
             (self.link, self.sent, self.is_resumed) = (Link::Held(turn), offset, true);
+            (self.word, self.is_overdue) = ((turn, Word::None), false);
             if self.handover == Handover::Asked {
                 self.handover = Handover::Due;
             }
             return Part::Taken { is_due, is_paid: self.is_paid };
         } else if is_newest || turn == 0 {
+            self.is_overdue = false;
             self.renew(now);
         }
         Part::Running { is_due }
@@ -509,6 +563,7 @@ mod tests {
             row.end(Some(Trailers::default()), start);
         }
         let [left, heard, unsent, linked] = &mut rows;
+        unsent.hear(1, Word::Left);
         assert!(left.has_sent_all(1) && heard.has_sent_all(1) && linked.has_sent_all(1));
         [left, heard, unsent].into_iter().for_each(|row| row.leave(1, start, RESUME_TIME));
         rows[1].ask(0, 0, false, start + 5 * SECOND);
@@ -516,6 +571,22 @@ mod tests {
         assert_eq!(at(19), [true; 4]);
         assert_eq!(at(20), [false, true, true, true]);
         assert_eq!(at(25), [false, false, true, true]);
+    }
+
+    #[test]
+    fn a_drain_waits_for_a_caller_that_is_silent_and_only_its_last_links_word_ends_that() {
+        let (start, late) = (Instant::now(), Instant::now() + 5 * RESUME_TIME);
+        for word in [Word::Left, Word::Arrived] {
+            let mut row = begun();
+            row.end(Some(Trailers::default()), start);
+            row.ask(2, 0, false, start);
+            row.hear(2, Word::Promised);
+            row.leave(2, start, RESUME_TIME);
+            row.hear(1, word);
+            assert!(row.holds_up_a_drain(late));
+            [word, Word::Promised].into_iter().for_each(|word| row.hear(2, word));
+            assert!(!row.holds_up_a_drain(late));
+        }
     }
 
     #[test]

@@ -14,6 +14,7 @@ use quietmeter_protocol::Token;
 
 use super::row::{Part, Row};
 use super::shortcut::Tap;
+use super::waybills::{Leg, Word};
 use crate::limits::{
     CRAMPED_TAIL_BYTES, FREE_ROWS_SHARE, FREE_TAIL_BYTES, ROW_SHARDS, SENT_BYTES_SHARE, TAIL_BYTES,
 };
@@ -37,6 +38,8 @@ struct Shard {
 /// The memory of all rows of one kind.
 struct Room {
     used: AtomicUsize,
+    /// The part of that which rows in doubt took when they were last given overtime.
+    doubted: AtomicUsize,
     limit: AtomicUsize,
     /// What one tail may take at present.
     level: AtomicUsize,
@@ -57,6 +60,8 @@ struct Shared {
     tap: Weak<Tap>,
     /// When its shard will review it.
     review: Option<Instant>,
+    /// Its part of [`Room::doubted`].
+    doubted: usize,
 }
 
 /// The time by the runtime's clock, which tests can move.
@@ -67,7 +72,12 @@ pub fn now() -> Instant {
 impl Table {
     /// It has no limit until the first [`Self::fit`].
     pub fn new() -> Self {
-        let room = || Room { used: 0.into(), limit: usize::MAX.into(), level: TAIL_BYTES.into() };
+        let room = || Room {
+            used: 0.into(),
+            doubted: 0.into(),
+            limit: usize::MAX.into(),
+            level: TAIL_BYTES.into(),
+        };
         Self {
             sessions: Default::default(),
             shards: std::array::from_fn(|_| Mutex::default()),
@@ -98,7 +108,8 @@ impl Table {
         let room = self.rooms[usize::from(is_paid)].clone();
         room.used.fetch_add(row.memory(), Relaxed);
         let shared =
-            Shared { row, call: None, reader: None, tap: Weak::new(), review: None }.into();
+            Shared { row, call: None, reader: None, tap: Weak::new(), review: None, doubted: 0 }
+                .into();
         let entry = Arc::new(Entry { token, room, shared });
         entries.insert(token, entry.clone());
         Some(entry)
@@ -108,6 +119,12 @@ impl Table {
         let entry = self.shard(token).lock().entries.get(&token).cloned()?;
         entry.counted(&mut entry.shared.lock().row, Row::unpack);
         Some(entry)
+    }
+
+    /// As [`Row::hear`]. It leaves a packed row packed.
+    pub fn hear(&self, Leg { token, turn, .. }: Leg, word: Word) {
+        let entry = self.shard(token).lock().entries.get(&token).cloned();
+        entry.inspect(|it| it.change(|row| row.hear(turn, word)));
     }
 
     /// As [`Row::leave`], and sees to it that the row goes in time.
@@ -123,8 +140,9 @@ impl Table {
         self.shard(entry.token).lock().reviews.push(Reverse((at, entry.token.0)));
     }
 
-    /// Closes and drops the rows whose time is up by `then`, but for those that it `gives_overtime`.
-    pub fn expire(&self, then: Instant, gives_overtime: bool) {
+    /// Closes and drops the rows whose time is up by `then`, but for those that get overtime. Unless the
+    /// gateway `stays`, those are only the rows of callers that are cut off.
+    pub fn expire(&self, then: Instant, stays: bool) {
         let (mut gone, mut later) = (Vec::new(), Vec::new());
         for shard in &self.shards {
             let mut locked = shard.lock();
@@ -136,10 +154,7 @@ impl Table {
                 if shared.review != Some(at) {
                     continue;
                 }
-                let [used, room] = [&entry.room.used, &entry.room.limit].map(|it| it.load(Relaxed));
-                let overtime = shared.row.overtime(then, used, room).filter(|_| gives_overtime);
-                let goes_at =
-                    shared.row.goes_at().map(|at| overtime.filter(|_| at <= then).unwrap_or(at));
+                let goes_at = entry.review(&mut shared, then, stays);
                 shared.review = goes_at;
                 match goes_at {
                     Some(at) if at > then => later.push(Reverse((at, token))),
@@ -187,7 +202,7 @@ impl Table {
 
     /// Takes from the longest tails their oldest sent bytes, until the rest fits or is all owed.
     fn trim_paid_rows(&self) {
-        let Room { used, limit, level } = &*self.rooms[1];
+        let Room { used, limit, level, .. } = &*self.rooms[1];
         let limit = limit.load(Relaxed);
         if used.load(Relaxed) < limit / 8 * 7 {
             return level.store(TAIL_BYTES.min(2 * level.load(Relaxed) + 1024), Relaxed);
@@ -235,6 +250,11 @@ impl Table {
         self.each(|entry| _ = entry.close_if_lost());
     }
 
+    /// As [`Row::waive`].
+    pub fn waive_all(&self) {
+        self.each(|entry| entry.change(Row::waive));
+    }
+
     /// Whether any paid answer is still likely to be resumed.
     pub fn has_answers(&self) -> bool {
         let now = now();
@@ -265,9 +285,24 @@ fn level_for(mut sizes: Vec<usize>, excess: usize) -> usize {
 }
 
 impl Entry {
+    /// When the row goes, with any overtime, if it has no link.
+    fn review(&self, shared: &mut Shared, then: Instant, stays: bool) -> Option<Instant> {
+        let Room { used, doubted, limit, .. } = &*self.room;
+        doubted.fetch_sub(std::mem::take(&mut shared.doubted), Relaxed);
+        let (row, at) = (&shared.row, shared.row.goes_at()?);
+        let overtime = row.overtime(then, [used, doubted, limit].map(|it| it.load(Relaxed)));
+        let overtime = overtime.filter(|_| at <= then && (stays || row.is_cut_off()));
+        if overtime.is_some() && row.is_in_doubt() {
+            shared.doubted = row.memory();
+            doubted.fetch_add(shared.doubted, Relaxed);
+            self.change_locked(shared, Row::set_overdue);
+        }
+        overtime.or(Some(at))
+    }
+
     /// What the row's tail may take. Between two searches for room, long ones must not grow unchecked.
     pub fn allowance(&self, row: &Row) -> usize {
-        let Room { used, limit, level } = &*self.room;
+        let Room { used, limit, level, .. } = &*self.room;
         level.load(Relaxed).min(match row.is_paid {
             _ if used.load(Relaxed) / 9 * 8 > limit.load(Relaxed) => CRAMPED_TAIL_BYTES,
             true => TAIL_BYTES,
@@ -412,7 +447,9 @@ fn wait<T>(slot: &mut Option<Waker>, task: &Waker) -> Poll<T> {
 
 impl Drop for Entry {
     fn drop(&mut self) {
-        self.room.used.fetch_sub(self.shared.get_mut().row.memory(), Relaxed);
+        let Shared { row, doubted, .. } = self.shared.get_mut();
+        self.room.used.fetch_sub(row.memory(), Relaxed);
+        self.room.doubted.fetch_sub(*doubted, Relaxed);
     }
 }
 
@@ -644,10 +681,32 @@ mod tests {
     }
 
     #[test]
-    fn without_overtime_a_row_goes_half_a_minute_after_its_last_link_and_gives_all_its_memory_back()
+    fn rows_in_doubt_stay_in_half_of_a_room_that_others_have_filled() {
+        let table = Table::new();
+        let _running = row(&table, 199, 2 << 20, 0);
+        let deliver = |number: u8| {
+            let entry = row(&table, number, 16_000, 0);
+            let word = if number.is_multiple_of(2) { Word::Promised } else { Word::Arrived };
+            entry.write(|row| (row.end(Some(Trailers::default()), now()), row.hear(1, word)));
+            table.leave(&entry, 1, RESUME_TIME);
+            entry
+        };
+        let rows = Vec::from_iter((0..100).map(deliver));
+        table.rooms[1].limit.store(40 * rows[0].look(Row::memory), Relaxed);
+        (1..20).for_each(|step| table.expire(now() + step * RESUME_TIME, true));
+        let kept =
+            |first: usize| rows[first..].iter().step_by(2).filter(|it| !it.look(Row::is_closed));
+        assert_eq!([0, 1].map(|first| kept(first).count()), [20, 0]);
+        table.expire(now() + STALL_TIME, true);
+        assert_eq!(table.rooms[1].doubted.load(Relaxed), 0);
+    }
+
+    #[test]
+    fn in_a_drain_a_row_goes_half_a_minute_after_its_caller_has_left_and_gives_all_its_memory_back()
     {
         let (table, second) = (Table::new(), Duration::from_secs(1));
         let (rows, before) = ([0, 1, 2].map(|number| row(&table, number, 999, 0)), now());
+        rows.iter().for_each(|it| it.write(|row| row.hear(1, Word::Left)));
         rows[..2].iter().for_each(|it| table.leave(it, 1, RESUME_TIME));
         table.leave(&rows[2], 1, STALL_TIME);
         table.expire(before + RESUME_TIME - second, false);
@@ -656,6 +715,7 @@ mod tests {
         assert!(
             !can_resume(&rows[0], 2, 0) && can_resume(&rows[1], 3, 0) && can_resume(&rows[2], 3, 0)
         );
+        rows.iter().for_each(|it| it.write(|row| row.hear(3, Word::Left)));
         rows.into_iter().for_each(|it| table.leave(&it, 3, RESUME_TIME));
         table.expire(now() + RESUME_TIME, false);
         assert!(!table.has_answers() && table.memory() == 0);

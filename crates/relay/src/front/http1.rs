@@ -3,7 +3,6 @@
 use std::io::Cursor;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
 
 use bytes::Bytes;
@@ -14,13 +13,14 @@ use hyper::server::conn::http1::Builder;
 use hyper_util::rt::TokioIo;
 use quietmeter_protocol::STALL_TIME;
 use tokio::io::AsyncReadExt;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use super::{Exchange, Header, Session};
 use crate::limits;
 use crate::link::Socket;
+use crate::waybills::Consignment;
 
 pub async fn serve(
     session: Arc<Session>,
@@ -32,16 +32,18 @@ pub async fn serve(
     if !buffers.grow_to(limits::HTTP1_BYTES).await {
         return;
     }
-    let requests = AtomicU64::new(0);
+    // Counts the requests, and then a close in good order. Each shows that the last reply has arrived.
+    let signs = watch::Sender::new(0u64);
+    let count = || signs.send_modify(|it| *it += 1);
     let service = hyper::service::service_fn(|request: Request<Incoming>| {
-        requests.fetch_add(1, Relaxed);
+        count();
         let (head, body) = request.into_parts();
         let text =
             |name| head.headers.get(name).and_then(|it| it.to_str().ok()).unwrap_or_default();
         let target = head.uri.path_and_query().map_or("", |it| it.as_str());
         let errand = session.route(head.method.as_str(), target, text);
         let ((begin, begun), (pieces, piped)) = (oneshot::channel(), mpsc::channel(1));
-        session.begin(errand, Plain { body, begin: Some(begin), pieces });
+        session.begin(errand, Plain { body, begin: Some(begin), pieces, signs: signs.subscribe() });
         let reply = Piped { pieces: piped, has_ended: false };
         async {
             session.unless_flooding().await;
@@ -55,14 +57,14 @@ pub async fn serve(
     let mut connection = pin!(settings.serve_connection(socket, service));
 
     let idleness = async {
-        let mut seen = None;
-        while seen.replace(requests.load(Relaxed)) != Some(requests.load(Relaxed)) {
+        let (mut seen, so_far) = (None, || *signs.borrow());
+        while seen.replace(so_far()) != Some(so_far()) {
             sleep(limits::CALLERS.idle).await;
         }
     };
     tokio::select! {
         biased;
-        _ = connection.as_mut() => return,
+        ended = connection.as_mut() => return ended.map_or((), |()| count()),
         _ = stop.run_until_cancelled(idleness) => connection.as_mut().graceful_shutdown(),
     }
     // The library has no limit for a caller that takes no bytes.
@@ -80,6 +82,7 @@ struct Plain {
     begin: Option<oneshot::Sender<Response<()>>>,
     /// Each with whether it is the last.
     pieces: mpsc::Sender<(Bytes, bool)>,
+    signs: watch::Receiver<u64>,
 }
 
 impl Exchange for Plain {
@@ -109,6 +112,15 @@ impl Exchange for Plain {
     ) -> Option<()> {
         let sending = self.pieces.send((Bytes::from_owner(piece), is_last));
         timeout(STALL_TIME, sending).await.ok()?.ok()
+    }
+
+    fn confirm(&mut self, consignment: Consignment) {
+        let mut signs = self.signs.clone();
+        tokio::spawn(async move {
+            if let Ok(Ok(())) = timeout(limits::UNCONFIRMED_REPLY_TIME, signs.changed()).await {
+                consignment.arrived();
+            }
+        });
     }
 }
 

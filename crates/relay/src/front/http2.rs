@@ -14,6 +14,7 @@ use super::{Exchange, Header, Session};
 use crate::limits;
 use crate::link::Socket;
 use crate::shares::Memory;
+use crate::waybills::Consignment;
 
 pub async fn serve(
     session: Arc<Session>,
@@ -100,5 +101,9 @@ impl Exchange for Multiplexed {
             timeout(STALL_TIME, self.stream.room(rest.len())).await.ok()?;
         }
         Some(())
+    }
+
+    fn confirm(&mut self, consignment: Consignment) {
+        self.stream.once_handed_over(|| consignment.arrived());
     }
 }

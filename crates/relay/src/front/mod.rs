@@ -27,6 +27,7 @@ use crate::gateways::Wish;
 use crate::link::Socket;
 use crate::refusal::{NO_STORE, Page, Refusal};
 use crate::shares::{Caller, Holder, Resource};
+use crate::waybills::Consignment;
 use crate::{Certificate, Relay, call, limits};
 
 /// No method of HTTP/1.1 is called so.
@@ -53,6 +54,9 @@ pub trait Exchange: Send {
         piece: impl AsRef<[u8]> + Send + 'static,
         is_last: bool,
     ) -> impl Future<Output = Option<()>> + Send;
+
+    /// After the last piece: has `consignment` told once the caller shows that it has read all.
+    fn confirm(&mut self, consignment: Consignment);
 }
 
 /// Accepts until `shutdown`, and then waits for running calls.
@@ -247,9 +251,7 @@ impl Session {
             }
             Ok(Errand::Carry(wish)) => {
                 self.relay.calls.increment(1);
-                match call::carry(&self.relay.gateways, &self.caller, &holder, wish, &mut exchange)
-                    .await
-                {
+                match call::carry(&self.relay, &self.caller, &holder, wish, &mut exchange).await {
                     Ok(()) => return,
                     Err(refusal) => refusal.into(),
                 }
