@@ -26,7 +26,8 @@ pub type ProxyId = u64;
 pub struct Visit {
     pub proxy: ProxyId,
     pub number: u64,
-    /// The app may outlive that proxy, and repeat its request at another.
+    /// The app may outlive that proxy, and repeat at another what this one has told it is lost. Any app
+    /// may repeat a call that was still open when its proxy went.
     pub has_heirs: bool,
 }
 
@@ -339,11 +340,12 @@ impl Entry {
             }
             None => {}
         }
+        let may_return = is_running || visit.has_heirs || self.app == App::Waiting(visit);
         if !is_running {
             let is_lost = matches!(self.effect(), Effect::Refuse(_));
             self.app = App::Orphan { since: now, is_lost };
         }
-        (is_running || visit.has_heirs) && self.matters()
+        may_return && self.matters()
     }
 }
 
@@ -378,7 +380,7 @@ mod tests {
     fn an_orphan_lasts_ten_minutes_from_when_it_is_seen_or_the_machine_starts_again() {
         let ((mut once, roll), seen) = (paying(1, true), 1000 * TEN_MINUTES);
         once.handle(seen, Input::Roll { proxy: 1, roll, is_running: false });
-        assert!(pays(&once, seen, asker(0, 2, false)), "no app comes back to a random port");
+        assert!(pays(&once, seen, asker(0, 2, false)), "only an heir takes it over");
         for start in [seen, 5] {
             once.handle(start, Input::Tick);
             assert!(!pays(&once, start + TEN_MINUTES - 1, asker(0, 2, true)));
@@ -432,13 +434,20 @@ mod tests {
         assert!(pays(&once, 0, asker(0, 2, true)), "a new call is refused");
     }
 
-    /// A known issue.
     #[test]
-    #[should_panic(expected = "it is paid for twice")]
     fn a_repeat_of_a_call_whose_run_was_killed_is_not_paid_for() {
         let (mut once, roll) = paying(1, false);
         once.handle(0, Input::Roll { proxy: 1, roll, is_running: false });
-        assert!(!pays(&once, 0, asker(0, 2, false)), "it is paid for twice");
+        assert!(!pays(&once, 0, asker(0, 2, true)), "it is paid for twice");
+    }
+
+    /// A known issue.
+    #[test]
+    #[should_panic(expected = "it is paid for twice")]
+    fn a_repeat_of_the_oldest_of_too_many_lost_calls_is_not_paid_for() {
+        let (mut once, roll) = paying(limits::LOST_CALLS as u64 + 1, true);
+        once.handle(0, Input::Roll { proxy: 1, roll, is_running: false });
+        assert!(!pays(&once, 0, asker(0, 2, true)), "it is paid for twice");
     }
 
     #[test]

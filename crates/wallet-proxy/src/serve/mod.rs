@@ -98,9 +98,8 @@ impl Proxy {
         }
         found.sort_by_key(SocketAddr::is_ipv6);
         let listener = TcpListener::bind(&found[..]).await.map_err(|cause| bad(&cause))?;
-        // No app can come back to a port that the system picks. Free calls need no sound state.
-        let may_return = found.iter().all(|address| address.port() != 0);
-        let host = Host::new(&wallet, may_return, true);
+        let host = Host::new(&wallet, true, true);
+        // Free calls need no sound state.
         let _ = host.take_over().await.inspect_err(|cause| wallet.options().say(cause));
         let handler = Handler { desk: Desk::new(&wallet, host), wallet, guard, payers };
         Ok(Self { listener, handler: Arc::new(handler) })
@@ -111,7 +110,7 @@ impl Proxy {
     pub(crate) fn serve_one_app(&mut self) {
         let handler = Arc::get_mut(&mut self.handler).expect("it is not yet running");
         handler.guard.admits_own_user = true;
-        handler.desk.host = Host::new(&handler.wallet, false, false);
+        handler.desk.host = Host::new(&handler.wallet, true, false);
     }
 
     pub fn address(&self) -> SocketAddr {
