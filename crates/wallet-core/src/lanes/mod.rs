@@ -599,6 +599,11 @@ impl Lanes {
         self.lanes.get(&lane_of(ticket)).is_some_and(|lane| lane.ticket == ticket)
     }
 
+    /// Whether someone else may yet send a spend of `ticket`.
+    pub fn is_promised(&self, ticket: TicketId, scene: &Scene) -> bool {
+        self.lanes.get(&lane_of(ticket)).is_some_and(|lane| lane.is_promised(scene))
+    }
+
     pub fn contains(&self, id: LaneId) -> bool {
         self.lanes.contains_key(&id)
     }

@@ -331,6 +331,11 @@ impl Purses {
         self.lanes.find(ticket).is_some_and(|key| self.lanes[key].open_calls().next().is_some())
     }
 
+    /// Whether someone else may yet send a spend of `ticket`.
+    pub fn is_promised(&self, ticket: TicketId) -> bool {
+        self.lanes.find(ticket).is_some_and(|key| self.lanes[key].is_promised())
+    }
+
     /// The next ticket of each lane.
     pub fn tickets(&self) -> impl Iterator<Item = TicketId> {
         self.lanes.iter().map(|(_, lane)| lane.ticket())

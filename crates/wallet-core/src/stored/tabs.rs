@@ -3,7 +3,7 @@
 //! A reserve is entered in the write that saves its spend, and a charge in the one that saves its refund ticket. So no
 //! crash lets a caller past its cap.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use quietmeter_credit::TicketId;
 use quietmeter_protocol::{Money, Salt};
@@ -42,6 +42,11 @@ impl Tabs {
 
     pub fn reserved(&self, name: &str) -> u64 {
         self.0.get(name).map_or(0, Tab::reserved)
+    }
+
+    /// Those whose spends can still be charged to this caller.
+    pub fn open_tickets(&self, name: &str) -> BTreeSet<TicketId> {
+        self.0.get(name).iter().flat_map(|tab| &tab.open).map(|it| it.0).collect()
     }
 
     /// Enters a spend with its reserve, unless that could take the caller's charges over `cap`.

@@ -5,6 +5,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use quietmeter_credit::TicketId;
+use quietmeter_protocol::api::Code;
 use quietmeter_protocol::{Claim, Money};
 use quietmeter_wallet_core::elapsed;
 use quietmeter_wallet_core::error::{Error, Result};
@@ -13,6 +14,11 @@ use quietmeter_wallet_core::purses::Goal;
 use quietmeter_wallet_core::stored::State;
 
 use super::caps::at_most;
+use super::deliver::Outcome;
+use super::jobs;
+use super::money::Held;
+use super::once::close;
+use super::patience::Patience;
 use crate::clock::now;
 use crate::limits;
 use crate::notes::{device, goals};
@@ -68,7 +74,10 @@ impl Room {
         }
         let renew = |at| Some(now()).filter(|now| elapsed(at, *now) > limits::LOOK_AGAIN);
         match tidied_at.fetch_update(Relaxed, Relaxed, renew) {
-            Ok(_) => tidy(wallet).await?,
+            Ok(_) => {
+                tidy(wallet).await?;
+                take_one_back(wallet, name).await?;
+            }
             Err(_) => sleep(limits::POLL).await,
         }
         Ok(None)
@@ -93,6 +102,29 @@ impl Drop for Room {
     fn drop(&mut self) {
         self.give_up();
     }
+}
+
+/// Cancels one of the caller's spends that nobody attends to. Ignoring it will not do, since a relay may still
+/// deliver it.
+async fn take_one_back(wallet: &Wallet, name: &str) -> Result<()> {
+    let state = wallet.home.state.snapshot().await?;
+    let mut tickets = state.history.tabs.open_tickets(name);
+    let scene = jobs::scene(wallet, &state, Money::ZERO);
+    tickets.retain(|it| !state.lanes.is_promised(*it, &scene));
+    for purses in device::saved(&wallet.home, &state)? {
+        tickets.retain(|it| !purses.is_promised(*it));
+    }
+    for ticket in tickets {
+        if let Some(mut held) = Held::of_ticket(wallet, ticket).await? {
+            return match close(wallet, &mut held, &mut Patience::default()).await {
+                // Its call is running, and will end.
+                Outcome::Failed(Error::Unsettled, _) => Ok(()),
+                Outcome::Failed(cause, _) if cause.code() != Some(Code::InProgress) => Err(cause),
+                _ => Ok(()),
+            };
+        }
+    }
+    Ok(())
 }
 
 /// Collects the spends that nobody attends to, and forgets those that can no longer be charged.
