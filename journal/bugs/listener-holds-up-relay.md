@@ -1,10 +1,12 @@
-# An idle stream holds a stopping relay for ten minutes
+# An idle listener held a stopping relay up
 
-A model that tested 0.4.0 left it as a lead. It is open, and `listener-holds-up-relay` is expected to fail.
+Script: `listener-holds-up-relay`, by a model.
 
-**How it showed.** With one idle MCP client, the only relay was still there 40 s after SIGTERM, and took no call. The tester also saw four failed calls charged, which was not tried again.
+**How it showed.** With one idle MCP client or socket, a relay took ten minutes to stop, and took no call meanwhile.
 
-**Cause.** A relay cannot tell a stream that has no end from a long call.
+**Cause.** It could not tell a stream with no end from a running call.
 
-**Options.** Neither was built. The relay could cut silent streams, or those that a gateway marks. But if it is the only one and stays away, that loses paid results which arrive today, and a mark shows it a reply's kind.
-Better, the wallet would notice the drain, and move the stream to another relay or end it once it awaits nothing.
+**Fix.** The gateway marks, outside the seal, each event stream that can be resumed and that no payment waits for. A relay that stops cuts those once its other calls have ended, and wallets resume them.
+It does not reset them at the gateway, which would take that for the caller's leaving.
+
+**Rejected.** The wallet could move its streams when it sees the relay's `GOAWAY`, but browsers do not show that, and released wallets do not look. Cutting every stream would risk paid answers at a relay that stops for good.

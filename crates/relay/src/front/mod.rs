@@ -59,7 +59,7 @@ pub trait Exchange: Send {
     fn confirm(&mut self, consignment: Consignment);
 }
 
-/// Accepts until `shutdown`, and then waits for running calls.
+/// Accepts until `shutdown`, and then waits for running calls. Endless streams are cut after the last of those.
 pub async fn serve(
     listener: TcpListener,
     tls: Option<Certificate>,
@@ -94,6 +94,7 @@ pub async fn serve(
     }
     drop(listener);
     tasks.close();
+    relay.finite.close();
     if timeout(limits::DRAIN_TIME, tasks.wait()).await.is_err() {
         tracing::warn!("stopping with calls still running");
     }
