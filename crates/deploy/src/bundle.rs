@@ -387,7 +387,7 @@ impl Bundle {
         self.directory.join(GATEWAYS)
     }
 
-    /// The other gateways, in a gateway's bundle. One from 0.3.1 names none.
+    /// The gateways, in a gateway's bundle. One from 0.4.0 leaves itself out, and one from 0.3.1 names none.
     pub fn gateways(&self) -> Result<Vec<Peer>> {
         let path = self.gateways_path();
         let read = || files::parse_toml::<Gateways>(&files::read_text(&path)?, &path);

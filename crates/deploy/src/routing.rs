@@ -91,6 +91,9 @@ fn nginx_http(region: &str, gateways: &[&Node]) -> String {
          {choices}    default $quietmeter_sealed;\n}}\n\n\
          # A relay names the sector of a sealed call, and a wallet that of a free one or a resume.\n\
          map $http_quietmeter_sector $quietmeter_sealed {{\n{sealed}    default quietmeter_any;\n}}\n\n\
+         # nginx drops trailers. A wallet fetches its refund ticket instead, and so pays only for an answer\n\
+         # that has left its gateway. Any other caller's TE is dropped, and it gets the ticket in a header.\n\
+         map $http_quietmeter_ticket $quietmeter_te {{\n    last $http_te;\n    default \"\";\n}}\n\n\
          # The spends that nginx would otherwise send a second time.\n\
          map \"$request_method:$http_authorization\" $quietmeter_once {{\n    \
          \"~^(POST|PATCH):\" 0;\n    \"~*^[^:]+:quietmeter \" 1;\n    default 0;\n}}\n{upstreams}"

@@ -66,7 +66,7 @@ pub struct Config {
     pub relays: watch::Receiver<Option<Bytes>>,
     /// A call goes to the first pool that takes it, and otherwise to the last.
     pub backends: Vec<BackendPool>,
-    /// The other gateways, at the addresses that callers use. A resumed answer may pass through any.
+    /// All gateways, at the addresses that callers use. A resumed answer may pass through any.
     pub peers: watch::Receiver<Vec<Peer>>,
     pub credentials: Credentials,
     pub ledger: LedgerClient,

@@ -36,9 +36,10 @@ impl Draft {
             upstream = Some(Upstream { gateways, spares, ca });
         }
         if node.role == NodeRole::Gateway {
-            let others = topology.with_role(NodeRole::Gateway).filter(|it| it.name != node.name);
+            // Its own address is where it finds other machines that run this bundle.
+            let all = topology.with_role(NodeRole::Gateway);
             put(
-                toml::to_string(&Gateways { gateways: others.map(Node::peer).collect() })?.into(),
+                toml::to_string(&Gateways { gateways: all.map(Node::peer).collect() })?.into(),
                 GATEWAYS,
             );
         }

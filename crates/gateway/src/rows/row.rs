@@ -339,11 +339,9 @@ impl Row {
     /// that stay so take `doubted`. Its caller may be cut off, and then cannot ask (A2, A6).
     pub fn overtime(&self, now: Instant, [used, doubted, room]: [usize; 3]) -> Option<Instant> {
         let Link::Lost { latest, .. } = self.link else { return None };
-        let is_worth_it = match &self.end {
-            // A stream that was settled as it began, as a session is, may never end.
-            None if self.is_events && self.head().is_some_and(|it| it.ticket.is_some()) => false,
-            _ if self.is_in_doubt() => used < room || doubted < room / DOUBTED_ROOM_SHARE,
-            _ => used + SPARE_ROW_WEIGHT * self.memory() < room / SPARE_ROOM_SHARE,
+        let is_worth_it = match self.is_in_doubt() {
+            true => used < room || doubted < room / DOUBTED_ROOM_SHARE,
+            false => used + SPARE_ROW_WEIGHT * self.memory() < room / SPARE_ROOM_SHARE,
         };
         (self.is_paid && !self.is_closed && is_worth_it && now < latest)
             .then(|| latest.min(now + RESUME_TIME))

@@ -8,9 +8,11 @@ use http_body_util::BodyExt;
 use hyper::body::Incoming;
 use quietmeter_gateway::{Backend, BackendPool, PublicTls};
 use quietmeter_ledger_client::Peer;
-use quietmeter_protocol::api::{AWAIT_PATH, GATEWAY_HEADER, RESUME_HEADER, RESUME_PATH, STOP_PATH};
+use quietmeter_protocol::api::{
+    AWAIT_PATH, GATEWAY_HEADER, RESUME_HEADER, RESUME_PATH, SEALED_PATH, STOP_PATH,
+};
 use quietmeter_protocol::{GatewayName, RESUME_TIME, Resume, Token};
-use quietmeter_seal::{Part, ReplyReader};
+use quietmeter_seal::{Part, ReplyReader, SealingKey};
 use quietmeter_testkit::{eventually, until};
 use quietmeter_transport::{Identity, Protocol, Role};
 use serde_json::json;
@@ -19,7 +21,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use crate::client::{CHAT, Call, Reply, connect_with_tls, send_raw};
 use crate::rig::{BACKEND_KEY, BASE_FEE, Node, Rig, soon};
 use crate::script::{STREAM_HEAD, Stage, ending, ok, token};
-use crate::sealed::{Link, open, whole};
+use crate::sealed::{Link, open, seal, whole};
 
 /// The requests about one call.
 struct Turns(Resume);
@@ -55,6 +57,14 @@ async fn beside(rig: &Rig, owner: &Node) -> Node {
     let ask = unknown.next(RESUME_PATH, 0);
     until("they are linked", async || ask.to(&other).await.refusal() == "410 answer_gone").await;
     other
+}
+
+/// `call` as a relay that is a plain proxy passes it on.
+fn in_http1(key: &SealingKey, call: &Call) -> Vec<u8> {
+    let (body, _) = seal(key, call);
+    let head =
+        format!("POST {SEALED_PATH} HTTP/1.1\r\nhost: a\r\ncontent-length: {}\r\n\r\n", body.len());
+    [head.as_bytes(), &body].concat()
 }
 
 /// The first bytes of a body, or all that come before its break.
@@ -212,15 +222,18 @@ async fn a_call_is_settled_only_once_its_answer_has_left_the_gateway() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_stop_ends_a_call_at_once_and_a_bare_hang_up_leaves_it_to_be_resumed() {
+async fn a_stop_ends_a_call_at_once_and_a_close_after_half_a_minute_but_a_relays_death_does_not() {
     let (rig, gateway) = Rig::start().await;
     let other = beside(&rig, &gateway).await;
-    let [(stopped, mut turns), (left, mut late)] = [(); 2].map(|()| {
+    let [(stopped, mut turns), (closed, mut back), (left, mut late)] = [(); 3].map(|()| {
         Turns::of(&rig, &gateway, Call::model("/v1/messages", "[sim tokens=99 pace=3s]", true))
     });
-    let replies = join_all([stopped.begin(&gateway), left.begin(&gateway)]).await;
+    let replies = join_all([stopped.begin(&gateway), closed.begin(&gateway)]).await;
+    let mut relay = send_raw(&gateway, "").await;
+    relay.write_all(&in_http1(&Link::to(&gateway).await.key(&rig).await, &left)).await.unwrap();
+    soon(relay.read_u8()).await.unwrap();
     let began = Instant::now();
-    drop(replies);
+    drop((replies, relay));
     let stop = turns.nameless(Call::post(STOP_PATH, ""));
     let reply =
         eventually("a ticket", async || Some(stop.to(&other).await).filter(|it| it.status != 409))
@@ -228,9 +241,11 @@ async fn a_stop_ends_a_call_at_once_and_a_bare_hang_up_leaves_it_to_be_resumed()
     assert!(rig.charge(&reply) >= BASE_FEE);
     assert_eq!(stop.to(&gateway).await.ticket(), rig.refund(&other, &stopped).await.ticket());
     assert_eq!(turns.next(RESUME_PATH, 0).to(&other).await.refusal(), "410 answer_gone");
-    rig.until_open(1).await;
+    rig.until_open(2).await;
     tokio::time::sleep((RESUME_TIME * 4 / 3).saturating_sub(began.elapsed())).await;
     assert_eq!(rig.backend_count("open").await, 1);
+    let mut paid_for = back.next(RESUME_PATH, 0).begin(&other).await;
+    assert!(first(usize::MAX, paid_for.body_mut()).await.contains("text_delta"));
     let mut resumed = late.next(RESUME_PATH, 0).begin(&other).await;
     assert!(resumed.status() == 200 && first(99, resumed.body_mut()).await.len() == 99);
     late.next(STOP_PATH, 0).to(&other).await;

@@ -115,7 +115,7 @@ impl Link {
     }
 }
 
-fn seal(key: &SealingKey, call: &Call) -> (Vec<u8>, ReplyReader) {
+pub fn seal(key: &SealingKey, call: &Call) -> (Vec<u8>, ReplyReader) {
     let headers = call.headers.iter().map(|(name, value)| (*name, value.as_bytes()));
     key.seal(call.method, &call.target, headers, call.body.as_bytes())
 }

@@ -136,8 +136,10 @@ async fn nginx_routes_by_sector_and_changes_nothing_but_who_is_calling() -> Resu
     };
     let (largest, before) = (vec![b'7'; 32 << 20], calls().await?);
     let mut echo = wallet.call(&Request::post("/echo?a=%2f//../b+c", largest.clone())?).await?;
-    assert_eq!(calls().await?, before + 1, "the refund ticket comes in the head");
+    assert_eq!(calls().await?, before, "a gateway that died now would keep the charge");
     assert!(echo.bytes().await? == largest, "the answer has status {}", echo.status);
+    echo.receipt().await?;
+    assert_eq!(calls().await?, before + 1, "the refund ticket is fetched");
     let too_large = post(&nginx.url, &"7".repeat(33 << 20), &[]).await?;
     assert_eq!(fetch::refusal(&too_large), Some(Code::TooLarge));
 

@@ -34,7 +34,7 @@ async fn calls_of_different_clients_reach_a_gateway_alike() {
         let headers = format!("{:?}", arrival.request.headers());
         assert_eq!(
             headers,
-            r#"{"content-type": "message/ohttp-chunked-req", "incremental": "?1"}"#
+            r#"{"content-type": "message/ohttp-chunked-req", "incremental": "?1", "quietmeter-waybill": "?1"}"#
         );
         let body = arrival.request.body_mut();
         assert!(body.data().await.unwrap().unwrap() == "sealed" && body.is_end_stream());
