@@ -12,5 +12,7 @@ from the reply's head until its last byte, which also covers an eviction or a cr
 
 **With TLS.** A close without `close_notify` was at first left to end such a body, since common servers close so after every whole reply. `cut-tls-reply-looks-whole`, by a model, then showed half a table as a paid 200.
 Such a close is now a break, unless the body shows its own end, as JSON, JSON-RPC and a model's stream do. The cost is that those servers must give any other reply a length or chunks.
+`whole-tls-reply-fails` shows that cost, and cannot be mended beside the other: a server that has finished and one that is killed send the same records and the same close. Learning from health checks which servers never end their TLS would not help,
+since a cut reply of just those servers would look whole again.
 
 **Tests.** `a_reply_that_is_cut_never_ends_as_a_whole_one_does` and `a_stream_that_is_answered_with_204_has_its_ticket_in_the_head_and_no_body`. The fix costs two system calls for a reply in HTTP/1.0.

@@ -389,6 +389,15 @@ fn a_paid_call_that_may_have_run_waits_ten_minutes_for_an_outage_to_end() {
     }
 }
 
+/// A known issue, which is the price of that wait.
+#[test]
+#[should_panic(expected = "it waits on")]
+fn a_call_whose_only_relay_is_silent_fails_within_two_minutes() {
+    let mut silent = begun(Kind::Paid, 1);
+    silent.set_mute(1, true, 0);
+    assert!(given_up(silent, None, Fate::Unknown).is_some_and(|it| it <= 120), "it waits on");
+}
+
 #[test]
 fn offers_go_on_once_a_try_has_reached_a_gateway() {
     let (last_offer, _) = outage(Some(Word::Nothing), 20_000);
