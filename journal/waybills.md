@@ -47,7 +47,7 @@ Failing early and keeping the answer for the app's repeat was weighed and not bu
 ## What it costs
 
 - A ping to the wallet for each sealed reply, 96 bytes more in its head, and up to four small requests a second from each relay. Speed was not measured.
-- A gateway that stops stays for up to ten minutes if a caller is silent, or a relay has died with its reports.
+- A gateway that stops stays for up to ten minutes if a caller is silent, or a relay has died with its reports or has no other gateway to give them to.
 - A relay learns which replies are sessions or listeners at their start, where it saw that only from their length.
 - An event stream at one price holds its reserve for up to ten minutes.
 - A wallet that calls directly through nginx looks up the refund of each reply that is no model's stream.

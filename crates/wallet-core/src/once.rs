@@ -380,7 +380,7 @@ mod tests {
     fn an_orphan_lasts_ten_minutes_from_when_it_is_seen_or_the_machine_starts_again() {
         let ((mut once, roll), seen) = (paying(1, true), 1000 * TEN_MINUTES);
         once.handle(seen, Input::Roll { proxy: 1, roll, is_running: false });
-        assert!(pays(&once, seen, asker(0, 2, false)), "only an heir takes it over");
+        assert!(pays(&once, seen, asker(0, 2, false)), "no app comes back to a random port");
         for start in [seen, 5] {
             once.handle(start, Input::Tick);
             assert!(!pays(&once, start + TEN_MINUTES - 1, asker(0, 2, true)));

@@ -98,8 +98,9 @@ impl Proxy {
         }
         found.sort_by_key(SocketAddr::is_ipv6);
         let listener = TcpListener::bind(&found[..]).await.map_err(|cause| bad(&cause))?;
-        let host = Host::new(&wallet, true, true);
-        // Free calls need no sound state.
+        // No app can come back to a port that the system picks. Free calls need no sound state.
+        let may_return = found.iter().all(|address| address.port() != 0);
+        let host = Host::new(&wallet, may_return, true);
         let _ = host.take_over().await.inspect_err(|cause| wallet.options().say(cause));
         let handler = Handler { desk: Desk::new(&wallet, host), wallet, guard, payers };
         Ok(Self { listener, handler: Arc::new(handler) })
