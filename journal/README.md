@@ -173,6 +173,7 @@ Each was written at the time, so its figures are of that day's build. The [manua
 - [What their fixes cost a call](cost-of-fixes.md), timed for all together.
 - [A panic ends one call](confined-panics.md), and not its gateway.
 - [Settling after delivery](settling-after-delivery.md), so that a lost answer is not charged.
+- [Waybills](waybills.md), by which a gateway knows which answers to keep.
 - [An expected failure must fail for its reason](expected-failures.md).
 - [How a socket ends](finishing.md). It finishes the work that it has charged for.
 - [Knowing an MCP call again without remembering it](mcp-marks.md).

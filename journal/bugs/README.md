@@ -22,6 +22,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [The shipped balancer dropped paid replies and listed headers](balancer-drops-listed-header.md)
 - [A ledger that had gone back moved money before it met a witness that knew](blank-witness-ends-the-hearing.md)
 - [A stalled log reader hung calls](blocked-stderr-hangs-calls.md)
+- [A busy gateway forgot answers that were in flight](busy-gateway-forgets-answer.md)
 - [A busy backend or a slow caller was cut off long before the stated limit](busy-http2-backend.md)
 - [A backend that said it was busy was paid for the prompt](busy-notice-charged-for-prompt.md)
 - [Reported tokens were billed twice](cache-billed-twice.md)
@@ -46,6 +47,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A damaged proving key left no page at all](damaged-key-cache-shuts-page.md)
 - [Setting the date gave the package a new daily cap](date-resets-packages-daily-cap.md)
 - [A reply that an orderly close had cut looked whole](dead-backend-stream-ends-well.md)
+- [A cut event stream at one price stayed charged](dead-gateway-keeps-charge-of-feed.md)
 - [A dead gateway's download stayed charged](dead-gateway-keeps-charge.md)
 - [A killed gateway loses a paid result on MCP's older transport](dead-listener-loses-tool-result.md)
 - [A dead shard was a final error behind a relay](dead-shard-final-error.md)
@@ -110,6 +112,8 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [Invisible characters made a second payout, and split a recovery word](invisible-marks.md)
 - [A pause for unsteady keys looked like a final error](key-breaks-look-final.md)
 - [A caller could read the backend's key](key-shows-in-pieces.md)
+- [A repeat after a kill of `wallet run` was paid for](killed-run-pays-twice.md)
+- [A killed wallet paid for its whole stream](killed-wallet-pays-for-whole-stream.md)
 - [LangChain and viem repeated a lost call unrecognised](langchain-retry-pays-twice.md)
 - [A large request aborted a gateway that could start no thread](large-request-needs-a-thread.md)
 - [A ledger node on a narrow link never got a large entry](large-request-strands-ledger-node.md)
@@ -124,6 +128,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A few restarts of the ledger stopped every running wallet](ledger-restarts-stop-wallets.md)
 - [A ledger that was put back from snapshots forked in silence](ledger-snapshots-lose-deposits.md)
 - [Four suspects in the wallet's files](linked-state-has-no-locks.md)
+- [An idle listener held a stopping relay up](listener-holds-up-relay.md)
 - [An idle stream holds a stopping relay for ten minutes](listener-holds-up-relay.md)
 - [A wallet with no copy showed too much, and listed money as found again](lone-wallets-books.md)
 - [Headers that were too long looked like an outage](long-head-looks-like-outage.md)
@@ -170,6 +175,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [An open socket stalled its wallet after a rotation](open-socket-stalls-crossing.md)
 - [Ordinary requests were refused for their characters](ordinary-characters-refused.md)
 - [Another API's request was taken for a model's](other-api-taken-for-model.md)
+- [A capped token hung after an outage](outage-hangs-capped-token.md)
 - [An outage of 40 s lost a paid answer](outage-loses-paid-answer.md)
 - [An outage of over 30 s loses a paid Realtime response](outage-loses-realtime-response.md)
 - [In an outage, calls took minutes to fail](outage-queues-calls.md)
@@ -291,6 +297,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A gateway opened a session for a caller that had left](session-opens-for-nobody.md)
 - [A stream could not be resumed without a session](sessionless-resume-loses-result.md)
 - [A page's seventh call failed where it used to wait](seventh-call-fails-in-browser.md)
+- [Two machines with one bundle lost a paid answer](shared-bundle-loses-paid-answer.md)
 - [A cut of one second lost a paid batch](short-cut-loses-batch.md)
 - [A cut of 3.5 s cost a gateway its running calls' charges](short-cut-makes-calls-free.md)
 - [`wallet run` with a short command never renewed](short-run-never-renews.md)
@@ -313,6 +320,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A stale spend was told that its ticket was unspent, after a later proof had spent it](spent-ticket-called-unspent.md)
 - [A copy of the operator's directory took a reissued node for revoked](stale-list-of-certificates.md)
 - [Store nodes that had been down ended the wait for a witness](stale-witness-ends-the-hearing.md)
+- [A stalled gateway gives its running calls away](stalled-gateway-gives-call-away.md)
 - [A stalled HTTP/2 backend used up a gateway's descriptors](stalled-http2-backend-uses-up-descriptors.md)
 - [`status` and `node` went by the topology where the ledger knows better](status-dead-member.md)
 - [`status` was healthy while calls were refused, or an audit had failed](status-healthy-on-full-disks.md)
@@ -326,6 +334,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A store node exited on a passing disk fault](store-exits-when-volume-drops-out.md)
 - [One message from a store node expired all credit, or spoilt every later restore](store-sets-epoch.md)
 - [Stored amounts pair one wallet's calls](stored-amounts-pair-calls.md). Not wholly fixed
+- [A stored prompt's tools ran twice](stored-prompts-tool-runs-twice.md)
 - [A flood of HTTP/2 streams took a gateway past its memory](streams-outgrow-their-count.md)
 - [A replaced store process came back and ousted its replacement](superseded-store-fights-back.md)
 - [A suspended call kept its lane](suspended-call-blocks-wallet.md)
