@@ -25,6 +25,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A busy gateway forgot answers that were in flight](busy-gateway-forgets-answer.md)
 - [A busy backend or a slow caller was cut off long before the stated limit](busy-http2-backend.md)
 - [A backend that said it was busy was paid for the prompt](busy-notice-charged-for-prompt.md)
+- [Beside six streams, a call that never left waited as if it had](busy-package-hangs-at-stopping-relay.md)
 - [Reported tokens were billed twice](cache-billed-twice.md)
 - [After a restore, a cache served the lost tree](cache-keeps-lost-tiles.md)
 - [A full refund was read as "did not run"](call-run-again.md)
@@ -137,6 +138,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A long recording held up the app's ping](long-recording-loses-response.md)
 - [A look-up said `not_spent` of a call that was running at its home](look-up-denies-call-that-ran.md)
 - [When a region lost power, refunds took over 10 s](lost-region-delays-refund.md)
+- [A job that redirects was paid for again after its result was lost](lost-result-pays-redirected-job-twice.md)
 - [A lost subscription dropped the paid calls on its socket](lost-subscription-drops-calls.md)
 - [A voucher or code that was pasted from mail was refused](mail-wraps-voucher.md)
 - [A request with 128 keys ended its gateway](many-keys-kill-gateways.md)

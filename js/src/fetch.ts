@@ -17,6 +17,10 @@ export interface Call {
   /** Null if the call was free or refused. */
   receipt: Promise<Receipt | null>;
   bookmark: string | null;
+  /** Known once its body has ended, broken off or been cancelled. */
+  hasBroken: Promise<boolean>;
+  /** For a redirect, before its body is read: the app waits for its answer until `isLost` says whether that came. */
+  leadTo(isLost: Promise<boolean>): void;
 }
 
 /** Whether a request is one for the network, unlike those for `data:` and `blob:` URLs. */
@@ -38,14 +42,21 @@ export async function pay(link: Link<Work>, storage: string, request: Request, s
 
   let fail: (cause: unknown) => void;
   let hasEnded = false;
+  let isLost: Promise<boolean> | undefined;
+  let report: (hasBroken: boolean) => void;
+  const hasBroken = new Promise<boolean>((resolve) => (report = resolve));
+  const leave = (isLost: boolean) => void link.call("end", id, isLost).catch(() => {});
   const end = () => {
     hasEnded = true;
     signal?.removeEventListener("abort", abort);
-    link.call("end", id).catch(() => {});
+    report(false);
+    if (isLost) void isLost.then(leave);
+    else leave(false);
   };
   const stop = (cause: unknown) => {
     if (hasEnded) return;
     if (cause instanceof WalletError && ["closed", "wallet_failed"].includes(cause.code)) interrupted.add(storage);
+    report(!signal?.aborted);
     fail(cause);
     end();
   };
@@ -69,5 +80,6 @@ export async function pay(link: Link<Work>, storage: string, request: Request, s
     cancel: end,
   });
   const response = new Response(WITHOUT_BODY.includes(head.status) ? null : body, head);
-  return { response: Object.defineProperty(response, "url", { value: request.url }), receipt, bookmark: head.bookmark };
+  Object.defineProperty(response, "url", { value: request.url });
+  return { response, receipt, bookmark: head.bookmark, hasBroken, leadTo: (outcome) => void (isLost = outcome) };
 }

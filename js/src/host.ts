@@ -69,6 +69,9 @@ export const isKeyChecked = (sha256: string): boolean => around!.checkedKeys.inc
 export const say = (message: string): void => around!.emit({ type: "note", message });
 export const panicked = (cause: string): void => around?.fail(cause);
 
+/** Whether a seventh request to `url` waits for one of the others to end, as in a browser without HTTPS. */
+export const queuesRequests = (url: string): boolean => "WorkerGlobalScope" in globalThis && url.startsWith("http:");
+
 /** Begins a request that carries nothing but its URL and its body, and returns its number. */
 export function send(method: string, url: string, body: Uint8Array): number {
   const abort = new AbortController();

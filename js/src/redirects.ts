@@ -4,11 +4,27 @@ import type { Call } from "./fetch.js";
 import type { Receipt } from "./types.js";
 
 const REDIRECTS = [301, 302, 303, 307, 308];
+const NOT_MODIFIED = 304;
 /** As in the Fetch standard. */
 const MOST_REDIRECTS = 20;
 
-/** Has `send` make each request on the way to the last reply. */
-export async function following(first: Request, send: (request: Request) => Promise<Call>): Promise<Call> {
+type Send = (request: Request) => Promise<Call>;
+
+/** Has `send` make each request on the way to the last reply. If that is lost, so are the answers of all steps. */
+export async function following(first: Request, send: Send, signal?: AbortSignal): Promise<Call> {
+  let report!: (isLost: boolean | Promise<boolean>) => void;
+  const isLost = new Promise<boolean>((resolve) => (report = resolve));
+  try {
+    const call = await lastReply(first, send, isLost);
+    report((!call.response.ok && call.response.status !== NOT_MODIFIED) || call.hasBroken);
+    return call;
+  } catch (cause) {
+    report(!signal?.aborted);
+    throw cause;
+  }
+}
+
+async function lastReply(first: Request, send: Send, isLost: Promise<boolean>): Promise<Call> {
   const receipts: Call["receipt"][] = [];
   for (let request = first, before: Call | undefined; ; ) {
     const call = await send(request);
@@ -26,6 +42,7 @@ export async function following(first: Request, send: (request: Request) => Prom
       }
       return { ...call, response: Object.defineProperty(response, "redirected", { value: true }), receipt };
     }
+    call.leadTo(isLost);
     // Cancelling it would stop a paid call, and a break in it must not lose the way to the result.
     await response.arrayBuffer().catch(() => {});
     if (first.redirect === "error") throw new TypeError(`unexpected redirect to ${target}`);

@@ -104,11 +104,12 @@ export class Wallet {
     const request = new Request(input instanceof Request ? input : new URL(input, BASE_URL), init);
     // Node.js stops telling a request's own signal once that request has been collected.
     const signal = init?.signal ?? (input instanceof Request ? input.signal : undefined);
-    const call = await following(request, async (step) => {
+    const send = async (step: Request) => {
       const [paid, path] = [await pay(this.#link, this.#storage, step, signal), new URL(step.url).pathname];
       paid.receipt.then((receipt) => receipt && this.#emit({ type: "receipt", path, receipt }), () => {});
       return paid;
-    });
+    };
+    const call = await following(request, send, signal);
     this.#calls.set(call.response, call);
     return call.response;
   };

@@ -125,8 +125,8 @@ function work(ground: Ground, owner: Owner) {
     piece: (id: number): Promise<Uint8Array | undefined> | undefined => calls.get(id)?.piece(),
 
     /** Stops the call, unless it has ended. */
-    end(id: number): void {
-      calls.get(id)?.stop();
+    end(id: number, isLost: boolean): void {
+      calls.get(id)?.stop(isLost);
       calls.delete(id);
     },
   };

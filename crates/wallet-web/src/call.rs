@@ -1,10 +1,10 @@
 //! One request of the paying `fetch`. A task carries it, and JavaScript takes its head, its pieces and its receipt.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 
 use futures_util::{StreamExt, stream};
 use js_sys::Uint8Array;
-use quietmeter_wallet::hosting::{Bookmark, Content, Refusal, run};
+use quietmeter_wallet::hosting::{Bookmark, Content, Guest, Refusal, run};
 use quietmeter_wallet::http::response::Parts;
 use quietmeter_wallet::http::{self, Request};
 use quietmeter_wallet::{Bytes, Error, Receipt};
@@ -28,6 +28,8 @@ pub struct Call {
     head: Cell<Option<oneshot::Receiver<Parts>>>,
     pieces: Mutex<mpsc::Receiver<Piece>>,
     receipt: Cell<Option<oneshot::Receiver<Receipt>>>,
+    /// It comes before the head, if a repeat of the request would be guarded against.
+    guest: RefCell<oneshot::Receiver<Guest>>,
     stop: CancellationToken,
 }
 
@@ -49,9 +51,23 @@ impl Wallet {
         let ((give_head, head), (give_receipt, receipt)) = (oneshot::channel(), oneshot::channel());
         let ((give, pieces), stop) = (mpsc::channel(1), self.closing.child_token());
         let desk = if inherits { &self.heir } else { &self.desk }.clone();
-        let work = carry(Self { desk, ..self.clone() }, request, give_head, give, give_receipt);
+        let (give_guest, guest) = oneshot::channel();
+        let work = carry(
+            Self { desk, ..self.clone() },
+            request,
+            give_head,
+            give,
+            give_receipt,
+            give_guest,
+        );
         run::spawn(stop.clone().run_until_cancelled_owned(Box::pin(work)));
-        Call { head: Some(head).into(), pieces: pieces.into(), receipt: Some(receipt).into(), stop }
+        Call {
+            head: Some(head).into(),
+            pieces: pieces.into(),
+            receipt: Some(receipt).into(),
+            guest: guest.into(),
+            stop,
+        }
     }
 }
 
@@ -61,6 +77,7 @@ async fn carry(
     head: oneshot::Sender<Parts>,
     pieces: mpsc::Sender<Piece>,
     receipt: oneshot::Sender<Receipt>,
+    guest: oneshot::Sender<Guest>,
 ) {
     let served = match request {
         Ok(request) if request.uri() == RESUME_PATH => {
@@ -70,8 +87,11 @@ async fn carry(
         Ok(request) => wallet.desk.serve(request, Some(receipt)).await,
         Err(cause) => Err(Refusal::of(bad_input(cause), &wallet.inner)),
     };
-    let (response, _stay) =
+    let (response, stay) =
         served.unwrap_or_else(|it| (it.into_response().map(Content::Whole), None));
+    if let Some(stay) = &stay {
+        let _ = guest.send(stay.guest.clone());
+    }
     let (parts, content) = response.into_parts();
     let _ = head.send(parts);
     let body = match content {
@@ -136,8 +156,11 @@ impl Call {
         json!(receipt.map(show)).to_string()
     }
 
-    /// Says that the app has left.
-    pub fn stop(&self) {
+    /// Says that the app has left. Its answer `is_lost` if this was a redirect, and a later step has failed.
+    pub fn stop(&self, is_lost: bool) {
+        if is_lost && let Ok(guest) = self.guest.borrow_mut().try_recv() {
+            guest.cut();
+        }
         self.stop.cancel();
         run::turn();
     }

@@ -101,7 +101,8 @@ impl Pool {
     pub async fn connection(&self, bytes: usize) -> Result<Connection, Miss> {
         let is_silent = || self.heard_at.lock().is_none_or(|at| at.elapsed() > LIVE_TIME);
         // A greeting that waits for a connection would make a healthy relay look dead.
-        let would_wait = Arc::strong_count(&self.heard_at) > CONNECTIONS;
+        let would_wait = Arc::strong_count(&self.heard_at) > CONNECTIONS
+            && host::queues_requests(&self.address.url);
         if bytes > 0 && is_silent() && !would_wait {
             let _turn = self.greeting.lock().await;
             if is_silent() {

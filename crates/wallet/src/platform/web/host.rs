@@ -17,6 +17,8 @@ extern "C" {
     #[wasm_bindgen(js_name = storeId)]
     pub fn store_id() -> String;
 
+    #[wasm_bindgen(js_name = queuesRequests)]
+    pub fn queues_requests(url: &str) -> bool;
     pub fn send(method: &str, url: &str, body: &[u8]) -> u32;
     #[wasm_bindgen(js_name = replyHead)]
     pub fn reply_head(exchange: u32) -> Promise;
