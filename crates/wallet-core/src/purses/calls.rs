@@ -167,9 +167,10 @@ impl Purses {
     }
 
     /// Gives ready lanes to the calls of one need, each the smallest that will do.
-    pub(super) fn assign(&mut self, need: u64) {
+    pub(super) fn assign(&mut self, need: u64, takes_any: bool) {
         while let Some((id, call)) = self.calls.oldest(need) {
-            let ready = self.lanes.fitting(need).next();
+            let any = self.lanes.fitting(need).filter(|_| takes_any);
+            let ready = self.snug(need).chain(any).next();
             let shown = || {
                 self.lanes
                     .shelf(Shelf::Dull, need)

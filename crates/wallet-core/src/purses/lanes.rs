@@ -249,6 +249,12 @@ struct Entry {
     alarm: Option<Millis>,
 }
 
+impl Entry {
+    fn locked_in_vain(&self) -> u64 {
+        if self.reserved > 0 { self.value.saturating_sub(self.reserved) } else { 0 }
+    }
+}
+
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Sum {
     pub lanes: usize,
@@ -267,6 +273,7 @@ struct Index {
     attention: BTreeSet<Key>,
     alarms: BTreeSet<(Millis, Key)>,
     reserved: u64,
+    locked_in_vain: u64,
     paying: usize,
 }
 
@@ -306,6 +313,7 @@ impl Index {
             (sum.lanes, sum.value) = (sum.lanes + 1, sum.value + new.value);
             sum.at_homes += new.at_homes;
             self.reserved += new.reserved;
+            self.locked_in_vain += new.locked_in_vain();
             self.paying += usize::from(new.is_paying);
         }
         if let Some(old) = old {
@@ -316,6 +324,7 @@ impl Index {
                 self.sums.remove(&old.place);
             }
             self.reserved -= old.reserved;
+            self.locked_in_vain -= old.locked_in_vain();
             self.paying -= usize::from(old.is_paying);
         }
     }
@@ -478,6 +487,11 @@ impl Lanes {
     /// The reserves of all open calls.
     pub fn reserved(&self) -> u64 {
         self.index.reserved
+    }
+
+    /// What the lanes of those calls hold beyond that. Nothing can spend it until they end.
+    pub fn locked_in_vain(&self) -> u64 {
+        self.index.locked_in_vain
     }
 
     /// The lanes that calls have.

@@ -9,6 +9,11 @@ use super::pace::Progress;
 use super::{Key, Mark, Purpose, Purses, Unpaid, limits};
 use crate::lanes::reserves::round_reserves;
 
+/// Beyond their reserves, calls lock about this fraction of a device's money at most. What is left of it is the slack.
+const LOCKED_SHARE: u64 = 2;
+/// One call takes at most this fraction of the slack, so that lanes shrink by degrees.
+const SLACK_SHARE: u64 = 4;
+
 /// The smallest lane that is opened for calls of `need`. One with no more would be worn by its first.
 fn least(need: u64) -> u64 {
     need + need / 4
@@ -40,7 +45,8 @@ impl Purses {
             for &need in needs.iter().rev() {
                 if favoured.is_none() || tick(self, need) <= favoured {
                     self.multiply(need, self.wanted(need), true);
-                    self.assign(need);
+                    // A lane that is too large is still better than none.
+                    self.assign(need, self.coming(need) == 0);
                 }
             }
             needs.retain(|need| self.calls.waiting_for(*need) > 0);
@@ -91,10 +97,29 @@ impl Purses {
 
     /// How many of `wanted` lanes are neither ready nor coming.
     pub(super) fn lacking(&self, need: u64, wanted: usize) -> usize {
-        match wanted - self.lanes.fitting(need).take(wanted).count() {
+        self.lacking_beside(self.lanes.fitting(need), need, wanted)
+    }
+
+    fn lacking_beside(&self, ready: impl Iterator, need: u64, wanted: usize) -> usize {
+        match wanted - ready.take(wanted).count() {
             0 => 0,
             unready => unready.saturating_sub(self.coming(need)),
         }
+    }
+
+    /// How much more calls may lock beyond their reserves (F3).
+    fn slack(&self) -> u64 {
+        (self.at_hand() / LOCKED_SHARE).saturating_sub(self.lanes.locked_in_vain())
+    }
+
+    /// The ready lanes that calls of `need` can take in turn: those within the slack, and those too small to split.
+    pub(super) fn snug(&self, need: u64) -> impl Iterator<Item = (u64, Key)> {
+        let (mut slack, divisible) = (self.slack(), 2 * least(need) + self.scene.cost(2));
+        self.lanes.fitting(need).filter(move |(value, _)| {
+            let is_snug = *value < divisible || value - need <= slack / SLACK_SHARE;
+            slack = slack.saturating_sub(if is_snug { value - need } else { 0 });
+            is_snug
+        })
     }
 
     /// Keeps some lanes ready, so that the next calls wait for no split.
@@ -161,7 +186,10 @@ impl Purses {
 
     /// Starts renewals and splits in the held purses, until `wanted` lanes are ready or coming.
     fn multiply(&mut self, need: u64, wanted: usize, may_take_ready: bool) {
-        let mut lacking = self.lacking(need, wanted);
+        let mut lacking = match may_take_ready {
+            true => self.lacking_beside(self.snug(need), need, wanted),
+            false => self.lacking(need, wanted),
+        };
         while lacking > 0 {
             let gained = (self.renew_dull(need, lacking))
                 .or_else(|| self.split_a_head(need, lacking))
@@ -252,7 +280,10 @@ impl Purses {
     pub(super) fn lane_size(&self, need: u64) -> u64 {
         let crowd = (self.lanes.paying() + self.calls.waiting()).max(4) as u64;
         let fair = self.at_hand() / crate::limits::WORKING_SHARE / crowd;
-        fair.min(need.saturating_mul(crate::limits::WORKING_RESERVES)).max(least(need))
+        let ample = need.saturating_mul(crate::limits::WORKING_RESERVES);
+        // Half of what is snug, or the split's own fee would make the new lane too large.
+        let snug = need.saturating_add(self.slack() / SLACK_SHARE / 2);
+        fair.min(ample).min(snug).max(least(need))
     }
 
     /// Whether the built-in calls that are out in held purses leave enough for `lacking` more lanes.

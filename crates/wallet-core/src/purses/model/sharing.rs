@@ -57,3 +57,25 @@ fn eight_devices_make_four_fifths_of_the_calls_of_eight_wallets() {
 fn no_device_starves_while_calls_reserve_two_thirds_of_the_balance() {
     assert_eq!(starving(&[(16, 10)]), [], "some devices starve");
 }
+
+/// Each call locks a whole lane, and none of these ends.
+#[test]
+fn calls_that_arrive_in_turn_run_until_they_reserve_two_fifths_of_the_balance() {
+    for (stays, tier) in [(true, 3), (true, 10), (true, 50), (false, 6), (false, 50)] {
+        let mut world = World::new(1, 365, 1000, None);
+        world.calls_are_short = false;
+        world.deposit(2000 * CENT, 0);
+        world.start(0, Records::new(), None, (true, stays));
+        world.fund(0);
+        for running in 1..=800 / tier as usize {
+            let digest = world.number();
+            world.call(0, demand(CENT, tier * CENT, digest), 60_000);
+            for _ in 0..20 {
+                world.poll(0);
+                world.round();
+            }
+            assert_eq!(world.store.running.len(), running, "calls of {tier} cents wait");
+        }
+        assert_eq!(world.store.fault, None);
+    }
+}
