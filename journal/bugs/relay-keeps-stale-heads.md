@@ -27,4 +27,7 @@ Only the last have the restore. No test restores a real ledger beside a spare th
 
 **Cost.** Four more fetches of up to 8 kB a second for each relay, and 64 signatures at the ledger for each gateway every 5 s. A cut-off region's load moves to its spares, once a new head is out.
 
-**Left.** One of a relay's own gateways that is not restarted after such a restore still holds it to the old heads, as before. So would a stolen spare that lies. A gateway of 0.3.1 sends no mark, and is treated as it was.
+**A relay's own gateways** were at first believed with no mark, since those of 0.3.1 send none. So one that had missed a restore held its relay to the lost heads. Servers roll only from 0.4.0 now, so while any heads are current, an own gateway may only confirm those.
+`nor_does_one_of_its_own_gateways_that_missed_a_restore` was an expected failure, and passes. It was not shown on real processes.
+
+**Left.** Such a gateway still gets calls, and refuses them. A stolen spare that lies can hold a relay to lost heads.

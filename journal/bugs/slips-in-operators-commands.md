@@ -1,6 +1,6 @@
-# Four commands of the operator's each overlooked a case
+# Five commands of the operator's each overlooked a case
 
-A model that tested the operator's tools found these. Each script failed before its fix, and is its test.
+Models that tested the operator's tools found these. Each script failed before its fix, and is its test.
 
 | Script | How it showed | Cause | Fix |
 |---|---|---|---|
@@ -8,6 +8,7 @@ A model that tested the operator's tools found these. Each script failed before 
 | `restore-refuses-a-code-paid-twice` | `restore` refused billing's file, which had a refused second payment of the same amount | It matched records to leaves by code and amount | A record with no index must match the leaf's payment too |
 | `status-hides-drain-held-up-at-a-home` | `status` no longer named a draining node that still had seats, which is the manual's sign to stop it | It looked only at spread shards | It names each home that has yet to move off |
 | `restore-forgets-maintenance` | After a restore, a node in maintenance lost its seats | The restore reset all state of moves | It keeps maintenance and the pause |
+| `reopen-is-slow-with-many-shards` | `reopen` took 95 s for 1,024 shards, and stopped at the first failure | It sent one command after another | It has 128 out at once, and tries them all. 512 shards take under a second |
 
 **Cost.** A pause or maintenance that ended after the backup comes back with it, and `status` shows it.
 

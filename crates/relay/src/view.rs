@@ -97,9 +97,10 @@ impl View {
         while self.current.pop_front_if(|(_, at)| now - *at >= limits::CURRENT_TIME).is_some() {}
         match witness {
             Witness::Current => self.current.push_back((newest, now)),
-            Witness::Usual => {}
+            // The ledger may have just gone down, and these must not go unconfirmed.
+            Witness::Usual if self.current.iter().any(|(head, _)| *head == newest) => {}
             _ if !self.current.is_empty() => return false,
-            Witness::StandIn => {}
+            Witness::Usual | Witness::StandIn => {}
             // While the ledger is down, it may keep what wallets have already seen.
             Witness::Spare if self.shows_heads(&newest) => {}
             Witness::Spare => return false,
@@ -251,9 +252,8 @@ mod tests {
         assert!(!view.offer_heads(lost, Spare, at(999)) && view.shows_heads(&restored));
     }
 
-    /// Known issue: a head has no date, so the lost ones look like successors of the restored.
+    /// A head has no date, so the lost ones look like successors of the restored.
     #[test]
-    #[should_panic(expected = "the lost heads are still shown")]
     fn nor_does_one_of_its_own_gateways_that_missed_a_restore() {
         let (mut view, at, [restored, lost]) =
             (View::default(), clock(), [head(1, 10), head(9, 90)]);

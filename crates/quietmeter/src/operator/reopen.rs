@@ -5,11 +5,15 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::join_all;
+use futures_util::{StreamExt, stream};
 use quietmeter_shardmap::{Command, NodeId, ShardId, ShardMap};
 use quietmeter_store_core::reopening::{Prospect, prospect};
 
 use super::Operator;
 use crate::output::print;
+
+/// Commands that are out together share the ledger's syncs.
+const AT_ONCE: usize = 128;
 
 impl Operator {
     /// Prints what reopening gives up, and does it only if the operator `accepts_loss`.
@@ -63,10 +67,7 @@ impl Operator {
                  which can double its lane's balance. The audit will count too little. You bear that loss."
             ))?;
             ensure!(accepts_loss, "nothing changed: run this with --accept-loss to reopen them");
-            for command in commands {
-                let reopened = self.ledger.change_map(command).await;
-                reopened.context("some shards are still shut: run this again")?;
-            }
+            self.reopen_all(commands).await?;
             print(format!("reopened {count} shards; `quietmeter status` follows their copying"))?;
         }
         match (gone, count) {
@@ -88,10 +89,18 @@ impl Operator {
              spends since that change may be forgotten, and can run again. You bear that loss."
         ))?;
         ensure!(accepts_loss, "nothing changed: run this with --accept-loss to reopen them");
-        for shard in shards {
-            let reopened = self.ledger.change_map(Command::Reopen { shard, view: 0, lost: vec![] });
-            reopened.await.context("some shards are still shut: run this again")?;
-        }
+        let commands =
+            shards.into_iter().map(|shard| Command::Reopen { shard, view: 0, lost: vec![] });
+        self.reopen_all(commands.collect()).await?;
         print(format!("reopened {count} shards; `quietmeter status` follows their copying"))
+    }
+
+    /// A shard whose command fails holds up no other.
+    async fn reopen_all(&self, commands: Vec<Command>) -> Result<()> {
+        let changes = stream::iter(commands).map(|command| self.ledger.change_map(command));
+        let outcomes: Vec<_> = changes.buffer_unordered(AT_ONCE).collect().await;
+        let shut = outcomes.iter().filter(|it| it.is_err()).count();
+        (outcomes.into_iter().try_for_each(|it| it.map(drop)))
+            .with_context(|| format!("{shut} shards are still shut: run this again"))
     }
 }
