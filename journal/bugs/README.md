@@ -29,6 +29,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [Reported tokens were billed twice](cache-billed-twice.md)
 - [After a restore, a cache served the lost tree](cache-keeps-lost-tiles.md)
 - [A full refund was read as "did not run"](call-run-again.md)
+- [Calls that reserved 15% of the balance locked all of it](calls-lock-the-whole-balance.md)
 - [`balance --catch-up` said that a wallet was from a backup when it was not](catch-up-blames-a-backup.md)
 - [A wallet that had ever withdrawn could not catch up while the ledger was down](catch-up-needs-ledger.md)
 - [Chaos stalled healthy links on a busy machine](chaos-cut-stalls-bystanders.md)
