@@ -3,6 +3,7 @@
 //! A wallet and a gateway both call [`PriceTable::quote`], so they agree on the least reserve.
 //! The gateway then meters the reply with the quote's [`Tariff`]. `docs/spec/metering.md` has the rules.
 
+mod answer;
 mod cache;
 mod calls;
 mod choices;

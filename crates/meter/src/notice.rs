@@ -1,10 +1,10 @@
-//! Tells a backend's way of saying no inside a 200 from an answer. Doubt goes to the caller.
+//! The usual forms in which a backend says that it has failed, inside a 200.
 
 use crate::events::without_mark;
-use crate::scan::{count, items, members};
+use crate::scan::{count, items, members, text};
 use crate::usage::{Carrier, Report, is_nothing};
 
-/// Text of up to this length, in no shape that is known, may well say only what went wrong.
+/// A notice of what went wrong is no longer than this.
 pub(crate) const NOTICE_BYTES: usize = 1024;
 
 pub(crate) fn is_among(names: &str, name: &[u8]) -> bool {
@@ -20,27 +20,25 @@ pub(crate) fn is_of_an_error(key: &[u8]) -> bool {
     is_among(KEYS, key) || key.get(..3).is_some_and(|it| it.eq_ignore_ascii_case(b"err"))
 }
 
-/// Whether a name, a state or a line of a log speaks of a failure.
-pub(crate) fn sounds_bad(text: &[u8]) -> bool {
-    const WORDS: &str = "abort busy cancel crash error exception fail overload reject timeout";
-    has_any(WORDS, text)
+/// Whether a member of this name holds an error, unless it is empty.
+pub(crate) fn holds_an_error(key: &[u8]) -> bool {
+    is_among(
+        "errmsg error error_code error_message error_msg errorCode errorMessage errors exception",
+        key,
+    )
 }
 
-fn has_any(words: &str, text: &[u8]) -> bool {
-    let has =
-        |word: &str| text.windows(word.len()).any(|it| it.eq_ignore_ascii_case(word.as_bytes()));
-    words.split(' ').any(has)
+/// Whether a state, or the last step of an event's name, is that of a failure.
+pub(crate) fn is_a_failure(name: &[u8]) -> bool {
+    const STATES: &str = "aborted canceled cancelled crashed error errored failed failure rejected timed_out timeout";
+    name.rsplit(|byte| *byte == b'.').next().is_some_and(|it| is_among(STATES, it))
 }
 
 /// Whether a member with this value, less its quotes, gives a failure as the state of the work.
 pub(crate) fn is_bad_state(key: &[u8], value: &[u8]) -> bool {
     let is_state = is_among("code event object state status status_code statusCode type", key);
-    (is_state && (sounds_bad(value) || matches!(count(value), Some(400..600))))
+    (is_state && (is_a_failure(value) || matches!(count(value), Some(400..600))))
         || (is_among("ok success", key) && value == b"false")
-}
-
-fn is_text(bytes: &[u8]) -> bool {
-    str::from_utf8(bytes).is_ok() && bytes.iter().all(|it| *it >= b' ' || it.is_ascii_whitespace())
 }
 
 /// Whether it begins a web page, which is how a proxy or a login portal says no.
@@ -50,13 +48,19 @@ pub(crate) fn is_page(bytes: &[u8]) -> bool {
         && text.iter().take(16).all(|it| it.is_ascii_graphic() || it.is_ascii_whitespace())
 }
 
+/// Whether the start of a reply has no byte that only a binary file would.
+pub(crate) fn is_text(start: &[u8]) -> bool {
+    str::from_utf8(start).err().is_none_or(|it| it.error_len().is_none())
+        && start.iter().all(|it| *it >= b' ' || *it == 0x1b || it.is_ascii_whitespace())
+}
+
 /// Whether a model's reply or event has no room for an answer, as `{"detail":"busy"}` has not.
 pub(crate) fn is_only_a_notice(body: &[u8]) -> bool {
     let body = without_mark(body).trim_ascii();
     let is_short = body.len() <= NOTICE_BYTES;
     match body {
         [b'{', rest @ ..] if matches!(rest.trim_ascii_start(), [b'"' | b'}', ..]) => {
-            let is_bad = |(key, value)| is_bad_state(key, value);
+            let is_bad = |(key, value)| is_bad_state(key, text(value).unwrap_or(value));
             has_no_answer(body, 2) || (is_short && members(body).any(is_bad))
         }
         [b'[', ..] => {
@@ -64,26 +68,6 @@ pub(crate) fn is_only_a_notice(body: &[u8]) -> bool {
         }
         _ => is_page(body) || (is_short && is_text(body)),
     }
-}
-
-/// The same for a reply in no API's shape. Errors have more names than answers do, so a short one is
-/// a notice unless it has a list, or something under an answer's name.
-pub(crate) fn may_be_a_notice(body: &[u8]) -> bool {
-    let body = without_mark(body).trim_ascii();
-    let is_short_object = body.len() <= NOTICE_BYTES && members(body).next().is_some();
-    is_only_a_notice(body) || (is_short_object && !shows_an_answer(body, 2))
-}
-
-fn shows_an_answer(json: &[u8], depth: u8) -> bool {
-    const NAMES: &str = "answer audio completion content data embedding generation output \
-        reply response result text token";
-    members(json).filter(|(_, value)| !is_nothing(value)).any(|(key, value)| match value[0] {
-        b'{' if key == b"message" => true,
-        _ if is_of_an_error(key) => false,
-        b'[' => true,
-        b'{' => depth == 0 || shows_an_answer(value, depth - 1),
-        first => first == b'"' && has_any(NAMES, key),
-    })
 }
 
 /// Looks into objects of unknown names, to this `depth`.

@@ -1,5 +1,6 @@
 //! Meters any successful reply but a model's event stream, whole or as it passes.
 
+use crate::answer::{WITHHELD, may_be_an_answer};
 use crate::calls::CallMeter;
 use crate::events::without_mark;
 use crate::walk::Walker;
@@ -103,7 +104,12 @@ impl ReplyMeter {
             Reader::Outline(_) if self.tariff.is_past_a_zero_cap(body) => {
                 Err(Withheld { cause: "the backend went past the output cap", charge: failed })
             }
-            Reader::Outline(_) => Ok(self.tariff.whole(body)),
+            Reader::Outline(_) => match self.tariff.whole(body) {
+                charge if charge == failed && may_be_an_answer(body) => {
+                    Err(Withheld { cause: WITHHELD, charge })
+                }
+                charge => Ok(charge),
+            },
             Reader::Calls(meter) => {
                 meter.feed_whole(body);
                 Ok(meter.charge(&self.tariff))

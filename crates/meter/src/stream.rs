@@ -2,11 +2,12 @@
 
 use std::ops::ControlFlow;
 
+use crate::answer::{may_be_a_notice, may_be_an_answer};
 use crate::choices::Choices;
 use crate::dialect::{End, Meaning, chat};
 use crate::events::{Event, Splitter, without_mark};
 use crate::guess::Span;
-use crate::notice::{is_only_a_notice, is_page, may_be_a_notice};
+use crate::notice::{is_only_a_notice, is_page};
 use crate::tariff::{Terms, is_one_object};
 use crate::usage::{Carrier, Report};
 use crate::{Basis, Charge, HangUp, Tariff, limits, scan};
@@ -137,8 +138,10 @@ impl StreamMeter {
             return relay;
         }
         if is_json {
-            tally.ending = Some(Ending::NoStream(self.tariff.whole(&rest)));
-            return rest;
+            let charge = self.tariff.whole(&rest);
+            let is_withheld = charge == self.tariff.failed() && may_be_an_answer(&rest);
+            tally.ending = Some(if is_withheld { Ending::Cut } else { Ending::NoStream(charge) });
+            return if is_withheld { relay } else { rest };
         }
         if is_lines {
             let mut lines = json.split(|byte| *byte == b'\n').map(Event::of_json);

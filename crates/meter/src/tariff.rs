@@ -2,9 +2,9 @@
 
 use quietmeter_protocol::Money;
 
+use crate::answer::may_be_a_notice;
 use crate::dialect::Dialect;
 use crate::events::without_mark;
-use crate::notice::may_be_a_notice;
 use crate::rates::Schedule;
 use crate::table::{ChoiceCounts, OnHangUp, Unreported};
 use crate::units::{self, UnitTerms};

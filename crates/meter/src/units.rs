@@ -3,7 +3,7 @@
 use quietmeter_protocol::Money;
 
 use crate::dialect::media::Media;
-use crate::notice::{NOTICE_BYTES, is_of_an_error, is_only_a_notice, is_page};
+use crate::notice::{NOTICE_BYTES, is_of_an_error, is_only_a_notice, is_page, is_text};
 use crate::outcome::Outcome;
 use crate::reply::Label;
 use crate::settings::Settings;
@@ -386,8 +386,10 @@ impl UnitMeter {
         let has_documents = outcome.has_documents() && !self.is_text();
         let is_finished = match self.label {
             Label::Json | Label::Media => !self.start.is_empty(),
+            // A file is the job's result. Text may be its log, which ends alike whatever became of it.
             Label::Other if !has_documents && !outcome.has_events => {
                 self.start.len() > NOTICE_BYTES
+                    && (!is_text(&self.start) || self.terms.if_unreported > Units::ZERO)
             }
             Label::Other | Label::Stream => {
                 self.terms.if_unreported > Units::ZERO

@@ -217,3 +217,47 @@ fn a_models_notice_costs_the_base_fee_in_any_shape() {
     let answer = data(json!({"words": ["a"]})) + &data(json!({"status": "done"}));
     assert_eq!(played(tariff, &(answer + DONE)).1.basis, Basis::Estimated);
 }
+
+#[test]
+fn a_reply_in_no_known_shape_is_either_charged_or_withheld() {
+    let tariff = tariff(CHAT, &with(r#""input":"a long prompt""#));
+    let usage = json!({"prompt_tokens": 5, "completion_tokens": 1});
+    for (reply, is_sold) in [
+        (json!({"capital": "Paris"}), false),
+        (json!({"capital": "Paris", "error": null}), false),
+        (json!({"context": "Paris"}), false),
+        (json!({"capital": "Paris", "usage": usage}), true),
+        (json!({"response": "Paris: error, failed", "status": "no_errors"}), true),
+        (json!([{"generated_text": "Paris"}]), true),
+    ] {
+        let head = Head { label: Label::Json, is_open_ended: false, units: None };
+        let whole =
+            ReplyMeter::new(tariff, None, None, head).whole(reply.to_string().as_bytes(), None);
+        assert_eq!(whole.map(|it| it != tariff.failed()).ok(), is_sold.then_some(true), "{reply}");
+        let (relayed, charge) = played(tariff, &reply.to_string());
+        assert_eq!([relayed.contains("Paris"), charge != tariff.failed()], [is_sold; 2], "{reply}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "delivered for the base fee")]
+fn nor_is_a_stream_of_one_event_in_no_known_shape_given_away() {
+    let tariff = tariff(CHAT, &with(r#""stream":true,"input":"a long prompt""#));
+    let (relayed, charge) = played(tariff, &(data(json!({"capital": "Paris"})) + DONE));
+    assert!(!relayed.contains("Paris") || charge != tariff.failed(), "delivered for the base fee");
+}
+
+#[test]
+fn a_log_with_no_report_costs_what_its_route_declares_and_no_word_in_a_result_makes_it_free() {
+    let log = "frame\n".repeat(900) + "error: no memory\n";
+    for label in ["text/plain", "application/octet-stream"] {
+        assert_eq!(units_under("unreported_stream = 'base-fee'", "{}", label, &log), 0);
+    }
+    let file = "PK\x03\x04".repeat(900);
+    assert_eq!(units_under("unreported_stream = 'base-fee'", "{}", "application/zip", &file), 100);
+    for result in
+        [data("A busy day of trial and error"), data(json!({"error_rate": 0.5, "timeout": 9}))]
+    {
+        assert_eq!(units("{}", EVENTS, &result), 100, "{result}");
+    }
+}
