@@ -55,6 +55,8 @@ const OF_TEXTS: [&[u8]; 8] =
     [b"arguments", b"content", b"input", b"instructions", b"output", b"prompt", b"system", b"text"];
 /// A number of 128 bits has no more.
 const ID_DIGITS: usize = 39;
+/// Of objects in a request. The search for ids ends at a deeper one.
+const NESTING: usize = 1024;
 
 /// Which ids the calls of a route deal in.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -181,67 +183,62 @@ impl Ids {
 
     /// The values of a request's JSON or form that may be ids, in order and without their quotes. Those below
     /// the top level are looked for only if it `has_tags`.
-    pub fn in_body(&self, body: &[u8], has_tags: bool) -> Vec<(Range<usize>, Need)> {
+    /// `counts` is asked about each of those, with its key.
+    pub fn in_body<'a>(
+        &self,
+        body: &'a [u8],
+        has_tags: bool,
+        mut counts: impl FnMut(&'a [u8], Range<usize>) -> bool,
+    ) -> Vec<(Range<usize>, Need)> {
         if !matches!(body.trim_ascii_start(), [b'{' | b'[', ..]) {
             let values = if has_tags { values_of_form(body) } else { Vec::new() };
-            return values.into_iter().map(|it| (place_of(it, body), Need::Uses)).collect();
+            let values = values.into_iter().filter(|(key, it)| counts(key, place_of(it, body)));
+            return values.map(|(_, it)| (place_of(it, body), Need::Uses)).collect();
         }
         let mut found = Vec::new();
-        let mut add = |value: &[u8], need| {
+        let mut add = |key: Option<&'a [u8]>, value: &[u8], need| {
             let number = || Some(&value[..scan::value_len(value)?]).filter(|it| is_a_number(it));
             let id = if value.first().is_some_and(u8::is_ascii_digit) {
                 number()
             } else {
                 scan::text(value)
             };
-            // Only these say something with no tag. Any id with one ends in so many digits.
+            // Only these say something with no tag.
             let counts = |id: &&[u8]| {
-                need > Need::Uses
-                    || id
-                        .last_chunk::<TAGGED_DIGITS>()
-                        .is_some_and(|it| it.iter().all(u8::is_ascii_hexdigit))
+                need > Need::Uses || counts(key.unwrap_or_default(), place_of(id, body))
             };
-            if let Some(id) = id.filter(counts).filter(|_| found.len() < limits::NAMED_IDS) {
+            if let Some(id) = id.filter(|_| found.len() < limits::NAMED_IDS).filter(counts) {
                 found.push((place_of(id, body), need));
             }
         };
         for (key, value) in scan::entries(body).take_while(|_| *self == Self::Stored) {
             match key {
-                b"previous_response_id" | b"input_file_id" => add(value, Need::Continues),
-                b"conversation" => add(scan::member(value, "id").unwrap_or(value), Need::Converses),
+                b"previous_response_id" | b"input_file_id" => add(None, value, Need::Continues),
+                b"conversation" => {
+                    add(None, scan::member(value, "id").unwrap_or(value), Need::Converses)
+                }
                 _ => {}
             }
         }
-        let mut rest_len = body.len();
-        for it in scan::mentions(body).take_while(|_| has_tags) {
-            let need = match (self, it.key) {
-                _ if it.onward.len() > rest_len => continue,
-                (Self::Mcp, b"requestState" | b"taskId" | b"taskIds") => Need::Uses,
-                (Self::Mcp, _) => continue,
-                (Self::Listed { .. }, _) => Need::Uses,
-                (_, b"id" | b"item_id") => Need::Mentions,
-                // The server gives it back as it was sent.
-                (_, b"metadata") => {
-                    rest_len =
-                        it.onward.len() - scan::value_len(it.onward).unwrap_or(it.onward.len());
-                    continue;
+        // The server gives it back as it was sent.
+        let is_echoed = |key: &[u8]| key == b"metadata" && !self.are_listed() && *self != Self::Mcp;
+        for (key, value) in scalars(if has_tags { body } else { &[] }, is_echoed) {
+            match (self, key) {
+                (Self::Listed { .. }, _) => add(key, value, Need::Uses),
+                (Self::Mcp, Some(b"requestState" | b"taskId" | b"taskIds")) => {
+                    add(key, value, Need::Uses)
                 }
-                (_, key) if OF_TEXTS.contains(&key) => continue,
-                _ => Need::Uses,
-            };
-            scalars(it.onward).for_each(|value| add(value, need));
+                (Self::Mcp, _) | (_, None) => {}
+                (_, Some(b"id" | b"item_id")) => add(key, value, Need::Mentions),
+                (_, Some(key)) if OF_TEXTS.contains(&key) => {}
+                _ => add(key, value, Need::Uses),
+            }
         }
-        scalars(body.trim_ascii_start())
-            .take_while(|_| has_tags && self.are_listed())
-            .for_each(|it| add(it, Need::Uses));
         found.sort_by_key(|(place, need)| (place.start, std::cmp::Reverse(*need)));
         found.dedup_by_key(|(place, _)| place.start);
         found
     }
 }
-
-/// The length of a number that has a tag in it.
-const TAGGED_DIGITS: usize = 16;
 
 fn place_of(part: &[u8], whole: &[u8]) -> Range<usize> {
     let start = part.as_ptr().addr() - whole.as_ptr().addr();
@@ -252,27 +249,50 @@ fn is_a_number(id: &[u8]) -> bool {
     (1..=ID_DIGITS).contains(&id.len()) && id.iter().all(u8::is_ascii_digit)
 }
 
-/// The value that `json` starts with, or each item if that is a list. It stops at a list or an object inside,
-/// or those would each be read to their ends.
-fn scalars(json: &[u8]) -> impl Iterator<Item = &[u8]> {
-    let (is_list, mut rest) = (json.starts_with(b"["), json.strip_prefix(b"[").or(Some(json)));
+/// Each value of `json` that is no object or list, with the key of the member that holds it, in whatever lists.
+/// The members that `is_skipped` names are left out whole.
+fn scalars(
+    mut json: &[u8],
+    is_skipped: impl Fn(&[u8]) -> bool,
+) -> impl Iterator<Item = (Option<&[u8]>, &[u8])> {
+    let (mut key, mut outer) = (None, Vec::new());
     std::iter::from_fn(move || {
-        let json = Some(rest?.trim_ascii_start()).filter(|it| !matches!(it, [b'{' | b'[', ..]))?;
-        let (value, after) = json.split_at(scan::value_len(json)?);
-        rest = after.trim_ascii_start().strip_prefix(b",").filter(|_| is_list);
-        Some(value)
+        loop {
+            match json.first()? {
+                b'{' if outer.len() == NESTING => return None,
+                b'{' => outer.push(key),
+                b'}' => key = outer.pop()?,
+                b'[' | b']' | b',' | b':' => {}
+                byte if byte.is_ascii_whitespace() => {}
+                _ => {
+                    let value = json.split_off(..scan::value_len(json)?)?;
+                    let Some(rest) = json.trim_ascii_start().strip_prefix(b":") else {
+                        return Some((key, value));
+                    };
+                    (key, json) = (scan::text(value), rest.trim_ascii_start());
+                    if key.is_some_and(&is_skipped) {
+                        json = &json[scan::value_len(json)?..];
+                    }
+                    continue;
+                }
+            }
+            json = &json[1..];
+        }
     })
 }
 
-/// The values of a form of either kind, but not its files.
-fn values_of_form(body: &[u8]) -> Vec<&[u8]> {
+/// The names and values of a form of either kind, but not its files.
+fn values_of_form(body: &[u8]) -> Vec<(&[u8], &[u8])> {
     if Form::is_one(body) {
         let parts = Form::parse(body).map_or(Vec::new(), |it| it.parts).into_iter();
-        return parts.filter(|it| it.file_name.is_none()).map(|it| it.content).collect();
+        return parts
+            .filter(|it| it.file_name.is_none())
+            .map(|it| (it.name.as_bytes(), it.content))
+            .collect();
     }
     let is_a_form = body.iter().all(u8::is_ascii_graphic);
     let pairs = body.split(|byte| *byte == b'&').take_while(|_| is_a_form).take(limits::NAMED_IDS);
-    pairs.filter_map(|pair| Some(&pair[memchr(b'=', pair)? + 1..])).collect()
+    pairs.filter_map(|pair| Some(pair.split_at(memchr(b'=', pair)? + 1))).collect()
 }
 
 fn fits(pattern: &str, pointer: &[u8]) -> bool {
@@ -436,8 +456,9 @@ mod tests {
     #[test]
     fn a_request_names_ids_anywhere_but_in_its_users_text() {
         let found = |ids: Ids, body: &str, has_tags| {
-            let body = body.replace('#', &"0".repeat(TAGGED_DIGITS));
-            let all = ids.in_body(body.as_bytes(), has_tags).into_iter();
+            let body = body.replace('#', &"0".repeat(16));
+            let all =
+                ids.in_body(body.as_bytes(), has_tags, |_, place| place.len() > 16).into_iter();
             Vec::from_iter(all.map(|(place, need)| format!("{} {need:?}", &body[place][..1])))
                 .join(", ")
         };

@@ -2,6 +2,9 @@
 //!
 //! Tags come off before the request is priced, so what a backend gets is what was priced.
 
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
 use quietmeter_meter::dialect::mcp;
 use quietmeter_meter::ids::{Ids, Need};
 use quietmeter_meter::{Api, Kind, Quote};
@@ -9,6 +12,9 @@ use quietmeter_meter::{Api, Kind, Quote};
 use crate::exchange::Request;
 use crate::http::RequestHead;
 use crate::upstream::{Name, Opened, Pool, Pools, Tag, Tagging, Tags, Wanted};
+
+/// The keys of one request under which tagged numbers are looked for.
+const NUMBERED_KEYS: usize = 16;
 
 /// What a request's ids say.
 #[derive(Default)]
@@ -40,6 +46,25 @@ fn take_off(text: &mut Vec<u8>, found: Vec<Opened>) {
     text.drain(kept..done);
 }
 
+/// The values of `body` that may be ids. A number has room for only a weak check, which some of a caller's own
+/// would pass. So the long numbers under one key count only if all of them do.
+fn values(tags: &Tags, servers: &[Name], ids: &Ids, body: &[u8]) -> Vec<(Range<usize>, Need)> {
+    let (mut by_key, mut own) = (BTreeMap::new(), BTreeSet::new());
+    let mut values = ids.in_body(body, ids.are_listed() || Tags::may_be_in(body), |key, place| {
+        if !Tags::may_be_a_number(&body[place.clone()]) {
+            return Tags::may_be_in(&body[place]);
+        } else if by_key.len() == NUMBERED_KEYS && !by_key.contains_key(key) {
+            return false;
+        }
+        let passed: &mut Option<Vec<_>> = by_key.entry(key).or_insert(Some(Vec::new()));
+        let fails = |_: &mut _| tags.open_value(body, place.clone(), servers).is_none();
+        own.extend(passed.take_if(fails).into_iter().flatten());
+        passed.as_mut().map(|it| it.push(place.start)).is_some()
+    });
+    values.retain(|(place, _)| !own.contains(&place.start));
+    values
+}
+
 impl Named {
     /// Takes the tags off `request`, whose route deals in `ids`.
     pub fn take(
@@ -52,7 +77,7 @@ impl Named {
         let Some(ids) = ids else { return named };
         let servers = if ids.are_listed() { servers } else { &[] };
         let mut found = Vec::new();
-        for (place, need) in ids.in_body(body, ids.are_listed() || Tags::may_be_in(body)) {
+        for (place, need) in values(tags, servers, &ids, body) {
             let opened = tags.open_value(body, place.clone(), servers);
             if need == Need::Converses {
                 let end = opened.as_ref().map_or(place.end, |it| it.place.start.max(place.start));
@@ -128,5 +153,31 @@ impl Named {
             Box::new(Tagging { tags: pools.tags, ids, salt, servers: pools.names.clone() })
         });
         Placed { wanted, tagging }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How many ids are found in `body`, where `N` is a number that passes the check.
+    fn found_in(body: &str) -> usize {
+        let tags = Tags::new(&[1; 32]);
+        let servers = [tags.name(("a:1", ""))];
+        let body = body.replace('N', &tags.tag_number(b"7", servers[0], &servers));
+        let ids = Ids::Listed { places: vec!["/job".into()], sold: Vec::new() };
+        values(&tags, &servers, &ids, body.as_bytes()).len()
+    }
+
+    #[test]
+    fn a_number_that_passes_by_chance_among_a_callers_own_is_no_id() {
+        let own = 1u64 << 52;
+        assert_eq!(found_in(&format!(r#"{{"hashes":[N,{own},N],"jobs":[N,5,[N]]}}"#)), 2);
+    }
+
+    #[test]
+    #[should_panic(expected = "taken for an id")]
+    fn nor_is_one_that_stands_alone() {
+        assert!(found_in(r#"{"seed":N}"#) == 0, "a seed was taken for an id");
     }
 }

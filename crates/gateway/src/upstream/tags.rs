@@ -55,6 +55,11 @@ fn number(digits: &[u8]) -> Option<u64> {
     str::from_utf8(digits).ok()?.parse().ok()
 }
 
+/// The number, if it has the size of a tagged one.
+fn long_number(digits: &[u8]) -> Option<u64> {
+    number(digits).filter(|it| it >> (NUMBER_BITS + NUMBER_CHECK_BITS) == 1)
+}
+
 /// The key that all of a deployment's gateways share.
 #[derive(Clone, Copy)]
 pub(crate) struct Tags([u8; 32]);
@@ -77,7 +82,7 @@ impl Tags {
         (u128::from_le_bytes(*long), u64::from_le_bytes(*short))
     }
 
-    pub(super) fn name(&self, (address, prefix): (&str, &str)) -> Name {
+    pub fn name(&self, (address, prefix): (&str, &str)) -> Name {
         Name(self.hash(0, &[address.as_bytes(), prefix.as_bytes()]).1 >> (64 - 4 * NAME))
     }
 
@@ -134,7 +139,12 @@ impl Tags {
         memmem::find(text, MARK.as_bytes()).is_some()
     }
 
-    /// The same for the id of a filter.
+    /// Whether all of `text` could be a tagged number.
+    pub fn may_be_a_number(text: &[u8]) -> bool {
+        long_number(text).is_some()
+    }
+
+    /// Whether `text` could have the tag of a filter's id.
     pub fn may_be_in_a_filter(text: &[u8]) -> bool {
         Self::may_be_in(text) || memmem::find(text, IN_A_NUMBER.as_bytes()).is_some()
     }
@@ -172,7 +182,7 @@ impl Tags {
     }
 
     fn open_number(&self, digits: &[u8], all: &[Name]) -> Option<(String, Tag)> {
-        let tagged = number(digits).filter(|it| it >> (NUMBER_BITS + NUMBER_CHECK_BITS) == 1)?;
+        let tagged = long_number(digits)?;
         let id = (tagged >> NUMBER_CHECK_BITS) ^ 1 << NUMBER_BITS;
         let server = *all.iter().find(|server| self.in_number(id, **server) == tagged)?;
         Some((id.to_string(), Tag { server, salt: None }))
