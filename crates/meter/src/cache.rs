@@ -3,10 +3,11 @@
 //! A cached prefix shows in a call's counts, its charge and its speed. So in one cache for all, a caller
 //! could confirm a guess at another's prompt. Calls share a cache only if they have the same salt.
 
+use quietmeter_protocol::Money;
 use serde::{Deserialize, Serialize};
 
 use crate::json::Object;
-use crate::{Api, Places, QuoteError, scan};
+use crate::{Api, Places, Quote, QuoteError, Usage, scan};
 
 /// The field of a model request that holds its salt.
 pub(crate) const CACHE_SALT: &str = "cache_salt";
@@ -121,7 +122,6 @@ impl Isolation {
     pub(crate) fn prompt_bytes(self, bytes: usize) -> usize {
         let field =
             self.given.map_or(0, |it| r#""":,"#.len() + CACHE_SALT.len() + usize::from(it.bytes));
-        // Wallets of 0.4.0 reserve for no line on the completions API.
         let has_line = self.method == PromptCache::FirstLine && self.api != Api::OpenaiCompletions;
         bytes - field + if has_line { LINE_BYTES } else { 0 }
     }
@@ -138,6 +138,20 @@ impl Isolation {
     }
 }
 
+impl Quote {
+    /// What a wallet reserves at least. On the completions API that is more than `price`, by each prompt's line.
+    /// No gateway demands it, since wallets of 0.4.0 reserve for none.
+    pub fn worst_case(&self) -> Money {
+        let Isolation { method, api, .. } = self.isolation;
+        let has_lines = method == PromptCache::FirstLine && api == Api::OpenaiCompletions;
+        let Some(terms) = self.tariff.terms().filter(|_| has_lines) else { return self.price };
+        let input = (self.places.salts() * LINE_BYTES) as u64;
+        let rates = terms.rates.highest(terms.input_bound + input).dearest(false, false);
+        let lines = rates.cost(Usage { input, ..Usage::default() });
+        lines.and_then(|it| self.price.checked_add(it)).unwrap_or(Money::MAX)
+    }
+}
+
 /// A salt's first line, as it stands in JSON. Given a choice of its line, a caller could find another's
 /// one token at a time.
 fn line(salt: u128) -> String {
@@ -146,24 +160,26 @@ fn line(salt: u128) -> String {
 }
 
 /// Keeps a Realtime session apart. That API has no field for a salt, so it always gets a line.
-#[derive(Default)]
 pub struct SessionLine {
-    /// From the app's first event on.
-    line: Option<String>,
+    line: String,
     /// The server has said that the session's instructions have the line.
     has_instructions: bool,
 }
 
 impl SessionLine {
-    /// What the server gets for a valid `event`. Nobody else may learn the first `random`.
-    pub fn put_into(&mut self, event: &[u8], random: u64) -> Result<Vec<u8>, QuoteError> {
-        let line = self.line.get_or_insert_with(|| line(random.into()));
-        Ok(Places::of_an_event(event, self.has_instructions)?.fill(event.into(), line))
+    /// Nobody else may learn the `salt`.
+    pub fn new(salt: u128) -> Self {
+        Self { line: line(salt), has_instructions: false }
+    }
+
+    /// What the server gets for a valid `event`.
+    pub fn put_into(&self, event: &[u8]) -> Result<Vec<u8>, QuoteError> {
+        Ok(Places::of_an_event(event, self.has_instructions)?.fill(event.into(), &self.line))
     }
 
     /// Makes an `event` of the server's what the app gets.
     pub fn take_out_of(&mut self, event: &mut Vec<u8>) {
-        let (Some(line), Ok(text)) = (&self.line, str::from_utf8(event)) else { return };
+        let (line, Ok(text)) = (&self.line, str::from_utf8(event)) else { return };
         if let Some(session) = scan::member(event, "session") {
             let instructions = scan::member(session, "instructions").and_then(scan::text);
             self.has_instructions = instructions.is_some_and(|it| it.starts_with(line.as_bytes()));

@@ -5,7 +5,8 @@ use std::collections::HashMap;
 use quietmeter_protocol::Money;
 
 use crate::dialect::mcp;
-use crate::walk::{Value, Walker};
+use crate::notice::is_page;
+use crate::walk::{LINE, Value, Walker};
 use crate::{Basis, Charge, Kind, Quote, Tariff, limits};
 
 /// The errors of a call that was never run: the standard's first four, and two for a rate limit.
@@ -71,6 +72,12 @@ impl Calls {
     /// an answer to the server, or a cancellation.
     pub fn only_unblocks(&self) -> bool {
         self.only_unblocks
+    }
+
+    /// The id of a request that is one call, as JSON.
+    pub fn sole_id(&self) -> Option<&str> {
+        let call = self.each.first().filter(|it| !self.is_batch && it.has_an_id())?;
+        Some(&*call.id).filter(|it| !it.is_empty())
     }
 
     /// The same calls, once their reply has this status.
@@ -146,6 +153,22 @@ pub(crate) struct CallMeter {
     pub walker: Walker,
     answers: Vec<Answer>,
     owes_every_answer: bool,
+    /// It has something that only a message of JSON-RPC would excuse, and whether it has one of those.
+    is_foreign: bool,
+    has_a_message: bool,
+}
+
+/// A pointer without the index that it has in a batch.
+pub(crate) fn within_a_message(at: &[u8]) -> &[u8] {
+    let digits = at.iter().skip(1).take_while(|byte| byte.is_ascii_digit()).count();
+    if digits > 0 { &at[1 + digits..] } else { at }
+}
+
+/// Whether a line of a stream that holds no JSON says something all the same.
+fn is_text(line: &[u8]) -> bool {
+    let is_framing =
+        [&b":"[..], b"event:", b"id:", b"retry:"].iter().any(|it| line.starts_with(it));
+    !is_framing && !line.strip_prefix(b"data:").unwrap_or(line).trim_ascii().is_empty()
 }
 
 impl CallMeter {
@@ -156,19 +179,25 @@ impl CallMeter {
             walker: Walker::default(),
             answers: Vec::new(),
             owes_every_answer: false,
+            is_foreign: false,
+            has_a_message: false,
         }
     }
 
     pub fn feed(&mut self, bytes: &[u8]) {
-        let Self { walker, answers, calls, .. } = self;
+        let Self { walker, answers, calls, is_stream, is_foreign, has_a_message, .. } = self;
         walker.feed(bytes, |_, at, value| {
-            let digits = at.iter().skip(1).take_while(|byte| byte.is_ascii_digit()).count();
-            let inside = if digits > 0 { &at[1 + digits..] } else { at };
+            let inside = within_a_message(at);
+            *is_foreign |= match (at, value) {
+                (LINE, Value::Scalar(line)) => is_page(line) || (*is_stream && is_text(line)),
+                _ => *is_stream && at.is_empty(),
+            };
+            *has_a_message |= matches!(inside, b"/jsonrpc" | b"/method");
             if inside.is_empty() {
                 // What began before and had no member of an answer was a list, or is of no concern.
                 answers.pop_if(|it| !it.is_one());
                 if answers.len() <= 2 * calls.each.len() {
-                    answers.push(Answer { is_in_list: digits > 0, ..Answer::default() });
+                    answers.push(Answer { is_in_list: inside != at, ..Answer::default() });
                 }
             }
             let Some(answer) = answers.last_mut() else { return };
@@ -196,10 +225,12 @@ impl CallMeter {
     }
 
     /// The reply has ended in good order, so a call that it has not answered has failed. But an MCP
-    /// server may end a stream early, and give the result when that is resumed.
+    /// server may end a stream early, and give the result when that is resumed. What speaks no MCP will give none.
     pub fn end(&mut self) {
+        (!self.walker.is_inside()).then(|| self.feed(b"\n"));
         let Calls { is_mcp, is_answered_here, .. } = self.calls;
-        self.owes_every_answer = is_answered_here && !(is_mcp && self.is_stream);
+        self.owes_every_answer = (is_answered_here && !(is_mcp && self.is_stream))
+            || (self.is_foreign && !self.has_a_message);
     }
 
     /// The charge if the backend has broken off here. A tool that gave no result has not been served.

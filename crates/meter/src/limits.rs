@@ -44,9 +44,7 @@ pub const TOP_UP_TIME: Duration = Duration::from_secs(30);
 pub const OPEN_INSTALMENTS: usize = 8;
 /// How long a session's work may run on once its wallet has asked it to finish. It fits a proxy's stop.
 pub const ASKED_FINISH_TIME: Duration = Duration::from_secs(55);
-/// How long an app's events wait for the server to show whether its session must be set to text.
+/// How long an app's events wait for the server to show what its session must be set to.
 pub const SET_UP_TIME: Duration = Duration::from_secs(10);
 /// Reports that a session knows a repeat of, and transcriptions that it waits for.
 pub const REMEMBERED_WORK: usize = 256;
-/// Models that one session names for transcription.
-pub const TRANSCRIPTION_MODELS: usize = 16;

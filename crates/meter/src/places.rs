@@ -9,7 +9,7 @@ use crate::cache::{CACHE_SALT, PromptCache};
 use crate::json::{alike, is_unmistakable};
 use crate::{Api, QuoteError, scan};
 
-/// In a [`Place`], this stands for the salt or its line.
+/// In a [`Place`], the first of these stands for the salt or its line.
 const MARK: char = '$';
 
 /// The edits that put a salt into one body, in order.
@@ -26,9 +26,9 @@ impl Places {
         match (method, api) {
             (_, Api::OpenaiEmbeddings) => {}
             (PromptCache::Salt, _) => search.set(body, CACHE_SALT)?,
-            (PromptCache::Shared, _) => search.remove(CACHE_SALT)?,
+            (PromptCache::Shared, _) => search.remove(body, CACHE_SALT)?,
             (PromptCache::FirstLine, _) => {
-                search.remove(CACHE_SALT)?;
+                search.remove(body, CACHE_SALT)?;
                 match api {
                     Api::AnthropicMessages => search.begin(body, "system")?,
                     Api::OpenaiResponses => search.begin(body, "instructions")?,
@@ -49,7 +49,10 @@ impl Places {
         let mut items = Vec::from_iter(value(event, "item")?);
         for settings in [value(event, "session")?, value(event, "response")?].into_iter().flatten()
         {
-            if value(settings, "instructions")?.is_some() {
+            // In a response, null stands for the session's own.
+            let is_the_sessions = value(event, "session")? == Some(settings);
+            let given = entry(settings, "instructions")?;
+            if given.is_some_and(|[_, it]| is_the_sessions || it != b"null") {
                 search.begin(settings, "instructions")?;
             }
             search.in_tools(settings)?;
@@ -64,6 +67,11 @@ impl Places {
         Ok(search.finish())
     }
 
+    /// How often the salt is put in.
+    pub(crate) fn salts(&self) -> usize {
+        self.0.iter().filter(|(_, text)| text.contains(MARK)).count()
+    }
+
     /// The `body` that they were found in, with `salt` in each.
     pub(crate) fn fill(&self, body: Vec<u8>, salt: &str) -> Vec<u8> {
         if self.0.is_empty() {
@@ -73,7 +81,7 @@ impl Places {
         let (mut filled, mut done) = (Vec::with_capacity(body.len() + added), 0);
         for (place, text) in &self.0 {
             filled.extend_from_slice(&body[done..place.start]);
-            filled.extend(text.replace(MARK, salt).bytes());
+            filled.extend(text.replacen(MARK, salt, 1).bytes());
             done = place.end;
         }
         filled.extend_from_slice(&body[done..]);
@@ -142,11 +150,26 @@ impl Search<'_> {
         Ok(())
     }
 
-    fn remove(&mut self, name: &'static str) -> Result<(), QuoteError> {
-        let after = entry(self.body, name)?.map(|[key, _]| self.start_of(key) + key.len());
+    fn remove(&mut self, object: &[u8], name: &'static str) -> Result<(), QuoteError> {
+        let after = entry(object, name)?.map(|[key, _]| self.start_of(key) + key.len());
         let member = after.and_then(|at| scan::mentions_from(self.body, at).next()?.extent());
         self.found.extend(member.map(|it| (it, "".into())));
         Ok(())
+    }
+
+    /// Begins an object's `description` with the line, and makes that its first member, since many templates
+    /// write the members in the order in which they came.
+    fn describe(&mut self, object: &[u8]) -> Result<(), QuoteError> {
+        const NAME: &str = "description";
+        let first = scan::entries(object).next().map(|(key, _)| key);
+        let rest = match entry(object, NAME)?.filter(|[key, _]| Some(*key) != first) {
+            Some([_, b"null"]) => b"\"",
+            Some([_, [b'"', rest @ ..]]) => rest,
+            Some(_) => return Err(QuoteError::Field { name: NAME, expected: "a text" }),
+            None => return self.begin(object, NAME),
+        };
+        self.insert(object, &format!(r#""{NAME}":"${}"#, String::from_utf8_lossy(rest)));
+        self.remove(object, NAME)
     }
 
     /// Begins the member `name`, which is a text or a list of parts, with the line.
@@ -220,7 +243,7 @@ impl Search<'_> {
                 let tool = value(tool, "function")?.or(value(tool, "custom")?).unwrap_or(tool);
                 if due.contains(&kind) && value(tool, "name")?.is_some() {
                     due.retain(|it| *it != kind);
-                    self.begin(tool, "description")?;
+                    self.describe(tool)?;
                 }
             }
         }
@@ -232,7 +255,7 @@ impl Search<'_> {
         for (outer, inner) in [("response_format", "json_schema"), ("text", "format")] {
             let format = value(value(self.body, outer)?.unwrap_or_default(), inner)?;
             if let Some(format) = format.filter(|it| scan::member(it, "schema").is_some()) {
-                self.begin(format, "description")?;
+                self.describe(format)?;
             }
         }
         Ok(())

@@ -8,13 +8,17 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
+use http::{HeaderMap, HeaderName, HeaderValue, Method};
 use parking_lot::Mutex;
 use quietmeter_confine::confined_task;
 use quietmeter_meter::events::{Event, Splitter};
 use quietmeter_meter::limits::{EVENT_BYTES, OPEN_INSTALMENTS, TOP_UP_TIME};
-use quietmeter_meter::socket::{FINISH, OPEN_PREFIX, PAY_PREFIX, SEND_BYTES, SEND_PATH};
+use quietmeter_meter::socket::{
+    BETA, BETA_CARRIER, FINISH, OPEN_PREFIX, PAY_PREFIX, SEND_BYTES, SEND_PATH,
+};
+use quietmeter_protocol::FORWARDED_HEADERS;
 use quietmeter_wallet_core::error::{Error, Result};
-use tokio::sync::mpsc;
+use tokio::sync::{Semaphore, SemaphorePermit, mpsc};
 use tokio::task::JoinSet;
 
 use crate::pay::free;
@@ -25,6 +29,10 @@ use crate::{Answer, Request, Wallet};
 const SEND_PERIOD: Duration = Duration::from_millis(50);
 /// Messages that wait in either direction before their sender is held up.
 const WAITING: usize = 64;
+/// What is read ahead of a slow app, since the gateway's ask for an instalment lies among its messages.
+const UNREAD_BYTES: usize = 16 << 20;
+/// What each message counts as, beyond its own bytes.
+const MESSAGE_BYTES: usize = 128;
 /// The WebSocket's code for an end that is a failure.
 const FAILED: u16 = 1011;
 /// And for one for want of an instalment, as a gateway writes it.
@@ -56,14 +64,25 @@ impl Wallet {
     /// Opens a session at `target`, which is a path with its query. `opening` is the call that begins
     /// a subscription, and empty for the Realtime API.
     pub async fn open_session(&self, target: &str, opening: Bytes) -> Result<Session> {
+        self.open_by(target, Request::post(&format!("{OPEN_PREFIX}{target}"), opening)?).await
+    }
+
+    /// The same for the beta of the Realtime API, which an app asks for with `OpenAI-Beta: realtime=v1`.
+    pub async fn open_beta_session(&self, target: &str) -> Result<Session> {
+        let carrier = HeaderName::from_static(FORWARDED_HEADERS[BETA_CARRIER]);
+        let headers = HeaderMap::from_iter([(carrier, HeaderValue::from_static(BETA))]);
+        let opening = format!("{OPEN_PREFIX}{target}");
+        self.open_by(target, Request::new(Method::POST, &opening, &headers, Bytes::new())?).await
+    }
+
+    async fn open_by(&self, target: &str, opening: Request) -> Result<Session> {
         let instalment = format!("{PAY_PREFIX}{target}");
         // So that nothing is opened which the wallet's cap would not let it use.
         let price = self.quote(&Request::post(&instalment, "")?).await?.price;
         if let Some(cap) = self.home.options.max_call.filter(|cap| price > *cap) {
             return Err(Error::CallCap { price, cap, is_mostly_output: false });
         }
-        let mut answer =
-            self.call(&Request::post(&format!("{OPEN_PREFIX}{target}"), opening)?).await?;
+        let mut answer = self.call(&opening).await?;
         if !answer.status.is_success() {
             let said: serde_json::Value =
                 serde_json::from_slice(&answer.bytes().await?).unwrap_or_default();
@@ -87,16 +106,23 @@ impl Wallet {
                 failure: None,
                 newest: None,
             };
+            let room = Semaphore::new(UNREAD_BYTES);
+            let (unread, mut next_unread) = mpsc::unbounded_channel();
             let run = async {
+                let mut events = events;
                 tokio::select! {
-                    end = payer.follow(&mut events, &heard, &stuck) => end,
+                    end = payer.follow(&mut events, (&room, unread), &stuck) => end,
                     end = carry(&wallet, &address, to_send, &stuck) => end.map(|()| None),
                     () = heard.closed() => Ok(None),
                 }
             };
             let bug = || Err(Error::Interrupted("the session has met a bug".into()));
-            let end = confined_task(run).await.unwrap_or_else(bug);
-            drop(events);
+            let pass_on = async {
+                while let Some((message, _held)) = next_unread.recv().await {
+                    _ = heard.send(Heard::Message(message)).await;
+                }
+            };
+            let end = tokio::join!(confined_task(run), pass_on).0.unwrap_or_else(bug);
             let failed = |cause| Some(Heard::Closed(FAILED, wallet.explain(&cause)));
             if let Some(end) = end.unwrap_or_else(failed) {
                 _ = heard.send(end).await;
@@ -151,10 +177,10 @@ struct Payer<'a> {
 
 impl Payer<'_> {
     /// Passes the server's messages on, and pays what the gateway asks for, until the session ends.
-    async fn follow(
+    async fn follow<'r>(
         &mut self,
         events: &mut Events,
-        heard: &mpsc::Sender<Heard>,
+        (room, unread): (&'r Semaphore, mpsc::UnboundedSender<(Bytes, SemaphorePermit<'r>)>),
         stuck: &Stuck,
     ) -> Result<Option<Heard>> {
         let mut is_silent = false;
@@ -167,19 +193,35 @@ impl Payer<'_> {
             match &name[..] {
                 // Two signs of life in a row: all that was running has arrived.
                 b"" if data.is_empty() && was_silent => stuck.lock().take().map_or(Ok(()), Err)?,
-                b"" if !data.is_empty() => _ = heard.send(Heard::Message(data)).await,
+                b"" if !data.is_empty() => {
+                    let held =
+                        room.acquire_many((data.len() + MESSAGE_BYTES).min(UNREAD_BYTES) as u32);
+                    _ = unread.send((data, held.await.expect("it is never closed")));
+                }
                 // One that has been settled may still be waiting for its ticket.
                 b"pay" if self.open.len() < 2 * OPEN_INSTALMENTS => self.pay(data),
                 b"close" => {
                     let said = String::from_utf8_lossy(&data);
                     let (code, reason) = said.split_once(' ').unwrap_or_default();
-                    let failure = self.failure.take().filter(|_| code == UNPAID);
-                    let reason = failure.map_or(reason.into(), |it| self.wallet.explain(&it));
+                    let reason =
+                        self.why_unpaid().filter(|_| code == UNPAID).unwrap_or(reason.into());
                     return Ok(Some(Heard::Closed(code.parse().unwrap_or(FAILED), reason)));
                 }
                 _ => {}
             }
         }
+    }
+
+    /// What only the wallet can know about an instalment that has not come.
+    fn why_unpaid(&self) -> Option<String> {
+        let is_waiting = self.newest.as_ref().is_some_and(|(_, offer)| offer.strong_count() > 0);
+        let cap = match (&self.wallet.1, self.wallet.home.options.max_day) {
+            (Some(_), _) => Some("this caller's cap".into()),
+            (None, day) => day.map(|cap| format!("the --max-day cap of {cap}")),
+        };
+        let full = |cap| format!("no instalment came in time: open reserves may be filling {cap}");
+        let failure = self.failure.as_ref().map(|it| self.wallet.explain(it));
+        failure.or(cap.filter(|_| is_waiting).map(full))
     }
 
     fn pay(&mut self, number: Bytes) {

@@ -327,6 +327,8 @@ impl Wallet {
         let request = self.prices.consent.without_handed(&prices, request).await;
         let (request, way) =
             (request.anonymous(&prices, kind, options, note)?, self.home.gateways.way()?);
+        let is_disguised = kind == Kind::Paid(Api::JsonRpc);
+        let request = if is_disguised { request } else { request.unmarked(&self.rpc_calls) };
         match kind {
             // A file that is damaged or full need not stop a call that costs nothing.
             Kind::Free => _ = self.prices.consent.accept_as_free(&prices, &request, &quote).await,
@@ -406,8 +408,10 @@ impl Wallet {
             (self.prices.get(limits::PRICE_AGE).await?, request.0.with_plain_headers());
         let kind = request.quote(&prices)?.kind;
         // Removing fields and white space shortens the prompt's bound.
-        let price =
-            request.anonymous(&prices, kind, &self.home.options, drop)?.quote(&prices)?.price;
+        let price = request
+            .anonymous(&prices, kind, &self.home.options, drop)?
+            .quote(&prices)?
+            .worst_case();
         let tier = caps::tier_for(self, price);
         Ok(Quote { price, reserve: if kind == Kind::Free { price } else { tier } })
     }

@@ -158,7 +158,8 @@ class Talking(unittest.TestCase):
 
         self.assertEqual(self.bill(talk), (20 * RESPONSE,) * 2)
         self.assertEqual([it["audio"] for it in self.model.events if "audio" in it], sound)
-        self.assertEqual(self.model.events[0], {"type": "session.update", "session": {"type": "realtime"}})
+        self.assertRegex(self.model.events[0]["session"]["instructions"], r"^\[ref \w+\]\n/v1/realtime")
+        self.assertEqual(self.model.events[1], {"type": "session.update", "session": {"type": "realtime"}})
 
     def test_a_burst_of_responses_is_paid_for_in_full(self):
         async def burst(connection):
@@ -188,7 +189,7 @@ class Talking(unittest.TestCase):
                 self.assertEqual((await until(connection, "error")).error.event_id, "mine")
             await turn(connection, "hi")
 
-        self.assertEqual((*self.bill(try_each), len(self.model.events)), (RESPONSE, RESPONSE, 6))
+        self.assertEqual((*self.bill(try_each), len(self.model.events)), (RESPONSE, RESPONSE, 7))
 
     def test_a_backend_that_dies_ends_the_session_and_only_its_finished_work_is_charged(self):
         async def crash(connection):
@@ -218,7 +219,7 @@ class Talking(unittest.TestCase):
                     await until(connection, "response.done")
                 self.assertEqual(await turn(connection, str(number)), str(number))
 
-        self.assertEqual((*self.bill(talk), len(self.model.events)), (11 * RESPONSE, 11 * RESPONSE, 11))
+        self.assertEqual((*self.bill(talk), len(self.model.events)), (11 * RESPONSE, 11 * RESPONSE, 12))
 
     def test_with_each_gateway_killed_nothing_is_overcharged_or_left_open(self):
         async def talk(connection):

@@ -3,16 +3,24 @@
 //! The reply is an event stream. Its own events are `open` with the session's address, `pay` with the
 //! number of the instalment that it wants, and `close` with a code and a reason. All others are the server's.
 
+use std::future::pending;
+use std::pin::pin;
+use std::time::Duration;
+
+use futures_util::future::poll_immediate;
 use quietmeter_meter::limits::TOP_UP_TIME;
 use quietmeter_meter::socket::{self, Terms};
+use quietmeter_protocol::RESUME_TIME;
 use quietmeter_protocol::api::{ANSWER_HEADER, Code, OPEN};
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, timeout};
 
 use super::forward::{Forward, UNBUFFERED, Unsent};
 use super::settle::Payment;
 use crate::exchange::{Caller, Ending, Refusal, ReplyHead, Trailers};
 use crate::http::header;
-use crate::sockets::{Address, LEFT, NO_ROOM, STOPPING, Session};
+use crate::load::holder::Memory;
+use crate::rows::FirstLink;
+use crate::sockets::{Address, LEFT, NO_ROOM, STOPPING, Session, UNREACHED};
 use crate::upstream::{Outgoing, Pool, Unopened, WebSocket};
 
 impl<C: Caller> Forward<'_, C> {
@@ -70,6 +78,7 @@ impl<C: Caller> Forward<'_, C> {
     async fn converse(&mut self, mut session: Session) {
         let (gateway, mut memory) = (self.gateway, self.holder.memory());
         let (mut has_left, mut has_room) = (false, true);
+        let mut unreached = pin!(unreached(self.row.clone()));
         loop {
             session.act();
             // Without room it holds one message at a time, for as long as the last reports take.
@@ -79,14 +88,22 @@ impl<C: Caller> Forward<'_, C> {
                 continue;
             }
             let out = std::mem::take(&mut session.out);
-            // A caller that held this up for long could keep its instalments from being charged.
-            if !has_left
-                && !out.is_empty()
-                && !matches!(timeout(TOP_UP_TIME, self.caller.send(&out)).await, Ok(Ok(())))
-            {
-                has_left = true;
-                session.finish(LEFT);
-                continue;
+            if !has_left && !out.is_empty() {
+                let mut sending = Box::pin(self.caller.send(&out));
+                // A caller that held this up for long could keep its instalments from being charged.
+                let Ok(sent) = timeout(TOP_UP_TIME, &mut sending).await else {
+                    let (sent, (rest, _memory)) =
+                        tokio::join!(sending, finish_unheard(session, self.holder.memory()));
+                    if sent.is_ok() {
+                        self.caller.end(&rest, Trailers::default()).await;
+                    }
+                    return;
+                };
+                if sent.is_err() {
+                    has_left = true;
+                    session.finish(LEFT);
+                    continue;
+                }
             }
             drop(out);
             memory.set(session.memory());
@@ -100,12 +117,47 @@ impl<C: Caller> Forward<'_, C> {
                     session.finish(LEFT);
                 }
                 () = gateway.stopping.cancelled(), if session.is_open() => session.finish(STOPPING),
+                () = &mut unreached, if session.is_open() => session.finish(UNREACHED),
                 () = session.wait() => {}
             }
         }
         let close = session.close().await;
         if !has_left {
             self.caller.end(close.as_bytes(), Trailers::default()).await;
+        }
+    }
+}
+
+/// Finishes and settles a session whose caller is taking nothing. Returns the rest of its events, with their memory.
+async fn finish_unheard(mut session: Session, mut memory: Memory) -> (Vec<u8>, Memory) {
+    session.finish(UNREACHED);
+    let mut has_room = true;
+    while !(session.act(), session.has_finished()).1 {
+        if has_room && !memory.grow_to(session.memory()).await {
+            has_room = false;
+            session.finish(NO_ROOM);
+            continue;
+        }
+        session.wait().await;
+    }
+    let mut rest = std::mem::take(&mut session.out);
+    memory.set(rest.capacity());
+    rest.extend(session.close().await.bytes());
+    (rest, memory)
+}
+
+/// Resolves once a reply has had no link for half a minute. One with no end of its own must then find one,
+/// since its row is kept for ten.
+pub(super) async fn unreached(row: Option<FirstLink>) {
+    let Some(row) = row else { return pending().await };
+    loop {
+        row.is_unread().await;
+        let since = Instant::now();
+        while poll_immediate(row.is_unread()).await.is_some() {
+            if since.elapsed() >= RESUME_TIME {
+                return;
+            }
+            sleep(Duration::from_secs(1)).await;
         }
     }
 }

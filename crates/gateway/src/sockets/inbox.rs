@@ -32,9 +32,14 @@ impl Inbox {
         self.taken
     }
 
+    /// All the whole messages.
+    pub fn waiting(&self) -> &[u8] {
+        &self.held[self.start..self.whole]
+    }
+
     /// The next whole message.
     pub fn line(&mut self) -> Option<Vec<u8>> {
-        let waiting = &self.held[self.start..self.whole];
+        let waiting = self.waiting();
         let line = waiting[..memchr::memchr(b'\n', waiting)?].to_vec();
         self.start += line.len() + 1;
         if self.start == self.held.len() {

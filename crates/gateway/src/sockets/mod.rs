@@ -13,7 +13,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use quietmeter_protocol::GatewayName;
 use serde::{Deserialize, Serialize};
-pub use session::{LEFT, NO_ROOM, STOPPING, Session};
+pub use session::{LEFT, NO_ROOM, STOPPING, Session, UNREACHED};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::limits;

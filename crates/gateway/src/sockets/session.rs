@@ -30,6 +30,7 @@ const CROSSING_TIME: Duration = Duration::from_secs(300);
 const AT_ONCE: Duration = Duration::ZERO;
 
 pub const LEFT: Cause = Cause(1000, "the caller has left", AT_ONCE);
+pub const UNREACHED: Cause = Cause(1012, "the caller has taken nothing for 30 s", IN_GOOD_TIME);
 pub const STOPPING: Cause = Cause(1012, "the gateway is stopping", IN_GOOD_TIME);
 pub const NO_ROOM: Cause = Cause(1013, "the gateway is short of memory", AT_ONCE);
 const ASKED: Cause = Cause(1012, "the wallet has ended the session", ASKED_FINISH_TIME);
@@ -81,13 +82,14 @@ impl Session {
     ) -> Self {
         let (began, mut ticks) = (Instant::now(), interval(Duration::from_secs(1)));
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let meter = SocketMeter::new(terms, prices.borrow().clone(), rand::random());
         prices.mark_changed();
         Self {
             socket,
             is_cut_off: false,
             backend_moved_at: began,
             mail,
-            meter: SocketMeter::new(terms),
+            meter,
             prices,
             target,
             inbox: Inbox::default(),
@@ -150,7 +152,7 @@ impl Session {
         self.keep_time();
         self.wind_up();
         while !self.socket.is_writing()
-            && !self.meter.awaits_settings(self.began.elapsed())
+            && !self.meter.awaits_settings(self.inbox.waiting(), self.began.elapsed())
             && (self.meter.is_covered() || !self.is_open())
             && let Some(line) = self.inbox.line()
         {
@@ -159,8 +161,7 @@ impl Session {
                 self.wind_up();
                 continue;
             }
-            let table = self.prices.borrow().clone();
-            match self.meter.of_the_app(&table, &line, rand::random()) {
+            match self.meter.of_the_app(&line, rand::random()) {
                 Passage::On(message) => self.tell_server(message),
                 Passage::Refused(error) => self.tell_app(error.as_bytes()),
                 Passage::Late => {}
@@ -187,7 +188,7 @@ impl Session {
         self.meter.cover.forget(Answer::is_closed);
         self.meter.pass_to(now);
         if self.prices.has_changed().unwrap_or(false) {
-            self.meter.reprice(&self.prices.borrow_and_update(), &self.target);
+            self.meter.reprice(self.prices.borrow_and_update().clone(), &self.target);
         }
         self.short_since =
             self.meter.is_owed(now).then(|| self.short_since.unwrap_or_else(Instant::now));
@@ -247,6 +248,7 @@ impl Session {
         match self.meter.of_the_server(&mut message) {
             Heard::News => {}
             Heard::Answer(answer) => self.tell_server(answer),
+            Heard::Own => return,
             Heard::Unsold => return self.finish(UNSOLD),
         }
         self.socket.mask().answer(&mut message);

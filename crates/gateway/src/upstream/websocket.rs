@@ -5,6 +5,7 @@ use std::future::poll_fn;
 use std::task::{Context, Poll, ready};
 
 use futures_util::{SinkExt, StreamExt};
+use http::HeaderValue;
 use quietmeter_meter::limits::EVENT_BYTES;
 use quietmeter_meter::socket;
 use tokio::time::timeout;
@@ -46,7 +47,12 @@ impl WebSocket {
             let (server, has_others) =
                 pool.pick(&tried, request.wanted).ok_or(Unopened::Unreachable)?;
             let backend = &server.0.backend;
-            let handshake = backend.handshake(target).map_err(|_| Unopened::Refused(400))?;
+            let mut handshake = backend.handshake(target).map_err(|_| Unopened::Refused(400))?;
+            if request.head.forwarded[socket::BETA_CARRIER] == socket::BETA.as_bytes() {
+                handshake
+                    .headers_mut()
+                    .insert(socket::BETA_HEADER, HeaderValue::from_static(socket::BETA));
+            }
             let opening = async {
                 let socket =
                     backend.connect_to_upgrade().await.inspect_err(|it| server.0.is_down(it))?;

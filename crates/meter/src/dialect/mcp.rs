@@ -1,8 +1,11 @@
 //! The Model Context Protocol: JSON-RPC in which each tool has a price, with sessions and streams.
 
+use super::rpc::error_for;
 use crate::QuoteError;
+use crate::calls::within_a_message;
 use crate::json::Object;
-use crate::scan::member;
+use crate::scan::{count, member, text};
+use crate::walk::{Value, Walker};
 
 /// The header that names a session, in both directions.
 pub const SESSION: &str = "mcp-session-id";
@@ -21,6 +24,10 @@ pub const REQUEST_HEADERS: [&str; 7] =
 pub const ENDPOINT: &[u8] = b"endpoint";
 /// The line by which a gateway asks the wallet to end such a stream, once no result is still to come.
 pub const STOPPING: &[u8] = b": quietmeter-stopping\n";
+/// How the line begins that gives a stream's address, and the header in which a call names that. Every MCP route
+/// lists the header, and a server ignores it if a gateway of 0.4.0 passes it on.
+pub const ADDRESS: &str = ": quietmeter-stream ";
+pub const STREAM: &str = "mcp-param-quietmeter-stream";
 
 pub(crate) const CALL: &str = "tools/call";
 pub(crate) const CANCELLED: &str = "notifications/cancelled";
@@ -43,4 +50,39 @@ pub(crate) fn tool_of(call: &Object) -> Result<String, QuoteError> {
     // In a header, such a name would be read as the encoding of another.
     let name = params.text("name")?.filter(|name| !name.starts_with("=?"));
     Ok(name.ok_or(QuoteError::Field { name: "params.name", expected: "a tool's name" })?.into())
+}
+
+/// The number of the call that a `message` gives up.
+pub fn cancelled_by(message: &[u8]) -> Option<u32> {
+    text(member(message, "method")?).filter(|it| *it == CANCELLED.as_bytes())?;
+    count(member(member(message, "params")?, "requestId")?)?.try_into().ok()
+}
+
+/// The event that stands for a reply with this `status` and no answer to the call `id`.
+pub fn failure_event(id: &str, status: u16) -> String {
+    let error = error_for(id, -32603, &format!("the server answered {status}, with no result"));
+    format!("event: message\ndata: {error}\n\n")
+}
+
+/// Finds the answers in a session's stream as it passes.
+#[derive(Default)]
+pub struct Results {
+    walker: Walker,
+    /// Of the message that is passing: its id, and whether it is an answer.
+    open: (Option<u32>, bool),
+}
+
+impl Results {
+    /// The ids of the answers that end in these bytes, if they are numbers.
+    pub fn feed(&mut self, bytes: &[u8]) -> Vec<u32> {
+        let (Self { walker, open }, mut ended) = (self, Vec::new());
+        walker.feed(bytes, |_, at, value| match (within_a_message(at), value) {
+            (b"", _) => ended.push(std::mem::take(open)),
+            (b"/id", Value::Scalar(id)) => open.0 = count(id).and_then(|it| it.try_into().ok()),
+            (b"/result" | b"/error", _) => open.1 = true,
+            _ => {}
+        });
+        ended.extend((!walker.is_inside()).then(|| std::mem::take(open)));
+        ended.into_iter().filter_map(|(id, is_an_answer)| id.filter(|_| is_an_answer)).collect()
+    }
 }

@@ -3,8 +3,10 @@
 mod cover;
 mod realtime;
 mod running;
+mod scribes;
 mod usage;
 
+use std::sync::Arc;
 use std::time::Duration;
 
 pub use cover::Cover;
@@ -27,6 +29,11 @@ pub const SEND_PATH: &str = "/quietmeter/v1/socket";
 pub const SEND_BYTES: usize = 48 << 10;
 /// A line among those, which has the session finish the work that is under way and close.
 pub const FINISH: &[u8] = b"quietmeter-finish";
+/// The header with which an app asks for the Realtime API's beta, its value, and which of an opening's
+/// [forwarded headers](quietmeter_protocol::FORWARDED_HEADERS) carries that. A gateway of 0.4.0 ignores it there.
+pub const BETA_HEADER: &str = "openai-beta";
+pub const BETA: &str = "realtime=v1";
+pub const BETA_CARRIER: usize = 2;
 /// The one JSON-RPC method that opens a session.
 pub const SUBSCRIBE: &str = "eth_subscribe";
 /// What one instalment pays for beside its seconds: so many responses at their worst, or notifications.
@@ -135,6 +142,8 @@ pub enum Heard {
     News,
     /// The app gets it, and the server gets this.
     Answer(String),
+    /// It only confirms what the gateway has asked for, so nobody gets it.
+    Own,
     /// It is audio that has no price. The app does not get it, and the session must end.
     Unsold,
 }
@@ -153,12 +162,13 @@ pub struct SocketMeter<T> {
 }
 
 impl<T> SocketMeter<T> {
-    /// For a session that has no instalment yet.
-    pub fn new(terms: Terms) -> Self {
+    /// For a session that has no instalment yet. `table` has the prices of its models for transcription,
+    /// and nobody else may learn its random `salt`.
+    pub fn new(terms: Terms, table: Arc<PriceTable>, salt: u128) -> Self {
         Self {
             terms: [terms.clone(), terms],
             cover: Cover::default(),
-            realtime: Realtime::default(),
+            realtime: Realtime::new(table, salt),
             seconds: 0,
             uncovered: 0,
             is_finishing: false,
@@ -166,13 +176,14 @@ impl<T> SocketMeter<T> {
     }
 
     /// Takes today's prices for the session at a route's `target`, if that is still sold in the same way.
-    pub fn reprice(&mut self, table: &PriceTable, target: &str) {
+    pub fn reprice(&mut self, table: Arc<PriceTable>, target: &str) {
         let quote = table.quote("POST", &format!("{PAY_PREFIX}{target}"), b"");
         if let Some(today) = quote.ok().and_then(|it| it.session)
             && today.model.is_none() == self.is_a_subscription()
         {
             self.terms[1] = *today;
         }
+        self.realtime.scribes.today = table;
     }
 
     /// Whether its app has no messages for the server.
@@ -202,9 +213,14 @@ impl<T> SocketMeter<T> {
         self.worst().saturating_mul(count).saturating_add(time)
     }
 
-    /// Whether a response could yet begin as audio that has no price, which is the API's default.
-    pub fn awaits_settings(&self, now: Duration) -> bool {
-        !self.terms[0].speaks && !self.realtime.is_set_up && now < limits::SET_UP_TIME
+    /// Whether the app's `next` messages must wait for the server to show its settings. A response could begin as
+    /// audio that has no price, which is the API's default, or audio could come before the line for the prompt cache.
+    pub fn awaits_settings(&self, next: &[u8], now: Duration) -> bool {
+        let Terms { speaks, is_shared, .. } = self.terms[0];
+        let has_audio = || scan::mentions(next).any(|it| it.key == b"audio" && it.has_text());
+        !self.realtime.is_set_up
+            && now < limits::SET_UP_TIME
+            && (!speaks || (!is_shared && has_audio()))
     }
 
     /// Whether more work may begin.
@@ -253,10 +269,9 @@ impl<T> SocketMeter<T> {
         self.cover.due(self.needed(), self.is_idle(), now)
     }
 
-    /// Judges a message of a Realtime app's. `table` has the prices of any other model that it names.
-    pub fn of_the_app(&mut self, table: &PriceTable, message: &[u8], random: u64) -> Passage {
-        let table = (!self.is_finishing).then_some(table);
-        self.realtime.of_the_app(&self.terms[0], table, message, random)
+    /// Judges a message of a Realtime app's.
+    pub fn of_the_app(&mut self, message: &[u8], random: u64) -> Passage {
+        self.realtime.of_the_app(&self.terms[0], self.is_finishing, message, random)
     }
 
     /// Charges for a message of the server's, and makes it what the app gets.

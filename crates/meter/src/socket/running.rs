@@ -2,8 +2,8 @@
 
 use std::collections::VecDeque;
 
+use super::scribes::Scribe;
 use crate::limits::REMEMBERED_WORK;
-use crate::rates::Schedule;
 
 /// A piece of work, by the server's names for it, as JSON.
 #[derive(Clone, PartialEq)]
@@ -15,8 +15,10 @@ pub(super) enum Work {
 
 struct Transcription {
     item: String,
-    /// Those of the model that was set when it began.
-    rates: Schedule,
+    /// The model that was set when it began.
+    scribe: Scribe,
+    /// How many the app has been sent.
+    words: u64,
     /// Some models write while they listen, and report only once the audio has been committed.
     is_committed: bool,
 }
@@ -56,24 +58,29 @@ impl Running {
         }
     }
 
-    /// An item's audio has been committed, or some of its words have come.
-    pub fn transcribe(&mut self, item: String, rates: Schedule, is_committed: bool) {
+    /// An item's audio has been committed, or so many of its `words` have come.
+    pub fn transcribe(&mut self, item: String, scribe: Scribe, words: Option<u64>) {
+        let (is_committed, words) = (words.is_none(), words.unwrap_or(0));
         let is_its = |it: &Work| matches!(it, Work::Transcription(done, _) if *done == item);
         if let Some(known) = self.transcriptions.iter_mut().find(|it| it.item == item) {
             known.is_committed |= is_committed;
+            known.words += words;
         } else if is_committed || !self.reported.iter().any(is_its) {
-            self.transcriptions.push_front(Transcription { item, rates, is_committed });
+            self.transcriptions.push_front(Transcription { item, scribe, words, is_committed });
             self.transcriptions.truncate(REMEMBERED_WORK);
         }
     }
 
-    /// The server has thrown away the audio that was not committed.
-    pub fn clear_audio(&mut self) {
-        self.transcriptions.retain(|it| it.is_committed);
+    /// The server has thrown away the audio that was not committed. Returns the words that nothing will report.
+    pub fn clear_audio(&mut self) -> Vec<(Scribe, u64)> {
+        let cleared;
+        (self.transcriptions, cleared) =
+            self.transcriptions.drain(..).partition(|it| it.is_committed);
+        cleared.into_iter().map(|it| (it.scribe, it.words)).collect()
     }
 
-    pub fn rates_of(&self, item: &str) -> Option<Schedule> {
-        self.transcriptions.iter().find(|it| it.item == item).map(|it| it.rates)
+    pub fn scribe_of(&self, item: &str) -> Option<Scribe> {
+        self.transcriptions.iter().find(|it| it.item == item).map(|it| it.scribe.clone())
     }
 
     /// Returns false if it had ended before, so that this report is a repeat.

@@ -6,18 +6,37 @@ use crate::scan::{count, member, members, text};
 /// For a transcription that reports only its length.
 const MICROSECONDS_IN_A_TOKEN: u64 = 100_000;
 
+/// A fifth of a second, which is quick speech.
+const AUDIO_TOKENS_IN_A_WORD: u64 = 2;
+
+/// The most tokens of a prompt and of its answer that can have been text, if the rest can have been audio.
+#[derive(Clone, Copy, Default)]
+pub(super) struct MostText {
+    pub input: Option<u64>,
+    pub output: Option<u64>,
+}
+
+/// The least that a transcription took to write so many `words`.
+pub(super) fn of_words(words: u64) -> Usage {
+    Usage { audio_input: words * AUDIO_TOKENS_IN_A_WORD, output: words, ..Usage::default() }
+}
+
 /// Cached audio is counted both as cached and as audio, and is billed as cached.
-pub(super) fn usage(report: &[u8]) -> Usage {
+pub(super) fn usage(report: &[u8], most: MostText) -> Usage {
     let at = |path: &[&str]| path.iter().try_fold(report, |json, name| member(json, name));
     let number = |path: &[&str]| at(path).and_then(count).unwrap_or(0);
     let (input, output) = (number(&["input_tokens"]), number(&["output_tokens"]));
     let cached_input = number(&["input_token_details", "cached_tokens"]).min(input);
     let cached_audio =
-        audio_of(cached_input, at(&["input_token_details", "cached_tokens_details"]));
-    let audio = audio_of(input, at(&["input_token_details"]))
-        .saturating_sub(cached_audio)
-        .min(input - cached_input);
-    let audio_output = audio_of(output, at(&["output_token_details"]));
+        audio_of(cached_input, at(&["input_token_details", "cached_tokens_details"]), None);
+    let audio = audio_of(
+        input,
+        at(&["input_token_details"]),
+        most.input.map(|it| it.saturating_add(cached_input)),
+    )
+    .saturating_sub(cached_audio)
+    .min(input - cached_input);
+    let audio_output = audio_of(output, at(&["output_token_details"]), most.output);
     Usage {
         input: input - cached_input - audio,
         cached_input,
@@ -29,7 +48,8 @@ pub(super) fn usage(report: &[u8]) -> Usage {
 }
 
 /// How many of `total` tokens are audio. Details that count the text and name no audio leave it as the rest.
-fn audio_of(total: u64, details: Option<&[u8]>) -> u64 {
+/// Without any, it is what cannot have been text.
+fn audio_of(total: u64, details: Option<&[u8]>, most_text: Option<u64>) -> u64 {
     let details = details.unwrap_or_default();
     let rest = |_| {
         let kinds = members(details).filter(|(name, _)| *name != b"cached_tokens");
@@ -38,6 +58,7 @@ fn audio_of(total: u64, details: Option<&[u8]>) -> u64 {
     let stated = member(details, "audio_tokens").and_then(count);
     stated
         .or_else(|| member(details, "text_tokens").and_then(count).map(rest))
+        .or(most_text.map(|it| total.saturating_sub(it)))
         .unwrap_or(0)
         .min(total)
 }

@@ -14,6 +14,7 @@ mod shapes;
 mod sockets;
 mod stops;
 mod streams;
+mod tools;
 mod units;
 mod usage;
 

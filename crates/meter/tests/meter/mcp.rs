@@ -102,6 +102,45 @@ fn a_call_that_asks_back_or_breaks_off_before_its_result_costs_the_base_fee() {
 }
 
 #[test]
+fn a_reply_that_speaks_no_mcp_costs_the_base_fee_under_any_status_or_label() {
+    for (status, label, reply, is_served) in [
+        (202, Label::Other, "Accepted", true),
+        (202, Label::Json, r#"{"message":"Accepted"}"#, true),
+        (202, Label::Other, "<html>Back soon</html>", false),
+        (200, Label::Stream, "<html>\nBack soon\n</html>\n", false),
+        (200, Label::Stream, "Back soon", false),
+        (200, Label::Stream, "data: Back soon\n\n", false),
+        (200, Label::Stream, "data: {\"message\":\"Back soon\"}\n\n", false),
+        (200, Label::Stream, ": ping\n\nevent: message\nid: 7\nretry: 9\ndata: \n\n", true),
+        (200, Label::Stream, "", true),
+    ] {
+        let quote =
+            table(TOOLS).unwrap().quote("POST", "/mcp", calling("dear").as_bytes()).unwrap();
+        let (calls, head) = (
+            quote.calls.map(|it| it.in_a_reply_of(status)),
+            Head { label, is_open_ended: true, units: None },
+        );
+        let charge = ReplyMeter::new(quote.tariff, calls, None, head).whole(reply.as_bytes(), None);
+        assert_eq!(charge.unwrap().amount.nanos() > BASE_FEE, is_served, "{reply}");
+    }
+}
+
+#[test]
+fn a_result_in_a_sessions_stream_counts_once_it_is_whole() {
+    let stream = data(json!({"id": 1, "method": "ping"}))
+        + &data(json!({"id": "2", "result": {"id": 3}}))
+        + r#"data: [{"error":{},"id":4}]"#
+        + "\n\ndata: {\"id\":5,\"result\":{}";
+    for size in 1..stream.len() {
+        let mut results = quietmeter_meter::dialect::mcp::Results::default();
+        assert_eq!(
+            Vec::from_iter(stream.as_bytes().chunks(size).flat_map(|it| results.feed(it))),
+            [2, 4]
+        );
+    }
+}
+
+#[test]
 fn a_wallet_can_compare_each_tools_price_between_tables() {
     let (old, new) = (table(ANY).unwrap(), table(&ANY.replace("$0.01", "$0.05")).unwrap());
     let body = calling("dear");

@@ -1,5 +1,6 @@
 //! What a session on a WebSocket reserves, and what its seconds and messages cost.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use quietmeter_meter::PriceTable;
@@ -20,19 +21,28 @@ models.m = { input = 1, output = 2, audio_input = 10, context_tokens = 1000, max
 const WORST: u64 = 1000 * 10_000 + 500 * 2000;
 const SECOND: u64 = 10_000;
 
-fn table(prices: &str) -> PriceTable {
-    PriceTable::from_json(&PriceTable::from_toml(prices).unwrap().to_json()).unwrap()
+fn table(prices: &str) -> Arc<PriceTable> {
+    PriceTable::from_json(&PriceTable::from_toml(prices).unwrap().to_json()).unwrap().into()
 }
 
 fn instalment(target: &str) -> Quote {
     table(PRICES).quote("POST", &format!("{PAY_PREFIX}{target}"), b"").unwrap()
 }
 
+const SHARED: &str = "prompt_cache = 'shared',";
+const SPEAKS: &str = "audio_output = 20,";
 const TRANSCRIPTION: &str = "conversation.item.input_audio_transcription";
 
 /// With one instalment.
 fn talk() -> SocketMeter<()> {
-    let mut meter = SocketMeter::new(*instalment("/talk?model=m").session.unwrap());
+    talk_under("", 0)
+}
+
+/// With these further `settings` of its model.
+fn talk_under(settings: &str, salt: u128) -> SocketMeter<()> {
+    let table = table(&PRICES.replace("models.m = {", &format!("models.m = {{ {settings}")));
+    let quote = table.quote("POST", &format!("{PAY_PREFIX}/talk?model=m"), b"").unwrap();
+    let mut meter = SocketMeter::new(*quote.session.unwrap(), table, salt);
     meter.cover.add((), meter.instalment(), Duration::ZERO);
     meter
 }
@@ -45,7 +55,7 @@ fn hear(meter: &mut SocketMeter<()>, event: Value) -> u64 {
 }
 
 fn say(meter: &mut SocketMeter<()>, event: Value) -> Passage {
-    meter.of_the_app(&table(PRICES), event.to_string().as_bytes(), 0)
+    meter.of_the_app(event.to_string().as_bytes(), 0)
 }
 
 #[test]
@@ -111,9 +121,9 @@ fn a_transcription_costs_the_rates_of_the_model_that_the_server_took() {
 
 #[test]
 fn a_model_with_no_price_for_audio_is_made_to_write() {
-    let hears = |event: Value| talk().of_the_server(&mut event.to_string().into());
+    let hears = |event: Value| talk_under(SHARED, 0).of_the_server(&mut event.to_string().into());
     for name in ["output_modalities", "modalities"] {
-        let update = json!({"type": "session.update", "session": {name: ["text"]}}).to_string();
+        let update = json!({"type": "session.update", "event_id": "event_quietmeter_set_up", "session": {name: ["text"]}}).to_string();
         let created = |kind| json!({"type": "session.created", "session": {name: [kind]}});
         assert_eq!(
             [hears(created("audio")), hears(created("text"))],
@@ -135,7 +145,7 @@ fn what_a_report_does_not_count_as_text_or_images_is_audio() {
 fn a_session_follows_a_cut_in_prices_and_no_rise() {
     let (meter, usage) = (&mut talk(), json!({"output_tokens": 1}));
     for (today, charge) in [("output = 1,", 1000), ("output = 9,", 2000)] {
-        meter.reprice(&table(&PRICES.replace("output = 2,", today)), "/talk?model=m");
+        meter.reprice(table(&PRICES.replace("output = 2,", today)), "/talk?model=m");
         assert_eq!(
             hear(meter, json!({"type": "response.done", "response": {"usage": usage}})),
             charge
@@ -152,26 +162,65 @@ fn each_sessions_prompt_begins_with_a_line_of_its_own_that_its_app_never_sees() 
         json!({"type": "conversation.item.create", "item": item}),
     ] {
         let text = event.to_string();
-        let [one, other] = [1, 2].map(|random| {
-            let mut meter = talk();
-            let Passage::On(sent) = meter.of_the_app(&table(PRICES), text.as_bytes(), random)
-            else {
-                panic!("{text}")
-            };
+        let [one, other] = [1, 2].map(|salt| {
+            let mut meter = talk_under("", salt);
+            let Passage::On(sent) = meter.of_the_app(text.as_bytes(), 0) else { panic!("{text}") };
             let mut echo = sent.clone().into_bytes();
             meter.of_the_server(&mut echo);
             assert_eq!(serde_json::from_slice::<Value>(&echo).unwrap(), event);
             sent
         });
         assert!(one.contains("[ref ") && one != other, "{one}");
-        let shared =
-            table(&PRICES.replace("models.m = {", "models.m = { prompt_cache = 'shared',"));
-        let terms =
-            shared.quote("POST", &format!("{PAY_PREFIX}/talk?model=m"), b"").unwrap().session;
-        let passage =
-            SocketMeter::<()>::new(*terms.unwrap()).of_the_app(&shared, text.as_bytes(), 1);
+        let passage = talk_under(SHARED, 0).of_the_app(text.as_bytes(), 1);
         assert_eq!(passage, Passage::On(text));
     }
+}
+
+#[test]
+fn audio_waits_until_the_servers_own_instructions_have_the_line() {
+    let (meter, audio) = (&mut talk_under(SPEAKS, 0), br#"{"audio":"AAAA"}"#);
+    assert!(meter.awaits_settings(audio, Duration::ZERO));
+    let settings = |kind, text: &Value| {
+        json!({"type": kind, "session": {"instructions": text}}).to_string().into_bytes()
+    };
+    let heard = meter.of_the_server(&mut settings("session.created", &"Be kind".into()));
+    let Heard::Answer(update) = heard else { panic!("{heard:?}") };
+    let lined = &update.parse::<Value>().unwrap()["session"]["instructions"];
+    assert!(lined.as_str().is_some_and(|it| it.starts_with("[ref ") && it.ends_with("]\nBe kind")));
+    assert!(!meter.awaits_settings(audio, Duration::ZERO));
+    let echoes = [(); 2].map(|()| meter.of_the_server(&mut settings("session.updated", lined)));
+    assert_eq!(echoes, [Heard::Own, Heard::News]);
+    for nothing in [Value::Null, "".into()] {
+        let passage = meter.of_the_app(&settings("session.update", &nothing), 0);
+        assert!(matches!(passage, Passage::On(sent) if sent.contains("[ref ")));
+    }
+}
+
+#[test]
+fn words_that_are_cleared_are_charged_for_once() {
+    let meter = &mut talk();
+    let words =
+        json!({"type": format!("{TRANSCRIPTION}.delta"), "item_id": "a", "delta": " to be"});
+    let cleared = json!({"type": "input_audio_buffer.cleared"});
+    let costs = [&words, &words, &cleared, &cleared].map(|it| hear(meter, it.clone()));
+    assert_eq!(costs, [0, 0, 4 * (2 * 10_000 + 2000), 0]);
+}
+
+#[test]
+fn in_a_report_with_no_details_what_cannot_have_been_text_is_audio() {
+    let meter = &mut talk_under(SPEAKS, 0);
+    let done = |id, usage| json!({"type": "response.done", "response": {"id": id, "usage": usage, "output": [{"transcript": "Hello"}]}});
+    assert_eq!(
+        hear(meter, done("a", json!({"input_tokens": 900, "output_tokens": 50}))),
+        1_000_000
+    );
+    hear(meter, json!({"type": "response.output_audio.delta", "response_id": "b"}));
+    assert_eq!(hear(meter, done("b", json!({"output_tokens": 50}))), 5 * 2000 + 45 * 20_000);
+
+    let meter = &mut talk();
+    say(meter, json!({"type": "input_audio_buffer.append", "audio": "A".repeat(9000)}));
+    let cost = hear(meter, done("a", json!({"input_tokens": 900})));
+    assert!((750 * 10_000..900 * 10_000).contains(&cost), "{cost}");
 }
 
 #[test]
@@ -225,7 +274,7 @@ fn a_wallet_can_compare_a_sessions_rates_between_tables() {
 #[test]
 fn seconds_and_transcriptions_are_charged_and_a_server_that_runs_on_uncovered_ends_the_session() {
     let terms = *instalment("/talk?model=m").session.unwrap();
-    let (worth, mut meter) = (terms.instalment.nanos(), SocketMeter::new(terms));
+    let (worth, mut meter) = (terms.instalment.nanos(), SocketMeter::new(terms, table(PRICES), 0));
     meter.pass_to(Duration::from_secs(2));
     meter.cover.add((), worth, Duration::from_secs(2));
     meter.pass_to(Duration::from_millis(9900));

@@ -11,7 +11,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use http::{HeaderMap, HeaderValue, StatusCode};
-use quietmeter_meter::dialect::mcp::{ENDPOINT, SESSION, STOPPING};
+use quietmeter_meter::dialect::mcp::{ADDRESS, ENDPOINT, SESSION, STOPPING};
 use quietmeter_meter::events::Event;
 
 use super::marks::{Key, SENT, number_in};
@@ -49,6 +49,8 @@ pub struct Ids {
     /// The server will answer `calls` on the session's stream.
     is_answered_elsewhere: bool,
     pub(super) listening: Option<Arc<Listening>>,
+    /// The stream's, until it has named its session.
+    address: Option<HeaderValue>,
 }
 
 impl Ids {
@@ -61,7 +63,7 @@ impl Ids {
         ids.session = is_named.then(|| Session::of(target, header));
         // One that resumes another may have a result to bring, and nothing says so.
         ids.listening = (only_listens && last_event.is_none())
-            .then(|| recent.listen(ids.session.filter(|_| body.is_empty())));
+            .then(|| recent.listen(ids.session.filter(|_| body.is_empty()), None));
         if body.is_empty() {
             let noted = last_event.and_then(|it| recent.key.unmark(it));
             ids.calls =
@@ -84,6 +86,7 @@ impl Ids {
             has_others_progress: false,
             is_answered_elsewhere: false,
             listening: None,
+            address: None,
         }
     }
 
@@ -120,6 +123,11 @@ impl Ids {
         call.map_or_else(|| rand::random_range(SENT), |call| call.sent).to_string()
     }
 
+    /// The address of the stream that alone can bring its results.
+    pub(super) fn stream(&self) -> Option<HeaderValue> {
+        self.recent.address_of(self.session?)
+    }
+
     fn earlier(&self, is_it: impl Fn(&Call) -> bool) -> Option<Call> {
         self.recent.find(self.session?, is_it)
     }
@@ -146,11 +154,14 @@ impl Ids {
         if !self.has_others_results {
             return;
         }
+        if let Some(address) = event.strip_prefix(ADDRESS.as_bytes()) {
+            self.address = HeaderValue::from_bytes(address.trim_ascii()).ok();
+        }
         // The older transport's first event says where its client is to send its calls.
         let Event { name, data, .. } = Event::read(event);
         if name == ENDPOINT && self.session.is_none() {
             self.session = Some(Session::of(&String::from_utf8_lossy(&data), None));
-            self.listening = Some(self.recent.listen(self.session));
+            self.listening = Some(self.recent.listen(self.session, self.address.take()));
         }
         if event.split_inclusive(|byte| *byte == b'\n').any(|line| line == STOPPING) {
             self.listening.iter().for_each(|it| it.finish());

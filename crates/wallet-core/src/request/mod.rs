@@ -23,7 +23,7 @@ use http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode};
 use percent_encoding::{AsciiSet, utf8_percent_encode};
 use quietmeter_meter::dialect::fields::{Field, asks_a_model};
 use quietmeter_meter::dialect::headers;
-use quietmeter_meter::dialect::mcp::{LAST_EVENT, SESSION};
+use quietmeter_meter::dialect::mcp::{LAST_EVENT, SESSION, STREAM};
 use quietmeter_meter::form::Form;
 use quietmeter_meter::{Api, Calls, Kind, Label, PriceTable, Quote, QuoteError};
 use quietmeter_protocol::api::{BRIDGE_PATH, BUILT_IN_PATH};
@@ -414,24 +414,35 @@ impl Request {
             last_event: header(LAST_EVENT),
         };
         let (body, ids) = Ids::of(recent, context, &self.body)?;
-        let mut request = match body.is_empty() {
-            true => Self { digest: Arc::default(), ..self.clone() },
-            false => self.with_body(JSON, body),
-        };
+        let mut request = self.unmarked(recent);
+        if !body.is_empty() {
+            request = request.with_body(JSON, body);
+        }
+        request.listed.retain(|(name, _)| name != STREAM);
+        if let Some(address) = ids.stream() {
+            let place = request.listed.partition_point(|(name, _)| name.as_str() < STREAM);
+            request.listed.insert(place, (HeaderName::from_static(STREAM), address));
+        }
+        Ok((request, ids))
+    }
+
+    /// The same without the marks that the wallet has put on an MCP server's names. An app may repeat those on any route.
+    pub fn unmarked(&self, recent: &rpc::Recent) -> Self {
+        let has_session = self.listed.iter().any(|(name, _)| name == SESSION);
+        let mut request = Self { digest: Arc::default(), ..self.clone() };
         request.listed.retain_mut(|(name, value)| {
-            let is_marked = [SESSION, LAST_EVENT].contains(&name.as_str())
-                && marks::split(value.as_bytes()).is_some();
-            match recent.key.unmark(value.as_bytes()).filter(|_| is_marked) {
+            let is_marked = marks::split(value.as_bytes()).is_some();
+            match recent.key.unmark(value.as_bytes()) {
                 Some((bare, _)) => {
                     *value =
                         HeaderValue::from_bytes(bare.trim_ascii()).expect("it is part of a header")
                 }
                 // A server has made its event look marked.
-                None => return !is_marked || context.session.is_some(),
+                None => return !is_marked || has_session || name != LAST_EVENT,
             }
             !value.is_empty()
         });
-        Ok((request, ids))
+        request
     }
 
     /// A model request with a salt for the backend's prompt cache.

@@ -3,6 +3,7 @@
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 
+use http::HeaderValue;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -71,6 +72,8 @@ struct Streams {
     awaited: Vec<Call>,
     /// Their gateway is stopping, and the session cannot outlive them.
     are_finishing: bool,
+    /// Where other gateways find the newest.
+    address: Option<HeaderValue>,
 }
 
 impl Recent {
@@ -105,6 +108,11 @@ impl Recent {
         Ok(())
     }
 
+    /// That of the stream which is `session`, in the older transport.
+    pub(super) fn address_of(&self, session: Session) -> Option<HeaderValue> {
+        self.memory.lock().streams.get(&session)?.address.clone()
+    }
+
     /// No stream need wait for it any more.
     pub(super) fn release(&self, session: Session, call: &Call) {
         if let Some(streams) = self.memory.lock().streams.get_mut(&session) {
@@ -123,12 +131,17 @@ impl Recent {
     }
 
     /// For a stream that only listens: to `session`, or to nothing that could bring a result.
-    pub(super) fn listen(&self, session: Option<Session>) -> Arc<Listening> {
+    pub(super) fn listen(
+        &self,
+        session: Option<Session>,
+        address: Option<HeaderValue>,
+    ) -> Arc<Listening> {
         if let Some(session) = session {
             let mut memory = self.memory.lock();
             memory.ended.retain(|it| *it != session);
             let streams = memory.streams.entry(session).or_default();
             (streams.count, streams.are_finishing) = (streams.count + 1, false);
+            streams.address = address;
         }
         Arc::new(Listening { recent: self.clone(), session })
     }

@@ -618,7 +618,8 @@ impl Resumption {
     fn may_be_kept(&self) -> bool {
         let may_have_run = self.owner.is_some() || self.read.is_some() || !self.left.is_empty();
         let is_cut_off = self.search.is_some_and(|search| !search.is_heard);
-        let is_open = self.fate == Fate::Running || (self.fate == Fate::Unknown && is_cut_off);
+        let is_open = self.fate == Fate::Running
+            || (matches!(self.fate, Fate::Unknown | Fate::Paid) && is_cut_off);
         (self.kind, self.stage) == (Kind::Paid, Stage::Wanted)
             && !self.is_gone
             && may_have_run

@@ -277,8 +277,9 @@ struct Cost {
 }
 
 impl Cost {
-    fn of(Quote { price, output_price, .. }: &Quote) -> Self {
-        Self { price: *price, is_mostly_output: 2 * output_price.nanos() > price.nanos() }
+    fn of(quote: &Quote) -> Self {
+        let price = quote.worst_case();
+        Self { price, is_mostly_output: 2 * quote.output_price.nanos() > price.nanos() }
     }
 }
 

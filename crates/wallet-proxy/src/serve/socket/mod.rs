@@ -1,5 +1,6 @@
 //! An app's WebSocket, which the proxy turns into the wallet's sessions and calls.
 
+mod names;
 mod realtime;
 mod rpc;
 
@@ -16,6 +17,7 @@ use http::{Request, Response, StatusCode};
 use parking_lot::Mutex;
 use quietmeter_meter::Api;
 use quietmeter_meter::limits::EVENT_BYTES;
+use quietmeter_meter::socket::{BETA, BETA_HEADER};
 use quietmeter_protocol::STALL_TIME;
 use quietmeter_wallet::{Wallet, limits};
 use tokio::net::TcpStream;
@@ -74,7 +76,14 @@ pub(super) async fn accept(
             .insert(SEC_WEBSOCKET_PROTOCOL, "realtime".try_into().expect("it is a word"));
     }
     let talk: Talk = if api == Api::OpenaiRealtime {
-        let session = wallet.open_session(&target, Bytes::new()).await.map_err(refuse)?;
+        // A browser can set no header, and offers it as a protocol.
+        let asked = request.headers().get_all(BETA_HEADER).iter().filter_map(|it| it.to_str().ok());
+        let mut asked = asked.chain(offered).flat_map(|list| list.split(',')).map(str::trim);
+        let session = match asked.any(|it| [BETA, "openai-beta.realtime-v1"].contains(&it)) {
+            true => wallet.open_beta_session(&target).await,
+            false => wallet.open_session(&target, Bytes::new()).await,
+        };
+        let session = session.map_err(refuse)?;
         Box::new(move |app, stop| Box::pin(realtime::talk(app, session, stop)))
     } else {
         let wallet = wallet.clone();

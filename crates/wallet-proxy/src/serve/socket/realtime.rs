@@ -1,19 +1,16 @@
 //! OpenAI's Realtime API: one WebSocket is one session.
 
-use std::collections::BTreeMap;
-
 use bytes::Bytes;
 use futures_util::future::join;
 use futures_util::{SinkExt, StreamExt};
+use parking_lot::Mutex;
 use quietmeter_wallet::{Heard, Session};
-use serde_json::value::{RawValue, to_raw_value};
 use tokio::sync::{Semaphore, mpsc};
 use tokio_tungstenite::tungstenite::Message;
 use tokio_util::sync::CancellationToken;
 
+use super::names::Names;
 use super::{App, Close, stopping};
-
-type Object = BTreeMap<String, Box<RawValue>>;
 
 /// What it holds of an app's messages until they can leave: a quarter of an hour of audio.
 const UNSENT_BYTES: usize = 64 << 20;
@@ -23,14 +20,15 @@ const MESSAGE_BYTES: usize = 128;
 /// Each direction goes at its own pace, so an app that is held up still hears its answer.
 pub(super) async fn talk(app: &mut App, session: Session, stop: &CancellationToken) -> Close {
     let (Session { sender, mut receiver }, (mut to_app, mut from_app)) = (session, app.split());
-    let room = Semaphore::new(UNSENT_BYTES);
+    let (room, names) = (Semaphore::new(UNSENT_BYTES), Mutex::new(Names::default()));
     let (unsent, mut next_unsent) = mpsc::unbounded_channel();
     // It reads ahead, since a ping is answered only once it has been read, and apps hang up on a late pong.
     let read = async {
         while let Some(Ok(message)) = from_app.next().await {
             if let Message::Text(_) | Message::Binary(_) = message {
                 let event = message.into_data();
-                let event = untraced(&event).unwrap_or_else(|| Bytes::copy_from_slice(&event));
+                let event =
+                    names.lock().hide(&event).unwrap_or_else(|| Bytes::copy_from_slice(&event));
                 let held = room.acquire_many((event.len() + MESSAGE_BYTES) as u32).await;
                 _ = unsent.send((event, held));
             }
@@ -49,10 +47,13 @@ pub(super) async fn talk(app: &mut App, session: Session, stop: &CancellationTok
     let down = async {
         loop {
             match receiver.recv().await? {
-                Heard::Message(text) => to_app
-                    .send(Message::text(String::from_utf8_lossy(&text).into_owned()))
-                    .await
-                    .ok()?,
+                Heard::Message(event) => {
+                    let event = names.lock().restore(&event).unwrap_or(event);
+                    to_app
+                        .send(Message::text(String::from_utf8_lossy(&event).into_owned()))
+                        .await
+                        .ok()?
+                }
                 Heard::Closed(1012, _) if stop.is_cancelled() => return stopping(),
                 Heard::Closed(code, reason) => return Some((code, reason)),
             }
@@ -63,15 +64,4 @@ pub(super) async fn talk(app: &mut App, session: Session, stop: &CancellationTok
         _ = join(up, finish) => unreachable!("`unsent` outlives it"),
         end = down => end,
     }
-}
-
-/// An event without its session's `tracing`, which names an app's workflow across sessions. `None` if it has none.
-fn untraced(event: &[u8]) -> Option<Bytes> {
-    let text = str::from_utf8(event).ok()?;
-    let mut event: Object = serde_json::from_str(text.contains("tracing").then_some(text)?).ok()?;
-    let session = event.get_mut("session")?;
-    let mut settings: Object = serde_json::from_str(session.get()).ok()?;
-    settings.remove("tracing")?;
-    *session = to_raw_value(&settings).ok()?;
-    serde_json::to_vec(&event).ok().map(Into::into)
 }
