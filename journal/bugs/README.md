@@ -20,6 +20,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A restored snapshot missed calls of another size](balance-misses-calls-of-another-size.md)
 - [`balance` ties a wallet's first call to its deposit](balance-shows-first-ticket.md)
 - [The shipped balancer dropped paid replies and listed headers](balancer-drops-listed-header.md)
+- [A batch of short prompts outgrew its reserve](batch-outgrows-its-reserve.md)
 - [A ledger that had gone back moved money before it met a witness that knew](blank-witness-ends-the-hearing.md)
 - [A stalled log reader hung calls](blocked-stderr-hangs-calls.md)
 - [A busy gateway forgot answers that were in flight](busy-gateway-forgets-answer.md)
@@ -145,10 +146,12 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A request with 128 keys ended its gateway](many-keys-kill-gateways.md)
 - [A funded session was closed for want of money](many-responses-close-session.md)
 - [With 4,096 shards on three nodes, the store spun and refused everything](many-shards-stall-store.md)
+- [A wallet's mark and a pool's tag reached the backend](marks-and-tags-left-on.md)
 - [The day's cap let too much through, or nothing](max-day-processes.md)
 - [A tool that asked for a visit to a page was charged twice](mcp-consent-charged-twice.md)
 - [One MCP call got another's result](mcp-swaps-answers.md)
 - [A copy of the wallet spent a merge's target](merge-lost.md)
+- [The meter guessed whether a reply was a success](meter-guesses-success.md)
 - [A strict backend lost its place in the list of models](model-list-lost-to-added-query.md)
 - [A server's own certificate was taken for an authority](named-certificate-signs-others.md)
 - [A node with a DNS name listened on IPv4 alone](named-node-not-on-ipv6.md)
@@ -204,6 +207,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A backup counted only part of a payout](payout-counted-before-its-merge.md)
 - [An upload hung if its backend answered before it had read all of it](piped-upload-hangs.md)
 - [Large piped uploads push each other out of a small gateway](piped-uploads-starve-each-other.md)
+- [A pool took a caller's numbers for ids](pool-alters-callers-number.md)
 - [A pool lost paid jobs by the shapes of their ids](pool-loses-jobs.md)
 - [A pool left a tag on a container's id, and gave a task two ids](pool-misses-ids.md)
 - [The words of an owner who had allowed everything lost the allowance](poor-owners-words-lose-allowance.md)
@@ -216,11 +220,13 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A running proxy paid a thirtyfold rise unseen](price-rise-paid-unseen.md)
 - [Two commands took the wrong branch when run a second time](prices-differ-needs-secrets.md)
 - [A prompt could escape its cache salt](prompt-escapes-its-salt.md)
+- [Audio, and the start of a tool, came before the cache's line](prompt-precedes-its-salt.md)
 - [`provision` took settings on which no gateway starts](provision-takes-unusable-settings.md)
 - [How the proxy's connections ended](proxy-cut-reply-looks-whole.md)
 - [A busy or restarted proxy lost a paid tool's result](proxy-forgets-mcp-calls.md)
 - [A restarted proxy paid for the repeat of the call that it had dropped](proxy-restart-pays-twice.md)
 - [One proof that was raced at dozens of gateways ran nowhere](race-runs-nowhere.md)
+- [A socket passed an app's names, dropped its beta, and hid a cap](realtime-passes-apps-names.md)
 - [Realtime sessions sold audio and models that had no price](realtime-sells-unpriced-work.md)
 - [Realtime reports were misread](realtime-usage-misread.md)
 - [A rebuilt directory let a restore turn payouts back on](rebuilt-directory-turns-payouts-on.md)
@@ -306,6 +312,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [`wallet run` with a short command never renewed](short-run-never-renews.md)
 - [When open links fell silent, a deposit took 9 to 21 s](silent-links-hide-deposits.md)
 - [Four commands of the operator's each overlooked a case](slips-in-operators-commands.md)
+- [A slow app lost a funded subscription](slow-app-loses-funded-subscription.md)
 - [A slow crossing gave up while it was getting on](slow-crossing-gives-up.md)
 - [A slow free call ran twice, and a frozen gateway behind a balancer hung one](slow-free-call-runs-twice.md)
 - [Three more ways to lose a paid answer by pausing or on a slow line](slow-json-cut-pays-twice.md)
@@ -346,6 +353,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A thief behind a relay could keep its other users from crossing](thief-uses-up-crossings.md)
 - [A split that was answered without its ticket hung every call](ticketless-split-hangs-calls.md)
 - [Stalled TLS callers, and a large tree, took a gateway past its memory](tls-outgrows-its-count.md)
+- [A transcription model had the wrong rates](transcribers-rates.md)
 - [Two copies sent to one gate](two-copies-one-gate.md). Not wholly fixed
 - [Two store nodes on outdated disks let spends run twice](two-old-disks-run-twice.md)
 - [A maintenance page cost a whole batch](unanswered-calls-charged.md)
@@ -356,6 +364,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A client that did not number its tries paid twice for a cut reply](unnumbered-retry-pays-twice.md)
 - [An unread answer kept its lane](unread-answer-blocks-wallet.md)
 - [A body that the backend left unread failed the next caller's call](unread-post-fails-next-call.md)
+- [Three replies that said too little were billed wrongly](unreported-realtime-and-mcp-work.md)
 - [The app was told that a call ran which no backend saw](unrun-call-reported-as-run.md)
 - [A rise of `max_units` was accepted unseen](unseen-max-units.md)
 - [A restore demanded a rotation of a cluster that never had payouts](unused-payouts-force-rotation.md)
