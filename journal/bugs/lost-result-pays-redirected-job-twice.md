@@ -8,6 +8,9 @@
 
 **Fix.** Each step's app counts as waiting until the last reply has ended. If that is an error, a refusal or a break, every step is marked as lost, and its repeat is refused once. An abort is the app's own hang-up, as elsewhere.
 
+**What the fix broke.** The refusal cleared only the first step's mark. If the result's URL was the same again, the third request paid, and had its own second step refused (`repaid-redirected-job-gets-no-result`, by the next tester).
+A later step that is refused as a repeat is now sent once more.
+
 **Test.** The script, which failed before.
 
 **Cost.** Any error at a later step, a 404 too, has the next identical request refused once.

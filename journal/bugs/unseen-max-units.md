@@ -8,6 +8,9 @@
 
 **Fix.** Both are lines of the list, so `wallet prices`, the package and the page show them, and an old list no longer matches.
 
+That mended the case and not its kind. The next tester changed a route from one price to tokens, which no line shows (`package-accepts-unseen-token-charges`). A list now carries a hash of its whole table, and only that table is accepted.
+A fresh list still shows no changed line for such a route. The refusal names what has risen.
+
 **Test.** The script, which failed before.
 
 **Cost.** Up to two more lines for each route that has `max_units`.

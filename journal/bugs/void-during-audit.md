@@ -6,9 +6,11 @@
 
 **Cause.** The store has the payouts and the ledger the voids, each as a sum. The audit took off voids whose payouts it had read too early to see.
 
-**Fix.** It reads again until no void came meanwhile. A disturbed reading can only be too low, so one that fails the check is reported at once, and voids cannot hide that.
+**Fix.** It reads again until no void came meanwhile. A disturbed reading can only be too low, so one that exceeds the deposits is reported at once, and voids cannot hide that.
 
-**What lost.** Taking off only the earlier voids counts money twice if it came back and was spent during the reading, and a failed audit stops payouts.
+**What the fix broke.** It first reported any failed check at once. We forgot the second check, which a low `paid_out` fails: a sound cluster was told of a forged voucher. The next tester found that, as `void-during-audit-reports-forgery`.
+
+**What lost.** Taking off only the earlier voids counts money twice if it came back and was spent during the reading, which would fail a sound cluster.
 
 **Test.** The script, which failed before.
 

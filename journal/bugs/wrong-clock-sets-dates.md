@@ -6,7 +6,9 @@ Covers `one-wrong-clock-misdates-the-audit` and `past-wrong-clock-keeps-restored
 
 **Cause.** Ticks needed a majority's clocks, and dates only the leader's.
 
-**Fix.** At each turn of the epoch the leader asks the members for their dates, and uses the first that a majority is within 30 s of. With no such date it notes none, and asks again at the next turn.
+**Fix.** At each turn of the epoch the leader asks the members for their dates, and uses the first that a majority is within 30 s of. With no such date it asks again each second.
+
+**What the fix broke.** It first asked once for each turn. With one follower wrong and the other briefly down at `rotate --now`, that epoch stayed dated a day late. The next tester found that, as `unagreed-date-misdates-the-audit`.
 
 **What lost.** The median of those that answer: with one node of three down, that can be the wrong one.
 
@@ -14,4 +16,4 @@ Covers `one-wrong-clock-misdates-the-audit` and `past-wrong-clock-keeps-restored
 
 **Cost.** One more question between ledger nodes in each epoch. A node of 0.4.0 cannot answer it, so a new leader beside two old ones notes no date until a second is upgraded.
 
-**Left.** Wrong dates that 0.4.0 noted stay. A node's own date still dates a move, and sets how far the map's version leaps after a vouch or a restore.
+**Left.** An epoch in which no majority ever agrees keeps the date that was expected for it. Wrong dates that 0.4.0 noted stay. A node's own date still dates a move, and sets how far the map's version leaps after a vouch or a restore.

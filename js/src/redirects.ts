@@ -5,6 +5,8 @@ import type { Receipt } from "./types.js";
 
 const REDIRECTS = [301, 302, 303, 307, 308];
 const NOT_MODIFIED = 304;
+/** Without it, a repeat is refused with 400, which tells that from a new loss. */
+const TRY_HEADER = "x-stainless-retry-count";
 /** As in the Fetch standard. */
 const MOST_REDIRECTS = 20;
 
@@ -27,7 +29,9 @@ export async function following(first: Request, send: Send, signal?: AbortSignal
 async function lastReply(first: Request, send: Send, isLost: Promise<boolean>): Promise<Call> {
   const receipts: Call["receipt"][] = [];
   for (let request = first, before: Call | undefined; ; ) {
-    const call = await send(request);
+    let call = await send(request);
+    // The first request has been paid for anew, so this step repeats nothing.
+    if (before && (await isRefusedAsARepeat(call.response))) call = await send(request);
     const { response } = call;
     receipts.push(call.receipt);
     const target = REDIRECTS.includes(response.status) && first.redirect !== "manual" && response.headers.get("location");
@@ -37,8 +41,9 @@ async function lastReply(first: Request, send: Send, isLost: Promise<boolean>): 
       if (!response.ok && response.headers.has("x-should-retry")) {
         // Each of the wallet's refusals has that header, and reads as if nothing had been bought.
         // The app would repeat the first request, which has run. The redirect tells it where to go on.
-        await response.body?.cancel();
-        return { ...before, response: new Response(null, before.response), receipt };
+        if (!response.bodyUsed) await response.body?.cancel();
+        const redirect = Object.defineProperty(new Response(null, before.response), "url", { value: before.response.url });
+        return { ...before, response: redirect, receipt };
       }
       return { ...call, response: Object.defineProperty(response, "redirected", { value: true }), receipt };
     }
@@ -47,10 +52,17 @@ async function lastReply(first: Request, send: Send, isLost: Promise<boolean>): 
     await response.arrayBuffer().catch(() => {});
     if (first.redirect === "error") throw new TypeError(`unexpected redirect to ${target}`);
     if (receipts.length > MOST_REDIRECTS) throw new TypeError("too many redirects");
-    const headers = [...first.headers].filter(([name]) => !name.startsWith("content-"));
+    const headers = [...first.headers].filter(([name]) => !name.startsWith("content-") && name !== TRY_HEADER);
     before = call;
     request = new Request(new URL(target, request.url), { method: first.method === "HEAD" ? "HEAD" : "GET", headers });
   }
+}
+
+/** It reads only a refusal, which the app never gets. */
+async function isRefusedAsARepeat(response: Response): Promise<boolean> {
+  if (response.status !== 400 || !response.headers.has("x-should-retry")) return false;
+  const refusal = (await response.json().catch(() => null)) as { error?: { code?: unknown } } | null;
+  return refusal?.error?.code === "answer_lost";
 }
 
 function sum(receipts: (Receipt | null)[]): Receipt | null {

@@ -9,6 +9,9 @@ import { type Transport, transport } from "./viem.js";
 import type { Work } from "./worker.js";
 import { startWorkers } from "./workers.js";
 
+/** With a hash of the whole price table that it is from. */
+type ListedPrice = Price & { table: string };
+
 /** What differs between a page and a Node.js program. */
 export interface Platform {
   storage(place: Place): string;
@@ -184,10 +187,10 @@ export class Wallet {
    * Calls are refused after a steep rise, until the prices are accepted. To do that, show the owner this list, and give
    * it as `accept`. That fails with "price_rise" if they have changed since. `true` accepts whatever they are now.
    */
-  async prices({ accept = false }: { accept?: boolean | Price[] } = {}): Promise<Price[]> {
-    if (!Array.isArray(accept)) return this.#command("prices", { accept });
-    const accepted = await this.#command<Price[] | null>("acceptPrices", { shown: accept.map(({ name, amount }) => [name, amount]) });
-    if (accepted) return accepted;
+  async prices({ accept = false }: { accept?: boolean | ListedPrice[] } = {}): Promise<ListedPrice[]> {
+    const shown = Array.isArray(accept) ? (accept[0]?.table ?? "") : null;
+    const [lines, table] = await this.#command<[Price[], string]>("prices", { accept: accept === true, shown });
+    if ((shown ?? table) === table) return lines.map((line) => ({ ...line, table }));
     throw new WalletError("price_rise", "the prices have changed again, so none was accepted");
   }
 

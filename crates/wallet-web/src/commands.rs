@@ -1,7 +1,7 @@
 //! All that a program asks of its wallet, apart from calls.
 
 use quietmeter_wallet::hosting::blocking;
-use quietmeter_wallet::{Error, Money, Request};
+use quietmeter_wallet::{Error, Request};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use wasm_bindgen::prelude::*;
@@ -19,8 +19,7 @@ enum Command {
     Gather,
     History,
     Models,
-    Prices { accept: bool },
-    AcceptPrices { shown: Vec<(String, Money)> },
+    Prices { accept: bool, shown: Option<String> },
     Quote { path: String, body: String },
     Status,
     AcceptRelays { urls: Vec<String> },
@@ -64,8 +63,9 @@ async fn obey(
                 |(name, input, output)| json!({"name": name, "input": input, "output": output});
             wallet.known_prices().await?.token_rates().map(model).collect()
         }
-        Command::Prices { accept } => json!(wallet.price_list(accept).await?),
-        Command::AcceptPrices { shown } => json!(wallet.accept_as_shown(&shown).await?),
+        Command::Prices { accept, shown } => {
+            json!(wallet.hashed_prices(|hash| accept || shown.as_deref() == Some(hash)).await?)
+        }
         Command::Quote { path, body } => json!(wallet.quote(&Request::post(&path, body)?).await?),
         Command::Status => json!(wallet.status()?),
         Command::AcceptRelays { urls } => json!(wallet.accept_relays(&urls).await?),

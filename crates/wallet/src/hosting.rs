@@ -6,10 +6,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use quietmeter_meter::PriceTable;
-use quietmeter_protocol::{Deployment, DepositCode, Money};
+use quietmeter_protocol::{Deployment, DepositCode};
 use quietmeter_wallet_core::consent::Price;
 use quietmeter_wallet_core::error::Result;
 use quietmeter_wallet_core::stored::State;
+use sha2::{Digest, Sha256};
 
 pub use crate::desk::{Content, Desk, Refusal};
 use crate::disk::files::Files;
@@ -79,14 +80,15 @@ impl Wallet {
         Ok([totals.balance, totals.pending, goals::totals(&self.home, &state)?.elsewhere])
     }
 
-    /// Accepts the provider's prices only if they are still these names and amounts, and then returns their lines.
-    pub async fn accept_as_shown(&self, shown: &[(String, Money)]) -> Result<Option<Vec<Price>>> {
-        let (table, consent) = (self.prices.get(Duration::ZERO).await?, &self.prices.consent);
-        let lines = consent.review(table.clone(), false).await?;
-        match lines.into_iter().map(|it| (it.name, it.amount)).eq(shown.iter().cloned()) {
-            true => consent.review(table, true).await.map(Some),
-            false => Ok(None),
-        }
+    /// The lines of the provider's prices, and a hash of the whole table, which says more than they do. It is
+    /// accepted if `accepts` that hash.
+    pub async fn hashed_prices(
+        &self,
+        accepts: impl FnOnce(&str) -> bool,
+    ) -> Result<(Vec<Price>, String)> {
+        let table = self.prices.get(Duration::ZERO).await?;
+        let hash = hex::encode(Sha256::digest(table.to_json()));
+        Ok((self.prices.consent.review(table, accepts(&hash)).await?, hash))
     }
 
     /// Loads and checks the current proving key.

@@ -22,6 +22,8 @@ pub fn date() -> Duration {
 pub async fn keep_dates(node: &Node, replica: &Replica) {
     let first = replica.applied();
     let (mut seen, mut was_unsure) = (first.state.head().epoch, first.state.map.awaits_nodes());
+    // It goes on asking until the members agree.
+    let mut is_due = false;
     loop {
         replica.applied_when(PEER_POLL, |applied| applied.state.head().epoch != seen).await;
         let state = &replica.applied().state;
@@ -29,15 +31,12 @@ pub async fn keep_dates(node: &Node, replica: &Replica) {
         // An epoch that store nodes show a restored ledger began at some earlier time.
         let has_turned = epoch != seen && !was_unsure;
         (seen, was_unsure) = (epoch, state.map.awaits_nodes());
-        let is_due = has_turned || (calendar.starts.is_empty() && !was_unsure);
-        if is_due
-            && replica.raft.is_leader()
-            && let Some(now) = agreed_date(node, replica).await
-        {
+        is_due |= has_turned || (calendar.starts.is_empty() && !was_unsure);
+        is_due &= replica.raft.is_leader();
+        if is_due && let Some(now) = agreed_date(node, replica).await {
             let began = now.saturating_sub(state.time % calendar.epoch_ms);
-            if calendar.start_ms(epoch).is_none_or(|it| it.abs_diff(began) > DATE_SLACK_MS) {
-                let _ = replica.commit(Change::Date(epoch, began)).await;
-            }
+            is_due = calendar.start_ms(epoch).is_none_or(|it| it.abs_diff(began) > DATE_SLACK_MS)
+                && replica.commit(Change::Date(epoch, began)).await.is_err();
         }
     }
 }

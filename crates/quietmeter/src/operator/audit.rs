@@ -46,7 +46,8 @@ impl Operator {
     pub async fn audit(&self) -> Result<Audit> {
         for _ in 0..READINGS {
             let (audit, is_exact) = self.read_books().await?;
-            if is_exact || audit.check().is_err() {
+            // Voids must not hide that credit was minted.
+            if is_exact || audit.charged + audit.paid_out > audit.deposited {
                 self.remember_audit(audit.check().is_ok());
                 return Ok(audit);
             }
