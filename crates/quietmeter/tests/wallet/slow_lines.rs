@@ -197,7 +197,7 @@ async fn a_dead_line_holds_a_call_that_waits_and_an_answer_that_has_begun() -> R
 }
 
 #[tokio::test]
-async fn an_answer_that_was_paid_first_ends_when_its_gateway_freezes() -> Result<()> {
+async fn an_answer_that_was_paid_first_outlasts_a_gateway_that_is_silent_for_long() -> Result<()> {
     let mut testbed = common::start(Shape::default()).await;
     // Only a caller that seems to take no trailers pays first.
     let line = Line::to(&testbed.gateways()[0])?;
@@ -206,7 +206,10 @@ async fn an_answer_that_was_paid_first_ends_when_its_gateway_freezes() -> Result
     // More than the sockets hold.
     let mut answer = wallet.call(&Request::post("/echo", vec![b'7'; 30 << 20])?).await?;
     testbed.process("gateway-0").signal(Signal::STOP);
-    assert!(matches!(timeout(AT_LAST, answer.bytes()).await?, Err(Error::Interrupted(_))));
+    let mut body = std::pin::pin!(answer.bytes());
+    assert!(timeout(Duration::from_secs(60), &mut body).await.is_err(), "it was given up");
+    testbed.process("gateway-0").signal(Signal::CONT);
+    assert_eq!(timeout(AT_LAST, body).await??.len(), 30 << 20);
     Ok(())
 }
 
