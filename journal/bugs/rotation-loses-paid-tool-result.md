@@ -11,6 +11,6 @@ A model found it while testing 0.4.0. Script: `rotation-loses-paid-tool-result`.
 **Options.** A gate is used once, so free money cannot cross ahead of the rest. An ended generation must buy nothing. Settling the tool early would charge for a result that may never come.
 
 **Wrong guesses.** At first any failure of the unpaid call led to paying, which a model that tested it broke with `short-cut-after-rotation-loses-tool-result`. It is now tried again.
-A client that buys its answer with the same wallet, as for sampling, still waits in a circle.
+A client that buys its answer with the same wallet, as for sampling, [still waited in a circle](rotation-loses-sampling-result.md).
 
 **Cost.** The base fees of those messages, for which the limits on free calls stand in. One that is under way at the switch may arrive twice. An answer above 1 MiB still waits.

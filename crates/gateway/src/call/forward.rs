@@ -116,6 +116,9 @@ impl<C: Caller> Forward<'_, C> {
             let calls = (*calls, expected.unlisted_calls);
             return Box::pin(self.scatter(pool, request, calls, payment)).await;
         }
+        if expected.calls.as_ref().is_some_and(|it| it.is_mcp() && !it.only_listens()) {
+            return Box::pin(self.tool(pool, request, expected, payment)).await;
+        }
         let is_ticket_last = expected.is_ticket_last;
         // Boxed, so that an open stream does not carry the state of this phase.
         let Some((stream, payment)) = Box::pin(self.begin(pool, request, expected, payment)).await
@@ -126,7 +129,7 @@ impl<C: Caller> Forward<'_, C> {
     }
 
     /// Runs the call to its end, unless its reply is a model's stream.
-    async fn begin<'p>(
+    pub(super) async fn begin<'p>(
         &mut self,
         pool: &Pool,
         request: Box<Outgoing>,
@@ -183,7 +186,7 @@ impl<C: Caller> Forward<'_, C> {
                 return None;
             }
         };
-        let has_body = request.head.method != "HEAD";
+        let (has_body, payment) = (request.head.method != "HEAD", payment.once_sent());
         let (wanted, tagging) =
             (std::mem::take(&mut request.reply_headers), request.tagging.take());
         drop(request);

@@ -26,6 +26,7 @@ mod session;
 mod settle;
 mod signer;
 mod stream;
+mod tool;
 mod verify;
 
 use std::sync::Arc;
@@ -127,7 +128,7 @@ pub async fn serve(context: &Context, request: Request, caller: &mut impl Caller
     let (claimed, _paying) = claimed.map(|(claimed, paying)| (Box::new(claimed), paying)).unzip();
     let caller = &mut Resumable::new(&gateway.rows, resume, claimed.is_some(), holder, caller);
     let (stats, receipt) = (&gateway.stats, caller.receipt());
-    let payment = Payment { signer, stats, till, holder, claimed, tariff, receipt };
+    let payment = Payment { signer, stats, till, holder, claimed, tariff, receipt, keeper: None };
     let path = request.head.target.split('?').next().unwrap_or_default();
     if expected.kind == Kind::Free && request.head.method == "GET" && path == models::PATH {
         return Box::pin(models::answer(context, &mut request, caller)).await;

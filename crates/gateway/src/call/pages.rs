@@ -94,6 +94,7 @@ pub async fn answer_filing(
     let (epoch, stats, tariff) = (claimed.claim().epoch, &gateway.stats, quote.tariff);
     let till = stats.takings.of(None);
     let payment = Payment {
+        keeper: None,
         signer,
         stats,
         till,

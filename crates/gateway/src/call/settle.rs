@@ -3,6 +3,7 @@
 use quietmeter_meter::{Charge, Tariff};
 use quietmeter_protocol::{Claim, RefundTicket};
 use quietmeter_store_client::{Claimed, Urgency};
+use tokio::sync::mpsc;
 
 use super::signer::Signer;
 use crate::load::holder::Holder;
@@ -21,11 +22,27 @@ pub struct Payment<'a> {
     pub tariff: Tariff,
     /// If the call has a row.
     pub receipt: Option<Receipt>,
+    /// Who settles it once its request has been sent, if not the call itself.
+    pub keeper: Option<mpsc::UnboundedSender<Order<'a>>>,
+}
+
+/// What a keeper is told.
+pub enum Order<'a> {
+    Keep(Box<Payment<'a>>),
+    Settle(Charge),
 }
 
 impl<'a> Payment<'a> {
     pub fn is_free(&self) -> bool {
-        self.claimed.is_none()
+        self.claimed.is_none() && self.keeper.is_none()
+    }
+
+    /// Gives the claim to its keeper, if it has one. What is left tells that the charge, and has no ticket.
+    pub fn once_sent(mut self) -> Self {
+        let Some(keeper) = self.keeper.take() else { return self };
+        let rest = Self { claimed: None, receipt: None, keeper: Some(keeper.clone()), ..self };
+        _ = keeper.send(Order::Keep(self.into()));
+        rest
     }
 
     /// Settling starts at once and goes on even if the result is dropped. Without a ticket the
@@ -47,8 +64,9 @@ impl<'a> Payment<'a> {
         let (signer, stats) = (self.signer, self.stats);
         let is_waived = self.receipt.as_ref().is_some_and(Receipt::is_waived);
         let charge = if is_waived { self.tariff.undelivered() } else { charge };
+        self.keeper.iter().for_each(|it| _ = it.send(Order::Settle(charge)));
         // An answer with a row gives way by itself, since it can be kept without its connection.
-        if self.receipt.is_none() {
+        if self.receipt.is_none() && self.keeper.is_none() {
             self.holder.settled();
         }
         let ticket = self.claimed.map(|claimed| {

@@ -3,12 +3,14 @@
 //! A session's later requests arrive at any gateway, as all calls do. That gateway claims an instalment itself,
 //! and lends it to the session over their link. Nothing of a session reaches a disk, a log or a metric (P1).
 
+mod awaited;
 mod inbox;
 mod session;
 
 use std::collections::HashMap;
 use std::sync::Arc;
 
+pub use awaited::{Awaited, Note};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use quietmeter_protocol::GatewayName;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures_util::future::try_join_all;
 use quietmeter::local::{Shape, Signal};
 use quietmeter_deploy::NodeRole;
-use quietmeter_wallet::{Error, Options};
+use quietmeter_wallet::Options;
 use tokio::time::timeout;
 
 use super::line::Line;

@@ -1,0 +1,145 @@
+//! An MCP call, which is not always settled when its reply ends.
+//!
+//! On the older transport its result comes on the session's stream, so it is settled later (T7). At a switch
+//! of generations its tool may be waiting for the wallet's next call, so it is settled sooner (T8). The reply
+//! takes its usual way, while a keeper beside it holds the claim.
+
+mod reply;
+
+use std::future::pending;
+use std::time::Duration;
+
+use futures_util::future::OptionFuture;
+use quietmeter_meter::dialect::mcp;
+use quietmeter_meter::{Charge, Tariff};
+use quietmeter_protocol::api::Code;
+use quietmeter_protocol::{Generation, STALL_TIME};
+use tokio::sync::mpsc;
+use tokio::time::{sleep, timeout};
+
+use self::reply::{Borrower, Shared};
+use super::forward::{Expected, Forward};
+use super::settle::{Order, Payment};
+use crate::exchange::{Caller, Refusal};
+use crate::load::holder::Holder;
+use crate::sockets::{Address, Note};
+use crate::upstream::{Outgoing, Pool};
+use crate::{Gateway, limits};
+
+/// A call that ends this soon after a switch is settled as usual.
+const SWITCH_GRACE: Duration = Duration::from_secs(3);
+
+/// A session's stream, at whichever gateway.
+#[derive(Clone, Copy)]
+struct Stream<'a> {
+    gateway: &'a Gateway,
+    holder: &'a Holder,
+    address: Address,
+}
+
+impl Stream<'_> {
+    /// `None` if its gateway is out of reach, and `Some(None)` if the stream has no answer.
+    async fn ask(self, note: Note) -> Option<Option<u64>> {
+        self.gateway.rows.write_to(self.address, note.into(), self.holder).await.ok()
+    }
+
+    async fn ask_briefly(self, note: Note) -> Option<Option<u64>> {
+        timeout(limits::SOCKET_ASKING_TIME, self.ask(note)).await.ok()?
+    }
+
+    /// What is due for a call that its server has `accepted`, once its result has left or is lost.
+    async fn charge(self, id: u32, accepted: Charge, tariff: Tariff) -> Charge {
+        tokio::select! {
+            word = self.ask(Note::Await(id)) => match word {
+                None => tariff.undelivered(),
+                Some(Some(0)) => tariff.failed(),
+                Some(_) => accepted,
+            },
+            () = self.gateway.stopping.cancelled() => accepted,
+            () = sleep(STALL_TIME) => accepted,
+        }
+    }
+}
+
+impl<C: Caller> Forward<'_, C> {
+    /// For any MCP request but one that only listens.
+    pub(super) async fn tool(
+        mut self,
+        pool: &Pool,
+        mut request: Box<Outgoing>,
+        expected: Expected,
+        mut payment: Payment<'_>,
+    ) {
+        let (gateway, holder, listed) = (self.gateway, self.holder, &mut request.head.listed);
+        let takes_events = listed.iter().any(|(name, value)| {
+            name == "accept" && memchr::memmem::find(value, b"text/event-stream").is_some()
+        });
+        let named = listed.extract_if(.., |(name, _)| name == mcp::STREAM).last();
+        let address = named.and_then(|(_, value)| Address::parse(&value));
+        let stream = address.map(|address| Stream { gateway, holder, address });
+        if let Some(stream) = stream
+            && let Some(id) = mcp::cancelled_by(&request.body)
+        {
+            stream.ask_briefly(Note::Cancel(id)).await;
+        }
+        let id = expected.calls.as_ref().and_then(|it| it.sole_id()).map(str::to_owned);
+        let Some(id) = id.filter(|_| self.caller.takes_trailers()) else {
+            return drop(Box::pin(self.begin(pool, request, expected, payment)).await);
+        };
+        let has_a_price = payment.tariff.abandoned().amount > payment.tariff.failed().amount;
+        let mut awaited = stream.zip(id.parse().ok()).filter(|_| has_a_price);
+        if let Some((stream, id)) = awaited {
+            let (_, query) = request.head.target.split_once('?').unwrap_or_default();
+            let Some(word) = stream.ask_briefly(Note::Expect(id, query.into())).await else {
+                let cause = "the gateway with this MCP session's stream is out of reach";
+                let refusal = Refusal::new(Code::BackendFailed, cause).worth_a_new_call();
+                return self.refuse(refusal, payment.tariff.undelivered(), payment).await;
+            };
+            awaited.take_if(|_| word != Some(1));
+        }
+        let (keeper, orders) = mpsc::unbounded_channel();
+        payment.keeper = Some(keeper);
+        let Self { kept, caller, row, reads_on_until, .. } = self;
+        let shared = Shared::new(caller, id, takes_events);
+        let caller = &mut Borrower::new(&shared, holder);
+        let mut forward = Forward { gateway, kept, holder, caller, row, reads_on_until };
+        let reply = async { drop(Box::pin(forward.begin(pool, request, expected, payment)).await) };
+        tokio::join!(reply, keep(gateway, orders, awaited, &shared));
+    }
+}
+
+/// Holds a call's claim from when its request has been sent, and settles it.
+async fn keep(
+    gateway: &Gateway,
+    mut orders: mpsc::UnboundedReceiver<Order<'_>>,
+    awaited: Option<(Stream<'_>, u32)>,
+    shared: &Shared<'_, impl Caller>,
+) {
+    let Some(Order::Keep(payment)) = orders.recv().await else { return shared.settled(None) };
+    let tariff = payment.tariff;
+    let own = payment.claimed.as_ref().map(|it| gateway.refunds.generation_of(it.claim().floor));
+    let due = async {
+        let Order::Settle(charge) = orders.recv().await? else { return None };
+        let awaited = awaited.filter(|_| charge == tariff.abandoned());
+        let later = awaited.map(|(stream, id)| stream.charge(id, charge, tariff));
+        Some(tokio::select! {
+            later = OptionFuture::from(later) => later.unwrap_or(charge),
+            () = outlived(gateway, own) => charge,
+        })
+    };
+    tokio::select! {
+        biased;
+        charge = due => shared.settled(payment.settle(charge.unwrap_or(tariff.undelivered())).await),
+        mut reply = async { (outlived(gateway, own).await, shared.between_lines().await).1 } => {
+            let ticket = payment.settle_now(tariff.abandoned()).await;
+            shared.settled(ticket.clone());
+            OptionFuture::from(ticket.map(|it| reply.interject(it))).await;
+        }
+    }
+}
+
+/// Resolves a little after the generation `own` has ended.
+async fn outlived(gateway: &Gateway, own: Option<Generation>) {
+    let has_ended = gateway.window.clone().wait_for(|it| Some(it.generation()) > own).await.is_ok();
+    if has_ended { sleep(SWITCH_GRACE).await } else { pending().await }
+}
