@@ -52,7 +52,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A reply that an orderly close had cut looked whole](dead-backend-stream-ends-well.md)
 - [A cut event stream at one price stayed charged](dead-gateway-keeps-charge-of-feed.md)
 - [A dead gateway's download stayed charged](dead-gateway-keeps-charge.md)
-- [A killed gateway loses a paid result on MCP's older transport](dead-listener-loses-tool-result.md)
+- [A killed gateway lost a paid result on MCP's older transport](dead-listener-loses-tool-result.md)
 - [A dead shard was a final error behind a relay](dead-shard-final-error.md)
 - [Cheap calls starved a dear one](dear-call-starves.md)
 - [A backend's death before its trailer cost the maximum](death-before-trailer.md)
@@ -183,7 +183,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [Another API's request was taken for a model's](other-api-taken-for-model.md)
 - [A capped token hung after an outage](outage-hangs-capped-token.md)
 - [An outage of 40 s lost a paid answer](outage-loses-paid-answer.md)
-- [An outage of over 30 s loses a paid Realtime response](outage-loses-realtime-response.md)
+- [An outage of over 30 s lost a paid Realtime response or MCP result](outage-loses-realtime-response.md)
 - [In an outage, calls took minutes to fail](outage-queues-calls.md)
 - [New changes hid the ones that a ledger had lost](outnumbered-change-goes-unnoticed.md)
 - [A stalled upload ignored its signal](package-ignores-abort-during-upload.md)
@@ -283,6 +283,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A private root with no basicConstraints was refused](root-without-constraints-refused.md)
 - [The rotation after a theft could switch to the stolen seed](rotate-now-reuses-seed.md)
 - [A rotation kept a client's answer from the tool that waited for it](rotation-loses-paid-tool-result.md)
+- [A rotation kept a client from buying what a tool had asked for](rotation-loses-sampling-result.md)
 - [A rotation stranded part of a very large balance](rotation-strands-large-balance.md)
 - [Old generations and old deposits outgrew memory, or were forgotten](rotations-outgrow-memory.md)
 - [Changes to `[[round_trips]]` never reached the ledger](round-trips-never-reach-ledger.md)
