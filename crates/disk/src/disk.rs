@@ -157,7 +157,7 @@ impl Disk {
         self.upkeep.has_room_for_pages(&self.journal)
     }
 
-    /// Whether a release that knows no pages has run on this disk, and may still run on its peers.
+    /// Whether a release that knows no tills has run on this disk, and may still run on its peers.
     /// That lasts across restarts, until [`end_upgrade`](Self::end_upgrade).
     pub fn is_being_upgraded(&self) -> bool {
         self.journal.state().is_being_upgraded

@@ -129,7 +129,7 @@ impl<'a> Block<'a> {
         let salt = bits.take(64) as u64;
         let state = STATE_WORD_BITS.map(|width| (bits.take(width) as u64).to_le_bytes());
         let state = State::from_bytes(state.as_flattened())?;
-        let settlement = Settlement { salt, state, refund, charge, epoch, kind };
+        let settlement = Settlement { salt, state, refund, charge, epoch, kind, posting: None };
         Some((key::from_number(self.first + distance)?, settlement))
     }
 }
@@ -158,6 +158,7 @@ mod tests {
                 charge,
                 epoch: 7,
                 kind: if is_payout { Kind::Payout } else { Kind::Call },
+                posting: None,
             },
         )
     }

@@ -105,6 +105,7 @@ mod tests {
             charge: money,
             epoch: 1,
             kind: Kind::Call,
+            posting: None,
         };
         let key = |number: usize| Key::from(*(number as u128).to_le_bytes().first_chunk().unwrap());
         let mut hits = Hits::default();

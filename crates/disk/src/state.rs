@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use crate::blocks::Label;
 use crate::epoch_records::EpochRecords;
 use crate::files::FileName;
-use crate::limits::LONG_STATES_SINCE;
+use crate::limits::TILLS_SINCE;
 use crate::past::{Catalogue, Difference, Past, Pasts};
 use crate::sealed::Sealed;
 use crate::table::Section;
@@ -154,10 +154,7 @@ impl State {
             if format == 1 { Default::default() } else { postcard::take_from_bytes(rest)? };
         let appendix =
             if rest.is_empty() { Appendix::default() } else { postcard::from_bytes(rest)? };
-        Ok((
-            Self { notes, is_being_upgraded: flag || format < LONG_STATES_SINCE, ..state },
-            appendix,
-        ))
+        Ok((Self { notes, is_being_upgraded: flag || format < TILLS_SINCE, ..state }, appendix))
     }
 
     /// `catalogue` is the one that `appendix` names.

@@ -55,6 +55,7 @@ fn decode(bytes: &[u8; ENTRY_BYTES], epoch: Epoch) -> Option<(Key, Entry)> {
         charge: Money::from_nanos(number::<7>(&mut rest)?)?,
         epoch,
         kind,
+        posting: None,
     };
     Some((Key::from(*key), Entry { settlement, arrival: number::<5>(&mut rest)? }))
 }

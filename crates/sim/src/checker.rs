@@ -61,6 +61,13 @@ impl Ticket {
         self.settlement.as_ref().map(|s| s.epoch).or(earliest).is_some_and(|epoch| epoch < horizon)
     }
 
+    /// What a settlement of it takes from its wallet, whether or not the record shows that (S27).
+    pub fn cost(&self, settlement: &Settlement) -> Money {
+        let is_source = |it: &&Terms| (it.salt, &it.state) == (settlement.salt, &settlement.state);
+        let terms = self.spends.iter().find(is_source);
+        terms.map_or(settlement.charge, |terms| terms.reserve.saturating_sub(settlement.refund))
+    }
+
     pub fn is_accepted(&self) -> bool {
         self.ran.is_some() || self.signed
     }
@@ -105,15 +112,16 @@ impl Checker {
 
     pub fn settled(&mut self, number: usize, settlement: &Settlement) -> Verdict {
         let ticket = &mut self.tickets[number];
+        let is_refund = ticket.cost(settlement) == Money::ZERO;
         let first = ticket.settlement.get_or_insert(settlement.clone());
-        ensure(
-            first == settlement || ticket.is_given_up && settlement.charge == Money::ZERO,
-            || format!("ticket {number} has two settlements"),
-        )?;
+        ensure(first == settlement || ticket.is_given_up && is_refund, || {
+            format!("ticket {number} has two settlements")
+        })?;
+        let is_posted = settlement.kind == Kind::Call && settlement.charge == Money::ZERO;
         let made_of = |terms: &Terms, charge: Money, kind: Kind| {
             let Settlement { salt, ref state, refund, epoch, .. } = *settlement;
-            (salt, state, epoch, settlement.charge, settlement.kind)
-                == (terms.salt, &terms.state, terms.epoch, charge, kind)
+            (salt, state, epoch, settlement.kind) == (terms.salt, &terms.state, terms.epoch, kind)
+                && (settlement.charge == charge || is_posted)
                 && refund.checked_add(charge) == Some(terms.reserve)
         };
         let genuine =
@@ -122,6 +130,11 @@ impl Checker {
                 || ticket.spends.iter().any(|terms| made_of(terms, Money::ZERO, Kind::Call));
         ensure(genuine, || {
             format!("ticket {number}'s settlement is neither its charge nor a refund")
+        })?;
+        // Only a call that lost its second claim is settled with no grant to say that it may post (H5).
+        let may_show = settlement.kind == Kind::Payout || !ticket.owed.is_empty();
+        ensure(settlement.posting.is_none() && (is_posted || may_show), || {
+            format!("ticket {number}'s record shows its charge")
         })
     }
 
@@ -139,27 +152,49 @@ impl Checker {
         let (missed, open) = (signed & here & !counted, (accepted & here & !counted).count_ones());
         ensure(missed == 0, || format!("an audit missed ticket {}", missed.trailing_zeros()))?;
         ensure(audit.open_claims >= open.into(), || "an audit missed an open claim".into())?;
-        audit.epochs.iter().try_for_each(|(epoch, totals)| self.check_totals(shard, *epoch, totals))
+        let mut epochs = audit.epochs.iter();
+        epochs.try_for_each(|(epoch, totals)| self.check_totals(shard, *epoch, totals, signed))
     }
 
-    /// An epoch's totals must be exactly those of some settlements of that shard and epoch.
-    fn check_totals(&self, shard: ShardId, epoch: Epoch, totals: &Totals) -> Verdict {
-        let (mut count, mut sums) = (0, [0, 0]);
+    /// An epoch's totals must be exactly those of some settlements of that shard and epoch. Only a call
+    /// that was not `signed` before the audit may be in its count and not its charges, or the other way.
+    fn check_totals(
+        &self,
+        shard: ShardId,
+        epoch: Epoch,
+        totals: &Totals,
+        signed: Tickets,
+    ) -> Verdict {
+        let (mut count, mut charged, mut paid_out, mut recent) = (0, 0, 0, Vec::new());
         for (number, ticket) in self.tickets.iter().enumerate() {
-            if members(totals.fingerprint) >> number & 1 == 1 {
-                let filed = ticket
-                    .settlement
-                    .as_ref()
-                    .filter(|s| s.epoch == epoch && ticket.slot.shard == shard);
-                let filed = filed.ok_or(format!("an audit miscounted ticket {number}"))?;
-                count += 1;
-                sums[usize::from(filed.kind == Kind::Payout)] += u128::from(filed.charge.nanos());
+            let is_counted = members(totals.fingerprint) >> number & 1 == 1;
+            let filed = ticket.settlement.as_ref();
+            let Some(filed) = filed.filter(|s| s.epoch == epoch && ticket.slot.shard == shard)
+            else {
+                ensure(!is_counted, || format!("an audit miscounted ticket {number}"))?;
+                continue;
+            };
+            count += u64::from(is_counted);
+            let cost = u128::from(ticket.cost(filed).nanos());
+            match filed.kind {
+                Kind::Payout => paid_out += cost * u128::from(is_counted),
+                _ if signed >> number & 1 == 1 => charged += cost,
+                _ => recent.push(cost),
             }
         }
-        ensure((count, sums) == (totals.count, [totals.charged, totals.paid_out]), || {
+        recent.sort_unstable();
+        let adds_up = totals.charged.checked_sub(charged).is_some_and(|it| is_sum(it, &recent));
+        ensure(adds_up && (count, paid_out) == (totals.count, totals.paid_out), || {
             format!("an audit's totals for epoch {epoch} are not those of its spends")
         })
     }
+}
+
+/// Whether some of these amounts, which ascend, add up to `total`.
+fn is_sum(total: u128, amounts: &[u128]) -> bool {
+    let Some((largest, rest)) = amounts.split_last() else { return total == 0 };
+    total <= amounts.iter().sum()
+        && (total.checked_sub(*largest).is_some_and(|it| is_sum(it, rest)) || is_sum(total, rest))
 }
 
 fn members(fingerprint: u128) -> Tickets {

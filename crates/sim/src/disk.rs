@@ -10,8 +10,8 @@ use std::ops::{Range, RangeInclusive};
 use quietmeter_protocol::Epoch;
 use quietmeter_shardmap::ShardId;
 use quietmeter_store_core::{
-    Batches, Damaged, Filed, Key, Kind, Notes, Portion, Progress, Pruned, Record, Saved,
-    Settlement, Slot, Storage, Topic, Totals,
+    Batches, Damaged, Filed, Key, Kind, Line, Notes, Portion, Progress, Pruned, Record, Saved,
+    Settlement, Slot, Storage, Subtotal, Topic, Totals, subtotals_of,
 };
 use rustc_hash::FxBuildHasher;
 
@@ -225,12 +225,16 @@ impl SimDisk {
         for shard in self.current.shards.keys().copied().collect::<Vec<_>>() {
             self.write(Write::Progress(shard, Progress::default()));
         }
-        self.forget_notes();
+        self.forget(|_| true);
     }
 
-    /// Also as a disk is that a release without notes has written.
+    /// As a disk is that a release without notes has written, and which has all its charges.
     pub fn forget_notes(&mut self) {
-        for topic in self.current.notes.keys().copied().collect::<Vec<_>>() {
+        self.forget(|topic| !matches!(topic, Topic::Subtotal(..)));
+    }
+
+    fn forget(&mut self, is_lost: fn(&Topic) -> bool) {
+        for topic in self.current.notes.keys().copied().filter(is_lost).collect::<Vec<_>>() {
             self.write(Write::Note(topic, None));
         }
         self.sync(self.writes());
@@ -268,6 +272,11 @@ impl SimDisk {
     pub fn census(&self, shard: ShardId) -> Option<(BTreeMap<Epoch, Totals>, Epoch)> {
         let Pruned { below, mut totals } = self.current.shards.get(&shard)?.pruned.clone();
         totals.extend(self.filed(shard).into_iter().map(|(epoch, filed)| (epoch, filed.all)));
+        for Subtotal { from, sum, .. } in
+            subtotals_of(self, shard, Line::first_in(below)..=Line::LAST)
+        {
+            totals.entry(from.epoch).or_default().charged += u128::from(sum.nanos());
+        }
         Some((totals, below))
     }
 

@@ -19,6 +19,8 @@ pub struct Counts {
     pub refunded: u64,
     pub payouts: u64,
     pub pages: u64,
+    /// Times that a replica filed the record of one.
+    pub closed_tills: u64,
     pub refused: u64,
     pub audits: u64,
     /// Wide searches that a node had read elsewhere.
@@ -110,6 +112,7 @@ impl Report {
         sum.refunded += more.refunded;
         sum.payouts += more.payouts;
         sum.pages += more.pages;
+        sum.closed_tills += more.closed_tills;
         sum.refused += more.refused;
         sum.audits += more.audits;
         sum.horizons += more.horizons;

@@ -12,7 +12,7 @@ fn a_slice_of_seeds_meets_every_fault_and_breaks_no_promise() {
     assert!(Fault::ALL.iter().all(|fault| counts.faults.contains_key(fault)), "{counts:?}");
     let reached = [counts.accepted, counts.refunded, counts.audits, counts.horizons, counts.files];
     assert!(reached.iter().all(|count| *count >= 100), "{counts:?}");
-    assert!(counts.pages >= 100, "{counts:?}");
+    assert!(counts.pages >= 100 && counts.closed_tills >= 100, "{counts:?}");
     assert!(counts.payouts >= 100, "{counts:?}");
     assert!(counts.planned_moves >= 10 && counts.heirs >= 30, "{counts:?}");
     assert!(counts.waivers >= 10, "{counts:?}");

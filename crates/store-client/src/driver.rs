@@ -8,8 +8,8 @@ use metrics::{Counter, Gauge, counter, gauge};
 use quietmeter_protocol::{Annex, Claim, Epoch, Home, Money, Record};
 use quietmeter_shardmap::{NodeId, ShardId, ShardMap, Version};
 use quietmeter_store_core::{
-    Coordinator, Effect, HomeKey, Homed, Job, Kind, Outcome, PAGES_SINCE, Permit, ReplicaAnswer,
-    Reply, Request, ShardAudit, Slot, Terms, Tick, Turn, Unavailable,
+    Coordinator, Effect, HomeKey, Homed, Job, Kind, Outcome, Permit, ReplicaAnswer, Reply, Request,
+    ShardAudit, Slot, TILLS_SINCE, Terms, Tick, Turn, Unavailable,
 };
 use quietmeter_store_link::{Clock, Mesh, MeshEvent};
 use quietmeter_transport::{Load, Rest};
@@ -202,7 +202,12 @@ impl Driver {
         let tick = self.clock.tick_at(now);
         while let Some(event) = self.mesh.next_event(now) {
             match event {
-                MeshEvent::Message(node, reply) => self.coordinator.on_reply(tick, node, reply),
+                MeshEvent::Message(node, mut reply) => {
+                    if reply.answer == ReplicaAnswer::Yes && self.is_before_tills(node) {
+                        reply.answer = ReplicaAnswer::YesWithoutTills;
+                    }
+                    self.coordinator.on_reply(tick, node, reply);
+                }
                 MeshEvent::Distance(node, distance) => {
                     self.coordinator.on_link(tick, node, distance);
                     self.links_down.set(self.mesh.links_down() as f64);
@@ -219,6 +224,9 @@ impl Driver {
             self.coordinator.on_map_confirmed(tick, self.clock.tick_at(at));
         }
         self.coordinator.tick(tick);
+        if !self.draining.is_empty() && self.coordinator.is_idle() {
+            self.coordinator.close_tills();
+        }
 
         let (mut effects, mut sent) = (std::mem::take(&mut self.effects), 0);
         effects.extend(self.coordinator.effects());
@@ -258,7 +266,11 @@ impl Driver {
 
     /// Such a request would end the link, and every call on it.
     fn cannot_read(&self, node: NodeId, request: &Request) -> bool {
-        request.is_long() && self.mesh.version(node).is_some_and(|it| it < PAGES_SINCE)
+        request.needs_tills() && self.is_before_tills(node)
+    }
+
+    fn is_before_tills(&self, node: NodeId) -> bool {
+        self.mesh.version(node).is_some_and(|it| it < TILLS_SINCE)
     }
 
     fn on_command(&mut self, tick: Tick, command: Command) {

@@ -16,6 +16,8 @@ use crate::{Kind, Settlement, State, Terms, Totals};
 
 /// In an amount, above its kind: an annex follows the other fields.
 const HAS_ANNEX: u64 = 4 << Money::BITS;
+/// In a settlement's amount: a posting follows, before any annex.
+const HAS_POSTING: u64 = 8 << Money::BITS;
 /// In the count of some totals: `paid_out` follows the fingerprint.
 const HAS_PAYOUTS: u128 = 1 << u64::BITS;
 /// And `pages` and `long_bytes` follow that.
@@ -123,16 +125,21 @@ impl Parts for Terms {
 
 impl Serialize for Settlement {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
-        let Self { salt, ref state, refund, charge, epoch, kind } = *self;
-        write_record(to, (salt, state.head(), refund, flagged(charge, kind, state), epoch), state)
+        let Self { salt, ref state, refund, charge, epoch, kind, ref posting } = *self;
+        let usual = |flag| (salt, state.head(), refund, flagged(charge, kind, state) | flag, epoch);
+        match posting {
+            None => write_record(to, usual(0), state),
+            Some(posting) => write_record(to, (usual(HAS_POSTING), posting), state),
+        }
     }
 }
 
 impl Parts for Settlement {
     fn read<'de, A: SeqAccess<'de>>(parts: &mut A) -> Result<Self, A::Error> {
-        let (salt, head, refund, charge, epoch) = next(parts)?;
-        let (charge, kind, state) = read_rest(parts, charge, head)?;
-        Ok(Self { salt, state, refund, charge, epoch, kind })
+        let (salt, head, refund, charge, epoch): (_, _, _, u64, _) = next(parts)?;
+        let posting = if charge & HAS_POSTING == 0 { None } else { Some(next(parts)?) };
+        let (charge, kind, state) = read_rest(parts, charge & !HAS_POSTING, head)?;
+        Ok(Self { salt, state, refund, charge, epoch, kind, posting })
     }
 }
 

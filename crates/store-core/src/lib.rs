@@ -18,6 +18,7 @@ pub mod reopening;
 pub mod rules;
 mod state;
 mod storage;
+mod till;
 mod totals;
 pub mod wide;
 
@@ -25,16 +26,18 @@ pub use coordinator::{Coordinator, Effect, Homed, Job, Outcome, Permit, Turn, Un
 pub use encoding::{pack_amount, unpack_amount};
 pub use key::{HomeKey, Key, Locator, PageLocator, Slot};
 pub use message::{
-    Fetch, Fetched, LeftOut, OLDEST_PROTOCOL_VERSION, Order, PAGES_SINCE, PROTOCOL_VERSION,
-    PeerMessage, Question, ReplicaAnswer, Reply, Request, Retired, ShardAudit, Summary, Tag, Trust,
+    Fetch, Fetched, LeftOut, OLDEST_PROTOCOL_VERSION, Order, PROTOCOL_VERSION, PeerMessage,
+    Question, ReplicaAnswer, Reply, Request, Retired, Scope, ShardAudit, Summary, TILLS_SINCE, Tag,
+    Trust,
 };
-pub use node::{Barrier, Caller, Node, Output, Tenancy, noted_milestone};
+pub use node::{Barrier, Caller, Node, Output, Tenancy, noted_milestone, subtotals_of};
 pub use poll::{Poll, Vote};
 pub use record::{Accepted, Attempt, Ballot, Hold, Payout, Record, Settlement, Terms};
 pub use state::{Kind, State};
 pub use storage::{
     Batches, Damaged, Filed, Notes, Portion, Progress, Pruned, Saved, Storage, Topic,
 };
+pub use till::{Line, Posting, Subtotal, Subtotals, Till};
 pub use totals::Totals;
 
 /// Milliseconds on a clock that never runs backwards. Safety depends on nothing else about it.

@@ -22,6 +22,8 @@ pub const MAX_HEAD_START: Tick = 40;
 pub const HEAD_START_MARGIN: Tick = 15;
 /// Nobody waits for a decided mark, so it may wait this long for company.
 pub const MARK_SLACK: Tick = 200;
+/// How often a gateway that posts charges closes its tills of earlier epochs (S27).
+pub const TILL_CLOSING_INTERVAL: Tick = 10_000;
 /// Before a replica that has not answered is asked again.
 pub const RESEND: Tick = 500;
 /// Before replicas that have all answered, but made no majority, are asked again.
@@ -134,6 +136,8 @@ pub const SEARCH_WAIT: Tick = 1_000;
 pub const PORTION_RECORDS: usize = 2_048;
 /// Undecided records also end a portion once their annexes have so many bytes.
 pub const PORTION_ANNEX_BYTES: usize = 256 << 10;
+/// They go with a summary, and add under 700 kB to it.
+pub const PORTION_SUBTOTALS: usize = 16_384;
 /// By weight.
 pub const PORTION_SETTLEMENTS: usize = 4_096;
 pub const PORTION_BYTES: usize = 768 << 10;

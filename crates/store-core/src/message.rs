@@ -9,16 +9,16 @@ use serde::{Deserialize, Serialize};
 
 use crate::reopening::Inspection;
 use crate::{
-    Accepted, Attempt, Ballot, Batches, Filed, Key, Kind, Portion, Pruned, Record, Settlement,
-    Slot, Terms, Totals,
+    Accepted, Attempt, Ballot, Batches, Filed, Key, Line, Portion, Pruned, Record, Settlement,
+    Slot, Subtotals, Terms, Totals,
 };
 
 /// Raised whenever a message changes its meaning or encoding.
-pub const PROTOCOL_VERSION: u16 = 4;
+pub const PROTOCOL_VERSION: u16 = 5;
 /// That of the last release, so that a cluster can be upgraded node by node.
-pub const OLDEST_PROTOCOL_VERSION: u16 = 3;
-/// A node that speaks only an earlier version ends its link at any mention of a page.
-pub const PAGES_SINCE: u16 = 4;
+pub const OLDEST_PROTOCOL_VERSION: u16 = 4;
+/// A node that speaks only an earlier version ends its link at any mention of an open till.
+pub const TILLS_SINCE: u16 = 5;
 
 /// Drawn at random for one question, so that no answer meant for another can be counted for it.
 pub type Tag = u64;
@@ -60,24 +60,13 @@ impl Request {
         matches!(self, Self::Audit { .. } | Self::Inspect { .. })
     }
 
-    /// Whether it needs a node that speaks [`PAGES_SINCE`].
-    pub fn is_of_page(&self) -> bool {
+    /// Whether it needs a node that speaks [`TILLS_SINCE`].
+    pub fn needs_tills(&self) -> bool {
         match self {
-            Self::Ask { question: Question::ReadPage(_) | Question::RoomForPage, .. } => true,
-            Self::Ask { question, .. } => question.terms().is_some_and(|it| it.kind == Kind::Page),
-            Self::Decided { settlement, .. } => settlement.kind == Kind::Page,
+            Self::Ask { question: Question::Accept { accepted, .. }, .. } => accepted.is_posted(),
+            Self::Decided { settlement, .. } => settlement.posting.is_some(),
             _ => false,
         }
-    }
-
-    /// Whether it is of a page or carries an annex. Nodes learnt both in one release.
-    pub fn is_long(&self) -> bool {
-        let state = match self {
-            Self::Ask { question, .. } => question.terms().map(|it| &it.state),
-            Self::Decided { settlement, .. } => Some(&settlement.state),
-            _ => None,
-        };
-        self.is_of_page() || state.is_some_and(|it| !it.annex().is_empty())
     }
 }
 
@@ -144,6 +133,31 @@ pub enum ReplicaAnswer {
     Audited(Box<ShardAudit>),
     Inspected(Box<Inspection>),
     InspectedOutdated(Box<Inspection>),
+    /// The claim is granted and synced, in a shard with a node that may not know tills (S27).
+    YesWithoutTills,
+}
+
+impl Reply {
+    /// What to send in its place to an asker from before [`TILLS_SINCE`]. One that saw an accept without
+    /// its posting would decide the spend and lose the charge.
+    pub fn before_tills(self) -> Self {
+        let answer = match self.answer {
+            ReplicaAnswer::YesWithoutTills => ReplicaAnswer::Yes,
+            answer if answer.needs_tills() => ReplicaAnswer::Busy,
+            answer => answer,
+        };
+        Self { answer, ..self }
+    }
+}
+
+impl ReplicaAnswer {
+    fn needs_tills(&self) -> bool {
+        match self {
+            Self::Promised(Some(accepted)) => accepted.is_posted(),
+            Self::Open { record, .. } => record.is_posted(),
+            answer => *answer == Self::YesWithoutTills,
+        }
+    }
 }
 
 /// Counts each spend of one shard once. It includes every spend that was settled before the audit
@@ -190,6 +204,34 @@ pub enum PeerMessage {
     },
 }
 
+impl PeerMessage {
+    /// Whether it needs a node that speaks [`TILLS_SINCE`].
+    pub fn needs_tills(&self) -> bool {
+        match self {
+            Self::Request(request) => request.needs_tills(),
+            Self::Reply(reply) => reply.answer.needs_tills(),
+            Self::Fetch { fetch, .. } => {
+                matches!(fetch, Fetch::Summary { scope: Scope::AllFrom(_), .. })
+            }
+            Self::Fetched { fetched: Fetched::Open { records, .. }, .. } => {
+                records.iter().any(|(_, record)| record.is_posted())
+            }
+            Self::Fetched { fetched, .. } => matches!(fetched, Fetched::SummaryWithTills(..)),
+            Self::Copied { .. } | Self::Waive { .. } | Self::Waived { .. } => false,
+        }
+    }
+}
+
+/// What a summary is to list.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Scope {
+    /// The epochs that are not wholly sealed, and the subtotals from the first of those on.
+    Live,
+    All,
+    /// All epochs, and the subtotals that did not fit the last summary.
+    AllFrom(Line),
+}
+
 /// One step of reading a peer's copy of a shard.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Fetch {
@@ -198,10 +240,10 @@ pub enum Fetch {
         view: Shard,
         after: Option<Key>,
     },
-    /// Likewise. Unless `thorough`, epochs that are wholly sealed are left out.
+    /// Likewise.
     Summary {
         view: Shard,
-        thorough: bool,
+        scope: Scope,
         pruned_below: Epoch,
     },
     Settled {
@@ -229,7 +271,9 @@ pub enum Fetched {
     /// Empty at the end of the file.
     Sealed(#[serde(with = "as_bytes")] Vec<u8>),
     Retired5(Retired),
+    /// From a source with no subtotal to list.
     Summary(Box<Summary>, Box<Order>, LeftOut),
+    SummaryWithTills(Box<Summary>, Box<Order>, LeftOut, Box<Subtotals>),
 }
 
 /// Has no value. It fills a variant's place, since a message names its variant by position.
@@ -251,7 +295,7 @@ impl Fetched {
 
     pub fn summary(&self) -> Option<&Summary> {
         match self {
-            Self::Summary(summary, ..) => Some(summary),
+            Self::Summary(summary, ..) | Self::SummaryWithTills(summary, ..) => Some(summary),
             _ => None,
         }
     }

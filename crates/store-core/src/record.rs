@@ -6,7 +6,7 @@ use quietmeter_protocol::{
 use serde::{Deserialize, Serialize};
 
 use crate::limits::BYTES_PER_WEIGHT;
-use crate::{Kind, State};
+use crate::{Kind, Posting, State};
 
 /// A [`Claim`] without its nullifier, or a page without its name.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -40,7 +40,7 @@ impl Terms {
         let charge = charge.min(reserve);
         let refund = reserve.saturating_sub(charge);
         let kind = if kind == Kind::Page { Kind::Page } else { Kind::Call };
-        Settlement { salt, state, refund, charge, epoch, kind }
+        Settlement { salt, state, refund, charge, epoch, kind, posting: None }
     }
 
     /// What the claim's winner proposes, and nobody else: `charge`, or a payout's whole reserve.
@@ -58,9 +58,12 @@ pub struct Settlement {
     pub salt: Salt,
     pub state: State,
     pub refund: Money,
+    /// Zero if the charge was posted to a till (S27).
     pub charge: Money,
     pub epoch: Epoch,
     pub kind: Kind,
+    /// No [`filed`](Self::filed) settlement has one.
+    pub posting: Option<Box<Posting>>,
 }
 
 impl Settlement {
@@ -216,6 +219,10 @@ impl Record {
         }
     }
 
+    pub(crate) fn is_posted(&self) -> bool {
+        self.accepted.as_ref().is_some_and(Accepted::is_posted)
+    }
+
     /// What it adds to a message, beyond a paid call's record.
     pub(crate) fn annex_bytes(&self) -> usize {
         let accepted = self.accepted.as_ref().map_or(0, |it| it.settlement.state.annex().len());
@@ -271,6 +278,10 @@ impl Record {
 }
 
 impl Accepted {
+    pub(crate) fn is_posted(&self) -> bool {
+        self.settlement.posting.is_some()
+    }
+
     /// The one with the higher ballot.
     pub fn latest(a: Option<Self>, b: Option<Self>) -> Option<Self> {
         a.into_iter().chain(b).max_by_key(|accepted| accepted.ballot)

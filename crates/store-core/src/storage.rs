@@ -8,7 +8,7 @@ use quietmeter_shardmap::{NodeId, ShardId, ViewNumber};
 use serde::{Deserialize, Serialize};
 
 use crate::limits::MAX_PRUNED_EPOCHS;
-use crate::{Key, Record, Settlement, Slot, Totals};
+use crate::{Key, Line, Record, Settlement, Slot, Totals};
 
 /// Stored settlements of this shard and epoch failed a checksum or could not be read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -84,9 +84,11 @@ pub enum Topic {
     Waiver(ShardId),
     Milestone,
     Heir(ShardId),
+    Subtotal(ShardId, Line),
 }
 
-/// The few bytes that a node keeps beside its records, for its next start (S14, S18, S21) and for a restored ledger (S15).
+/// The few bytes that a node keeps beside its records, for its next start (S14, S18, S21), for a restored
+/// ledger (S15) and of open tills (S27).
 pub type Notes = BTreeMap<Topic, Vec<u8>>;
 
 /// The settlements that a replica has filed under one epoch of one shard.
@@ -144,6 +146,7 @@ pub trait Storage {
 
     /// Files a settlement under its epoch, and removes the slot's open record if it [ends](Record::is_ended_by)
     /// that. The caller has seen [`find`](Self::find) return nothing for it, and the epoch is not pruned.
+    /// It has no posting.
     fn settle(&mut self, slot: Slot, settlement: &Settlement);
 
     fn put_progress(&mut self, shard: ShardId, progress: &Progress);

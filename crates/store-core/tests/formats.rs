@@ -8,11 +8,12 @@ use quietmeter_shardmap::Layout;
 use quietmeter_shardmap::ShardId;
 use quietmeter_store_core::limits::{
     MAX_LIFETIME, MAX_PRUNED_EPOCHS, MAX_RUNNING_PER_MESSAGE, PORTION_ANNEX_BYTES, PORTION_RECORDS,
-    PORTION_SETTLEMENTS,
+    PORTION_SETTLEMENTS, PORTION_SUBTOTALS,
 };
 use quietmeter_store_core::{
-    Accepted, Ballot, Filed, Hold, Key, Kind, Locator, PageLocator, PeerMessage, Portion, Pruned,
-    Record, Reply, Request, Slot, State, Terms, Totals, rules,
+    Accepted, Ballot, Filed, Hold, Key, Kind, Line, Locator, PageLocator, PeerMessage, Portion,
+    Pruned, Record, ReplicaAnswer, Reply, Request, Scope, Slot, State, Subtotal, Terms, Till,
+    Totals, rules,
 };
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -86,6 +87,8 @@ fn the_largest_parts_of_messages_fit_well_within_a_links_limit() {
     ];
     assert!(sizes.iter().all(|size| *size < 1_000_000), "{sizes:?}");
     assert!(size(&summary) < 1_200_000, "a link takes 2 MiB");
+    let subtotal = Subtotal { from: Line::LAST, count: u64::MAX, sum: Money::MAX };
+    assert!(size(&vec![subtotal; PORTION_SUBTOTALS]) < 700_000, "they go with a summary");
 }
 
 #[test]
@@ -133,6 +136,36 @@ fn only_a_payout_has_other_bytes_than_in_format_1_where_those_bytes_meant_nothin
         check((1u64, u128::from(reserve.nanos()), 0u128), charged, paid_out);
         assert_eq!((paid_out.charged, paid_out.paid_out), (0, charged.charged));
     }
+}
+
+#[test]
+fn the_last_release_is_never_shown_an_accept_without_its_posting() {
+    let terms = Terms {
+        kind: Kind::Call,
+        reserve: Money::MAX,
+        ..Terms::page(State::new([1; _], &[2]), 1, 0)
+    };
+    let settlement = terms.charged(Money::MAX).posted(Till([3; _]), 4);
+    assert_eq!(
+        postcard::from_bytes(&postcard::to_stdvec(&settlement).unwrap()),
+        Ok(settlement.clone())
+    );
+    let accepted = Accepted { ballot: Ballot::default(), settlement };
+    let record = Record::accept(None, terms, accepted.clone()).unwrap().into();
+    for (answer, shown) in [
+        (ReplicaAnswer::Open { record, running: false }, ReplicaAnswer::Busy),
+        (ReplicaAnswer::Promised(Some(accepted)), ReplicaAnswer::Busy),
+        (ReplicaAnswer::YesWithoutTills, ReplicaAnswer::Yes),
+    ] {
+        let reply = Reply { tag: 1, view: 2, answer };
+        assert!(PeerMessage::Reply(reply.clone()).needs_tills());
+        assert_eq!(reply.before_tills().answer, shown);
+    }
+    // It asks for a summary with a flag.
+    assert_eq!(
+        postcard::to_stdvec(&[Scope::Live, Scope::All]),
+        postcard::to_stdvec(&[false, true])
+    );
 }
 
 /// If this changes, every page is lost, and its name is free again.

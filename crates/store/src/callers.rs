@@ -6,7 +6,7 @@ use std::sync::Arc;
 use quietmeter_protocol::Epoch;
 use quietmeter_shardmap::{NodeId, ShardId, ShardMap};
 use quietmeter_store_core::limits::PORTIONS_UNDER_WAY;
-use quietmeter_store_core::{Caller, PeerMessage, ReplicaAnswer, Reply, Request, Tag};
+use quietmeter_store_core::{Caller, PeerMessage, ReplicaAnswer, Reply, Request, TILLS_SINCE, Tag};
 use quietmeter_store_link::wire::{Frame, PROTOCOL};
 use quietmeter_store_link::{Inbox, Post};
 use quietmeter_transport::{Credentials, Link, Role, Sender, serve};
@@ -25,7 +25,7 @@ pub enum Heard {
 }
 
 enum News {
-    Opened(Caller, Option<NodeId>, Sender),
+    Opened(Caller, Option<NodeId>, Way),
     Heard(Heard),
     Closed(Caller, Option<NodeId>),
 }
@@ -43,13 +43,20 @@ impl Latest {
     }
 }
 
+/// The way back to a caller.
+struct Way {
+    sender: Sender,
+    /// To send it what it cannot read would end the link, and all else that is under way on it.
+    knows_tills: bool,
+}
+
 type Fetch = (Tag, Option<Instant>);
 
 /// Dropping it ends every link.
 pub struct Callers {
     inbox: Inbox<News>,
     full_since: Option<Instant>,
-    senders: HashMap<Caller, Sender>,
+    senders: HashMap<Caller, Way>,
     /// Each store node's links, newest last. Of dials that overlap, it may keep one that opened here earlier.
     peers: HashMap<NodeId, Vec<Caller>>,
     /// The last few fetches of each shard on each peer's link, and when a portion went back for each.
@@ -96,8 +103,8 @@ impl Callers {
         loop {
             match self.inbox.take()? {
                 News::Heard(heard) => return Some(heard),
-                News::Opened(caller, node, sender) => {
-                    self.senders.insert(caller, sender);
+                News::Opened(caller, node, way) => {
+                    self.senders.insert(caller, way);
                     if let Some(node) = node {
                         self.peers.entry(node).or_default().push(caller);
                         return Some(Heard::PeerConnected(node));
@@ -118,7 +125,8 @@ impl Callers {
 
     /// Like any message, the reply is lost if the link is closed or full.
     pub fn reply(&self, caller: Caller, reply: Reply) {
-        let Some(sender) = self.senders.get(&caller) else { return };
+        let Some(Way { sender, knows_tills }) = self.senders.get(&caller) else { return };
+        let reply = if *knows_tills { reply } else { reply.before_tills() };
         let _ = sender.send(&Frame::Message(reply));
     }
 
@@ -158,7 +166,7 @@ impl Callers {
         if let PeerMessage::Fetched { tag, shard, fetched } = message
             && fetched.is_portion()
             && let Some(caller) = self.link_of(node)
-            && let Some(sender) = self.senders.get(&caller)
+            && let Some(Way { sender, .. }) = self.senders.get(&caller)
             && let Some(fetches) = self.fetches.get_mut(&(caller, *shard))
             && let Some((_, sent @ None)) = fetches.iter_mut().find(|(asked, _)| asked == tag)
         {
@@ -174,7 +182,8 @@ impl Callers {
 
     pub fn send_to_peer(&self, node: NodeId, message: PeerMessage) {
         let link = self.link_of(node).and_then(|caller| self.senders.get(&caller));
-        link.map(|sender| sender.send(&Frame::Message(message)));
+        let link = link.filter(|way| way.knows_tills || !message.needs_tills());
+        link.map(|way| way.sender.send(&Frame::Message(message)));
     }
 }
 
@@ -188,7 +197,8 @@ async fn attend(
 ) {
     let role = link.peer.role;
     let node = node.filter(|_| role == Role::Store);
-    inbox.send(News::Opened(caller, node, link.sender.clone())).await;
+    let way = Way { sender: link.sender.clone(), knows_tills: link.version >= TILLS_SINCE };
+    inbox.send(News::Opened(caller, node, way)).await;
     match (role, node) {
         (Role::Gateway | Role::Operator | Role::Observer, _) => {
             let (sender, mut allowed) = (link.sender.clone(), 0);

@@ -8,7 +8,7 @@ use quietmeter_disk::{Disk, Fatal, Room};
 use quietmeter_protocol::Epoch;
 use quietmeter_shardmap::{NodeId, ShardMap};
 use quietmeter_store_core::{
-    Node, Output, PAGES_SINCE, PeerMessage, Question, Request, Tenancy, Tick,
+    Node, Output, PeerMessage, Question, Request, TILLS_SINCE, Tenancy, Tick,
 };
 use quietmeter_store_link::{Clock, Mesh, MeshEvent};
 use quietmeter_transport::{Credentials, Rest};
@@ -238,17 +238,17 @@ impl Serving {
         self.follow_versions();
     }
 
-    /// S24: a peer that has not been reached counts as too old for pages, until all have once been new.
+    /// S27: a peer that has not been reached counts as too old for tills, until all have once been new.
     fn follow_versions(&mut self) {
         let is_being_upgraded = self.node.storage().is_being_upgraded();
         let is_old =
-            |version: Option<u16>| version.map_or(is_being_upgraded, |it| it < PAGES_SINCE);
+            |version: Option<u16>| version.map_or(is_being_upgraded, |it| it < TILLS_SINCE);
         let old = self.peers.versions().filter(|(_, version)| is_old(*version));
         let old: BTreeSet<NodeId> = old.map(|(peer, _)| peer).collect();
         if old.is_empty() && self.peers.versions().next().is_some() {
             self.node.storage().end_upgrade();
         }
-        self.node.set_peers_without_pages(old);
+        self.node.set_peers_without_tills(old);
     }
 
     fn on_epoch(&mut self) {
@@ -415,8 +415,11 @@ impl Serving {
                 Output::Reply(caller, reply) => self.callers.reply(caller, reply),
                 Output::Peer(node, message) if self.callers.send_portion(now, node, &message) => {}
                 Output::Peer(node, message) => {
+                    let is_old = self.peers.version(node).is_some_and(|it| it < TILLS_SINCE);
                     // A peer with a newer map may be one that this node does not dial yet.
-                    if !self.peers.send(now, node, &message, Duration::ZERO) {
+                    if is_old && message.needs_tills()
+                        || !self.peers.send(now, node, &message, Duration::ZERO)
+                    {
                         self.callers.send_to_peer(node, message);
                     }
                 }

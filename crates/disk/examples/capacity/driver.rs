@@ -44,6 +44,7 @@ pub fn call(number: u64, shards: u32, epoch: Epoch) -> (Slot, Settlement) {
         charge: Money::from_nanos(charge).expect("at most $5"),
         epoch,
         kind: Kind::Call,
+        posting: None,
     };
     let key = Key::from(std::array::from_fn(|index| bytes[48 + index]));
     // The first shard gets about twice the others' share.
@@ -52,7 +53,7 @@ pub fn call(number: u64, shards: u32, epoch: Epoch) -> (Slot, Settlement) {
 }
 
 fn open_record(settlement: Settlement, accepted: bool) -> Record {
-    let Settlement { salt, state, refund, charge, epoch, kind } = settlement.clone();
+    let Settlement { salt, state, refund, charge, epoch, kind, .. } = settlement.clone();
     let reserve = refund.checked_add(charge).expect("at most $5");
     let ballot = Ballot::default();
     Record {

@@ -132,12 +132,14 @@ fn a_node_that_version_0_3_1_ran_opens_whole_and_is_being_upgraded_until_it_is_t
 /// Its wallet paid by notes, so it holds pages too.
 #[test]
 fn a_node_that_version_0_4_0_ran_opens_whole() {
-    opens_whole("0.4.0", (15, 644_250), |disk| assert!(disk.notes().contains_key(&Topic::Stop)));
+    opens_whole("0.4.0", (15, 644_250), |disk| {
+        assert!(disk.notes().contains_key(&Topic::Stop) && disk.is_being_upgraded())
+    });
 }
 
 #[test]
 fn every_format_so_far_still_opens() {
-    for format in 1..=4 {
+    for format in 1..=5 {
         let model = Model::after(&written_in(format));
         let mut rig = open(&copy_of(&format!("format-{format}")));
         assert_eq!(summary_of(&mut rig.disk), model.summary());

@@ -195,7 +195,7 @@ impl Model {
 }
 
 pub fn open_record(settlement: Settlement, attempt: u64) -> Record {
-    let Settlement { salt, state, refund, charge, epoch, kind } = settlement.clone();
+    let Settlement { salt, state, refund, charge, epoch, kind, .. } = settlement.clone();
     let terms = Terms {
         salt,
         state,

@@ -109,6 +109,7 @@ pub fn record(number: u64, epoch: Epoch) -> (Key, Settlement) {
         charge: money(bytes[6]),
         epoch,
         kind: Kind::Call,
+        posting: None,
     };
     (Key::from(*bytes.as_flattened().last_chunk().unwrap()), settlement)
 }

@@ -14,7 +14,7 @@ use quietmeter_disk::{Config, Disk};
 use quietmeter_lab::{CHAT, Terms, chat, eventually};
 use quietmeter_protocol::{Element, Money, Scheme};
 use quietmeter_shardmap::{Layout, ShardId};
-use quietmeter_store_core::{Key, Kind, Locator, Settlement, Slot, Storage};
+use quietmeter_store_core::{Key, Kind, Locator, Settlement, Slot, Storage, Till};
 use quietmeter_wallet::{Request, Wallet};
 use tempfile::TempDir;
 
@@ -157,51 +157,55 @@ fn nor_does_a_disk_place_the_turns_of_conversations_in_thin_or_heavy_traffic() -
     Ok(())
 }
 
-/// Each wallet has a reserve and a size of call of its own. Only the reserves can be hidden (S26).
+/// One disk's records of wallets that each have a reserve and a size of call of their own.
+async fn records_of_habits(scheme: Scheme, wallets: usize, calls: usize) -> Result<Vec<Record>> {
+    let credit = Credit { scheme: Some(scheme), ..Credit::default() };
+    let testbed = common::start(Shape { credit, ..Shape::default() }).await;
+    let bundle = Bundle::open(&testbed.operator.cluster.bundle_path("gateway-0"))?;
+    let (locator, lanes) = (Locator::new(&*bundle.store_key()?), testbed.lanes(wallets).await?);
+    let (testbed, locator, head) = (&testbed, &locator, testbed.head().await?);
+    let calls = try_join_all(lanes.into_iter().enumerate().map(async |(wallet, mut lane)| {
+        let reserve = Money::from_nanos((wallet as u64 + 1) * 100_000_000).unwrap();
+        let (body, mut truths) = (chat(&"word ".repeat(wallet * 9)), Vec::new());
+        for time in 0..calls {
+            let terms = Terms { head, reserve, split: false };
+            let spend = lane.spend(&testbed.mint, terms, CHAT, body.as_bytes());
+            let ticket = testbed.settle(&testbed.gateways()[0], &spend, &body).await?;
+            lane.redeem(&testbed.mint, &ticket)?;
+            truths.push((
+                locator.slot(&spend.claim.nullifier, Layout::of(1)).key,
+                Truth { wallet, time },
+            ));
+        }
+        anyhow::Ok(truths)
+    }));
+    let truths = calls.await?.into_iter().flatten().collect();
+    let store = testbed.processes.iter().find(|it| it.node.role == NodeRole::Store).unwrap();
+    Ok(steal(std::slice::from_ref(&store.data_dir), &truths, |_| true).await?.remove(0))
+}
+
+/// S26 and S27.
 #[tokio::test(flavor = "multi_thread")]
-async fn with_notes_no_disk_pairs_calls_by_their_reserves() -> Result<()> {
-    let pairs_by_reserve = async |scheme: Scheme| {
-        let credit = Credit { scheme: Some(scheme), ..Credit::default() };
-        let testbed = common::start(Shape { credit, ..Shape::default() }).await;
-        let bundle = Bundle::open(&testbed.operator.cluster.bundle_path("gateway-0"))?;
-        let (locator, lanes) = (Locator::new(&*bundle.store_key()?), testbed.lanes(24).await?);
-        let (testbed, locator, head) = (&testbed, &locator, testbed.head().await?);
-        let calls = try_join_all(lanes.into_iter().enumerate().map(async |(wallet, mut lane)| {
-            let reserve = Money::from_nanos((wallet as u64 + 1) * 100_000_000).unwrap();
-            let (body, mut truths) = (chat(&"word ".repeat(wallet * 9)), Vec::new());
-            for time in 0..CALLS {
-                let terms = Terms { head, reserve, split: false };
-                let spend = lane.spend(&testbed.mint, terms, CHAT, body.as_bytes());
-                let ticket = testbed.settle(&testbed.gateways()[0], &spend, &body).await?;
-                lane.redeem(&testbed.mint, &ticket)?;
-                truths.push((
-                    locator.slot(&spend.claim.nullifier, Layout::of(1)).key,
-                    Truth { wallet, time },
-                ));
-            }
-            anyhow::Ok(truths)
-        }));
-        let truths = calls.await?.into_iter().flatten().collect();
-        let store = testbed.processes.iter().find(|it| it.node.role == NodeRole::Store).unwrap();
-        let records =
-            steal(std::slice::from_ref(&store.data_dir), &truths, |_| true).await?.remove(0);
-        let [_, by_reserve] =
-            BY_AMOUNTS.map(|guess| links(&format!("{scheme:?}"), &records, &[guess]));
-        anyhow::Ok(by_reserve.contains(&("reserve", Aim::Neighbours)))
-    };
-    assert!(pairs_by_reserve(Scheme::Groth16).await? && !pairs_by_reserve(Scheme::Notes).await?);
+async fn nor_do_the_amounts_on_a_disk_pair_one_wallets_calls() -> Result<()> {
+    let records = records_of_habits(Scheme::Notes, 48, 63).await?;
+    assert_eq!(
+        links("amounts", &records, &BY_AMOUNTS),
+        [],
+        "stored amounts pair calls of one wallet"
+    );
     Ok(())
 }
 
-/// Still open: see `journal/bugs/stored-amounts-pair-calls.md`.
-#[test]
-#[should_panic(expected = "stored amounts pair calls of one wallet")]
-fn nor_do_the_amounts_on_a_disk_pair_one_wallets_calls() {
-    // Each wallet serves an app whose calls are all much alike.
-    let alike = |charge| charge + rand::random_range(0..100);
-    let records = call_in_turns(hasty, 48, 3_000, alike).unwrap();
-    let found = links("amounts", &records, &BY_AMOUNTS);
-    assert_eq!(found, [], "stored amounts pair calls of one wallet");
+/// Known issue: the first scheme's refunds have no masks.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "stored refunds pair calls of one wallet")]
+async fn nor_do_the_refunds_from_before_notes() {
+    let records = records_of_habits(Scheme::Groth16, 24, CALLS).await.unwrap();
+    assert_eq!(
+        links("refunds", &records, &BY_AMOUNTS),
+        [],
+        "stored refunds pair calls of one wallet"
+    );
 }
 
 /// Known issue: a node that is down replaces no log.
@@ -254,7 +258,15 @@ fn call_in_turns(
         let slot = Slot { shard: ShardId(rand::random_range(0..12)), key };
         disk.settle(
             slot,
-            &Settlement { salt, state: state.into(), refund, charge, epoch: 1, kind: Kind::Call },
+            &Settlement {
+                salt,
+                state: state.into(),
+                refund,
+                charge,
+                epoch: 1,
+                kind: Kind::Call,
+                posting: None,
+            },
         );
         truths.insert(key, Truth { wallet, time });
         if time % 100 == 0 {
@@ -277,7 +289,7 @@ fn call_in_turns(
 type Plant = fn(&mut Record);
 
 const PLANTS: [(&str, Plant); 4] = [
-    // A balance with no pad, a salt that counts up, a reserve that is no tier, a key for each lane.
+    // A balance with no pad, a salt that counts up, a reserve for each wallet, a key for each lane.
     ("state", |it| {
         let deposit: Money = DEPOSITS[it.truth.wallet].parse().unwrap();
         it.settlement.state = Element::from(deposit.nanos() - it.settlement.charge.nanos()).into();
@@ -285,7 +297,8 @@ const PLANTS: [(&str, Plant); 4] = [
     ("salt", |it| it.settlement.salt = (it.truth.wallet as u64) << 60 | it.settlement.salt >> 56),
     ("reserve", |it| {
         it.settlement.refund =
-            Money::from_nanos(it.settlement.refund.nanos() + it.truth.wallet as u64).unwrap()
+            Money::from_nanos(it.settlement.refund.nanos() + ((it.truth.wallet as u64) << 40))
+                .unwrap()
     }),
     ("key", |it| {
         let mut key: [u8; Key::BYTES] = it.key.into();
@@ -352,7 +365,8 @@ fn records_in(files: &Files, truths: &Truths) -> Result<Vec<Record>> {
     for shard in disk.load().into_keys() {
         for (epoch, filed) in disk.filed(shard) {
             let portion = disk.read(shard, epoch, 0..filed.all.count, None, truths.len() + 1);
-            records.extend(portion.unwrap_or_default().settlements.into_iter().map(
+            let filed = portion.unwrap_or_default().settlements.into_iter();
+            records.extend(filed.filter(|(key, _)| Till::with_key(*key).is_none()).map(
                 |(key, settlement)| {
                     let (place, is_logged, number) = Default::default();
                     let truth = truths[&key];

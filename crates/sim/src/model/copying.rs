@@ -81,7 +81,15 @@ fn add(totals: &mut Totals, key: u8) {
     let (state, refund, charge) = (Element::default(), Money::ZERO, Money::ZERO);
     totals.add(
         bytes.into(),
-        &Settlement { salt: 0, state: state.into(), refund, charge, epoch: 1, kind: Kind::Call },
+        &Settlement {
+            salt: 0,
+            state: state.into(),
+            refund,
+            charge,
+            epoch: 1,
+            kind: Kind::Call,
+            posting: None,
+        },
     );
 }
 

@@ -158,8 +158,13 @@ impl World {
             }
             return if is_early { self.drain(gateway) } else { Ok(()) };
         }
+        // Few runs last long enough for a turning epoch to close many tills.
+        let closes = ticket % 4 == 3 && self.ledger.is_none() && !self.profile.has_homes();
         self.begin(Some(gateway), Errand::Settle { ticket }, |gateway, now, job| {
             gateway.settle(now, job, permit, charge(ticket), ticket as u64 % 3 * 15);
+            if closes {
+                gateway.close_tills();
+            }
         })
     }
 
@@ -191,6 +196,10 @@ impl World {
 
     /// Any gateway may sign what a replica has filed.
     pub(super) fn on_filed(&mut self, slot: Slot, settlement: Settlement) -> Verdict {
+        if settlement.kind == Kind::Page && settlement.charge > Money::ZERO {
+            self.counts.closed_tills += 1;
+            return Ok(());
+        }
         if settlement.kind == Kind::Page {
             return self.on_page(slot, settlement, false);
         }
@@ -232,7 +241,8 @@ impl World {
                 self.sign(ticket, &settlement)?;
                 let ran = self.checker.tickets[ticket].ran.as_ref();
                 let due = ran.map_or(charge(ticket), |terms| due(ticket, terms));
-                let robbed = matches!(errand, Errand::Settle { .. }) && settlement.charge != due;
+                let robbed = matches!(errand, Errand::Settle { .. })
+                    && self.checker.tickets[ticket].cost(&settlement) != due;
                 ensure(!(robbed && self.profile.keeps_charges()), || {
                     format!("ticket {ticket}'s running call was robbed")
                 })?;
@@ -280,7 +290,8 @@ impl World {
         self.checker.settled(ticket, settlement)?;
         self.checker.tickets[ticket].ended.get_or_insert(self.now);
         if !std::mem::replace(&mut self.checker.tickets[ticket].signed, true) {
-            self.counts.refunded += u64::from(settlement.charge == Money::ZERO);
+            self.counts.refunded +=
+                u64::from(self.checker.tickets[ticket].cost(settlement) == Money::ZERO);
             self.counts.payouts += u64::from(settlement.kind == Kind::Payout);
             self.ambush();
         }

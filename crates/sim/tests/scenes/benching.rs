@@ -146,9 +146,9 @@ fn an_audit_does_not_count_a_benched_seat() {
     stage.tell(X, Request::Audit { tag: 9, shard: SHARD });
     // With the benched seat these would be three of five. They must not answer without a third voter.
     stage.talk_without_ledger(&[X, Y], &[4], A_WHILE);
-    assert_eq!(stage.audits, 0);
+    assert_eq!(stage.audits.len(), 0);
     stage.talk(&[0, 1, 2, 3], 4 * A_WHILE);
-    assert_eq!(stage.audits, 1);
+    assert_eq!(stage.audits.len(), 1);
 }
 
 #[test]

@@ -9,7 +9,7 @@ use quietmeter_store_core::limits::{
 };
 use quietmeter_store_core::{Effect, Outcome, Output, Question, ReplicaAnswer, Request, Tag, Tick};
 
-use crate::stage::{A, Pid, Stage, accept, charged, prepare, proof, slot, terms};
+use crate::stage::{A, Pid, Stage, accept, charged, posted, prepare, proof, slot, terms};
 
 const ALL: [Pid; 3] = [0, 1, 2];
 
@@ -37,13 +37,13 @@ fn a_call_involves_two_replicas_and_the_third_learns_of_it_later() {
     let Outcome::Won(permit) = stage.serve(&mut gateway, &ALL) else { panic!("it was alone") };
     gateway.settle(stage.now, 1, permit, Money::from_nanos(7).unwrap(), 0);
     assert!(
-        matches!(stage.serve(&mut gateway, &ALL), Outcome::Settled(s) if s == charged(proof(A)))
+        matches!(stage.serve(&mut gateway, &ALL), Outcome::Settled(s) if s == posted(proof(A)))
     );
     assert!(gateway.is_idle());
     assert_eq!(stage.node(1).storage().writes(), writes);
 
     stage.talk(&ALL, PULL_IDLE);
-    assert_eq!(stage.holds(1, slot(0)), Some(charged(proof(A))));
+    assert_eq!(stage.holds(1, slot(0)), Some(posted(proof(A))));
 }
 
 #[test]
@@ -216,7 +216,7 @@ fn a_call_of_an_hour_keeps_its_charge_while_each_replica_is_wiped_in_turn() {
     }
     gateway.settle(stage.now, 1, permit, Money::from_nanos(7).unwrap(), 0);
     assert!(
-        matches!(stage.serve(&mut gateway, &pids), Outcome::Settled(s) if s == charged(proof(A)))
+        matches!(stage.serve(&mut gateway, &pids), Outcome::Settled(s) if s == posted(proof(A)))
     );
 }
 

@@ -16,4 +16,5 @@ mod searches;
 mod slowness;
 mod stage;
 mod tenancy;
+mod tills;
 mod waivers;

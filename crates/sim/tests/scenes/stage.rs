@@ -9,7 +9,8 @@ use quietmeter_sim::{Dice, SimDisk};
 use quietmeter_store_core::wide::WideSearch;
 use quietmeter_store_core::{
     Accepted, Ballot, Coordinator, Effect, Fetched, Key, Kind, Node, Outcome, Output, PeerMessage,
-    Question, ReplicaAnswer, Reply, Request, Settlement, Slot, Storage, Tag, Tenancy, Terms, Tick,
+    Question, ReplicaAnswer, Reply, Request, Settlement, ShardAudit, Slot, Storage, Tag, Tenancy,
+    Terms, Tick,
 };
 
 pub const SHARD: ShardId = ShardId(0);
@@ -26,8 +27,8 @@ pub struct Stage {
     pub processes: Vec<(NodeId, Node<SimDisk>)>,
     /// Settlements that have gone between replicas one by one, and sealed files.
     pub copied: (usize, usize),
-    /// How many audits have been answered while processes talked.
-    pub audits: usize,
+    /// The audits that have been answered while processes talked.
+    pub audits: Vec<ShardAudit>,
     /// The processes that have been told to end.
     pub superseded: Vec<Pid>,
     /// A process that answers its peers, but never hears their answers.
@@ -68,6 +69,11 @@ pub fn charged(terms: Terms) -> Settlement {
     terms.charged(Money::from_nanos(7).unwrap())
 }
 
+/// The same as it is filed once its charge has gone to a till (S27).
+pub fn posted(terms: Terms) -> Settlement {
+    Settlement { charge: Money::ZERO, ..charged(terms) }
+}
+
 pub fn accept(round: u32, terms: Terms, settlement: Settlement) -> Question {
     Question::Accept { terms, accepted: Accepted { ballot: Ballot { round, draw: 0 }, settlement } }
 }
@@ -99,7 +105,7 @@ impl Stage {
             marks: Marks::default(),
             processes: Vec::new(),
             copied: (0, 0),
-            audits: 0,
+            audits: Vec::new(),
             superseded: Vec::new(),
             deaf: None,
             loses_portions: false,
@@ -236,8 +242,8 @@ impl Stage {
                             let latest = self.marks.of(&self.map, report.member.node);
                             self.node(pid).on_mark(now, report.member, latest);
                         }
-                        Output::Reply(_, Reply { answer: ReplicaAnswer::Audited(_), .. }) => {
-                            self.audits += 1
+                        Output::Reply(_, Reply { answer: ReplicaAnswer::Audited(it), .. }) => {
+                            self.audits.push(*it)
                         }
                         Output::Superseded => self.superseded.push(pid),
                         _ => {}

@@ -5,6 +5,7 @@ mod evidence;
 mod homes;
 mod links;
 mod operation;
+mod tills;
 mod wire;
 
 use std::collections::BTreeMap;
@@ -40,6 +41,8 @@ pub struct Permit {
     pub distance: Tick,
     /// If only its home has granted it, the job of that claim (H4).
     early: Option<Job>,
+    /// Whether every grant said that the shard keeps tills (S27).
+    may_post: bool,
 }
 
 impl Permit {
@@ -72,7 +75,7 @@ pub enum Outcome {
     Won(Permit),
     /// Of a claim or a look-up.
     InProgress,
-    /// Of a claim, a look-up or settling.
+    /// Of a claim, a look-up or settling. It is as [filed](Settlement::filed).
     Settled(Settlement),
     /// Of a claim at a home: the ticket can run nothing (H6). It has this settlement if it was spent
     /// all the same, and is otherwise left for a built-in call.
@@ -176,6 +179,12 @@ impl Coordinator {
                 self.begin(now, |wire| Operation::settle(wire, Some(job), permit, charge, slack))
             }
         }
+    }
+
+    /// S27: for a gateway that stops. Replicas would otherwise keep its tills open for a lifetime.
+    pub fn close_tills(&mut self) {
+        self.wire.tills.retire(|_, _| true);
+        self.wire.send_closed_tills();
     }
 
     /// Leaves the call to the sweep, which refunds it in full.
@@ -303,6 +312,11 @@ impl Coordinator {
             self.operations.insert(operation.tag, operation);
             return;
         };
+        if let Some(own) = &operation.posted {
+            let filed = if let Outcome::Settled(filed) = &outcome { Some(filed) } else { None };
+            self.wire.tills.end(operation.slot.shard, own, filed);
+            self.wire.send_closed_tills();
+        }
         if matches!(outcome, Outcome::Won(_)) {
             self.running.insert(operation.slot, operation.begun);
         } else if operation.is_settling() {

@@ -63,6 +63,9 @@ pub(super) struct Operation {
     evidence: Evidence,
     /// What to propose if nothing has been accepted, in place of a full refund (H5).
     own: Option<Box<Settlement>>,
+    /// What it proposed under ballot 0, if that has a posting (S27).
+    pub posted: Option<Box<Settlement>>,
+    may_post: bool,
     setbacks: u32,
     has_stood_fast: bool,
 }
@@ -88,6 +91,8 @@ impl Operation {
             involved: [false; _],
             evidence: Evidence::default(),
             own: None,
+            posted: None,
+            may_post: true,
             setbacks: 0,
             has_stood_fast: false,
         }
@@ -113,13 +118,18 @@ impl Operation {
         charge: Money,
         slack: Tick,
     ) -> Self {
-        let Permit { slot, terms, involved, .. } = permit;
-        let accepted = Accepted { ballot: Ballot::default(), settlement: terms.won(charge) };
+        let Permit { slot, terms, involved, may_post, .. } = permit;
+        let (mut settlement, mut posted) = (terms.won(charge), None);
+        if may_post && settlement.kind == Kind::Call && settlement.charge > Money::ZERO {
+            settlement = wire.tills.post(wire.now, slot.shard, settlement);
+            posted = Some(settlement.clone().into());
+        }
+        let accepted = Accepted { ballot: Ballot::default(), settlement };
         let question = Question::Accept { terms: terms.clone(), accepted: accepted.clone() };
         let mut operation = Self::new(wire, Purpose::Settle, slot, question);
         operation.evidence.note_terms(terms);
         operation.evidence.accepted = Some(accepted);
-        Self { job, involved, slack, ..operation }
+        Self { job, involved, slack, posted, ..operation }
     }
 
     /// H5: for a call that ran on its home's grant alone. It is a recovery that proposes the charge.
@@ -199,8 +209,11 @@ impl Operation {
         wire: &mut Wire,
         from: NodeId,
         view: ViewNumber,
-        answer: ReplicaAnswer,
+        mut answer: ReplicaAnswer,
     ) -> Next {
+        if answer == ReplicaAnswer::YesWithoutTills {
+            (answer, self.may_post) = (ReplicaAnswer::Yes, false);
+        }
         self.evidence.note(from, &answer);
         let sweeps = self.purpose == Purpose::Sweep;
         let seat = wire.map.shard(self.slot.shard).and_then(|shard| shard.seat_of(from));
@@ -379,7 +392,15 @@ impl Operation {
         match self.question.clone() {
             Question::Claim(terms) => {
                 let (slot, involved, distance) = (self.slot, self.involved, self.plan.distance);
-                Next::Finish(Outcome::Won(Permit { slot, terms, involved, distance, early: None }))
+                let (early, may_post) = (None, self.may_post);
+                Next::Finish(Outcome::Won(Permit {
+                    slot,
+                    terms,
+                    involved,
+                    distance,
+                    early,
+                    may_post,
+                }))
             }
             Question::RoomForPage => Next::Finish(Outcome::NotFound),
             Question::LookUp(_) | Question::ReadPage(_) if self.evidence.terms().is_none() => {
@@ -522,7 +543,7 @@ impl Operation {
         } else {
             self.release(wire);
         }
-        Next::Finish(Outcome::Settled(settlement))
+        Next::Finish(Outcome::Settled(Settlement { posting: None, ..settlement }))
     }
 
     fn fail(&self, wire: &mut Wire, cause: Unavailable) -> Next {

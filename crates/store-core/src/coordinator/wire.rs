@@ -7,12 +7,15 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha12Rng;
 
 use super::links::Links;
+use super::tills::Tills;
+use crate::limits::MARK_SLACK;
 use crate::{Effect, Job, Outcome, Request, Tick};
 
 pub(super) struct Wire {
     pub now: Tick,
     pub map: Arc<ShardMap>,
     pub links: Links,
+    pub tills: Tills,
     pub effects: Vec<Effect>,
     /// Attempts are stored, so a predictable sequence would show which gateway made each (P1).
     random: ChaCha12Rng,
@@ -20,8 +23,8 @@ pub(super) struct Wire {
 
 impl Wire {
     pub fn new(seed: [u8; 32], map: Arc<ShardMap>) -> Self {
-        let random = ChaCha12Rng::from_seed(seed);
-        Self { now: 0, map, links: Links::default(), effects: Vec::new(), random }
+        let (random, tills) = (ChaCha12Rng::from_seed(seed), Tills::new(seed));
+        Self { now: 0, map, links: Links::default(), tills, effects: Vec::new(), random }
     }
 
     pub fn draw(&mut self) -> u64 {
@@ -34,6 +37,15 @@ impl Wire {
 
     pub fn send(&mut self, to: NodeId, request: Request, within: Tick) {
         self.effects.push(Effect::Send { to, request, within });
+    }
+
+    /// A replica that misses one copies it from a peer, or else keeps that till's subtotals.
+    pub fn send_closed_tills(&mut self) {
+        while let Some((shard, mark)) = self.tills.closed.pop() {
+            for node in Vec::from_iter(self.members(shard)) {
+                self.send(node, mark.clone(), MARK_SLACK);
+            }
+        }
     }
 
     pub fn done(&mut self, job: Job, outcome: Outcome) {

@@ -22,7 +22,7 @@ pub(super) struct Admission {
     pub open_records: usize,
     own_reads: OwnReads,
     has_room_for_pages: bool,
-    peers_without_pages: BTreeSet<NodeId>,
+    peers_without_tills: BTreeSet<NodeId>,
     /// As last counted, and all that has been admitted since.
     open_page_bytes: u64,
     /// Both in bytes.
@@ -36,10 +36,10 @@ impl<S: Storage> Node<S> {
         self.admission.has_room_for_pages = has_room;
     }
 
-    /// S24: new pages are refused in each shard where one of these has a seat, since it may run a
+    /// S27: gateways are told to post no charge in a shard where one of these has a seat, since it may run a
     /// release that could not copy the shard afterwards.
-    pub fn set_peers_without_pages(&mut self, peers: BTreeSet<NodeId>) {
-        self.admission.peers_without_pages = peers;
+    pub fn set_peers_without_tills(&mut self, peers: BTreeSet<NodeId>) {
+        self.admission.peers_without_tills = peers;
     }
 }
 
@@ -50,7 +50,7 @@ impl Admission {
             open_records: 0,
             own_reads: OwnReads::new(),
             has_room_for_pages: true,
-            peers_without_pages: BTreeSet::new(),
+            peers_without_tills: BTreeSet::new(),
             open_page_bytes: 0,
             filed: Rate::per_second(PAGE_BYTES_FILED_PER_SECOND),
             read: Rate::per_second(PAGE_BYTES_READ_PER_SECOND),
@@ -70,7 +70,7 @@ impl Admission {
         let is_full = match question {
             Question::Prepare { .. } | Question::Accept { .. } => io.held() >= 2 * MAX_HELD_REPLIES,
             Question::Claim(terms) if terms.kind == Kind::Page => {
-                let has_room = self.takes_pages(io, replica, 1);
+                let has_room = self.takes_pages(io, 1);
                 let bytes = if has_room { terms.state.bytes() as u64 } else { 0 };
                 self.filed.spend(now, bytes);
                 self.open_page_bytes += bytes;
@@ -78,7 +78,7 @@ impl Admission {
             }
             Question::Claim(_) => !self.takes_claims(io),
             // Half is kept for the pages that have been told of room, and are being paid for.
-            Question::RoomForPage => !self.takes_pages(io, replica, 2),
+            Question::RoomForPage => !self.takes_pages(io, 2),
             Question::ReadPage(_) => {
                 self.read.backlog(now) > Duration::from_millis(room_for(tag, SAVED_UP_PAGE_READING))
             }
@@ -88,16 +88,19 @@ impl Admission {
         !is_full && self.own_reads.admit(io.now, tag, question, files())
     }
 
+    pub fn takes_postings(&self, replica: &Replica) -> bool {
+        self.peers_without_tills.iter().all(|peer| replica.view.seat_of(*peer).is_none())
+    }
+
     fn takes_claims<S: Storage>(&self, io: &Io<S>) -> bool {
         !self.overloaded && io.held() < MAX_HELD_REPLIES && self.open_records < MAX_OPEN_RECORDS
     }
 
     /// Whether pages are within one `part` of their limits.
-    fn takes_pages<S: Storage>(&self, io: &Io<S>, replica: &Replica, part: u64) -> bool {
+    fn takes_pages<S: Storage>(&self, io: &Io<S>, part: u64) -> bool {
         let burst = Duration::from_millis(SAVED_UP_PAGE_FILING / part);
         self.takes_claims(io)
             && self.has_room_for_pages
-            && self.peers_without_pages.iter().all(|peer| replica.view.seat_of(*peer).is_none())
             && self.open_page_bytes < MAX_OPEN_PAGE_BYTES / part
             && self.filed.backlog(Duration::from_millis(io.now)) <= burst
     }

@@ -80,10 +80,10 @@ impl Replica {
             return Ok(false);
         }
         let mut epochs = self.pruned.totals.clone();
-        epochs
-            .extend(io.storage.filed(self.id).into_iter().map(|(epoch, filed)| (epoch, filed.all)));
+        epochs.extend(self.spends(io).into_iter().map(|(epoch, filed)| (epoch, filed.all)));
+        // Earlier releases kept pages in the totals of pruned epochs.
         epochs.values_mut().for_each(|totals| *totals = totals.of_spends());
-        epochs.retain(|_, totals| totals.count > 0);
+        epochs.retain(|_, totals| totals.count > 0 || totals.charged > 0);
         let counted = ShardAudit { epochs, open_claims: undecided.len() as u64 };
         let (view, answer) = (self.view.view_number, ReplicaAnswer::Audited(Box::new(counted)));
         io.send(audit.asker.reply(Reply { tag: audit.tag, view, answer }));

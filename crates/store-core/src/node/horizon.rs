@@ -7,7 +7,7 @@ use quietmeter_shardmap::{NodeId, ViewNumber};
 
 use super::io::Io;
 use super::replica::Replica;
-use crate::{Key, Pruned, Storage, rules};
+use crate::{Key, Line, Pruned, Storage, rules};
 
 /// In this view the replica refuses floors below `horizon`, and holds no undecided record with one.
 pub(super) struct Closing {
@@ -73,7 +73,7 @@ impl Replica {
             return;
         }
         self.tidied = horizon;
-        let pruned = self.pruned.up_to(horizon, &io.storage.filed(self.id), schedule);
+        let pruned = self.pruned.up_to(horizon, &self.spends(io), schedule);
         self.prune(io, pruned);
         let dead = self.open.iter().filter(|(_, open)| open.record.terms.floor < horizon);
         for key in dead.map(|(key, _)| *key).collect::<Vec<Key>>() {
@@ -84,6 +84,8 @@ impl Replica {
     pub fn prune<S: Storage>(&mut self, io: &mut Io<S>, pruned: Pruned) {
         if pruned.below > self.pruned.below {
             io.write().prune(self.id, &pruned);
+            let last = Line { epoch: pruned.below - 1, ..Line::LAST };
+            io.forget_subtotals(self.id, Line::first_in(0)..=last);
             self.pruned = pruned;
         }
     }

@@ -19,19 +19,20 @@ mod round;
 mod searching;
 mod source;
 mod tenancy;
+mod tills;
 mod waiver;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use quietmeter_protocol::{Home, Schedule};
+use quietmeter_protocol::{Epoch, Home, Schedule};
 use quietmeter_shardmap::{Command, Incarnation, MarkReport, NodeId, Shard, ShardId, ShardMap};
 
 use self::admission::Admission;
 use self::io::{Asker, Io};
 use self::marking::Marking;
-pub use self::membership::noted_milestone;
 use self::membership::{Identity, Stop};
+pub use self::membership::{noted_milestone, subtotals_of};
 use self::replica::{Replica, Role};
 pub use self::tenancy::Tenancy;
 use crate::limits::{
@@ -154,10 +155,11 @@ impl<S: Storage> Node<S> {
             schedule: None,
         };
         node.date_earlier_rejoins();
-        // The last process may have died between an import and dropping what that settled.
-        while let Err(damaged) =
-            node.replicas.values_mut().try_for_each(|r| r.drop_settled(&mut node.io))
-        {
+        // The last process may have died between a write and dropping what that replaced.
+        while let Err(damaged) = node.replicas.values_mut().try_for_each(|replica| {
+            replica.drop_included(&mut node.io, 0..=Epoch::MAX)?;
+            replica.drop_settled(&mut node.io)
+        }) {
             node.repair(damaged);
         }
         node.check_descent(&node.map.clone());
@@ -323,11 +325,19 @@ impl<S: Storage> Node<S> {
                     ReplicaAnswer::Busy
                 };
                 self.admission.note_answer(io.now, question, &answer);
-                (replica.view.view_number, answer)
+                let is_grant =
+                    answer == ReplicaAnswer::Yes && matches!(question, Question::Claim(_));
+                match is_grant && !self.admission.takes_postings(replica) {
+                    true => (replica.view.view_number, ReplicaAnswer::YesWithoutTills),
+                    false => (replica.view.view_number, answer),
+                }
             }
             _ => (0, ReplicaAnswer::NotVoting),
         };
-        let is_vote = matches!(answer, ReplicaAnswer::Yes | ReplicaAnswer::Promised(_));
+        let is_vote = matches!(
+            answer,
+            ReplicaAnswer::Yes | ReplicaAnswer::YesWithoutTills | ReplicaAnswer::Promised(_)
+        );
         let output = asker.reply(Reply { tag, view, answer });
         if is_vote {
             io.send_when_synced(output);

@@ -19,7 +19,7 @@ use crate::limits::LEASE;
 use crate::rules::{self, Undecided};
 use crate::{
     Attempt, Damaged, Key, Kind, Progress, Pruned, Question, Record, ReplicaAnswer, Saved,
-    Settlement, Slot, Storage, Tag, Tick, Totals, Trust,
+    Settlement, Slot, Storage, Tag, Tick, Till, Totals, Trust,
 };
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -259,15 +259,21 @@ impl Replica {
         &mut self,
         io: &mut Io<S>,
         key: Key,
-        settlement: &Settlement,
+        decided: &Settlement,
     ) -> Result<bool, Damaged> {
-        let (slot, epoch) = (self.slot(key), settlement.epoch);
+        let (slot, epoch, settlement) = (self.slot(key), decided.epoch, &decided.filed());
+        match (decided.subtotal(), self.open.get(&key)) {
+            (Some(posted), _) => self.enter(io, posted)?,
+            (None, Some(open)) => self.enter_accepted(io, &open.record, settlement)?,
+            (None, None) => {}
+        }
         // Where a key can recur, an open record does not show that this has yet to be filed (S23, H2).
         if settlement.kind == Kind::Page || self.id.home() != Home::NONE {
             let news =
                 epoch >= self.pruned.below && io.storage.find(slot, epoch..=epoch)?.is_none();
             if news {
                 io.write().settle(slot, settlement);
+                Till::with_key(key).into_iter().for_each(|till| self.forget_till(io, epoch, till));
             }
             if self.open.get(&key).is_some_and(|open| open.record.is_ended_by(settlement)) {
                 self.remove(io, key);
@@ -309,13 +315,15 @@ impl Replica {
         Ok(())
     }
 
+    /// If it is, its posting is entered, so the caller may drop the record.
     pub fn is_settled<S: Storage>(
         &self,
         io: &mut Io<S>,
         key: Key,
         record: &Record,
     ) -> Result<bool, Damaged> {
-        Ok(io.storage.find(self.slot(key), record.terms.floor..=Epoch::MAX)?.is_some())
+        let filed = io.storage.find(self.slot(key), record.terms.floor..=Epoch::MAX)?;
+        filed.map_or(Ok(false), |filed| self.enter_accepted(io, record, &filed).map(|()| true))
     }
 
     /// An imported file may settle records that are open here. One that stayed open would hide its

@@ -1,7 +1,8 @@
 //! One reading of one peer: its undecided records, then its summary, then the settlements lacking.
 //!
 //! The order matters. A record leaves a source's undecided ones only by being released, settled or
-//! pruned, so whatever the first step misses, the summary accounts for.
+//! pruned, so whatever the first step misses, the summary accounts for. Likewise a subtotal goes only
+//! when its till is closed or pruned, so they come with the summary, and the last summary counts.
 
 use std::collections::BTreeMap;
 
@@ -16,7 +17,7 @@ use crate::limits::{LEASE, MAX_FETCH_RESEND, PORTION_SETTLEMENTS, PULL_RETRY, RE
 use crate::rules::{Cursors, Span};
 use crate::{
     Batches, Damaged, Fetch, Fetched, Filed, Key, LeftOut, Order, Output, PeerMessage, Portion,
-    Record, Storage, Summary, Tag, Tick, Totals, Trust,
+    Record, Scope, Storage, Summary, Tag, Tick, Totals, Trust,
 };
 
 pub(super) enum Step {
@@ -29,7 +30,7 @@ enum Stage {
     Open {
         after: Option<Key>,
     },
-    Summary,
+    Summary(Scope),
     /// `read` is the starting guess plus all that has come since.
     Settled {
         span: Box<Span>,
@@ -64,6 +65,7 @@ impl Round {
     pub fn new<S: Storage>(replica: &Replica, io: &mut Io<S>, source: NodeId, full: bool) -> Self {
         let covers = replica.owes_copy() && replica.view.is_active(source);
         let wants_open = replica.role == Role::Rejoining || !replica.audits.is_empty() || covers;
+        let scope = if full { Scope::All } else { Scope::Live };
         Self {
             tag: io.draw(),
             news: false,
@@ -79,7 +81,7 @@ impl Round {
                 closable: 0,
                 undecided: Vec::new(),
             },
-            stage: if wants_open { Stage::Open { after: None } } else { Stage::Summary },
+            stage: if wants_open { Stage::Open { after: None } } else { Stage::Summary(scope) },
             epochs: Vec::new(),
             inheritance: Default::default(),
             imported: None,
@@ -141,9 +143,9 @@ impl Round {
         let again = io.now + (io.now - self.heard).clamp(RESEND, MAX_FETCH_RESEND);
         let fetch = match self.stage {
             Stage::Open { after } => Fetch::Open { view: replica.view.clone(), after },
-            Stage::Summary => Fetch::Summary {
+            Stage::Summary(scope) => Fetch::Summary {
                 view: replica.view.clone(),
-                thorough: self.full,
+                scope,
                 pruned_below: replica.pruned.below,
             },
             Stage::Settled { ref span, after, .. } => {
@@ -179,7 +181,7 @@ impl Round {
                 // A source that was blank at the first portion may copy records behind it afterwards.
                 self.reading.trust = self.reading.trust.min(trust);
                 let after = records.last().map(|(key, _)| *key);
-                self.stage = if more { Stage::Open { after } } else { Stage::Summary };
+                self.stage = if more { Stage::Open { after } } else { Stage::Summary(Scope::All) };
                 if replica.role == Role::Rejoining {
                     for (key, record) in &records {
                         replica.merge(io, *key, record, Record::copy, LEASE)?;
@@ -194,9 +196,16 @@ impl Round {
                 }
                 return Ok(Step::Continue);
             }
-            (Stage::Summary, Fetched::Summary(summary, order, left_out)) => {
-                self.on_summary(replica, io, *order, *summary);
-                self.left_out = (self.reading.trust > Trust::Blank).then_some(left_out);
+            (Stage::Summary(_), Fetched::Summary(summary, order, left_out)) => {
+                self.on_summary(replica, io, *order, *summary, left_out);
+            }
+            (Stage::Summary(_), Fetched::SummaryWithTills(summary, order, left_out, subtotals)) => {
+                self.on_summary(replica, io, *order, *summary, left_out);
+                subtotals.listed.iter().try_for_each(|news| replica.enter(io, *news))?;
+                if let Some(next) = subtotals.next {
+                    self.stage = Stage::Summary(Scope::AllFrom(next));
+                    return Ok(Step::Continue);
+                }
             }
             (Stage::Settled { .. }, Fetched::Settled(portion)) => {
                 if let Some(step) = self.on_portion(replica, io, portion)? {
@@ -211,6 +220,7 @@ impl Round {
                 if epoch >= replica.pruned.below
                     && io.write().finish_import(replica.id, epoch, theirs.sealed)
                 {
+                    replica.drop_included(io, epoch..=epoch)?;
                     replica.drop_settled(io)?;
                 }
             }
@@ -228,6 +238,7 @@ impl Round {
         io: &mut Io<S>,
         order: Order,
         summary: Summary,
+        mut left_out: LeftOut,
     ) {
         self.reading.trust = self.reading.trust.min(summary.trust);
         if let Some(pruned) = summary.pruned {
@@ -235,7 +246,12 @@ impl Round {
         }
         // Nothing can be concluded from a blank source, and whatever it has came from the others.
         if self.reading.trust > Trust::Blank {
-            (self.reading.closable, self.closing) = (summary.closable, summary.closing);
+            // What was decided after the first summary may be in a subtotal that came with that one.
+            match self.left_out {
+                None => (self.reading.closable, self.closing) = (summary.closable, summary.closing),
+                Some(earlier) => left_out.has_overdue |= earlier.has_overdue,
+            }
+            self.left_out = Some(left_out);
             let with_batches = |(epoch, filed)| (epoch, filed, order.batches_of(epoch, filed));
             self.epochs = summary.filed.into_iter().map(with_batches).collect();
             self.inheritance = [summary.cursors, order.cursors];

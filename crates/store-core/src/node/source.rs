@@ -11,7 +11,7 @@ use crate::limits::{
     MAX_SHARED_BATCHES, MAX_SHARED_CURSORS, PORTION_ANNEX_BYTES, PORTION_BYTES, PORTION_RECORDS,
     PORTION_SETTLEMENTS,
 };
-use crate::{Damaged, Fetch, Fetched, Key, LeftOut, Order, Storage, Summary, Totals};
+use crate::{Damaged, Fetch, Fetched, Key, LeftOut, Line, Order, Scope, Storage, Summary, Totals};
 
 impl Replica {
     /// The caller has had this replica adopt the fetch's view, so from now on it votes in no older
@@ -49,9 +49,16 @@ impl Replica {
                 let more = unsent > records.len();
                 Fetched::Open { trust: self.trust(), records, more }
             }
-            Fetch::Summary { thorough, pruned_below, .. } => {
+            Fetch::Summary { scope, pruned_below, .. } => {
+                let thorough = scope != Scope::Live;
                 let filed =
                     if thorough { io.storage.filed(self.id) } else { io.storage.unsealed(self.id) };
+                let from = match scope {
+                    Scope::Live => filed.first().map_or(Line::LAST, |it| Line::first_in(it.0)),
+                    Scope::All => Line::first_in(0),
+                    Scope::AllFrom(line) => line,
+                };
+                let subtotals = self.subtotals_from(io, from);
                 let left_out = LeftOut {
                     sealed: io.storage.sealed(self.id).fingerprint,
                     has_overdue: self.open.values().any(|open| open.is_overdue(io.now)),
@@ -78,7 +85,11 @@ impl Replica {
                     closable: self.closable(announced),
                     closing: self.awaits_copies(),
                 };
-                Fetched::Summary(Box::new(summary), Box::new(order), left_out)
+                let (summary, order) = (Box::new(summary), Box::new(order));
+                match subtotals.listed.is_empty() {
+                    true => Fetched::Summary(summary, order, left_out),
+                    false => Fetched::SummaryWithTills(summary, order, left_out, subtotals.into()),
+                }
             }
             Fetch::Settled { epoch, arrivals, after } => Fetched::Settled(io.storage.read(
                 self.id,

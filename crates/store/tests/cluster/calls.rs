@@ -203,8 +203,10 @@ async fn a_replica_takes_nothing_from_more_than_one_epoch_past_the_ledger_s() {
         (Question::Claim(terms), ReplicaAnswer::Yes),
     ] {
         link.sender.send(&Frame::Message(Request::Ask { tag: 1, slot, question })).unwrap();
-        let Ok(Frame::Message(Reply { answer, .. })) = link.receiver.receive().await else {
-            panic!("the link has ended");
+        let answer = loop {
+            if let Frame::Message(Reply { answer, .. }) = link.receiver.receive().await.unwrap() {
+                break answer;
+            }
         };
         assert_eq!(answer, expected);
     }

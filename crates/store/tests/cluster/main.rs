@@ -14,3 +14,4 @@ mod rollback;
 mod searches;
 mod support;
 mod thin;
+mod tills;

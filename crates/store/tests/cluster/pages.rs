@@ -6,10 +6,7 @@ use std::time::Duration;
 use quietmeter_protocol::{Epoch, FiledPage, Filing, Page, PageName};
 use quietmeter_store_client::{Named, PageClient, Unavailable};
 use quietmeter_store_core::limits::{PAGE_BYTES_READ_PER_SECOND, SAVED_UP_PAGE_READING};
-use quietmeter_store_link::wire::PROTOCOL;
 use quietmeter_testkit::until;
-use quietmeter_transport::{Protocol, Role, serve};
-use tokio::net::TcpListener;
 use tokio::time::Instant;
 
 use crate::epochs::{epoch, sealed_files, until_sealed_alike};
@@ -161,25 +158,4 @@ async fn a_flood_of_reads_gets_only_so_many_bytes() {
     }
     let allowed = began.elapsed().as_millis() as u64 + 2 * SAVED_UP_PAGE_READING;
     assert!((1..=3 * allowed * PAGE_BYTES_READ_PER_SECOND / 1000).contains(&bytes), "{bytes}");
-}
-
-#[tokio::test]
-async fn a_shard_takes_no_page_beside_a_node_of_the_last_release() {
-    let mut cluster = Cluster::start(Plan::default()).await;
-    cluster.stop_store(2).await;
-    let listener = TcpListener::bind(&cluster.stores[2].spec.address).await.unwrap();
-    let (credentials, old) =
-        (cluster.credentials("store-2", Role::Store), Protocol { version: 3, ..PROTOCOL });
-    let stand_in = tokio::spawn(serve(listener, credentials, old, |mut link| async move {
-        _ = link.receiver.receive::<()>().await;
-    }));
-    let (pages, page) = (client(&cluster).await, fresh(512));
-    until("pages are refused", async || pages.check_room(&page.name).await.is_err()).await;
-    assert_eq!(pages.file(&page, 1).await, Err(Unavailable::Overloaded));
-    pay_many(&cluster.gateway().await, 20, 1).await;
-
-    stand_in.abort();
-    _ = stand_in.await;
-    cluster.start_store(2);
-    assert_eq!(decided(|| pages.file(&page, 1)).await.unwrap().page, page.page);
 }

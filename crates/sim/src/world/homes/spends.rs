@@ -194,7 +194,7 @@ impl World {
             Outcome::Barred(Some(own)) => {
                 let is_earned = match work {
                     Work::Call => self.resident(ticket).has_record_of_a_call,
-                    Work::BuiltIn { fee } => own.charge == fee,
+                    Work::BuiltIn { fee } => self.checker.tickets[ticket].cost(&own) == fee,
                 };
                 ensure(is_earned || !keeps_charges, || {
                     format!("ticket {ticket} was filed for nothing")

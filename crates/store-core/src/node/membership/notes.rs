@@ -1,9 +1,10 @@
-//! What a node writes down for its next start (S14, S18, S21), and for a restored ledger to learn again (S15).
+//! What a node writes down for its next start (S14, S18, S21, S27), and for a restored ledger to learn again (S15).
 //!
 //! A view is written as it is adopted. Votes, reports and summaries all wait for every earlier write
 //! to be synced, so none of them can leave in a view that a power cut would make the disk forget.
 
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 
 use quietmeter_protocol::Epoch;
 use quietmeter_shardmap::{
@@ -16,7 +17,7 @@ use crate::node::Node;
 use crate::node::io::Io;
 use crate::node::replica::Role;
 use crate::node::waiver::Waiver;
-use crate::{Storage, Topic};
+use crate::{Line, Storage, Subtotal, Topic};
 
 /// A note's format. Variants are only ever added, at the end.
 #[derive(Serialize, Deserialize)]
@@ -39,14 +40,31 @@ pub(in crate::node) struct Stop {
 }
 
 /// A note that a later release wrote counts as none, like an empty disk's.
-fn read<T: DeserializeOwned>(storage: &impl Storage, topic: Topic) -> Option<T> {
-    let Note::First(note) = postcard::from_bytes(storage.notes().get(&topic)?).ok()?;
+fn decode<T: DeserializeOwned>(note: &[u8]) -> Option<T> {
+    let Note::First(note) = postcard::from_bytes(note).ok()?;
     Some(note)
+}
+
+fn read<T: DeserializeOwned>(storage: &impl Storage, topic: Topic) -> Option<T> {
+    decode(storage.notes().get(&topic)?)
 }
 
 /// The signed milestone of this disk's views. The ledger must be shown it before it gives a map (M2).
 pub fn noted_milestone(storage: &impl Storage) -> Option<Vec<u8>> {
     read::<(Version, _)>(storage, Topic::Milestone).map(|(_, signed)| signed)
+}
+
+/// S27: the subtotals on this disk that begin at one of these lines, in order.
+pub fn subtotals_of(
+    storage: &impl Storage,
+    shard: ShardId,
+    lines: RangeInclusive<Line>,
+) -> impl Iterator<Item = Subtotal> {
+    let [first, last] = [lines.start(), lines.end()].map(|line| Topic::Subtotal(shard, *line));
+    storage.notes().range(first..=last).filter_map(|(topic, note)| {
+        let Topic::Subtotal(_, from) = *topic else { return None };
+        decode(note).map(|(count, sum)| Subtotal { from, count, sum })
+    })
 }
 
 impl<S: Storage> Io<S> {
@@ -109,6 +127,24 @@ impl<S: Storage> Io<S> {
         }
     }
 
+    pub fn subtotals(
+        &self,
+        shard: ShardId,
+        lines: RangeInclusive<Line>,
+    ) -> impl Iterator<Item = Subtotal> {
+        subtotals_of(&self.storage, shard, lines)
+    }
+
+    pub fn note_subtotal(&mut self, shard: ShardId, Subtotal { from, count, sum }: Subtotal) {
+        self.put_note(Topic::Subtotal(shard, from), (count, sum));
+    }
+
+    pub fn forget_subtotals(&mut self, shard: ShardId, lines: RangeInclusive<Line>) {
+        for Subtotal { from, .. } in Vec::from_iter(self.subtotals(shard, lines)) {
+            self.write().put_note(Topic::Subtotal(shard, from), None);
+        }
+    }
+
     fn note<T: DeserializeOwned>(&self, topic: Topic) -> Option<T> {
         read(&self.storage, topic)
     }
@@ -142,6 +178,7 @@ impl<S: Storage> Io<S> {
         self.write().put_note(Topic::Rejoined(shard), None);
         self.write().put_note(Topic::Heir(shard), None);
         self.note_waiver(shard, None);
+        self.forget_subtotals(shard, Line::first_in(0)..=Line::LAST);
         self.write().drop_shard(shard);
     }
 }

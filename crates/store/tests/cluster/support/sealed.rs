@@ -32,8 +32,15 @@ impl Cluster {
             for number in 0..u64::from(epochs) * records {
                 let (state, epoch) = (State::new(rand::random(), &[]), (number / records) as Epoch);
                 let (salt, refund, charge) = (rand::random(), money(1), money(1));
-                let settlement =
-                    Settlement { salt, state, refund, charge, epoch, kind: Kind::Call };
+                let settlement = Settlement {
+                    salt,
+                    state,
+                    refund,
+                    charge,
+                    epoch,
+                    kind: Kind::Call,
+                    posting: None,
+                };
                 disk.settle(
                     Slot { shard, key: Key::from(rand::random::<[u8; Key::BYTES]>()) },
                     &settlement,
