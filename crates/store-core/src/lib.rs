@@ -30,7 +30,7 @@ pub use message::{
     Question, ReplicaAnswer, Reply, Request, Retired, Scope, ShardAudit, Summary, TILLS_SINCE, Tag,
     Trust,
 };
-pub use node::{Barrier, Caller, Node, Output, Tenancy, noted_milestone, subtotals_of};
+pub use node::{Barrier, Caller, Node, Output, Tenancy, noted_mark, noted_milestone, subtotals_of};
 pub use poll::{Poll, Vote};
 pub use record::{Accepted, Attempt, Ballot, Hold, Payout, Record, Settlement, Terms};
 pub use state::{Kind, State};

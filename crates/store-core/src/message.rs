@@ -17,7 +17,8 @@ use crate::{
 pub const PROTOCOL_VERSION: u16 = 5;
 /// That of the last release, so that a cluster can be upgraded node by node.
 pub const OLDEST_PROTOCOL_VERSION: u16 = 4;
-/// A node that speaks only an earlier version ends its link at any mention of an open till.
+/// A node that speaks only an earlier version ends its link at any mention of an open till (S27),
+/// or of a mark (S28).
 pub const TILLS_SINCE: u16 = 5;
 
 /// Drawn at random for one question, so that no answer meant for another can be counted for it.

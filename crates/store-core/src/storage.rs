@@ -85,6 +85,7 @@ pub enum Topic {
     Milestone,
     Heir(ShardId),
     Subtotal(ShardId, Line),
+    ShownMark,
 }
 
 /// The few bytes that a node keeps beside its records, for its next start (S14, S18, S21), for a restored

@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use quietmeter_shardmap::{Incarnation, NodeId, ShardMap};
-use quietmeter_store_core::Tick;
+use quietmeter_shardmap::{DiskMark, Incarnation, NodeId, ShardMap};
+use quietmeter_store_core::{TILLS_SINCE, Tick};
 use quietmeter_transport::{Credentials, Endpoint, Role, Sender};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -33,6 +33,8 @@ struct Peer {
     told: Option<Option<Tick>>,
     /// Of the protocol, on the last link, if there has been one.
     version: Option<u16>,
+    /// The highest that any process of the node has sent.
+    mark: Option<DiskMark>,
     hurry: Arc<Notify>,
     _dialling: AbortOnDropHandle<()>,
 }
@@ -105,6 +107,7 @@ impl<M: DeserializeOwned + Send + 'static> Mesh<M> {
                     open: None,
                     told: None,
                     version: None,
+                    mark: None,
                     hurry,
                     _dialling,
                 });
@@ -215,7 +218,11 @@ impl<M: DeserializeOwned + Send + 'static> Mesh<M> {
             }
             News::Frame(Frame::Pong) => peer.open.as_mut()?.health.on_pong(now),
             News::Frame(Frame::Ping) => {}
+            News::Frame(Frame::Mark(mark)) => peer.mark = peer.mark.max(Some(mark)),
             News::Up { sender, handshake, version } => {
+                if let Some(mark) = peer.mark.filter(|_| version >= TILLS_SINCE) {
+                    let _ = sender.send(&Frame::<()>::Mark(mark));
+                }
                 peer.version = Some(version);
                 let health = Health::new(now, handshake, ping_gap);
                 peer.open = Some(Open { sender, health, flush_by: None });

@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use quietmeter_shardmap::DiskMark;
 use quietmeter_store_core::{OLDEST_PROTOCOL_VERSION, PROTOCOL_VERSION};
 use quietmeter_transport::Protocol;
 use serde::{Deserialize, Serialize};
@@ -25,4 +26,7 @@ pub enum Frame<M> {
     /// From the end that dialled. It is answered without waiting for a disk.
     Ping,
     Pong,
+    /// S28. A store node sends a gateway its disk's mark before the votes that it covers. The gateway
+    /// begins each link by sending back the highest that it has had.
+    Mark(DiskMark),
 }

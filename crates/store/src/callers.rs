@@ -4,7 +4,7 @@ use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 
 use quietmeter_protocol::Epoch;
-use quietmeter_shardmap::{NodeId, ShardId, ShardMap};
+use quietmeter_shardmap::{DiskMark, NodeId, ShardId, ShardMap};
 use quietmeter_store_core::limits::PORTIONS_UNDER_WAY;
 use quietmeter_store_core::{Caller, PeerMessage, ReplicaAnswer, Reply, Request, TILLS_SINCE, Tag};
 use quietmeter_store_link::wire::{Frame, PROTOCOL};
@@ -22,6 +22,8 @@ pub enum Heard {
     Request(Caller, Request),
     Peer(NodeId, PeerMessage),
     PeerConnected(NodeId),
+    /// From a gateway (S28).
+    Mark(DiskMark),
 }
 
 enum News {
@@ -48,6 +50,9 @@ struct Way {
     sender: Sender,
     /// To send it what it cannot read would end the link, and all else that is under way on it.
     knows_tills: bool,
+    /// Whether it is a gateway that keeps marks, and the last that it was sent.
+    is_witness: bool,
+    mark: Option<DiskMark>,
 }
 
 type Fetch = (Tag, Option<Instant>);
@@ -123,11 +128,15 @@ impl Callers {
         }
     }
 
-    /// Like any message, the reply is lost if the link is closed or full.
-    pub fn reply(&self, caller: Caller, reply: Reply) {
-        let Some(Way { sender, knows_tills }) = self.senders.get(&caller) else { return };
-        let reply = if *knows_tills { reply } else { reply.before_tills() };
-        let _ = sender.send(&Frame::Message(reply));
+    /// Like any message, the reply is lost if the link is closed or full. `mark` is the disk's, as synced.
+    pub fn reply(&mut self, caller: Caller, reply: Reply, mark: Option<DiskMark>) {
+        let Some(way) = self.senders.get_mut(&caller) else { return };
+        if let Some(news) = mark.filter(|_| way.is_witness && mark > way.mark) {
+            let Ok(()) = way.sender.queue(&Frame::<()>::Mark(news)) else { return };
+            way.mark = mark;
+        }
+        let reply = if way.knows_tills { reply } else { reply.before_tills() };
+        let _ = way.sender.send(&Frame::Message(reply));
     }
 
     /// Notes a fetch that came over the peer's own link. Returns false if it asks again for a portion
@@ -197,7 +206,9 @@ async fn attend(
 ) {
     let role = link.peer.role;
     let node = node.filter(|_| role == Role::Store);
-    let way = Way { sender: link.sender.clone(), knows_tills: link.version >= TILLS_SINCE };
+    let knows_tills = link.version >= TILLS_SINCE;
+    let is_witness = knows_tills && role == Role::Gateway;
+    let way = Way { sender: link.sender.clone(), knows_tills, is_witness, mark: None };
     inbox.send(News::Opened(caller, node, way)).await;
     match (role, node) {
         (Role::Gateway | Role::Operator | Role::Observer, _) => {
@@ -253,7 +264,11 @@ async fn relay<M: DeserializeOwned>(
                 }
             },
             Frame::Ping => drop(link.sender.send(&Frame::<()>::Pong)),
-            Frame::Pong => {}
+            // A store node could otherwise condemn the disks of shards that are not its own (S19).
+            Frame::Mark(mark) if link.peer.role == Role::Gateway => {
+                inbox.send(News::Heard(Heard::Mark(mark))).await
+            }
+            Frame::Pong | Frame::Mark(_) => {}
         }
     }
 }

@@ -76,3 +76,6 @@ const _: () = {
     );
     assert!((PEER_PING.as_millis() as u64) < BENCH_UNREACHABLE);
 };
+
+/// By this long after a start, each running gateway has dialled the node and shown its mark (S28).
+pub const GATEWAYS_REDIAL: Duration = Duration::from_secs(3);

@@ -21,8 +21,8 @@ use crate::callers::{Callers, Heard, Latest};
 use crate::commits::Commits;
 use crate::ledger::Ledger;
 use crate::limits::{
-    DRAIN, HUNG_POLL, PEER_PING, PEER_TURN, SEAL_INTERVAL, SEARCHES_IN_A_ROW, STABLE,
-    USAGE_INTERVAL, WAITING_PEER_MESSAGES,
+    DRAIN, GATEWAYS_REDIAL, HUNG_POLL, PEER_PING, PEER_TURN, SEAL_INTERVAL, SEARCHES_IN_A_ROW,
+    STABLE, USAGE_INTERVAL, WAITING_PEER_MESSAGES,
 };
 use crate::metrics::{Metrics, record_usage};
 use crate::restarts::Restarts;
@@ -102,6 +102,7 @@ impl Serving {
             next_usage: Instant::now(),
             next_seal: Instant::now(),
         };
+        serving.node.await_gateways(GATEWAYS_REDIAL.as_millis() as Tick);
         serving.follow(&map);
         serving
     }
@@ -298,6 +299,7 @@ impl Serving {
                     if !self.callers.is_news(now, &self.ledger.maps.borrow(), node, &message) => {}
                 Heard::Peer(node, message) => self.from_peers.push_back((node, message)),
                 Heard::PeerConnected(node) => self.peers.redial(node),
+                Heard::Mark(mark) => self.node.on_shown_mark(tick, mark),
             }
         }
         self.metrics.requests.increment(requests.into());
@@ -412,7 +414,9 @@ impl Serving {
         self.outputs.extend(self.node.outputs());
         for output in self.outputs.drain(..) {
             match output {
-                Output::Reply(caller, reply) => self.callers.reply(caller, reply),
+                Output::Reply(caller, reply) => {
+                    self.callers.reply(caller, reply, self.node.synced_mark())
+                }
                 Output::Peer(node, message) if self.callers.send_portion(now, node, &message) => {}
                 Output::Peer(node, message) => {
                     let is_old = self.peers.version(node).is_some_and(|it| it < TILLS_SINCE);

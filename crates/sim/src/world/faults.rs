@@ -174,7 +174,7 @@ impl World {
                     return false;
                 };
                 old.kill();
-                if fault == Fault::OutdatedDisk && !self.is_outdated(node, copied_at) {
+                if fault == Fault::OutdatedDisk && !self.is_outdated(node, copied_at, &old) {
                     return false;
                 }
                 if fault == Fault::FlippedBitInLog {

@@ -1,10 +1,11 @@
-//! The ledger's part in telling a node's latest disk from an earlier copy (S18).
+//! The ledger's and the gateways' parts in telling a node's latest disk from an earlier copy (S18, S28).
 
 use quietmeter_shardmap::{MarkReport, NodeId};
-use quietmeter_store_core::Tick;
+use quietmeter_store_core::{Tick, noted_mark};
 
 use super::World;
-use super::process::{Input, Pid};
+use super::process::{Core, Input, Pid};
+use crate::disk::SimDisk;
 
 impl World {
     pub(super) fn answer_mark(&mut self, pid: Pid, report: MarkReport) {
@@ -26,8 +27,20 @@ impl World {
         self.send_from_ledger(pid, Input::Mark(report.member, latest));
     }
 
-    /// Whether the ledger has a mark that is sure to have been made after `copied_at`.
-    pub(super) fn is_outdated(&mut self, node: NodeId, copied_at: Tick) -> bool {
-        copied_at < self.machine(node).marked_at[1]
+    /// S28, as if some gateway that had the mark always lived to show it.
+    pub(super) fn tell_gateways_mark(&mut self, pid: Pid) {
+        let keeps_marks = self.profile.benching;
+        if let Core::Store(node, store) = &self.process(pid).core {
+            let (node, mark) = (*node, store.synced_mark().filter(|_| keeps_marks));
+            let held = &mut self.machine(node).gateways_mark;
+            *held = mark.max(*held);
+        }
+    }
+
+    /// Whether the ledger has a mark that is sure to have been made after `copied_at`, or gateways
+    /// have one that the copy lacks.
+    pub(super) fn is_outdated(&mut self, node: NodeId, copied_at: Tick, copy: &SimDisk) -> bool {
+        let machine = self.machine(node);
+        copied_at < machine.marked_at[1] || noted_mark(copy) < machine.gateways_mark
     }
 }

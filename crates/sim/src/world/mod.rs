@@ -22,7 +22,7 @@ use std::sync::Arc;
 
 use quietmeter_protocol::Epoch;
 use quietmeter_shardmap::{
-    Command, MarkReport, Marks, Mover, NodeId, ShardId, ShardMap, Topology, Version,
+    Command, DiskMark, MarkReport, Marks, Mover, NodeId, ShardId, ShardMap, Topology, Version,
 };
 use quietmeter_store_core::{Job, Tenancy, Tick};
 use rustc_hash::FxHasher;
@@ -80,6 +80,8 @@ struct Machine {
     backups: Vec<(Tick, SimDisk)>,
     /// When the ledger recorded its last mark, and the one before.
     marked_at: [Tick; 2],
+    /// The highest that has gone to any gateway (S28).
+    gateways_mark: Option<DiskMark>,
     /// Until then every sync fails, which ends the process.
     full_until: Tick,
     /// Until then no sync returns, and no portion finds room.
@@ -145,6 +147,7 @@ impl World {
             tenancy: None,
             backups: Vec::new(),
             marked_at: [0; 2],
+            gateways_mark: None,
             full_until: 0,
             hung_until: 0,
             cramped_until: 0,

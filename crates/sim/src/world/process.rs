@@ -164,8 +164,11 @@ impl World {
         let disk = disk.expect_err("it did not run");
         let fresh = Tenancy::at(super::restores::spec(&self.profile, node.0 as usize).address);
         let tenancy = self.machine(node).tenancy.take().unwrap_or(fresh);
+        let shown = self.machine(node).gateways_mark;
         self.spawn(|now, seed, map| {
-            Core::Store(node, Box::new(Node::new(now, node, seed, map, disk, tenancy)))
+            let mut store = Node::new(now, node, seed, map, disk, tenancy);
+            shown.into_iter().for_each(|mark| store.on_shown_mark(now, mark));
+            Core::Store(node, Box::new(store))
         });
         self.note(format_args!("node {node} starts as process {pid}"));
         if self.profile.is_mild() {
@@ -353,7 +356,10 @@ impl World {
 
     fn output(&mut self, pid: Pid, node: NodeId, output: Output) {
         match output {
-            Output::Reply(to, reply) => self.send(pid, to as Pid, Input::Reply(node, reply)),
+            Output::Reply(to, reply) => {
+                self.tell_gateways_mark(pid);
+                self.send(pid, to as Pid, Input::Reply(node, reply));
+            }
             Output::Peer(to, message) => {
                 if let PeerMessage::Waived { shard, .. } = message {
                     self.waived.insert(shard);

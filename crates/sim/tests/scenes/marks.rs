@@ -47,7 +47,43 @@ fn two_earlier_copies_do_not_vouch_for_each_other_even_if_the_operator_does() {
     assert!([x, y].iter().all(|pid| stage.votes(*pid) && !stage.grants(*pid, B)));
 }
 
-/// To the ledger and to the third replica, this is a power cut in which nothing was granted.
+/// S28. The gateway comes late, and by the second start it has restarted too.
+#[test]
+fn a_gateway_shows_up_two_copies_that_the_ledger_cannot() {
+    let mut stage = Stage::new(3, 0);
+    let copies = [X, Y].map(|pid| stage.backup(pid));
+    assert!(stage.grants(X, A) && stage.grants(Y, A));
+    let held = [X, Y].map(|pid| stage.node(pid).synced_mark().unwrap());
+    stage.wait_for_gateways = 2 * A_WHILE;
+    let mut pids = [X, Y].map(|pid| stage.restore(pid, &copies[pid]));
+    stage.talk(&[pids[0], pids[1], Z], A_WHILE);
+    for (pid, mark) in pids.into_iter().zip(held) {
+        let now = stage.now;
+        stage.node(pid).on_shown_mark(now, mark);
+    }
+    for _ in 0..2 {
+        stage.talk(&[pids[0], pids[1], Z], 8 * A_WHILE);
+        assert!(pids.iter().all(|pid| !stage.votes(*pid)), "a spend runs twice");
+        pids = pids.map(|pid| stage.restart(pid));
+    }
+
+    // One true disk is enough, and its own mark does not condemn it.
+    let (x, now) = (stage.restart(X), stage.now);
+    stage.node(x).on_shown_mark(now, held[X]);
+    stage.talk(&[x, pids[1], Z], 8 * A_WHILE);
+    assert!([x, pids[1]].iter().all(|pid| stage.votes(*pid) && !stage.grants(*pid, B)));
+}
+
+#[test]
+fn a_gateway_is_sent_a_mark_only_once_a_power_cut_would_keep_it() {
+    let mut stage = Stage::new(3, 0);
+    let (now, question) = (stage.now, Question::Claim(proof(A)));
+    stage.node(X).on_request(now, 0, Request::Ask { tag: A, slot: slot(0), question });
+    assert!(stage.node(X).wants_sync().is_some() && stage.node(X).synced_mark().is_none());
+}
+
+/// Known issue. The gateway has died too, so to all who are left this is a power cut in which nothing
+/// was granted.
 #[test]
 #[should_panic(expected = "a spend runs twice")]
 fn two_copies_from_after_their_last_marks_grant_no_second_claim() {

@@ -35,6 +35,8 @@ pub struct Stage {
     pub deaf: Option<Pid>,
     /// While set, no portion of settlements arrives.
     pub loses_portions: bool,
+    /// That of each process that starts (S28).
+    pub wait_for_gateways: Tick,
     dice: Dice,
 }
 
@@ -109,6 +111,7 @@ impl Stage {
             superseded: Vec::new(),
             deaf: None,
             loses_portions: false,
+            wait_for_gateways: 0,
             dice: Dice::new(0),
         };
         let all: Vec<Pid> =
@@ -138,8 +141,9 @@ impl Stage {
     pub fn start_as(&mut self, node: NodeId, mut disk: SimDisk, tenancy: Tenancy) -> Pid {
         // As in a real cluster, a batch outlasts the pause between two rounds.
         disk.batch = 25;
-        let process =
+        let mut process =
             Node::new(self.now, node, self.dice.seed(), Arc::new(self.map.clone()), disk, tenancy);
+        process.await_gateways(self.wait_for_gateways);
         self.processes.push((node, process));
         self.talk(&[self.processes.len() - 1], 0);
         self.processes.len() - 1

@@ -101,9 +101,13 @@ impl<S: Storage> Io<S> {
         self.held.len()
     }
 
-    pub fn wants_sync(&mut self) -> Option<Barrier> {
+    pub fn needs_sync(&self) -> bool {
         let awaited = self.held.back().map_or(self.urged, |(barrier, _)| self.urged.max(*barrier));
-        if awaited <= self.requested {
+        awaited > self.requested
+    }
+
+    pub fn wants_sync(&mut self) -> Option<Barrier> {
+        if !self.needs_sync() {
             return None;
         }
         self.requested = self.written;

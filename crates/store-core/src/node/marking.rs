@@ -11,9 +11,12 @@ use crate::{Storage, Tick};
 /// Of one incarnation.
 #[derive(Default)]
 pub(super) struct Marking {
-    /// Whether the ledger has shown that no other disk of this node is later.
+    /// The node's latest mark that the ledger had at the start.
+    told: Option<DiskMark>,
+    /// Whether the ledger has shown that no other disk of this node is later, and no gateway that one is.
     is_latest: bool,
-    /// The marks made, and the last that the ledger has confirmed.
+    /// The count of the last mark, of the last that was made for the ledger, and of the last that it has confirmed.
+    count: u64,
     made: u64,
     recorded: u64,
     /// Whether anything has been promised since the last mark.
@@ -36,7 +39,9 @@ impl<S: Storage> Node<S> {
         self.set_time(now);
         match self.identity {
             Identity::Checking(own) if own == member => {
-                self.judge_disk(latest);
+                self.marking.told = latest;
+                self.judge_disk();
+                self.witnesses.begin_wait(now);
                 self.identity = Identity::Started(member);
                 self.follow_map();
             }
@@ -63,7 +68,9 @@ impl<S: Storage> Node<S> {
     }
 
     /// Nothing is erased, since this may be the best disk that a shard has left.
-    fn judge_disk(&mut self, latest: Option<DiskMark>) {
+    pub(super) fn judge_disk(&mut self) {
+        let told = self.marking.told;
+        let latest = told.max(self.io.shown_mark());
         let overtaken = latest.filter(|latest| self.io.disk_mark() < Some(*latest));
         let mut was_whole = false;
         for replica in self.replicas.values_mut() {
@@ -80,7 +87,7 @@ impl<S: Storage> Node<S> {
             self.io.send(Output::Outdated);
         }
         let is_latest = latest.is_some() && overtaken.is_none();
-        self.marking = Marking { is_latest, ..Marking::default() };
+        self.marking = Marking { told, is_latest, ..Marking::default() };
     }
 
     /// The process has promised something that an earlier copy of its disk would not know of.
@@ -98,7 +105,7 @@ impl<S: Storage> Node<S> {
             Identity::Started(member) => {
                 if self.marking.recorded == self.marking.made {
                     if !self.wants_mark() {
-                        return Tick::MAX;
+                        return self.witnesses.awaited_until(now).unwrap_or(Tick::MAX);
                     } else if now < self.marking.next {
                         return self.marking.next;
                     }
@@ -121,6 +128,8 @@ impl<S: Storage> Node<S> {
     /// wrong, empty mount would condemn the true disk.
     fn wants_mark(&self) -> bool {
         let Marking { is_latest, made, has_news, .. } = self.marking;
+        // A mark of this process would hide any that a gateway has yet to show (S28).
+        let is_latest = is_latest && self.witnesses.awaited_until(self.io.now).is_none();
         let has_caught_up = || {
             self.replicas
                 .values()
@@ -138,8 +147,18 @@ impl<S: Storage> Node<S> {
         }
         let spread = MARK_INTERVAL_PER_NODE * self.map.nodes().count() as Tick;
         let marking = &mut self.marking;
-        (marking.made, marking.has_news, marking.asked_until) = (marking.made + 1, false, 0);
+        marking.count += 1;
+        (marking.made, marking.has_news, marking.asked_until) = (marking.count, false, 0);
         marking.next = self.io.now + MARK_INTERVAL.max(spread);
         self.io.note_mark(DiskMark { incarnation, count: marking.made });
+    }
+
+    /// S28: a mark that the ledger is not told of. The first one never is such.
+    pub(super) fn mark_again(&mut self) -> Option<DiskMark> {
+        let Member { incarnation, .. } = self.member().filter(|_| self.marking.made > 0)?;
+        self.marking.count += 1;
+        let mark = DiskMark { incarnation, count: self.marking.count };
+        self.io.note_mark(mark);
+        Some(mark)
     }
 }

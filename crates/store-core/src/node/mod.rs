@@ -21,6 +21,7 @@ mod source;
 mod tenancy;
 mod tills;
 mod waiver;
+mod witnesses;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -32,9 +33,10 @@ use self::admission::Admission;
 use self::io::{Asker, Io};
 use self::marking::Marking;
 use self::membership::{Identity, Stop};
-pub use self::membership::{noted_milestone, subtotals_of};
+pub use self::membership::{noted_mark, noted_milestone, subtotals_of};
 use self::replica::{Replica, Role};
 pub use self::tenancy::Tenancy;
+use self::witnesses::Witnesses;
 use crate::limits::{
     PULL_BUSY, PULL_IDLE, REASK, REPLICAS_PER_TICK, ROUTINE_REPLICAS_PER_TICK, SWEEP_INTERVAL,
 };
@@ -42,7 +44,7 @@ use crate::reopening::Inspection;
 use crate::wide::{Searches, WideSearch};
 use crate::{
     Coordinator, Damaged, Effect, Fetch, Fetched, PeerMessage, Question, ReplicaAnswer, Reply,
-    Request, Slot, Storage, Tag, Tick,
+    Request, Slot, Storage, Tag, Tick, Trust,
 };
 
 /// The driver's name for a gateway's or operator's connection.
@@ -83,6 +85,7 @@ pub struct Node<S> {
     /// The last clean stop, for as long as no other start can have come between it and this one (S14).
     stop: Option<Stop>,
     marking: Marking,
+    witnesses: Witnesses,
     map: Arc<ShardMap>,
     /// Whether the ledger's last map was a fork's.
     is_forked: bool,
@@ -135,6 +138,7 @@ impl<S: Storage> Node<S> {
             last_seen: io.last_seen(),
             stop: io.last_stop(),
             marking: Marking::default(),
+            witnesses: Witnesses::default(),
             coordinator: Coordinator::new(io.seed(), map.clone()),
             io,
             map,
@@ -212,15 +216,10 @@ impl<S: Storage> Node<S> {
         self.coordinator.next_tick().map_or(self.due, |due| due.min(self.due))
     }
 
-    /// If replies wait for writes that no earlier barrier covers: sync all writes so far, then pass
-    /// the barrier to [`synced`](Self::synced). If a sync fails, drop the node and start a new one.
-    pub fn wants_sync(&mut self) -> Option<Barrier> {
-        self.io.wants_sync()
-    }
-
     pub fn synced(&mut self, now: Tick, barrier: Barrier) {
         self.set_time(now);
         self.io.synced(barrier);
+        self.witnesses.on_synced(barrier);
         self.settle_down();
     }
 
@@ -343,6 +342,7 @@ impl<S: Storage> Node<S> {
             io.send_when_synced(output);
             self.due = self.due.min(io.now + SWEEP_INTERVAL);
             self.note_promise();
+            self.witnesses.has_unmarked_vote = true;
         } else {
             io.send(output);
         }
@@ -406,6 +406,10 @@ impl<S: Storage> Node<S> {
         if let Some(replica) = self.replicas.get_mut(&shard) {
             if let Fetch::Open { view, .. } | Fetch::Summary { view, .. } = &fetch {
                 replica.adopt(io, me, view);
+            }
+            // The reader asks again. It could otherwise rejoin from an earlier copy (S28).
+            if replica.trust() == Trust::Whole && self.witnesses.awaited_until(io.now).is_some() {
+                return Ok(());
             }
             fetched = replica.serve(io, fetch, self.map.announced_horizon_of(shard))?;
         }

@@ -172,6 +172,35 @@ async fn two_earlier_copies_make_the_shard_refuse_and_say_what_they_are() {
     .await;
 }
 
+/// S28: only the gateway has seen these disks vote since they were copied.
+#[tokio::test]
+async fn so_do_two_copies_from_while_the_ledger_was_down() {
+    let mut cluster = Cluster::start(Plan::default()).await;
+    let (witness, dirs) = (cluster.gateway().await, [0, 1].map(|index| cluster.data_dir(index)));
+    cluster.stop_ledger().await;
+    cluster.stop_store(2).await;
+    for dir in &dirs {
+        let backup = dir.with_extension("backup");
+        until("a copy meets no change of files", async || copy_dir(dir, &backup).is_ok()).await;
+    }
+    let history = pay_many(&witness, 200, 1).await;
+    cluster.stop_stores(&[0, 1]).await;
+    dirs.iter().for_each(|dir| copy_dir(&dir.with_extension("backup"), dir).unwrap());
+
+    cluster.start_ledger();
+    let other = start_all(&mut cluster).await;
+    let operator = cluster.credentials("operator", Role::Operator);
+    until("the node calls its disk outdated", async || {
+        for replay in other.claim_all(history.settled.iter().map(|(claim, _)| *claim)) {
+            assert!(replay.await.is_err(), "a spend runs twice");
+        }
+        let said = inspect(&operator, &cluster.stores[0].spec, &[ShardId(0)]).await;
+        said.values().any(|said| said.is_outdated)
+    })
+    .await;
+    assert_refuses_for_a_while(&other).await;
+}
+
 #[tokio::test]
 async fn a_restart_beside_a_dead_node_waits_for_the_operators_word() {
     let mut cluster = Cluster::start(Plan::default()).await;

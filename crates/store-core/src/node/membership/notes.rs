@@ -54,6 +54,11 @@ pub fn noted_milestone(storage: &impl Storage) -> Option<Vec<u8>> {
     read::<(Version, _)>(storage, Topic::Milestone).map(|(_, signed)| signed)
 }
 
+/// S18: the last mark that was made on this disk.
+pub fn noted_mark(storage: &impl Storage) -> Option<DiskMark> {
+    read(storage, Topic::Mark)
+}
+
 /// S27: the subtotals on this disk that begin at one of these lines, in order.
 pub fn subtotals_of(
     storage: &impl Storage,
@@ -73,7 +78,17 @@ impl<S: Storage> Io<S> {
     }
 
     pub fn disk_mark(&self) -> Option<DiskMark> {
-        self.note(Topic::Mark)
+        noted_mark(&self.storage)
+    }
+
+    /// The highest mark that a gateway has shown, of those that this disk lacked (S28).
+    pub fn shown_mark(&self) -> Option<DiskMark> {
+        self.note(Topic::ShownMark)
+    }
+
+    pub fn note_shown_mark(&mut self, mark: DiskMark) {
+        self.put_note(Topic::ShownMark, mark);
+        self.sync_soon();
     }
 
     pub fn note_mark(&mut self, mark: DiskMark) {
