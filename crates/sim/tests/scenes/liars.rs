@@ -1,9 +1,13 @@
 //! S19: what the holder of one store node's certificate cannot do to the others.
 
+use quietmeter_protocol::Money;
 use quietmeter_shardmap::NodeId;
-use quietmeter_store_core::{Fetch, Fetched, Output, PeerMessage, Pruned, Question, Request};
+use quietmeter_store_core::{
+    Effect, Fetch, Fetched, Outcome, Output, PeerMessage, Pruned, Question, ReplicaAnswer, Reply,
+    Request, Settlement, Tag,
+};
 
-use crate::stage::{A, Pid, SHARD, Stage, charged, proof, slot};
+use crate::stage::{A, B, Pid, SHARD, Stage, charged, proof, slot};
 
 const X: Pid = 0;
 const SEATED: NodeId = NodeId(2);
@@ -20,6 +24,38 @@ impl Stage {
         let now = self.now;
         self.node(X).on_peer(now, from, message);
         self.outputs(X)
+    }
+
+    /// What a gateway signs that reaches only the `honest` replicas, and one that says yes to all.
+    fn sign_beside_a_liar(&mut self, attempt: Tag, honest: &[Pid]) -> Option<Settlement> {
+        let (mut gateway, view) = (self.coordinator(), self.map.shard(SHARD)?.view_number);
+        gateway.claim(self.now, 0, slot(0), proof(attempt));
+        loop {
+            let effects = Vec::from_iter(gateway.effects());
+            if effects.is_empty() {
+                self.now = gateway.next_tick()?.max(self.now);
+                gateway.tick(self.now);
+            }
+            for effect in effects {
+                match effect {
+                    Effect::Done { outcome: Outcome::Won(permit), .. } => {
+                        gateway.settle(self.now, 0, permit, Money::ZERO, 0)
+                    }
+                    Effect::Done { outcome: Outcome::Settled(signed), .. } => return Some(signed),
+                    Effect::Done { .. } => return None,
+                    Effect::Send { to: SEATED, request: Request::Ask { tag, .. }, .. } => {
+                        let answer = ReplicaAnswer::Yes;
+                        gateway.on_reply(self.now, SEATED, Reply { tag, view, answer });
+                    }
+                    Effect::Send { to, request, .. } if honest.contains(&(to.0 as Pid)) => {
+                        if let Some(reply) = self.tell(to.0 as Pid, request) {
+                            gateway.on_reply(self.now, to, reply);
+                        }
+                    }
+                    Effect::Send { .. } => {}
+                }
+            }
+        }
     }
 
     fn assert_unharmed(&mut self) {
@@ -89,4 +125,20 @@ fn a_peer_cannot_have_records_pruned_past_the_announced_horizon() {
     });
     stage.hears(SEATED, lie.unwrap());
     stage.assert_unharmed();
+}
+
+/// Known issue. The liar forges no record, and each gateway sees only a fault that it must serve through.
+#[test]
+#[should_panic(expected = "one ticket has two refund tickets: [3, 5]")]
+fn a_replica_that_grants_every_claim_doubles_no_lane() {
+    let sides: [(u8, &[Pid], &[Pid]); 2] = [(3, &[0], &[1]), (5, &[0, 1], &[3, 4])];
+    let doubled = Vec::from_iter(sides.into_iter().filter_map(|(replicas, one, other)| {
+        let mut stage = Stage::new(replicas, 0);
+        (stage.sign_beside_a_liar(A, one)? != stage.sign_beside_a_liar(B, other)?)
+            .then_some(replicas)
+    }));
+    assert!(
+        doubled.is_empty(),
+        "with so many replicas, one ticket has two refund tickets: {doubled:?}"
+    );
 }
