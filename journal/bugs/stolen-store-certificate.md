@@ -41,3 +41,16 @@ A model read the store against this design, and built none of it: gateways put a
 - **Replicas decide orphans themselves** (`Replica::sweep`), and have no key. If only gateways propose, the refund within 10 s and the horizon (S10) come to depend on a gateway.
 - **One answer of `Decided` ends an operation** (`coordinator/operation.rs`). It would have to be passed over if its MAC fails. But a replica keeps one settlement for a key and takes a peer's word for it, so a liar could put a forged one on every honest replica first, and the lane would be lost in place of doubled.
 - **Four of five** shares an honest replica, but survives only one dead node, so it takes five regions to survive the loss of one. `majority` is used in 50 places in the store's rules and the map, and benching, covers, waivers and reopening each argue from it. The default cluster has three nodes, where no quorum but all three will do.
+
+## Why no fix fits the other promises
+
+`a_replica_that_grants_every_claim_doubles_no_lane` runs the real gateways' and replicas' code beside a liar who only ever says yes. Two gateways each reach him and a different half of the others, with two real spends of one ticket.
+With three replicas and with five, both sign, and the tickets differ. It is expected to fail.
+
+He forges nothing, so no MAC or signature would show him up. Each gateway sees just what it would if he were honest and the other half dead, and the manual promises that such a fault refuses no call.
+So a store that serves with f of 2f + 1 replicas silent cannot also bear one liar.
+
+We built the other side of that trade, [quorums that share two seats](../../experiments/wider-quorums/README.md). The lane is then not doubled, with three replicas or five.
+But 122 of the simulator's first 1,000 seeds break a promise: 91 refuse a request with a majority up, 22 never run a spend, and 9 leave a claim undecided.
+
+MACs alone were left unbuilt, since they would not even stop a thief who has only the certificate. He races two spends of one ticket, and marks the loser's real claim as refunded on the replica that granted it.

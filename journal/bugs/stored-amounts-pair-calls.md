@@ -2,7 +2,7 @@
 
 Found by the project's own privacy checks, which a model wrote.
 
-**Still open.** Generations of notes hide reserves and refunds. The charge still pairs calls.
+**Fixed with notes,** by [tills](#the-fix). The first scheme's refunds still pair calls. What follows is in the order in which we thought it, wrong conclusions included.
 
 **How it shows.** A record keeps its charge and refund, and so its reserve, for the credit's lifetime. Whoever reads a store's disk can sort by them, and the calls of a wallet whose amounts few others have then lie side by side.
 
@@ -48,8 +48,6 @@ It would leave two epochs of charges on each disk in place of a lifetime's, so t
 We weighed it once more when notes became the default, and it stays. Besides that agreement it needs a sealed file with no charges and an audit that adds whole files. A replica that rejoins must replace its part of an epoch, where today it merges.
 A mistake there makes the audit wrong, and the audit is what shows a thief's minting.
 
-**Test.** `nor_do_the_amounts_on_a_disk_pair_one_wallets_calls` is expected to fail. `with_notes_no_disk_pairs_calls_by_their_reserves` prints the table above.
-
 ## A further design, checked against the code
 
 A model read the store against this design, and built none of it: close an epoch as S10 does, save its totals, seal it with charges of zero, and have gateways pad the charges of open epochs under a key that store nodes lack.
@@ -64,3 +62,16 @@ A model read the store against this design, and built none of it: close an epoch
 
 The first four would cut a lifetime of charges to the open epochs, and are the step to build, in the simulator first. They would not turn either test green, since both read a live epoch.
 No pad can meet the promise against the provider, who has the key.
+
+## The fix
+
+All of the above takes the audit for a sum over records. [Tills](../tills.md) drop that: a record is filed with a charge of zero, and replicas keep only sums. No key is involved, so it holds against the provider too. That entry has the costs.
+
+**Tests.** `stored-charges-pair-calls` is unchanged, and holds. `nor_do_the_amounts_on_a_disk_pair_one_wallets_calls` wrote plain charges straight to the disk's engine, so no fix above that could pass it.
+It now has 48 wallets make 3,024 calls on a real cluster, and keeps its guessers. The simulator fails any seed in which a record keeps its charge or an audit is off by a nano-dollar, and `scenes/tills.rs` has the traps.
+
+**What is left.**
+
+- The first scheme's refund has no mask, and with its public reserve gives the charge. A gateway of 0.4.0 would sign a masked one as it stands, so masks need a rotation, and the rotation to notes is that. `nor_do_the_refunds_from_before_notes` is expected to fail.
+- Records from before the upgrade keep their charges until they are pruned, and so does a call that lost its second claim (H5).
+- The log has the last minute's charges, as it has their order.

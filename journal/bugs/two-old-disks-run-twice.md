@@ -32,3 +32,27 @@ The store's log has format 3, so going back needs an empty directory. A node is 
 **Checked again.** `two_copies_from_after_their_last_marks_grant_no_second_claim` now shows what remains, and is expected to fail. A grant is on two disks of three, and if both go back before any peer or the ledger has heard of it, no node holds a trace.
 So only a third write before the backend runs can close the window: all three replicas, or [four of five](stolen-store-certificate.md#a-further-design-checked-against-the-code). The first refuses calls whenever a node is down. Neither was built.
 A cheaper step would have each reply carry the replica's count of votes, and running gateways show the highest that they have seen at a rejoin. It would fail only if those gateways restart too, but needs a new version of the store's protocol.
+
+## Gateways as witnesses
+
+**How it showed.** On real processes of 0.4.0, a model killed the ledger, copied all three disks, paid for a call, and put the copies back. Once the ledger was up, the same spend ran again at another gateway.
+
+**Fix (S28).** That cheaper step is built. A node ends each sync that has a vote with a new mark, and sends it to the gateway ahead of the vote. The gateway begins each link by showing its highest.
+It does not matter whether the ledger was up, how young the copies are, or how many went back.
+
+| Simpler version | What goes wrong |
+|---|---|
+| Gateways report to the ledger | After a ledger outage they race the node's own start, and the ledger rightly ignores a replaced process |
+| Heed a gateway whenever it comes | Two copies rejoin from each other in 200 ms, and a wiped node that has read one of them cannot be told. So a disk that has not caught up is no source for 3 s |
+| Mark as usual in those 3 s | The new process's mark is higher than any that a gateway can show |
+| Keep the shown mark in memory | An operator who restarts everything to open the shard would succeed |
+| Hear store nodes too | One stolen certificate could condemn disks of other shards |
+
+**Tests.** `so_do_two_copies_from_while_the_ledger_was_down` on sockets and files, and `a_gateway_shows_up_two_copies_that_the_ledger_cannot`. The simulator's over-budget weather now also puts back any copy that only a gateway can tell.
+
+**Cost.** When most of a shard's nodes crash at once, it opens 3 s later. A lone restart and a clean stop do not wait. Each sync with a vote logs about 15 more bytes, and sends as many to each gateway that it answers.
+A stolen gateway can make a starting node take its disk for outdated. That erases nothing, but after a power cut it would take `reopen`.
+
+**What no design closes.** Say that the third replica is cut off, the ledger is down, and the gateway dies as both disks go back. The manual promises that the call runs in spite of the first two, and gateways store nothing.
+Every process and disk is then just as after a power cut before the call, after which the shard must serve that spend. So any store that keeps those promises runs it twice.
+[Waiting for all three](../../experiments/wider-quorums/README.md) gives up the first promise, and still fails if all three go back. `two_copies_from_after_their_last_marks_grant_no_second_claim` is that case, unchanged, and is still expected to fail.
