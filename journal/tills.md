@@ -27,8 +27,9 @@ None of those was built.
 - *Open tills would pile up:* 48 gateways, 365 epochs and 12 shards make 210,000 in each log's snapshot. So a gateway closes a till with one ordinary record of its sum, and only crashes leave any open.
   That record is a page with a charge, which tables, sealed files and 0.4.0 all handle already. Our first plan closed tills two epochs later, which would have had every epoch sealed twice.
 - *A gateway that never learns one outcome must not close that till,* since a sweep may yet decide it.
+- *Pruned totals must not count closed tills,* since some replicas prune before the record reaches them. The simulator found that in 5 of 1,120 seeds.
 - *Subtotals travel inside the summary.* Read after it, a till could close in between and be missed in both forms. Read before it, an audit under load would count spends whose charges it lacked.
-- *A gateway of 0.4.0 that was shown an accept without its posting would decide it so.* It is told that the replica is busy, until the mark or the sweep has come.
+- *A gateway of 0.4.0 that was shown an accept without its posting would decide it so.* We first told it that the replica was busy, and it refused every quick repeat. It is now told that the replica has no vote, so it asks until the mark has come.
 
 **What it cost.** The store's protocol and log have version 5. An accept and a decided mark carry about ten more bytes, and each replica that gets the mark logs about 25 more.
 A summary carries about 20 bytes for each open till. Sealed records keep a charge's width only in blocks with a till or a payout. Nothing was timed.

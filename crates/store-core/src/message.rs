@@ -140,11 +140,11 @@ pub enum ReplicaAnswer {
 
 impl Reply {
     /// What to send in its place to an asker from before [`TILLS_SINCE`]. One that saw an accept without
-    /// its posting would decide the spend and lose the charge.
+    /// its posting would decide the spend and lose the charge, so it is made to ask until the mark has come.
     pub fn before_tills(self) -> Self {
         let answer = match self.answer {
             ReplicaAnswer::YesWithoutTills => ReplicaAnswer::Yes,
-            answer if answer.needs_tills() => ReplicaAnswer::Busy,
+            answer if answer.needs_tills() => ReplicaAnswer::NotVoting,
             answer => answer,
         };
         Self { answer, ..self }

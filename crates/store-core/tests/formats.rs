@@ -153,8 +153,8 @@ fn the_last_release_is_never_shown_an_accept_without_its_posting() {
     let accepted = Accepted { ballot: Ballot::default(), settlement };
     let record = Record::accept(None, terms, accepted.clone()).unwrap().into();
     for (answer, shown) in [
-        (ReplicaAnswer::Open { record, running: false }, ReplicaAnswer::Busy),
-        (ReplicaAnswer::Promised(Some(accepted)), ReplicaAnswer::Busy),
+        (ReplicaAnswer::Open { record, running: false }, ReplicaAnswer::NotVoting),
+        (ReplicaAnswer::Promised(Some(accepted)), ReplicaAnswer::NotVoting),
         (ReplicaAnswer::YesWithoutTills, ReplicaAnswer::Yes),
     ] {
         let reply = Reply { tag: 1, view: 2, answer };

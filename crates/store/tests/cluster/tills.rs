@@ -79,6 +79,6 @@ async fn a_gateway_of_the_last_release_cannot_decide_a_spend_without_its_posting
     let prepare =
         Question::Prepare { ballot: Ballot { round: 99, draw: 0 }, terms, finishing: true };
     // A sweep may have come between.
-    let allowed = [ReplicaAnswer::Busy, ReplicaAnswer::Decided(settlement.filed())];
+    let allowed = [ReplicaAnswer::NotVoting, ReplicaAnswer::Decided(settlement.filed())];
     assert!(allowed.contains(&ask(&cluster, OLD, &claim, prepare).await));
 }
