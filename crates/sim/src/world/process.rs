@@ -12,6 +12,7 @@ use quietmeter_store_core::{
     Tick, noted_milestone,
 };
 
+use super::wallets::is_of_till;
 use super::{Event, World};
 use crate::checker::Verdict;
 use crate::disk::{Findings, SimDisk};
@@ -330,6 +331,8 @@ impl World {
                 self.counts.homes.add_turns(turns);
                 for effect in effects {
                     match effect {
+                        Effect::Send { request: Request::Decided { settlement, .. }, .. }
+                            if is_of_till(&settlement) && !self.closes_tills() => {}
                         Effect::Send { to, request, .. } => {
                             self.send_to_node(pid, to, Input::Request(pid, request));
                         }

@@ -38,6 +38,10 @@ pub(super) struct Call {
     permit: Permit,
 }
 
+pub(super) fn is_of_till(settlement: &Settlement) -> bool {
+    settlement.kind == Kind::Page && settlement.charge > Money::ZERO
+}
+
 impl World {
     pub(super) fn work(&mut self) -> Verdict {
         if self.has_pages && self.dice.percent(50) {
@@ -159,13 +163,18 @@ impl World {
             return if is_early { self.drain(gateway) } else { Ok(()) };
         }
         // Few runs last long enough for a turning epoch to close many tills.
-        let closes = ticket % 4 == 3 && self.ledger.is_none() && !self.profile.has_homes();
+        let closes = ticket % 4 == 3 && self.closes_tills();
         self.begin(Some(gateway), Errand::Settle { ticket }, |gateway, now, job| {
             gateway.settle(now, job, permit, charge(ticket), ticket as u64 % 3 * 15);
             if closes {
                 gateway.close_tills();
             }
         })
+    }
+
+    /// Other runs lose every till's record, so that their recorded seeds replay the faults that they found.
+    pub(super) fn closes_tills(&self) -> bool {
+        self.ledger.is_none() && !self.profile.has_homes()
     }
 
     pub(super) fn crash_gateway(&mut self) {
@@ -196,7 +205,7 @@ impl World {
 
     /// Any gateway may sign what a replica has filed.
     pub(super) fn on_filed(&mut self, slot: Slot, settlement: Settlement) -> Verdict {
-        if settlement.kind == Kind::Page && settlement.charge > Money::ZERO {
+        if is_of_till(&settlement) {
             self.counts.closed_tills += 1;
             return Ok(());
         }
