@@ -103,6 +103,7 @@ Each was written at the time, so its figures are of that day's build. The [manua
 
 - [Raft for each shard, or no leader](store-raft-or-leaderless.md). Both were built and measured, and no leader stayed.
 - [Where the store's rules left the plan](store-rules.md). Seven changes, each with its argument and its check.
+- [Tills: an exact audit with no stored charges](tills.md). Each gateway numbers its charges, and replicas keep only sums.
 - [The shard map](shard-map.md). Founding a shard, placing seats and moving them.
 - [From three nodes to a thousand](growth.md). A thousand shards on a small node, heirs, and placing by room.
 - [Homes in the map](homes-in-the-map.md). How a home is named, listed, tended and closed.
