@@ -9,7 +9,7 @@ use quietmeter_ledger_client::NOTES_SINCE;
 use quietmeter_ledger_client::Presences;
 use quietmeter_protocol::{Chain, Epoch, Generation, Notices, Schedule, Scheme};
 use quietmeter_shardmap::Concern;
-use quietmeter_transport::{Certificate, Role};
+use quietmeter_transport::Role;
 use tokio::time::{Instant, sleep};
 
 use super::Operator;
@@ -201,19 +201,11 @@ impl Operator {
     }
 
     /// It goes by certificates, since a gateway that has left the topology can still serve.
-    pub(super) fn unrevoked_gateways(
-        &self,
-        pages: &[Page],
-        processes: &Presences,
-    ) -> Result<Vec<String>> {
+    pub(super) fn unrevoked_gateways(&self, pages: &[Page]) -> Result<Vec<String>> {
         let revoked = self.credentials.revoked();
-        // A stolen gateway could show any page, but the ledger would not hear it.
-        let is_back = |it: &Certificate| {
-            is_replaced(it, pages) && processes.keys().any(|(name, _)| *name == it.identity.name)
-        };
         let mut holders = self.cluster.certificates()?;
         holders.retain(|it| {
-            self.cluster.employs(&it.identity) && (!revoked.refuses(it) || is_back(it))
+            self.cluster.employs(&it.identity) && (!revoked.refuses(it) || is_replaced(it, pages))
         });
         holders.extend(self.cluster.strays(revoked)?);
         let gateways = holders.into_iter().filter(|it| it.identity.role == Role::Gateway);
@@ -229,7 +221,7 @@ impl Operator {
         newest: Generation,
     ) -> Result<Roll> {
         let mut roll = Roll::default();
-        for name in self.unrevoked_gateways(pages, processes)? {
+        for name in self.unrevoked_gateways(pages)? {
             let page = pages.iter().find(|page| *page.node.name == name && !page.text.is_empty());
             let shows =
                 |gauge, least| page.and_then(|it| it.figure(gauge)) >= Some(f64::from(least));
