@@ -1,14 +1,23 @@
-# A test killed a node before the last move was over
+# A claim that met a move waited half a second, and could then be barred by its own copy
 
 `nodes_are_added_drained_and_replaced_unasked` failed in about one run of 40 on a busy machine, on 0.4.0 too, mostly with 54 to 58 refusals.
 
-**Wrong guesses.** We read those as one gateway's six lanes for a second, and looked for a stale map or a slow redial. We also had the test wait until the map gave the newcomers their votes, which did not help.
+**Cause.** Two replicas granted a claim within 20 ms, in different views, so they had to be asked again. The gateway first waited 500 ms for the third seat, whose node had just left the shard.
+Meanwhile the newcomer copied the claim, which pins it. Once one of the two had died, the claim could neither win nor be withdrawn, and its caller heard `in_progress` for a whole lease.
+With no death, the call only waited that half second.
 
-**How it was traced.** Each refusal was printed with its time, in 90 runs at a load of up to 140. Four failed. In two, *one* lane heard `in_progress` again and again, for about as long as a lease. In the others a claim or two found no majority in 3 s.
+**Fix.** With a majority's grants in hand, the gateway asks again after 25 ms, whoever else is silent. No rule of safety changes.
 
-**Cause.** The test killed a node as soon as the ledger showed the newcomers caught up. A newcomer votes only once it has heard of its return. Until then its shard has one voter, which [the manual](../../docs/spec/faults.md#what-costs-availability) lists among the faults that refuse calls.
-By reading, that voter grants a claim, and the newcomer copies it, pinned and with a whole lease. The claim can then neither win nor be withdrawn.
+**Wrong guesses.**
 
-**Fix.** The test was wrong, since it asked for more than is promised. It now also waits until each node with a seat is ready, as an operator does by `status`. It still allows no refusal.
+1. We read 55 refusals as six lanes for a second, and looked for a stale map or a slow redial. Printing each refusal showed one lane for six seconds.
+2. We had the test wait until the map gave the newcomers their votes. It still failed.
+3. We blamed the test for killing a node before the newcomer was ready, landed a wait for that, and wrote this file without rerunning it. It failed in the next 30 runs, and a tester called the new test weaker. The wait is gone again.
 
-**Left.** A call that meets those two faults waits out the lease, and is then refunded and paid again.
+What found it was a build that printed every answer to a refused claim, with its view and its time. Two runs of 150 showed the same gap, from 19 ms to 520.
+
+**Test.** `grants_in_two_views_are_asked_for_again_without_waiting_for_a_silent_seat`, whose claim took 521 ms before the fix.
+
+**Cost.** A few more questions while views differ.
+
+**Left.** A claim can still be copied in those 25 ms. And in two runs of 90, at a load of 140 and a low priority, a claim found no majority for 3 s after a node died just as a newcomer had caught up. That is not traced.

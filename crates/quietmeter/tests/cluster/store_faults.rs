@@ -154,19 +154,12 @@ fn node_command(testbed: &Testbed, verb: &str, name: &str) -> Result<()> {
     Ok(())
 }
 
-/// A move is over once its newcomer votes. Until then a second fault may refuse calls.
 async fn until_seatless(testbed: &Testbed, name: &str) -> Result<()> {
     eventually("its seats have moved", async || {
         let map = testbed.operator.ledger.status().await?.map;
         let node = map.node_named(name).context("no such node")?;
-        let mut is_over =
-            map.shards().all(|(_, shard)| shard.is_caught_up()) && map.shards_of(node).count() == 0;
-        for store in testbed.operator.cluster.topology.with_role(NodeRole::Store) {
-            if map.node_named(&store.name).is_some_and(|it| map.shards_of(it).count() > 0) {
-                is_over = is_over && NodeState::probe(store).await == NodeState::Ready;
-            }
-        }
-        Ok(is_over.then_some(()))
+        let filled = map.shards().all(|(_, shard)| shard.is_caught_up());
+        Ok((filled && map.shards_of(node).count() == 0).then_some(()))
     })
     .await
 }

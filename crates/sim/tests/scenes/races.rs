@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use quietmeter_shardmap::NodeId;
 use quietmeter_sim::Dice;
-use quietmeter_store_core::limits::DEADLINE;
-use quietmeter_store_core::{Coordinator, Effect, Outcome, Reply, Request, Tick};
+use quietmeter_store_core::limits::{DEADLINE, REASK};
+use quietmeter_store_core::{Coordinator, Effect, Outcome, ReplicaAnswer, Reply, Request, Tick};
 
 use crate::stage::{A, Stage, proof, slot};
 
@@ -68,5 +68,27 @@ fn a_race_of_dozens_of_distant_gateways_has_one_winner() {
         let mut stage = Stage::new(replicas, 0);
         let races = (0..200).filter(|number| winners(&mut stage, replicas.into(), *number) != 1);
         assert_eq!(races.collect::<Vec<_>>(), [0; 0], "with {replicas} replicas");
+    }
+}
+
+/// As in a move: the third seat has left, and says nothing. A claim that lingers is copied, and so barred, by the newcomer.
+#[test]
+fn grants_in_two_views_are_asked_for_again_without_waiting_for_a_silent_seat() {
+    for silent in 0..3 {
+        let (mut gateway, mut views) = (Stage::new(3, 0).coordinator(), [100, 101].into_iter());
+        gateway.claim(0, 0, slot(0), proof(A));
+        let won = (0..1000).find(|now| {
+            gateway.tick(*now);
+            Vec::from_iter(gateway.effects()).into_iter().any(|effect| {
+                if let Effect::Send { to, request: Request::Ask { tag, .. }, .. } = effect
+                    && to.0 != silent
+                {
+                    let view = views.next().unwrap_or(101);
+                    gateway.on_reply(*now, to, Reply { tag, view, answer: ReplicaAnswer::Yes });
+                }
+                matches!(effect, Effect::Done { outcome: Outcome::Won(_), .. })
+            })
+        });
+        assert!(won.is_some_and(|it| it < 3 * REASK), "beside seat {silent} it won after {won:?}");
     }
 }

@@ -365,8 +365,8 @@ impl Operation {
             self.widen(wire);
         }
         // Two attempts that split the first two seats must both wait for the third. If each gave up
-        // at its first refusal, neither would run.
-        if awaited(&self.poll) > 0 {
+        // at its first refusal, neither would run. Votes that differ only in their views need no third.
+        if awaited(&self.poll) > 0 && willing < self.poll.majority() {
             return Next::Wait;
         }
         if self.is_outvoted() {
