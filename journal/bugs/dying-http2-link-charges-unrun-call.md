@@ -6,10 +6,12 @@ Script: `dying-http2-link-charges-unrun-call`. The model that fixed [forgotten c
 
 **Cause.** Every hang-up after the write was charged as a cancelled run.
 
-**Fix.** If nothing has come on the connection since the write, the gateway pings, and settles once there is an answer, the connection has failed, or a new one has overtaken it. In the last two cases the call costs the base fee. Parts of a JSON-RPC batch do the same.
+**Fix.** If nothing has come on the connection since the write, the gateway pings, and settles once there is an answer or the connection has failed. After a failure the call costs the base fee. Parts of a JSON-RPC batch do the same.
 
 **What lost.** A ping before every call leaves the same gap, one round trip wide. A time limit on the ping would make calls cheap at a backend whose one thread is busy with them. The kernel's acknowledgements may be a proxy's.
 
-**Test.** The script.
+The first fix also took a connection for dead once a new one was answered. A model that tested it showed that another worker process can give that answer, so a stopped job of $1 was nearly free. That part was undone.
 
-**Cost.** Such a call's refund ticket takes 2 s, or up to a minute if the whole server is silent. A connection in HTTP/1.1 has no ping, so a call that is stopped on a dead one is charged as before.
+**Tests.** The script, and `busy-http2-worker-gives-stopped-job-away`.
+
+**Cost.** Such a call's refund ticket takes about a minute. A stopped job that blocks its server for longer than that costs only the base fee. A connection in HTTP/1.1 has no ping, so a call that is stopped on a dead one is charged as before.

@@ -170,11 +170,20 @@ impl Client {
 
     /// Resolves once bytes have come that are no older than `age`, and pings for them if need be.
     pub async fn sign_of_life(&self, age: Duration) -> Result<(), Error> {
+        self.hear(age, || self.ping()).await
+    }
+
+    /// The same for those who leave the pinging to another. Some servers close a connection that pings often.
+    pub async fn unasked_sign_of_life(&self, age: Duration) -> Result<(), Error> {
+        self.hear(age, || ()).await
+    }
+
+    async fn hear(&self, age: Duration, ask: impl FnOnce()) -> Result<(), Error> {
         let mut heard = self.heard.clone();
         if heard.borrow_and_update().elapsed() <= age {
             return Ok(());
         }
-        self.ping();
+        ask();
         heard.changed().await.map_err(|_| Error::Lost)
     }
 

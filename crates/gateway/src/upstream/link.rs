@@ -290,7 +290,7 @@ impl Link {
             }
             Way::Shared(client) => {
                 let head = backend.fields(head, is_json, body.len());
-                tried.written = Written::to(&server.0, &client);
+                tried.written = Written::to(&client);
                 Shared::ask(&client, &head, body, &mut early, &mut tried.is_sent, &server.0.uploads)
                     .await
                     .map(|it| it.map(|it| (it, Reuse::Always)))

@@ -5,9 +5,8 @@ use std::time::Duration;
 
 use quietmeter_mux::Client;
 use tokio::sync::{Mutex, OwnedMutexGuard};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, timeout};
 
-use super::Server;
 use crate::limits;
 
 /// A connection that has been silent for longer must answer a ping before it is given a call.
@@ -50,29 +49,19 @@ pub(super) struct Silent {
 
 /// The shared connection that a request was written to, and when.
 #[derive(Clone, Default)]
-pub(crate) struct Written(Option<(Arc<Server>, Arc<Client>, Instant)>);
+pub(crate) struct Written(Option<(Arc<Client>, Instant)>);
 
 impl Written {
-    pub(super) fn to(server: &Arc<Server>, client: &Arc<Client>) -> Self {
-        Self(Some((server.clone(), client.clone(), Instant::now())))
+    pub(super) fn to(client: &Arc<Client>) -> Self {
+        Self(Some((client.clone(), Instant::now())))
     }
 
-    /// Whether the connection has died with no word since. The call would then have failed had its caller
-    /// stayed, so leaving costs no more than that. A server that takes no new connection either may
-    /// only be busy with this call, and is waited for.
+    /// Whether the connection ends with no word since. The call would then have failed had its caller
+    /// stayed, so leaving costs no more than that. A new connection would show nothing sooner, since
+    /// another process may answer it.
     pub async fn went_unheard(&self) -> bool {
-        let Some((server, client, at)) = &self.0 else { return false };
-        let is_overtaken = async {
-            sleep(limits::CROSSING_TIME).await;
-            Box::pin(server.backend.connect()).await.ok()?;
-            sleep(limits::CROSSING_TIME).await;
-            Some(())
-        };
-        tokio::select! {
-            biased;
-            sign = client.sign_of_life(at.elapsed()) => sign.is_err(),
-            Some(()) = Box::pin(is_overtaken) => (client.retire(), true).1,
-        }
+        let Some((client, at)) = &self.0 else { return false };
+        client.sign_of_life(at.elapsed()).await.is_err()
     }
 }
 
@@ -97,6 +86,19 @@ impl Sharing {
 impl Candidate {
     /// A request that is written to a dead connection may have run, for all that anyone can tell, and so fails.
     pub async fn sound(self) -> Sounding {
+        let client = self.client.clone();
+        // A sign of life frees all calls at once. The lock passes only one in each round of a busy thread.
+        tokio::select! {
+            biased;
+            Ok(()) = client.unasked_sign_of_life(TRUSTED_SILENCE) => match client.is_open() {
+                true => Sounding::Usable(client.clone()),
+                false => Sounding::GivenUp,
+            },
+            sounding = self.look_into_silence() => sounding,
+        }
+    }
+
+    async fn look_into_silence(self) -> Sounding {
         let (client, stalled_at) = (self.client, self.stalled_at.lock_owned().await);
         if !client.is_open() {
             return Sounding::GivenUp;
