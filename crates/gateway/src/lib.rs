@@ -159,6 +159,9 @@ pub async fn run(
         };
         loader.load().await?;
         tokio::spawn(ledger.clone().be_present(loader.presence.subscribe()));
+        let silent = loader.store.silent_homes();
+        let unreached = move || silent.has_changed().ok().map(|_| silent.borrow().to_report());
+        tokio::spawn(ledger.clone().report_homes(unreached));
         anyhow::Ok((public, loader, homes))
     };
     let Some(joined) = shutdown.run_until_cancelled(join).await else { return Ok(()) };

@@ -1,12 +1,13 @@
 //! What crosses the wire. Variants are only ever added, at the end.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
 use quietmeter_ledger_core::deposit::as_text;
 pub use quietmeter_ledger_core::{FORMAT, Format, OLDEST_SPOKEN};
-use quietmeter_protocol::{Chain, DepositCode, Extent, Generation, Head};
+use quietmeter_protocol::{Chain, DepositCode, Extent, Generation, Head, Home};
 use quietmeter_seal::{RingRequest, WrappedRing};
 use quietmeter_shardmap::{
     Command, Delta, DiskMark, Heirs, Lineage, MarkReport, ShardMap, SpreadDelta, Topology, Version,
@@ -82,6 +83,8 @@ pub enum Request {
     Presences,
     /// As `WatchMap`, with the number of the caller's list of homes.
     WatchHomes(Option<u64>),
+    /// From a gateway that reaches most spread shards, but not these homes (H7).
+    Unreached(BTreeSet<Home>),
 }
 
 impl Request {
@@ -93,6 +96,7 @@ impl Request {
             Self::Present(..) | Self::Presences | Self::WatchHomes(_) => 4,
             Self::Payouts(PayoutQuestion::Return(..) | PayoutQuestion::ToldBefore(_)) => 4,
             Self::Payouts(PayoutQuestion::ReturnOf(..) | PayoutQuestion::Confirm(_)) => 5,
+            Self::Unreached(_) => 5,
             _ => OLDEST_SPOKEN,
         }
     }

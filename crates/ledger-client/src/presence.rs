@@ -1,13 +1,13 @@
 //! Each process of a gateway tells the ledger that it runs. Several may share one bundle, and so one name
 //! and one address in the topology.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures_util::future::join_all;
-use quietmeter_protocol::Generation;
+use quietmeter_protocol::{Generation, Home};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::LedgerClient;
 use crate::client::attempt;
@@ -37,6 +37,17 @@ impl LedgerClient {
             if let Ok(Err(_)) = timeout(PRESENCE_EVERY, presence.changed()).await {
                 return;
             }
+        }
+    }
+
+    /// Tells every ledger node of the homes that are `unreached`, until that gives `None`. Gateways only.
+    pub async fn report_homes(self, unreached: impl Fn() -> Option<BTreeSet<Home>>) {
+        while let Some(homes) = unreached() {
+            if !homes.is_empty() {
+                let (request, nodes) = (Request::Unreached(homes), self.members.connections());
+                join_all(nodes.iter().map(|node| attempt(node, &request, PRESENCE_EVERY))).await;
+            }
+            sleep(PRESENCE_EVERY).await;
         }
     }
 

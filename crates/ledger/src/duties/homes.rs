@@ -29,14 +29,25 @@ pub async fn tend(node: &Node, replica: &Replica) {
         } else if is_listening && now > SILENCE {
             let mut liveness = liveness(node, replica, &state.map, Duration::MAX).await;
             silences.discount(&mut liveness);
-            round(replica, &mut founder, &liveness, now).await;
+            round(node, replica, &mut founder, &liveness, now).await;
         }
     }
 }
 
-async fn round(replica: &Replica, founder: &mut Founder, liveness: &Liveness, now: Duration) {
+async fn round(
+    node: &Node,
+    replica: &Replica,
+    founder: &mut Founder,
+    liveness: &Liveness,
+    now: Duration,
+) {
     let state = &replica.applied().state;
     let mut commands = founder.plan(&state.map, liveness, are_wanted(state), now);
+    let unreached = node.attendance.unreached_homes();
+    let useless = state.map.homes().map(|(name, _)| name).filter(|it| unreached.contains(it));
+    for closing in useless.map(Command::CloseHome) {
+        commands.extend((!commands.contains(&closing)).then_some(closing));
+    }
     let may_found = state.check_fit_for_homes(liveness).is_ok();
     commands.retain(|command| may_found || !matches!(command, Command::FoundHome { .. }));
     if commands.is_empty() {

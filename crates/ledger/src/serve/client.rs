@@ -32,7 +32,7 @@ use crate::raft::rejoin;
 fn is_allowed(role: Role, request: &Request) -> bool {
     match request {
         _ if role == Role::Observer => only_reads(request),
-        Request::Present(..) => role == Role::Gateway,
+        Request::Present(..) | Request::Unreached(_) => role == Role::Gateway,
         Request::Phase | Request::WatchHeads(_) | Request::Tile(_) | Request::Members => true,
         Request::SealingKeys(_) | Request::ReturnSealingKeys(_) => role == Role::Gateway,
         Request::WatchNotices(_) | Request::WatchHomes(_) => true,
@@ -124,6 +124,10 @@ pub async fn answer(
         Request::Phase => Ok(Success::Phase(node.phase())),
         Request::Present(process, said) => {
             node.attendance.note(&caller.name, process, said);
+            Ok(Success::Done)
+        }
+        Request::Unreached(homes) => {
+            node.attendance.complaints.note(&caller.name, homes, std::time::Instant::now());
             Ok(Success::Done)
         }
         Request::Presences => Ok(Success::Presences(node.attendance.list())),

@@ -2,6 +2,7 @@
 
 pub mod billing;
 mod client;
+mod complaints;
 mod deposit;
 mod homes;
 mod keepers;

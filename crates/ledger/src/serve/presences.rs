@@ -1,15 +1,20 @@
 //! The processes of gateways that have called this ledger node lately. Nothing here is stored.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Instant;
 
 use parking_lot::Mutex;
 use quietmeter_ledger_client::{Presence, Presences};
+use quietmeter_protocol::Home;
 
+use super::complaints::Complaints;
 use crate::limits::{PRESENCE_LASTS, PROCESSES_PER_GATEWAY};
 
 #[derive(Default)]
-pub struct Attendance(Mutex<BTreeMap<String, BTreeMap<u64, Seen>>>);
+pub struct Attendance {
+    processes: Mutex<BTreeMap<String, BTreeMap<u64, Seen>>>,
+    pub complaints: Complaints,
+}
 
 struct Seen {
     first: Instant,
@@ -19,7 +24,7 @@ struct Seen {
 
 impl Attendance {
     pub fn note(&self, name: &str, process: u64, said: Presence) {
-        let (mut all, now) = (self.0.lock(), Instant::now());
+        let (mut all, now) = (self.processes.lock(), Instant::now());
         let processes = all.entry(name.to_owned()).or_default();
         let first = processes.remove(&process).map_or(now, |seen| seen.first);
         if first == now {
@@ -30,10 +35,16 @@ impl Attendance {
         }
     }
 
+    /// H7: the homes that most gateways cannot reach.
+    pub fn unreached_homes(&self) -> Vec<Home> {
+        let names = BTreeSet::from_iter(self.list().into_keys().map(|(name, _)| name));
+        self.complaints.upheld_by(names.len() / 2 + 1, Instant::now())
+    }
+
     /// One that has not called since another of its name began is taken to have restarted as that.
     pub fn list(&self) -> Presences {
         let mut listed = Presences::new();
-        for (name, processes) in self.0.lock().iter() {
+        for (name, processes) in self.processes.lock().iter() {
             let newest = processes.values().map(|seen| seen.first).max();
             let runs =
                 |seen: &Seen| seen.last.elapsed() < PRESENCE_LASTS && Some(seen.last) >= newest;

@@ -94,8 +94,10 @@ impl Founder {
         let is_lost = |(id, shard): (ShardId, &Shard)| {
             // The first seconds of a silence count too, though the node was then taken to be up.
             let is_heard = |node: &_| liveness.silent.get(node).is_none_or(|it| *it < wait);
-            let heard = shard.nodes().filter(is_heard).count();
-            self.shut.get(&id).is_some_and(|since| now >= *since + wait || heard < shard.majority())
+            // A new shard is seated on dead nodes too, and the planner must have time to replace them.
+            let is_unheard =
+                shard.open && shard.nodes().filter(is_heard).count() < shard.majority();
+            self.shut.get(&id).is_some_and(|since| now >= *since + wait || is_unheard)
         };
         let succeeds = |other: &Site| {
             other.name > site.name

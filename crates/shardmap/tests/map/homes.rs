@@ -278,3 +278,11 @@ fn a_restore_closes_every_home_and_the_keepers_bring_back_the_later_names() {
     assert!(list.number > kept.number && list.homes.len() == 4 && list.open().count() == 0);
     assert!(kept.homes.iter().all(|home| map.home(home.name) == HomeState::Closed));
 }
+
+#[test]
+fn a_home_opens_beside_nodes_that_have_long_been_dead() {
+    let mut cluster = Cluster::of(15, 3);
+    cluster.silence(&[10, 13]);
+    cluster.run(40);
+    assert_eq!(cluster.open(), ["r0", "r1", "r2"]);
+}

@@ -35,10 +35,13 @@ pub(super) fn usable(list: &HomeList, way: &Way) -> Homes {
 }
 
 impl Home {
-    /// Fetches the list if any relay names its region. No call needs it, so a failure is passed over.
+    /// Fetches the list if any relay names its region, or lanes may be at a home that is not known to
+    /// have closed. No call needs it, so a failure is passed over.
     pub(crate) async fn follow_homes(&self) {
         let has_regions = |way: Arc<Way>| way.urls.iter().any(|names| names[0].region.is_some());
-        if self.gateways.way().is_ok_and(has_regions) {
+        let knows_one =
+            async { self.state.snapshot().await.is_ok_and(|it| it.homes.open().next().is_some()) };
+        if self.gateways.way().is_ok_and(has_regions) || knows_one.await {
             let _ = self.fetch_homes().await;
         }
     }
