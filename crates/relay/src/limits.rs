@@ -112,7 +112,7 @@ pub const OFFERS_PER_CALL: i32 = 2;
 pub const UNTHROTTLED_CALLS: i32 = 64;
 /// Requests of the least padded size are counted apart, and refusals of those over the second size not at all.
 pub const SHORT_REQUEST_BYTES: usize = 8 << 10;
-pub const JUDGED_BYTES: usize = 64 << 10;
+pub const JUDGED_BYTES: usize = GATHERED_BYTES;
 pub const CONNECT_TIME: Duration = Duration::from_secs(5);
 /// A gateway that turns a call away unseen does so within this, so the call is kept no longer.
 pub const CROSSING_TIME: Duration = Duration::from_secs(1);

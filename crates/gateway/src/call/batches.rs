@@ -28,9 +28,8 @@ pub struct Batches<T> {
 }
 
 impl<T> Batches<T> {
-    pub fn new(capacity: usize) -> Self {
-        let (jobs, line) = Default::default();
-        Self { jobs, capacity, size: LEAST_FROM_A_BACKLOG as f32, line }
+    pub fn new(capacity: usize, line: Line) -> Self {
+        Self { jobs: VecDeque::new(), capacity, size: LEAST_FROM_A_BACKLOG as f32, line }
     }
 
     /// Whether a sleeping verifier should look again, or `None` if there is no room.
@@ -101,7 +100,7 @@ mod tests {
 
     /// A queue that has learnt this cost and holds so many jobs of one round.
     fn queue(cost: Duration, jobs: usize) -> (Batches<()>, Round) {
-        let (mut queue, began) = (Batches::new(1000), Instant::now());
+        let (mut queue, began) = (Batches::new(1000, Line::default()), Instant::now());
         let round = Round { began, ends: began + Duration::from_millis(8) };
         (0..5000).for_each(|_| {
             queue.verified(queue.size(), cost * queue.size() as u32 > VERIFYING_TIME)

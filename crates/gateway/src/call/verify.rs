@@ -27,6 +27,7 @@ use crate::limits::{
     HEARING_TIME, PRESENCE_TIME, PROMPT_PROOFS, QUEUED_PROOFS, SECOND_QUEUE_SHARE,
 };
 use crate::load::io_thread::{time_without_pause, time_worked};
+use crate::load::line::Line;
 use crate::load::source::Source;
 use crate::load::unjudged::InLine;
 use crate::stats::Stats;
@@ -37,6 +38,8 @@ pub struct Verifiers {
     stats: Arc<Stats>,
     /// Each source's room in the first queue.
     allowance: usize,
+    /// All of the gateway's queues are made from it.
+    pub line: Line,
 }
 
 /// Keeps a round's proofs from being verified before those of the requests that one thread holds.
@@ -98,11 +101,12 @@ struct Claiming {
 
 impl Verifiers {
     pub fn start(threads: usize, eras: &Arc<Eras>, stats: &Arc<Stats>) -> io::Result<Self> {
-        let batches = [(); 2].map(|()| Batches::new(threads * QUEUED_PROOFS));
+        let line = Line::default();
+        let batches = [(); 2].map(|()| Batches::new(threads * QUEUED_PROOFS, line.another()));
         let rounds = Rounds::new(Instant::now());
         let queue = Queue { rounds, batches, taken: 0, sleepers: Vec::new(), is_closed: false };
         let (queue, allowance) = (Arc::new(Mutex::new(queue)), threads * PROMPT_PROOFS);
-        let verifiers = Self { queue, eras: eras.clone(), stats: stats.clone(), allowance };
+        let verifiers = Self { queue, eras: eras.clone(), stats: stats.clone(), allowance, line };
         for _ in 0..threads {
             let (queue, eras, stats) = (verifiers.queue.clone(), eras.clone(), stats.clone());
             thread::Builder::new().name("verify".into()).spawn(move || {

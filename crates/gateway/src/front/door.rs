@@ -15,7 +15,7 @@ use crate::http::RequestHead;
 use crate::limits::{
     LEAST_CALLS_ON_A_LINK, LEAST_OPEN_CALLS, LEAST_SEALED_BYTES, WAITING_FOR_MEMORY,
 };
-use crate::load::admission::Admission;
+use crate::load::admission::{Admission, Times};
 use crate::load::io_thread::Lateness;
 
 /// The limits that the memory and the I/O threads' time set.
@@ -72,12 +72,12 @@ impl Door {
         } else if !caller.has_room_on_its_line() {
             return Err(Refusal::overloaded("room on this connection"));
         }
-        let lateness = || {
-            let all: Duration = self.threads.iter().map(|thread| thread.total()).sum();
-            all / self.threads.len() as u32
+        let mean = |time: fn(&Lateness) -> Duration| {
+            self.threads.iter().map(|it| time(it)).sum::<Duration>() / self.threads.len() as u32
         };
+        let times = || Times { late: mean(Lateness::total), idle: mean(Lateness::idle) };
         let mut admission = self.admission.lock();
-        let is_admitted = admission.admits(open, Instant::now(), lateness);
+        let is_admitted = admission.admits(open, Instant::now(), times);
         self.limit.set(admission.limit().unwrap_or(f64::MAX).min((open + room) as f64).round());
         is_admitted.then_some(()).ok_or_else(|| Refusal::overloaded("time for streams"))
     }

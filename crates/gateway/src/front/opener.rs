@@ -96,7 +96,7 @@ impl Queue {
 }
 
 async fn open_orders(verifiers: &Verifiers, queue: &Queue) {
-    let mut line = Line::default();
+    let mut line = verifiers.line.another();
     loop {
         queue.until_it_has(1).await;
         let held = verifiers.hold_round();

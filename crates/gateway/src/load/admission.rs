@@ -11,6 +11,24 @@ use crate::limits::{
     ADMISSION_PERIOD, BESIEGED, LATE_PERIODS, PROBING_PERIODS, WARY_PERIODS, WARY_SHARE,
 };
 
+/// Threads that wait for work for the first share of their time are not late for having too many streams.
+/// Beyond the second they have room for many more.
+const IDLE_SHARE: f64 = 0.125;
+const AMPLE_IDLE_SHARE: f64 = 0.25;
+
+/// For how long streams have been late in all, and for how long whatever carries them has had nothing to do.
+#[derive(Clone, Copy, Default)]
+pub struct Times {
+    pub late: Duration,
+    pub idle: Duration,
+}
+
+impl From<Duration> for Times {
+    fn from(late: Duration) -> Self {
+        Self { late, idle: Duration::ZERO }
+    }
+}
+
 pub struct Admission {
     /// The limit is never lower. So few calls are not why anything is late.
     least: usize,
@@ -27,31 +45,36 @@ pub struct Admission {
 #[derive(Clone, Copy)]
 struct Period {
     began: Instant,
-    lateness: Duration,
+    times: Times,
     open: usize,
     admitted: usize,
     refused: usize,
+    is_besieged: bool,
+}
+
+impl Period {
+    fn new(began: Instant, times: Times, open: usize) -> Self {
+        Self { began, times, open, admitted: 0, refused: 0, is_besieged: false }
+    }
 }
 
 impl Admission {
     pub fn new(least: usize, now: Instant) -> Self {
-        let (lateness, open, admitted, refused) = Default::default();
-        let period = Period { began: now, lateness, open, admitted, refused };
+        let period = Period::new(now, Times::default(), 0);
         Self { least, limit: None, period, too_many: 0, late: 0, prompt: 0 }
     }
 
-    /// Whether a call may join so many that are `open`. `lateness` gives the time for which streams
-    /// have been late, in all.
-    pub fn admits(
+    /// Whether a call may join so many that are `open`.
+    pub fn admits<T: Into<Times>>(
         &mut self,
         open: usize,
         now: Instant,
-        lateness: impl FnOnce() -> Duration,
+        times: impl FnOnce() -> T,
     ) -> bool {
         if now >= self.period.began + ADMISSION_PERIOD {
-            let (lateness, admitted, refused) = (lateness(), 0, 0);
-            let next = Period { began: now, lateness, open, admitted, refused };
-            let last = std::mem::replace(&mut self.period, next);
+            let last = std::mem::replace(&mut self.period, Period::new(now, times().into(), open));
+            // Relays hold back all but twice what it takes, and that must not end the siege.
+            self.period.is_besieged = last.is_besieged && BESIEGED * last.refused > last.admitted;
             self.review(&last);
         }
         let is_admitted = self.limit.is_none_or(|limit| (open as f64) < limit);
@@ -63,12 +86,13 @@ impl Admission {
     /// Whether to refuse a request without finding out what it is. That is so while it has no room and
     /// refuses most calls, since finding out would then take the time that the rest need.
     pub fn is_besieged(&mut self, open: usize, now: Instant) -> bool {
-        let Period { began, admitted, refused, .. } = &mut self.period;
-        let is_besieged = self.limit.is_some_and(|limit| open as f64 >= limit)
-            && *refused > BESIEGED * (*admitted + 1)
+        let Period { began, admitted, refused, is_besieged, .. } = &mut self.period;
+        *is_besieged |= *refused > BESIEGED * (*admitted + 1);
+        let refuses = *is_besieged
+            && self.limit.is_some_and(|limit| open as f64 >= limit)
             && now < *began + ADMISSION_PERIOD;
-        *refused += usize::from(is_besieged);
-        is_besieged
+        *refused += usize::from(refuses);
+        refuses
     }
 
     pub fn limit(&self) -> Option<f64> {
@@ -76,9 +100,12 @@ impl Admission {
     }
 
     fn review(&mut self, last: &Period) {
-        let (Period { began, lateness, open, .. }, least) = (self.period, self.least);
+        let (Period { began, times, open, .. }, least) = (self.period, self.least);
         let length = began - last.began;
-        let is_late = lateness.saturating_sub(last.lateness) > length / 2 && open >= least;
+        let idle = times.idle.saturating_sub(last.times.idle).div_duration_f64(length).min(1.0);
+        let is_late = times.late.saturating_sub(last.times.late) > length / 2
+            && idle < IDLE_SHARE
+            && open >= least;
         let streak = |count: u32, goes_on| if goes_on { count.saturating_add(1) } else { 0 };
         (self.late, self.prompt) = (streak(self.late, is_late), streak(self.prompt, !is_late));
         (self.late == 1).then(|| self.too_many = open);
@@ -91,7 +118,8 @@ impl Admission {
         let ended = ended.clamp(open / 128 + 1, open / 5 + 1) as f64;
         let share = |streak: u32, steps: u32| f64::from(streak.min(steps)) / f64::from(steps);
         self.limit = match self.limit {
-            _ if self.prompt > 2 * PROBING_PERIODS => None,
+            // Those who wait would otherwise all come in at once.
+            _ if self.prompt > 2 * PROBING_PERIODS && last.refused == 0 => None,
             _ if length > ADMISSION_PERIOD * PROBING_PERIODS => None,
             None if self.late < LATE_PERIODS => None,
             limit if is_late => {
@@ -103,7 +131,7 @@ impl Admission {
                 Some(limit.max((self.too_many + open) as f64 / 2.0 * 0.95))
             }
             Some(limit) if last.refused > 0 => Some(
-                limit
+                limit * (1.0 + (idle - AMPLE_IDLE_SHARE).max(0.0) / 2.0)
                     + ended
                         * share(
                             self.prompt.saturating_sub(PROBING_PERIODS).max(1),
@@ -200,6 +228,24 @@ mod tests {
         (0..BESIEGED).for_each(|_| assert!(!admission.admits(999, now, || now - start)));
         assert!(admission.is_besieged(999, now) && !admission.is_besieged(900, now));
         assert!(!admission.is_besieged(999, now + ADMISSION_PERIOD));
+    }
+
+    #[test]
+    fn idle_time_sets_no_limit_and_soon_lifts_one() {
+        let (start, mut times) = (Instant::now(), Times::default());
+        let (mut admission, mut now) = (Admission::new(64, start), start);
+        let mut admits_after = |periods, late, idle| {
+            let period = |_| {
+                now += ADMISSION_PERIOD;
+                times.late += ADMISSION_PERIOD.mul_f64(late);
+                times.idle += ADMISSION_PERIOD.mul_f64(idle);
+                admission.admits(256, now, || times)
+            };
+            Vec::from_iter((0..periods).map(period)).pop() == Some(true)
+        };
+        assert!(admits_after(50, 0.6, 0.3));
+        assert!(!admits_after(200, 1.0, 0.0));
+        assert!(admits_after(10, 0.0, 0.5));
     }
 
     #[test]

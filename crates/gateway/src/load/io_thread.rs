@@ -28,15 +28,36 @@ thread_local! {
     static PAID: Cell<usize> = const { Cell::new(0) };
     /// When the thread last stopped waiting for its sockets.
     static POLLED: Cell<Instant> = Cell::new(Instant::now());
+    /// When it last began to.
+    static PARKED: Cell<Instant> = Cell::new(Instant::now());
     static LATENESS: OnceCell<Arc<Lateness>> = const { OnceCell::new() };
-    /// When its streams last ran, and [`UNPAID`] then.
-    static TICKED: Cell<(Instant, Duration)> = Cell::new((Instant::now(), Duration::ZERO));
+    /// For how long it has had no work, in all.
+    static IDLE: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+    static TICKED: Cell<Tick> = Cell::new(Tick::at(Instant::now()));
+    /// For how long it has lately run, and for how long it has wanted to.
+    static SHARE: Cell<[Duration; 2]> = const { Cell::new([GATHER_TICK; 2]) };
+}
+
+/// A thread's clocks when its streams ran.
+#[derive(Clone, Copy)]
+struct Tick {
+    at: Instant,
+    unpaid: Duration,
+    idle: Duration,
+    worked: Duration,
+}
+
+impl Tick {
+    fn at(at: Instant) -> Self {
+        Self { at, unpaid: UNPAID.get(), idle: IDLE.get(), worked: time_worked() }
+    }
 }
 
 /// Whether one thread keeps up with its streams, as the other threads see it.
 #[derive(Default)]
 pub struct Lateness {
     micros: AtomicU64,
+    idle_micros: AtomicU64,
     is_late: AtomicBool,
 }
 
@@ -50,6 +71,11 @@ impl Lateness {
         Duration::from_micros(self.micros.load(Relaxed))
     }
 
+    /// For how long it has had no work, in all.
+    pub fn idle(&self) -> Duration {
+        Duration::from_micros(self.idle_micros.load(Relaxed))
+    }
+
     /// Whether it is now, and has been for some ticks.
     pub fn is_late(&self) -> bool {
         self.is_late.load(Relaxed)
@@ -57,11 +83,21 @@ impl Lateness {
 }
 
 /// The streams that were `due` then begin to run. They are late only behind the thread's own paid work:
-/// refusing calls would not help one that overslept, and a flood must not cost paying callers their room.
+/// refusing calls would not help one that overslept or waited a moment for its core, and a flood must not
+/// cost paying callers their room.
 pub fn count_tick(due: Instant, now: Instant) {
-    let (last, unpaid) = TICKED.replace((now, UNPAID.get()));
-    let (behind, since) = (now.saturating_duration_since(due.max(POLLED.get())), now - last);
-    let is_late = behind > GATHER_TICK && UNPAID.get() - unpaid < since / 2;
+    let tick = Tick::at(now);
+    let last = TICKED.replace(tick);
+    let (behind, since) = (now.saturating_duration_since(due.max(POLLED.get())), now - last.at);
+    let [ran, wanted] = SHARE.get().map(|it| it - it / 64);
+    let (ran, wanted) = (
+        ran + tick.worked.saturating_sub(last.worked),
+        wanted + since.saturating_sub(tick.idle - last.idle),
+    );
+    SHARE.set([ran, wanted]);
+    let is_behind_work =
+        behind.div_duration_f64(GATHER_TICK) > wanted.div_duration_f64(ran).max(1.0);
+    let is_late = (is_behind_work || behind > GATHER_TIME) && tick.unpaid - last.unpaid < since / 2;
     with_lateness(|own| {
         own.micros.fetch_add(u64::from(is_late) * since.min(behind).as_micros() as u64, Relaxed);
         own.is_late.store(behind > 2 * GATHER_TICK, Relaxed);
@@ -124,16 +160,23 @@ pub fn runtime() -> io::Result<Runtime> {
     let load = Mutex::new(Load::new(BUSY_READS));
     let before_waiting = move || {
         let (mut load, now) = (load.lock(), Instant::now());
+        PARKED.set(now);
         load.count(now, READS.take());
         with_lateness(|own| own.is_late.store(false, Relaxed));
         GATHER.set(load.scale(GATHER_TIME));
         load.pause(POLLED.get(), POLL_GAP);
     };
+    let after_waiting = || {
+        let now = Instant::now();
+        POLLED.set(now);
+        IDLE.set(IDLE.get() + (now - PARKED.get()));
+        with_lateness(|own| own.idle_micros.store(IDLE.get().as_micros() as u64, Relaxed));
+    };
     let mut builder = Builder::new_current_thread();
     // Verdicts, claims and settlements come from other threads. By default they would get one turn in
     // 31, and new requests would starve the calls that have been paid for.
     builder.global_queue_interval(2).enable_all();
-    builder.on_thread_park(before_waiting).on_thread_unpark(|| POLLED.set(Instant::now()));
+    builder.on_thread_park(before_waiting).on_thread_unpark(after_waiting);
     // Tokio panics if it has no thread for a large body or a backend's name, and cannot start one.
     let runtime = builder.thread_keep_alive(Duration::MAX).build()?;
     drop(runtime.spawn_blocking(|| ()));

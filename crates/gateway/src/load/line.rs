@@ -4,47 +4,76 @@
 //! until it has stood for a while. From then on it is kept as short as the wait that calls are promised,
 //! since a long one would serve no more of them and only make each later.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
 
 use crate::limits::{
     CROWD_CALLS, LINE_CALLS, LINE_TIME, SHED_SHARE, SHED_UNSEEN_SHARE, STANDING_TIME,
 };
 
+/// For so long after any of a gateway's queues has shed calls, one that grows stands for only so long. Relays
+/// ease off and come back, and patience with each wave would make most calls late.
+const WARY_TIME: Duration = Duration::from_secs(10);
+const GROWING_TIME: Duration = Duration::from_millis(50);
+
 #[derive(Default)]
-pub enum Line {
+pub struct Line {
+    state: State,
+    /// It is shared with the gateway's other queues.
+    wary_until: Arc<Mutex<Option<Instant>>>,
+}
+
+#[derive(Clone, Copy, Default)]
+enum State {
     #[default]
     Moving,
-    LateSince(Instant),
+    /// With the calls that were waiting then.
+    LateSince(Instant, usize),
     /// With the calls that it has judged and shed since then.
     Shedding(Instant, usize, usize),
 }
 
 impl Line {
+    /// Another queue of the same gateway.
+    pub fn another(&self) -> Self {
+        Self { state: State::Moving, wary_until: self.wary_until.clone() }
+    }
+
     /// Whether to shed a call, while so many are `waiting` and the oldest has `waited` this long.
     pub fn sheds(&mut self, waiting: usize, waited: Duration, now: Instant) -> bool {
         let is_late = waiting >= LINE_CALLS && waited > LINE_TIME;
-        *self = match *self {
-            Self::Shedding(since, judged, shed) if now < since + STANDING_TIME => {
-                Self::Shedding(since, judged + 1, shed + usize::from(is_late))
+        let stands = |since, at_first| {
+            now > since + STANDING_TIME && waiting >= CROWD_CALLS
+                || now > since + GROWING_TIME
+                    && waiting > at_first
+                    && Some(now) < *self.wary_until.lock()
+        };
+        let shedding = || {
+            *self.wary_until.lock() = Some(now + WARY_TIME);
+            State::Shedding(now, 1, is_late.into())
+        };
+        self.state = match self.state {
+            State::Shedding(since, judged, shed) if now < since + STANDING_TIME => {
+                State::Shedding(since, judged + 1, shed + usize::from(is_late))
             }
-            Self::Shedding(since, judged, shed)
+            State::Shedding(since, judged, shed)
                 if shed * SHED_SHARE > judged && (is_late || now < since + 2 * STANDING_TIME) =>
             {
-                Self::Shedding(now, 1, is_late.into())
+                shedding()
             }
-            _ if !is_late => Self::Moving,
-            Self::LateSince(since) if now > since + STANDING_TIME && waiting >= CROWD_CALLS => {
-                Self::Shedding(now, 1, is_late.into())
-            }
-            Self::LateSince(since) => Self::LateSince(since),
-            Self::Moving | Self::Shedding(..) => Self::LateSince(now),
+            _ if !is_late => State::Moving,
+            State::LateSince(since, at_first) if stands(since, at_first) => shedding(),
+            late @ State::LateSince(..) => late,
+            State::Moving | State::Shedding(..) => State::LateSince(now, waiting),
         };
-        is_late && matches!(self, Self::Shedding(..))
+        is_late && matches!(self.state, State::Shedding(..))
     }
 
     /// Whether it sheds so many that a call which it would shed now should be spared the work before it.
     pub fn is_besieged(&self) -> bool {
-        matches!(*self, Self::Shedding(_, judged, shed) if shed * SHED_UNSEEN_SHARE > judged)
+        matches!(self.state, State::Shedding(_, judged, shed) if shed * SHED_UNSEEN_SHARE > judged)
     }
 }
 
@@ -80,6 +109,12 @@ mod tests {
     fn at_twice_its_capacity_it_stays_full_and_short() {
         let (served, _, longest) = run(|_| 8);
         assert!(served == 12_000 && longest <= 2 * LINE_TIME + LINE_TIME / 8, "{longest:?}");
+    }
+
+    #[test]
+    fn an_overload_that_comes_in_waves_makes_only_the_first_late() {
+        let (_, _, longest) = run(|millis| if millis / 1000 % 2 == 0 { 6 } else { 2 });
+        assert!(longest < GROWING_TIME + LINE_TIME, "{longest:?}");
     }
 
     #[test]
