@@ -1,5 +1,7 @@
 //! Connects to a name, of whose addresses some may be silent (RFC 8305).
 
+mod flight;
+
 use std::io;
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -8,6 +10,8 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use tokio::net::{TcpStream, ToSocketAddrs, lookup_host};
 use tokio::time::sleep;
+
+pub use self::flight::{Flight, flight, unacknowledged};
 
 /// How long an address has to itself before the next is tried beside it.
 const HEAD_START: Duration = Duration::from_millis(250);

@@ -99,6 +99,10 @@ pub const RETURNED_HEADERS: [&str; 8] = [
 
 /// The message of the one refusal of a relay's after which the call may be running.
 pub const GATEWAY_LOST: &str = "the relay lost its gateway, which may or may not have the call";
+/// That of its refusal while it reaches no gateway at all.
+pub const NO_GATEWAY: &str = "the relay has no gateway for this call";
+/// That of a gateway's refusal of a spend that must wait until its home answers or has closed.
+pub const HOME_SILENT: &str = "the ticket's home does not answer, or has only just closed";
 
 /// The header or trailer that carries a refund ticket.
 pub const REFUND_HEADER: &str = "quietmeter-refund";
@@ -140,6 +144,8 @@ pub const GATEWAY_HEADER: &str = "quietmeter-gateway";
 pub const CURRENT_HEADER: &str = "quietmeter-current";
 /// With the value 1, asks a balancer for any gateway but that of the spend's sector.
 pub const DETOUR_HEADER: &str = "quietmeter-detour";
+/// With the value 1, tells a relay that a request is for a call that runs already, and has failed before.
+pub const URGENT_HEADER: &str = "quietmeter-urgent";
 /// How the comment line that carries a refund ticket in an event stream begins.
 pub const REFUND_COMMENT: &str = ": quietmeter-refund ";
 
@@ -243,4 +249,10 @@ pub struct ErrorDetail {
     /// With [`Code::PaidOut`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub payout: Option<Box<PayoutClaim>>,
+}
+
+/// Whether a refusal is one that many callers get at once, and that their repeats would prolong.
+pub fn asks_for_relief(code: Code, message: &str) -> bool {
+    message == HOME_SILENT
+        || code == Code::Overloaded && ![GATEWAY_LOST, NO_GATEWAY].contains(&message)
 }

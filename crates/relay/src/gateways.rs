@@ -12,6 +12,7 @@ use quietmeter_transport::Backoff;
 use rand::seq::IteratorRandom;
 
 use crate::link::{Link, Origin};
+use crate::refusal::Refusal;
 use crate::spares::{self, Standing};
 use crate::{Config, GatewayTrust, limits};
 
@@ -113,6 +114,12 @@ impl Gateways {
         };
         let other = self.choose(Wish { is_detour: true, ..wish });
         other.filter(has_room).or_else(|| self.spare(Borne::Nothing).filter(has_room))
+    }
+
+    /// Wallets back off from an overload, but keep trying through an outage.
+    pub fn why_none(&self) -> Refusal {
+        let mut links = self.all.iter().flat_map(|it| &it.links).filter_map(|it| it.load_full());
+        if links.any(|link| link.is_alive()) { Refusal::GATEWAYS_FULL } else { Refusal::NO_GATEWAY }
     }
 
     async fn keep_time(self: Arc<Self>) {

@@ -14,6 +14,7 @@ mod front;
 mod gateways;
 mod generations;
 mod limits;
+mod line;
 mod link;
 mod refusal;
 mod shares;

@@ -161,10 +161,11 @@ impl Link {
 
     /// Whether it should get a call. One that is merely late is better than none.
     pub fn is_fit(&self, may_be_late: bool) -> bool {
-        (may_be_late || !self.is_late.load(Relaxed))
-            && self.silent_ticks.load(Relaxed) < limits::LOST_TICKS
-            && !self.backlog.is_full()
-            && self.client.has_room()
+        (may_be_late || !self.is_late.load(Relaxed)) && !self.backlog.is_full() && self.is_alive()
+    }
+
+    pub fn is_alive(&self) -> bool {
+        self.silent_ticks.load(Relaxed) < limits::LOST_TICKS && self.client.has_room()
     }
 
     pub fn mark(&self) -> Mark {

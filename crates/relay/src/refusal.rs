@@ -20,7 +20,11 @@ impl Refusal {
         Self(Code::RateLimited, "this address has used its share of the relay for the moment");
     pub const NO_TIME: Self = Self(Code::Overloaded, "the relay has no time for another call");
     pub const NO_MEMORY: Self = Self(Code::Overloaded, "the relay has no memory for this call");
-    pub const NO_GATEWAY: Self = Self(Code::Overloaded, "the relay has no gateway for this call");
+    pub const NO_GATEWAY: Self = Self(Code::Overloaded, quietmeter_protocol::api::NO_GATEWAY);
+    pub const GATEWAYS_FULL: Self =
+        Self(Code::Overloaded, "the relay's gateways have no room for another call");
+    pub const NO_BANDWIDTH: Self =
+        Self(Code::Overloaded, "the relay's line has no room for another call");
     pub const LOST: Self = Self(Code::Overloaded, quietmeter_protocol::api::GATEWAY_LOST);
     pub const UNKNOWN: Self = Self(
         Code::UnknownRoute,

@@ -12,6 +12,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 
 use crate::limits;
+use crate::line::{LAGGING_ADDRESSES, Line, Look};
 use crate::refusal::Refusal;
 use crate::strain::{self, Spell, Strain};
 
@@ -34,6 +35,7 @@ pub struct Shares {
     /// The open requests that addresses have beyond that number each.
     hoarded: AtomicUsize,
     addresses: Mutex<HashMap<IpAddr, Weak<Address>>>,
+    line: Mutex<Line>,
 }
 
 /// It has no `Debug`, so it cannot reach a log.
@@ -43,6 +45,15 @@ pub struct Address {
     held: Counts,
     new_calls: Arc<Semaphore>,
     flood: Mutex<Flood>,
+    line: Mutex<Line>,
+}
+
+impl Address {
+    /// For one look at one of its connections. However many it has, it has one say about the relay's line.
+    pub fn note(&self, look: Look, now: std::time::Instant) {
+        let verdict = self.line.lock().note(look, now);
+        verdict.and_then(|sum| self.shares.line.lock().note(sum, now));
+    }
 }
 
 impl quietmeter_budget::Source for Address {}
@@ -83,7 +94,8 @@ impl Shares {
     fn with(capacity: [usize; 3], new_calls: usize) -> Arc<Self> {
         let new_calls = new_calls.min(limits::REQUESTS);
         let (used, hoarded, addresses) = Default::default();
-        Arc::new(Self { capacity, used, new_calls, hoarded, addresses })
+        let line = Line::new(LAGGING_ADDRESSES, std::time::Instant::now()).into();
+        Arc::new(Self { capacity, used, new_calls, hoarded, addresses, line })
     }
 
     pub fn used(&self, resource: Resource) -> usize {
@@ -126,6 +138,7 @@ impl Shares {
                     held: Counts::default(),
                     new_calls,
                     flood: Mutex::default(),
+                    line: Line::new(1, std::time::Instant::now()).into(),
                 });
                 *known = Arc::downgrade(&address);
                 address
@@ -181,6 +194,17 @@ impl Caller {
                 && shares.hoarded.load(Relaxed) > shares.used(Resource::Requests) / 2
         };
         strain.is_swamped() && !is_bystander()
+    }
+
+    /// Whether a new call would only make the events of running ones later. Anyone can say that a request
+    /// `is_urgent`, so those get only a quarter more room.
+    pub fn is_line_full(&self, is_urgent: bool) -> bool {
+        let Address { shares, held, line, .. } = &*self.connection.address;
+        let admits = |line: &Mutex<Line>, open: usize| {
+            line.lock().admits(open - usize::from(is_urgent) * open / 5, std::time::Instant::now())
+        };
+        !admits(line, held[Resource::Requests as usize].load(Relaxed))
+            || !admits(&shares.line, shares.used(Resource::Requests))
     }
 
     pub fn take(&self, resource: Resource, amount: usize) -> Result<Held, Refusal> {

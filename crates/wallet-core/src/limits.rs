@@ -45,6 +45,8 @@ pub const CROSSING_MERGES: usize = 4;
 pub const POLL: Duration = Duration::from_millis(50);
 /// How long one spend is offered before the call moves to another lane, and so another shard.
 pub const SPEND_RETRY_TIME: Duration = Duration::from_secs(3);
+/// About the longest pause between two rounds of offers that servers shed.
+pub const LONGEST_RELIEF: Duration = Duration::from_secs(4);
 /// How long to wait for a spend to be settled once its answer is over or lost.
 pub const SETTLE_TIME: Duration = Duration::from_secs(30);
 /// How long a call's repeat is expected after a refusal that left its spend in doubt, or once its proxy

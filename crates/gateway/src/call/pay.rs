@@ -6,6 +6,7 @@ use quietmeter_protocol::{DecodeError, Element, Spend};
 use quietmeter_store_client::{ClaimOutcome, Claimed, Work};
 use tokio::time::Instant;
 
+use super::admit::Admitted;
 use super::quote::is_dearer;
 use super::verify::Offer;
 use super::{Purpose, Unfit, admit};
@@ -119,6 +120,12 @@ async fn claim(
     let work = quote.as_ref().map_or(Work::Call, |quote| work(quote, &spend));
     let quote = quote.map(|quote| Quote { price: quote.price_with(spend.lanes()), ..quote });
     let admitted = admit(gateway, &spend, purpose, &mut in_line).await;
+    if let Ok(Admitted { generation, .. }) = admitted
+        && gateway.refunds.era(generation)?.store.is_held_up(home, &claim.nullifier)
+    {
+        in_line = None;
+        Box::pin(gateway.refunds.await_home(generation, (&claim, home), holder)).await?;
+    }
     let in_line = in_line.filter(|_| admitted.is_ok());
     let is_in_line = in_line.is_some();
     let offer = |admitted| Offer { spend, admitted, digest, source, in_line };

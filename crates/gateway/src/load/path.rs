@@ -5,13 +5,9 @@
 
 use std::time::{Duration, Instant};
 
-use crate::limits::{PATH_LOOKS, PATH_MEMORY, QUEUED_TIME};
+use quietmeter_dial::Flight;
 
-pub struct Flight {
-    pub round_trip: Duration,
-    /// More is on its way than a peer would leave unacknowledged, so its delay is not in the round trip.
-    pub is_busy: bool,
-}
+use crate::limits::{PATH_LOOKS, PATH_MEMORY, QUEUED_TIME};
 
 pub struct Path {
     looked: Instant,
@@ -28,7 +24,7 @@ impl Path {
 
     pub fn is_queued(&mut self, now: Instant, look: impl FnOnce() -> Option<Flight>) -> bool {
         if now >= self.looked + PATH_LOOKS
-            && let Some(Flight { round_trip, is_busy }) = look()
+            && let Some(Flight { round_trip, is_busy, .. }) = look()
         {
             if now >= self.turned + PATH_MEMORY {
                 (self.shortest, self.turned) = ([round_trip, self.shortest[0]], now);
@@ -53,7 +49,7 @@ mod tests {
         let mut after = |time, millis, is_busy| {
             now += time;
             let round_trip = Duration::from_millis(millis);
-            path.is_queued(now, || Some(Flight { round_trip, is_busy }))
+            path.is_queued(now, || Some(Flight { round_trip, is_busy, ..Flight::default() }))
         };
         assert!(!after(PATH_LOOKS, 80, true) && !after(PATH_LOOKS, 99, true));
         assert!(!after(PATH_LOOKS, 120, false) && after(PATH_LOOKS, 120, true));

@@ -46,7 +46,7 @@ pub struct Source {
     /// The refusals of its wasted spends, while it is suspect.
     refusals: Rate,
     /// Room for those to wait. Each holds a stream, of which a relay has only so many for all its users.
-    held_refusals: Semaphore,
+    pub held_refusals: Semaphore,
     /// By how many its recent spends that paid nothing outnumber those that paid.
     waste: AtomicUsize,
 }

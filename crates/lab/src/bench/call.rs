@@ -30,6 +30,8 @@ const SILENCE: Duration = Duration::from_secs(20);
 const ROOT_WITHIN: Duration = Duration::from_secs(3);
 const ROOT_POLL: Duration = Duration::from_millis(50);
 const LONGEST_PAUSE: Duration = Duration::from_secs(8);
+/// For how long a lane rests after its home has failed. A lost one has closed by then.
+const SET_ASIDE: Duration = Duration::from_secs(15);
 const RAN_TWICE: &str = "one spend ran the backend twice";
 
 pub struct Call<'a> {
@@ -148,6 +150,10 @@ impl Call<'_> {
                 let cause = message.split_once(';').filter(|_| code == Code::Overloaded);
                 let cause = cause.map(|(cause, _)| format!(" ({cause})")).unwrap_or_default();
                 self.refused(&format!("refused: {code:?}{cause}"), told);
+                // As a wallet does (F17). Otherwise ever more calls would take the lanes of a lost home.
+                if code == Code::ShardUnavailable && self.lane.home() != Home::NONE {
+                    tokio::time::sleep(SET_ASIDE).await;
+                }
                 return Ok(());
             }
             Outcome::Outer(cause, told) => {

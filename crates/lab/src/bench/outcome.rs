@@ -4,7 +4,7 @@ use std::time::Instant;
 
 use anyhow::{Context, Result};
 use quietmeter_protocol::RefundTicket;
-use quietmeter_protocol::api::{Code, ErrorBody, GATEWAY_LOST};
+use quietmeter_protocol::api::{Code, ErrorBody, GATEWAY_LOST, asks_for_relief};
 
 use super::client::{Answered, Failure};
 use crate::caller::Reply;
@@ -25,6 +25,18 @@ pub enum Outcome {
 }
 
 impl Outcome {
+    pub fn asks_for_relief(&self) -> bool {
+        match self {
+            Self::Refused(code, _, message) => asks_for_relief(*code, message),
+            Self::Outer(cause, _) => {
+                let message =
+                    cause.strip_prefix("Overloaded (").and_then(|it| it.strip_suffix(')'));
+                message.is_some_and(|it| asks_for_relief(Code::Overloaded, it))
+            }
+            _ => false,
+        }
+    }
+
     /// Whether the request may still be in some queue.
     pub fn may_yet_arrive(&self) -> bool {
         match self {

@@ -8,11 +8,12 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use bytes::Bytes;
 use http::{HeaderValue, Request};
-use quietmeter_protocol::api::{Code, RESUME_HEADER, RESUME_PATH};
+use quietmeter_credit::TicketId;
+use quietmeter_protocol::api::{Code, RESUME_HEADER, RESUME_PATH, URGENT_HEADER};
 use quietmeter_protocol::{RESUME_TIME, Resume};
-use quietmeter_wallet_core::limits::{
-    LOOK_AGAIN, RESUME_PACE, RESUME_SPREAD, SETTLE_TIME, SPEND_RETRY_TIME,
-};
+use quietmeter_wallet_core::Millis;
+use quietmeter_wallet_core::delivery::{Delivery, Heard};
+use quietmeter_wallet_core::limits::{RESUME_PACE, RESUME_SPREAD};
 use tokio::time::sleep;
 
 use super::balancer::Aim;
@@ -32,21 +33,22 @@ impl Call<'_> {
         aim: &mut Aim,
         spend: &HeaderValue,
     ) -> Result<Outcome> {
-        let (began, mut is_unanswered) = (Instant::now(), false);
+        let (began, mut asked) = (Instant::now(), None);
+        let mut delivery = Delivery::new(TicketId::random_lane(0), rand::random(), 0);
         for tries in 1.. {
-            let pause = match outcome {
+            let now = began.elapsed().as_millis() as Millis;
+            outcome.asks_for_relief().then(|| delivery.shed());
+            match outcome {
                 Outcome::Cut(answered) => return self.resume(answered, aim).await,
                 _ if !outcome.is_passing() => break,
-                Outcome::Refused(code, ..) if code != Code::InProgress => RETRY_AFTER,
-                _ => (is_unanswered = true, LOOK_AGAIN).1,
-            };
-            // Two ways are tried in a row.
-            let pause = if tries % 2 == 0 { pause } else { Duration::ZERO };
-            if began.elapsed() + pause > if is_unanswered { SETTLE_TIME } else { SPEND_RETRY_TIME }
-            {
-                break;
+                Outcome::Refused(code, ..) if code != Code::InProgress => asked = Some(RETRY_AFTER),
+                _ => delivery.heard(Heard::Silence, now),
             }
-            sleep(pause).await;
+            // Two ways are tried in a row.
+            if tries % 2 == 0 {
+                let Some(pause) = delivery.pause(asked.take(), now) else { break };
+                sleep(pause).await;
+            }
             self.worker.note("offered again");
             *aim = self.another_way();
             outcome = self.send(*aim, spend, self.next_turn()).await?;
@@ -57,12 +59,14 @@ impl Call<'_> {
     /// Asks for the rest of an answer until it is whole, or is known to be lost.
     async fn resume(&self, mut answered: Answered, aim: &mut Aim) -> Result<Outcome> {
         sleep(RESUME_SPREAD.mul_f64(rand::random())).await;
-        let mut heard = Instant::now();
+        let (mut heard, mut tries) = (Instant::now(), 0..);
         while heard.elapsed() < RESUME_TIME {
             let Reply { body, gateway, .. } = &answered.reply;
             let resume =
                 Resume { offset: body.len() as u64, gateway: *gateway, ..self.next_turn() };
             let request = Request::post(RESUME_PATH).header(RESUME_HEADER, resume.to_header());
+            let request =
+                if tries.next() >= Some(2) { request.header(URGENT_HEADER, 1) } else { request };
             *aim = self.another_way();
             match self.exchange(*aim, request.body(Bytes::new())?).await? {
                 Outcome::Served(rest) | Outcome::Cut(rest) => {

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use http::Request;
 use quietmeter_deploy::{Bundle, Cluster, Node, NodeRole};
 use quietmeter_protocol::Sector;
-use quietmeter_protocol::api::{SEALED_PATH, SEALING_KEYS_PATH};
+use quietmeter_protocol::api::{SEALED_PATH, SEALING_KEYS_PATH, URGENT_HEADER};
 use quietmeter_seal::{ReplyReader, SealingKey};
 use rand::seq::IteratorRandom;
 use tokio::sync::watch;
@@ -49,6 +49,7 @@ pub struct Sealed {
     pub path: String,
     /// Asks for any gateway but the sector's own.
     pub is_detour: bool,
+    pub(super) is_urgent: bool,
     pub bytes: Vec<u8>,
     pub reader: ReplyReader,
 }
@@ -122,8 +123,9 @@ impl Relays {
         let (key, target) = (self.key.borrow().clone(), request.uri().to_string());
         let headers = request.headers().iter().map(|(name, it)| (name.as_str(), it.as_bytes()));
         let (bytes, reader) = key.seal(request.method().as_str(), &target, headers, request.body());
+        let is_urgent = request.headers().contains_key(URGENT_HEADER);
         let path = format!("{SEALED_PATH}/{:02}", sector.number());
-        Sealed { relay, key: key.number(), path, is_detour, bytes, reader }
+        Sealed { relay, key: key.number(), path, is_detour, is_urgent, bytes, reader }
     }
 }
 

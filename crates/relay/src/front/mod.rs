@@ -24,6 +24,7 @@ use tokio_util::task::TaskTracker;
 
 use crate::cache::Forgotten;
 use crate::gateways::Wish;
+use crate::line::Watched;
 use crate::link::Socket;
 use crate::refusal::{NO_STORE, Page, Refusal};
 use crate::shares::{Caller, Holder, Resource};
@@ -158,9 +159,9 @@ impl Session {
                 let accepting = TlsAcceptor::from(certificate()).accept(Records::new(socket));
                 let mut tls = Tls::new(accepting.await?);
                 tls.count_in(memory, 0);
-                Box::new(tls)
+                Box::new(Watched::new(tls, |it| it.tcp_mut(), self.caller.address()))
             }
-            None => Box::new(socket),
+            None => Box::new(Watched::new(socket, |it| it, self.caller.address())),
         };
         let mut unread = vec![0; HTTP2_START.len()];
         socket.read_exact(&mut unread).await?;
@@ -211,6 +212,8 @@ impl Session {
                 }
                 if self.caller.must_shed(&self.relay.strain) {
                     return Err(Refusal::NO_TIME);
+                } else if self.caller.is_line_full(option(api::URGENT_HEADER) == "1") {
+                    return Err(Refusal::NO_BANDWIDTH);
                 }
                 Ok(Errand::Carry(Wish { sector, is_detour: option(api::DETOUR_HEADER) == "1" }))
             }

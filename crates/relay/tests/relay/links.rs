@@ -168,7 +168,7 @@ async fn calls_do_not_pile_up_in_front_of_a_gateway_that_is_behind_with_its_read
         reply.await
     };
     line.send_replace(Line::Late);
-    soon(async { while !call().await.1.contains("has no gateway for this call") {} }).await;
+    soon(async { while !call().await.1.contains("gateways have no room") {} }).await;
     line.send_replace(Line::Clear);
     until("calls are taken again", async || call().await.0 == 200).await;
 }

@@ -48,13 +48,15 @@ pub struct Delivery {
     reach: Reach,
     /// Some offer got no word from a gateway, so a backend may have had the request.
     met_silence: bool,
+    /// A server has asked for relief.
+    was_shed: bool,
     /// When it was first offered, and later when it first went unanswered.
     since: Millis,
 }
 
 impl Delivery {
     pub fn new(ticket: TicketId, salt: Salt, now: Millis) -> Self {
-        Self { ticket, salt, reach: Reach::Proved, met_silence: false, since: now }
+        Self { ticket, salt, reach: Reach::Proved, met_silence: false, was_shed: false, since: now }
     }
 
     pub fn is_saved(&self) -> bool {
@@ -84,6 +86,11 @@ impl Delivery {
         self.reach = Reach::Unanswered;
     }
 
+    /// For a refusal that [asks for relief](quietmeter_protocol::api::asks_for_relief), sealed or not.
+    pub fn shed(&mut self) {
+        self.was_shed = true;
+    }
+
     /// Whether an offer so far may have been accepted.
     pub fn is_unanswered(&self) -> bool {
         self.reach == Reach::Unanswered
@@ -102,12 +109,20 @@ impl Delivery {
     /// The pause before all hops are tried again, or `None` to give up. A refusal may have `asked`
     /// for one.
     pub fn pause(&self, asked: Option<Duration>, now: Millis) -> Option<Duration> {
-        let pause = asked.unwrap_or(limits::LOOK_AGAIN);
+        let pause = asked.unwrap_or(limits::LOOK_AGAIN).max(self.relief(now));
         let goes_on = match self.is_unanswered() {
             true => now <= self.deadline(),
             false => elapsed(self.since, now) + pause <= limits::SPEND_RETRY_TIME,
         };
         goes_on.then_some(pause)
+    }
+
+    /// At a steady pace, the calls that wait would soon be most of an overloaded server's load. The salt
+    /// keeps those that were shed together from coming back together.
+    fn relief(&self, now: Millis) -> Duration {
+        let usual = (elapsed(self.since, now) / 2).min(limits::LONGEST_RELIEF);
+        let percent = 50 + (self.salt.wrapping_add(now) % 100) as u32;
+        usual * u32::from(self.was_shed && self.is_unanswered()) * percent / 100
     }
 
     /// How far it has got, as purses hear it.

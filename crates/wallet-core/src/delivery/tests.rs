@@ -130,3 +130,14 @@ fn after_an_unanswered_offer_at_a_home_only_a_models_call_is_paid_again() {
     assert_eq!(after_a_cancel(true, false), Move::Report(Verdict::Refunded));
     assert_eq!([after_a_cancel(true, true), after_a_cancel(false, false)], [Move::AnyTicket; 2]);
 }
+
+#[test]
+fn a_spend_that_is_shed_is_offered_less_and_less_often() {
+    let rounds = |is_shed: bool| {
+        let mut delivery = Delivery::new(TicketId::first(1, 1), 0, 0);
+        delivery.heard(Heard::Silence, 0);
+        is_shed.then(|| delivery.shed());
+        std::iter::successors(Some(0), |now| Some(after(*now, delivery.pause(None, *now)?))).count()
+    };
+    assert!(rounds(false) > 60 && rounds(true) < 20, "{}", rounds(true));
+}

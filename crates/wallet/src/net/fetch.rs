@@ -12,7 +12,7 @@ use http::{Request, Response};
 use hyper::body::Frame;
 use js_sys::{Array, Uint8Array};
 use parking_lot::Mutex;
-use quietmeter_protocol::api::{DETOUR_HEADER, SEALING_KEYS_PATH};
+use quietmeter_protocol::api::{DETOUR_HEADER, SEALING_KEYS_PATH, URGENT_HEADER};
 use quietmeter_protocol::news;
 use quietmeter_wallet_core::address::Address;
 use quietmeter_wallet_core::error::Result;
@@ -27,7 +27,8 @@ use crate::limits;
 use crate::platform::run::awaited;
 use crate::platform::{Instant, host};
 
-const IN_THE_QUERY: [(&str, &str); 2] = [(DETOUR_HEADER, "detour"), (news::HEADER, "have")];
+const IN_THE_QUERY: [(&str, &str); 3] =
+    [(DETOUR_HEADER, "detour"), (URGENT_HEADER, "urgent"), (news::HEADER, "have")];
 
 /// A relay that has sent something so lately counts as connected.
 const LIVE_TIME: Duration = Duration::from_millis(250);

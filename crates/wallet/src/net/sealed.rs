@@ -9,6 +9,7 @@ use hyper::body::Frame;
 use quietmeter_protocol::Sector;
 use quietmeter_protocol::api::{
     Code, DETOUR_HEADER, GATEWAY_LOST, SEALED_PATH, SEALED_REPLY_TYPE, SEALED_REQUEST_TYPE,
+    URGENT_HEADER, asks_for_relief,
 };
 use quietmeter_seal::{Field, Part, ReplyReader, SealingKey};
 use rand::seq::IteratorRandom;
@@ -36,6 +37,12 @@ impl From<String> for Unanswered {
 
 const NO_KEY: &str = "it says that no gateway has the sealing key";
 const UNSEALED: &str = "in place of a sealed reply";
+const OVERLOADED: &str = "it is overloaded";
+
+/// Whether the relay's word for a request that failed for this `cause` asks for relief.
+pub(crate) fn was_shed(cause: &str) -> bool {
+    cause.starts_with(OVERLOADED)
+}
 
 /// Whether a request that failed for this `cause` is said to have been turned away unopened.
 pub(crate) fn was_turned_away(cause: &str) -> bool {
@@ -55,7 +62,7 @@ pub(crate) fn seal(
 ) -> (Request<Bytes>, ReplyReader) {
     let (mut head, body) = inner.into_parts();
     head.headers.remove(CONNECTION);
-    let detour = head.headers.remove(DETOUR_HEADER);
+    let hints = [DETOUR_HEADER, URGENT_HEADER].map(|name| Some((name, head.headers.remove(name)?)));
     let mut headers: Vec<_> =
         head.headers.iter().map(|(name, value)| (name.as_str(), value.as_bytes())).collect();
     headers.sort();
@@ -65,8 +72,8 @@ pub(crate) fn seal(
     let mut outer = Request::post(format!("{SEALED_PATH}/{sector:02}"))
         .header(CONTENT_TYPE, SEALED_REQUEST_TYPE)
         .header("incremental", "?1");
-    if let Some(detour) = detour {
-        outer = outer.header(DETOUR_HEADER, detour);
+    for (name, value) in hints.into_iter().flatten() {
+        outer = outer.header(name, value);
     }
     (outer.body(sealed.into()).expect("its parts are valid"), reader)
 }
@@ -87,6 +94,9 @@ pub(crate) async fn open(
             (true, _) => NO_KEY.into(),
             (false, status) if may_have_passed => {
                 format!("it answered {status} {UNSEALED}, and may have passed the request on")
+            }
+            (false, status) if refusal.is_some_and(|it| asks_for_relief(it.code, &it.message)) => {
+                format!("{OVERLOADED}: it answered {status} {UNSEALED}")
             }
             (false, status) => format!("it answered {status} {UNSEALED}"),
         };

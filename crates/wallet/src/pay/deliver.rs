@@ -7,7 +7,7 @@ use std::time::Duration;
 use http::{HeaderValue, Response, StatusCode};
 use parking_lot::Mutex;
 use quietmeter_protocol::api::{
-    ANSWER_HEADER, Code, DETOUR_HEADER, ErrorDetail, PAGES_PATH, SLIPS_PATH,
+    ANSWER_HEADER, Code, DETOUR_HEADER, ErrorDetail, PAGES_PATH, SLIPS_PATH, asks_for_relief,
 };
 use quietmeter_protocol::{Money, RefundTicket, Resume, Spend, quoted};
 use quietmeter_wallet_core::delivery::{Delivery, Heard};
@@ -28,7 +28,7 @@ use crate::net::gateways::{
     Channel, Found, lift_ticket, refusal_in, retry_after, stranger, ticket_in,
 };
 use crate::net::round::{Miss, persist};
-use crate::net::sealed::Authentic;
+use crate::net::sealed::{Authentic, was_shed};
 use crate::net::way::Hop;
 use crate::wallet::Wallet;
 
@@ -279,6 +279,7 @@ impl Courier<'_> {
                 return Err(Error::Refused(detail));
             }
             Ok(Said::Refusal(detail, asked)) => {
+                asks_for_relief(detail.code, &detail.message).then(|| self.delivery.lock().shed());
                 // A new root is at most moments away, whatever the gateway rounds that to.
                 let is_early = detail.code == Code::RootUnknown;
                 let pause = if is_early { limits::DEPOSIT_MOMENT } else { asked };
@@ -362,6 +363,7 @@ impl Courier<'_> {
         let cause = match said {
             Some(Ok(said)) => return Ok(said),
             Some(Err(cause)) => {
+                was_shed(&cause).then(|| self.delivery.lock().shed());
                 self.pursuit.unanswered().await;
                 cause
             }

@@ -2,16 +2,21 @@
 //! that a ticket is unspent.
 
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use quietmeter_protocol::api::Code;
+use quietmeter_protocol::api::{Code, HOME_SILENT};
 use quietmeter_protocol::{Claim, Epoch, Generation, Home, Nullifier, RefundReply};
 use quietmeter_store_client::AtHome;
+use tokio::time::{Instant, timeout_at};
 
 use super::Refunds;
 use crate::exchange::Refusal;
 use crate::load::holder::Holder;
+
+/// How long a spend waits for a home that is known to be silent, as it would for one that is not known to be.
+const SILENT_HOME_TIME: Duration = Duration::from_secs(2);
 
 impl Refunds {
     /// Answers a caller's look-up. If that names no `home`, the ticket may have any.
@@ -55,6 +60,30 @@ impl Refunds {
             Ok(true) => self.unless_spent(claim, refusal, holder).await,
             Err(unknown) => unknown,
         }
+    }
+
+    /// H7: spares the verifier a spend that its home cannot take. All who wait for a lost home come back
+    /// until it has closed, so each is kept for a while, which paces even those that never pause.
+    pub async fn await_home(
+        &self,
+        generation: Generation,
+        (claim, home): (&Claim, Home),
+        holder: &Holder,
+    ) -> Result<(), Refusal> {
+        let (store, until) = (&self.era(generation)?.store, Instant::now() + SILENT_HOME_TIME);
+        let epochs = claim.epoch.saturating_sub(1)..=claim.epoch.saturating_add(1);
+        match self.find(Some(generation), claim.nullifier, epochs, holder).await {
+            Ok(Some(found)) => return Err(Refusal::already_spent(found.refund_ticket)),
+            Err(running) if running.code == Code::InProgress => return Err(running),
+            _ => {}
+        }
+        let (mut news, place) = (store.silent_homes(), holder.source().held_refusals.try_acquire());
+        while store.is_held_up(home, &claim.nullifier) {
+            if place.is_err() || !matches!(timeout_at(until, news.changed()).await, Ok(Ok(()))) {
+                return Err(Refusal::new(Code::ShardUnavailable, HOME_SILENT));
+            }
+        }
+        Ok(())
     }
 
     /// It fails if the ticket's call runs on its home's grant, or may do.
