@@ -31,6 +31,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [After a restore, a cache served the lost tree](cache-keeps-lost-tiles.md)
 - [A full refund was read as "did not run"](call-run-again.md)
 - [Calls that reserved 15% of the balance locked all of it](calls-lock-the-whole-balance.md)
+- [Accepted calls waited ten seconds for a backend that was idle](calls-queue-for-a-backends-ping.md)
 - [`balance --catch-up` said that a wallet was from a backup when it was not](catch-up-blames-a-backup.md)
 - [A wallet that had ever withdrawn could not catch up while the ledger was down](catch-up-needs-ledger.md)
 - [Chaos stalled healthy links on a busy machine](chaos-cut-stalls-bystanders.md)
@@ -57,6 +58,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [Cheap calls starved a dear one](dear-call-starves.md)
 - [A backend's death before its trailer cost the maximum](death-before-trailer.md)
 - [`deposit` said "nothing changed" of what it had just done](deposit-says-nothing-changed.md)
+- [A wallet that had gone direct signed spends for closed homes](direct-wallet-signs-for-closed-home.md)
 - [A ledger disk from before a restore never caught up, and blamed the sound nodes](disk-from-before-restore-blames-others.md)
 - [With 1.4 s between all regions, no deposit is funded](distant-regions-have-no-ledger.md)
 - [A double click paid for an answer and stopped it](double-click-stops-paid-answer.md)
@@ -121,6 +123,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A large request aborted a gateway that could start no thread](large-request-needs-a-thread.md)
 - [A ledger node on a narrow link never got a large entry](large-request-strands-ledger-node.md)
 - [The last offer in an outage had no wait of its own](last-offer-in-an-outage.md)
+- [An audit was 56 calls above the load's tickets](late-calls-outrun-the-loads-count.md)
 - [A call that a busy HTTP/2 backend turned away unread was reported as run](late-goaway-fails-call.md)
 - [A relay that was 2 s behind threw away paid answers](late-relay-loses-calls.md)
 - [A late void destroyed a good voucher](late-void-destroys-voucher.md)
@@ -139,6 +142,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [An app that paused for five minutes lost the end of a paid answer](long-pause-loses-answers-end.md)
 - [A long recording held up the app's ping](long-recording-loses-response.md)
 - [A look-up said `not_spent` of a call that was running at its home](look-up-denies-call-that-ran.md)
+- [A lost region crowded out the other regions' calls](lost-region-crowds-out-the-others.md)
 - [When a region lost power, refunds took over 10 s](lost-region-delays-refund.md)
 - [A job that redirects was paid for again after its result was lost](lost-result-pays-redirected-job-twice.md)
 - [A lost subscription dropped the paid calls on its socket](lost-subscription-drops-calls.md)
@@ -186,6 +190,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [An outage of over 30 s lost a paid Realtime response or MCP result](outage-loses-realtime-response.md)
 - [In an outage, calls took minutes to fail](outage-queues-calls.md)
 - [New changes hid the ones that a ledger had lost](outnumbered-change-goes-unnoticed.md)
+- [An overloaded gateway served too little, late, and stayed slow afterwards](overloaded-gateway-serves-too-little.md)
 - [A stalled upload ignored its signal](package-ignores-abort-during-upload.md)
 - [The package did not follow redirects](package-ignores-redirects.md)
 - [A failed write ended every answer of the package](package-loses-answer-to-full-disk.md)
@@ -239,6 +244,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A refused second step hid a paid job's redirect](refused-step-hides-paid-redirect.md)
 - [A relay whose gateways were cut off from the ledger showed no new deposit](relay-keeps-stale-heads.md)
 - [A stall between relay and gateway lost paid answers](relay-stall-loses-paid-answers.md)
+- [A relay with a full line went on taking chat](relay-with-full-line-takes-all-chat.md)
 - [Relayed calls used up a gateway's descriptors](relayed-calls-use-up-descriptors.md)
 - [A ping did not say which call it was about](relayed-free-call-hangs-behind-balancer.md)
 - [`renew` failed beside a healthy call](renew-fails-beside-running-call.md)
@@ -356,6 +362,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [Stalled TLS callers, and a large tree, took a gateway past its memory](tls-outgrows-its-count.md)
 - [A transcription model had the wrong rates](transcribers-rates.md)
 - [Two copies sent to one gate](two-copies-one-gate.md). Not wholly fixed
+- [Two dead nodes closed each new home of their region](two-dead-nodes-close-each-new-home.md)
 - [Two store nodes on outdated disks let spends run twice](two-old-disks-run-twice.md)
 - [A maintenance page cost a whole batch](unanswered-calls-charged.md)
 - [Undoing a restore node by node discarded the true ledger](undone-restore-discards-the-ledger.md)
@@ -363,6 +370,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A copy destroyed the money in a merge that 0.3.0 made](unmarked-merge-lost.md). Not wholly fixed
 - [A snapshot withdrew again when nobody said whom its payout had paid](unnamed-redemption-withdraws-again.md)
 - [A client that did not number its tries paid twice for a cut reply](unnumbered-retry-pays-twice.md)
+- [A home that no gateway could reach stayed open](unreachable-home-stays-open.md)
 - [An unread answer kept its lane](unread-answer-blocks-wallet.md)
 - [A body that the backend left unread failed the next caller's call](unread-post-fails-next-call.md)
 - [Three replies that said too little were billed wrongly](unreported-realtime-and-mcp-work.md)
