@@ -6,12 +6,15 @@ The manual admitted it, and a model wrote `meter-guesses-success-wrongly`.
 
 **Cause.** A reply that could be either was delivered as a success and billed as a failure. Any long text was taken for a finished job. And failure was sought as a part of any word, so `error_rate` or "a busy day" made a job free.
 
-**Fix.** Short JSON that is neither an answer in a known place nor a notice is withheld, so its bill and its delivery agree. Text with no report costs what the route declares. The searches for parts of words are gone: names and states must equal one on a closed list.
+**Fix.** Short JSON that is neither an answer in a known place nor a notice is withheld, so its bill and its delivery agree. Text with no report costs what the route declares.
 
-**Tests.** `a_reply_in_no_known_shape_is_either_charged_or_withheld` and `a_log_with_no_report_costs_what_its_route_declares_and_no_word_in_a_result_makes_it_free`.
+**Tests.** `a_reply_in_no_known_shape_is_either_charged_or_withheld` and `a_log_with_no_report_costs_what_its_route_declares`.
 
 **What failed.** The first version had no list of failures for models. All that was no known answer was withheld, and a stream's unknown events waited for an answer or a count to vouch for them.
 Nine tests failed, most for something that 0.4.0 does: embeddings as raw bytes, streams of bare text, a notice's words reaching the app, and no byte of a stream being lost.
 
-**Still open.** So up to 1 KiB of plain text, or a stream of one or two short events in no known shape, is still delivered for the base fee. That loss is the provider's, who can report usage.
+The second had names and states equal one on a closed list. A tester, a model, found five common failures that then cost `max_units`, such as `execution_error` (`failure-in-two-words-costs-full-price`).
+That moved the error from the provider to the caller, so it was undone, and `no_word_in_a_result_makes_a_job_free` is expected to fail.
+
+**Still open.** Up to 1 KiB of plain text, or a stream of one or two short events in no known shape, is still delivered for the base fee. That loss is the provider's, who can report usage.
 `nor_is_a_stream_of_one_event_in_no_known_shape_given_away` is expected to fail. An error inside a job's 200 is still known by its form.

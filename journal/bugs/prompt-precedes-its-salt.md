@@ -19,3 +19,6 @@ The server's echo is kept from the app, which could take it for the answer to it
 The first two change what every app with tools is answered, so they need measuring on a real model. None could be fetched: the hub's client failed on its timeout's setting.
 
 **Cost.** One more event to each Realtime server. Audio waits up to 10 s for a server that never shows its settings.
+
+**What a tester, a model, then broke.** An app's instructions that overtook `session.created` were overwritten by the server's (`gateway-overwrites-apps-instructions`). The gateway now sends none in that case.
+The echo was known by its order, so an app could lose its own (`app-gets-answer-to-gateways-settings`). It is now known by its instructions.

@@ -6,6 +6,8 @@ A tester, a model, found it. Script: `slow-app-loses-funded-subscription`.
 
 **Cause.** The gateway's ask lies among the notifications, which the wallet read only as fast as its app.
 
-**Fix.** A session reads up to 16 MiB ahead of its app, and passes all of that on before its close.
+**Fix.** While its app is behind, the wallet says so every 5 s with an empty piece. The session then waits up to ten minutes for its instalment.
 
-**Cost.** An app that leaves while it is so far behind has paid for what it did not read. One that is further behind for 30 s is still closed.
+**What failed.** The first fix read up to 16 MiB ahead of the app, and paid what it found there. A tester, a model, then stopped the proxy: 12,000 logs were charged and 2,869 arrived (`read-ahead-is-charged-and-lost-at-stop`). That was worse than the bug.
+
+**Cost.** A caller can keep a session idle and unpaid for ten minutes, where it had 30 s.

@@ -10,3 +10,11 @@ The model that fixed sockets found them by reading.
 
 Both estimates err in the caller's favour. Turning a clear into a commit would give a true report, but would put the audio into the conversation.
 An empty stream stays charged, since that is how a server ends a cancelled call. So does a 202 with text or JSON, which servers send when they accept one.
+
+A tester, a model, broke the first form of all three.
+
+| Script | What was missing |
+|---|---|
+| `clear-bills-transcription-twice` | An item that was not in the buffer is reported after all. Its estimate now comes off that |
+| `servers-own-prompt-is-billed-as-audio` | A server adds text of its own. The audio that has passed is now a second bound |
+| `keep-alive-makes-resumed-tool-free` | A stream with an event's id promises its result, whatever else it says |

@@ -172,6 +172,11 @@ impl SessionLine {
         Self { line: line(salt), has_instructions: false }
     }
 
+    /// Whether the server's last word was that the session's instructions have the line.
+    pub fn is_in_instructions(&self) -> bool {
+        self.has_instructions
+    }
+
     /// What the server gets for a valid `event`.
     pub fn put_into(&self, event: &[u8]) -> Result<Vec<u8>, QuoteError> {
         Ok(Places::of_an_event(event, self.has_instructions)?.fill(event.into(), &self.line))

@@ -192,7 +192,11 @@ impl CallMeter {
                 (LINE, Value::Scalar(line)) => is_page(line) || (*is_stream && is_text(line)),
                 _ => *is_stream && at.is_empty(),
             };
-            *has_a_message |= matches!(inside, b"/jsonrpc" | b"/method");
+            // An event's id is how a server says that the result can be fetched later.
+            *has_a_message |= matches!(
+                (inside, value),
+                (b"/jsonrpc" | b"/method", _) | (LINE, Value::Scalar([b'i', b'd', b':', ..]))
+            );
             if inside.is_empty() {
                 // What began before and had no member of an answer was a list, or is of no concern.
                 answers.pop_if(|it| !it.is_one());

@@ -20,24 +20,18 @@ pub(crate) fn is_of_an_error(key: &[u8]) -> bool {
     is_among(KEYS, key) || key.get(..3).is_some_and(|it| it.eq_ignore_ascii_case(b"err"))
 }
 
-/// Whether a member of this name holds an error, unless it is empty.
-pub(crate) fn holds_an_error(key: &[u8]) -> bool {
-    is_among(
-        "errmsg error error_code error_message error_msg errorCode errorMessage errors exception",
-        key,
-    )
-}
-
-/// Whether a state, or the last step of an event's name, is that of a failure.
-pub(crate) fn is_a_failure(name: &[u8]) -> bool {
-    const STATES: &str = "aborted canceled cancelled crashed error errored failed failure rejected timed_out timeout";
-    name.rsplit(|byte| *byte == b'.').next().is_some_and(|it| is_among(STATES, it))
+/// Whether a name, a state or a line of a log speaks of a failure.
+pub(crate) fn sounds_bad(text: &[u8]) -> bool {
+    const WORDS: &str = "abort busy cancel crash error exception fail overload reject timeout";
+    let has =
+        |word: &str| text.windows(word.len()).any(|it| it.eq_ignore_ascii_case(word.as_bytes()));
+    WORDS.split(' ').any(has)
 }
 
 /// Whether a member with this value, less its quotes, gives a failure as the state of the work.
 pub(crate) fn is_bad_state(key: &[u8], value: &[u8]) -> bool {
     let is_state = is_among("code event object state status status_code statusCode type", key);
-    (is_state && (is_a_failure(value) || matches!(count(value), Some(400..600))))
+    (is_state && (sounds_bad(value) || matches!(count(value), Some(400..600))))
         || (is_among("ok success", key) && value == b"false")
 }
 

@@ -1,7 +1,7 @@
 //! Follows what the reply to a job that is sold by the unit says of how the job went.
 
 use crate::echo::{Echo, Shown, is_of_the_request};
-use crate::notice::{NOTICE_BYTES, holds_an_error, is_a_failure, is_bad_state, is_of_an_error};
+use crate::notice::{NOTICE_BYTES, is_bad_state, is_of_an_error, sounds_bad};
 
 /// A number, a date or an id that begins with a digit is no longer than this.
 const FIGURE_BYTES: usize = 40;
@@ -16,7 +16,7 @@ pub(crate) struct Outcome {
     /// Before that event: the bytes of text and lists, which unlike figures of progress are work.
     work: usize,
     request: Shown,
-    /// It has an error or a failed state, anywhere. That is too little to give a fixed job away.
+    /// Something, anywhere, may mean a failure. That is too little to give a fixed job away.
     pub is_in_doubt: bool,
     /// It has lines that only an event stream has.
     pub has_events: bool,
@@ -71,7 +71,7 @@ impl Outcome {
             return;
         };
         self.has_events = true;
-        self.is_in_doubt |= text.split(|byte| *byte == b':').next().is_some_and(is_a_failure);
+        self.is_in_doubt |= sounds_bad(text);
         if name.is_some() {
             self.event.is_error |= names_an_error(text);
             self.event.is_ping = text == b"ping";
@@ -119,8 +119,7 @@ impl Outcome {
         self.is_in_doubt |= says_something && is_trouble;
         // The items of long lists are too many to search for words.
         if !is_item {
-            self.is_in_doubt |=
-                is_bad_state(last, text) || (says_something && holds_an_error(last));
+            self.is_in_doubt |= is_bad_state(last, text) || (says_something && sounds_bad(last));
         }
     }
 

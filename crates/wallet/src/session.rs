@@ -3,6 +3,7 @@
 //! Its opening and each instalment are ordinary calls, so caps, consent to prices and recovery apply to them.
 
 use std::collections::VecDeque;
+use std::convert::Infallible;
 use std::ops::ControlFlow;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -18,7 +19,7 @@ use quietmeter_meter::socket::{
 };
 use quietmeter_protocol::FORWARDED_HEADERS;
 use quietmeter_wallet_core::error::{Error, Result};
-use tokio::sync::{Semaphore, SemaphorePermit, mpsc};
+use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
 use crate::pay::free;
@@ -29,10 +30,6 @@ use crate::{Answer, Request, Wallet};
 const SEND_PERIOD: Duration = Duration::from_millis(50);
 /// Messages that wait in either direction before their sender is held up.
 const WAITING: usize = 64;
-/// What is read ahead of a slow app, since the gateway's ask for an instalment lies among its messages.
-const UNREAD_BYTES: usize = 16 << 20;
-/// What each message counts as, beyond its own bytes.
-const MESSAGE_BYTES: usize = 128;
 /// The WebSocket's code for an end that is a failure.
 const FAILED: u16 = 1011;
 /// And for one for want of an instalment, as a gateway writes it.
@@ -106,23 +103,17 @@ impl Wallet {
                 failure: None,
                 newest: None,
             };
-            let room = Semaphore::new(UNREAD_BYTES);
-            let (unread, mut next_unread) = mpsc::unbounded_channel();
             let run = async {
-                let mut events = events;
                 tokio::select! {
-                    end = payer.follow(&mut events, (&room, unread), &stuck) => end,
+                    end = payer.follow(&mut events, &heard, &stuck) => end,
+                    never = excuse(&wallet, &address, &heard) => match never {},
                     end = carry(&wallet, &address, to_send, &stuck) => end.map(|()| None),
                     () = heard.closed() => Ok(None),
                 }
             };
             let bug = || Err(Error::Interrupted("the session has met a bug".into()));
-            let pass_on = async {
-                while let Some((message, _held)) = next_unread.recv().await {
-                    _ = heard.send(Heard::Message(message)).await;
-                }
-            };
-            let end = tokio::join!(confined_task(run), pass_on).0.unwrap_or_else(bug);
+            let end = confined_task(run).await.unwrap_or_else(bug);
+            drop(events);
             let failed = |cause| Some(Heard::Closed(FAILED, wallet.explain(&cause)));
             if let Some(end) = end.unwrap_or_else(failed) {
                 _ = heard.send(end).await;
@@ -177,10 +168,10 @@ struct Payer<'a> {
 
 impl Payer<'_> {
     /// Passes the server's messages on, and pays what the gateway asks for, until the session ends.
-    async fn follow<'r>(
+    async fn follow(
         &mut self,
         events: &mut Events,
-        (room, unread): (&'r Semaphore, mpsc::UnboundedSender<(Bytes, SemaphorePermit<'r>)>),
+        heard: &mpsc::Sender<Heard>,
         stuck: &Stuck,
     ) -> Result<Option<Heard>> {
         let mut is_silent = false;
@@ -193,11 +184,7 @@ impl Payer<'_> {
             match &name[..] {
                 // Two signs of life in a row: all that was running has arrived.
                 b"" if data.is_empty() && was_silent => stuck.lock().take().map_or(Ok(()), Err)?,
-                b"" if !data.is_empty() => {
-                    let held =
-                        room.acquire_many((data.len() + MESSAGE_BYTES).min(UNREAD_BYTES) as u32);
-                    _ = unread.send((data, held.await.expect("it is never closed")));
-                }
+                b"" if !data.is_empty() => _ = heard.send(Heard::Message(data)).await,
                 // One that has been settled may still be waiting for its ticket.
                 b"pay" if self.open.len() < 2 * OPEN_INSTALMENTS => self.pay(data),
                 b"close" => {
@@ -243,6 +230,18 @@ impl Payer<'_> {
             _ = answer.receipt().await;
             Ok(())
         });
+    }
+}
+
+/// Sends an empty piece now and then while the app is behind, since an ask for an instalment may lie among what it
+/// has yet to read. Paying ahead of the app would buy what it may never get.
+async fn excuse(wallet: &Wallet, address: &[u8], heard: &mpsc::Sender<Heard>) -> Infallible {
+    let request = Request::post(SEND_PATH, [address, b" 0\n"].concat());
+    loop {
+        sleep(TOP_UP_TIME / 6).await;
+        if let (Ok(request), 0) = (&request, heard.capacity()) {
+            _ = Box::pin(free::call(wallet, &request.0)).await;
+        }
     }
 }
 

@@ -13,8 +13,10 @@ use crate::exchange::Request;
 use crate::http::RequestHead;
 use crate::upstream::{Name, Opened, Pool, Pools, Tag, Tagging, Tags, Wanted};
 
-/// The keys of one request under which tagged numbers are looked for.
-const NUMBERED_KEYS: usize = 16;
+/// A caller's own long numbers end the search for tagged ones: under a key after so many of its members, and
+/// anywhere after so many keys.
+const OWN_MEMBERS: u8 = 4;
+const OWN_KEYS: usize = 64;
 
 /// What a request's ids say.
 #[derive(Default)]
@@ -47,18 +49,23 @@ fn take_off(text: &mut Vec<u8>, found: Vec<Opened>) {
 }
 
 /// The values of `body` that may be ids. A number has room for only a weak check, which some of a caller's own
-/// would pass. So the long numbers under one key count only if all of them do.
+/// would pass. So the long numbers of one member count only if all of them do.
 fn values(tags: &Tags, servers: &[Name], ids: &Ids, body: &[u8]) -> Vec<(Range<usize>, Need)> {
-    let (mut by_key, mut own) = (BTreeMap::new(), BTreeSet::new());
+    let (mut misses, mut own) = (BTreeMap::new(), BTreeSet::new());
+    // By the place of its key: the numbers of a member that have passed, until one fails.
+    let mut members = BTreeMap::new();
     let mut values = ids.in_body(body, ids.are_listed() || Tags::may_be_in(body), |key, place| {
         if !Tags::may_be_a_number(&body[place.clone()]) {
             return Tags::may_be_in(&body[place]);
-        } else if by_key.len() == NUMBERED_KEYS && !by_key.contains_key(key) {
+        } else if misses.len() == OWN_KEYS || misses.get(key) == Some(&OWN_MEMBERS) {
             return false;
         }
-        let passed: &mut Option<Vec<_>> = by_key.entry(key).or_insert(Some(Vec::new()));
-        let fails = |_: &mut _| tags.open_value(body, place.clone(), servers).is_none();
-        own.extend(passed.take_if(fails).into_iter().flatten());
+        let passed = members.entry(key.as_ptr().addr()).or_insert(Some(Vec::new()));
+        let fails = |_: &mut Vec<usize>| tags.open_value(body, place.clone(), servers).is_none();
+        if let Some(earlier) = passed.take_if(fails) {
+            own.extend(earlier);
+            *misses.entry(key).or_insert(0) += 1;
+        }
         passed.as_mut().map(|it| it.push(place.start)).is_some()
     });
     values.retain(|(place, _)| !own.contains(&place.start));

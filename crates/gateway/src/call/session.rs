@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::forward::{Forward, UNBUFFERED, Unsent};
 use super::settle::Payment;
 use crate::exchange::{Caller, Ending, Refusal, ReplyHead, Trailers};
-use crate::http::header;
+use crate::http::{Fault, header};
 use crate::load::holder::Memory;
 use crate::rows::FirstLink;
 use crate::sockets::{Address, LEFT, NO_ROOM, STOPPING, Session, UNREACHED};
@@ -92,9 +92,8 @@ impl<C: Caller> Forward<'_, C> {
                 let mut sending = Box::pin(self.caller.send(&out));
                 // A caller that held this up for long could keep its instalments from being charged.
                 let Ok(sent) = timeout(TOP_UP_TIME, &mut sending).await else {
-                    let (sent, (rest, _memory)) =
-                        tokio::join!(sending, finish_unheard(session, self.holder.memory()));
-                    if sent.is_ok() {
+                    let unheard = finish_unheard(session, sending, self.holder.memory());
+                    if let Some((rest, _memory)) = unheard.await {
                         self.caller.end(&rest, Trailers::default()).await;
                     }
                     return;
@@ -128,22 +127,37 @@ impl<C: Caller> Forward<'_, C> {
     }
 }
 
-/// Finishes and settles a session whose caller is taking nothing. Returns the rest of its events, with their memory.
-async fn finish_unheard(mut session: Session, mut memory: Memory) -> (Vec<u8>, Memory) {
+/// Finishes and settles a session whose caller is holding up `sending`. Returns the rest of its events and their
+/// memory once that has ended, unless the caller has left.
+async fn finish_unheard(
+    mut session: Session,
+    mut sending: impl Future<Output = Result<(), Fault>> + Unpin,
+    mut memory: Memory,
+) -> Option<(Vec<u8>, Memory)> {
     session.finish(UNREACHED);
-    let mut has_room = true;
+    let (mut has_room, mut is_sent) = (true, None);
     while !(session.act(), session.has_finished()).1 {
         if has_room && !memory.grow_to(session.memory()).await {
             has_room = false;
             session.finish(NO_ROOM);
             continue;
         }
-        session.wait().await;
+        tokio::select! {
+            sent = &mut sending, if is_sent.is_none() => {
+                is_sent = Some(sent.is_ok());
+                sent.unwrap_or_else(|_| session.finish(LEFT));
+            }
+            () = session.wait() => {}
+        }
     }
     let mut rest = std::mem::take(&mut session.out);
     memory.set(rest.capacity());
     rest.extend(session.close().await.bytes());
-    (rest, memory)
+    let is_sent = match is_sent {
+        Some(known) => known,
+        None => sending.await.is_ok(),
+    };
+    is_sent.then_some((rest, memory))
 }
 
 /// Resolves once a reply has had no link for half a minute. One with no end of its own must then find one,

@@ -9,6 +9,7 @@ use std::time::Duration;
 use quietmeter_meter::PriceTable;
 use quietmeter_meter::limits::{ASKED_FINISH_TIME, TOP_UP_TIME};
 use quietmeter_meter::socket::{FINISH, Heard, Passage, SocketMeter, Terms};
+use quietmeter_protocol::STALL_TIME;
 use tokio::sync::watch;
 use tokio::time::{Instant, Interval, MissedTickBehavior, interval};
 use tokio_tungstenite::tungstenite::Message;
@@ -229,6 +230,11 @@ impl Session {
             Letter::Send(OUTDATED, _) => {
                 self.meter.cover.outdate();
                 self.patience = CROSSING_TIME;
+            }
+            Letter::Send(_, piece) if piece.is_empty() && self.lent > 0 => {
+                let waited = self.short_since.map_or(Duration::ZERO, |it| it.elapsed());
+                self.patience = (waited + TOP_UP_TIME).clamp(self.patience, STALL_TIME);
+                _ = answer.send(self.inbox.take(0, &[]));
             }
             Letter::Send(_, piece) if self.meter.is_a_subscription() => {
                 if piece.strip_suffix(b"\n") == Some(FINISH) {

@@ -1,5 +1,6 @@
 //! OpenAI's Realtime API: which of an app's events may pass, and what the server's events begin, end and cost.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use quietmeter_protocol::Money;
@@ -7,7 +8,7 @@ use serde_json::json;
 
 use super::running::{Running, Work};
 use super::scribes::Scribes;
-use super::usage::{MostText, of_words, usage};
+use super::usage::{Most, of_words, usage};
 use super::{Heard, Passage, Terms};
 use crate::json::Object;
 use crate::rates::Schedule;
@@ -38,6 +39,9 @@ const MODALITIES: [&str; 2] = ["output_modalities", "modalities"];
 
 /// What a server may put around a prompt's texts.
 const TEMPLATE_TOKENS: u64 = 64;
+/// Of base64, in the format that takes the most: 100 ms of what a model hears, and 50 ms of what it says.
+const BYTES_IN_A_HEARD_TOKEN: u64 = 6400;
+const BYTES_IN_A_SPOKEN_TOKEN: u64 = 3200;
 /// The `event_id` of the gateway's own settings.
 const SET_UP: &str = "event_quietmeter_set_up";
 
@@ -45,18 +49,24 @@ pub(super) struct Realtime {
     pub running: Running,
     pub scribes: Scribes,
     line: SessionLine,
-    /// The server has shown the session's settings, and has yet to answer the gateway's own.
+    /// The server has shown the session's settings.
     pub is_set_up: bool,
-    awaits_echo: bool,
+    /// Whether any event of the app's has passed, and any instructions for the session.
+    has_sent: bool,
+    has_instructed: bool,
+    /// The server's own instructions, until it shows them behind the line.
+    awaited_echo: Option<String>,
+    /// Nothing has come since the gateway's settings, which were the first event that the server got.
+    is_echo_next: bool,
+    /// What cleared items have cost. One that was not in the buffer is reported after all.
+    estimates: VecDeque<(String, Money)>,
     /// The bytes of all events that can have put text into the prompt.
     text_bytes: u64,
     /// Those of the `prompt` for transcription, which is all the text that its model reads.
     hint_bytes: u64,
-    /// Whether the app has sent audio, and whether the server has.
-    has_listened: bool,
-    has_spoken: bool,
-    /// The responses that have spoken and not ended.
-    speaking: Vec<Option<String>>,
+    /// Those of all audio so far, and of each response that has spoken and not ended.
+    audio_bytes: u64,
+    speaking: Vec<(Option<String>, u64)>,
 }
 
 /// Checks that a session's or a response's `settings` ask for nothing but its model's priced tokens.
@@ -89,6 +99,12 @@ fn scribe_in(settings: &Object, path: &[&'static str]) -> Result<Option<String>,
     scribe_in(&settings.get::<Object>(name, "an object")?.unwrap_or_default(), rest)
 }
 
+fn instructions_of(session: &[u8]) -> String {
+    member(session, "instructions")
+        .and_then(|it| serde_json::from_slice(it).ok())
+        .unwrap_or_default()
+}
+
 fn json_at(json: &[u8], path: &[&str]) -> Option<String> {
     Some(String::from_utf8_lossy(at(json, path)?).into())
 }
@@ -110,18 +126,21 @@ impl Realtime {
             scribes: Scribes::new(table),
             line: SessionLine::new(salt),
             is_set_up: false,
-            awaits_echo: false,
+            has_sent: false,
+            has_instructed: false,
+            awaited_echo: None,
+            is_echo_next: false,
+            estimates: VecDeque::new(),
             text_bytes: 0,
             hint_bytes: 0,
-            has_listened: false,
-            has_spoken: false,
+            audio_bytes: 0,
             speaking: Vec::new(),
         }
     }
 
     /// What a new `session` must be told, if anything. Its instructions get the line, which so comes before any
     /// audio, and it writes if its audio has no price.
-    fn setting_up(&self, session: &[u8], terms: &Terms) -> Option<String> {
+    fn setting_up(&mut self, session: &[u8], terms: &Terms) -> Option<String> {
         let mut settings = serde_json::Map::new();
         let speaks = |name: &&str| {
             member(session, name).into_iter().flat_map(items).any(|it| it == b"\"audio\"")
@@ -129,10 +148,10 @@ impl Realtime {
         if let Some(name) = MODALITIES.into_iter().find(speaks).filter(|_| !terms.speaks) {
             settings.insert(name.into(), json!(["text"]));
         }
-        if !terms.is_shared {
-            let own = member(session, "instructions")
-                .and_then(|it| serde_json::from_slice::<String>(it).ok());
-            settings.insert("instructions".into(), own.unwrap_or_default().into());
+        if !terms.is_shared && !self.has_instructed {
+            // An app may take the echo for the answer to its own. But it should hear that it gets no audio.
+            self.awaited_echo = settings.is_empty().then(|| instructions_of(session));
+            settings.insert("instructions".into(), instructions_of(session).into());
         }
         (!settings.is_empty()).then_some(())?;
         if member(session, "type").is_some() {
@@ -170,6 +189,7 @@ impl Realtime {
     ) -> Result<Passage, QuoteError> {
         let (event, (model, _)) = (Object::parse(message)?, terms.realtime());
         let kind = event.text("type")?.unwrap_or_default();
+        self.has_sent = true;
         if OTHERS.contains(&&*kind) {
             return Ok(Passage::On(event.edited(&[], &[])));
         } else if !BEGINNINGS.contains(&&*kind) {
@@ -190,7 +210,8 @@ impl Realtime {
         let sent = lined.as_deref().unwrap_or(message);
         let audio = mentions(sent).filter(|it| it.key == b"audio").filter_map(|it| text(it.onward));
         let audio: usize = audio.map(<[u8]>::len).sum();
-        self.has_listened |= audio > 0;
+        self.has_instructed |= at(sent, &["session", "instructions"]).is_some();
+        self.audio_bytes += audio as u64;
         self.text_bytes += sent.len().saturating_sub(audio) as u64;
         let event = lined.as_deref().map_or(Ok(event), Object::parse)?;
         if kind != "response.create" {
@@ -203,18 +224,21 @@ impl Realtime {
     }
 
     /// For a `response` that has just ended. A token of text takes a byte at least.
-    fn most_text(&mut self, response: &[u8]) -> MostText {
+    fn most_of(&mut self, response: &[u8]) -> [Most; 2] {
         let (id, output) =
             (json_at(response, &["id"]), member(response, "output").unwrap_or_default());
-        let spoke = self.speaking.extract_if(.., |it| *it == id || it.is_none()).count() > 0;
-        let input =
-            (self.has_listened || self.has_spoken).then_some(self.text_bytes + TEMPLATE_TOKENS);
-        self.has_spoken |= spoke;
+        let own = self.speaking.extract_if(.., |(it, _)| *it == id || it.is_none());
+        let spoken: u64 = own.map(|(_, bytes)| bytes).sum();
+        let input = Most {
+            text: self.text_bytes + TEMPLATE_TOKENS,
+            audio: self.audio_bytes / BYTES_IN_A_HEARD_TOKEN,
+        };
+        self.audio_bytes += spoken;
         self.text_bytes += response.len() as u64;
         let texts =
             mentions(output).filter(|it| matches!(it.key, b"arguments" | b"text" | b"transcript"));
         let bytes: usize = texts.filter_map(|it| text(it.onward)).map(<[u8]>::len).sum();
-        MostText { input, output: spoke.then_some(bytes as u64) }
+        [input, Most { text: bytes as u64, audio: spoken / BYTES_IN_A_SPOKEN_TOKEN }]
     }
 
     /// What the work cost that this event reports the end of, at the lower of two `terms`, and what follows.
@@ -224,6 +248,7 @@ impl Realtime {
         message: &mut Vec<u8>,
     ) -> Option<(Money, Heard)> {
         self.line.take_out_of(message);
+        let is_echo_next = std::mem::take(&mut self.is_echo_next);
         let item = || json_at(message, &["item_id"]);
         let part = || member(message, "content_index").and_then(count).unwrap_or(0);
         match text(member(message, "type")?)? {
@@ -238,10 +263,11 @@ impl Realtime {
                 if kind == b"session.created" {
                     self.text_bytes += session.len() as u64;
                     let settings = self.setting_up(session, opened)?;
-                    // An app may take it for the answer to its own. But it should hear that it gets no audio.
-                    self.awaits_echo = opened.speaks;
+                    self.is_echo_next = !self.has_sent;
                     return Some((Money::ZERO, Heard::Answer(settings)));
-                } else if std::mem::take(&mut self.awaits_echo) {
+                } else if self.line.is_in_instructions()
+                    && self.awaited_echo.take() == Some(instructions_of(session))
+                {
                     return Some((Money::ZERO, Heard::Own));
                 }
             }
@@ -249,10 +275,14 @@ impl Realtime {
                 let id = json_at(message, &["response_id"]);
                 if !opened.speaks {
                     return Some((Money::ZERO, Heard::Unsold));
-                } else if !self.speaking.contains(&id) {
-                    self.speaking.insert(0, id);
-                    self.speaking.truncate(limits::REMEMBERED_WORK);
                 }
+                let bytes =
+                    member(message, "delta").and_then(text).unwrap_or_default().len() as u64;
+                match self.speaking.iter_mut().find(|it| it.0 == id) {
+                    Some((_, spoken)) => *spoken += bytes,
+                    None => self.speaking.insert(0, (id, bytes)),
+                }
+                self.speaking.truncate(limits::REMEMBERED_WORK);
             }
             b"response.created" => {
                 self.running.begin_response(json_at(message, &["response", "id"])?)
@@ -261,7 +291,7 @@ impl Realtime {
                 let id = json_at(message, &["response", "id"]);
                 let is_new = id.is_none_or(|id| self.running.end(Work::Response(id)));
                 let response = member(message, "response").filter(|_| is_new)?;
-                let most = self.most_text(response);
+                let most = self.most_of(response);
                 let used = usage(member(response, "usage")?, most);
                 return Some((cost(used, self.scribes.rates(&None, terms)), Heard::News));
             }
@@ -272,13 +302,14 @@ impl Realtime {
                 }
             }
             b"input_audio_buffer.cleared" => {
-                let due = self.running.clear_audio().iter().try_fold(
-                    Money::ZERO,
-                    |sum, (scribe, words)| {
-                        sum.checked_add(cost(of_words(*words), self.scribes.rates(scribe, terms)))
-                    },
-                );
-                return Some((due.unwrap_or(Money::MAX), Heard::News));
+                let mut due = Money::ZERO;
+                for (item, scribe, words) in self.running.clear_audio() {
+                    let estimate = cost(of_words(words), self.scribes.rates(&scribe, terms));
+                    due = due.checked_add(estimate).unwrap_or(Money::MAX);
+                    self.estimates.push_front((item, estimate));
+                }
+                self.estimates.truncate(limits::REMEMBERED_WORK);
+                return Some((due, Heard::News));
             }
             b"conversation.item.input_audio_transcription.delta"
             | b"conversation.item.input_audio_transcription.segment" => {
@@ -297,15 +328,19 @@ impl Realtime {
                 let scribe = scribe.unwrap_or(self.scribes.current(opened));
                 let is_new =
                     item().is_none_or(|it| self.running.end(Work::Transcription(it, part())));
-                let most = MostText { input: Some(self.hint_bytes), output: None };
+                let most = [Most { text: self.hint_bytes, audio: u64::MAX }, Most::default()];
                 let used = usage(member(message, "usage").filter(|_| is_new)?, most);
-                return Some((cost(used, self.scribes.rates(&scribe, terms)), Heard::News));
+                let paid = self.estimates.iter().position(|it| Some(&it.0) == item().as_ref());
+                let paid =
+                    paid.and_then(|at| self.estimates.remove(at)).map_or(Money::ZERO, |it| it.1);
+                let due = cost(used, self.scribes.rates(&scribe, terms)).saturating_sub(paid);
+                return Some((due, Heard::News));
             }
             b"error"
-                if at(message, &["error", "event_id"]).and_then(text)
-                    == Some(SET_UP.as_bytes()) =>
+                if at(message, &["error", "event_id"])
+                    .and_then(text)
+                    .map_or(is_echo_next, |it| it == SET_UP.as_bytes()) =>
             {
-                self.awaits_echo = false;
                 return Some((Money::ZERO, Heard::Own));
             }
             b"error" => {

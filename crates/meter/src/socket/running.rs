@@ -71,12 +71,12 @@ impl Running {
         }
     }
 
-    /// The server has thrown away the audio that was not committed. Returns the words that nothing will report.
-    pub fn clear_audio(&mut self) -> Vec<(Scribe, u64)> {
+    /// The server has thrown away the audio that was not committed. Returns the words that may never be reported, by item.
+    pub fn clear_audio(&mut self) -> Vec<(String, Scribe, u64)> {
         let cleared;
         (self.transcriptions, cleared) =
             self.transcriptions.drain(..).partition(|it| it.is_committed);
-        cleared.into_iter().map(|it| (it.scribe, it.words)).collect()
+        cleared.into_iter().map(|it| (it.item, it.scribe, it.words)).collect()
     }
 
     pub fn scribe_of(&self, item: &str) -> Option<Scribe> {

@@ -9,11 +9,11 @@ const MICROSECONDS_IN_A_TOKEN: u64 = 100_000;
 /// A fifth of a second, which is quick speech.
 const AUDIO_TOKENS_IN_A_WORD: u64 = 2;
 
-/// The most tokens of a prompt and of its answer that can have been text, if the rest can have been audio.
+/// The most tokens that can have been text, and audio, by what has passed.
 #[derive(Clone, Copy, Default)]
-pub(super) struct MostText {
-    pub input: Option<u64>,
-    pub output: Option<u64>,
+pub(super) struct Most {
+    pub text: u64,
+    pub audio: u64,
 }
 
 /// The least that a transcription took to write so many `words`.
@@ -22,21 +22,24 @@ pub(super) fn of_words(words: u64) -> Usage {
 }
 
 /// Cached audio is counted both as cached and as audio, and is billed as cached.
-pub(super) fn usage(report: &[u8], most: MostText) -> Usage {
+pub(super) fn usage(report: &[u8], [of_input, of_output]: [Most; 2]) -> Usage {
     let at = |path: &[&str]| path.iter().try_fold(report, |json, name| member(json, name));
     let number = |path: &[&str]| at(path).and_then(count).unwrap_or(0);
     let (input, output) = (number(&["input_tokens"]), number(&["output_tokens"]));
     let cached_input = number(&["input_token_details", "cached_tokens"]).min(input);
-    let cached_audio =
-        audio_of(cached_input, at(&["input_token_details", "cached_tokens_details"]), None);
+    let cached_audio = audio_of(
+        cached_input,
+        at(&["input_token_details", "cached_tokens_details"]),
+        Most::default(),
+    );
     let audio = audio_of(
         input,
         at(&["input_token_details"]),
-        most.input.map(|it| it.saturating_add(cached_input)),
+        Most { text: of_input.text.saturating_add(cached_input), ..of_input },
     )
     .saturating_sub(cached_audio)
     .min(input - cached_input);
-    let audio_output = audio_of(output, at(&["output_token_details"]), most.output);
+    let audio_output = audio_of(output, at(&["output_token_details"]), of_output);
     Usage {
         input: input - cached_input - audio,
         cached_input,
@@ -48,8 +51,8 @@ pub(super) fn usage(report: &[u8], most: MostText) -> Usage {
 }
 
 /// How many of `total` tokens are audio. Details that count the text and name no audio leave it as the rest.
-/// Without any, it is what cannot have been text.
-fn audio_of(total: u64, details: Option<&[u8]>, most_text: Option<u64>) -> u64 {
+/// Without any, it is what the text that has passed does not explain, and the audio does.
+fn audio_of(total: u64, details: Option<&[u8]>, most: Most) -> u64 {
     let details = details.unwrap_or_default();
     let rest = |_| {
         let kinds = members(details).filter(|(name, _)| *name != b"cached_tokens");
@@ -58,8 +61,7 @@ fn audio_of(total: u64, details: Option<&[u8]>, most_text: Option<u64>) -> u64 {
     let stated = member(details, "audio_tokens").and_then(count);
     stated
         .or_else(|| member(details, "text_tokens").and_then(count).map(rest))
-        .or(most_text.map(|it| total.saturating_sub(it)))
-        .unwrap_or(0)
+        .unwrap_or(total.saturating_sub(most.text).min(most.audio))
         .min(total)
 }
 

@@ -214,11 +214,14 @@ fn in_a_report_with_no_details_what_cannot_have_been_text_is_audio() {
         hear(meter, done("a", json!({"input_tokens": 900, "output_tokens": 50}))),
         1_000_000
     );
-    hear(meter, json!({"type": "response.output_audio.delta", "response_id": "b"}));
+    hear(
+        meter,
+        json!({"type": "response.output_audio.delta", "response_id": "b", "delta": "A".repeat(160_000)}),
+    );
     assert_eq!(hear(meter, done("b", json!({"output_tokens": 50}))), 5 * 2000 + 45 * 20_000);
 
     let meter = &mut talk();
-    say(meter, json!({"type": "input_audio_buffer.append", "audio": "A".repeat(9000)}));
+    say(meter, json!({"type": "input_audio_buffer.append", "audio": "A".repeat(900 * 6400)}));
     let cost = hear(meter, done("a", json!({"input_tokens": 900})));
     assert!((750 * 10_000..900 * 10_000).contains(&cost), "{cost}");
 }
