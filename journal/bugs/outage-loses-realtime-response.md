@@ -11,6 +11,6 @@ And a session took a send that had stalled for its caller's leaving, and threw a
 A stream that only listens ends then too, since a server allows a session only one. The older transport's stream stays, because it is the session.
 
 **Wrong guess.** The gateway's rule was taken for the only cause. With that mended the script still failed, which showed the wallet's.
-A tester, a model, then found that a hang-up after a stall cancelled nothing (`hang-up-after-pause-cancels-nothing`). The stalled send is now watched.
+A tester, a model, then found that a hang-up after a stall cancelled nothing (`hang-up-after-pause-cancels-nothing`). Watching the stalled send was not enough, since a stop ends that well. The caller is watched after it too.
 
 **Cost.** An app waits up to ten minutes for a socket whose line is down. It then gets what it has paid for, and 1012.

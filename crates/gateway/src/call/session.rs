@@ -7,7 +7,7 @@ use std::future::pending;
 use std::pin::pin;
 use std::time::Duration;
 
-use futures_util::future::poll_immediate;
+use futures_util::future::{MaybeDone, maybe_done, poll_immediate};
 use quietmeter_meter::limits::TOP_UP_TIME;
 use quietmeter_meter::socket::{self, Terms};
 use quietmeter_protocol::RESUME_TIME;
@@ -89,14 +89,11 @@ impl<C: Caller> Forward<'_, C> {
             }
             let out = std::mem::take(&mut session.out);
             if !has_left && !out.is_empty() {
-                let mut sending = Box::pin(self.caller.send(&out));
+                let (caller, out) = (&mut *self.caller, &out);
+                let mut sending = Box::pin(async move { caller.send(out).await.map(|()| caller) });
                 // A caller that held this up for long could keep its instalments from being charged.
                 let Ok(sent) = timeout(TOP_UP_TIME, &mut sending).await else {
-                    let unheard = finish_unheard(session, sending, self.holder.memory());
-                    if let Some((rest, _memory)) = unheard.await {
-                        self.caller.end(&rest, Trailers::default()).await;
-                    }
-                    return;
+                    return finish_unheard(session, sending, self.holder.memory()).await;
                 };
                 if sent.is_err() {
                     has_left = true;
@@ -127,25 +124,30 @@ impl<C: Caller> Forward<'_, C> {
     }
 }
 
-/// Finishes and settles a session whose caller is holding up `sending`. Returns the rest of its events and their
-/// memory once that has ended, unless the caller has left.
-async fn finish_unheard(
+/// Finishes and settles a session whose caller is holding up `sending`, and then sends it the rest.
+async fn finish_unheard<'a, C: Caller + 'a>(
     mut session: Session,
-    mut sending: impl Future<Output = Result<(), Fault>> + Unpin,
+    sending: impl Future<Output = Result<&'a mut C, Fault>> + Unpin,
     mut memory: Memory,
-) -> Option<(Vec<u8>, Memory)> {
+) {
     session.finish(UNREACHED);
-    let (mut has_room, mut is_sent) = (true, None);
+    let (mut sending, mut has_room, mut has_left) = (maybe_done(sending), true, false);
     while !(session.act(), session.has_finished()).1 {
         if has_room && !memory.grow_to(session.memory()).await {
             has_room = false;
             session.finish(NO_ROOM);
             continue;
         }
+        let leaving = async {
+            (&mut sending).await;
+            if let MaybeDone::Done(Ok(caller)) = &mut sending {
+                caller.hung_up().await
+            }
+        };
         tokio::select! {
-            sent = &mut sending, if is_sent.is_none() => {
-                is_sent = Some(sent.is_ok());
-                sent.unwrap_or_else(|_| session.finish(LEFT));
+            () = leaving, if !has_left => {
+                has_left = true;
+                session.finish(LEFT);
             }
             () = session.wait() => {}
         }
@@ -153,11 +155,10 @@ async fn finish_unheard(
     let mut rest = std::mem::take(&mut session.out);
     memory.set(rest.capacity());
     rest.extend(session.close().await.bytes());
-    let is_sent = match is_sent {
-        Some(known) => known,
-        None => sending.await.is_ok(),
-    };
-    is_sent.then_some((rest, memory))
+    (&mut sending).await;
+    if let (MaybeDone::Done(Ok(caller)), false) = (sending, has_left) {
+        caller.end(&rest, Trailers::default()).await;
+    }
 }
 
 /// Resolves once a reply has had no link for half a minute. One with no end of its own must then find one,
