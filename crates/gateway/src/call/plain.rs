@@ -4,18 +4,19 @@
 use std::time::{Duration, Instant};
 
 use quietmeter_meter::{Api, Charge, HangUp, Head, Kind, Label, ReplyMeter};
-use quietmeter_protocol::STALL_TIME;
 use quietmeter_protocol::api::{
     CHARGE_HEADER, Code, ESTIMATE_COMMENT, ESTIMATED, REFUND_COMMENT, REST_COMMENT, UNITS_HEADER,
 };
+use quietmeter_protocol::{RefundTicket, STALL_TIME};
 
 use super::forward::{Expected, Forward, Stop, counted, length_header};
 use super::settle::Payment;
 use super::stream::{desertion, is_labelled_events};
 use crate::exchange::{Caller, Ending, Refusal, Trailers};
 use crate::http::header;
-use crate::limits;
+use crate::rows::FirstLink;
 use crate::upstream::BackendReply;
+use crate::{Gateway, limits};
 
 /// A caller that holds up a reply for so long in all may be why its backend gave up on it.
 const HOLDING_UP: Duration = Duration::from_secs(5);
@@ -43,6 +44,52 @@ impl Shape {
     /// In HTTP/2 a report may come well after the last byte, which need not wait for it.
     fn awaits_trailer(&self, answer: &BackendReply, takes_trailers: bool) -> bool {
         self.known.is_none() && !self.is_json && takes_trailers && answer.has_trailers_to_come()
+    }
+}
+
+/// The payment of a reply that may be settled before its end.
+struct Bill<'a> {
+    payment: Option<Payment<'a>>,
+    ticket: Option<RefundTicket>,
+}
+
+impl Bill<'_> {
+    fn is_open(&self) -> bool {
+        self.payment.is_some()
+    }
+
+    /// Only the first charge counts.
+    async fn settle(&mut self, charge: Charge) -> Option<RefundTicket> {
+        if let Some(payment) = self.payment.take() {
+            self.ticket = payment.settle(charge).await;
+        }
+        self.ticket.clone()
+    }
+
+    /// The same, for a caller who will not get the ticket here.
+    fn abandon(self, charge: Charge) {
+        drop(self.payment.map(|payment| payment.settle(charge)));
+    }
+}
+
+/// Gives the `price` of a reply, if that is known, once it must not wait for the end any more (A8). A feed may
+/// have none, and an open call holds up its wallet's repeat and its crossing.
+fn due<'a>(
+    gateway: &'a Gateway,
+    row: Option<FirstLink>,
+    payment: &Payment,
+    price: Option<Charge>,
+) -> impl Future<Output = Charge> + use<'a> {
+    let own = payment.claimed.as_ref().map(|it| gateway.refunds.generation_of(it.claim().floor));
+    async move {
+        let Some((price, own)) = price.zip(own) else { return std::future::pending().await };
+        let mut window = gateway.window.clone();
+        tokio::select! {
+            () = tokio::time::sleep(STALL_TIME) => {}
+            Some(()) = desertion(&row) => {}
+            true = async { window.wait_for(|it| it.generation() > own).await.is_ok() } => {}
+        }
+        price
     }
 }
 
@@ -193,8 +240,8 @@ impl<C: Caller> Forward<'_, C> {
         let on_hang_up = if awaits_report { HangUp::ReadOn } else { HangUp::Cancel };
         let (mut held_up, mut memory) = (Duration::ZERO, self.holder.memory());
         let (mut last_byte, mut bytes) = (None, held.len());
-        let feeds_price = shape.known.filter(|_| shape.is_events);
-        let (row, feed_ends) = (self.row.clone(), tokio::time::Instant::now() + STALL_TIME);
+        let mut is_due = Box::pin(due(self.gateway, self.row.clone(), &payment, shape.known));
+        let mut bill = Bill { payment: Some(payment), ticket: None };
         let stop = loop {
             last_byte = held.last().copied().or(last_byte);
             memory.set(counted(held.capacity(), &answer));
@@ -203,33 +250,43 @@ impl<C: Caller> Forward<'_, C> {
                 break None;
             }
             let (rest, began) = (held.split_off(held.len() - unsure), Instant::now());
-            self.send_or_leave(&std::mem::replace(&mut held, rest), &mut answer).await;
+            {
+                let piece = std::mem::replace(&mut held, rest);
+                let mut sending = std::pin::pin!(self.send_or_leave(&piece, &mut answer));
+                tokio::select! {
+                    biased;
+                    () = &mut sending => {}
+                    price = &mut is_due, if bill.is_open() => {
+                        tokio::join!(bill.settle(price), sending);
+                    }
+                }
+            }
             memory.set(counted(held.capacity(), &answer));
             held_up += began.elapsed();
             let metered = held.len();
-            // A feed may never end, and must not hold its caller's money for ever.
-            let may_settle = feeds_price.is_some() && held.is_empty() && last_byte == Some(b'\n');
             let next = tokio::select! {
                 biased;
-                () = tokio::time::sleep_until(feed_ends), if may_settle => None,
-                Some(()) = desertion(&row), if may_settle => None,
-                next = self.attend(answer.next(), on_hang_up) => Some(next),
+                price = &mut is_due, if bill.is_open() => Err(price),
+                next = self.attend(answer.next(), on_hang_up) => Ok(next),
             };
             match next {
-                Some(Ok(data)) => self.append(&mut held, data).await,
-                Some(Err(stop)) => break Some(stop),
-                None => {
-                    let ticket = payment.settle(feeds_price.expect("it is a feed")).await;
-                    let ticket = ticket.filter(|_| shape.is_ticket_last);
-                    let line = ticket.map(|it| format!("{REFUND_COMMENT}{it}\n"));
-                    drop(memory);
-                    return self.pass_on(answer, line.unwrap_or_default().into(), None).await;
+                Ok(Ok(data)) => self.append(&mut held, data).await,
+                Ok(Err(stop)) => break Some(stop),
+                Err(price) => {
+                    let fits = shape.is_events
+                        && shape.is_ticket_last
+                        && held.is_empty()
+                        && last_byte == Some(b'\n');
+                    if let Some(ticket) = bill.settle(price).await.filter(|_| fits) {
+                        held = format!("{REFUND_COMMENT}{ticket}\n").into();
+                    }
+                    continue;
                 }
             }
             meter.feed(&held[metered..]);
             bytes += held.len() - metered;
             if bytes > shape.most_bytes {
-                return drop(payment.settle(tariff.failed()));
+                return bill.abandon(tariff.failed());
             }
         };
         let is_whole = stop.is_none() && !meter.is_cut();
@@ -251,7 +308,7 @@ impl<C: Caller> Forward<'_, C> {
         };
         if !is_whole || self.reads_on_until.is_some() {
             self.hand_over().await;
-            return drop(payment.settle(charge));
+            return bill.abandon(charge);
         }
         let (is_estimate, mut marks) = (charge.is_estimate(), String::new());
         if shape.is_events && last_byte == Some(b'\n') {
@@ -260,10 +317,10 @@ impl<C: Caller> Forward<'_, C> {
         }
         let is_sent = marks.is_empty() || self.caller.send(marks.as_bytes()).await.is_ok();
         self.hand_over().await;
-        let ticket = payment.settle(charge);
-        if is_sent {
-            self.caller.end(&[], Trailers { ticket: ticket.await, is_estimate }).await;
+        if !is_sent {
+            return bill.abandon(charge);
         }
+        self.caller.end(&[], Trailers { ticket: bill.settle(charge).await, is_estimate }).await;
     }
 
     /// `None` if the backend broke off before it could have sent one.

@@ -124,7 +124,7 @@ impl Desk {
     ) -> Result<Response<Content>> {
         let (mut held, mut bytes, mut has_ended) = (Vec::new(), 0, false);
         let began = Instant::now();
-        while let Some(time) = answer.holding_time(bytes).filter(|_| !has_ended) {
+        while let Some(time) = answer.holding_time(bytes, wants_the_cost).filter(|_| !has_ended) {
             let Ok(chunk) =
                 timeout(time.saturating_sub(began.elapsed()), answer.chunk_before_ticket()).await
             else {

@@ -11,7 +11,7 @@ use quietmeter_meter::Tokens;
 use quietmeter_protocol::api::{
     ANSWER_HEADER, CHARGE_HEADER, ESTIMATED, LENGTH_HEADER, TOKENS_HEADER, WHOLE,
 };
-use quietmeter_protocol::{Money, RefundTicket};
+use quietmeter_protocol::{Epoch, Money, RefundTicket, STALL_TIME};
 use quietmeter_wallet_core::after;
 use quietmeter_wallet_core::answer::{CapWatch, TicketFilter};
 use quietmeter_wallet_core::error::{Error, Result};
@@ -171,7 +171,15 @@ impl Answer {
         if is_open && !self.is_whole && is_json(&self.headers) {
             self = self.read_ahead();
         }
-        Self { is_a_models, lease: is_open.then(|| WhileRead::new(lease)), ..self }
+        let lease = match &self.payment {
+            // A model's answer is settled only at its end.
+            Payment::Open(sent) => {
+                let spent = (!is_a_models).then(|| (self.wallet.clone(), sent.claim.epoch));
+                Some(WhileRead::new(lease, spent))
+            }
+            _ => None,
+        };
+        Self { is_a_models, lease, ..self }
     }
 
     /// Takes the body from the network whether or not it is read, since a backend may not wait.
@@ -360,8 +368,10 @@ impl Answer {
     /// A reply that breaks off can then be an error. But the app hears nothing meanwhile, and one that
     /// gives up has paid for nothing.
     #[doc(hidden)]
-    pub fn holding_time(&self, bytes: usize) -> Option<Duration> {
-        let is_a_document = self.is_whole || is_json(&self.headers);
+    pub fn holding_time(&self, bytes: usize, wants_the_cost: bool) -> Option<Duration> {
+        let is_a_document = self.is_whole
+            || is_json(&self.headers)
+            || (wants_the_cost && self.awaited_bytes.is_some());
         if self.is_free() || !is_a_document || bytes >= limits::HELD_REPLY_BYTES {
             return None;
         }
@@ -481,7 +491,7 @@ impl Answer {
 ///
 /// The refund ticket comes at the end of the answer, so an app that stops reading would keep the lane
 /// locked long after the call was settled. The lease is then given up, and whoever needs the lane
-/// looks its ticket up.
+/// looks its ticket up. So it is when a gateway settles a long reply before its end (A8).
 struct WhileRead {
     shared: Arc<Mutex<Shared>>,
     _timer: AbortOnDropHandle<()>,
@@ -494,10 +504,11 @@ struct Shared {
 }
 
 impl WhileRead {
-    pub fn new(lease: Held) -> Self {
+    /// `spent` has the epoch of its spend, if the reply may be such a one.
+    pub fn new(lease: Held, spent: Option<(Wallet, Epoch)>) -> Self {
         let shared = Shared { lease: Some(lease), unread_since: Some(Instant::now()) };
         let shared = Arc::new(Mutex::new(shared));
-        let timer = tokio::spawn(release_once_unread(Arc::downgrade(&shared)));
+        let timer = tokio::spawn(release_once_unread(Arc::downgrade(&shared), spent));
         Self { shared, _timer: AbortOnDropHandle::new(timer) }
     }
 
@@ -506,12 +517,20 @@ impl WhileRead {
     }
 }
 
-async fn release_once_unread(shared: Weak<Mutex<Shared>>) {
+async fn release_once_unread(shared: Weak<Mutex<Shared>>, spent: Option<(Wallet, Epoch)>) {
+    let began = Instant::now();
     loop {
         sleep(limits::UNREAD_TIME).await;
+        let mut is_due = false;
+        if let Some((wallet, epoch)) = &spent {
+            let state = wallet.home.state.snapshot().await;
+            is_due = began.elapsed() > STALL_TIME
+                || state.is_ok_and(|it| it.generation() > it.schedule.of(*epoch));
+        }
         let Some(shared) = shared.upgrade() else { return };
         let mut shared = shared.lock();
-        if shared.unread_since.is_some_and(|since| since.elapsed() >= limits::UNREAD_TIME) {
+        if is_due || shared.unread_since.is_some_and(|since| since.elapsed() >= limits::UNREAD_TIME)
+        {
             return shared.lease.take().into_iter().for_each(Held::let_go);
         }
     }

@@ -1,0 +1,14 @@
+# Unsettled downloads held their wallets up
+
+Models found these. [Settling after delivery](../settling-after-delivery.md) caused them all: a reply at one price used to be settled before its first byte.
+
+| Script | How it showed | Fix |
+|---|---|---|
+| `download-stalls-wallet-after-rotation` | A feed of sound kept its wallet from crossing, so every other call hung | The gateway settles such a reply at a switch of generations, and the wallet then looks its ticket up |
+| `killed-proxy-blocks-downloads-repeat` | A killed proxy's download could neither end nor be stopped, so its repeat got 503 for minutes | It is settled 30 s after its caller has left |
+| `quick-download-has-no-cost-header` | A picture had no `quietmeter-cost` | The proxy holds any reply of known length for an app that asks for the cost |
+
+**Cost.** A gateway that dies after it has settled early leaves that download lost and charged.
+
+**Still open.** In `unread-download-hangs-next-call`, a download that is not read keeps its reserve from a wallet that has little else. Settling whenever a reader pauses would mend it, and was rejected:
+a paused film would be lost and charged at its gateway's death, which is the worse bug.
