@@ -123,7 +123,7 @@ impl Rows {
                 // Exact figures would show the length of a lone answer.
                 used.set(self.table.memory().next_multiple_of(limits::TAIL_BYTES) as f64);
                 most.set(limit.next_multiple_of(limits::TAIL_BYTES) as f64);
-                unlinked.set(self.peers.unlinked() as f64);
+                unlinked.set(self.peers.unlinked().len() as f64);
                 sleep(limits::TIDYING_PERIOD).await;
             }
         };
@@ -274,10 +274,13 @@ impl Rows {
             Ok(ask(self.peers.all()).await.filter(has_it))
         };
         let settling = limits::STOPPING_TIME * u32::from(wish == Wish::Stop);
-        timeout(limits::ASKING_TIME + settling, search)
-            .await
-            .unwrap_or(Ok(None))?
-            .ok_or_else(unreachable)
+        timeout(limits::ASKING_TIME + settling, search).await.unwrap_or(Ok(None))?.ok_or_else(
+            || {
+                let may_have_it = |name: &_| resume.gateway.is_none_or(|owner| owner == *name);
+                let out_of_reach = self.peers.unlinked().into_iter().find(may_have_it);
+                out_of_reach.map_or_else(unreachable, |name| unreachable().at(name))
+            },
+        )
     }
 }
 

@@ -172,13 +172,14 @@ impl Peers {
         !sessions.is_empty()
     }
 
-    /// How many of the listed gateways it has no link to.
-    pub fn unlinked(&self) -> usize {
+    /// The listed gateways that it has no link to.
+    pub fn unlinked(&self) -> Vec<GatewayName> {
         self.listed
             .borrow()
             .iter()
-            .filter(|it| self.to(GatewayName::of(&it.name)).is_empty())
-            .count()
+            .map(|it| GatewayName::of(&it.name))
+            .filter(|name| self.to(*name).is_empty())
+            .collect()
     }
 
     /// Whether a caller could reach this gateway's rows through another.

@@ -184,6 +184,14 @@ pub struct Resumption {
     fate: Fate,
     is_looking_up: bool,
     is_gone: bool,
+    /// The last gateway that looked for the owner had no link to one that may be it.
+    is_out_of_reach: bool,
+    /// The refund ticket has come before the answer's end.
+    was_paid_first: bool,
+    /// An earlier process has made the call, and may have paid for it.
+    is_inherited: bool,
+    /// The owner has been waited for as long as it keeps an answer. Later offers do not begin that anew.
+    has_waited: bool,
     stage: Stage,
 }
 
@@ -228,6 +236,10 @@ impl Resumption {
             fate: Fate::Unknown,
             is_looking_up: false,
             is_gone: kind == Kind::BuiltIn,
+            is_out_of_reach: false,
+            was_paid_first: false,
+            is_inherited: false,
+            has_waited: false,
             stage: Stage::Wanted,
         }
     }
@@ -237,7 +249,7 @@ impl Resumption {
     pub fn inherit(&mut self, left: Resume, now: Millis) {
         self.clock.read(now);
         (self.token, self.turn, self.owner) = (left.token, left.turn, left.gateway);
-        self.read = Some((left.turn, 0));
+        (self.read, self.is_inherited) = (Some((left.turn, 0)), true);
         self.search_in(Duration::ZERO);
     }
 
@@ -415,6 +427,11 @@ impl Resumption {
         }
     }
 
+    /// Comes with a [`Word::Missing`]: whether its gateway is cut off from one that may be the owner.
+    pub fn set_out_of_reach(&mut self, is_so: bool) {
+        self.is_out_of_reach = is_so;
+    }
+
     /// The outcome of an [`Action::LookUp`].
     pub fn looked_up(&mut self, fate: Fate, now: Millis) {
         let now = self.clock.read(now);
@@ -436,7 +453,7 @@ impl Resumption {
 
     /// The refund ticket has come with the answer, so the store has no more to tell.
     pub fn paid(&mut self) {
-        self.fate = Fate::Paid;
+        (self.fate, self.was_paid_first) = (Fate::Paid, true);
     }
 
     /// Nothing is left to resume or to stop.
@@ -447,6 +464,7 @@ impl Resumption {
 
     /// The app has left. Returns whether there is anything to stop: a hang-up alone looks like a broken
     /// connection, and the call would run on. The tries end with the refund ticket, or once [`Self::is_over`].
+    /// If they are given up because no gateway was heard, this can be called again.
     pub fn stop(&mut self, now: Millis) -> bool {
         self.clock.read(now);
         if self.kind == Kind::BuiltIn || self.turn == TOUCH {
@@ -610,7 +628,17 @@ impl Resumption {
             self.rest();
             return None;
         }
-        let waits_on = self.may_be_kept() && quiet < STALL_TIME;
+        // Others are heard, and yet the owner may have the answer that it has charged for.
+        let is_walled_in = self.is_out_of_reach
+            && !self.is_gone
+            && !self.was_paid_first
+            && (self.kind, self.fate) == (Kind::Paid, Fate::Paid);
+        // A relay may hold the only copy, behind others on a slow line (A8).
+        let is_in_line = (self.kind, self.fate) == (Kind::Paid, Fate::Paid)
+            && (is_open || self.has(Health::Mute))
+            && self.is_crowded();
+        self.has_waited |= quiet >= STALL_TIME;
+        let waits_on = (self.may_be_kept() || is_walled_in || is_in_line) && !self.has_waited;
         (!waits_on).then_some(if self.is_gone { GONE } else { SILENT })
     }
 
@@ -620,7 +648,8 @@ impl Resumption {
         let is_cut_off = self.search.is_some_and(|search| !search.is_heard);
         let is_open = self.fate == Fate::Running
             || (matches!(self.fate, Fate::Unknown | Fate::Paid) && is_cut_off);
-        (self.kind, self.stage) == (Kind::Paid, Stage::Wanted)
+        (self.kind == Kind::Paid || self.is_inherited)
+            && self.stage == Stage::Wanted
             && !self.is_gone
             && may_have_run
             && is_open
@@ -635,9 +664,15 @@ impl Resumption {
     }
 
     fn give_up(&mut self, cause: &'static str) -> Action {
+        // The owner runs a call on through an outage, so its stop is worth making again.
+        let is_unstopped = self.kind == Kind::Paid
+            && self.search.is_some_and(|it| !it.is_heard && self.lived_at <= it.since)
+            && elapsed(self.lived_at, self.clock.own) < STALL_TIME;
         self.links.retain(|_, health| *health == Health::Uploading);
         (self.search, self.owner) = (None, self.owner.filter(|_| self.read.is_some()));
-        if self.stage == Stage::Stopping || self.read.is_some() && cause == REFUNDED {
+        if self.stage == Stage::Stopping && !is_unstopped
+            || self.read.is_some() && cause == REFUNDED
+        {
             self.end();
         } else if self.links.is_empty() {
             self.stage = Stage::GivenUp;
@@ -674,7 +709,7 @@ impl Resumption {
     }
 
     fn confirmed(&mut self, owner: Option<GatewayName>) {
-        self.owner = owner.or(self.owner);
+        (self.owner, self.has_waited) = (owner.or(self.owner), false);
         (self.lived_at, self.unanswered_at) = (self.clock.own, None);
         self.touch_at = after(self.clock.own, limits::TOUCH_PERIOD);
     }

@@ -399,6 +399,69 @@ fn a_call_whose_only_relay_is_silent_fails_within_two_minutes() {
 }
 
 #[test]
+fn an_inherited_answer_waits_as_long_and_so_does_a_paid_one_whose_gateway_no_other_reaches() {
+    let mut inherited = Resumption::new(Kind::Free, StdRng::seed_from_u64(1), 0);
+    inherited.inherit(machine(Kind::Paid, 1).1, 0);
+    assert_eq!(given_up(inherited, Some(Word::Nothing), Fate::Unknown), Some(600));
+    for (is_out_of_reach, second) in [(true, 600), (false, 30)] {
+        let mut broken = begun(Kind::Paid, 1);
+        broken.closed(1, 0);
+        broken.set_out_of_reach(is_out_of_reach);
+        assert_eq!(given_up(broken, Some(Word::Missing), Fate::Paid), Some(second));
+    }
+}
+
+#[test]
+fn a_stop_that_no_gateway_hears_is_made_again_for_ten_minutes() {
+    let mut machine = begun(Kind::Paid, 1);
+    let end = (0..2_000_000).step_by(STEP as usize).find(|&now| {
+        while let Some(action) = machine.poll(now) {
+            matches!(action, Action::LookUp).then(|| machine.looked_up(Fate::Unknown, now));
+        }
+        !machine.is_stopping() && !machine.stop(now)
+    });
+    assert_eq!(end, Some(600_000));
+}
+
+#[test]
+fn a_silent_offer_is_waited_for_only_once() {
+    let (mut machine, offer) = machine(Kind::Paid, 1);
+    machine.set_left(offer.turn, true);
+    machine.doubt(offer.turn, 0);
+    let mut is_reported = false;
+    let end = (0..2_000_000).step_by(STEP as usize).find(|&now| {
+        while let Some(action) = machine.poll(now) {
+            matches!(action, Action::LookUp).then(|| machine.looked_up(Fate::Unknown, now));
+        }
+        if !machine.is_open(offer.turn) && !std::mem::replace(&mut is_reported, true) {
+            machine.offer(limits::HEDGE, Duration::ZERO, now);
+            machine.closed(machine.turn, now);
+            machine.unanswered(now);
+        }
+        !machine.is_hopeful()
+    });
+    assert!(matches!(end, Some(600_000..640_000)), "{end:?}");
+}
+
+#[test]
+fn a_paid_answer_in_line_at_its_relay_outlives_its_gateway() {
+    for (word, is_mute) in [(Word::Missing, false), (Word::Missing, true), (Word::Gone, true)] {
+        let mut machine = begun(Kind::Paid, 1);
+        machine.set_mute(1, is_mute, 0);
+        for now in (0..300_000).step_by(STEP as usize) {
+            machine.crowded(now);
+            while let Some(action) = machine.poll(now) {
+                match action {
+                    Action::Send(attempt) => machine.heard(attempt, word, now),
+                    Action::LookUp => machine.looked_up(Fate::Paid, now),
+                    Action::GiveUp(cause) => panic!("{word:?} at {now}: {cause}"),
+                }
+            }
+        }
+    }
+}
+
+#[test]
 fn offers_go_on_once_a_try_has_reached_a_gateway() {
     let (last_offer, _) = outage(Some(Word::Nothing), 20_000);
     assert!((20_000..23_000).contains(&last_offer), "{last_offer}");

@@ -228,7 +228,11 @@ impl Drop for Pursuit {
         };
         if call.tell(Resumption::stop) {
             runtime.spawn(async move {
-                let (ticket, (sent, _)) = call.stopped().await.zip(call.payment.as_ref())?;
+                let mut ticket = call.stopped().await;
+                while !call.wallet.pursuits.is_closed() && call.tell(Resumption::stop) {
+                    ticket = call.stopped().await;
+                }
+                let (ticket, (sent, _)) = ticket.zip(call.payment.as_ref())?;
                 // Whoever next needs the lane looks the ticket up if this fails.
                 sent.absorb(&call.wallet, ticket, None).await.ok()
             });
@@ -442,7 +446,9 @@ impl Call {
             () = is_mute => return None,
         };
         let owner = owner_in(reply.headers());
-        if owner.is_some() {
+        // A 503 names a gateway that this hop does not lead to.
+        if owner.is_some() && (reply.status() != 503 || reply.headers().contains_key(ANSWER_HEADER))
+        {
             *self.hop.lock() = Some(hop.clone());
         }
         if ask != Ask::Stop && reply.headers().contains_key(ANSWER_HEADER) {
@@ -456,7 +462,10 @@ impl Call {
             (_, None) if ask == Ask::Stop && head.status.is_success() => Err(Word::Gone),
             (_, Some(Code::InProgress)) => Err(Word::Running(owner)),
             (_, Some(Code::AnswerGone)) => Err(Word::Gone),
-            (_, Some(Code::AnswerUnreachable)) => Err(Word::Missing),
+            (_, Some(Code::AnswerUnreachable)) => {
+                self.tell(|it, _| it.set_out_of_reach(owner.is_some()));
+                Err(Word::Missing)
+            }
             _ => Err(Word::Nothing),
         })
     }
