@@ -26,6 +26,9 @@ A false "arrived", as from a proxy in front of the relay, leaves a row as it was
 A killed process's kernel closes its connections, and a dead line closes nothing. A model's stream is stopped 30 s after such a close, and only if that lowers its charge. Any other call runs on, since a stop would only lose its answer.
 A tunnel or balancer that dies also closes, with the very same packets. If no way is back within 30 s its user gets the stream up to the stop, and pays for that much.
 
+HTTP/1.1 has no pings, and a relay at first reported 15 s without a sign as a close, so that idle connections would hold no gateway up. A model showed that this lost a Node.js program's answer
+at a gateway that was stopping. It now counts as silence.
+
 ## A gateway that nobody can reach
 
 An event stream at one price was settled first, because settling it last made a wallet wait without end for a gateway that reached only the store. That gateway can see its own state: its links to all others have fallen silent,
@@ -48,7 +51,6 @@ Failing early and keeping the answer for the app's repeat was weighed and not bu
 
 - A ping to the wallet for each sealed reply, 96 bytes more in its head, and up to four small requests a second from each relay. Speed was not measured.
 - A gateway that stops stays for up to ten minutes if a caller is silent, or a relay has died with its reports or has no other gateway to give them to.
-- A relay learns which replies are sessions or listeners at their start, where it saw that only from their length.
 - An event stream at one price holds its reserve for up to ten minutes.
 - A wallet that calls directly through nginx looks up the refund of each reply that is no model's stream.
 - The links between gateways have version 2. A gateway of 0.4.0 writes no waybills, so it is sent no reports.

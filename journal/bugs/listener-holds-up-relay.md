@@ -1,12 +1,13 @@
-# An idle listener held a stopping relay up
+# An idle listener holds a stopping relay up
 
-Script: `listener-holds-up-relay`, by a model.
+Script: `listener-holds-up-relay`, by a model. It stays open.
 
 **How it showed.** With one idle MCP client or socket, a relay took ten minutes to stop, and took no call meanwhile.
 
 **Cause.** It could not tell a stream with no end from a running call.
 
-**Fix.** The gateway marks, outside the seal, each event stream that can be resumed and that no payment waits for. A relay that stops cuts those once its other calls have ended, and wallets resume them.
-It does not reset them at the gateway, which would take that for the caller's leaving.
+**Tried, and undone.** The gateway marked, outside the seal, each event stream that can be resumed and that no payment waits for. A relay that stopped cut those once its other calls had ended, and the script passed.
+A model then showed a worse bug, in `stopping-relay-cuts-running-work`: on MCP's older transport a paid result is due on just such a stream. And a socket still held the relay, by its open instalment.
+Only the wallet knows whether a stream is idle, so a fix must ask it.
 
 **Rejected.** The wallet could move its streams when it sees the relay's `GOAWAY`, but browsers do not show that, and released wallets do not look. Cutting every stream would risk paid answers at a relay that stops for good.

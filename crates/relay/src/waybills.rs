@@ -91,7 +91,7 @@ impl Consignment {
         self.report(true);
     }
 
-    /// The gateway's side has failed, so the caller will ask again.
+    /// The gateway's side has failed or the caller's line is silent, so the caller may ask again.
     pub fn broke_off(mut self) {
         self.waybill = None;
     }

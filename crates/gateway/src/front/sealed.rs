@@ -4,7 +4,7 @@
 
 use std::sync::LazyLock;
 
-use quietmeter_protocol::api::{Code, GATEWAY_HEADER, REFUND_HEADER, SEALED_REPLY_TYPE};
+use quietmeter_protocol::api::{Code, REFUND_HEADER, SEALED_REPLY_TYPE};
 use quietmeter_protocol::waybill;
 use quietmeter_seal::{Error, ReplyWriter, key_id};
 
@@ -17,7 +17,7 @@ use crate::load::io_thread;
 use crate::rows::{Leg, Waybills};
 use crate::{call, limits};
 
-/// All that a relay sees of any reply, refusals included, beside those of [`waybill`]. The last two ask it not to buffer.
+/// All that a relay sees of any reply, refusals included, beside a waybill. The last two ask it not to buffer.
 const OUTER_HEADERS: [Header; 4] = [
     header("content-type", SEALED_REPLY_TYPE),
     NO_STORE,
@@ -234,19 +234,10 @@ impl<C: Upload> Caller for Sealed<'_, C> {
     }
 
     fn begin(&mut self, head: ReplyHead<'_>, _: Ending) {
-        let has = |wanted: &str, start: &[u8]| {
-            head.headers.iter().any(|(name, value)| name == wanted && value.starts_with(start))
-        };
-        // No payment waits for such a stream's end.
-        let is_endless = (head.ticket.is_some() || self.leg.is_none())
-            && has("content-type", b"text/event-stream")
-            && has(GATEWAY_HEADER, b"")
-            && self.waybills.is_some();
-        let endless = is_endless.then_some(header(waybill::ENDLESS_HEADER, "?1"));
         self.write_head(head);
         let waybill = self.waybills.map(|it| it.write(self.leg).to_string().into_bytes());
         let waybill = waybill.map(|it| (waybill::HEADER.into(), it.into()));
-        let headers = &Vec::from_iter(OUTER_HEADERS.into_iter().chain(waybill).chain(endless));
+        let headers = &Vec::from_iter(OUTER_HEADERS.into_iter().chain(waybill));
         self.outer.begin(ReplyHead { status: 200, headers, ticket: None }, Ending::Plain);
     }
 

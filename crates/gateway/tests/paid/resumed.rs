@@ -245,7 +245,9 @@ async fn a_stop_ends_a_call_at_once_and_a_close_after_half_a_minute_but_a_relays
     tokio::time::sleep((RESUME_TIME * 4 / 3).saturating_sub(began.elapsed())).await;
     assert_eq!(rig.backend_count("open").await, 1);
     let mut paid_for = back.next(RESUME_PATH, 0).begin(&other).await;
-    assert!(first(usize::MAX, paid_for.body_mut()).await.contains("text_delta"));
+    let kept = first(usize::MAX, paid_for.body_mut()).await;
+    // Half a minute has ten of its tokens, and the last may come with the stop.
+    assert!(kept.matches("text_delta").count() >= 9 && kept.ends_with("\n\n"), "{kept}");
     let mut resumed = late.next(RESUME_PATH, 0).begin(&other).await;
     assert!(resumed.status() == 200 && first(99, resumed.body_mut()).await.len() == 99);
     late.next(STOP_PATH, 0).to(&other).await;

@@ -117,8 +117,10 @@ impl Exchange for Plain {
     fn confirm(&mut self, consignment: Consignment) {
         let mut signs = self.signs.clone();
         tokio::spawn(async move {
-            if let Ok(Ok(())) = timeout(limits::UNCONFIRMED_REPLY_TIME, signs.changed()).await {
-                consignment.arrived();
+            match timeout(limits::UNCONFIRMED_REPLY_TIME, signs.changed()).await {
+                Ok(Ok(())) => consignment.arrived(),
+                Ok(Err(_closed)) => drop(consignment),
+                Err(_silent) => consignment.broke_off(),
             }
         });
     }
