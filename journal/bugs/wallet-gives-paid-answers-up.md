@@ -11,6 +11,8 @@ Scripts: `unreachable-gateway-loses-paid-answer`, `slow-line-loses-answers-that-
 | A stream at one price met an outage of 40 s | It is [settled last](dead-gateway-keeps-charge-of-feed.md) |
 | A stream that a reloaded page had resumed met one | It counted as a free call, and now waits as a paid one does |
 
+Keeping the link was not enough on the slow line: tries for the dead gateway opened six connections a second, and their replies starved the answers. Such a call now asks only every 15 s.
+
 A direct call to frozen gateways had also not ended after 750 s. By reading, its next offer began the ten minutes anew, which it no longer does.
 
 **Cost.** An answer that is really lost, with its gateway dead and still listed, takes ten minutes to fail.

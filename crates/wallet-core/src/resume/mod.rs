@@ -163,6 +163,8 @@ pub struct Resumption {
     search: Option<Search>,
     /// The newest try, and when it left, until it is answered.
     awaited: Option<(Turn, Millis)>,
+    /// When a search last made a try.
+    tried_at: Millis,
     /// Until then an upload may be hidden in a tunnel, with every try stuck behind it.
     hidden_until: Millis,
     /// When the owner last showed that it has the call.
@@ -223,6 +225,7 @@ impl Resumption {
             offset: 0,
             search: None,
             awaited: None,
+            tried_at: 0,
             hidden_until: 0,
             lived_at: 0,
             unanswered_at: None,
@@ -538,6 +541,14 @@ impl Resumption {
             return Some(self.give_up(cause));
         }
         let Some(mut search) = self.search else { return self.keep().map(Action::Send) };
+        // Tries for an owner that has gone would take the line from the answer itself.
+        if (search.is_missed || self.is_out_of_reach)
+            && self.is_in_line()
+            && elapsed(self.tried_at, now) < limits::TOUCH_PERIOD
+        {
+            search.next_try = search.next_try.max(after(now, limits::RESUME_TICK));
+            self.search = Some(search);
+        }
         let action = if self.may_look_up() && search.next_look_up.is_some_and(|at| at <= now) {
             (search.next_look_up, self.is_looking_up) = (None, true);
             Action::LookUp
@@ -550,7 +561,7 @@ impl Resumption {
             let resume = if self.awaits_its_turn() { self.header(TOUCH) } else { self.next_turn() };
             let number = search.tries;
             (search.tries, search.next_try) = (number + 1, after(now, self.pace()));
-            self.awaited = Some((resume.turn, now));
+            (self.awaited, self.tried_at) = (Some((resume.turn, now)), now);
             Action::Send(Try { ask, resume, number, avoids_the_link })
         } else {
             return None;
@@ -633,12 +644,9 @@ impl Resumption {
             && !self.is_gone
             && !self.was_paid_first
             && (self.kind, self.fate) == (Kind::Paid, Fate::Paid);
-        // A relay may hold the only copy, behind others on a slow line (A8).
-        let is_in_line = (self.kind, self.fate) == (Kind::Paid, Fate::Paid)
-            && (is_open || self.has(Health::Mute))
-            && self.is_crowded();
         self.has_waited |= quiet >= STALL_TIME;
-        let waits_on = (self.may_be_kept() || is_walled_in || is_in_line) && !self.has_waited;
+        let waits_on =
+            (self.may_be_kept() || is_walled_in || self.is_in_line()) && !self.has_waited;
         (!waits_on).then_some(if self.is_gone { GONE } else { SILENT })
     }
 
@@ -731,6 +739,13 @@ impl Resumption {
         (self.has(Health::Open) || self.has(Health::Mute) && self.is_line_slow)
             && self.is_crowded()
             && elapsed(self.moved_at, self.clock.own) < patience
+    }
+
+    /// Whether a relay may hold the only copy of a paid answer, behind others on a slow line (A8).
+    fn is_in_line(&self) -> bool {
+        (self.kind, self.fate) == (Kind::Paid, Fate::Paid)
+            && (self.has(Health::Open) || self.has(Health::Mute))
+            && self.is_crowded()
     }
 
     fn is_crowded(&self) -> bool {
