@@ -12,6 +12,7 @@ Scripts: `unreachable-gateway-loses-paid-answer`, `slow-line-loses-answers-that-
 | A stream that a reloaded page had resumed met one | It counted as a free call, and now waits as a paid one does |
 
 Keeping the link was not enough on the slow line: tries for the dead gateway opened six connections a second, and their replies starved the answers. Such a call now asks only every 15 s.
+The rule also first needed the store's word that the call was paid, and one run of three still lost ten answers. Look-ups fail on such a line too, so an unknown fate now counts.
 
 A direct call to frozen gateways had also not ended after 750 s. By reading, its next offer began the ten minutes anew, which it no longer does.
 

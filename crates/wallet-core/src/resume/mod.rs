@@ -640,10 +640,8 @@ impl Resumption {
             return None;
         }
         // Others are heard, and yet the owner may have the answer that it has charged for.
-        let is_walled_in = self.is_out_of_reach
-            && !self.is_gone
-            && !self.was_paid_first
-            && (self.kind, self.fate) == (Kind::Paid, Fate::Paid);
+        let is_walled_in =
+            self.is_out_of_reach && !self.is_gone && !self.was_paid_first && self.may_be_charged();
         self.has_waited |= quiet >= STALL_TIME;
         let waits_on =
             (self.may_be_kept() || is_walled_in || self.is_in_line()) && !self.has_waited;
@@ -652,14 +650,13 @@ impl Resumption {
 
     /// Whether an owner that is out of reach may have the answer, and will charge for it.
     fn may_be_kept(&self) -> bool {
-        let may_have_run = self.owner.is_some() || self.read.is_some() || !self.left.is_empty();
         let is_cut_off = self.search.is_some_and(|search| !search.is_heard);
         let is_open = self.fate == Fate::Running
             || (matches!(self.fate, Fate::Unknown | Fate::Paid) && is_cut_off);
         (self.kind == Kind::Paid || self.is_inherited)
             && self.stage == Stage::Wanted
             && !self.is_gone
-            && may_have_run
+            && self.may_have_run()
             && is_open
     }
 
@@ -743,9 +740,19 @@ impl Resumption {
 
     /// Whether a relay may hold the only copy of a paid answer, behind others on a slow line (A8).
     fn is_in_line(&self) -> bool {
-        (self.kind, self.fate) == (Kind::Paid, Fate::Paid)
+        self.may_be_charged()
             && (self.has(Health::Open) || self.has(Health::Mute))
             && self.is_crowded()
+    }
+
+    /// On a slow line, look-ups may fail for as long as the answer takes.
+    fn may_be_charged(&self) -> bool {
+        let is_likely = self.fate == Fate::Unknown && self.may_have_run();
+        self.kind == Kind::Paid && (self.fate == Fate::Paid || is_likely)
+    }
+
+    fn may_have_run(&self) -> bool {
+        self.owner.is_some() || self.read.is_some() || !self.left.is_empty()
     }
 
     fn is_crowded(&self) -> bool {
