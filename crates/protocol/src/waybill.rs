@@ -4,8 +4,6 @@ use std::fmt;
 
 /// On a sealed request, it promises a [`Report`]. On the reply, it has the [`Waybill`].
 pub const HEADER: &str = "quietmeter-waybill";
-/// Marks a sealed reply that may never end, and that its caller can resume. A relay that stops does not wait for it.
-pub const ENDLESS_HEADER: &str = "quietmeter-endless";
 /// `POST`: a line for each [`Report`]. Any gateway passes them on.
 pub const PATH: &str = "/quietmeter/v1/waybills";
 /// The most that one such request holds.

@@ -35,28 +35,17 @@ enum Gone {
 
 /// An error means that no reply has been begun.
 pub async fn carry(
-    Relay { gateways, waybills, finite, .. }: &Relay,
+    Relay { gateways, waybills, .. }: &Relay,
     caller: &Caller,
     holder: &Holder,
     wish: Wish,
     exchange: &mut impl Exchange,
 ) -> Result<(), Refusal> {
-    let running = finite.token();
     // Boxed, so that an open stream does not carry the state of this phase.
-    let (head, mut stream) = Box::pin(deliver(gateways, caller, holder, wish, exchange)).await?;
+    let (head, stream) = Box::pin(deliver(gateways, caller, holder, wish, exchange)).await?;
     let waybill = head.text(waybill::HEADER).and_then(|it| Waybill::parse(it.as_bytes()));
     let consignment = waybill.map(|it| waybills.consign(it));
-    let running = head.text(waybill::ENDLESS_HEADER).is_none().then_some(running);
-    let passed = tokio::select! {
-        biased;
-        passed = pass_back(head, &mut stream, holder, exchange) => passed,
-        () = finite.wait(), if running.is_none() => {
-            // A reset would tell the gateway that the caller had left. The stream goes with the process.
-            tokio::spawn(async move { stream.closed().await });
-            Err(Gone::Gateway)
-        }
-    };
-    match (passed, consignment) {
+    match (pass_back(head, stream, holder, exchange).await, consignment) {
         (Ok(()), Some(consignment)) => exchange.confirm(consignment),
         (Err(Gone::Gateway), Some(consignment)) => consignment.broke_off(),
         (Err(Gone::Caller), _) | (_, None) => {}
@@ -244,7 +233,7 @@ impl Request {
 /// The gateway may send more only as the caller takes what has come (R7).
 async fn pass_back(
     head: Fields,
-    stream: &mut Stream,
+    mut stream: Stream,
     holder: &Holder,
     exchange: &mut impl Exchange,
 ) -> Result<(), Gone> {
@@ -255,7 +244,7 @@ async fn pass_back(
     exchange.begin(head.status().ok_or(Gone::Gateway)?, &headers);
     drop(headers);
     drop(head);
-    exchange.splice(stream);
+    exchange.splice(&mut stream);
     let mut paying = getting_on(holder);
     loop {
         let mut piece = Vec::new();

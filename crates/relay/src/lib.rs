@@ -35,7 +35,6 @@ use quietmeter_protocol::DeploymentId;
 use tokio::net::TcpListener;
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
-use tokio_util::task::TaskTracker;
 
 use cache::Cache;
 use gateways::Gateways;
@@ -85,8 +84,6 @@ struct Relay {
     strain: Arc<Strain>,
     ready: watch::Receiver<bool>,
     calls: Counter,
-    /// The calls that will end by themselves.
-    finite: TaskTracker,
 }
 
 /// Serves until `shutdown`, and then lets running calls finish.
@@ -141,7 +138,6 @@ async fn serve(
         budget,
         strain,
         calls: counter!("quietmeter_relay_calls_total"),
-        finite: TaskTracker::new(),
     });
     let kept = relay.clone();
     tokio::spawn(async move { kept.budget.keep(|| kept.cache.tree_bytes()).await });

@@ -60,7 +60,7 @@ pub trait Exchange: Send {
     fn confirm(&mut self, consignment: Consignment);
 }
 
-/// Accepts until `shutdown`, and then waits for running calls. Endless streams are cut after the last of those.
+/// Accepts until `shutdown`, and then waits for running calls.
 pub async fn serve(
     listener: TcpListener,
     tls: Option<Certificate>,
@@ -95,7 +95,6 @@ pub async fn serve(
     }
     drop(listener);
     tasks.close();
-    relay.finite.close();
     if timeout(limits::DRAIN_TIME, tasks.wait()).await.is_err() {
         tracing::warn!("stopping with calls still running");
     }
