@@ -15,6 +15,7 @@ use hyper::body::Frame;
 use parking_lot::Mutex;
 use quietmeter_protocol::api::{
     ANSWER_HEADER, AWAIT_PATH, Code, GATEWAY_HEADER, RESUME_HEADER, RESUME_PATH, STOP_PATH,
+    URGENT_HEADER,
 };
 use quietmeter_protocol::{GatewayName, Money, RESUME_TIME, RefundTicket, Resume, Sector};
 use quietmeter_wallet_core::Millis;
@@ -426,6 +427,8 @@ impl Call {
             .header(CONNECTION, "te");
         if hop.relay.is_none() {
             request = request.header(CONTENT_LENGTH, 0);
+        } else if number >= 2 && ask != Ask::Await {
+            request = request.header(URGENT_HEADER, 1);
         }
         // The call may have gone round its sector's gateway, or the way there may be what has failed.
         let sector = if number % 3 == 0 { self.sector } else { any_sector() };
