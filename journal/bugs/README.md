@@ -99,6 +99,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A GET with a body made one caller get another's answer](get-body-swaps-answers.md)
 - [A sound compressed reply was lost, and charged in full](gzip-piece-breaks-reply.md)
 - [An app that hung up on a draining proxy was refused twice](hang-up-in-drain-refuses-next-call.md)
+- [A hang-up during an outage stopped nothing](hang-up-in-outage-stops-nothing.md)
 - [A provider could tag an app in two steps, or have it send an uncleaned body](header-tag-in-two-steps.md)
 - [A provider could tag a wallet with a header](header-tag.md)
 - [A proxy called a provider inconsistent that had just caught up](healed-provider-called-inconsistent.md)
@@ -376,6 +377,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [Three replies that said too little were billed wrongly](unreported-realtime-and-mcp-work.md)
 - [The app was told that a call ran which no backend saw](unrun-call-reported-as-run.md)
 - [A rise of `max_units` was accepted unseen](unseen-max-units.md)
+- [Unsettled downloads held their wallets up](unsettled-downloads-hold-wallets-up.md)
 - [A restore demanded a rotation of a cluster that never had payouts](unused-payouts-force-rotation.md)
 - [`provision` wrote a setting on which 0.2.0 could not start](upgrade-bundle-stops-old-ledger.md)
 - [An upload silently lost its type](upload-loses-type.md)
@@ -384,6 +386,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A payout that billing voided, or that lapsed at a switch, came back expired](voided-payout-expires.md). Not wholly fixed
 - [The money in a voucher that was never redeemed could not come back](voucher-lost.md)
 - [The waits of a call, measured against the manual](waits-against-the-manual.md). Not wholly fixed
+- [A wallet gave up answers that it could still have had](wallet-gives-paid-answers-up.md)
 - [`withdraw` took only a part, or gave a false reason for failing](withdraw-all.md)
 - [Lists of names mistook work for errors, and errors for work](work-after-error-is-free.md)
 - [One node's wrong date went into the ledger for good](wrong-clock-sets-dates.md)
