@@ -49,6 +49,7 @@ It does not matter whether the ledger was up, how young the copies are, or how m
 | Hear store nodes too | One stolen certificate could condemn disks of other shards |
 
 **Tests.** `so_do_two_copies_from_while_the_ledger_was_down` on sockets and files, and `a_gateway_shows_up_two_copies_that_the_ledger_cannot`. The simulator's over-budget weather now also puts back any copy that only a gateway can tell.
+Both tests fail if a node ignores the shown mark. The simulator did not notice that in 50 s.
 
 **Cost.** When most of a shard's nodes crash at once, it opens 3 s later. A lone restart and a clean stop do not wait. Each sync with a vote logs about 15 more bytes, and sends as many to each gateway that it answers.
 A stolen gateway can make a starting node take its disk for outdated. That erases nothing, but after a power cut it would take `reopen`.
