@@ -31,6 +31,9 @@ None of those was built.
 - *Subtotals travel inside the summary.* Read after it, a till could close in between and be missed in both forms. Read before it, an audit under load would count spends whose charges it lacked.
 - *A gateway of 0.4.0 that was shown an accept without its posting would decide it so.* We first told it that the replica was busy, and it refused every quick repeat. It is now told that the replica has no vote, so it asks until the mark has come.
 
+**Checked.** In 23,500 simulated runs one audit was called wrong, and was right. A gateway had decided a posting after its caller had gone, and the checker had not been told.
+On real processes, audits stayed exact through an upgrade from 0.4.0 node by node, a gateway's kill, and a wipe of each store node.
+
 **What it cost.** The store's protocol and log have version 5. An accept and a decided mark carry about ten more bytes, and each replica that gets the mark logs about 25 more.
 A summary carries about 20 bytes for each open till. Sealed records keep a charge's width only in blocks with a till or a payout. Nothing was timed.
 

@@ -334,6 +334,7 @@ impl World {
                         Effect::Send { request: Request::Decided { settlement, .. }, .. }
                             if is_of_till(&settlement) && !self.closes_tills() => {}
                         Effect::Send { to, request, .. } => {
+                            self.on_request_sent(&request)?;
                             self.send_to_node(pid, to, Input::Request(pid, request));
                         }
                         Effect::Done { job, outcome } => self.on_outcome(job, outcome)?,

@@ -3,7 +3,7 @@
 use quietmeter_protocol::{Element, Epoch, Home, Money};
 use quietmeter_shardmap::ShardId;
 use quietmeter_store_core::{
-    Coordinator, Job, Kind, Outcome, Permit, Settlement, Slot, Terms, Tick, Unavailable,
+    Coordinator, Job, Kind, Outcome, Permit, Request, Settlement, Slot, Terms, Tick, Unavailable,
 };
 
 use super::homes::Offer;
@@ -200,6 +200,17 @@ impl World {
                 Errand::Settle { ticket } => tickets[ticket].orphaned = Some(now),
                 _ => {}
             }
+        }
+    }
+
+    /// A gateway may decide a posting after its caller has gone. Its till's record can then reach an
+    /// audit before the spend's own mark reaches any disk.
+    pub(super) fn on_request_sent(&mut self, request: &Request) -> Verdict {
+        match request {
+            Request::Decided { slot, settlement } if settlement.posting.is_some() => {
+                self.checker.settled(Checker::number(*slot), &settlement.filed())
+            }
+            _ => Ok(()),
         }
     }
 
