@@ -57,8 +57,8 @@ fn a_call_that_started_early_keeps_its_charge_when_its_home_closes() {
     assert_eq!(run(HOME_SEEDS + 9643..HOME_SEEDS + 9644).violations, []);
 }
 
+/// Two grants come in different views, beside a silent third seat.
 #[test]
-#[should_panic(expected = "failed with majorities up")]
 fn no_claim_at_a_home_is_refused_while_nodes_restart_in_turn() {
     assert_eq!(run(HOME_SEEDS + 9524..HOME_SEEDS + 9525).violations, []);
 }
