@@ -49,10 +49,7 @@ impl Places {
         let mut items = Vec::from_iter(value(event, "item")?);
         for settings in [value(event, "session")?, value(event, "response")?].into_iter().flatten()
         {
-            // In a response, null stands for the session's own.
-            let is_the_sessions = value(event, "session")? == Some(settings);
-            let given = entry(settings, "instructions")?;
-            if given.is_some_and(|[_, it]| is_the_sessions || it != b"null") {
+            if value(settings, "instructions")?.is_some() {
                 search.begin(settings, "instructions")?;
             }
             search.in_tools(settings)?;

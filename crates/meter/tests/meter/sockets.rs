@@ -129,6 +129,11 @@ fn a_model_with_no_price_for_audio_is_made_to_write() {
             [hears(created("audio")), hears(created("text"))],
             [Heard::Answer(update), Heard::News]
         );
+        for (kind, asked) in [("audio", json!(["text"])), ("text", Value::Null)] {
+            let heard = talk().of_the_server(&mut created(kind).to_string().into());
+            let Heard::Answer(update) = heard else { panic!("{heard:?}") };
+            assert_eq!(update.parse::<Value>().unwrap()["session"][name], asked);
+        }
     }
     assert_eq!(hears(json!({"type": "response.output_audio.delta"})), Heard::Unsold);
 }
@@ -190,10 +195,8 @@ fn audio_waits_until_the_servers_own_instructions_have_the_line() {
     assert!(!meter.awaits_settings(audio, Duration::ZERO));
     let echoes = [(); 2].map(|()| meter.of_the_server(&mut settings("session.updated", lined)));
     assert_eq!(echoes, [Heard::Own, Heard::News]);
-    for nothing in [Value::Null, "".into()] {
-        let passage = meter.of_the_app(&settings("session.update", &nothing), 0);
-        assert!(matches!(passage, Passage::On(sent) if sent.contains("[ref ")));
-    }
+    let passage = meter.of_the_app(&settings("session.update", &"".into()), 0);
+    assert!(matches!(passage, Passage::On(sent) if sent.contains("[ref ")));
 }
 
 #[test]
