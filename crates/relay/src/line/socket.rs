@@ -1,6 +1,6 @@
 //! A caller's socket, which tells its address whether short writes lag.
 
-use std::io;
+use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
@@ -69,15 +69,29 @@ impl<S: AsyncRead + Unpin> AsyncRead for Watched<S> {
 
 impl<S: AsyncWrite + Unpin> AsyncWrite for Watched<S> {
     fn poll_write(self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(cx, &[IoSlice::new(bytes)])
+    }
+
+    /// Without this, Hyper would copy each page that it sends, a proving key included.
+    fn is_write_vectored(&self) -> bool {
+        self.socket.is_write_vectored()
+    }
+
+    fn poll_write_vectored(
+        self: Pin<&mut Self>,
+        cx: &mut Context,
+        pieces: &[IoSlice],
+    ) -> Poll<io::Result<usize>> {
         let (this, now) = (self.get_mut(), Instant::now());
+        let bytes: usize = pieces.iter().map(|it| it.len()).sum();
         if now >= this.looked + LOOK_GAP {
             this.look(now);
         }
-        let outcome = Pin::new(&mut this.socket).poll_write(cx, bytes);
+        let outcome = Pin::new(&mut this.socket).poll_write_vectored(cx, pieces);
         let taken = if let Poll::Ready(Ok(taken)) = outcome { taken } else { 0 };
         this.written += taken;
-        this.is_bulk |= bytes.len() >= BULK_BYTES && !this.was_full;
-        this.was_full |= taken < bytes.len();
+        this.is_bulk |= bytes >= BULK_BYTES && !this.was_full;
+        this.was_full |= taken < bytes;
         outcome
     }
 
