@@ -44,6 +44,7 @@ pub fn vote(slot: Undecided, tag: Tag, question: &Question) -> (ReplicaAnswer, O
     let is_replaced =
         slot.record.as_ref().is_some_and(|it| it.is_page_after(question.latest_epoch()));
     match question.clone() {
+        Question::LookUp(_) if is_only_named => (ReplicaAnswer::Running, None),
         Question::LookUp(_) | Question::ReadPage(_) | Question::RoomForPage => {
             slot.record.map_or((ReplicaAnswer::Nothing, None), open)
         }

@@ -43,7 +43,7 @@ fn a_lease_without_a_record_bars_a_refund_and_a_claim_but_only_until_it_ends() {
     let mut stage = Stage::new(3, 0);
     [X, Z].into_iter().for_each(|pid| stage.name_call(pid));
     assert!(!stage.grants(Z, B));
-    assert_eq!(stage.ask(X, 0, Question::LookUp(0..=9)).answer, ReplicaAnswer::Nothing);
+    assert_eq!(stage.ask(X, 0, Question::LookUp(0..=9)).answer, ReplicaAnswer::Running);
     assert_eq!(stage.ask(X, 0, prepare(1, proof(A))).answer, ReplicaAnswer::Promised(None));
 
     // A rival's claim comes and goes.

@@ -267,6 +267,7 @@ impl Replica {
             (None, Some(open)) => self.enter_accepted(io, &open.record, settlement)?,
             (None, None) => {}
         }
+        self.named.remove(&key);
         // Where a key can recur, an open record does not show that this has yet to be filed (S23, H2).
         if settlement.kind == Kind::Page || self.id.home() != Home::NONE {
             let news =
