@@ -20,6 +20,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A restored snapshot missed calls of another size](balance-misses-calls-of-another-size.md)
 - [`balance` ties a wallet's first call to its deposit](balance-shows-first-ticket.md)
 - [The shipped balancer dropped paid replies and listed headers](balancer-drops-listed-header.md)
+- [A running call's ticket was called barred, and then charged](barred-ticket-is-charged-later.md)
 - [A batch of short prompts outgrew its reserve](batch-outgrows-its-reserve.md)
 - [A ledger that had gone back moved money before it met a witness that knew](blank-witness-ends-the-hearing.md)
 - [A stalled log reader hung calls](blocked-stderr-hangs-calls.md)
