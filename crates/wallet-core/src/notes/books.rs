@@ -72,6 +72,8 @@ pub fn enter(state: &mut State, news: &News, withdrawn: u64, now: &Reading) {
         News::Payout(ref news) => enter_payout(state, news, withdrawn, now),
         News::Granting(begun) => {
             slots.books.finish_grant(begun.amount, begun.to);
+            // An owner who gives an allowance another amount has moved on from the last order.
+            slots.books.grants.retain(|it| it.key != begun.key);
             slots.books.grants.push(begun);
         }
         News::Lost { expired, unresolved, dust } => {

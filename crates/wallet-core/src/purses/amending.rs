@@ -199,7 +199,7 @@ impl Purses {
 
     fn amend(&self, listing: &mut Listing, amendment: &Amendment) {
         listing.dust += amendment.dust;
-        self.amend_allowances(&mut listing.allowances, &amendment.allowances);
+        self.amend_allowances(listing, &amendment.allowances);
         listing.leaves.extend(amendment.deposits.iter().copied());
         for (purse, rest) in &amendment.closed {
             match rest {

@@ -206,7 +206,7 @@ impl Purses {
         }
     }
 
-    fn release_hold(&mut self, key: Key, transfer: Option<Transfer>) {
+    pub(super) fn release_hold(&mut self, key: Key, transfer: Option<Transfer>) {
         self.lanes.edit(key, |lane| {
             if lane.tip.hold.take().is_some() {
                 (lane.tip.incoming, lane.live.source_missed) = (transfer, None);

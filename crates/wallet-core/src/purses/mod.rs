@@ -64,7 +64,9 @@ use quietmeter_protocol::{Counterfoil, Epoch, Generation, Money, Nullifier, Paye
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
-pub use self::allowances::{AllowanceId, AllowanceOrder, AllowanceStatus, Begun, NotAllowed};
+pub use self::allowances::{
+    ALLOWANCES, AllowanceId, AllowanceOrder, AllowanceStatus, Begun, NotAllowed,
+};
 use self::calls::Calls;
 pub use self::calls::{Closing, Demand, Unpaid};
 use self::closing::Closure;

@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD as BASE64;
+use quietmeter_credit::TicketId;
 use quietmeter_protocol::Money;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
@@ -58,6 +59,9 @@ pub struct Books {
     /// The orders to allow whose outcomes the owner has yet to hear. An equal order is their repeat.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub grants: Vec<Begun>,
+    /// The grants that the owner has heard of, though the page that says so may not have been filed.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub told: Vec<TicketId>,
     /// The reserves of each slot's open calls, which count against the cap for a day.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     reserved: BTreeMap<SlotId, u64>,

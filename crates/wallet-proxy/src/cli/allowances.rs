@@ -58,7 +58,12 @@ impl Command {
         let open = || Wallet::open_with(dir, options.clone());
         match self {
             Self::Allow { amount, to: Some(number), .. } => {
-                let tell = || print(format_args!("added {amount} to allowance {number}"));
+                let tell = |was_added| match was_added {
+                    true => print(format_args!(
+                        "allowance {number} already has the {amount} of the interrupted top-up"
+                    )),
+                    false => print(format_args!("added {amount} to allowance {number}")),
+                };
                 open()?.top_up_and(number, amount, tell).await
             }
             Self::Allow { amount, out, .. } => allow(&open()?, amount, out).await,

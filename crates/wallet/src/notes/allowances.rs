@@ -3,7 +3,9 @@
 use quietmeter_notes::Account;
 use quietmeter_protocol::Money;
 use quietmeter_wallet_core::error::{Error, Result};
-use quietmeter_wallet_core::purses::{AllowanceOrder, AllowanceStatus, Goal, NotAllowed};
+use quietmeter_wallet_core::purses::{
+    ALLOWANCES, AllowanceOrder, AllowanceStatus, Goal, NotAllowed,
+};
 use quietmeter_wallet_core::stored::State;
 use quietmeter_wallet_core::stored::slots::SlotId;
 
@@ -37,6 +39,7 @@ impl Wallet {
         self.holding(0).await?;
         let (number, _turn) = self.grant(amount, None).await?;
         let kept = keep(self.file_of(number).await?)?;
+        self.conclude(number).await?;
         self.finish_grant(amount, None).await?;
         Ok(kept)
     }
@@ -50,6 +53,8 @@ impl Wallet {
                 == file.holding.account().key()
         });
         if is_it {
+            self.order(AllowanceOrder::Count).await?;
+            self.conclude(file.number).await?;
             self.finish_grant(amount, None).await?;
         }
         Ok(is_it)
@@ -58,19 +63,21 @@ impl Wallet {
     /// Adds to an allowance. Its holders find the money when they next lack some. After a failure or a kill, the
     /// next equal call finishes the same top-up.
     pub async fn top_up(&self, number: u32, amount: Money) -> Result<()> {
-        self.top_up_and(number, amount, || Ok(())).await
+        self.top_up_and(number, amount, |_| Ok(())).await
     }
 
-    /// The same, but it counts as failed unless `tell` succeeds.
+    /// The same, but it counts as failed unless `tell` succeeds. That hears whether an interrupted top-up had added
+    /// the amount already.
     #[doc(hidden)]
     pub async fn top_up_and<E: From<Error>>(
         &self,
         number: u32,
         amount: Money,
-        tell: impl FnOnce() -> Result<(), E>,
+        tell: impl FnOnce(bool) -> Result<(), E>,
     ) -> Result<(), E> {
         let _turn = self.grant(amount, Some(number)).await?;
-        tell()?;
+        tell(self.was_granted_before())?;
+        self.conclude(number).await?;
         Ok(self.finish_grant(amount, Some(number)).await?)
     }
 
@@ -84,11 +91,32 @@ impl Wallet {
         match &outcome {
             Err(Error::NotAllowed(NotAllowed::InDoubt)) => self.finish_grant(amount, to).await?,
             Err(_) if is_begun => self.home.options.say(
-                "this amount may have been granted. Repeat the command with this wallet, which then grants it only once",
+                "this amount may have been granted. Repeat the command, which then grants it only once",
             ),
+            Ok(_) if self.was_granted_before() => self.home.options.say(format_args!(
+                "this finishes a grant of {amount} that was interrupted. To grant as much again, run it once more"
+            )),
             _ => {}
         }
         Ok((outcome?.ok_or(Error::InProgress)?, turn))
+    }
+
+    /// For when the owner has been told of this allowance's last grant, so that an equal order is a new one. The order
+    /// has succeeded even if no page can say so now.
+    async fn conclude(&self, number: u32) -> Result<()> {
+        let Some(device) = self.device() else { return Ok(()) };
+        let Some(grant) = device.peek(|inner| inner.purses.tell_of(number)) else { return Ok(()) };
+        let _ = goals::pursue(self, Goal::Allowances(AllowanceOrder::Conclude)).await;
+        if device.peek(|inner| inner.purses.told_in_vain().is_empty()) {
+            return Ok(());
+        }
+        let keep = move |state: &mut State| {
+            let told = &mut state.slots.books.told;
+            told.drain(..told.len().saturating_sub(ALLOWANCES));
+            told.push(grant);
+            Ok(())
+        };
+        self.home.state.change(keep).await
     }
 
     async fn turn_to_grant(&self) -> Result<File> {
@@ -120,6 +148,9 @@ impl Wallet {
         self.balance().await?;
         let file = self.file_of(number).await?;
         // If the order that made it was interrupted, an equal one is now for another holder.
+        if self.device().is_some_and(|it| it.peek(|inner| inner.purses.is_untold_of(number))) {
+            self.conclude(number).await?;
+        }
         for begun in &self.home.state.snapshot().await?.slots.books.grants {
             self.finish_allowing(begun.amount, &file).await?;
         }
@@ -157,13 +188,10 @@ impl Wallet {
         let (device, prices) = Device::up_to_date(self).await?;
         if let AllowanceOrder::Allow(amount, to) = order {
             self.prices.consent.check_fee(&prices, prices.base_fee(), false).await?;
-            let begun = state.slots.books.begun_grant(amount, to);
-            if begun.is_some() {
-                self.home
-                    .options
-                    .say(format_args!("finishing the grant of {amount} that was interrupted"));
-            }
-            device.peek(|inner| inner.purses.repeat(begun));
+            let books = &state.slots.books;
+            device.peek(|inner| {
+                inner.purses.repeat(books.begun_grant(amount, to), books.told.clone())
+            });
         }
         device.peek(|inner| inner.purses.take_outcome());
         let done = goals::pursue(self, Goal::Allowances(order)).await;
@@ -181,10 +209,16 @@ impl Wallet {
         Ok(outcome)
     }
 
+    fn device(&self) -> Option<Device> {
+        self.slot.get().map(|slot| Device { wallet: self.clone(), slot: slot.clone() })
+    }
+
+    fn was_granted_before(&self) -> bool {
+        self.device().is_some_and(|it| it.peek(|inner| inner.purses.was_granted_before()))
+    }
+
     fn known_allowances(&self) -> Vec<AllowanceStatus> {
-        let device =
-            self.slot.get().map(|slot| Device { wallet: self.clone(), slot: slot.clone() });
-        device.map_or_else(Vec::new, |it| it.peek(|inner| inner.purses.allowances()))
+        self.device().map_or_else(Vec::new, |it| it.peek(|inner| inner.purses.allowances()))
     }
 
     async fn file_of(&self, number: u32) -> Result<Allowance> {

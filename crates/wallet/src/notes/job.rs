@@ -162,12 +162,14 @@ impl Job {
             self.keys.learn(&Box::pin(wallet.home.fetch_homes()).await?);
             notes = compute(read).await;
         }
-        let takeable = || self.device.peek(|inner| inner.purses.takeable(self.id).cloned());
+        let takeable = |Inner { purses, .. }: &mut Inner| {
+            purses.is_takeable(self.id).then(|| purses.takeable_note(self.id).cloned())
+        };
         let notes = match (notes, kept) {
             (Err(Error::BadTicket(FOREIGN)), Some((keys, ticket)))
-                if let Some(note) = takeable() =>
+                if let Some(note) = self.device.peek(takeable) =>
             {
-                Err(self.keys.read_as_taken(&keys, &note, &ticket))
+                Err(note.and_then(|note| self.keys.read_as_taken(&keys, &note, &ticket)))
             }
             (notes, _) => Ok(notes?),
         };

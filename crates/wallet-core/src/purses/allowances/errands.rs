@@ -170,30 +170,43 @@ impl Purses {
         self.built_in(key, if has_a_transfer { Purpose::Renew } else { Purpose::TakeBack }, None);
     }
 
-    /// The note of a job's lane, if the allowance's owner could have taken it.
-    pub fn takeable(&self, job: JobId) -> Option<&Note> {
+    /// The lane of a job whose ticket the allowance's owner could have taken, and whether that is its hold's source.
+    fn takeable_lane(&self, job: JobId) -> Option<(&Lane, bool)> {
         if let Some(visitor) = self.visitor(job) {
-            return visitor.takeable(job);
+            return visitor.takeable_lane(job);
         }
-        let (Task::Spend(key, _) | Task::Look(key)) = self.jobs.get(job)?.task else { return None };
-        let lane = &self.lanes[key];
-        lane.tip
-            .funds
-            .note()
-            .filter(|_| !matches!(lane.place, Place::Held(_) | Place::Closing(_) | Place::Payout))
+        let task = &self.jobs.get(job)?.task;
+        let lane = &self.lanes[task.lane()?];
+        let is_common = !matches!(lane.place, Place::Held(_) | Place::Closing(_) | Place::Payout);
+        (is_common && !lane.tip.is_entry()).then_some((lane, matches!(task, Task::Trace(_))))
     }
 
-    /// Ends a job whose [takeable](Self::takeable) note was spent under another key than the allowance's. If that is
-    /// the owner's, a visitor's driver gives the `next` note.
+    /// Whether the allowance's owner could have taken the ticket that a job is about.
+    pub fn is_takeable(&self, job: JobId) -> bool {
+        self.takeable_lane(job).is_some()
+    }
+
+    /// The note of that ticket. That of a merge's source is known only to whoever follows its own lane.
+    pub fn takeable_note(&self, job: JobId) -> Option<&Note> {
+        self.takeable_lane(job).filter(|(_, is_a_source)| !is_a_source)?.0.tip.funds.note()
+    }
+
+    /// Ends a job whose [takeable](Self::is_takeable) ticket was spent under another key than the allowance's. If that
+    /// is the owner's, a visitor's driver gives the `next` note.
     pub fn was_taken(&mut self, job: JobId, next: Option<Note>, now: Millis) {
         self.now = now;
-        let Some(note) = self.takeable(job).cloned() else { return };
+        let Some((lane, is_a_source)) = self.takeable_lane(job) else { return };
+        let note = lane.tip.funds.note().expect("it is no entry").clone();
         if let Some(visitor) = self.visitor_mut(job) {
             visitor.was_taken(job, None, now);
             return next.into_iter().for_each(|next| self.brought(job, next));
         }
         self.take(job);
         let key = self.lanes.find(note.ticket).expect("it was just there");
+        if is_a_source {
+            // The spend that takes a lane sends nothing.
+            return self.release_hold(key, None);
+        }
         self.fall_behind();
         let place = self.lanes[key].place;
         if let Place::Returning(_) = place {

@@ -2,45 +2,32 @@
 
 use quietmeter_credit::TicketId;
 use quietmeter_protocol::Money;
-use serde::{Deserialize, Serialize};
 
-use super::{ALLOWANCES, Allowance, AllowanceId, Allowances, NotAllowed};
+use super::{ALLOWANCES, Allowance, AllowanceId, Begun, NotAllowed};
 use crate::purses::lanes::Place;
 use crate::purses::note::{MOST, money};
 use crate::purses::pace::Progress;
+use crate::purses::pages::Listing;
 use crate::purses::{Effect, Mark, Note, Purpose, Purses, Tick, limits};
 
 /// The grant that this device is making.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Grant {
     /// When the owner ordered it. `None` if it is owed.
-    order: Option<Tick>,
-    to: Option<AllowanceId>,
-    amount: u64,
+    pub order: Option<Tick>,
+    pub to: Option<AllowanceId>,
+    pub amount: u64,
     /// The lane that this device has split off for it.
-    ticket: Option<TicketId>,
+    pub ticket: Option<TicketId>,
     /// What pages had bound when this device last knew that none binds that lane.
-    granted: u64,
+    pub granted: u64,
     closed_own: usize,
 }
 
 impl Grant {
-    fn new(order: Option<Tick>, to: Option<AllowanceId>, amount: u64) -> Self {
+    pub fn new(order: Option<Tick>, to: Option<AllowanceId>, amount: u64) -> Self {
         Self { order, to, amount, ticket: None, granted: 0, closed_own: 0 }
     }
-}
-
-/// An order that may have been carried out, though its owner has not been told so (L2).
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Begun {
-    pub amount: Money,
-    pub to: Option<AllowanceId>,
-    /// What the allowance's key is derived from.
-    pub key: u64,
-    /// The lane that was set aside for it.
-    ticket: TicketId,
-    /// All that the allowance had been allowed before.
-    allowed: u64,
 }
 
 /// Numbers begin again after a lifetime with no page, and an old holder must not have a new one's key.
@@ -49,34 +36,12 @@ fn key_of(first_grant: &Note) -> u64 {
 }
 
 impl Allowance {
-    fn has(&self, grant: TicketId) -> bool {
+    pub(super) fn has(&self, grant: TicketId) -> bool {
         self.last == grant || self.undelivered.iter().any(|it| it.ticket == grant)
     }
 }
 
 impl Purses {
-    /// Has the next order to allow go on from an equal one that was `begun`, if any was.
-    pub fn repeat(&mut self, begun: Option<Begun>) {
-        self.allowances.repeated = begun;
-    }
-
-    fn go_on_from(&mut self, Begun { amount, to, key, ticket, allowed }: Begun, since: Tick) {
-        let book = self.book();
-        // Its page may still be on its way. This run's has the same number, so only one of them is filed.
-        if book.set_aside.iter().any(|it| it.ticket == ticket) {
-            let grant = Grant::new(Some(since), to, amount.nanos());
-            self.allowances.grant =
-                Some(Grant { ticket: Some(ticket), granted: book.granted, ..grant });
-        } else if let Some((&number, it)) = book.open.iter().find(|it| it.1.key == key) {
-            let was_delivered = self.common.delivered.iter().any(|it| it.1.ticket == ticket);
-            if to.is_none() || it.has(ticket) || was_delivered {
-                self.allowances.outcome = Some((since, Ok(number)));
-            } else if it.allowed >= allowed + amount.nanos() {
-                self.allowances.outcome = Some((since, Err(NotAllowed::InDoubt)));
-            }
-        }
-    }
-
     /// An allowance needs pages, a draw and a closing.
     pub(super) fn least_grant(&self) -> u64 {
         4 * limits::PAGES_KEPT * self.scene.page_cost(4 * limits::TIP_BYTES)
@@ -93,14 +58,14 @@ impl Purses {
         to: Option<AllowanceId>,
         since: Tick,
     ) -> Progress {
-        if let Some(begun) = self.allowances.repeated.take() {
-            self.go_on_from(begun, since);
-        }
+        self.go_on_from_begun(since);
         let tending = self.tend_common();
         match self.outcome_since(since) {
             Some(Ok(number)) => {
                 let allowance = self.book().open.get(&number);
-                return Progress::working_if(allowance.is_some_and(|it| self.has_to_deliver(it)));
+                let has_to_deliver = allowance.is_some_and(|it| self.has_to_deliver(it));
+                // A change of key may have recalled the money, which is then granted again.
+                return Progress::working_if(has_to_deliver || tending == Progress::Working);
             }
             Some(Err(_)) => return Progress::Done,
             None => {}
@@ -162,6 +127,12 @@ impl Purses {
             }
         }
         (grant.ticket, grant.granted) = (None, book.granted);
+        if let Some((number, ticket)) =
+            self.untold_like(&grant).filter(|_| self.jobs.count(Purpose::Draw) == 0)
+        {
+            self.allowances.grant = Some(grant);
+            return self.is_left_untold(ticket).then_some(Ok(number));
+        }
         match grant.to.map(|number| (number, book.open.get(&number))) {
             None if book.open.len() >= ALLOWANCES => return Some(Err(NotAllowed::TooMany)),
             Some((number, None)) => return Some(Err(NotAllowed::Unknown(number))),
@@ -255,7 +226,8 @@ impl Purses {
         (may_bind && self.scene.is_current(note.born)).then(|| (grant, note.clone()))
     }
 
-    pub(super) fn bind_grant(&self, book: &mut Allowances, grant: &Grant, note: &Note) {
+    pub(super) fn bind_grant(&self, listing: &mut Listing, grant: &Grant, note: &Note) {
+        let book = &mut listing.allowances;
         assert_eq!(grant.amount, note.amount.nanos(), "a holder gets what was ordered");
         book.set_aside.retain(|it| it != note);
         book.granted += grant.amount;
@@ -283,5 +255,6 @@ impl Purses {
         (allowance.last, allowance.born) = (note.ticket, Some(note.born));
         allowance.left += grant.amount;
         allowance.undelivered.push(note.clone());
+        listing.references.extend(grant.order.map(|_| self.reference_to(allowance.key, note)));
     }
 }

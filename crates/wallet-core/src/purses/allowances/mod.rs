@@ -6,6 +6,7 @@
 
 mod errands;
 mod granting;
+mod repeats;
 mod tending;
 mod vetting;
 mod visits;
@@ -18,12 +19,14 @@ use serde::{Deserialize, Serialize};
 
 pub use self::errands::Errand;
 use self::errands::Run;
-pub use self::granting::Begun;
 use self::granting::Grant;
+pub use self::repeats::Begun;
+use self::repeats::Repeats;
 use self::visits::Visits;
 use super::amending::Amendment;
 use super::lanes::Place;
 use super::pace::Progress;
+use super::pages::Listing;
 use super::{Note, PurseId, Purses, Tick, limits};
 
 /// The allowances that a wallet can have at once.
@@ -37,6 +40,8 @@ pub type AllowanceId = u32;
 pub enum AllowanceOrder {
     /// Puts money into an allowance, or into a new one.
     Allow(Money, Option<AllowanceId>),
+    /// Has a page say what the owner has been [told of](Purses::tell_of).
+    Conclude,
     /// Reads what each allowance's pages show to be left. It pays no fee.
     Count,
     /// Ends an allowance, and takes in what is left of it.
@@ -127,6 +132,8 @@ struct Allowance {
 pub(super) struct Changes {
     bound: Option<(Grant, Note)>,
     pub freed: Vec<Note>,
+    /// The grants whose references it takes off.
+    told: Vec<TicketId>,
     reports: BTreeMap<AllowanceId, Report>,
 }
 
@@ -145,8 +152,7 @@ struct Report {
 #[derive(Debug, Default)]
 pub(super) struct Live {
     grant: Option<Grant>,
-    /// An earlier run's grant, which the next order repeats.
-    repeated: Option<Begun>,
+    repeats: Repeats,
     /// How the order that began then has ended.
     outcome: Option<(Tick, Result<AllowanceId, NotAllowed>)>,
     reports: BTreeMap<AllowanceId, Report>,
@@ -194,7 +200,10 @@ impl Allowances {
 
 impl Changes {
     pub fn is_empty(&self) -> bool {
-        self.bound.is_none() && self.freed.is_empty() && self.reports.is_empty()
+        self.bound.is_none()
+            && self.freed.is_empty()
+            && self.told.is_empty()
+            && self.reports.is_empty()
     }
 }
 
@@ -245,6 +254,7 @@ impl Purses {
         }
         match order {
             AllowanceOrder::Allow(amount, to) => self.allow(amount, to, since),
+            AllowanceOrder::Conclude => self.conclude(),
             AllowanceOrder::Count => self.count_allowances(since),
             AllowanceOrder::TakeBack(number) => self.end_allowance(number, false, since),
             AllowanceOrder::WriteOff(number) => self.end_allowance(number, true, since),
@@ -314,20 +324,23 @@ impl Purses {
         };
         let mut reports = self.allowances.reports.clone();
         reports.retain(|_, it| it.taken.iter().all(is_listed));
-        Changes { bound, freed, reports }
+        Changes { bound, freed, told: self.told_in_vain(), reports }
     }
 
-    pub(super) fn amend_allowances(&self, book: &mut Allowances, changes: &Changes) {
+    pub(super) fn amend_allowances(&self, listing: &mut Listing, changes: &Changes) {
+        changes.bound.iter().for_each(|(grant, note)| self.bind_grant(listing, grant, note));
+        let Listing { allowances: book, references, .. } = listing;
+        references.retain(|_, it| !changes.told.contains(&it.payout));
         book.set_aside.retain(|it| !changes.freed.contains(it));
         book.taken.retain(|it| self.scene.is_alive(it.born));
         book.is_ended |= self.allowances.run.is_ending;
-        changes.bound.iter().for_each(|(grant, note)| self.bind_grant(book, grant, note));
         for (number, report) in &changes.reports {
             let Some(allowance) = book.open.get_mut(number).filter(|it| self.is_news(report, it))
             else {
                 continue;
             };
             let Some(generation) = report.recalled else {
+                references.remove(&repeats::name_of(allowance.key));
                 book.open.remove(number);
                 continue;
             };

@@ -107,8 +107,10 @@ impl World {
         if writer == reader {
             return true;
         }
-        if reader.is_some() && purses.takeable(job).is_some() {
-            let is_the_owners = writer.is_none() && purses.allowance_of(job).is_some();
+        if reader.is_some() && purses.is_takeable(job) {
+            let is_the_owners = writer.is_none()
+                && purses.allowance_of(job).is_some()
+                && purses.takeable_note(job).is_some();
             purses.was_taken(job, Some(notes.next.clone()).filter(|_| is_the_owners), now);
         } else {
             purses.disbelieve(job);

@@ -1,5 +1,7 @@
 //! What an owner and its holders see with no faults.
 
+use rayon::prelude::*;
+
 use crate::notes::books::News;
 use crate::purses::model::Mistake;
 use crate::purses::model::device::Records;
@@ -31,7 +33,12 @@ impl World {
     ) -> Result<AllowanceId, NotAllowed> {
         let order = self.order_of(amount, to);
         assert!(self.reach(0, order));
-        self.devices[0].purses.take_outcome().unwrap()
+        self.devices[0].purses.take_outcome().unwrap().inspect(|number| self.conclude(0, *number))
+    }
+
+    pub fn conclude(&mut self, at: usize, number: AllowanceId) {
+        self.devices[at].purses.tell_of(number);
+        assert!(self.reach(at, Goal::Allowances(AllowanceOrder::Conclude)));
     }
 
     pub fn can_pay(&mut self, at: usize, price: u64) -> bool {
@@ -221,11 +228,18 @@ fn an_order_that_is_repeated_after_a_kill_at_any_step_grants_once() {
             world.want(0, order);
             world.poll(0);
             (0..steps).for_each(|_| world.step());
-            world.start(0, world.devices[0].synced.clone(), None, (false, false));
+            // The repeat may be on another device, which has only the words.
+            let is_elsewhere = !remembers && world.one_in(2);
+            let records =
+                if is_elsewhere { Records::new() } else { world.devices[0].synced.clone() };
+            world.start(0, records, None, (is_elsewhere, false));
+            if seed >= 1200 && world.one_in(2) {
+                world.change_keys();
+            }
             assert!(!world.one_in(4) || world.reach(0, Goal::Upkeep));
             let begun = |it: &News| if let News::Granting(it) = it { Some(*it) } else { None };
             let begun = world.news.iter().rev().find_map(begun);
-            world.devices[0].purses.repeat(begun.filter(|_| remembers));
+            world.devices[0].purses.repeat(begun.filter(|_| remembers), Vec::new());
         }
         let goal = world.want(0, order);
         world.poll(0);
@@ -236,9 +250,42 @@ fn an_order_that_is_repeated_after_a_kill_at_any_step_grants_once() {
         let purses = &mut world.devices[0].purses;
         purses.take_outcome() == Some(Ok(to.unwrap_or(2)))
             && purses.allowances().iter().map(|it| it.allowed).sum::<u64>() == 7 * DOLLAR
+            && !purses.has_a_grant_to_finish()
+            && !purses.has_old_money()
     };
-    assert_eq!((0..1200).find(|seed| !grants_once(*seed, true)), None);
-    assert!(!(0..120).all(|seed| grants_once(seed, false)));
+    for remembers in [true, false] {
+        assert_eq!((0..1500).into_par_iter().find_first(|it| !grants_once(*it, remembers)), None);
+    }
+}
+
+#[test]
+fn an_equal_order_is_a_new_one_once_the_owner_was_told_or_has_moved_on() {
+    let (mut world, _) = allowed(5 * DOLLAR, 0, None);
+    world.start(1, Records::new(), None, (true, false));
+    let mut top_up = |at: usize, dollars, is_told: bool| {
+        let order = world.order_of(dollars * DOLLAR, Some(1));
+        assert!(world.reach(at, order));
+        if is_told {
+            world.conclude(at, 1);
+        }
+        world.devices[at].purses.allowances()[0].allowed / DOLLAR
+    };
+    assert_eq!([top_up(0, 2, true), top_up(1, 2, false), top_up(0, 2, false)], [7, 9, 9]);
+    assert_eq!([top_up(0, 1, true), top_up(1, 2, true)], [10, 12]);
+}
+
+#[test]
+fn an_equal_order_that_is_still_running_on_another_device_is_not_taken_for_interrupted() {
+    let (mut world, _) = allowed(5 * DOLLAR, 0, None);
+    world.start(1, Records::new(), None, (true, false));
+    let [first, second] = [0; 2].map(|_| world.order_of(2 * DOLLAR, None));
+    assert!(world.reach(0, first));
+    let second = world.want(1, second);
+    world.poll(1);
+    while world.round() {}
+    world.conclude(0, 2);
+    assert!(world.run_until(|it| it.devices[1].goals[&second] == Some(true)));
+    assert_eq!(world.devices[1].purses.take_outcome(), Some(Ok(3)));
 }
 
 #[test]

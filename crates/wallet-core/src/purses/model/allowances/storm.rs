@@ -36,6 +36,38 @@ fn no_holder_gets_more_than_its_allowance_and_the_rest_comes_back() {
 }
 
 #[test]
+fn a_merges_source_that_another_visitor_has_taken_does_not_alter_the_allowance() {
+    let (mut world, _) = super::scenarios::allowed(2_000_000, 0, None);
+    assert_eq!(world.allow(1_000_000, Some(1)), Ok(1));
+    world.start(1, Records::new(), None, (true, false));
+    world.want(0, super::scenarios::TAKE_BACK);
+    world.poll(0);
+    // The first device stops between the halves of its merge.
+    while world.spends(Purpose::Merge) == 0 {
+        world.step();
+    }
+    world.start(0, Records::new(), None, (true, false));
+    let source = world.store.records.values().find_map(|it| match &it.packet.draft.send {
+        Some(Send::Hold { source }) => Some((source.clone(), it.packet.clone())),
+        _ => None,
+    });
+    // The second had not followed the target so far, and takes the source.
+    let (source, mut packet) = source.unwrap();
+    let (purpose, funds) = (Purpose::TakeBack, Funds::Note(source));
+    packet.draft = Draft { purpose, funds, incoming: None, send: None, ..packet.draft };
+    packet.claim = world.claim(&packet.draft);
+    world.deliver(packet);
+    for seed in 0..20 {
+        world.random = rand::SeedableRng::seed_from_u64(seed);
+        world.start(1, Records::new(), None, (true, false));
+        assert!(world.reach(1, Goal::Allowances(AllowanceOrder::Count)));
+        assert!(!world.devices[1].purses.allowances()[0].altered);
+    }
+    assert!(world.reach(0, super::scenarios::TAKE_BACK));
+    world.assert_the_owner_has_all();
+}
+
+#[test]
 fn those_storms_catch_each_planted_mistake() {
     use Mistake::*;
     let mistakes = [
