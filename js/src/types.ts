@@ -84,7 +84,7 @@ export interface Entry {
   /** Milliseconds of Unix time. */
   at: number;
   /** A deposit and money that is "recovered", "lapsed", "carried_over" or "taken_back" add to the balance. All else takes from it. */
-  kind: "deposit" | "call" | "fee" | "expired" | "unresolved" | "recovered" | "other_copy" | "payout" | "lapsed" | "carried_over" | "allowed" | "taken_back";
+  kind: "deposit" | "call" | "fee" | "expired" | "unresolved" | "recovered" | "other_copy" | "payout" | "lapsed" | "carried_over" | "allowed" | "recalled" | "taken_back";
   amount: number;
   /** What a fee paid for. */
   purpose?: string;

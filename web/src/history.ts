@@ -16,6 +16,7 @@ const NAMES: Record<Entry["kind"], string> = {
   lapsed: "Payout returned",
   carried_over: "Carried over",
   allowed: "Put into an allowance",
+  recalled: "Taken by the allowance's owner",
   taken_back: "Back from an allowance",
 };
 

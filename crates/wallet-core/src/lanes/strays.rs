@@ -91,4 +91,9 @@ impl Lanes {
         self.out_of_reach = self.out_of_reach.saturating_sub(found);
         found
     }
+
+    /// The same for all that is out of reach.
+    pub(crate) fn recover_all(&mut self) -> u64 {
+        self.recover(self.out_of_reach)
+    }
 }

@@ -145,6 +145,11 @@ impl Purses {
         }
     }
 
+    pub(super) fn lapsed_lanes(&self, purse: PurseId) -> impl Iterator<Item = &Lane> {
+        let lanes = self.lanes.at(Place::Closing(purse)).map(|it| it.1);
+        lanes.filter(|it| !self.scene.is_alive(it.tip.born()))
+    }
+
     /// What a closing has found and not yet put on a page, if it knows.
     pub(super) fn left_in(&self, purse: PurseId) -> Option<u64> {
         let places = [Place::Closing(purse), Place::Returning(purse)];
@@ -159,7 +164,7 @@ impl Purses {
     }
 
     /// Whether the lanes of a closing are known.
-    fn has_lanes(&self, purse: PurseId) -> bool {
+    pub(super) fn has_lanes(&self, purse: PurseId) -> bool {
         let is_open = |it: &Closure| !matches!(it.stage, Stage::Find | Stage::Seed);
         self.closings.get(&purse).is_some_and(is_open)
             || self.lanes.sum(Place::Closing(purse)).lanes > 0
@@ -203,6 +208,9 @@ impl Purses {
 
     /// For when this device's page has listed what a closing moved. The closings with these keys go on.
     pub(super) fn struck_out(&mut self, purse: PurseId, going_on: &[Key]) {
+        // Its rest counts none of these, though one epoch is left before they can be written off.
+        let lapsed = self.lapsed_lanes(purse).filter(|it| it.is_still()).map(Lane::value).sum();
+        self.report_loss(purse, lapsed, 0, 0);
         match self.closings.get(&purse).is_some_and(|it| going_on.contains(&it.key)) {
             true => self.go_on_from_rest(purse),
             false => self.discard(purse),

@@ -19,7 +19,7 @@ use super::payouts::Heard;
 use super::search::Found;
 use super::spend::Own;
 use super::stored::COMMON;
-use super::{Funds, Note, Opening, PageId, PurseId, Purses, Tick, Unrenewed};
+use super::{Effect, Funds, Note, Opening, PageId, PurseId, Purses, Tick, Unrenewed};
 use crate::Millis;
 
 /// A deposit whose money is in a generation of notes.
@@ -109,14 +109,12 @@ impl Purses {
     }
 
     /// Takes in a deposit. A repeat changes nothing.
-    pub fn fund(&mut self, Funding { deposit, leaf, bridged }: Funding) {
-        let place = Place::Arriving(deposit, leaf);
-        if self.lists(deposit)
-            || self.common.lapsed.contains(&deposit)
-            || self.lanes.sum(place).lanes > 0
-        {
+    pub fn fund(&mut self, funding: Funding) {
+        if self.knows(&funding) {
             return;
         }
+        let Funding { deposit, leaf, bridged } = funding;
+        let place = Place::Arriving(deposit, leaf);
         // Billing has entered a lost deposit again, with another amount.
         for (_, other) in self.arrivals().into_iter().filter(|it| it.0 == deposit) {
             self.abandon(Place::Arriving(deposit, other));
@@ -142,9 +140,17 @@ impl Purses {
         lane.tip.funds.leaf().is_some_and(|it| self.common.live.lost.contains(&it))
     }
 
-    pub(super) fn lists(&self, deposit: TicketId) -> bool {
+    /// Whether a page has listed this deposit.
+    pub fn lists(&self, deposit: TicketId) -> bool {
         let listing = &self.common.listing;
         listing.leaves.contains_key(&deposit) || deposit.opened() < listing.whole_from
+    }
+
+    /// Whether it has taken in this deposit.
+    pub fn knows(&self, Funding { deposit, leaf, .. }: &Funding) -> bool {
+        self.lists(*deposit)
+            || self.common.lapsed.contains(deposit)
+            || self.lanes.sum(Place::Arriving(*deposit, *leaf)).lanes > 0
     }
 
     pub(super) fn arrivals(&self) -> Vec<(TicketId, Money)> {
@@ -219,6 +225,7 @@ impl Purses {
         epoch: Epoch,
         is_whole: bool,
     ) {
+        let known = self.lineage();
         if is_whole {
             self.audited(found.as_ref());
         }
@@ -241,13 +248,21 @@ impl Purses {
             (self.common.last, self.common.floor) = (None, Some(floor));
         }
         self.edit_common().is_behind = self.common.live.fell_behind > began || !self.can_go_on();
+        self.effects
+            .extend(known.filter(|it| self.lineage() != Some(*it)).map(|_| Effect::PagesLapsed));
+    }
+
+    pub fn lineage(&self) -> Option<u64> {
+        self.common.last.map(|it| it.0)
     }
 
     fn adopt_sheet(&mut self, Sheet { tips, listing, .. }: Sheet) {
         self.abandon(Place::Common);
         let paged_oldest = self.oldest_of(&tips);
         let common = self.edit_common();
-        (common.listing, common.spends, common.paged_oldest) = (listing, 0, paged_oldest);
+        (common.spends, common.paged_oldest) = (0, paged_oldest);
+        let known = std::mem::replace(&mut common.listing, listing);
+        self.keep_returns(&known);
         self.surveyed.clear();
         for (deposit, leaf) in self.arrivals() {
             if self.lists(deposit) {

@@ -105,7 +105,9 @@ impl Purses {
     /// The purses that `goal` counts.
     fn to_count(&self, goal: Goal) -> impl Iterator<Item = (PurseId, &Listed)> {
         let all = self.common.listing.purses.iter().map(|(id, listed)| (*id, listed));
-        let rests = all.filter(|(id, it)| it.basis().is_some() && !self.knows_all_of(*id));
+        let rests = all.filter(|(id, it)| {
+            it.basis().is_some() && !it.is_a_returned_payout() && !self.knows_all_of(*id)
+        });
         let open = self.others().filter(move |it| goal == Goal::Count && it.1.basis().is_none());
         rests.chain(open).filter(|it| it.1.most > 0)
     }

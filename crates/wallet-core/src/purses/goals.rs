@@ -296,7 +296,8 @@ impl Purses {
         let payouts =
             Vec::from_iter(self.common.listing.payouts.keys().copied().filter(|_| is_thorough));
         let payouts = Progress::of(payouts.into_iter().map(|it| self.check_payout(it, since)))
-            .max(self.reclaim());
+            .max(self.reclaim())
+            .max(self.count_lapsed_allowances(since));
         let others = Vec::from_iter(self.others().map(|(id, _)| id));
         let is_open = |lane: &Lane| match lane.place {
             Place::Loose | Place::Payout => false,

@@ -65,7 +65,7 @@ use rand::SeedableRng;
 use rand::rngs::StdRng;
 
 pub use self::allowances::{
-    ALLOWANCES, AllowanceId, AllowanceOrder, AllowanceStatus, Begun, NotAllowed,
+    ALLOWANCES, AllowanceId, AllowanceOrder, AllowanceStatus, Begun, Lapse, NotAllowed,
 };
 use self::calls::Calls;
 pub use self::calls::{Closing, Demand, Unpaid};
@@ -145,6 +145,8 @@ pub enum Effect {
     /// Money that can no longer be moved, in nano-dollars. `unresolved` is the reserve of a call whose
     /// record is gone, and `dust` would cost more to move than it is worth.
     Lost { ticket: TicketId, expired: u64, unresolved: u64, dust: u64 },
+    /// No copy has filed a page for a lifetime, so whatever money is gone has expired.
+    PagesLapsed,
     /// Others' purses are about to be closed. [Adopt](Purses::adopt) the wallet's free slots, and then end
     /// the job as not found.
     WantsMore { job: JobId },
@@ -154,6 +156,8 @@ pub enum Effect {
     Payout(PayoutNews),
     /// A page may bind this grant from now on. Save it with the next changes, until the owner has heard the outcome.
     Granting(Begun),
+    /// A visit has found this. Others may find it again.
+    AllowanceLapsed(Lapse),
     /// A withdrawal is over.
     Withdrawn { goal: CallId, result: Withdrawn },
     /// The job has been out for too long, and is over. Drop its work.

@@ -13,7 +13,7 @@ use super::Scene;
 use super::allowances::Allowances;
 use super::limits::{LEAF_BYTES, TIP_BYTES};
 use super::note::{Address, Tip};
-use super::payouts::{Payout, Reference};
+use super::payouts::{Payout, RETURNED, Reference};
 use super::stored::encode;
 
 const NONCE_BYTES: usize = 12;
@@ -143,6 +143,10 @@ impl Listed {
     /// The page that listed its rest. A closing is good only for the listing that it began from.
     pub fn basis(&self) -> Option<u64> {
         if let Start::Rest(page, _) = self.start { Some(page) } else { None }
+    }
+
+    pub fn is_a_returned_payout(&self) -> bool {
+        self.basis() == Some(RETURNED)
     }
 
     /// Whether its `most` holds for another slot's listing of the purse too. Each slot counts what expires by itself.

@@ -11,13 +11,13 @@ use super::common::Common;
 use super::jobs::Task;
 use super::lanes::Place;
 use super::pace::{Backoff, Progress};
-use super::pages::{Listed, Start};
+use super::pages::{Listed, Listing, Start};
 use super::{Effect, JobId, Key, Note, Purpose, PurseId, Purses, Tick, limits};
 use crate::Millis;
 use crate::lanes::PayoutNews;
 
 /// In place of the page that listed a rest, for the money of a payout that has come back.
-const RETURNED: u64 = u64::MAX;
+pub(super) const RETURNED: u64 = u64::MAX;
 
 /// A gateway's word that a ticket was paid out, with a claim that this account has made.
 #[derive(Clone, Debug)]
@@ -124,7 +124,12 @@ impl Purses {
                 heard.paid = None;
             }
         }
-        let returned = other.listing.purses.iter().filter_map(|(ticket, it)| match &it.start {
+        self.keep_returns(&other.listing);
+    }
+
+    /// Keeps the payouts that `listing` has seen come back, since a page may still list them as open.
+    pub(super) fn keep_returns(&mut self, listing: &Listing) {
+        let returned = listing.purses.iter().filter_map(|(ticket, it)| match &it.start {
             Start::Rest(RETURNED, tips) => Some((*ticket, tips.first()?.funds.note()?.clone())),
             _ => None,
         });

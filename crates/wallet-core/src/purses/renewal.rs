@@ -59,7 +59,7 @@ impl Purses {
     }
 
     fn left_undone(&self, epoch: Epoch) -> Option<Unrenewed> {
-        let scene = &self.scene;
+        let (scene, allowances) = (&self.scene, &self.common.listing.allowances);
         let sum = |is_it: &dyn Fn(&Lane) -> bool| -> u64 {
             let lanes = self.lanes.iter().map(|it| it.1).filter(|it| is_it(it));
             let alive = lanes.filter(|it| scene.is_alive(it.tip.born()) && !self.is_unfunded(it));
@@ -68,7 +68,7 @@ impl Purses {
         let unlisted = sum(&|it| matches!(it.place, Place::Arriving(..)));
         let uncrossed = sum(&|it| it.place == Place::Common && !scene.is_current(it.tip.born()));
         let all = sum(&|it| !matches!(it.place, Place::Payout | Place::Loose))
-            + self.common.listing.allowances.left();
+            + allowances.left().saturating_sub(allowances.owed());
         let is_paged =
             !self.is_page_stale(epoch) && self.common.signposted >= Some(scene.period_of(epoch));
         if !is_paged && all > 0 {

@@ -205,6 +205,12 @@ impl Purses {
                 }
             }
         }
+        // A closing that has yet to find its lanes knows less than their holder.
+        for purse in other.held.keys() {
+            if !self.has_lanes(*purse) {
+                self.discard(*purse);
+            }
+        }
         let is_clear = |purse: &PurseId| {
             let mut lanes = other.lanes.at(Place::Held(*purse));
             !self.held.contains_key(purse)

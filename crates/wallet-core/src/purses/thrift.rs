@@ -26,8 +26,7 @@ impl Purses {
         }
         let length = scene.period_length();
         let young = (scene.epoch + 1 + length).saturating_sub(scene.lifetime / 2);
-        let signposted = common.signposted.map_or(0, |period| period * length);
-        let paged = common.last.map(|_| signposted.min(common.paged_oldest));
+        let paged = common.last.map(|_| self.signposted_in().min(common.paged_oldest));
         let mut pages = self.held.values().map(|it| it.paged_oldest).chain(paged);
         // Only pages renew these.
         let arrivals = self.arrivals().into_iter().map(|it| it.0.opened());

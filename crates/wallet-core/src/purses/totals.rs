@@ -7,7 +7,7 @@ use quietmeter_protocol::{Epoch, void_ages};
 use super::lanes::{Lane, Place};
 use super::{Purses, Scene};
 
-/// A wallet's money in nano-dollars. The balance, what is pending and what has expired do not overlap.
+/// A wallet's money in nano-dollars. The balance, what is pending and what has lapsed do not overlap.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Totals {
     pub balance: u64,
@@ -21,7 +21,10 @@ pub struct Totals {
     pub closing: u64,
     /// The reserves of open spends whose tickets are not counted here. The figures may lack their charges already.
     pub unheard: u64,
-    pub expired: u64,
+    /// What is past its lifetime, and has yet to be written off.
+    pub lapsed: u64,
+    /// What the slot that is furthest on has written off.
+    pub written_off: u64,
     /// What the common pages count as too small to move. A holder reports its own purses' dust as it drops it.
     pub dust: u64,
     /// The part of the balance that is in common lanes which some slot may have dropped as dust.
@@ -39,9 +42,13 @@ pub struct Totals {
     pub received: u64,
     /// The most that is left in allowances. It is no part of the balance.
     pub allowed: u64,
+    /// The part of that which a change of key has brought back to the wallet's own lanes for now (L7).
+    pub owed: u64,
     pub lanes: usize,
     /// The deposits that the common page lists, or has yet to.
     pub deposits: usize,
+    /// Names the series of pages that the sums come from. They may begin again with another.
+    pub lineage: Option<u64>,
     /// The common purse is only half followed, so the figures may be off either way.
     pub is_torn: bool,
     /// The last epoch in which all of the balance can be spent.
@@ -62,8 +69,9 @@ impl Totals {
         };
         let Some(view) = slots.iter().rev().max_by_key(rank) else { return Self::default() };
         let (mut totals, scene) =
-            (Self { expired: view.common.expired, ..Self::default() }, &view.scene);
-        totals.is_torn = !view.has_followed_all();
+            (Self { written_off: view.common.expired, ..Self::default() }, &view.scene);
+        (totals.is_torn, totals.lineage) =
+            (!view.has_followed_all(), view.lineage().filter(|_| view.can_go_on()));
         let mut lanes = Vec::from_iter(view.lanes.at(Place::Common));
 
         let listing = &view.common.listing;
@@ -74,7 +82,8 @@ impl Totals {
         let received = listing.leaves.iter().filter(|it| it.0.index() > 0);
         (totals.granted, totals.received) =
             (listing.allowances.granted, received.map(|it| it.1.nanos()).sum());
-        totals.allowed = listing.allowances.left();
+        totals.allowed =
+            listing.allowances.left_by(slots.iter().map(|it| &*it.common.listing.allowances));
         totals.balance += listing.allowances.set_aside();
         listing.allowances.oldest(scene).inspect(|born| totals.lasts_until(*born, scene));
         for (ticket, payout) in &listing.payouts {
@@ -105,7 +114,11 @@ impl Totals {
         totals.deposits = listing.leaves.len() + deposits.len();
         for (purse, listed) in &view.common.listing.purses {
             let is_closing = |it: &&&Purses| {
-                it.knows_all_of(*purse) && it.closings[purse].basis == listed.basis()
+                // No page tells of younger notes than its expired ones.
+                let has_lapsed =
+                    !scene.is_alive(listed.fresh) && it.lapsed_lanes(*purse).next().is_some();
+                (it.knows_all_of(*purse) || has_lapsed)
+                    && it.closings[purse].basis == listed.basis()
             };
             let is_holding =
                 |it: &&&Purses| it.held.contains_key(purse) && listed.basis().is_none();
@@ -121,6 +134,13 @@ impl Totals {
                         totals.closing += most;
                     }
                 }
+                None if !scene.is_alive(listed.fresh) => totals.lapsed += most,
+                // No device can pay for a call from it.
+                None if listed.is_a_returned_payout() => {
+                    totals.balance += most;
+                    totals.closing += most;
+                    totals.lasts_until(listed.fresh, scene);
+                }
                 None if most > 0 => {
                     totals.balance += most;
                     totals.elsewhere += most;
@@ -135,6 +155,9 @@ impl Totals {
         let all = slots.iter().flat_map(|it| it.lanes.iter()).map(|it| it.1);
         let unheard = all.filter(|it| it.place != Place::Payout && !counted.contains(&it.ticket()));
         totals.unheard = unheard.map(Lane::pending).sum();
+        totals.owed = listing.allowances.owed().min(totals.balance);
+        totals.balance -= totals.owed;
+        totals.allowed = totals.allowed.saturating_sub(listing.allowances.owed() - totals.owed);
         totals
     }
 
@@ -154,7 +177,8 @@ impl Totals {
         let pending = lane.pending();
         let may_be_renewed = lane.is_unchecked && pending > 0;
         if !scene.is_alive(lane.tip.born()) && !may_be_renewed {
-            self.expired += lane.value();
+            self.lapsed += lane.value() - lane.reserved();
+            self.pending += lane.reserved();
             return;
         }
         self.balance += lane.value() - pending;
@@ -180,13 +204,25 @@ impl Lane {
 impl Purses {
     /// It grows with each page and spend of the common purse that this device follows.
     pub fn common_progress(&self) -> impl Ord + Send + use<> {
-        (self.common.last.is_some(), self.common.floor, self.common.last, self.common.spends)
+        let has_a_page = self.common.last.is_some() && self.can_go_on();
+        (has_a_page, self.common.floor, self.common.last, self.common.spends)
+    }
+
+    /// The slot that is furthest on, if the store may have no signpost left that would bring the others as far.
+    pub fn outliving_the_pages(slots: &[Self]) -> Option<usize> {
+        let (at, furthest) = slots.iter().enumerate().max_by_key(|it| it.1.common_progress())?;
+        (!furthest.scene.is_alive(furthest.signposted_in())).then_some(at)
     }
 
     fn has_followed_all(&self) -> bool {
         let is_followed =
             |it: &Lane| (!it.is_unchecked || it.pending() > 0) && !self.is_tracing(it);
         self.lanes.at(Place::Common).all(|it| is_followed(it.1))
+    }
+
+    /// The nano-dollars that it lists as having come from another account, each with the epoch of its lane.
+    pub fn receipts(&self) -> impl Iterator<Item = (Epoch, u64)> {
+        self.leaves().filter(|it| it.0.index() > 0).map(|it| (it.0.opened(), it.1.nanos()))
     }
 
     /// This reads every lane, so it is not for the paying path.

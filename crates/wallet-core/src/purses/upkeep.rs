@@ -74,6 +74,17 @@ impl Purses {
         self.progress_at(Place::Common)
     }
 
+    /// Whether the pages that lead to the money are ageing. Only upkeep files signposts, so a wallet that does nothing
+    /// but allow or withdraw needs that too, or its words would find nothing.
+    pub fn needs_a_signpost(&self) -> bool {
+        self.common.last.is_some() && self.signposted_in() < self.scene.two_periods_ago()
+    }
+
+    /// The first epoch of the last period that is known to have a signpost.
+    pub(super) fn signposted_in(&self) -> Epoch {
+        self.common.signposted.map_or(0, |period| period * self.scene.period_length())
+    }
+
     fn read_signpost(&mut self, period: u32) -> Progress {
         let is_out = self.jobs.chores().any(|task| matches!(task, Task::Signpost(_)));
         if !is_out && self.is_over(self.common.live.pause) {

@@ -83,6 +83,9 @@ pub enum Event {
     Allowed,
     /// Money that came back from one.
     TakenBack,
+    /// Money that the owner of this wallet's allowance has taken out of it. It is stored as [`Self::Allowed`], which
+    /// release 0.4.0 can read.
+    Recalled,
     /// Money that left as a voucher. The payee is unknown if another copy of the wallet chose it.
     Payout {
         payee: Option<Payee>,

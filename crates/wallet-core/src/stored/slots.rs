@@ -10,10 +10,10 @@ use std::sync::Arc;
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD as BASE64;
 use quietmeter_credit::TicketId;
-use quietmeter_protocol::Money;
+use quietmeter_protocol::{Epoch, Money};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::purses::{AllowanceId, Begun};
+use crate::purses::{AllowanceId, Begun, Lapse};
 
 pub type SlotId = u32;
 
@@ -47,7 +47,14 @@ pub struct Books {
     pub expired: u64,
     pub dust: u64,
     pub unresolved: u64,
-    /// The part of that dust which the common pages count.
+    /// The most that slots have seen expire and that it has yet to enter, less what it has entered of lanes that they
+    /// still have. Release 0.4.0 keeps none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub lapsing: Option<i64>,
+    /// The last expiries in allowances that it has entered.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub lapses: Vec<Lapse>,
+    /// The part of the dust which the common pages count.
     #[serde(default)]
     pub paged_dust: u64,
     /// And as paid out.
@@ -56,6 +63,15 @@ pub struct Books {
     /// And as put into allowances, and as received from another account.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub allowances: Option<[u64; 2]>,
+    /// The series of pages that those sums were last read from, and the epoch of the newest lane received.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub lineage: Option<(u64, Epoch)>,
+    /// What it counts as in allowances though a change of key has recalled it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub owed: Option<u64>,
+    /// For a holder: the last notes that it has entered as taken by the owner.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub recalled: Vec<TicketId>,
     /// The orders to allow whose outcomes the owner has yet to hear. An equal order is their repeat.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub grants: Vec<Begun>,

@@ -140,6 +140,7 @@ pub(super) fn show_entry(entry: &Entry) -> anyhow::Result<()> {
         Event::Lapsed { payee } => ('+', format!("lapsed payout{}", to(payee))),
         Event::Allowed => ('-', "put into an allowance".to_owned()),
         Event::TakenBack => ('+', "taken back from an allowance".to_owned()),
+        Event::Recalled => ('-', "taken by the allowance's owner".to_owned()),
         Event::Expired => ('-', "expired".to_owned()),
         Event::CarriedOver => ('+', "carried over".to_owned()),
         Event::Recovered => ('+', "found again".to_owned()),

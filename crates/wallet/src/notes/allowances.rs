@@ -159,13 +159,9 @@ impl Wallet {
 
     /// Stops an allowance's holders, waits for their calls, and returns the nano-dollars that have come back.
     pub async fn take_back(&self, number: u32) -> Result<u64> {
-        let received = async || {
-            goals::totals(&self.home, &*self.home.state.snapshot().await?).map(|it| it.received)
-        };
         self.balance().await?;
-        let before = received().await?;
         self.order(AllowanceOrder::TakeBack(number)).await?;
-        Ok(received().await?.saturating_sub(before))
+        Ok(self.device().map_or(0, |it| it.peek(|inner| inner.purses.taken_back())))
     }
 
     /// Forgets an allowance that cannot be taken back. Its holders keep what is left, until the next change of key.
@@ -186,6 +182,9 @@ impl Wallet {
             self.upkeep().await?;
         }
         let (device, prices) = Device::up_to_date(self).await?;
+        if matches!(order, AllowanceOrder::Allow(..) | AllowanceOrder::TakeBack(_)) {
+            device.keep_findable().await;
+        }
         if let AllowanceOrder::Allow(amount, to) = order {
             self.prices.consent.check_fee(&prices, prices.base_fee(), false).await?;
             let books = &state.slots.books;
@@ -204,6 +203,9 @@ impl Wallet {
             (Err(cause), Some(number)) if matches!(order, AllowanceOrder::Allow(..)) => self.home.options.say(
                 format_args!("the money reaches allowance {number} once this wallet next makes a call or renews: {cause}"),
             ),
+            (Err(cause), Some(number)) if self.known_allowances().iter().all(|it| it.number != number) => {
+                self.home.options.say(format_args!("allowance {number} has ended, but some upkeep is left for `renew`: {cause}"))
+            }
             (done, _) => _ = done?,
         }
         Ok(outcome)

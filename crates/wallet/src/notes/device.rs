@@ -165,18 +165,6 @@ impl Device {
                     inner.unsaved.spent(spent, fee);
                     continue;
                 }
-                Effect::Lost { expired, unresolved, dust, .. } => {
-                    inner.unsaved.enter(News::Lost { expired, unresolved, dust });
-                    continue;
-                }
-                Effect::Payout(news) => {
-                    inner.unsaved.enter(News::Payout(news));
-                    continue;
-                }
-                Effect::Granting(begun) => {
-                    inner.unsaved.enter(News::Granting(begun));
-                    continue;
-                }
                 Effect::Stop { job, awaited } => {
                     inner.chores.remove(&job);
                     let cause = Error::Unreachable(format!("{awaited} took too long"));
@@ -195,6 +183,10 @@ impl Device {
                     let (stop, stopped) = oneshot::channel();
                     inner.chores.insert(job, stop);
                     begun.push((job, effect, stopped));
+                    continue;
+                }
+                news => {
+                    inner.unsaved.enter(News::of(news).expect("all other effects are above"));
                     continue;
                 }
             };
@@ -285,10 +277,16 @@ impl Slot {
     fn take(wallet: &Wallet, state: &State, fees: (Money, Money)) -> Result<Self> {
         let home = &wallet.home;
         let locked = |id| home.lane_leases.try_slot(id).map(|lock| Some((id, lock?))).transpose();
-        let (id, lock) = state.slots.ids().chain(0..).find_map(locked).expect("some is free")?;
+        let mut ids = Vec::from_iter(state.slots.ids());
+        if ids.len() > 1
+            && let Some(first) = Purses::outliving_the_pages(&saved(home, state)?)
+        {
+            ids.swap(0, first);
+        }
+        let (id, lock) = ids.iter().copied().chain(0..).find_map(locked).expect("some is free")?;
         let (mut records, mut unsaved) =
             (Vec::from_iter(state.slots.records(id)), Unsaved::default());
-        if let Some(other) = state.slots.ids().next().filter(|_| records.is_empty()) {
+        if let Some(other) = ids.first().copied().filter(|_| records.is_empty()) {
             records = Purses::seed(state.slots.records(other)).map_err(|_| damaged(home))?;
             unsaved.begin_with(&records);
         }

@@ -96,6 +96,15 @@ impl Device {
                 && !*stays
                 && purses.totals().last_epoch.is_some_and(is_ageing)
         });
+        self.do_upkeep_if(is_due).await;
+    }
+
+    /// Call before a command moves money that no call pays from.
+    pub async fn keep_findable(&self) {
+        self.do_upkeep_if(self.peek(|inner| inner.purses.needs_a_signpost())).await;
+    }
+
+    async fn do_upkeep_if(&self, is_due: bool) {
         if is_due && let Err(cause) = self.pursue(Goal::Upkeep).await {
             self.wallet.home.options.say(format_args!("ageing credit was not renewed: {cause}"));
         }
@@ -141,6 +150,11 @@ async fn check_once(wallet: &Wallet, is_thorough: bool, counts: bool) -> Result<
         totals.is_torn |=
             progress(&home, state)?.iter().any(|it| Some(it.0) != own && !before.contains(it));
         books::reconcile(state, &totals, counted, &reading());
+        if !totals.is_torn && !state.is_complete() {
+            let (slots, lifetime) =
+                (device::saved(&home, state)?, home.identity.deployment.lifetime());
+            books::close_the_lanes(state, &slots, lifetime, &reading());
+        }
         Ok((counted + in_rests.min(totals.in_rests), totals))
     };
     wallet.home.state.change(reconcile).await
@@ -159,14 +173,14 @@ async fn count(wallet: &Wallet, goal: Goal) -> Result<u64> {
 }
 
 pub(super) fn enter_allowances(home: &Home, state: &mut State) -> Result<()> {
-    let is_a_holder = home.identity.holding.is_some();
-    totals(home, state)
-        .map(|totals| books::enter_allowances(state, &totals, is_a_holder, &reading()))
+    let (slots, is_a_holder) = (&device::saved(home, state)?, home.identity.holding.is_some());
+    books::enter_allowances(state, books::Saved { slots, is_a_holder }, &reading());
+    Ok(())
 }
 
 /// Those of all slots together.
 pub(crate) fn totals(home: &Home, state: &State) -> Result<Totals> {
-    let totals = books::totals(state, &Vec::from_iter(&device::saved(home, state)?));
+    let totals = books::totals(state, &device::saved(home, state)?);
     Ok(match state.deposits.are_all_lost() {
         true => Totals {
             balance: 0,

@@ -18,6 +18,7 @@ use crate::wallet::Wallet;
 pub(crate) async fn withdraw(wallet: &Wallet, order: &Order) -> Result<Result<Voucher, Refusal>> {
     let device = Device::up_to_date(wallet).await?.0;
     device.adopt_free_slots().await?;
+    device.keep_findable().await;
     device.peek(|inner| inner.trouble = None);
     let mut most: Option<Money> = None;
     loop {

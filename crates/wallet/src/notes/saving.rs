@@ -7,14 +7,13 @@ use quietmeter_credit::TicketId;
 use quietmeter_protocol::{Claim, Money};
 use quietmeter_wallet_core::error::Result;
 use quietmeter_wallet_core::notes::books::{self, News};
-use quietmeter_wallet_core::purses::{Purpose, Spent};
+use quietmeter_wallet_core::purses::Spent;
 use quietmeter_wallet_core::stored::State;
 use quietmeter_wallet_core::stored::history::Remarks;
 use quietmeter_wallet_core::stored::slots::{Changes, Key, SlotId};
 use tokio::sync::oneshot;
 
-use super::device::Device;
-use super::goals;
+use super::device::{self, Device};
 use crate::clock::{now, reading};
 use crate::home::Home;
 use crate::pay::caps;
@@ -159,16 +158,11 @@ impl Batch {
         state.slots.apply(slot, &self.records);
         state.slots.set_reserved(slot, reserved);
         self.adopted.iter().for_each(|(other, _)| state.slots.remove(*other));
-        let has_a_payout = self.news.iter().any(|news| matches!(news, News::Payout(_)));
-        let withdrawn = if has_a_payout { goals::totals(home, state)?.withdrawn } else { 0 };
-        // A holder learns of a top-up before it draws on that.
-        let is_a_draw =
-            |news: &News| matches!(news, News::Spent { own, .. } if own.purpose == Purpose::Draw);
-        if home.identity.holding.is_some() && self.news.iter().any(is_a_draw) {
-            goals::enter_allowances(home, state)?;
-        }
-        let now = reading();
-        self.news.iter().for_each(|news| books::enter(state, news, withdrawn, &now));
+        let is_a_holder = home.identity.holding.is_some();
+        let needs_totals = self.news.iter().any(|it| it.needs_totals(is_a_holder));
+        let slots = needs_totals.then(|| device::saved(home, state)).transpose()?;
+        let saved = slots.as_deref().map(|slots| books::Saved { slots, is_a_holder });
+        books::enter(state, &self.news, saved, &reading());
         Ok(())
     }
 }

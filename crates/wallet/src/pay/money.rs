@@ -16,6 +16,7 @@ use quietmeter_wallet_core::Millis;
 use quietmeter_wallet_core::delivery::Delivery;
 use quietmeter_wallet_core::error::{Error, Result};
 use quietmeter_wallet_core::lanes::{Hold, LaneId, Purpose, Settled, Step, Totals, lane_of};
+use quietmeter_wallet_core::notes::books;
 use quietmeter_wallet_core::purses::{Demand, Ending, Label, Reach, Spent};
 use quietmeter_wallet_core::request::Request;
 use quietmeter_wallet_core::stored::State;
@@ -391,7 +392,7 @@ pub(crate) fn totals(home: &Home, state: &State) -> Result<Totals> {
     Ok(Totals {
         balance: lanes.balance + purses.balance,
         pending: lanes.pending + purses.pending,
-        expired: lanes.expired + purses.expired + books.dust,
+        expired: lanes.expired + books::expired(state, &purses),
         unresolved: lanes.unresolved + books.unresolved,
         lanes: lanes.lanes + purses.lanes,
         last_epoch: lanes.last_epoch.into_iter().chain(purses.last_epoch).min(),

@@ -83,7 +83,8 @@ impl Purses {
         let grant = self.allowances.grant;
         self.allowances.grant =
             grant.filter(|it| it.order.is_none_or(|since| self.has_a_wish_from(since)));
-        let owed = self.book().open.iter().find(|it| it.1.owed >= self.least_grant());
+        let mut open = self.book().open.iter().filter(|it| !self.is_being_ended(*it.0));
+        let owed = open.find(|it| it.1.owed >= self.least_grant());
         let owed = owed.map(|(number, it)| Grant::new(None, Some(*number), it.owed));
         // What is owed is not free, so an order that has yet to split waits for it.
         let is_splitting = self.jobs.count(Purpose::Draw) > 0;

@@ -92,6 +92,16 @@ pub struct AllowanceStatus {
     pub key: u64,
 }
 
+/// Money that has expired in an allowance, in nano-dollars.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lapse {
+    /// The allowance's newest grant.
+    pub grant: TicketId,
+    pub expired: u64,
+    /// The most that is still left.
+    pub left: u64,
+}
+
 /// What a common page says of allowances.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Allowances {
@@ -155,6 +165,8 @@ pub(super) struct Live {
     repeats: Repeats,
     /// How the order that began then has ended.
     outcome: Option<(Tick, Result<AllowanceId, NotAllowed>)>,
+    /// The allowance that was last ordered back, and the amounts that this has brought.
+    returns: (AllowanceId, BTreeMap<Option<TicketId>, u64>),
     reports: BTreeMap<AllowanceId, Report>,
     visits: Visits,
     /// The last whole visit to each that has paid for its upkeep: its errand, and when it began.
@@ -169,6 +181,13 @@ impl AllowanceOrder {
     }
 }
 
+impl Allowance {
+    /// The most that is left of it.
+    fn most(&self) -> u64 {
+        (self.left + self.owed).min(self.allowed)
+    }
+}
+
 impl Allowances {
     /// The most that it takes of a page.
     pub fn bytes(&self) -> usize {
@@ -179,7 +198,21 @@ impl Allowances {
 
     /// The most that is left in all of them.
     pub fn left(&self) -> u64 {
-        self.open.values().map(|it| it.left).sum()
+        self.open.values().map(Allowance::most).sum()
+    }
+
+    /// The same, by the lowest count of each that any of these `slots` has made since its last grant.
+    pub fn left_by<'a>(&self, slots: impl Iterator<Item = &'a Self> + Clone) -> u64 {
+        let least = |(number, own): (&AllowanceId, &Allowance)| {
+            let known = slots.clone().filter_map(|it| it.open.get(number));
+            known.filter(|it| it.last == own.last).map(Allowance::most).fold(own.most(), u64::min)
+        };
+        self.open.iter().map(least).sum()
+    }
+
+    /// The part of that which is to be granted again.
+    pub fn owed(&self) -> u64 {
+        self.open.values().map(|it| it.owed).sum()
     }
 
     pub fn set_aside(&self) -> u64 {
@@ -219,12 +252,18 @@ impl Purses {
 
     /// The allowances that are open, as far as this device has caught up.
     pub fn allowances(&self) -> Vec<AllowanceStatus> {
-        let status = |(&number, it): (&AllowanceId, &Allowance)| AllowanceStatus {
-            number,
-            allowed: it.allowed,
-            left: (it.left + it.owed).min(it.allowed),
-            altered: it.is_altered,
-            key: it.key,
+        // The owner's calls may have spent what is owed, or it may have expired.
+        let mut covered = if self.book().owed() > 0 { self.totals().owed } else { 0 };
+        let status = |(&number, it): (&AllowanceId, &Allowance)| {
+            let left = it.most().saturating_sub(it.owed.saturating_sub(covered));
+            covered = covered.saturating_sub(it.owed);
+            AllowanceStatus {
+                number,
+                allowed: it.allowed,
+                left,
+                altered: it.is_altered,
+                key: it.key,
+            }
         };
         self.book().open.iter().map(status).collect()
     }
@@ -232,6 +271,16 @@ impl Purses {
     /// How the last order has ended, if it got so far. An allowance can be made, and its delivery fail.
     pub fn take_outcome(&mut self) -> Option<Result<AllowanceId, NotAllowed>> {
         self.allowances.outcome.take().map(|it| it.1)
+    }
+
+    /// The nano-dollars that the last order to take an allowance back has brought.
+    pub fn taken_back(&self) -> u64 {
+        self.allowances.returns.1.values().sum()
+    }
+
+    /// For a holder: the last notes that the owner has taken, with their nano-dollars.
+    pub fn recalled(&self) -> impl Iterator<Item = (TicketId, u64)> {
+        self.book().taken.iter().map(|it| (it.ticket, it.amount.nanos()))
     }
 
     /// Takes in a note from another account, as if it were a deposit. It has no gate.
@@ -271,8 +320,15 @@ impl Purses {
         if self.outcome_since(since).is_none() {
             self.allowances.outcome =
                 Some((since, last.map(|_| number).ok_or(NotAllowed::Unknown(number))));
+            let owed =
+                self.book().open.get(&number).map(|it| (None, it.owed.min(self.totals().owed)));
+            self.allowances.returns = (number, owed.into_iter().collect());
         }
-        let Some(last) = last else { return Progress::Done };
+        let Some(last) = last else {
+            // A change of key may have recalled the others, whose holders are waiting.
+            let is_over = self.outcome_since(since) == Some(Ok(number)) && !writes_off;
+            return Progress::working_if(is_over && self.tend_common() == Progress::Working);
+        };
         if self.allowances.reports.get(&number).is_none_or(|it| it.recalled.is_some()) {
             if writes_off {
                 self.allowances

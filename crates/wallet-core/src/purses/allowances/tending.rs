@@ -9,7 +9,7 @@ use crate::purses::{Mark, Purpose, Purses, Scene, Tick, Totals};
 
 impl Allowances {
     /// Those that have money which the owner can keep alive.
-    fn kept(&self) -> impl Iterator<Item = (&AllowanceId, &Allowance)> {
+    pub(super) fn kept(&self) -> impl Iterator<Item = (&AllowanceId, &Allowance)> {
         self.open.iter().filter(|(_, it)| it.left > 0 && !it.is_altered)
     }
 
@@ -93,7 +93,7 @@ impl Purses {
     pub(super) fn lasts_from(&self, totals: &Totals, known: Epoch) -> Epoch {
         let scene = &self.scene;
         // A visitor is never saved, so the next one has only the signposts to begin from.
-        let paged = self.common.signposted.map_or(0, |it| it * scene.period_length()).max(known);
+        let paged = self.signposted_in().max(known);
         match totals.last_epoch {
             Some(last) if totals.balance > 3 * self.common_page_cost() => {
                 paged.min(last.saturating_sub(scene.lifetime))

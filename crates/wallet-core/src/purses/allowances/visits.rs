@@ -9,7 +9,9 @@ use quietmeter_credit::TicketId;
 use quietmeter_protocol::Epoch;
 use rand::RngExt;
 
-use super::{Allowance, AllowanceId, AllowanceOrder, Errand, Report, receipt_of, vetting};
+use super::{
+    Allowance, AllowanceId, AllowanceOrder, Errand, Lapse, Live, Report, receipt_of, vetting,
+};
 use crate::purses::jobs::Cause;
 use crate::purses::pace::{Backoff, Progress};
 use crate::purses::{Effect, Ending, Goal, JobId, Note, Notes, Purses, Setup, Tick};
@@ -129,6 +131,10 @@ impl Purses {
 
     /// Takes in a note that a visit has put under the owner's key.
     pub(super) fn brought(&mut self, job: JobId, note: Note) {
+        let ordered = self.allowances.visits.under_way.get(&self.allowances.returns.0);
+        if ordered.map(|it| it.key) == self.allowance_of(job) && !self.lists(receipt_of(&note)) {
+            self.allowances.returns.1.insert(Some(note.ticket), note.amount.nanos());
+        }
         self.receive(&note);
         let taken = &mut self.visit_mut(job).expect("it is a visitor's").taken;
         taken.retain(|it| it.ticket != note.ticket);
@@ -207,13 +213,28 @@ impl Purses {
         own.filter(is_in_it).cloned().collect()
     }
 
+    pub(super) fn is_being_ended(&self, number: AllowanceId) -> bool {
+        let Live { visits, reports, .. } = &self.allowances;
+        visits.under_way.get(&number).is_some_and(|it| it.errand == Errand::End)
+            || reports.get(&number).is_some_and(|it| it.recalled.is_none())
+    }
+
     pub(super) fn has_to_deliver(&self, allowance: &Allowance) -> bool {
         let is_tried = self.allowances.visits.tried.contains(&allowance.last);
         !allowance.undelivered.is_empty() && !allowance.is_altered && !is_tried
     }
 
     pub(super) fn count_allowances(&mut self, since: Tick) -> Progress {
-        let mut due = Vec::from_iter(self.book().open.keys().copied());
+        self.count_these(self.book().open.keys().copied().collect(), since)
+    }
+
+    /// Counts those whose money may have expired.
+    pub(in crate::purses) fn count_lapsed_allowances(&mut self, since: Tick) -> Progress {
+        let lapsed = self.book().kept().filter(|it| !self.scene.is_alive(it.1.tended));
+        self.count_these(lapsed.map(|it| *it.0).collect(), since)
+    }
+
+    fn count_these(&mut self, mut due: Vec<AllowanceId>, since: Tick) -> Progress {
         due.retain(|number| self.allowances.visits.last.get(number) < Some(&since));
         Progress::of(due.into_iter().map(|number| self.visit(number, Errand::Count)))
     }
@@ -297,6 +318,7 @@ impl Purses {
             delivered.for_each(|note| self.keep_delivered(key, note));
         }
         let delivered = if is_whole { self.delivered_to(number) } else { Vec::new() };
+        let is_current = self.common.live.caught_up > 0 && !self.common.is_behind;
         let Some(allowance) = self.edit_book().open.get_mut(&number) else { return };
         allowance.is_altered = !is_whole;
         allowance.undelivered.retain(|note| !delivered.contains(note));
@@ -304,8 +326,24 @@ impl Purses {
         allowance.undelivered.retain(|note| !visitor.lists(receipt_of(note)));
         if is_whole && allowance.last == last {
             let totals = visitor.totals();
-            allowance.left = (totals.balance + totals.pending).min(allowance.allowed);
-            allowance.tended = visitor.lasts_from(&totals, allowance.tended);
+            let left = (totals.balance + totals.pending).min(allowance.allowed);
+            let gone = allowance
+                .left
+                .saturating_sub(left + taken.iter().map(|it| it.amount.nanos()).sum::<u64>());
+            // Once its pages are gone, nothing shows how much of it was spent.
+            let expired = match visitor.common.last {
+                _ if visitor.scene.is_alive(allowance.tended) => 0,
+                None => gone,
+                Some(_) => gone.min(totals.lapsed + totals.written_off),
+            };
+            // A page that this device has yet to read may say that the money was recalled.
+            if expired > 0 && !is_current {
+                return;
+            }
+            (allowance.left, allowance.tended) =
+                (left, visitor.lasts_from(&totals, allowance.tended));
+            let lapse = Lapse { grant: last, expired, left };
+            self.effects.extend((expired > 0).then_some(Effect::AllowanceLapsed(lapse)));
         }
         let recalled = match errand {
             _ if visitor.allowances.run.is_ending => None,

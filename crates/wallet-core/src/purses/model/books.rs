@@ -3,7 +3,7 @@
 use rand::RngExt;
 use rayon::prelude::*;
 
-use super::device::Device;
+use super::directory::Directory;
 use super::scenarios::{CENT, DOLLAR, FEE, funded};
 use super::storm::demand;
 use super::world::World;
@@ -12,36 +12,25 @@ use crate::notes::books;
 use crate::purses::*;
 use crate::stored::State;
 use crate::stored::history::Event;
-use crate::stored::reading::Reading;
 
 const PROXY: usize = 0;
 const COMMAND: usize = 1;
 const CHECK: Goal = Goal::Check { is_thorough: false };
-const NOW: Reading = Reading { boot: None, steady: 0, wall: 0 };
 
 impl World {
     /// As the driver adds them up, from what all slots have saved.
     fn totals(&mut self, state: &State) -> Totals {
-        let scene =
-            Scene { fee: note::money(0), lane_fee: note::money(0), ..self.store.scene.clone() };
-        let open = |at| {
-            Device::open(self.snapshot(at), (0, 0), (None, false), scene.clone(), None, self.now)
-        };
-        let slots = [PROXY, COMMAND].map(open);
-        books::totals(state, &slots.each_ref().map(|it| &it.purses))
+        books::totals(state, &self.saved(&[PROXY, COMMAND]))
     }
 
-    fn open_a_slot(&mut self, at: usize, stays: bool) {
+    pub fn open_a_slot(&mut self, at: usize, stays: bool) {
         let records = Purses::seed(self.snapshot(1 - at)).unwrap();
         self.start(at, records.into_iter().collect(), None, (false, stays));
     }
 
-    fn reconcile(&mut self, state: &mut State) -> Totals {
-        self.news.drain(..).for_each(|news| books::enter(state, &news, 0, &NOW));
-        let totals = self.totals(state);
-        self.trace(|| format!("{totals:?} against {:?}", state.slots.books));
-        books::reconcile(state, &totals, 0, &NOW);
-        for entry in state.history.recent.drain(..) {
+    fn reconcile_alone(&mut self) -> Totals {
+        let totals = self.reconcile(0);
+        for entry in self.directories[0].state.history.recent.drain(..) {
             if matches!(entry.event, Event::OtherCopy | Event::Recovered) {
                 self.store.blame(format!("the history has {:?} of {}", entry.event, entry.amount));
             }
@@ -51,9 +40,10 @@ impl World {
 }
 
 fn storm(seed: u64) -> Option<String> {
-    let (mut world, mut state) = (World::new(seed, 365, FEE, None), State::recovered());
+    let mut world = World::new(seed, 365, FEE, None);
     world.deposit(20 * DOLLAR, 0);
-    state.slots.books.held = 20 * DOLLAR as i64;
+    world.directories.push(Directory::new(&[PROXY, COMMAND]));
+    world.directories[0].deposit(&world.deposits[0]);
     world.start(PROXY, Default::default(), None, (false, true));
     world.fund(PROXY);
     world.pay(PROXY, CENT);
@@ -93,7 +83,7 @@ fn storm(seed: u64) -> Option<String> {
         let ended = checks.extract_if(.., |it| goals.get(&it.0) == Some(&Some(true)));
         // The driver makes a check again if another slot has moved meanwhile.
         if ended.last().is_some_and(|it| it.1 == progress(&world)) {
-            world.reconcile(&mut state);
+            world.reconcile_alone();
         }
     }
     world.luck = 0;
@@ -103,8 +93,8 @@ fn storm(seed: u64) -> Option<String> {
     for goal in [Goal::Cancel, Goal::Gather, CHECK] {
         assert!(world.reach(PROXY, goal) && world.reach(COMMAND, goal), "{seed}");
     }
-    let Totals { balance, pending, .. } = world.reconcile(&mut state);
-    let (books, left) = (&state.slots.books, world.left());
+    let Totals { balance, pending, .. } = world.reconcile_alone();
+    let (books, left) = (&world.directories[0].state.slots.books, world.left());
     if (books.held as u64, books.held as u64 + books.dust) != (balance + pending, left) {
         world.store.blame(format!("{books:?} with a balance of {balance}, and {left} left"));
     }
@@ -290,7 +280,8 @@ fn credit_that_has_all_expired_is_written_off_once_and_keeps_no_call_waiting_aft
             assert_eq!(world.devices[0].unpaid.pop(), Some(Unpaid::Short));
             assert!(world.reach(0, CHECK));
             let purses = &world.devices[0].purses;
-            assert_eq!((purses.totals().balance, purses.totals().expired), (0, world.left()));
+            let Totals { balance, lapsed, written_off, .. } = purses.totals();
+            assert_eq!((balance, lapsed + written_off), (0, world.left()));
             assert!(!purses.has_old_money());
         }
     }

@@ -8,6 +8,8 @@ mod allowances;
 mod books;
 mod counts;
 mod device;
+mod directory;
+mod figures;
 mod homes;
 mod payouts;
 mod scenarios;

@@ -291,7 +291,7 @@ fn a_renewal_gives_all_the_money_a_lifetime_and_a_longer_sleep_loses_it() {
     let left = world.left();
     for _ in 0..2 {
         let totals = world.devices[0].purses.totals();
-        assert_eq!((totals.balance, totals.expired), (0, left));
+        assert_eq!((totals.balance, totals.lapsed + totals.written_off), (0, left));
         assert!(world.reach(0, Goal::Check { is_thorough: false }));
     }
     world.deposit(DOLLAR, 0);
@@ -299,7 +299,7 @@ fn a_renewal_gives_all_the_money_a_lifetime_and_a_longer_sleep_loses_it() {
     world.pay(0, CENT);
     assert!(world.reach(0, Goal::Upkeep));
     let totals = world.devices[0].purses.totals();
-    assert_eq!((totals.balance, totals.expired), (world.left() - left, left));
+    assert_eq!((totals.balance, totals.lapsed + totals.written_off), (world.left() - left, left));
 }
 
 #[test]
@@ -597,7 +597,11 @@ fn a_lane_that_is_alive_outlasts_its_purses_other_lanes_and_pages() {
     world.sleep(364);
     assert!(world.reach(0, Goal::Renew));
     let totals = world.devices[0].purses.totals();
-    assert!(totals.balance > CENT && totals.balance + totals.expired == world.left(), "{totals:?}");
+    assert!(
+        totals.balance > CENT
+            && totals.balance + totals.lapsed + totals.written_off == world.left(),
+        "{totals:?}"
+    );
 }
 
 #[test]

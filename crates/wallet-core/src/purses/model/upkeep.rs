@@ -123,10 +123,11 @@ fn upkeep_needs_no_consent_and_puts_dear_pages_off() {
             assert!(pages < 45 || fee < CENT / 2 || goal == Goal::Renew, "{pages}");
             world.change_keys();
             assert!(world.reach(0, goal));
-            let Totals { balance, allowed, expired, .. } = world.devices[0].purses.totals();
+            let Totals { balance, allowed, lapsed, written_off, .. } =
+                world.devices[0].purses.totals();
             assert!(
                 allowed > 80 * DOLLAR
-                    && expired == 0
+                    && lapsed + written_off == 0
                     && world.left() - balance - allowed < 10 * fee
             );
             world.start(0, Default::default(), None, (true, false));

@@ -9,6 +9,7 @@ use rand::{RngExt, SeedableRng};
 
 use super::allowances::{Accounts, name_of};
 use super::device::{Call, Device, Records};
+use super::directory::Directory;
 use super::homes::is_a_job;
 use super::store::{Answer, Packet, Store, nullifier};
 use super::{Mistake, number};
@@ -64,6 +65,7 @@ pub struct World {
     pub looks: usize,
     /// What all devices would enter in a history.
     pub news: Vec<News>,
+    pub directories: Vec<Directory>,
     pub seen: BTreeMap<String, u64>,
     pub mistake: Option<Mistake>,
     numbers: u64,
@@ -89,6 +91,7 @@ impl World {
             keeps_old_heads: false,
             looks: 0,
             news: Vec::new(),
+            directories: Vec::new(),
             seen: BTreeMap::new(),
             mistake,
             numbers: 0,
@@ -280,6 +283,7 @@ impl World {
     }
 
     fn carry_out(&mut self, at: usize) {
+        let known = self.news.len();
         for effect in self.devices[at].purses.poll(self.now) {
             if !matches!(effect, Effect::Pay { .. } | Effect::Spend(_) | Effect::PayOut { .. }) {
                 self.trace(|| format!("d{at} {effect:?}"));
@@ -321,13 +325,10 @@ impl World {
                 }
                 // Its work goes on, as it may for a moment, and whatever it then reports must do no harm.
                 Effect::Stop { .. } => self.note("overdue"),
-                Effect::Lost { expired, unresolved, dust, .. } => {
-                    self.news.push(News::Lost { expired, unresolved, dust });
-                }
-                Effect::Granting(begun) => self.news.push(News::Granting(begun)),
-                Effect::Payout(_) => {}
+                news => self.news.push(News::of(news).unwrap()),
             }
         }
+        self.keep_the_books(at, known);
         let device = &mut self.devices[at];
         device.write();
         let scene = &device.purses.scene;

@@ -178,7 +178,19 @@ impl World {
         fault.into_iter().for_each(|fault| self.store.blame(fault));
     }
 
-    fn order_of(&mut self, amount: u64, to: Option<AllowanceId>) -> Goal {
+    /// The money of this account that has not expired.
+    pub fn spendable_by(&mut self, account: Account) -> u64 {
+        self.count_notes();
+        let store = &self.store;
+        let notes = store.unspent.iter().map(|(ticket, it)| (*ticket, it.0, it.1));
+        let born = |to: TicketId| store.unspent.get(&to).map_or(to.opened(), |it| it.1);
+        let all = notes.chain(store.sent.iter().map(|it| (it.0, it.1, born(it.0))));
+        all.filter(|it| self.accounts.of(it.0) == account && store.scene.is_alive(it.2))
+            .map(|it| it.1)
+            .sum()
+    }
+
+    pub fn order_of(&mut self, amount: u64, to: Option<AllowanceId>) -> Goal {
         self.accounts.ordered += amount;
         Goal::Allowances(AllowanceOrder::Allow(note::money(amount), to))
     }
