@@ -161,6 +161,9 @@ impl Device {
                         own.filter(|it| !it.purpose.is_call() && it.purpose != Purpose::Payout);
                     inner.fees.paid += built_in.map_or(0, |it| it.charge.nanos());
                     inner.fees.cancels += usize::from(purpose == Some(Purpose::Cancel));
+                    // The purses have done so too, and must hear of a new day even if its room is the same.
+                    let charge = own.filter(|it| it.purpose.is_call()).map(|it| it.charge);
+                    inner.scene.room = inner.scene.room.saturating_sub(charge.unwrap_or_default());
                     let fee = inner.scene.fee;
                     inner.unsaved.spent(spent, fee);
                     continue;
