@@ -16,6 +16,7 @@ It was [a known issue](voided-payout-expires.md). A model that tested 0.4.0 show
 
 1. A ticket names the epoch before its telling, and only tellings after the surviving state are lost. So a second ticket can name two epochs before that state: its floor is still below any spend of the first. The resumption already makes sure of the other direction.
 2. The ledger notes the epoch in which payouts resumed, and a later payout follows the usual rule. It does not know a payout's epoch, so in such a generation it asks the gateway for it.
+3. The wallet saves that it has asked before a look-up leaves. `renew` asks again, and fails until the ledger has answered.
 
 **The model came first.** `returns/model.rs` now also makes the payout in any epoch and upgrades the ledger at any step, with its check unchanged.
 
@@ -29,14 +30,13 @@ It was [a known issue](voided-payout-expires.md). A model that tested 0.4.0 show
 | Send the payout's epoch with every question | A gateway could then not ask a ledger of 0.4.0, and the ledger's log would date every returned payout |
 | Have `renew` look up every open payout | It would name the customer at each renewal |
 
-**Tests.** The script, and `wiped-disks-lose-voided-voucher`, which loses whole disks and reopens the shards. `a_late_wallet_has_until_a_lifetime_after_the_last_state_that_survived` and `lost_lists_cost_a_later_payout_nothing`.
+**Tests.** The script, and `wiped-disks-lose-voided-voucher`, which loses whole disks and reopens the shards. `a_late_wallet_has_until_a_lifetime_after_the_last_state_that_survived`, `lost_lists_cost_a_later_payout_nothing`, and `a_renewal_asks_about_a_young_payout_only_until_the_ledger_has_answered`, which now runs with notes too.
 
-**Cost.** The ledger's format 5. After lost lists, a look-up of an open payout asks the ledger twice until the next rotation, and a gateway of 0.4.0 gets no answer about one.
+**Cost.** The ledger's format 5. After lost lists, a look-up of an open payout asks the ledger twice until the next rotation, and a gateway of 0.4.0 gets no answer about one. The wallet writes its state twice for each look-up of a payout, and `renew` fails while such a question is open and the ledger is down.
 
 **Still open.**
 
-- With notes: a payout of the resumption's epoch or earlier, whose wallet first asks over a lifetime after both the payout and the start of the gap (`a_void_from_before_lost_lists_comes_back_over_a_lifetime_after_them`). The first form of the script with wiped disks withdrew seconds after the resumption, and lost that payout: within one epoch the ledger cannot tell before from after. A generation whose lists were lost under 0.4.0 keeps the old rule until it is rotated.
-- The third mistake. Purses should save that they have asked, and `renew` should ask again, as it does before notes.
+- With notes: a payout of the resumption's epoch or earlier, whose wallet first asks over a lifetime after both the payout and the start of the gap (`a_void_from_before_lost_lists_comes_back_over_a_lifetime_after_them`). The first form of the script with wiped disks withdrew seconds after the resumption, and lost that payout: within one epoch the ledger cannot tell before from after. A generation whose lists were lost under 0.4.0 keeps the old rule until it is rotated. An unanswered question is known only to the directory that asked it.
 - Before notes: all three cases of the earlier entry. There a first ticket has the payout's own epoch, so a gateway that lags can file its spend at any time since, and the bound above does not exist.
 
 In each, a twin history got its ticket and spent it, and the store has pruned that spend. Whatever the provider signs in one it signs in the other, so a ticket that is still alive would mint.

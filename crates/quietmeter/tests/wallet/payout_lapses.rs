@@ -77,11 +77,12 @@ fn is_a_look_up(request: &http::Request<Bytes>) -> bool {
     request.uri().path().starts_with(REFUNDS_PATH)
 }
 
-/// A wallet behind a stand-in that has withdrawn all of its $1, and the voucher.
-async fn emptied() -> Result<(Testbed, StandIn, Cli, String)> {
-    let testbed = paying_by(Scheme::Groth16).await?;
+/// A wallet behind a stand-in that has withdrawn $1, which is all but its fees, and the voucher.
+async fn emptied(scheme: Scheme) -> Result<(Testbed, StandIn, Cli, String)> {
+    let testbed = paying_by(scheme).await?;
     let stand_in = StandIn::to(&testbed.gateways()[0]).await?;
-    wallet_via(&testbed, "w", &[&stand_in.url]).await?;
+    let wallet = Wallet::init(&testbed.scratch("w"), Setup::direct([&*stand_in.url])).await?;
+    fund(&testbed, &wallet, just_enough(scheme)).await?;
     let cli = Cli(testbed.scratch("w"));
     let voucher = pay_out(&cli, "1", "r-1").await?;
     Ok((testbed, stand_in, cli, voucher))
@@ -95,7 +96,7 @@ async fn until_renewed(cli: &Cli) -> Result<()> {
 #[tokio::test]
 async fn a_renewal_fetches_a_void_whose_answer_was_lost() -> Result<()> {
     for is_killed in [false, true] {
-        let (testbed, stand_in, cli, voucher) = emptied().await?;
+        let (testbed, stand_in, cli, voucher) = emptied(Scheme::Groth16).await?;
         operator(&testbed, &["payouts", "void", &voucher]).await?;
         let (asked, has_asked) = tokio::sync::watch::channel(false);
         stand_in.rule(move |request| {
@@ -124,23 +125,30 @@ async fn a_renewal_fetches_a_void_whose_answer_was_lost() -> Result<()> {
     Ok(())
 }
 
-#[tokio::test]
-async fn a_renewal_asks_about_a_young_payout_only_until_the_ledger_has_answered() -> Result<()> {
-    let (mut testbed, stand_in, cli, voucher) = emptied().await?;
+async fn a_renewal_asks_about_a_young_payout_only_until_the_ledger_has_answered(
+    scheme: Scheme,
+) -> Result<()> {
+    let (mut testbed, stand_in, cli, voucher) = emptied(scheme).await?;
     kill_the_ledger(&mut testbed);
     until_renewed(&cli).await?;
     assert_eq!(withdraw(&cli, "1", "r-1").await?, voucher);
     fails(cli.run(&["renew"]).await, "$1.00 is not renewed yet");
     start_the_ledger(&mut testbed).await?;
     until_renewed(&cli).await?;
+    // With notes every renewal looks up the common lanes.
+    let names_the_customer = |it: &http::Request<Bytes>| {
+        is_a_look_up(it)
+            && (scheme == Scheme::Groth16 || it.uri().to_string().contains("counterfoil"))
+    };
     // A look-up that is slow to arrive could be taken for the next command's.
     let quiet = async || {
         stand_in.take();
         cli.run(&["renew"]).await?;
-        Ok((!stand_in.take().iter().any(|it| is_a_look_up(&it.request))).then_some(()))
+        Ok((!stand_in.take().iter().any(|it| names_the_customer(&it.request))).then_some(()))
     };
     eventually("a renewal that does not name the customer", quiet).await
 }
+common::under_each_scheme!(a_renewal_asks_about_a_young_payout_only_until_the_ledger_has_answered);
 
 async fn ticket_at(url: &str) -> Result<RefundTicket> {
     eventually("a refund ticket", async || Ok(fetch::ticket(&fetch::get(url).await?).ok())).await

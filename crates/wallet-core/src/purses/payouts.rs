@@ -264,6 +264,23 @@ impl Purses {
         self.common.listing.payouts.get(&ticket)?.paid?.counterfoil
     }
 
+    fn payout_of(&self, counterfoil: &Counterfoil) -> Option<PurseId> {
+        let mut notes = self.common.listing.payouts.values().map(|it| &it.note);
+        notes.find(|it| it.nullifier == counterfoil.payout().nullifier).map(|it| it.ticket)
+    }
+
+    /// Whether its payout has no refund ticket yet.
+    pub fn awaits_payout(&self, counterfoil: &Counterfoil) -> bool {
+        self.payout_of(counterfoil).is_some()
+    }
+
+    /// Has it looked up, which the next goal waits for.
+    pub fn ask_about_payout(&mut self, counterfoil: &Counterfoil) {
+        if let Some(ticket) = self.payout_of(counterfoil) {
+            self.doubt(self.payout_lane(ticket));
+        }
+    }
+
     /// Whether a look-up would void it (W6), or would have by now.
     pub(super) fn is_voidable(&self, payout: &Payout) -> bool {
         let age = |paid: Paid| self.scene.epoch.saturating_sub(paid.epoch);

@@ -12,7 +12,7 @@ pub mod tabs;
 use std::collections::BTreeMap;
 
 use quietmeter_credit::TicketId;
-use quietmeter_protocol::{Epoch, Generation, HomeList, Money, Payee, Schedule};
+use quietmeter_protocol::{Counterfoil, Epoch, Generation, HomeList, Money, Payee, Schedule};
 use serde::{Deserialize, Serialize};
 
 use self::history::{Event, History};
@@ -61,6 +61,9 @@ pub struct State {
     /// have heard of that, and a repeat that names only the payee must not withdraw again.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub instead_of: BTreeMap<Payee, Payee>,
+    /// The payouts of notes that were looked up, and about which the ledger's answer has not come (W12).
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unanswered: Vec<Counterfoil>,
 }
 
 fn lists_none(list: &HomeList) -> bool {
@@ -83,6 +86,7 @@ impl State {
             once: Once::default(),
             homes: HomeList::default(),
             instead_of: BTreeMap::new(),
+            unanswered: Vec::new(),
         }
     }
 

@@ -107,7 +107,7 @@ async fn look(
     // A range of its own would tell the ticket's age (P2).
     let from = if to > from + 1 { home.identity.floor(&state.schedule, from, to) } else { from };
     let shown = match counterfoil {
-        Some(counterfoil) => home.gateways.look_up_by(sought, counterfoil).await?,
+        Some(counterfoil) => super::unanswered::look_up(home, sought, counterfoil).await?,
         None => None,
     };
     let found = match shown {

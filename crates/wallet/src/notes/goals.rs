@@ -42,11 +42,15 @@ pub(crate) async fn pursue(wallet: &Wallet, goal: Goal) -> Result<Paid> {
     if goal != Goal::Upkeep {
         device.adopt_free_slots().await?;
     }
-    device.pursue(goal).await
+    let mut paid = device.pursue(goal).await?;
+    if goal == Goal::Renew {
+        paid.base_fees += device.ask_again().await?;
+    }
+    Ok(paid)
 }
 
 impl Device {
-    async fn pursue(&self, goal: Goal) -> Result<Paid> {
+    pub(super) async fn pursue(&self, goal: Goal) -> Result<Paid> {
         let (before, asker) = (self.peek(|inner| inner.fees), self.asker());
         let told = asker.ask(|purses, now| purses.want(asker.id, goal, now));
         let told = self.while_it_moves(told).await;

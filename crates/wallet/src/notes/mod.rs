@@ -15,3 +15,4 @@ pub mod payouts;
 mod saving;
 pub mod spends;
 pub mod trees;
+mod unanswered;
