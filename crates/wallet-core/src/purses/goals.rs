@@ -279,7 +279,7 @@ impl Purses {
         progress
     }
 
-    /// Of the lanes that pay for calls it looks up only the witness, unless it `is_thorough`.
+    /// One that `is_thorough` also asks about payouts, and about every lane even just after a call.
     pub(super) fn check(&mut self, since: Tick, is_thorough: bool) -> Progress {
         let is_due = move |lane: &Lane| {
             matches!(lane.place, Place::Held(_))
@@ -292,7 +292,7 @@ impl Purses {
             return Progress::Working;
         }
         self.review_held(false);
-        let own = if own == Progress::Working { own } else { own.max(self.ask_witness(since)) };
+        let own = if own == Progress::Working { own } else { own.max(self.ask_witnesses(since)) };
         let payouts =
             Vec::from_iter(self.common.listing.payouts.keys().copied().filter(|_| is_thorough));
         let payouts = Progress::of(payouts.into_iter().map(|it| self.check_payout(it, since)))

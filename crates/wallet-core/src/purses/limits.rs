@@ -77,5 +77,5 @@ pub const HOME_REST: Duration = Duration::from_secs(10);
 pub const NEAR_LANES: usize = 16;
 /// A device with so many lanes opens no small ones ahead of calls.
 pub const MANY_LANES: usize = 48;
-/// How long a device that stays holds up its calls for the witness.
+/// How long a device that stays holds up its calls for its first look-ups.
 pub const WITNESS_TIME: Duration = Duration::from_secs(2);

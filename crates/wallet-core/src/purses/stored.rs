@@ -88,7 +88,6 @@ impl Purses {
             return Err(Damaged::Unreadable);
         }
         purses.lanes.dirty.clear();
-        purses.witness.may_be_shown = true;
         purses.edit_common();
         // Nobody is waiting for these spends now, and they may have been accepted.
         let is_open = |lane: &Lane| lane.open_attempts().any(|it| it.purpose != Purpose::Signed);
@@ -267,7 +266,6 @@ impl Purses {
         self.take_in_returns();
         self.common.live.has_an_unlisted_purse |=
             taken.iter().any(|it| !self.common.listing.purses.contains_key(it));
-        self.witness.may_be_shown |= !taken.is_empty();
         self.is_stirred = true;
         Ok(())
     }

@@ -13,7 +13,7 @@ use crate::after;
 impl Purses {
     /// For a device that stays.
     pub(super) fn tend(&mut self) {
-        self.ask_witness_once();
+        self.ask_witnesses_once();
         // No call is paid at a fee that is refused, so nothing is got ready for one.
         if !self.is_fee_refused {
             self.file_due_pages(true);

@@ -219,8 +219,8 @@ fn a_snapshot_also_finds_out_about_a_call_of_another_size() {
         world.poll(0);
         world.finish();
         world.pay(0, last);
+        // It is taken in the middle of a process.
         let snapshot = world.snapshot(0);
-        world.restart(0);
         world.pay(0, next);
         world.start(0, snapshot, None, (false, false));
         assert!(world.reach(0, CHECK));
