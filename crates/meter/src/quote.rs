@@ -188,7 +188,7 @@ impl PriceTable {
         }
         if (method, target) == ("POST", PAGES_PATH) {
             let page = Filing::from_bytes(body).map_err(QuoteError::Filing)?.page;
-            let price = page.price(self.base_fee()).ok_or(QuoteError::TooDear)?;
+            let price = page.price(self.base_fee());
             let tariff = Tariff::fixed(self.base_fee(), price.saturating_sub(self.base_fee()));
             return Quote::new(Kind::BuiltIn, tariff);
         }

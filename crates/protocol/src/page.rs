@@ -47,6 +47,8 @@ pub struct Page(Arc<[u8]>);
 impl Page {
     pub const MIN_BYTES: usize = 512;
     pub const MAX_BYTES: usize = 64 << 10;
+    /// No page costs more, unless one base fee does. Wallets file pages without asking, or credit would expire.
+    pub const MOST_NANOS: u64 = 10_000_000;
     /// What a spend's record takes on disk, for its base fee.
     const BYTES_PER_FEE: usize = 62;
 
@@ -65,12 +67,13 @@ impl Page {
         &self.0
     }
 
-    /// What filing it costs, the spend's own base fee included. `None` if no amount is so large.
-    pub fn price(&self, base_fee: Money) -> Option<Money> {
-        Money::from_nanos(base_fee.nanos().checked_mul(Self::fees_for(self.0.len()))?)
+    /// What filing it costs, the spend's own base fee included.
+    pub fn price(&self, base_fee: Money) -> Money {
+        let fees = base_fee.nanos().saturating_mul(Self::fees_for(self.0.len()));
+        Money::from_nanos(fees.min(Self::MOST_NANOS)).expect("it is small").max(base_fee)
     }
 
-    /// The same in base fees, for a page of this length.
+    /// The most base fees that a page of this length costs.
     pub fn fees_for(length: usize) -> u64 {
         1 + length.div_ceil(Self::BYTES_PER_FEE) as u64
     }
@@ -162,9 +165,15 @@ mod tests {
     fn only_eight_lengths_are_pages_and_each_costs_a_fee_for_62_bytes() {
         let pages = (0..=2 * Page::MAX_BYTES).step_by(128).flat_map(|n| Page::new(vec![0; n]));
         let fee = Money::from_nanos(1).unwrap();
-        let prices: Vec<_> = pages.map(|page| page.price(fee).unwrap().nanos()).collect();
+        let prices: Vec<_> = pages.map(|page| page.price(fee).nanos()).collect();
         assert_eq!(prices, [10, 18, 35, 68, 134, 266, 530, 1059]);
-        assert_eq!(Page::new(vec![0; 512]).unwrap().price(Money::MAX), None);
+        assert_eq!(Page::new(vec![0; 512]).unwrap().price(Money::MAX), Money::MAX);
+    }
+
+    #[test]
+    fn no_page_costs_over_a_cent_while_the_base_fee_does_not() {
+        let (page, fee) = (Page::new(vec![0; Page::MAX_BYTES]).unwrap(), "0.0099".parse().unwrap());
+        assert_eq!(page.price(fee), "0.01".parse().unwrap());
     }
 
     #[test]

@@ -424,10 +424,7 @@ fn each_page_has_a_name_and_a_key_of_its_own() {
     for length in [1, 484, 485, pages::TEXT_BYTES] {
         let paper = Paper { id: ids[0], floor: 3, text: vec![7; length] };
         let page = keys.filing(&paper).page;
-        assert_eq!(
-            page.price(Money::from_nanos(1).unwrap()).unwrap().nanos(),
-            pages::fees_for(length)
-        );
+        assert_eq!(page.price(Money::from_nanos(1).unwrap()).nanos(), pages::fees_for(length));
         assert!(keys.open(&ids[0], &page).unwrap().starts_with(&paper.text));
         assert_eq!((keys.open(&ids[1], &page), others.open(&ids[0], &page)), (None, None));
     }
