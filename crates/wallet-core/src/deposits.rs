@@ -144,6 +144,11 @@ impl Deposits {
         self.unread.as_ref().map(|unread| self.epoch().saturating_sub(unread.epoch))
     }
 
+    /// How many of its codes can still be funded.
+    pub fn unfunded_codes(&self) -> usize {
+        self.offered.len()
+    }
+
     pub fn is_funded(&self, code: Code) -> bool {
         self.funded.contains(&code)
     }

@@ -61,8 +61,8 @@ pub enum Error {
     #[error(transparent)]
     Unrenewed(#[from] Unrenewed),
     #[error(
-        "a wallet holds at most {} deposits. One stops counting once it is a lifetime old and as much has been \
-         spent. Until then, deposit to another wallet",
+        "a wallet holds at most {} deposits, unfunded codes included. A deposit stops counting once it is a lifetime \
+         old and as much has been spent. Until then, deposit to another wallet",
         Totals::MOST_DEPOSITS
     )]
     TooManyDeposits,

@@ -270,9 +270,11 @@ pub fn expired(state: &State, totals: &Totals) -> u64 {
 /// The totals of all of a wallet's `slots`, without the dust that one of them has dropped and another still lists.
 pub fn totals(state: &State, slots: &[Purses]) -> Totals {
     let mut totals = Totals::of(&Vec::from_iter(slots));
-    let unknown = fundings(state).filter(|it| !slots.iter().any(|slot| slot.knows(it)));
+    let unknown =
+        Vec::from_iter(fundings(state).filter(|it| !slots.iter().any(|slot| slot.knows(it))));
+    totals.deposits += unknown.len() + state.deposits.unfunded_codes();
     totals.unheard +=
-        unknown.map(|it| it.bridged.map_or(it.leaf, |it| it.sent).nanos()).sum::<u64>();
+        unknown.into_iter().map(|it| it.bridged.map_or(it.leaf, |it| it.sent).nanos()).sum::<u64>();
     let surplus = u64::try_from(-gap(state, &totals)).unwrap_or(0);
     let dropped = surplus.min(state.slots.books.dust).min(totals.undropped);
     Totals { balance: totals.balance.saturating_sub(dropped), ..totals }

@@ -12,7 +12,7 @@ use super::jobs::Cause;
 use super::lanes::{Lane, Place};
 use super::note::{MOST, Tip, lane_of};
 use super::pace::{Backoff, Progress};
-use super::pages::{Gate, Listed, Listing, Sheet, TEXT_BYTES};
+use super::pages::{Gate, Listed, Listing, Sheet, TEXT_BYTES, leaf_bytes};
 use super::payouts::Reference;
 use super::search::Subject;
 use super::spend::Filing;
@@ -133,16 +133,18 @@ impl Purses {
         let (all, listed) = (arrivals.len(), self.common.listing.leaves.len());
         let payers = arrivals.iter().flat_map(lanes).chain(self.lanes.at(Place::Common));
         let (richest, mut leaves) = (payers.map(|it| it.1.value()).max().unwrap_or(0), listed);
+        let mut room = limits::LEAVES_BYTES.saturating_sub(self.common.listing.leaves_bytes());
         arrivals.retain(|it| {
-            let more = lanes(it).count() * limits::TIP_BYTES + limits::LEAF_BYTES;
+            let leaf = leaf_bytes(it.0, it.1);
+            let more = lanes(it).count() * limits::TIP_BYTES + leaf;
             let fits = match it.0.index() {
-                0 => leaves < limits::DEPOSITS && bytes + more <= limits::DEPOSIT_BYTES,
+                0 => leaf <= room && bytes + more <= limits::DEPOSIT_BYTES,
                 _ => bytes + more <= limits::SHEET_BYTES,
             };
             // One lane pays for the page, so small deposits enter a few at a time.
             let fits = fits && (leaves == listed || self.scene.page_cost(bytes + more) <= richest);
             if fits {
-                (bytes, leaves) = (bytes + more, leaves + 1);
+                (bytes, leaves, room) = (bytes + more, leaves + 1, room.saturating_sub(leaf));
             }
             fits
         });

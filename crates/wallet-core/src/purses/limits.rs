@@ -10,9 +10,10 @@ pub const DEVICE_LANES: usize = 2048;
 pub const PURSES: usize = 192;
 /// The deposits that it lists, unless more than these are still alive, or needed for their gates.
 pub const LEAVES: usize = 1024;
-/// The most that it lists even then, and the bytes of each.
+/// The deposits and unfunded codes at which a wallet hands out no more codes.
 pub const DEPOSITS: usize = 2400;
-pub const LEAF_BYTES: usize = 17;
+/// The room for deposits in a page. Nearly all take 16 bytes or fewer, which leaves some for other devices' codes.
+pub const LEAVES_BYTES: usize = 17 * DEPOSITS;
 /// The gates that one page gives.
 pub const GIFTS: usize = 256;
 /// The open payouts that it lists, and the references, unless more than these have open payouts.

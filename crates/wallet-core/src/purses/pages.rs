@@ -11,7 +11,7 @@ use zeroize::Zeroizing;
 
 use super::Scene;
 use super::allowances::Allowances;
-use super::limits::{LEAF_BYTES, TIP_BYTES};
+use super::limits::TIP_BYTES;
 use super::note::{Address, Tip};
 use super::payouts::{Payout, RETURNED, Reference};
 use super::stored::encode;
@@ -111,11 +111,21 @@ impl Listing {
         let rests = self.purses.values().map(Listed::lanes).sum::<usize>();
         (rests + 2 * self.payouts.len()) * TIP_BYTES
             + self.allowances.bytes()
-            + LEAF_BYTES * self.leaves.len()
+            + self.leaves_bytes()
             + 24 * self.gates.values().filter(|it| **it != Gate::Used).count()
             + self.gates.len() / 8
             + 44 * self.references.len()
     }
+
+    pub fn leaves_bytes(&self) -> usize {
+        self.leaves.iter().map(|(ticket, amount)| leaf_bytes(*ticket, *amount)).sum()
+    }
+}
+
+/// What a deposit takes of a page, where a byte has seven bits of a number.
+pub(super) fn leaf_bytes(ticket: TicketId, amount: Money) -> usize {
+    let numbers = [ticket.opened().into(), ticket.lane(), ticket.index().into(), amount.nanos()];
+    numbers.into_iter().map(|it: u64| 1 + it.max(1).ilog2() as usize / 7).sum()
 }
 
 /// A purse, as the common purse knows it.

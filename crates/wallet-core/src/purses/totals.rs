@@ -45,7 +45,7 @@ pub struct Totals {
     /// The part of that which a change of key has brought back to the wallet's own lanes for now (L7).
     pub owed: u64,
     pub lanes: usize,
-    /// The deposits that the common page lists, or has yet to.
+    /// The deposits that the common page lists, or may have to.
     pub deposits: usize,
     /// Names the series of pages that the sums come from. They may begin again with another.
     pub lineage: Option<u64>,
@@ -58,7 +58,7 @@ pub struct Totals {
 }
 
 impl Totals {
-    /// The most deposits that a wallet holds.
+    /// A wallet with so many deposits hands out no code.
     pub const MOST_DEPOSITS: usize = super::limits::DEPOSITS;
 
     /// Of the slots of one wallet. The common purse counts as the one that is furthest on knows it.

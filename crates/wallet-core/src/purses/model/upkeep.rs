@@ -68,14 +68,23 @@ fn old_deposits_keep_their_gates_for_as_long_as_the_money_needs_them() {
 }
 
 #[test]
-fn a_renewal_names_the_deposits_that_no_page_has_room_for() {
-    let mut world = saver(Totals::MOST_DEPOSITS as u64);
+fn pages_have_room_for_another_devices_codes_and_a_renewal_names_any_further_deposit() {
+    let mut world = funded(20 * DOLLAR, false);
+    // Real deposits' lanes have numbers of 48 bits.
+    world.numbers = 1 << 47;
+    let deposits = Totals::MOST_DEPOSITS + crate::limits::CODE_GAP as usize;
+    (1..deposits).for_each(|_| world.deposit(20 * DOLLAR, 0));
+    world.fund(0);
+    world.renewal();
+    world.change_keys();
     world.renewal();
     world.assert_all_is_renewed();
-    world.deposit(DOLLAR, 0);
+    (0..400).for_each(|_| world.deposit(DOLLAR, 0));
     world.fund(0);
+    world.renewal();
     world.sleep(50);
-    assert!(world.renewal() < 2500);
+    // Under four of the largest pages.
+    assert!(world.renewal() < 4000);
     assert!(matches!(world.devices[0].purses.unrenewed(), Some(Unrenewed::TooManyDeposits(_))));
 }
 

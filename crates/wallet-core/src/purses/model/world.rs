@@ -68,7 +68,7 @@ pub struct World {
     pub directories: Vec<Directory>,
     pub seen: BTreeMap<String, u64>,
     pub mistake: Option<Mistake>,
-    numbers: u64,
+    pub numbers: u64,
     is_traced: bool,
 }
 
