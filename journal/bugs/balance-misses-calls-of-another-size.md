@@ -14,4 +14,14 @@ Looking up every lane would cost seven fees or more after each `balance`. Callin
 
 **Cost.** One base fee and one round trip, for a command whose call needs another lane than the last command's.
 
-**What is left.** A snapshot from the middle of a process whose later calls were all of other sizes, and a copy that pays within ten minutes of this process's own call. `exhaustive` is false in both.
+## The second fix
+
+That left a snapshot from the middle of a process. It also charged a fee for two equal calls in a small wallet, whose first call had left no lane to be the witness.
+
+The cost of looking up every lane had been misjudged. A lane that was looked up is renewed only when a call needs it, so calls in turn still pay one fee. `balance` and a starting proxy now look up all of them, and the trace and the early renewal are gone.
+The model's test now takes its snapshot in mid-process.
+
+**Cost.** About six more look-ups for each `balance`. After that, or a proxy's start, calls side by side pay one fee for each lane that they use, and each such call can be linked to the look-ups by its time.
+
+**What is left.** `balance` asks nothing about the lanes of a running proxy, nor about its own within ten minutes of paying. A copy's calls from just those lanes are missed until that process next needs one.
+Asking would link the proxy's next calls, or every call of a page that shows its balance after each. `exhaustive` is false in both cases. `a_process_that_has_just_paid_finds_out_about_a_copys_call` is the expected failure.

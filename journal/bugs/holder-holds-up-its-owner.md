@@ -18,3 +18,18 @@ By reading, a holder's payout did the same to `take-back`: it looked like a call
   `an_allowance_that_a_thief_has_put_under_another_key_is_taken_back` is the expected failure.
 - A holder's running call delays the owner's crossing until it ends, as the owner's own does. No new call can begin under the old key. Crossing first would use up the gate, and with one
   deposit an honest allowance could then never follow.
+
+## Why no wallet can win the race for the rest
+
+A holder must be able to pay while its owner is away, and the provider must not be able to tell its spends from anyone else's. So whoever has the file can spend the whole allowance before `take-back`, with an unaltered wallet. No design lowers that bound.
+What an altered wallet adds is to keep the money for later. Each way to stop that was followed to where it fails.
+
+| Way | Where it fails |
+|---|---|
+| The owner finds the hidden note | Its nullifier comes from a secret that only the thief has. The store holds a commitment, and if that could be opened without the secret, the provider could follow every wallet |
+| The provider refuses the hidden note | It would have to tell which notes descend from a grant, which is the link that promise 5 forbids |
+| Each spend proves that its allowance is on no list of ended ones | Every note would need an inherited tag, every spend a proof of absence, and every gateway a current list. That is a new scheme, and the notes of 0.4.0 would be free of it |
+| Each spend proves that the next note is under the same key | It needs a hash and the memo's encryption inside the proof, which notes leave out in order to take milliseconds. The thief could still send to a lane of its own |
+| The owner hands out the allowance in small parts | The thief gets each part while the owner suspects nothing, and honest holders stop whenever the owner is away |
+
+None was built. A capped token has none of these limits, since its holder never has a note.

@@ -25,3 +25,11 @@ At the other end, 200 deposits of 100 base fees each could not enter, since none
 
 **What is left.** One page lists every deposit, so a wallet holds 2,400. `deposit-code` refuses more, and `renew` names any that were funded all the same. Those expire unless room comes first.
 Dropping living deposits from the page was thought through and not built: another device would take such a one in again, and follow its whole history.
+
+## Codes that were open at the limit
+
+`deposit-code` counted only deposits, so up to 256 codes a day could be handed out just under the limit and funded later. It now counts unfunded codes too, so one wallet cannot pass it.
+Another device's open codes cannot be known. So a page now goes by each deposit's real size, which is 15 bytes under $34 and not 17, and has room for 2,720 of those, or 2,550 under $4,398.
+`pages_have_room_for_another_devices_codes_and_a_renewal_names_any_further_deposit` renews and crosses 2,656. Devices that together hold more open codes than that margin can still pass it.
+
+Renewing an unlisted deposit where it lies was considered too. It could still not be spent, the words would lose it after a lifetime, and a rotation would end it.

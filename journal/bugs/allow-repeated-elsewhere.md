@@ -1,0 +1,31 @@
+# An interrupted `allow` was repeated wrongly in three ways
+
+**Found by** testers, which are models, in [the first fix](retried-allow-grants-twice.md).
+
+| How it showed | Cause | Script |
+|---|---|---|
+| A repeat on another device granted again, and so did one after 0.4.0 had saved the wallet | Only one field of one state knew of the order | `allow-repeated-elsewhere-grants-twice` |
+| Long after an interruption, an equal top-up said "added" and added nothing | The order was kept for ever, and a repeat printed what a new order does | `old-interrupted-top-up-swallows-a-new-one` |
+| A repeat after a rotation left the allowance empty | It knew its outcome at once, and ended between the recall and the new grant | `repeated-allow-after-rotation-leaves-allowance-empty` |
+
+**Where to keep the order.**
+
+| Option | |
+|---|---|
+| A name that the owner gives | It protects only those who think of it beforehand |
+| Take an undelivered grant for an interrupted one | Any device's upkeep delivers it |
+| A new field of the common page | 0.4.0 drops it with its next page |
+| A page of its own that says "told" | Every grant by 0.4.0 would lack one |
+| A reference in the binding page, like a payout's. **Chosen** | It is filed with the grant, and 0.4.0 copies it |
+
+**Fix.** One more page takes the reference off once the owner has been told. An equal order that finds it waits 10 s, since the first may still be running, and is then its repeat.
+An allowance has one reference, so another amount closes the earlier order. A repeat that adds nothing says so. An order ends only once nothing is owed to any allowance.
+
+Listing the allowances does not close an order. Someone who looks, and then repeats as the error told them to, would grant twice.
+
+**Tests.** The scripts, `an_order_that_is_repeated_after_a_kill_at_any_step_grants_once`, which now also repeats from the words alone and across rotations, and the two `an_equal_order_…` tests.
+
+**Cost.** One page, of 10 base fees or more, and about three round trips for each `allow`. The state has a new optional field.
+
+**What no rule can mend.** Telling the owner and filing that page are two steps. If the line fails between them, this wallet remembers, but another device takes its next equal order for the repeat, and says so.
+So does one that starts beside an equal order which needs over 10 s more. An order that 0.4.0 itself makes or repeats is not protected.
