@@ -81,7 +81,7 @@ impl Purses {
             Some(Unrenewed::NoGate(uncrossed))
         } else {
             let start = scene.period_of(epoch) * scene.period_length();
-            self.common.listing.allowances.older_than(start).map(Unrenewed::Allowance)
+            allowances.older_than(start, scene).map(Unrenewed::Allowance)
         }
     }
 

@@ -34,7 +34,7 @@ impl Purses {
         pages.all(|it| it >= young)
             && others.all(|it| it >= young.max(before))
             && (paged.is_some() || self.lanes.sum(Place::Common).lanes == 0)
-            && listing.allowances.older_than(young.max(before / length * length)).is_none()
+            && listing.allowances.older_than(young.max(before / length * length), scene).is_none()
             && !self.has_a_grant_to_finish()
             && self.closings.is_empty()
             && listing.payouts.is_empty()

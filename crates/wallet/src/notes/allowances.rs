@@ -89,7 +89,7 @@ impl Wallet {
         let is_begun =
             self.home.state.snapshot().await?.slots.books.begun_grant(amount, to).is_some();
         match &outcome {
-            Err(Error::NotAllowed(NotAllowed::InDoubt)) => self.finish_grant(amount, to).await?,
+            Err(Error::NotAllowed(NotAllowed::InDoubt | NotAllowed::Ended(_))) => self.finish_grant(amount, to).await?,
             Err(_) if is_begun => self.home.options.say(
                 "this amount may have been granted. Repeat the command, which then grants it only once",
             ),

@@ -3,7 +3,7 @@
 use quietmeter_credit::TicketId;
 use quietmeter_protocol::Money;
 
-use super::{ALLOWANCES, Allowance, AllowanceId, Begun, NotAllowed};
+use super::{ALLOWANCES, Allowance, AllowanceId, Begun, NotAllowed, Tended};
 use crate::purses::lanes::Place;
 use crate::purses::note::{MOST, money};
 use crate::purses::pace::Progress;
@@ -61,9 +61,13 @@ impl Purses {
         self.go_on_from_begun(since);
         let tending = self.tend_common();
         match self.outcome_since(since) {
+            // The delivery has found that an interrupted `take-back` had ended it.
+            Some(Ok(number)) if !self.book().open.contains_key(&number) => {
+                self.allowances.outcome = Some((since, Err(NotAllowed::Ended(number))));
+                return Progress::Done;
+            }
             Some(Ok(number)) => {
-                let allowance = self.book().open.get(&number);
-                let has_to_deliver = allowance.is_some_and(|it| self.has_to_deliver(it));
+                let has_to_deliver = self.has_to_deliver(&self.book().open[&number]);
                 // A change of key may have recalled the money, which is then granted again.
                 return Progress::working_if(has_to_deliver || tending == Progress::Working);
             }
@@ -242,7 +246,7 @@ impl Purses {
             born: None,
             generation: 0,
             owed: 0,
-            tended: note.born,
+            tended: Tended::new(note.born, &self.scene),
             is_altered: false,
         });
         match grant.order {

@@ -22,6 +22,7 @@ use self::errands::Run;
 use self::granting::Grant;
 pub use self::repeats::Begun;
 use self::repeats::Repeats;
+use self::tending::Tended;
 use self::visits::Visits;
 use super::amending::Amendment;
 use super::lanes::Place;
@@ -58,6 +59,10 @@ pub enum AllowanceOrder {
 pub enum NotAllowed {
     #[error("there is no allowance {0}. `quietmeter wallet allowances` lists them")]
     Unknown(AllowanceId),
+    #[error(
+        "allowance {0} has been taken back, so this amount returns to the balance. Make a new one"
+    )]
+    Ended(AllowanceId),
     #[error("allowance {0} has been altered by its holder. Take it back, and make a new one")]
     Altered(AllowanceId),
     #[error(
@@ -132,8 +137,7 @@ struct Allowance {
     generation: Generation,
     /// What those recalls brought, and has yet to be granted again (L7).
     owed: u64,
-    /// Neither its notes nor the pages that lead to them are older than this.
-    tended: Epoch,
+    tended: Tended,
     is_altered: bool,
 }
 

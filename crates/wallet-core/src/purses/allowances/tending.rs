@@ -1,11 +1,28 @@
 //! Keeping allowances alive, and with them the owner's pages, which alone have their keys (L3, L8).
 
 use quietmeter_protocol::Epoch;
+use serde::{Deserialize, Serialize};
 
 use super::{Allowance, AllowanceId, Allowances, Errand};
 use crate::purses::lanes::Place;
 use crate::purses::pace::Progress;
 use crate::purses::{Mark, Purpose, Purses, Scene, Tick, Totals};
+
+/// How old an allowance's money is. Release 0.4.0 stores the epoch of its last visit, which leaves notes of the two
+/// periods before alone. So this one stores the epoch of a visit that would promise as much.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Tended(Epoch);
+
+impl Tended {
+    pub fn new(oldest: Epoch, scene: &Scene) -> Self {
+        Self(oldest + 2 * scene.period_length() - 1)
+    }
+
+    /// Neither its notes nor the pages that lead to them are older than this.
+    pub fn oldest(self, scene: &Scene) -> Epoch {
+        (self.0 + 1).saturating_sub(2 * scene.period_length())
+    }
+}
 
 impl Allowances {
     /// Those that have money which the owner can keep alive.
@@ -13,15 +30,25 @@ impl Allowances {
         self.open.iter().filter(|(_, it)| it.left > 0 && !it.is_altered)
     }
 
+    /// What a visit by release 0.4.0 in `epoch` stores.
+    #[cfg(test)]
+    pub fn tend_as_of_old(&mut self, epoch: Epoch) {
+        self.open.values_mut().for_each(|it| it.tended = Tended(epoch));
+    }
+
     /// The epoch from which all of their money lasts a lifetime.
     pub fn oldest(&self, scene: &Scene) -> Option<Epoch> {
         let set_aside = self.set_aside.iter().map(|it| it.born);
-        self.kept().map(|it| it.1.tended).chain(set_aside).filter(|it| scene.is_alive(*it)).min()
+        self.kept()
+            .map(|it| it.1.tended.oldest(scene))
+            .chain(set_aside)
+            .filter(|it| scene.is_alive(*it))
+            .min()
     }
 
     /// One that does not last a lifetime from `epoch`.
-    pub fn older_than(&self, epoch: Epoch) -> Option<AllowanceId> {
-        self.kept().find(|it| it.1.tended < epoch).map(|it| *it.0)
+    pub fn older_than(&self, epoch: Epoch, scene: &Scene) -> Option<AllowanceId> {
+        self.kept().find(|it| it.1.tended.oldest(scene) < epoch).map(|it| *it.0)
     }
 }
 
@@ -31,7 +58,7 @@ impl Purses {
             let (scene, born) = (&self.scene, it.born?);
             let last = self.allowances.tendings.get(number);
             let renewed = last.filter(|it| it.0 >= Errand::Renew).map(|it| it.1);
-            let is_ageing = it.tended < scene.two_periods_ago()
+            let is_ageing = it.tended.oldest(scene) < scene.two_periods_ago()
                 && last.is_none_or(|it| it.2 < scene.epoch)
                 && !planted!(self, NeglectsAllowances);
             let errand = match scene.schedule.of(born) {

@@ -10,7 +10,8 @@ use quietmeter_protocol::Epoch;
 use rand::RngExt;
 
 use super::{
-    Allowance, AllowanceId, AllowanceOrder, Errand, Lapse, Live, Report, receipt_of, vetting,
+    Allowance, AllowanceId, AllowanceOrder, Errand, Lapse, Live, Report, Tended, receipt_of,
+    vetting,
 };
 use crate::purses::jobs::Cause;
 use crate::purses::pace::{Backoff, Progress};
@@ -230,7 +231,8 @@ impl Purses {
 
     /// Counts those whose money may have expired.
     pub(in crate::purses) fn count_lapsed_allowances(&mut self, since: Tick) -> Progress {
-        let lapsed = self.book().kept().filter(|it| !self.scene.is_alive(it.1.tended));
+        let lapsed =
+            self.book().kept().filter(|it| !self.scene.is_alive(it.1.tended.oldest(&self.scene)));
         self.count_these(lapsed.map(|it| *it.0).collect(), since)
     }
 
@@ -325,14 +327,14 @@ impl Purses {
         allowance.undelivered.extend(delivered);
         allowance.undelivered.retain(|note| !visitor.lists(receipt_of(note)));
         if is_whole && allowance.last == last {
-            let totals = visitor.totals();
+            let (totals, oldest) = (visitor.totals(), allowance.tended.oldest(&visitor.scene));
             let left = (totals.balance + totals.pending).min(allowance.allowed);
             let gone = allowance
                 .left
                 .saturating_sub(left + taken.iter().map(|it| it.amount.nanos()).sum::<u64>());
             // Once its pages are gone, nothing shows how much of it was spent.
             let expired = match visitor.common.last {
-                _ if visitor.scene.is_alive(allowance.tended) => 0,
+                _ if visitor.scene.is_alive(oldest) => 0,
                 None => gone,
                 Some(_) => gone.min(totals.lapsed + totals.written_off),
             };
@@ -341,7 +343,7 @@ impl Purses {
                 return;
             }
             (allowance.left, allowance.tended) =
-                (left, visitor.lasts_from(&totals, allowance.tended));
+                (left, Tended::new(visitor.lasts_from(&totals, oldest), &visitor.scene));
             let lapse = Lapse { grant: last, expired, left };
             self.effects.extend((expired > 0).then_some(Effect::AllowanceLapsed(lapse)));
         }

@@ -229,6 +229,20 @@ fn a_snapshot_also_finds_out_about_a_call_of_another_size() {
     }
 }
 
+/// A known issue: the look-ups would link each call of a program that shows its balance after each.
+#[test]
+#[should_panic(expected = "the balance is too high")]
+fn a_process_that_has_just_paid_finds_out_about_a_copys_call() {
+    let mut world = funded(20 * DOLLAR, false);
+    world.pay(0, CENT);
+    let copy = world.snapshot(0);
+    world.start(1, copy, None, (false, false));
+    world.pay(1, CENT);
+    assert!(world.reach(0, CHECK));
+    let totals = world.devices[0].purses.totals();
+    assert!(totals.balance - totals.elsewhere <= world.left(), "the balance is too high");
+}
+
 #[test]
 fn a_snapshot_finds_out_that_it_is_old_for_at_most_one_fee() {
     for case in 0..16 {

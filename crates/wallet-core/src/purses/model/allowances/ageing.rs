@@ -31,6 +31,22 @@ fn an_allowance_lasts_until_the_date_that_its_owner_is_shown() {
 }
 
 #[test]
+fn so_does_one_that_release_0_4_0_has_tended() {
+    let (mut world, _) = allowed(5 * DOLLAR, 1, None);
+    assert!(world.can_pay(1, CENT));
+    world.finish();
+    world.devices.truncate(1);
+    world.sleep(80);
+    assert!(world.reach(0, Goal::Upkeep));
+    let (epoch, purses) = (world.store.scene.epoch, &mut world.devices[0].purses);
+    purses.common.listing.allowances.tend_as_of_old(epoch);
+    let last = purses.totals().last_epoch.unwrap();
+    world.sleep(last - epoch);
+    assert!(world.reach(0, Goal::Renew) && world.reach(0, TAKE_BACK));
+    world.assert_the_owner_has_all();
+}
+
+#[test]
 fn the_words_of_an_owner_who_has_allowed_everything_still_find_it() {
     for goal in [Goal::Renew, Goal::Upkeep] {
         let (mut world, _) = allowed(20 * DOLLAR - 200 * FEE, 1, None);
