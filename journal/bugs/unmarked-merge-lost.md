@@ -73,3 +73,15 @@ Finding it would take a wide look-up of every index of the source's lane, and a 
 Nor can this release [stop a copy that still runs 0.3.0](old-copy-destroys-new-merge.md) from spending a target.
 
 **How it ended.** Gateways now [refuse old wallets](../old-programs.md), so no second half can arrive late, and suspects need no order. Only the backup that cannot follow the source is left.
+
+## Searching for the source
+
+"Any ticket of any lane" was too gloomy. The backup knows the lanes that it has lost, and a lane's tickets are numbered in turn. So once it meets a suspect, it looks up each lost lane's next tickets until the store remembers one.
+That refund ticket tells all that the lane held, and following goes on from there, as it does from a stray transfer. This finds the source if it is on such a lane, or on one split from it within the lifetime, and brings the rest of that money back too.
+
+Doubling the stride would not do: the remembered tickets are one run, which may be of one ticket, and a forgotten ticket looks like an unspent one. So the search ends after 1,024.
+
+`a_backup_that_cannot_follow_an_unmarked_merges_source_still_takes_in_its_transfer` was the expected failure, and now passes. It has not run on real processes, since it needs 0.3.0.
+It costs such a backup up to 1,024 wide look-ups for each lost lane, once, and the state has a new optional field.
+
+**Still open:** a lane with more forgotten spends than that (`so_does_a_backup_whose_search_for_that_source_ends_too_soon`), and a source whose lane was split off over a lifetime ago, whose number has 48 random bits.

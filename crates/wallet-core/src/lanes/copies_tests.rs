@@ -51,9 +51,18 @@ fn assert_all_is_spendable(world: &mut World) {
 
 /// A backup that cannot follow the lane of the `old` deposit, which is still alive, and a `young` deposit.
 fn too_old(old: u64, young: u64) -> (World, Backup, LaneId, LaneId) {
+    behind_by(1, old, young)
+}
+
+/// The same, where no search finds the old lane either.
+fn far_too_old(old: u64, young: u64) -> (World, Backup, LaneId, LaneId) {
+    behind_by(super::unmarked::PROBES as usize + 1, old, young)
+}
+
+fn behind_by(forgotten: usize, old: u64, young: u64) -> (World, Backup, LaneId, LaneId) {
     let mut world = funded(old);
     let (backup, old) = (world.backup(), holding(&world, old));
-    for epoch in [2, 200, 400] {
+    for epoch in std::iter::repeat_n(2, forgotten).chain([200, 400]) {
         world.epoch = epoch;
         renew(&mut world, old);
     }
@@ -393,11 +402,22 @@ fn a_payout_that_has_come_back_is_not_taken_for_half_of_a_merge() {
     assert_eq!((world.paid, world.totals().out_of_reach), (1, 100 * DOLLAR));
 }
 
-/// Known issue: the source may be any ticket of any lane, so the backup has nothing to look up.
+#[test]
+fn a_backup_that_cannot_follow_an_unmarked_merges_source_still_takes_in_its_transfer() {
+    [1, 2, 300]
+        .map(|it| behind_by(it, 100 * DOLLAR, DOLLAR))
+        .into_iter()
+        .for_each(takes_in_a_merge);
+}
+
+/// Known issue: the source may be any ticket of its lane, and the search must end somewhere.
 #[test]
 #[should_panic(expected = "a transfer is left behind")]
-fn a_backup_that_cannot_follow_an_unmarked_merges_source_still_takes_in_its_transfer() {
-    let (mut world, backup, old, young) = too_old(100 * DOLLAR, DOLLAR);
+fn so_does_a_backup_whose_search_for_that_source_ends_too_soon() {
+    takes_in_a_merge(far_too_old(100 * DOLLAR, DOLLAR));
+}
+
+fn takes_in_a_merge((mut world, backup, old, young): (World, Backup, LaneId, LaneId)) {
     unmarked(&mut world, |world| merge(world, old, young, None));
     give_up_the_rest(&mut world, &backup);
     small_call(&mut world);
@@ -407,7 +427,7 @@ fn a_backup_that_cannot_follow_an_unmarked_merges_source_still_takes_in_its_tran
 #[test]
 fn a_backup_that_cannot_follow_an_unmarked_merges_source_leaves_its_transfer_to_a_newer_one() {
     for switches in [false, true] {
-        let (mut world, backup, old, young) = too_old(100 * DOLLAR, DOLLAR);
+        let (mut world, backup, old, young) = far_too_old(100 * DOLLAR, DOLLAR);
         unmarked(&mut world, |world| merge(world, old, young, None));
         let newer = world.backup();
         if switches {
@@ -426,7 +446,7 @@ fn a_backup_that_cannot_follow_an_unmarked_merges_source_leaves_its_transfer_to_
 #[test]
 fn a_lane_that_may_be_an_unmarked_target_pays_once_the_rest_is_given_up_or_before_it_expires() {
     for accepts_the_loss in [false, true] {
-        let (mut world, backup, _, young) = too_old(100 * DOLLAR, DOLLAR);
+        let (mut world, backup, _, young) = far_too_old(100 * DOLLAR, DOLLAR);
         unmarked(&mut world, |world| renew(world, young));
         put_back(&mut world, &backup);
         small_call(&mut world);

@@ -72,6 +72,8 @@ pub struct Lanes {
     pass: Pass,
     /// The tickets from which lanes were followed whose earlier spends are unknown.
     joined: BTreeSet<TicketId>,
+    /// The lanes that were too old to follow, and have not been searched to the end.
+    probes: Vec<unmarked::Probe>,
     /// A spend was found settled that no process was waiting for. These lanes may then be a snapshot
     /// from the middle of a burst, which the next payer alone does not show.
     was_interrupted: bool,

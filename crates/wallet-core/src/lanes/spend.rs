@@ -321,6 +321,7 @@ impl Lanes {
         let is_news = untraceable && !lane.is_out_of_reach();
         lane.write_off = is_news.then_some(WriteOff::OutOfReach).or(lane.write_off);
         let out_of_reach = if is_news { lane.value() } else { 0 };
+        let born = lane.born;
         lane.is_shown |= is_named;
         (lane.unchecked, lane.failed_at) = (false, None);
         lane.set_left_behind(left_behind);
@@ -334,6 +335,7 @@ impl Lanes {
             self.lanes.remove(&lane_of(ticket));
         }
         if is_news {
+            self.may_probe(ticket, born);
             self.search_gates(scene);
         }
         if let Some(lost) = lost {

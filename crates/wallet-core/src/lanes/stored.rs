@@ -45,6 +45,8 @@ pub(super) struct Lanes {
     closed_as_payouts: BTreeSet<TicketId>,
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     joined: BTreeSet<TicketId>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    probes: Vec<super::unmarked::Probe>,
     #[serde(default)]
     news_in_pass: bool,
     #[serde(default, skip_serializing_if = "Not::not")]
@@ -149,6 +151,7 @@ impl From<Lanes> for super::Lanes {
                 names_the_owner: it.pass_names_the_owner,
             },
             joined: it.joined,
+            probes: it.probes,
             was_interrupted: it.was_interrupted,
             written_off: it.written_off,
             unbooked: it.unbooked,
@@ -180,6 +183,7 @@ impl From<super::Lanes> for Lanes {
             closed: it.pass.closed,
             closed_as_payouts: it.pass.closed_as_payouts,
             joined: it.joined,
+            probes: it.probes,
             news_in_pass: it.pass.has_news,
             is_routine_pass: it.pass.is_routine,
             pass_names_the_owner: it.pass.names_the_owner,

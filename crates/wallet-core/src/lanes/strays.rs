@@ -42,7 +42,7 @@ impl Lanes {
                 self.joined.insert(before);
             }
         }
-        if !self.is_behind() {
+        if !self.is_behind() && !self.probe() {
             self.pass = Pass { is_routine: self.pass.is_routine, ..Pass::default() };
         }
     }

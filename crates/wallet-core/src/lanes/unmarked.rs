@@ -2,14 +2,26 @@
 //!
 //! To another copy, that half looks like any built-in call of such a release. So the ticket that one
 //! issues is a *suspect*. Gateways refuse those releases' spends, so a second half is in the store
-//! already or never will be, and catching up finds it. Only a source that is out of reach cannot be
-//! looked up, and the suspect then waits for a newer state.
+//! already or never will be, and catching up finds it. If the source's lane is too old to follow, its
+//! later tickets are tried in turn until the store remembers one. Failing that, the suspect waits for a newer state.
 
 use quietmeter_credit::{State, TicketId};
-use quietmeter_protocol::{Money, Salt, SchnorrTicket};
+use quietmeter_protocol::{Epoch, Money, Salt, SchnorrTicket};
+use serde::{Deserialize, Serialize};
 
 use super::spend::Mismatch;
-use super::{Lane, Lanes, Millis, Origin, Scene, Settled};
+use super::{Lane, Lanes, Millis, Origin, Scene, Settled, lane_of};
+
+/// The tickets of a lane that are tried. Each takes a look-up, and the largest lane makes only built-in calls.
+pub(super) const PROBES: u32 = 1024;
+
+/// The search for a spend that the store still has, on a lane that is too old to follow.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Probe {
+    tried: TicketId,
+    born: Epoch,
+    left: u32,
+}
 
 impl Lane {
     /// A ticket gets at most one transfer, and a spend that has left cannot be held back.
@@ -38,6 +50,29 @@ impl Lanes {
             next.origin = Origin::Unmarked;
         }
         Ok(settled)
+    }
+
+    pub(super) fn may_probe(&mut self, tried: TicketId, born: Epoch) {
+        self.probes.push(Probe { tried, born, left: PROBES });
+    }
+
+    /// For the end of catching up. Whether it goes on with one more ticket that could lead to a suspect's source.
+    pub(super) fn probe(&mut self) -> bool {
+        while self.out_of_reach > 0
+            && self.lanes.values().any(Lane::is_suspect)
+            && let Some(Probe { tried, born, left }) = self.probes.pop()
+        {
+            let is_known = self.lanes.contains_key(&lane_of(tried)) || self.was_followed(tried);
+            if let Some(next) = tried.next().filter(|_| left > 0 && !is_known) {
+                let lead =
+                    Lane { unchecked: true, origin: Origin::Lead, ..Lane::new(next, born, 0) };
+                self.lanes.insert(lead.id(), lead);
+                self.joined.insert(next);
+                self.probes.push(Probe { tried: next, born, left: left - 1 });
+                return true;
+            }
+        }
+        false
     }
 
     /// Whether `lane` may have been sent money from a lane that is out of reach.
