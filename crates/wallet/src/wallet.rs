@@ -22,7 +22,7 @@ use quietmeter_wallet_core::purses::Goal;
 use quietmeter_wallet_core::request::conversations::{Conversations, Listener};
 use quietmeter_wallet_core::request::{self, ReplyFilter, rpc};
 use quietmeter_wallet_core::stored::State;
-use quietmeter_wallet_core::stored::history::Entry;
+use quietmeter_wallet_core::stored::history::{Entry, Event};
 use quietmeter_wallet_core::words::Words;
 use serde::Serialize;
 use tokio::sync::OnceCell;
@@ -709,7 +709,13 @@ impl Wallet {
     pub async fn history(&self) -> Result<Vec<Entry>> {
         self.tickets_due.none_left().await;
         let files = self.home.files.clone();
-        self.home.state.look(move |state| history::entries(&state.history, &files)).await
+        let mut entries =
+            self.home.state.look(move |state| history::entries(&state.history, &files)).await?;
+        if self.home.identity.holding.is_some() {
+            let recalls = entries.iter_mut().filter(|it| it.event == Event::Allowed);
+            recalls.for_each(|it| it.event = Event::Recalled);
+        }
+        Ok(entries)
     }
 
     /// Counts the credit that is out of reach as expired. A newer state can still be put back later.

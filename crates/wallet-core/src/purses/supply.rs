@@ -36,7 +36,7 @@ impl Purses {
                 self.review_held(false);
                 self.common.live.has_an_unlisted_purse = false;
             }
-            if self.renew_witness() == Progress::Working {
+            if self.await_witnesses() == Progress::Working {
                 return;
             }
             let (favoured, mut needs) = (self.calls.favoured, self.calls.needs());

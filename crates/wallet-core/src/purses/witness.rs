@@ -37,7 +37,7 @@ impl Purses {
     }
 
     /// Calls wait a moment for those look-ups. Otherwise they would draw another purse.
-    pub(super) fn renew_witness(&mut self) -> Progress {
+    pub(super) fn await_witnesses(&mut self) -> Progress {
         self.ask_witnesses_once();
         let Some(until) = self.witness.awaited_until else { return Progress::Done };
         let is_asked =
