@@ -261,7 +261,7 @@ impl Purses {
     }
 
     /// Shuts out the built-in calls from `since` or before that have not arrived. Their fees are pending.
-    fn cancel_built_ins(&mut self, since: Millis) -> Progress {
+    pub(super) fn cancel_built_ins(&mut self, since: Millis) -> Progress {
         let is_open = |lane: &Lane| {
             lane.open_attempts().next().is_some_and(|it| it.at <= since && !it.purpose.is_call())
                 && lane.open_calls().next().is_none()

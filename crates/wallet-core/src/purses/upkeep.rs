@@ -8,7 +8,7 @@ use super::lanes::Place;
 use super::pace::{Backoff, Progress};
 use super::pages::{Sheet, TEXT_BYTES, Text};
 use super::{Effect, PageId, Paper, Purses, Tick, limits};
-use crate::after;
+use crate::{Millis, after};
 
 impl Purses {
     /// For a device that stays.
@@ -27,6 +27,8 @@ impl Purses {
                 return;
             }
             self.merge_idle();
+            // No command can reach this device's lanes, so their fees would stay pending until it next needs them.
+            self.cancel_built_ins(self.now.saturating_sub(limits::TENDING.as_millis() as Millis));
             // The first call then waits for no draw, and no time ties it to the deposit's entry.
             // Beside another's purse it does wait, or recovering a wallet only to look at it would cost fees.
             let is_without = self.held.is_empty()

@@ -108,6 +108,23 @@ fn a_wallet_with_no_copy_has_exact_books_that_name_none() {
 }
 
 #[test]
+fn a_proxy_leaves_no_fee_pending_of_a_renewal_that_never_arrived() {
+    let mut world = funded(20 * DOLLAR, true);
+    world.pay(PROXY, CENT);
+    world.sleep(2);
+    world.call(PROXY, demand(CENT, CENT, 1 << 32), FEE);
+    world.poll(PROXY);
+    while world.devices[PROXY].purses.totals().pending == 0 {
+        world.step();
+    }
+    world.restart(PROXY);
+    world.poll(PROXY);
+    let began = world.now;
+    assert!(world.run_until(|it| it.devices[PROXY].purses.totals().pending == 0));
+    assert!(world.now < began + 61_000);
+}
+
+#[test]
 fn a_closed_purse_is_not_adopted_again() {
     for waits in [true, false] {
         let mut world = funded(20 * DOLLAR, false);
