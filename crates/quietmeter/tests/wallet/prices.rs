@@ -167,10 +167,12 @@ async fn renewals_go_on_under_their_cap_when_the_base_fee_has_risen(scheme: Sche
     let paid = open()?.upkeep().await?;
     // Notes are kept alive by pages, which have waited until the deposit was ageing. Each costs a cent.
     let history = open()?.history().await?;
-    let pages = history.iter().filter(|it| it.event == Event::Fee { purpose: Purpose::Page });
+    let pages = history
+        .iter()
+        .filter(|it| it.event == Event::Fee { purpose: quietmeter_wallet::Purpose::Page });
     match scheme {
         Scheme::Notes => assert_eq!(pages.map(|it| it.amount).max(), Some(DOLLAR / 100)),
-        Scheme::Groth16 => assert_eq!(paid, 1),
+        _ => assert_eq!(paid, 1),
     }
     assert_fails_with(pay(&open()?, "hello").await, "prices --accept");
     Ok(())

@@ -257,7 +257,8 @@ fn lapsing<'a>(state: &'a mut State, totals: &Totals) -> &'a mut i64 {
 
 fn enter_expiry(state: &mut State, totals: &Totals, now: &Reading) {
     if let expired @ 1.. = newly_expired(state, totals) {
-        *lapsing(state, totals) -= expired as i64;
+        let lapsing = lapsing(state, totals);
+        *lapsing = (*lapsing - expired as i64).max(0);
         state.slots.books.expired += post(state, Event::Expired, expired, now);
     }
 }
@@ -290,7 +291,7 @@ pub fn reconcile(state: &mut State, totals: &Totals, counted: u64, now: &Reading
     enter_expiry(state, totals, now);
     // What is left of the slots' reports was reported twice, and must not explain a copy's spending later.
     if let (Some(lapsing), 0) = (&mut state.slots.books.lapsing, totals.unheard) {
-        *lapsing = -(totals.lapsed as i64);
+        *lapsing = 0;
     }
     // The pages can count too much: a holder may have dropped that dust already, or another slot paid a fee from it.
     let paged = totals.dust.saturating_sub(state.slots.books.paged_dust);

@@ -47,8 +47,7 @@ pub struct Books {
     pub expired: u64,
     pub dust: u64,
     pub unresolved: u64,
-    /// The most that slots have seen expire and that it has yet to enter, less what it has entered of lanes that they
-    /// still have. Release 0.4.0 keeps none.
+    /// The most that slots have reported as expired, and that it has yet to enter. Release 0.4.0 keeps none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub lapsing: Option<i64>,
     /// The last expiries in allowances that it has entered.

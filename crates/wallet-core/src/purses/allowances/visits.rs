@@ -329,6 +329,8 @@ impl Purses {
         if is_whole && allowance.last == last {
             let (totals, oldest) = (visitor.totals(), allowance.tended.oldest(&visitor.scene));
             let left = (totals.balance + totals.pending).min(allowance.allowed);
+            // A merge that is half followed lacks its transfer.
+            let left = if totals.is_torn { left.max(allowance.left) } else { left };
             let gone = allowance
                 .left
                 .saturating_sub(left + taken.iter().map(|it| it.amount.nanos()).sum::<u64>());

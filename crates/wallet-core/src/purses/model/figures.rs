@@ -35,6 +35,8 @@ fn live(seed: u64) -> Result<(), String> {
     world.open_a_slot(1, false);
     world.pay_in(0);
     for step in 0..40 {
+        // So a life has the same steps however many spends each takes.
+        world.random = rand::SeedableRng::seed_from_u64(seed << 8 | step);
         let at = world.take_a_slot();
         world.take_a_step(at).map_err(|fault| format!("{fault}, in step {step}"))?;
         // Every second life has steps with no `balance` between them.
