@@ -26,5 +26,6 @@ With the six fixes in their first form, 224 of 300 seeds still failed.
 
 **Cost.** The state has five new optional fields, which 0.4.0 passes over. A write with an expiry adds up all slots. `history` has a new kind, `recalled`, for holders.
 
-**What is left.** TAIL
+**What is left.** Eight of 2,000 lives still fail. In five a holder calls a recall a copy's spending: the one that was traced had slept until the taken note was a lifetime old, and no page named it.
+In one a partly expired purse counts as elsewhere, which is `so_it_is_after_part_of_a_purse_has_expired`. One balance is a fee too high, and one `allowed` differs from the list.
 Once an allowance's pages are gone, its owner cannot know what the holder had spent, so `expired` has the last upper bound. The fees of the owner's visits are another copy's spending to the holder.

@@ -76,6 +76,21 @@ fn no_grant_is_lost_with_the_page_that_lists_it() {
     }
 }
 
+/// A known issue: only the device that delivered a grant keeps it, and it visits no allowance that has ended.
+#[test]
+#[should_panic(expected = "the top-up is lost")]
+fn nor_if_another_device_takes_the_allowance_back() {
+    let (mut world, key) = allowed(DOLLAR, 0, None);
+    world.allow(15 * DOLLAR, Some(1)).unwrap();
+    let first = &world.store.pages[&super::name_of(PageId::FIRST, Some(key))].1;
+    let Ok(pages::Text::Common(sheet)) = stored::decode(first) else { unreachable!() };
+    let second = PageId::Common { lineage: sheet.lineage, number: 1 };
+    world.store.pages.remove(&super::name_of(second, Some(key))).unwrap();
+    world.start(1, Records::new(), None, (true, false));
+    assert!(world.reach(1, TAKE_BACK) && world.reach(0, Goal::Renew));
+    assert!(world.has_nearly(0, 20 * DOLLAR), "the top-up is lost");
+}
+
 #[test]
 fn after_a_renewal_the_words_find_what_forgotten_pages_listed() {
     for seed in 0..200 {
