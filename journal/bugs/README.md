@@ -6,13 +6,16 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [Snapshots of a restore that was given up went on as the ledger](abandoned-restore-goes-on.md)
 - [A request that can act was run twice](acting-request-runs-twice.md)
 - [Private ports listened on every interface](admin-on-public-address.md)
+- [An interrupted `allow` was repeated wrongly in three ways](allow-repeated-elsewhere.md)
 - [An allowance expired before the date that its owner was shown](allowance-expires-before-the-date-shown.md)
+- [A wallet that only allowed or withdrew was lost to its words](allowing-files-no-signpost.md)
 - [A provider could alter the state in another copy's refund ticket](altered-state-of-a-copys-spend.md)
 - [An HTTP/2 backend that answers an upload and reads no more holds it for ten minutes](answered-upload-hangs.md)
 - [After 4,096 pruned epochs, an audit counted an ended generation's payouts again](audit-counts-lapsed-payouts.md)
 - [A second upgrade took true disks for outdated ones](back-then-upgrade-shuts-store.md)
 - [A backend's reload failed calls that it never read](backend-reload-fails-calls.md)
 - [A backend's comment ended a stream as if it were whole](backends-comment.md)
+- [An old backup from before notes called the wallet's spending a loss](backup-before-notes-reports-a-loss.md)
 - [A restored wallet withdrew again, or printed another payout's voucher](backup-withdraws-again.md)
 - [Bad files on two nodes shut shards that had none](bad-files-shut-other-shards.md)
 - [A mistyped port meant port 80](bad-port-means-80.md)
@@ -24,6 +27,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A batch of short prompts outgrew its reserve](batch-outgrows-its-reserve.md)
 - [A ledger that had gone back moved money before it met a witness that knew](blank-witness-ends-the-hearing.md)
 - [A stalled log reader hung calls](blocked-stderr-hangs-calls.md)
+- [`balance` and `history` listed money twice, or blamed a copy](books-by-amounts.md)
 - [A busy gateway forgot answers that were in flight](busy-gateway-forgets-answer.md)
 - [A busy backend or a slow caller was cut off long before the stated limit](busy-http2-backend.md)
 - [A backend that said it was busy was paid for the prompt](busy-notice-charged-for-prompt.md)
@@ -203,6 +207,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [Lost packets, a dead relay or a long pause cost a paid answer](packet-loss-loses-paid-answers.md)
 - [The page accepted a price that it had not shown](page-accepts-unseen-price.md)
 - [Recovering a wallet in the page cost fees](page-charges-for-recovery.md)
+- [A page cost over a cent unasked](page-costs-over-a-cent.md)
 - [The page did not say that an answer was cut, or that a stopped one had a cost](page-hides-how-an-answer-ended.md)
 - [One failed load of a prover stopped a page until a reload](page-keeps-failed-prover.md)
 - [The Money card kept a reserve that had been settled](page-keeps-settled-reserve.md)
@@ -231,6 +236,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [`provision` took settings on which no gateway starts](provision-takes-unusable-settings.md)
 - [How the proxy's connections ended](proxy-cut-reply-looks-whole.md)
 - [A busy or restarted proxy lost a paid tool's result](proxy-forgets-mcp-calls.md)
+- [A running proxy kept a lost renewal's fee pending](proxy-keeps-a-fee-pending.md)
 - [A restarted proxy paid for the repeat of the call that it had dropped](proxy-restart-pays-twice.md)
 - [One proof that was raced at dozens of gateways ran nowhere](race-runs-nowhere.md)
 - [A socket passed an app's names, dropped its beta, and hid a cap](realtime-passes-apps-names.md)
@@ -366,6 +372,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [Two copies sent to one gate](two-copies-one-gate.md). Not wholly fixed
 - [Two dead nodes closed each new home of their region](two-dead-nodes-close-each-new-home.md)
 - [Two store nodes on outdated disks let spends run twice](two-old-disks-run-twice.md)
+- [An allowance that two devices recalled at once was written off](two-recalls-write-off-an-allowance.md)
 - [A maintenance page cost a whole batch](unanswered-calls-charged.md)
 - [Undoing a restore node by node discarded the true ledger](undone-restore-discards-the-ledger.md)
 - [A job with no report: failed and charged, or finished and free](unknown-failure-costs-max-units.md). Not wholly fixed
