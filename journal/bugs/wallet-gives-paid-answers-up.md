@@ -14,6 +14,9 @@ Scripts: `unreachable-gateway-loses-paid-answer`, `slow-line-loses-answers-that-
 Keeping the link was not enough on the slow line: tries for the dead gateway opened six connections a second, and their replies starved the answers. Such a call now asks only every 15 s.
 The rule also first needed the store's word that the call was paid, and one run of three still lost ten answers. Look-ups fail on such a line too, so an unknown fate now counts.
 
+**The slow line is mended only in part.** Its script sends 30 answers of 60 kB over 20 kB/s, and kills a gateway once all are settled. It then held four times, in 130 to 150 s.
+Four more runs beside a build had not ended after 245 s, with their wallets nearly idle. That was not traced. The script neither holds nor fails every time, so it is not among the tests.
+
 A direct call to frozen gateways had also not ended after 750 s. By reading, its next offer began the ten minutes anew, which it no longer does.
 
 **Cost.** An answer that is really lost, with its gateway dead and still listed, takes ten minutes to fail.
