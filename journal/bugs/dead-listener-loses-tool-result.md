@@ -9,6 +9,9 @@ The model that fixed sockets found it by reading. Script: `dead-listener-loses-p
 **Fix.** The call's gateway asks the stream's, as an instalment asks its session, and settles on its word (T7). [Keeping an MCP call's claim](../mcp-keepers.md) has the options.
 The script also has the server end the stream, and checks that a tool which is answered, cancelled or left is still charged.
 
+**Holes.** A tester, a model, found two. A stream that broke before the 202 took its word with it (`early-stream-break-keeps-tools-charge`), so its mailbox now outlives it.
+And a session that is named in a path matched no query (`session-in-path-keeps-lost-tools-charge`).
+
 **Cost.** A round trip between gateways before each priced call on that transport, and its reserve is held until the result. A tool is free if the link between the two breaks.
 
-**Left.** A batch, a call by a wallet of 0.4.0, a tool that runs for over ten minutes, and one whose own gateway has stopped are charged before their results.
+**Left.** A batch, a call by a wallet of 0.4.0, a tool that runs for over ten minutes, one whose own gateway has stopped, and one that a server accepts for a stream that had already ended are charged before their results.

@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use quietmeter_meter::HangUp;
 use quietmeter_meter::dialect::mcp::{ADDRESS, ENDPOINT, Results, STOPPING};
 use quietmeter_meter::events::{Event, Splitter};
+use tokio::time::timeout;
 
 use super::forward::{Forward, Stop, counted};
 use super::session::unreached;
@@ -25,13 +26,22 @@ impl<C: Caller> Forward<'_, C> {
         let ticket = payment.settle_now(charge).await;
         self.begin_open(&mut answer, ticket, Ending::Plain);
         answer.leave_crowd();
-        let (mail, awaited) = (rows.sessions().open(), Mutex::default());
+        let (mut mail, awaited) = (rows.sessions().open(), Mutex::default());
         let address = Address(rows.peers.own.name, mail.token);
         tokio::select! {
             biased;
-            never = read_letters(mail, &awaited) => match never {},
+            never = read_letters(&mut mail, &awaited) => match never {},
             () = self.pass_news_on(answer, address, &awaited) => {}
         }
+        // A call's gateway asks only once its server has accepted it, which may be after the stream's end.
+        let mut awaited = awaited.into_inner();
+        tokio::spawn(timeout(limits::BACKEND_TIME, async move {
+            while awaited.has_a_refund()
+                && let Some((letter, answer)) = mail.letters.recv().await
+            {
+                awaited.read(letter, answer);
+            }
+        }));
     }
 
     /// It ends when the gateway stops or its caller is out of reach, and its client then asks again. But in the
@@ -92,7 +102,7 @@ impl<C: Caller> Forward<'_, C> {
     }
 }
 
-async fn read_letters(mut mail: Mail, awaited: &Mutex<Awaited>) -> Infallible {
+async fn read_letters(mail: &mut Mail, awaited: &Mutex<Awaited>) -> Infallible {
     while let Some((letter, answer)) = mail.letters.recv().await {
         awaited.lock().read(letter, answer);
     }
@@ -104,7 +114,7 @@ fn names_an_endpoint(start: &mut Splitter, piece: &[u8], awaited: &mut Awaited) 
     let first = start.feed(piece, |event| match Event::read(event) {
         Event { data, .. } if data.is_empty() => Continue(()),
         Event { name: ENDPOINT, data, .. } => {
-            awaited.query = data.splitn(2, |byte| *byte == b'?').nth(1).map(Into::into);
+            awaited.endpoint = Some(data.into());
             Break(true)
         }
         _ => Break(false),

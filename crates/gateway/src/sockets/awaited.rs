@@ -12,7 +12,7 @@ const CALLS: usize = 4096;
 /// What the gateway of a call tells that of the stream, about the call with this id. The answer is 0 or 1.
 #[derive(Serialize, Deserialize)]
 pub enum Note {
-    /// It is about to be sent with this query. Will its result come here?
+    /// It is about to be sent with this query, or to this path if it has none. Will its result come here?
     Expect(u32, String),
     /// Answered once its result has left, or never will. Is its price due?
     Await(u32),
@@ -35,8 +35,8 @@ enum Call {
 
 #[derive(Default)]
 pub struct Awaited {
-    /// That of the URL which the stream's first event names.
-    pub query: Option<Vec<u8>>,
+    /// The URL which the stream's first event names, until the stream has ended.
+    pub endpoint: Option<Vec<u8>>,
     calls: HashMap<u32, Call>,
 }
 
@@ -44,11 +44,12 @@ impl Awaited {
     pub fn read(&mut self, letter: Letter, answer: Answer) {
         let Letter::Send(RECALL, note) = letter else { return };
         match serde_json::from_slice(&note) {
-            Ok(Note::Expect(id, query)) => {
+            Ok(Note::Expect(id, ending)) => {
                 self.calls.retain(|_, it| !matches!(it, Call::Awaited(by) if by.is_closed()));
-                let is_taken = self.query.as_deref() == Some(query.as_bytes())
-                    && self.calls.len() < CALLS
-                    && !self.has(id);
+                let is_taken =
+                    self.endpoint.as_ref().is_some_and(|it| it.ends_with(ending.as_bytes()))
+                        && self.calls.len() < CALLS
+                        && !self.has(id);
                 is_taken.then(|| self.calls.insert(id, Call::Expected));
                 _ = answer.send(is_taken.into());
             }
@@ -60,6 +61,11 @@ impl Awaited {
             Ok(Note::Cancel(id)) => self.end(id, true),
             Err(_) => {}
         }
+    }
+
+    /// Whether some call's gateway has yet to hear that it owes nothing.
+    pub fn has_a_refund(&self) -> bool {
+        self.calls.values().any(|it| matches!(it, Call::Ended { is_due: false }))
     }
 
     pub fn has(&self, id: u32) -> bool {
@@ -77,6 +83,7 @@ impl Awaited {
 
     /// The server has ended the stream. If it is merely dropped, as when its client leaves, each price is due.
     pub fn fail(&mut self) {
+        self.endpoint = None;
         Vec::from_iter(self.calls.keys().copied()).into_iter().for_each(|id| self.end(id, false));
     }
 }
@@ -95,7 +102,7 @@ mod tests {
 
     #[test]
     fn only_a_call_of_this_session_that_has_not_ended_is_let_off() {
-        let mut awaited = Awaited { query: Some(b"s=1".into()), ..Awaited::default() };
+        let mut awaited = Awaited { endpoint: Some(b"s=1".into()), ..Awaited::default() };
         let expected = [(1, "s=1"), (2, "s=1"), (3, "s=1"), (1, "s=1"), (4, "s=2")]
             .map(|(id, query)| tell(&mut awaited, Note::Expect(id, query.into())).try_recv());
         assert_eq!(expected, [1, 1, 1, 0, 0].map(Ok));

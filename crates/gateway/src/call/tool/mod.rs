@@ -89,8 +89,9 @@ impl<C: Caller> Forward<'_, C> {
         let has_a_price = payment.tariff.abandoned().amount > payment.tariff.failed().amount;
         let mut awaited = stream.zip(id.parse().ok()).filter(|_| has_a_price);
         if let Some((stream, id)) = awaited {
-            let (_, query) = request.head.target.split_once('?').unwrap_or_default();
-            let Some(word) = stream.ask_briefly(Note::Expect(id, query.into())).await else {
+            let target = &request.head.target;
+            let ending = &target[target.find('?').unwrap_or(0)..];
+            let Some(word) = stream.ask_briefly(Note::Expect(id, ending.into())).await else {
                 let cause = "the gateway with this MCP session's stream is out of reach";
                 let refusal = Refusal::new(Code::BackendFailed, cause).worth_a_new_call();
                 return self.refuse(refusal, payment.tariff.undelivered(), payment).await;
