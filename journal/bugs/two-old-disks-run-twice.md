@@ -57,3 +57,6 @@ A stolen gateway can make a starting node take its disk for outdated. That erase
 **What no design closes.** Say that the third replica is cut off, the ledger is down, and the gateway dies as both disks go back. The manual promises that the call runs in spite of the first two, and gateways store nothing.
 Every process and disk is then just as after a power cut before the call, after which the shard must serve that spend. So any store that keeps those promises runs it twice.
 [Waiting for all three](../../experiments/wider-quorums/README.md) gives up the first promise, and still fails if all three go back. `two_copies_from_after_their_last_marks_grant_no_second_claim` is that case, unchanged, and is still expected to fail.
+
+**A hole in that fix.** A model that tested it started the copies at new addresses, and spends ran twice (`readdressed-copies-run-spends-twice`). A gateway dropped a node's mark with its old address, and the 3 s could pass before `node add`.
+The mark now stays with the name, and the wait begins once the map has the address. So a shard whose nodes crash and move together stays shut until they are added.

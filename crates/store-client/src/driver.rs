@@ -105,6 +105,8 @@ pub struct Driver {
     links_down: Gauge,
     turns: [Counter; Turn::ALL.len()],
     map_version: Version,
+    /// Whether any store node knows no tills. It may be given a seat of any shard, and could not copy one (S27).
+    has_old_node: bool,
     /// The ledger's word, until the map that it is about has come.
     confirmed: Option<(Version, Instant)>,
 }
@@ -138,6 +140,7 @@ impl Driver {
                 counter!("quietmeter_gateway_home_spends_total", "turn" => turn)
             }),
             map_version: 0,
+            has_old_node: false,
             confirmed: None,
         };
         driver.on_map(map);
@@ -193,6 +196,7 @@ impl Driver {
     fn on_map(&mut self, map: Arc<ShardMap>) {
         let seats = map.all_shards().flat_map(|(_, shard)| &shard.seats);
         self.mesh.follow(&map, &seats.map(|seat| seat.member.node).collect());
+        self.follow_versions();
         self.map_version = map.version();
         self.coordinator.on_map(map);
     }
@@ -203,13 +207,14 @@ impl Driver {
         while let Some(event) = self.mesh.next_event(now) {
             match event {
                 MeshEvent::Message(node, mut reply) => {
-                    if reply.answer == ReplicaAnswer::Yes && self.is_before_tills(node) {
+                    if reply.answer == ReplicaAnswer::Yes && self.has_old_node {
                         reply.answer = ReplicaAnswer::YesWithoutTills;
                     }
                     self.coordinator.on_reply(tick, node, reply);
                 }
                 MeshEvent::Distance(node, distance) => {
                     self.coordinator.on_link(tick, node, distance);
+                    self.follow_versions();
                     self.links_down.set(self.mesh.links_down() as f64);
                 }
             }
@@ -267,6 +272,11 @@ impl Driver {
     /// Such a request would end the link, and every call on it.
     fn cannot_read(&self, node: NodeId, request: &Request) -> bool {
         request.needs_tills() && self.is_before_tills(node)
+    }
+
+    fn follow_versions(&mut self) {
+        let has_old_node = self.mesh.versions().any(|(node, _)| self.is_before_tills(node));
+        self.has_old_node = has_old_node;
     }
 
     fn is_before_tills(&self, node: NodeId) -> bool {

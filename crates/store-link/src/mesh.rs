@@ -83,7 +83,8 @@ impl<M: DeserializeOwned + Send + 'static> Mesh<M> {
         self.peers.resize_with(map.nodes().count().max(self.peers.len()), || None);
         for ((id, node), peer) in map.nodes().zip(&mut self.peers) {
             let spec = &node.spec;
-            peer.take_if(|peer| !wanted.contains(&id) || peer.endpoint.address != spec.address);
+            let former =
+                peer.take_if(|peer| !wanted.contains(&id) || peer.endpoint.address != spec.address);
             if let Some(peer) = peer.as_mut().filter(|peer| peer.incarnation != node.incarnation) {
                 // In a rolling restart the next node stops as soon as this one is ready.
                 peer.incarnation = node.incarnation;
@@ -107,7 +108,7 @@ impl<M: DeserializeOwned + Send + 'static> Mesh<M> {
                     open: None,
                     told: None,
                     version: None,
-                    mark: None,
+                    mark: former.filter(|it| it.endpoint.name == spec.name).and_then(|it| it.mark),
                     hurry,
                     _dialling,
                 });

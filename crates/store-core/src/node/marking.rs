@@ -41,7 +41,6 @@ impl<S: Storage> Node<S> {
             Identity::Checking(own) if own == member => {
                 self.marking.told = latest;
                 self.judge_disk();
-                self.witnesses.begin_wait(now);
                 self.identity = Identity::Started(member);
                 self.follow_map();
             }

@@ -84,6 +84,9 @@ impl<S: Storage> Node<S> {
         let me = self.member();
         if me.is_some() {
             self.note_roster();
+            let is_listed =
+                self.map.node(id).is_some_and(|it| self.tenancy.is_at(&it.spec.address));
+            self.witnesses.begin_wait(now, is_listed);
         }
         self.note_milestone();
         self.io.is_start_kept = me.is_some_and(|me| self.map.is_kept(me.incarnation));

@@ -21,6 +21,10 @@ pub(super) enum Right {
 }
 
 impl Tenancy {
+    pub(super) fn is_at(&self, address: &str) -> bool {
+        self.address == address
+    }
+
     /// For a new process, which others reach at `address`.
     pub fn at(address: String) -> Self {
         Self { address, held: None, asked: Vec::new() }

@@ -23,9 +23,11 @@ pub(super) struct Witnesses {
 }
 
 impl Witnesses {
-    /// Gateways hear of a start when its process does.
-    pub fn begin_wait(&mut self, now: Tick) {
-        self.until = self.until.max(now + std::mem::take(&mut self.wait));
+    /// Gateways hear of a start when its process does, but cannot dial it until its address `is_listed`.
+    pub fn begin_wait(&mut self, now: Tick, is_listed: bool) {
+        if self.wait > 0 {
+            self.until = if is_listed { now + std::mem::take(&mut self.wait) } else { Tick::MAX };
+        }
     }
 
     /// When the wait ends, if it has not. Until then the disk may yet prove to be an earlier copy.

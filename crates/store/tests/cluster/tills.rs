@@ -37,16 +37,32 @@ async fn ask(
 
 #[tokio::test]
 async fn records_keep_their_charges_only_beside_a_node_of_the_last_release() {
-    let mut cluster = Cluster::start(Plan::default()).await;
-    cluster.stop_store(2).await;
-    let listener = TcpListener::bind(&cluster.stores[2].spec.address).await.unwrap();
-    let credentials = cluster.credentials("store-2", Role::Store);
+    charges_wait_for_the_last_of(3).await;
+}
+
+#[tokio::test]
+async fn so_do_those_of_other_shards_where_it_could_be_given_a_seat() {
+    charges_wait_for_the_last_of(4).await;
+}
+
+/// It pays only in shards of the first three nodes.
+async fn charges_wait_for_the_last_of(stores: usize) {
+    let (mut cluster, last) =
+        (Cluster::start(Plan { stores, ..Plan::default() }).await, stores - 1);
+    cluster.stop_store(last).await;
+    let listener = TcpListener::bind(&cluster.stores[last].spec.address).await.unwrap();
+    let credentials = cluster.credentials(&cluster.stores[last].spec.name, Role::Store);
     let stand_in = tokio::spawn(serve(listener, credentials, OLD, |mut link| async move {
         _ = link.receiver.receive::<()>().await;
     }));
     let (gateway, mut history) = (cluster.gateway().await, History::default());
     let mut keeps_charge = async |cluster: &Cluster| {
-        let claim = fresh_claim(1);
+        let map = cluster.maps.borrow().clone();
+        let is_on_first_three = |claim: &Claim| {
+            let slot = Locator::new(&[2; 32]).slot(&claim.nullifier, map.layout());
+            map.shard(slot.shard).unwrap().nodes().all(|node| node.0 < 3)
+        };
+        let claim = (0..1000).map(|_| fresh_claim(1)).find(is_on_first_three).unwrap();
         history.pay(&gateway, claim).await;
         let mut kept = None;
         until("the node has filed it", async || {
@@ -63,7 +79,7 @@ async fn records_keep_their_charges_only_beside_a_node_of_the_last_release() {
 
     stand_in.abort();
     _ = stand_in.await;
-    cluster.start_store(2);
+    cluster.start_store(last);
     until("a charge goes to a till", async || !keeps_charge(&cluster).await).await;
     history.check_audit(&cluster).await;
 }
