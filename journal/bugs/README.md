@@ -371,6 +371,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A transcription model had the wrong rates](transcribers-rates.md)
 - [Two copies sent to one gate](two-copies-one-gate.md). Not wholly fixed
 - [Two dead nodes closed each new home of their region](two-dead-nodes-close-each-new-home.md)
+- [A store node that died during the upgrade from 0.4.0 left shards short](dead-node-stalls-upgrade.md)
 - [Two store nodes on outdated disks let spends run twice](two-old-disks-run-twice.md)
 - [An allowance that two devices recalled at once was written off](two-recalls-write-off-an-allowance.md)
 - [A maintenance page cost a whole batch](unanswered-calls-charged.md)
