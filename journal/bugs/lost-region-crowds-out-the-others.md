@@ -19,6 +19,8 @@ Script: `lost-region-crowds-out-the-others`. First seen [at full size](../full-s
 
 **Not built.** A new field in the refusal, since a fixed message does as well. A slower queue for a closed home's spends, since the rush at the closing went away with the lanes.
 
+The script held in three whole runs of three. It is still listed as open, since chance alone moves its count by much of its 5% of margin, and a busy host can fail its control.
+
 **Tests.** The script, and `a_spend_that_is_shed_is_offered_less_and_less_often`.
 
 **Cost.** A call can wait up to 6 s after an overload has ended. A false proof for a silent home gets 503, and not 400.

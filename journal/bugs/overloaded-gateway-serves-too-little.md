@@ -16,7 +16,7 @@ Calls also [queued for a backend's ping](calls-queue-for-a-backends-ping.md).
 
 **What lost.** The rule of idle time alone left a gateway at 123 chats a second of 1,800, against 276 of 400. A smaller crowd than 256 for a first overload would refuse closed loops of callers that are served well today.
 
-**Result.** At five times its capacity of chat, a gateway served 105% of it, against 43 to 64%. Chats that began 5 s after a starvation had a p99 of 1.1 s. Sealed calls on a quarter of a core had a p99 of 0.8 to 2 s.
+**Result.** At five times its capacity of chat, a gateway served 105, 83 and 75% of it, against 43 to 64%. Chats that began 5 s after a starvation had a p99 of 1.1, 2.2, 6.0 and 13 s, and the goal is 3. The worse runs shared their four cores with builds or tests. Both scripts are still listed as open. Sealed calls on a quarter of a core had a p99 of 0.8 to 2 s.
 
 **Left.** With a sixth of a core, accepted calls have a p99 of 0.65 to 0.9 s, and the goal is 0.5. No one queue holds them now. Each of a call's half a dozen steps waits for a round of a thread that has no idle time, so the gateway would have to be kept below its capacity.
 
