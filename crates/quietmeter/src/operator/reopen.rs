@@ -64,7 +64,7 @@ impl Operator {
             print(format!(
                 "{count} of {all} shards have lost too many disks. {forgotten}.\n\
                  Once they reopen, a forgotten spend can run again and get a second refund ticket, \
-                 which can double its lane's balance. The audit will count too little. You bear that loss."
+                 which can double its lane's balance. The audit may count it once, twice or not at all. You bear that loss."
             ))?;
             ensure!(accepts_loss, "nothing changed: run this with --accept-loss to reopen them");
             self.reopen_all(commands).await?;
