@@ -27,5 +27,12 @@ Listing the allowances does not close an order. Someone who looks, and then repe
 
 **Cost.** One page, of 10 base fees or more, and about three round trips for each `allow`. The state has a new optional field.
 
-**What no rule can mend.** Telling the owner and filing that page are two steps. If the line fails between them, this wallet remembers, but another device takes its next equal order for the repeat, and says so.
+**Two holes in that fix,** which a tester, also a model, found. In both a new order got an earlier order's allowance.
+
+| Script | Cause | Fix |
+|---|---|---|
+| `finished-allow-swallows-the-next` | The first wallet still had the order that another device had finished | Its record counts without the reference only if it was itself taking that off |
+| `renew-leaves-a-told-allow-open` | If the last page failed, only a further `allow` filed it | Every process hears of such grants, so any upkeep does |
+
+**What no rule can mend.** Telling the owner and filing that page are two steps. If the line fails between them, another device takes an equal order for the repeat, and says so, until this wallet next does its upkeep.
 So does one that starts beside an equal order which needs over 10 s more. An order that 0.4.0 itself makes or repeats is not protected.

@@ -24,6 +24,8 @@ With the six fixes in their first form, 224 of 300 seeds still failed.
 | [Some commands filed no signpost](allowing-files-no-signpost.md), and `take-back` first granted what it was about to take | 8 |
 | A process began from a stale slot after the pages were gone, and dropped a newer slot's payouts and allowances. A page undid a void that one slot had seen. Adoption preferred an empty closing to the holder's lanes | 0 |
 
+A tester then found that a holder which upgraded from 0.4.0 entered a recall that it already had as a copy's spending. Its first reading now enters only what is still missing.
+
 **Cost.** The state has five new optional fields, which 0.4.0 passes over. A write with an expiry adds up all slots. `history` has a new kind, `recalled`, for holders.
 
 **What is left.** Eight of 2,000 lives still fail. In five a holder calls a recall a copy's spending: the one that was traced had slept until the taken note was a lifetime old, and no page named it.

@@ -202,6 +202,8 @@ pub fn enter_allowances(state: &mut State, Saved { slots, is_a_holder }: Saved, 
     let (totals, books) = (Totals::of(&Vec::from_iter(slots)), &mut state.slots.books);
     let ([mut granted, mut received], owed) =
         (books.allowances.unwrap_or_default(), books.owed.unwrap_or(0));
+    // Release 0.4.0 has entered the recalls that it met as another copy's spending.
+    let is_upgraded = books.allowances.is_some() && books.lineage.is_none();
     // Pages that have begun again may lack what the old ones had.
     if let Some((_, newest)) =
         books.lineage.filter(|it| totals.lineage.is_some_and(|now| now != it.0))
@@ -223,7 +225,8 @@ pub fn enter_allowances(state: &mut State, Saved { slots, is_a_holder }: Saved, 
     for (ticket, amount) in slots.iter().flat_map(Purses::recalled) {
         if !state.slots.books.recalled.contains(&ticket) {
             remember(&mut state.slots.books.recalled, ticket);
-            post(state, Event::Allowed, amount, now);
+            let most = if is_upgraded { missing(state, &totals) } else { amount };
+            post(state, Event::Allowed, amount.min(most), now);
         }
     }
 }

@@ -106,6 +106,13 @@ impl Wallet {
     async fn conclude(&self, number: u32) -> Result<()> {
         let Some(device) = self.device() else { return Ok(()) };
         let Some(grant) = device.peek(|inner| inner.purses.tell_of(number)) else { return Ok(()) };
+        let key = self.known_allowances().iter().find(|it| it.number == number).map(|it| it.key);
+        let mark = move |state: &mut State| {
+            let begun = state.slots.books.grants.iter_mut();
+            begun.for_each(|it| it.is_concluding |= Some(it.key) == key);
+            Ok(())
+        };
+        self.home.state.change(mark).await?;
         let _ = goals::pursue(self, Goal::Allowances(AllowanceOrder::Conclude)).await;
         if device.peek(|inner| inner.purses.told_in_vain().is_empty()) {
             return Ok(());
@@ -187,10 +194,7 @@ impl Wallet {
         }
         if let AllowanceOrder::Allow(amount, to) = order {
             self.prices.consent.check_fee(&prices, prices.base_fee(), false).await?;
-            let books = &state.slots.books;
-            device.peek(|inner| {
-                inner.purses.repeat(books.begun_grant(amount, to), books.told.clone())
-            });
+            device.peek(|inner| inner.purses.repeat(state.slots.books.begun_grant(amount, to)));
         }
         device.peek(|inner| inner.purses.take_outcome());
         let done = goals::pursue(self, Goal::Allowances(order)).await;

@@ -36,7 +36,7 @@ fn key_of(first_grant: &Note) -> u64 {
 }
 
 impl Allowance {
-    pub(super) fn has(&self, grant: TicketId) -> bool {
+    fn has(&self, grant: TicketId) -> bool {
         self.last == grant || self.undelivered.iter().any(|it| it.ticket == grant)
     }
 }
@@ -208,8 +208,8 @@ impl Purses {
         grant.ticket = Some(note.ticket);
         if let Grant { order: Some(_), to, .. } = *grant {
             let open = to.and_then(|number| self.book().open.get(&number));
-            let (key, allowed) = open.map_or((key_of(note), 0), |it| (it.key, it.allowed));
-            let begun = Begun { amount: note.amount, to, key, ticket: note.ticket, allowed };
+            let (key, ticket) = (open.map_or(key_of(note), |it| it.key), note.ticket);
+            let begun = Begun { amount: note.amount, to, key, ticket, is_concluding: false };
             self.effects.push(Effect::Granting(begun));
         }
     }

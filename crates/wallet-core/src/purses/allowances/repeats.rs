@@ -11,7 +11,7 @@ use quietmeter_protocol::Money;
 use serde::{Deserialize, Serialize};
 
 use super::granting::Grant;
-use super::{Allowance, AllowanceId, NotAllowed};
+use super::{Allowance, AllowanceId};
 use crate::purses::amending::Amendment;
 use crate::purses::pace::Progress;
 use crate::purses::payouts::Reference;
@@ -30,8 +30,9 @@ pub struct Begun {
     pub key: u64,
     /// The lane that was set aside for it.
     pub(super) ticket: TicketId,
-    /// All that the allowance had been allowed before.
-    pub(super) allowed: u64,
+    /// This wallet has set out to take the reference off. If that is gone otherwise, another device has ended the order.
+    #[serde(default)]
+    pub is_concluding: bool,
 }
 
 #[derive(Debug, Default)]
@@ -52,10 +53,19 @@ pub(super) fn name_of(key: u64) -> [u8; 16] {
 }
 
 impl Purses {
-    /// Call before an order to allow, with an equal one that was `begun`, and the grants that the owner has been
-    /// `told` of though no page may say so.
-    pub fn repeat(&mut self, begun: Option<Begun>, told: Vec<TicketId>) {
+    /// Call before an order to allow, with an equal one that was `begun`.
+    pub fn repeat(&mut self, begun: Option<Begun>) {
+        let told = std::mem::take(&mut self.allowances.repeats.told);
         self.allowances.repeats = Repeats { begun, told, ..Repeats::default() };
+    }
+
+    /// Takes in the `grants` that the owner has been told of, though no page may say so.
+    pub fn was_told_of(&mut self, grants: &[TicketId]) {
+        for grant in grants {
+            if !self.allowances.repeats.told.contains(grant) {
+                self.allowances.repeats.told.push(*grant);
+            }
+        }
     }
 
     /// Whether the last order to allow found that an interrupted one had granted its amount.
@@ -127,7 +137,8 @@ impl Purses {
     }
 
     pub(super) fn go_on_from_begun(&mut self, since: Tick) {
-        let Some(Begun { amount, to, key, ticket, allowed }) = self.allowances.repeats.begun.take()
+        let Some(Begun { amount, to, key, ticket, is_concluding }) =
+            self.allowances.repeats.begun.take()
         else {
             return;
         };
@@ -138,13 +149,10 @@ impl Purses {
             (grant.ticket, grant.granted) = (Some(ticket), book.granted);
             self.allowances.grant = Some(grant);
         } else if let Some((&number, it)) = book.open.iter().find(|it| it.1.key == key) {
-            let was_delivered = self.common.delivered.iter().any(|it| it.1.ticket == ticket);
             let is_untold = self.reference_of(it).is_some_and(|it| it.payout == ticket);
-            if to.is_none() || it.has(ticket) || was_delivered || is_untold {
+            if is_untold || is_concluding {
                 self.allowances.outcome = Some((since, Ok(number)));
                 self.allowances.repeats.was_granted_before = true;
-            } else if it.allowed >= allowed + amount.nanos() {
-                self.allowances.outcome = Some((since, Err(NotAllowed::InDoubt)));
             }
         }
     }

@@ -239,7 +239,7 @@ fn an_order_that_is_repeated_after_a_kill_at_any_step_grants_once() {
             assert!(!world.one_in(4) || world.reach(0, Goal::Upkeep));
             let begun = |it: &News| if let News::Granting(it) = it { Some(*it) } else { None };
             let begun = world.news.iter().rev().find_map(begun);
-            world.devices[0].purses.repeat(begun.filter(|_| remembers), Vec::new());
+            world.devices[0].purses.repeat(begun.filter(|_| remembers));
         }
         let goal = world.want(0, order);
         world.poll(0);
