@@ -24,3 +24,11 @@ A reply that has not begun has no place for a comment. So the keeper begins an e
 ## What it costs
 
 A tool that is charged at a switch stays charged if its server or gateway fails afterwards.
+
+Testers, models, found three bugs that 0.4.0 lacks. They are open, and no fix has been tried.
+
+| Bug | To try |
+|---|---|
+| A nearly empty wallet cannot answer its own tool (`older-tool-locks-money-for-its-own-answer`) | Take an answer unpaid if its stream awaits a paid call |
+| A reply that becomes a stream loses its head (`rotation-drops-mcp-sessions-id`) | Leave `initialize` alone, and wrap any 2xx |
+| One reset between gateways makes running tools free | Ask the stream again before refunding |
