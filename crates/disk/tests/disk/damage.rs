@@ -194,7 +194,7 @@ fn a_later_format_is_refused_and_left_alone() {
     log[16..20].copy_from_slice(&checksum.to_le_bytes());
     let memory = Memory::holding(image.clone());
     let refusal = Rig::try_open(Arc::new(memory.clone()), small()).err().unwrap();
-    assert!(matches!(refusal, OpenError::Format { found: 5, .. }), "{refusal}");
+    assert!(matches!(refusal, OpenError::Format { found: 6, .. }), "{refusal}");
     assert!(memory.image() == image);
 }
 
