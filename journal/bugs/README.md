@@ -326,6 +326,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A cut of 3.5 s cost a gateway its running calls' charges](short-cut-makes-calls-free.md)
 - [`wallet run` with a short command never renewed](short-run-never-renews.md)
 - [When open links fell silent, a deposit took 9 to 21 s](silent-links-hide-deposits.md)
+- [A capped wallet hung after sleeping past midnight](sleep-hangs-capped-package.md)
 - [Four commands of the operator's each overlooked a case](slips-in-operators-commands.md)
 - [A slow app lost a funded subscription](slow-app-loses-funded-subscription.md)
 - [A slow crossing gave up while it was getting on](slow-crossing-gives-up.md)

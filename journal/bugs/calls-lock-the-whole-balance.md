@@ -21,3 +21,6 @@ Otherwise the lane is split first. If no split can start, the call takes it all 
 **Tests.** Both scripts, and `calls_that_arrive_in_turn_run_until_they_reserve_two_fifths_of_the_balance`, which stops at 99 calls with the rule switched off.
 
 **Cost.** In the six loads of `a_busy_wallet_makes_few_built_in_calls`, built-in calls rose from 220 to 239 in one and from 348 to 547 in another, for 12,000 paid calls. A call can wait for one split where it did not.
+
+**What the fix broke.** A tester found `calls-in-turn-split-and-merge-for-ever`: where every other call reserves nearly all of $1, 150 calls paid 386 base fees for lanes, against 34. Our model missed it, since we tried reserves only up to half.
+It is kept, because otherwise one small, long call would lock the whole balance again.
