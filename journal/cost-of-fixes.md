@@ -161,3 +161,19 @@ That points to the host. But three of three is unlikely to be chance, and the ne
 | New | 4,064, 4,778, 4,296 | 4,256, 4,540, 4,617 | 28.3, 27.6, 28.4 | 0, 0, 0 | 0.4, 0.7, 3.1 |
 
 On a quiet host nothing failed, and the server's median is inside the old range. The p99 of chat is 3 ms higher in every run. Which fix costs that is not known.
+
+## From e28820b5 to 43d10459
+
+The same two commands and the same kind of machine, in turn. No call failed, no answer was wrong, and no run was void.
+
+| Commit | Run | Short: server | Relay | p99 | Chat: server | Relay | p99 | Held back, s |
+|---|---|---:|---:|---:|---:|---:|---:|---:|
+| Old | 1 | 2,070 | 183 | 23.0 | 3,951 | 4,236 | 24.1 | 0.6 |
+| | 2 | 2,039 | 175 | 22.8 | 3,595 | 3,797 | 23.3 | 0.3 |
+| | 3 | 1,956 | 168 | 22.7 | 3,489 | 3,701 | 23.3 | 0.2 |
+| New | 1 | 2,009 | 202 | 25.0 | 4,266 | 4,476 | 26.6 | 4.8 |
+| | 2 | 1,976 | 197 | 24.3 | 5,047 | 4,920 | 28.0 | 0.7 |
+| | 3 | 2,105 | 212 | 25.2 | 4,643 | 4,489 | 26.5 | 0.8 |
+
+A short call's server CPU is inside the old range. By the medians, its relay's is 16% higher and its p99 2 ms. **A chat costs the servers 29% more** and the relay 18%, and its p99 is 3 ms higher.
+None of those ranges meet. The fixes were timed only together. [Waybills](waybills.md) and the watching of a relay's line are the likeliest causes, and nothing was profiled.
