@@ -40,3 +40,8 @@ It kills its last founder as soon as the ledger shows the newcomers caught up, a
 with a wait for that map, 1 of 42 runs still failed, and none of 42 without. The wait was undone. It has since been [traced](bugs/second-fault-during-a-move.md).
 
 `renewals_go_on_under_their_cap_when_the_base_fee_has_risen` failed once with notes, at a load of 300, with a stale spend. It too has epochs of a second, and is unchanged.
+
+## A control that had the bug
+
+In `gateway-waits-for-reports-that-cannot-come`, the control was a gateway whose relay has a second one. In a whole run it stayed too, so the bug is wider than we had thought. Why its report was lost is not traced.
+That gateway is now a third case, which must stop for the script to hold. The control is a gateway that has had no call.
