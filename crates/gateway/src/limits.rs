@@ -108,6 +108,8 @@ pub const LAST_REQUEST_TIME: Duration = Duration::from_millis(250);
 pub const DRAIN_TIME: Duration = Duration::from_secs(600);
 /// After an answer's last byte has left. A wallet that still lacks some is heard from within 15 s.
 pub const LAST_RESUMES_TIME: Duration = Duration::from_secs(20);
+/// A gateway that stops offers another the rows that have had no link for so long, and does that so often.
+pub const BEQUEST_PERIOD: Duration = Duration::from_secs(4);
 /// After the last call, for settlements that no majority has acknowledged.
 pub const LAST_SETTLEMENTS_TIME: Duration = Duration::from_secs(5);
 

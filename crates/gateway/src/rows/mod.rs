@@ -12,9 +12,11 @@
 //! | `peers` | The links over which a row is read, here or from another gateway |
 //! | `shortcut` | How a resumed stream's pieces pass the tasks at both ends of such a link |
 //! | `waybills` | What is heard of an answer after it has left |
+//! | `bequest` | How rows outlive a gateway that stops |
 //! | `isolation` | Whether any answer can leave |
 //! | this one | The requests that resume and stop |
 
+mod bequest;
 mod growth;
 mod isolation;
 mod packed;
@@ -28,7 +30,8 @@ mod waybills;
 
 use std::collections::HashMap;
 use std::pin::pin;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
+use std::time::Instant;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
@@ -66,6 +69,8 @@ pub struct Rows {
     /// Of the questions that go to all other gateways.
     searches: Rate,
     resumes: Counter,
+    /// When it began to dial the others.
+    linking_since: OnceLock<Instant>,
 }
 
 impl Wish {
@@ -94,6 +99,7 @@ impl Rows {
             searches: Rate::per_second(2 * limits::SEARCHES),
             resumes: counter!("quietmeter_gateway_resumes_total"),
             waybills: Waybills::new(first_seed),
+            linking_since: OnceLock::new(),
             table,
             peers,
         }
@@ -105,6 +111,7 @@ impl Rows {
 
     /// Keeps the links, drops rows whose time is up, and holds the rest to `budget`. It never returns.
     pub async fn keep(&self, budget: &Budget) {
+        self.linking_since.get_or_init(now);
         let tidy = async {
             let used = gauge!("quietmeter_gateway_row_bytes");
             let most = gauge!("quietmeter_gateway_row_bytes_limit");
@@ -130,11 +137,12 @@ impl Rows {
         tokio::join!(tidy, self.peers.keep_linked());
     }
 
-    /// Waits for the last `calls` of a gateway that has stopped listening, and then for its last row.
+    /// Waits for the last `calls` of a gateway that has stopped listening, and then until each row has gone or has an heir.
     /// If no other gateway could pass a request on, a row without a connection is closed at once.
     pub async fn drain(&self, calls: impl Future<Output = ()>) {
         self.peers.announce_drain();
         let (mut calls, mut are_over) = (pin!(calls), false);
+        let mut bequeathing = pin!(bequest::bequeath(&self.table, &self.peers));
         loop {
             if !self.peers.has_a_way_in() {
                 self.table.close_lost();
@@ -144,6 +152,7 @@ impl Rows {
             }
             tokio::select! {
                 () = &mut calls, if !are_over => are_over = true,
+                () = &mut bequeathing => {}
                 () = sleep(limits::TIDYING_PERIOD) => {}
             }
         }
@@ -251,7 +260,13 @@ impl Rows {
         Ok(())
     }
 
-    /// Asks the gateway that is named, or else this one and then all. Only a named one's
+    /// One that has just started may have yet to hear who keeps the rows of its last process.
+    fn knows_the_heirs(&self) -> bool {
+        let has_tried = self.linking_since.get().is_some_and(|it| now() > *it + limits::KNOCK_TIME);
+        has_tried || self.peers.unlinked().is_empty()
+    }
+
+    /// Asks the gateway that is named and then the heirs, or else this one and then all. Only a named one's
     /// [`Part::Unknown`] is passed on, since any other may be silent or have yet to claim the spend.
     async fn find(
         &self,
@@ -265,7 +280,15 @@ impl Rows {
         let has_it = |(_, part): &(Question, Part)| !matches!(part, Part::Unknown);
         let search = async {
             if let Some(name) = resume.gateway {
-                return Ok(ask(self.peers.to(name)).await);
+                let named = ask(self.peers.to(name)).await;
+                if named.as_ref().is_some_and(has_it) {
+                    return Ok(named);
+                }
+                let (named, heirs) = (named.filter(|_| self.knows_the_heirs()), self.peers.heirs());
+                if heirs.is_empty() {
+                    return Ok(named);
+                }
+                return Ok(ask(heirs).await.and_then(|it| Some(it).filter(has_it).or(named)));
             } else if let Some(found) = ask(vec![self.peers.own.clone()]).await.filter(has_it) {
                 return Ok(Some(found));
             } else if !holder.source().searches.allows(now()) || !self.searches.allows(now()) {

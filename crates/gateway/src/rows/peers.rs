@@ -25,6 +25,7 @@ use tokio::time::timeout;
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tokio_util::task::AbortOnDropHandle;
 
+use super::bequest::{Bequest, Estate};
 use super::isolation::Isolation;
 use super::row::{Handover, Part, Row};
 use super::shortcut::{Lent, Tap};
@@ -75,6 +76,8 @@ enum Message {
     Words(Vec<(Leg, Word)>),
     /// Likewise: the sender has a link to another process of the receiver's name.
     Namesake,
+    /// Likewise.
+    Bequest(Bequest),
 }
 
 /// Drawn by each process. From version 2 on it begins a link, first from the end that was dialled.
@@ -98,7 +101,8 @@ pub struct Session {
     pub name: GatewayName,
     /// `None` in version 1.
     process: Option<Process>,
-    /// Whether this end has ever learnt of a namesake of its own. It may have others that it has no link to.
+    /// Whether another process may have a row with this end's name on it: a namesake, of which it may have
+    /// more than it has links to, or an heir.
     has_namesakes: Arc<AtomicBool>,
     /// With the queue of messages that cannot wait for room. Each open question has a few at most.
     wire: Option<(Sender, mpsc::UnboundedSender<Message>)>,
@@ -106,6 +110,7 @@ pub struct Session {
     questions: AtomicU64,
     asked: Mutex<HashMap<u64, Asker>>,
     served: Mutex<HashMap<u64, Served>>,
+    estate: Estate,
     is_draining: AtomicBool,
 }
 
@@ -163,6 +168,19 @@ impl Peers {
     /// One link to each other process.
     pub fn all(&self) -> Vec<Arc<Session>> {
         newest(self.others.lock().iter())
+    }
+
+    /// Those that may keep the rows of gateways that have stopped. This one may be among them.
+    pub fn heirs(&self) -> Vec<Arc<Session>> {
+        newest(self.others.lock().iter().chain([&self.own]).filter(|it| it.estate.is_heir()))
+    }
+
+    /// Those that rows can be left to, in a steady order. A gateway of version 1 would not look for them there.
+    pub fn possible_heirs(&self) -> Vec<Arc<Session>> {
+        let mut all = self.all();
+        all.retain(|it| !it.is_draining.load(Relaxed));
+        all.sort_by_key(|it| it.process);
+        if all.iter().all(|it| it.process.is_some()) { all } else { Vec::new() }
     }
 
     /// Passes words on to the rows of `owner`. False if there is no link to it.
@@ -293,10 +311,25 @@ impl Peers {
         if self.is_draining.load(SeqCst) {
             session.send(Message::Draining);
         }
+        let own = self.own.clone();
+        let tell_of_estate =
+            |to: &Arc<Session>| to.send_unless_old(Message::Bequest(Bequest::Heir));
+        own.estate.is_heir().then(|| tell_of_estate(&session));
         tokio::spawn(async move {
             let reading = async {
+                let mut told_at = None;
                 while let Ok(message) = receiver.receive().await {
-                    session.receive(message);
+                    let Message::Bequest(bequest) = message else {
+                        session.receive(message);
+                        continue;
+                    };
+                    if let Some(token) = session.estate.receive(bequest, &own.table) {
+                        if told_at.is_none_or(|at| now() >= at + limits::TIDYING_PERIOD) {
+                            told_at = Some(now());
+                            [&own].into_iter().chain(&*others.lock()).for_each(tell_of_estate);
+                        }
+                        session.send(Message::Bequest(Bequest::Kept(token)));
+                    }
                 }
             };
             let writing = async {
@@ -340,9 +373,20 @@ impl Session {
         has_namesakes: Arc<AtomicBool>,
     ) -> Arc<Self> {
         let (name, table) = (GatewayName::of(node), table.clone());
-        let (questions, asked, served, is_draining) = Default::default();
-        Self { name, process, has_namesakes, wire, table, questions, asked, served, is_draining }
-            .into()
+        let (questions, asked, served, estate, is_draining) = Default::default();
+        Self {
+            name,
+            process,
+            has_namesakes,
+            wire,
+            table,
+            questions,
+            asked,
+            served,
+            estate,
+            is_draining,
+        }
+        .into()
     }
 
     /// What waits to be passed on is counted against `holder`.
@@ -400,6 +444,14 @@ impl Session {
         match &self.wire {
             Some((sender, _)) => _ = sender.send_when_ready(&message).await,
             None => self.receive(message),
+        }
+    }
+
+    /// Likewise. If the link fails, the row is offered again.
+    pub(super) async fn bequeath(&self, bequest: Bequest) {
+        self.has_namesakes.store(true, Relaxed);
+        if let Some((sender, _)) = &self.wire {
+            _ = sender.send_when_ready(&Message::Bequest(bequest)).await;
         }
     }
 
@@ -474,6 +526,7 @@ impl Session {
             Message::Words(words) => {
                 words.into_iter().for_each(|(leg, word)| self.table.hear(leg, word))
             }
+            Message::Bequest(bequest) => _ = self.estate.receive(bequest, &self.table),
             Message::Namesake => self.has_namesakes.store(true, Relaxed),
         }
     }

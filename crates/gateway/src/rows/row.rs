@@ -7,6 +7,7 @@ use bytes::Bytes;
 use quietmeter_protocol::{RESUME_TIME, RefundTicket, STALL_TIME};
 use serde::{Deserialize, Serialize};
 
+use super::bequest::Deed;
 use super::growth::Growth;
 use super::packed::Packed;
 use super::tail::Tail;
@@ -14,9 +15,9 @@ use super::waybills::Word;
 use crate::exchange::{Ending, ReplyHead, Trailers};
 use crate::http::Header;
 use crate::limits::{
-    ASKING_PERIOD, DOUBTED_ROOM_SHARE, EVENT_BLOCK_BYTES, LAST_RESUMES_TIME, OWED_TAIL_BYTES,
-    PACKED_ROW_BYTES, PACKED_TAIL_BYTES, RESUMED_PIECE_BYTES, RESUMED_WINDOW_BYTES, ROW_BYTES,
-    SPARE_ROOM_SHARE, SPARE_ROW_WEIGHT,
+    ASKING_PERIOD, BEQUEST_PERIOD, DOUBTED_ROOM_SHARE, EVENT_BLOCK_BYTES, LAST_RESUMES_TIME,
+    OWED_TAIL_BYTES, PACKED_ROW_BYTES, PACKED_TAIL_BYTES, RESUMED_PIECE_BYTES,
+    RESUMED_WINDOW_BYTES, ROW_BYTES, SPARE_ROOM_SHARE, SPARE_ROW_WEIGHT,
 };
 
 /// The head of an answer, and what follows its body.
@@ -86,7 +87,8 @@ pub enum Handover {
     Asked,
 }
 
-enum End {
+#[derive(Clone, Serialize, Deserialize)]
+pub enum End {
     Whole(Box<Trailers>),
     Broken,
 }
@@ -103,6 +105,8 @@ pub struct Row {
     is_overdue: bool,
     /// Its call is to cost nothing (A10).
     pub is_waived: bool,
+    /// Another gateway has been asked to keep it (A11).
+    pub is_offered: bool,
     /// A later request than the call's own has taken it.
     is_resumed: bool,
     asked: Option<Instant>,
@@ -139,6 +143,7 @@ impl Row {
             word: (turn, Word::None),
             is_overdue: false,
             is_waived: false,
+            is_offered: false,
             is_resumed: false,
             asked,
             head,
@@ -154,6 +159,59 @@ impl Row {
             is_closed,
             ticket,
         }
+    }
+
+    /// One that another gateway has left. It needs its bytes [restored](Self::restore).
+    pub fn of(deed: Deed, now: Instant) -> Self {
+        let Deed { turn, word, head, start, sent, end, ticket, time_left } = deed;
+        let [until, latest] = [RESUME_TIME, STALL_TIME].map(|it| now + it.min(time_left));
+        let (link, tail) = (Link::Lost { until, latest }, Tail::starting_at(start));
+        let (end, ticket) = (Some((end, now)), Some(ticket));
+        let mut row = Self { link, word, tail, sent, end, ticket, ..Self::new(turn, true) };
+        row.begin(head.into());
+        row
+    }
+
+    pub fn restore(&mut self, piece: &[u8]) {
+        self.tail.push(piece, self.is_events);
+    }
+
+    /// Whether a gateway that stops should offer it to another now. Its report has had time to come. One that
+    /// has probably arrived is offered only once.
+    pub fn is_unclaimed(&self, now: Instant) -> bool {
+        let Link::Lost { latest, .. } = self.link else { return false };
+        let is_finished = self.end.is_some() && (self.ticket.is_some() || self.packed.is_some());
+        let is_wanted = self.is_in_doubt() || (self.word.1 == Word::None && !self.is_offered);
+        let is_due = latest + BEQUEST_PERIOD <= now + STALL_TIME;
+        self.is_paid && !self.is_closed && is_finished && is_wanted && is_due
+    }
+
+    /// Begins such an offer, if it is still due.
+    pub fn deed(&mut self, now: Instant) -> Option<Deed> {
+        let (Link::Lost { latest, .. }, true) = (self.link, self.is_unclaimed(now)) else {
+            return None;
+        };
+        self.unpack_for_now();
+        self.is_offered = true;
+        let least = if self.is_in_doubt() { Word::Promised } else { Word::None };
+        Some(Deed {
+            turn: self.turn,
+            word: (self.word.0, if self.word.1 == Word::None { least } else { self.word.1 }),
+            head: self.head()?.clone(),
+            start: self.tail.kept().start,
+            sent: self.sent,
+            end: self.end.clone()?.0,
+            ticket: self.ticket.clone()?,
+            time_left: latest.saturating_duration_since(now),
+        })
+    }
+
+    /// Its next bytes, which are none at its end. `None` if they have been dropped.
+    pub fn piece_at(&self, offset: u64) -> Option<Vec<u8>> {
+        let kept = self.tail.kept();
+        let read = || self.tail.read(offset, RESUMED_PIECE_BYTES);
+        (!self.is_closed && self.packed.is_none() && offset >= kept.start)
+            .then(|| if offset < kept.end { read() } else { Vec::new() })
     }
 
     /// All that it takes.
@@ -195,6 +253,10 @@ impl Row {
     /// Comes before any request about it.
     pub fn unpack(&mut self) {
         self.is_sought = true;
+        self.unpack_for_now();
+    }
+
+    fn unpack_for_now(&mut self) {
         if let (Some(packed), Some((end, _))) = (self.packed.take(), &mut self.end) {
             let (head, trailers, ticket) = packed.unpack(&mut self.tail);
             (self.head, *end, self.ticket) =
@@ -290,7 +352,7 @@ impl Row {
         self.end.is_some() && self.goes_at().is_some() && self.sent == self.tail.kept().end
     }
 
-    /// Whether a gateway that drains must stay for it. Each sign of life begins the wait anew.
+    /// Whether a gateway that drains must stay for it, until another keeps it. Each sign of life begins the wait anew.
     pub fn holds_up_a_drain(&self, now: Instant) -> bool {
         let wait = if self.is_delivered() { LAST_RESUMES_TIME } else { RESUME_TIME };
         let is_quiet = self.goes_at().is_some_and(|at| at + wait <= now + RESUME_TIME);

@@ -45,9 +45,16 @@ struct Room {
     level: AtomicUsize,
 }
 
+impl Room {
+    /// As [`Row::overtime`] takes it.
+    fn usage(&self) -> [usize; 3] {
+        [&self.used, &self.doubted, &self.limit].map(|it| it.load(Relaxed))
+    }
+}
+
 /// A row, as its call and the requests for it share it.
 pub struct Entry {
-    token: Token,
+    pub token: Token,
     room: Arc<Room>,
     shared: Mutex<Shared>,
 }
@@ -104,15 +111,47 @@ impl Table {
         if entries.get(&token).is_some_and(|earlier| earlier.change(stays)) {
             return None;
         }
-        let row = Row::new(turn, is_paid);
-        let room = self.rooms[usize::from(is_paid)].clone();
-        room.used.fetch_add(row.memory(), Relaxed);
-        let shared =
-            Shared { row, call: None, reader: None, tap: Weak::new(), review: None, doubted: 0 }
-                .into();
-        let entry = Arc::new(Entry { token, room, shared });
+        let entry = self.entry(token, Row::new(turn, is_paid));
         entries.insert(token, entry.clone());
         Some(entry)
+    }
+
+    fn entry(&self, token: Token, row: Row) -> Arc<Entry> {
+        let (room, review) = (self.rooms[usize::from(row.is_paid)].clone(), row.goes_at());
+        room.used.fetch_add(row.memory(), Relaxed);
+        let shared =
+            Shared { row, call: None, reader: None, tap: Weak::new(), review, doubted: 0 }.into();
+        Arc::new(Entry { token, room, shared })
+    }
+
+    /// Keeps another gateway's row, if one of its own would get overtime. An earlier copy will do.
+    pub fn inherit(&self, token: Token, row: Row) -> bool {
+        let Some(at) = row.overtime(now(), self.rooms[1].usage()).and(row.goes_at()) else {
+            return false;
+        };
+        let Shard { entries, reviews } = &mut *self.shard(token).lock();
+        if entries.get(&token).is_none_or(|it| it.look(Row::is_closed)) {
+            entries.insert(token, self.entry(token, row));
+            reviews.push(Reverse((at, token.0)));
+        }
+        true
+    }
+
+    /// Drops a row that another gateway keeps, unless a request has taken it. It is not closed, since one
+    /// that has just found it would then be told that it is gone.
+    pub fn give_up(&self, token: Token) {
+        let entries = &mut self.shard(token).lock().entries;
+        if entries.get(&token).is_some_and(|it| it.look(Row::has_no_reader)) {
+            entries.remove(&token);
+        }
+    }
+
+    /// The rows that are [unclaimed](Row::is_unclaimed), those in doubt first.
+    pub fn unclaimed(&self) -> Vec<Arc<Entry>> {
+        let (mut found, now) = (Vec::new(), now());
+        self.each(|it| found.extend(it.look(|row| row.is_unclaimed(now)).then(|| it.clone())));
+        found.sort_by_cached_key(|it| !it.look(Row::is_in_doubt));
+        found
     }
 
     pub fn find(&self, token: Token) -> Option<Arc<Entry>> {
@@ -141,7 +180,7 @@ impl Table {
     }
 
     /// Closes and drops the rows whose time is up by `then`, but for those that get overtime. Unless the
-    /// gateway `stays`, those are only the rows of callers that are cut off.
+    /// gateway `stays`, a running call gets that only if its caller is cut off.
     pub fn expire(&self, then: Instant, stays: bool) {
         let (mut gone, mut later) = (Vec::new(), Vec::new());
         for shard in &self.shards {
@@ -287,11 +326,11 @@ fn level_for(mut sizes: Vec<usize>, excess: usize) -> usize {
 impl Entry {
     /// When the row goes, with any overtime, if it has no link.
     fn review(&self, shared: &mut Shared, then: Instant, stays: bool) -> Option<Instant> {
-        let Room { used, doubted, limit, .. } = &*self.room;
+        let doubted = &self.room.doubted;
         doubted.fetch_sub(std::mem::take(&mut shared.doubted), Relaxed);
         let (row, at) = (&shared.row, shared.row.goes_at()?);
-        let overtime = row.overtime(then, [used, doubted, limit].map(|it| it.load(Relaxed)));
-        let overtime = overtime.filter(|_| at <= then && (stays || row.is_cut_off()));
+        let may_stay = stays || row.is_cut_off() || row.is_unclaimed(then);
+        let overtime = row.overtime(then, self.room.usage()).filter(|_| at <= then && may_stay);
         if overtime.is_some() && row.is_in_doubt() {
             shared.doubted = row.memory();
             doubted.fetch_add(shared.doubted, Relaxed);

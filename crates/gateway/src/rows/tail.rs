@@ -54,6 +54,11 @@ impl Recent {
 }
 
 impl Tail {
+    /// For a reply whose bytes before `offset` have been dropped.
+    pub fn starting_at(offset: u64) -> Self {
+        Self { kept: offset..offset, ..Self::default() }
+    }
+
     /// The offsets of the bytes that it has. It ends at the length of the reply so far.
     pub fn kept(&self) -> &Range<u64> {
         &self.kept

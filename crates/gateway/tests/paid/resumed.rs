@@ -282,6 +282,34 @@ async fn a_draining_gateway_with_tls_gives_its_answers_through_another_until_tha
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn answers_that_no_relay_reports_hold_no_stop_up_and_outlive_one_gateway_after_another() {
+    let (rig, owner) = Rig::start().await;
+    let (heir, key) = (beside(&rig, &owner).await, Link::to(&owner).await.key(&rig).await);
+    let text = String::from_iter((0..20_000).map(|word| format!("{word} ")));
+    let mut kept = Vec::new();
+    for request in [Call::post("/echo", &text), Call::model(CHAT, "[sim tokens=50]", true)] {
+        let (call, mut turns) = Turns::of(&rig, &owner, request);
+        let line = format!("POST {SEALED_PATH} HTTP/1.1\r\n");
+        let promise = line.clone() + "quietmeter-waybill: ?1\r\nconnection: close\r\n";
+        let (mut relay, mut reply) = (send_raw(&owner, &promise).await, Vec::new());
+        relay.write_all(&in_http1(&key, &call)[line.len()..]).await.unwrap();
+        soon(relay.read_to_end(&mut reply)).await.unwrap();
+        assert!(String::from_utf8_lossy(&reply).contains("quietmeter-waybill"));
+        kept.push((call, turns.next(RESUME_PATH, 5), turns.next(STOP_PATH, 0)));
+    }
+    soon(owner.stop()).await;
+    let second = beside(&rig, &heir).await;
+    soon(heir.stop()).await;
+    let late = beside(&rig, &second).await;
+    for ((call, resume, stop), end) in kept.iter().zip([&text[5..], "[DONE]\n\n"]) {
+        let (reply, ticket) = (resume.to(&late).await, rig.refund(&late, call).await.ticket());
+        assert!(reply.body.ends_with(end) && reply.ticket() == ticket, "{}", reply.status);
+        assert_eq!(resume.to(&second).await.refusal(), "409 in_progress");
+        assert_eq!(stop.to(&late).await.ticket(), ticket);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn sealed_and_free_answers_resume_too_and_bad_requests_are_refused() {
     let (rig, gateway) = Rig::start().await;
     let (link, other) = (Link::to(&gateway).await, beside(&rig, &gateway).await);
