@@ -23,4 +23,7 @@ Otherwise the lane is split first. If no split can start, the call takes it all 
 **Cost.** In the six loads of `a_busy_wallet_makes_few_built_in_calls`, built-in calls rose from 220 to 239 in one and from 348 to 547 in another, for 12,000 paid calls. A call can wait for one split where it did not.
 
 **What the fix broke.** A tester found `calls-in-turn-split-and-merge-for-ever`: where every other call reserves nearly all of $1, 150 calls paid 386 base fees for lanes, against 34. Our model missed it, since we tried reserves only up to half.
-It is kept, because otherwise one small, long call would lock the whole balance again.
+
+The split was right, and its size wrong: it took up to a twelfth of the money for the small call. A split now leaves the lane enough for the purse's last call, if the rest serves the calls that wait.
+Both sizes then keep a lane each. Not splitting while no other call runs was rejected, since one small, long call would lock the whole balance again.
+Two calls that together reserve more than the balance still split and merge, for that reason. The script and `small_calls_leave_large_ones_their_lane_and_never_lock_it` show it.

@@ -24,7 +24,7 @@ pub(super) struct Held {
     /// The birth of the oldest note in that page.
     pub paged_oldest: Epoch,
     pub used_at: Millis,
-    /// What its last call needed of a lane. Only release 0.4.0 reads it.
+    /// What its last call needed of a lane.
     pub need: u64,
     #[serde(skip)]
     pub key: Key,

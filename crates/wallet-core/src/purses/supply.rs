@@ -254,16 +254,23 @@ impl Purses {
         let (lane, lane_fee) = (&self.lanes[key], self.scene.lane_fee.nanos());
         let most =
             wanted.next_power_of_two().min(limits::SPLIT_LANES).min(self.room_in(lane.place));
-        let (kept, own_share) = match lane.is_head() {
-            true => (self.kept_for_pages(self.lanes.sum(lane.place).lanes + most), 0),
-            false => (0, 1),
+        let keeping = |kept: u64, own_share: u64| {
+            let value = lane.value().checked_sub(kept + self.scene.cost(0))?;
+            let affordable =
+                (value / (self.smallest(need) + lane_fee).max(1)).checked_sub(own_share)?;
+            let count = power_of_two_within(affordable.min(most as u64) as usize) as u64;
+            let each = (value - lane_fee * count).checked_div(count + own_share)?;
+            (count > 0).then(|| (count as usize, each.min(self.lane_size(need))))
         };
-        let value = lane.value().checked_sub(kept + self.scene.cost(0))?;
-        let affordable =
-            (value / (self.smallest(need) + lane_fee).max(1)).checked_sub(own_share)?;
-        let count = power_of_two_within(affordable.min(most as u64) as usize) as u64;
-        let each = (value - lane_fee * count).checked_div(count + own_share)?;
-        (count > 0).then(|| (count as usize, each.min(self.lane_size(need))))
+        if lane.is_head() {
+            return keeping(self.kept_for_pages(self.lanes.sum(lane.place).lanes + most), 0);
+        }
+        // If the last call's like could no longer take the lane, it would merge again what this splits.
+        let last = if let Place::Held(purse) = lane.place { self.held[&purse].need } else { 0 };
+        // Both sides wear down, so each gets half of what is to spare.
+        let spare = lane.value().saturating_sub(last + least(need) * most as u64);
+        let sparing = keeping(last + spare / 2, 0).filter(|it| last > least(need) && it.0 == most);
+        sparing.or_else(|| keeping(0, 1))
     }
 
     /// The smallest lane that is worth opening now. Each costs three spends once it is worn, so a device that has

@@ -1,10 +1,10 @@
 //! Devices that share a deposit, against wallets that each have an equal part of it.
 
 use super::device::Records;
+use super::scenarios::{CENT, funded};
 use super::storm::demand;
 use super::world::World;
-
-const CENT: u64 = 10_000_000;
+use crate::purses::Purpose;
 
 /// The calls that each device makes, with so many agents. A call runs for 20 round trips.
 fn calls_of(devices: usize, agents: usize, tier: u64) -> Vec<usize> {
@@ -77,5 +77,24 @@ fn calls_that_arrive_in_turn_run_until_they_reserve_two_fifths_of_the_balance() 
             assert_eq!(world.store.running.len(), running, "calls of {tier} cents wait");
         }
         assert_eq!(world.store.fault, None);
+    }
+}
+
+#[test]
+fn small_calls_leave_large_ones_their_lane_and_never_lock_it() {
+    for (stays, small, large) in
+        [(false, 1, 970), (true, 1, 990), (false, 30, 950), (true, 90, 880)]
+    {
+        let mut world = funded(100 * CENT, stays);
+        let mut moves_after = |pairs| {
+            for mills in [small, large].repeat(pairs) {
+                world.pay(0, mills * CENT / 10);
+                (!stays).then(|| world.restart(0));
+            }
+            world.spends(Purpose::Split) + world.spends(Purpose::Merge)
+        };
+        assert_eq!(moves_after(3), moves_after(20), "{small} and {large}");
+        world.calls_are_short = false;
+        assert_eq!([small, large].map(|mills| world.waits(0, &[mills * CENT / 10])[0]), [0, 0]);
     }
 }
