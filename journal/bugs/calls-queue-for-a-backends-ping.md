@@ -10,5 +10,5 @@ Found by the model that traced `overloaded-gateway-is-slow-for-taken-calls`. The
 
 **Test.** That script's p99 fell to 1.6 s with this change.
 
-**What the fix broke.** `stalled-http2-backend-uses-up-descriptors` is back. In four runs of eight the gateway had 218 to 253 of its 256 files open, where 38 are usual, and in one it ran out.
-By reading, all waiting calls now take the connection at once, and each that finds it full dials its own. Those dials should be shared. The fix is kept, since the queue was worse.
+**What the fix broke.** `stalled-http2-backend-uses-up-descriptors` came back. In four runs of eight the gateway had 218 to 253 of its 256 files open, where 38 are usual, and in one it ran out.
+[Dials are now shared](stalled-http2-backend-uses-up-descriptors.md).

@@ -8,4 +8,7 @@ Script: `stalled-http2-backend-uses-up-descriptors`. Found by a model that tried
 
 **Fix.** One call at a time looks into a silence, and the others wait for what it finds: a new connection, or a server that is stalled itself.
 
-**Test.** The script. **Cost.** An uncontended lock for each call on a shared connection.
+**It came back** once a sign of life [freed all waiting calls at once](calls-queue-for-a-backends-ping.md), since each that found the connection full dialled its own. So did any burst at a gateway with no connection yet.
+Calls now join a dial that is under way, as many as the last connection had streams. One dial at a time was rejected: a far server that allows few streams would then take a burst only slowly.
+
+**Tests.** The script, and `a_crowd_of_calls_opens_only_the_connections_that_it_fills`. **Cost.** An uncontended lock for each call on a shared connection.

@@ -137,6 +137,11 @@ impl Client {
         self.connection.lock().has_room()
     }
 
+    /// How many requests it can have open at once.
+    pub fn most_streams(&self) -> usize {
+        self.connection.lock().most_streams()
+    }
+
     /// False once it will never take another request.
     pub fn is_open(&self) -> bool {
         self.connection.lock().phase == Phase::Open

@@ -313,8 +313,11 @@ impl Connection {
     }
 
     pub fn has_room(&self) -> bool {
-        self.phase == Phase::Open
-            && self.streams.len() < self.most_streams.min(self.settings.streams) as usize
+        self.phase == Phase::Open && self.streams.len() < self.most_streams()
+    }
+
+    pub fn most_streams(&self) -> usize {
+        self.most_streams.min(self.settings.streams) as usize
     }
 
     /// A client's new stream. The caller sends its head before the lock is released, to keep ids in order.

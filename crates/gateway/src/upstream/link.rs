@@ -4,6 +4,7 @@
 //! that of a request which crossed a kept connection's close. So a paid one waits for an
 //! [invitation](super::invitation) to send its body, or takes a new connection if its head alone could run it.
 
+mod dialling;
 mod sharing;
 
 use std::collections::VecDeque;
@@ -14,6 +15,7 @@ use quietmeter_mux::Client;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, timeout};
 
+use self::dialling::{Dials, dial};
 use self::sharing::{Company, Sharing, Sounding, Written};
 use super::Backend;
 use super::backend::Connection;
@@ -41,6 +43,7 @@ struct Connections {
     /// Oldest first.
     idle: VecDeque<(Wire, Instant, Descriptor)>,
     shared: Sharing,
+    dials: Dials,
 }
 
 /// A request as any backend is to get it.
@@ -83,6 +86,15 @@ enum Way {
     Shared(Arc<Client>),
 }
 
+impl From<Connection> for Way {
+    fn from(connection: Connection) -> Self {
+        match connection {
+            Connection::Own(wire) => Self::Own(wire),
+            Connection::Shared(client) => Self::Shared(client.into()),
+        }
+    }
+}
+
 /// A request that the backend may have.
 pub(crate) struct Sent {
     pub(super) server: Running,
@@ -119,7 +131,8 @@ impl Reuse {
 #[derive(Default)]
 pub(crate) struct Tried {
     servers: Vec<usize>,
-    kept_connection: bool,
+    /// Connections that it did not dial itself.
+    kept_connections: u8,
     /// The try that is under way has sent the whole request.
     pub is_sent: bool,
     pub written: Written,
@@ -149,12 +162,14 @@ impl Kept {
         loop {
             let (running, has_others) = pool.pick(&tried.servers, request.wanted)?;
             let server = &running.0.clone();
-            let kept = (!tried.kept_connection).then_some(&self.servers[server.number]);
+            let kept = (tried.kept_connections == 0).then_some(&self.servers[server.number]);
             let shared = kept.zip(company).and_then(|(kept, it)| kept.lock().shared.choose(it));
             let silent = match shared {
                 Some(shared) => match Box::pin(shared.sound()).await {
-                    Sounding::Usable(client) => return Some(Link::kept(running, client)),
-                    Sounding::GivenUp => continue,
+                    Sounding::Usable(client) if client.has_room() => {
+                        return Some(Link::kept(running, client));
+                    }
+                    Sounding::Usable(_) | Sounding::GivenUp => continue,
                     Sounding::Silent(silent) => Some(silent),
                 },
                 None if let Some(wire) = kept.and_then(|it| it.lock().idle(server, request)) => {
@@ -163,17 +178,13 @@ impl Kept {
                 None => None,
             };
             let patience = if has_others { limits::FAIL_OVER_TIME } else { limits::CONNECT_TIME };
+            let (connections, may_join) =
+                (&self.servers[server.number], tried.kept_connections < 2);
             // A handshake's state would otherwise count in the size of every call's task.
-            let connected = Box::pin(timeout(patience, server.backend.connect())).await;
+            let connected =
+                Box::pin(timeout(patience, dial(server, connections, company, may_join))).await;
             match connected.unwrap_or_else(|late| Err(late.into())) {
-                Ok(connection) => {
-                    server.connected(&connection);
-                    let link = Link::new(running, connection);
-                    if let (Way::Shared(client), Some(company)) = (&link.way, company) {
-                        self.servers[server.number].lock().shared.add(company, client.clone());
-                    }
-                    return Some(link);
-                }
+                Ok((way, was_kept)) => return Some(Link { server: running, way, was_kept }),
                 // The server itself is stalled, then, and may yet go on.
                 Err(_) if !has_others && let Some(silent) = silent => {
                     return Some(Link::kept(running, silent.bear_with()));
@@ -230,11 +241,7 @@ impl Link {
     }
 
     pub(super) fn new(server: Running, connection: Connection) -> Self {
-        let way = match connection {
-            Connection::Own(wire) => Way::Own(wire),
-            Connection::Shared(client) => Way::Shared(client.into()),
-        };
-        Self { server, way, was_kept: false }
+        Self { server, way: connection.into(), was_kept: false }
     }
 
     /// `None` means that the backend cannot have had the request, which can go elsewhere.
@@ -310,7 +317,7 @@ impl Link {
                     _early: early,
                 }));
             }
-            None if was_kept => tried.kept_connection = true,
+            None if was_kept => tried.kept_connections += 1,
             None => {
                 server.0.replied(None);
                 tried.servers.push(server.0.number);
