@@ -25,10 +25,10 @@ A reply that has not begun has no place for a comment. So the keeper begins an e
 
 A tool that is charged at a switch stays charged if its server or gateway fails afterwards.
 
-Testers, models, found three bugs that 0.4.0 lacks. They are open, and no fix has been tried.
+The same goes for one that its wallet [releases](bugs/tool-locks-money-for-its-answer.md). A reply that becomes a stream loses its server's status and headers.
+Testers, models, also found that [a session's id was lost](bugs/rotation-drops-mcp-sessions-id.md) so, and that [a reset made tools free](bugs/reset-link-makes-tools-free.md).
 
-| Bug | To try |
-|---|---|
-| A nearly empty wallet cannot answer its own tool (`older-tool-locks-money-for-its-own-answer`) | Take an answer unpaid if its stream awaits a paid call |
-| A reply that becomes a stream loses its head (`rotation-drops-mcp-sessions-id`) | Leave `initialize` alone, and wrap any 2xx |
-| One reset between gateways makes running tools free | Ask the stream again before refunding |
+## The model
+
+`sockets/awaited/model.rs` in the gateway runs both gateways' production rules through all 161,051 orders of five events out of eleven. A call must be settled by the first thing that became of its result, be free only after a kill or an outage,
+and be settled as soon as its deadline has passed, which a switch is. It has one call, and leaves out the forms of a reply.

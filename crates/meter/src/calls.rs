@@ -74,6 +74,11 @@ impl Calls {
         self.only_unblocks
     }
 
+    /// Whether its reply's head may name a new MCP session.
+    pub fn opens_a_session(&self) -> bool {
+        self.sole.as_ref().is_some_and(|(method, _)| method == mcp::INITIALIZE)
+    }
+
     /// The id of a request that is one call, as JSON.
     pub fn sole_id(&self) -> Option<&str> {
         let call = self.each.first().filter(|it| !self.is_batch && it.has_an_id())?;

@@ -151,7 +151,7 @@ pub struct Inner {
     /// Counts the calls that are open, or are being stopped.
     pub(crate) pursuits: TaskTracker,
     pub(crate) tickets_due: TicketsDue,
-    rpc_calls: rpc::Recent,
+    pub(crate) rpc_calls: rpc::Recent,
     conversations: Conversations,
     /// See [`Options::share_cache`].
     shared_salt: u128,

@@ -26,7 +26,8 @@ impl<C: Caller> Forward<'_, C> {
         let ticket = payment.settle_now(charge).await;
         self.begin_open(&mut answer, ticket, Ending::Plain);
         answer.leave_crowd();
-        let (mut mail, awaited) = (rows.sessions().open(), Mutex::default());
+        // After a link's reset, all calls ask again at once.
+        let (mut mail, awaited) = (rows.sessions().open_for(2 * Awaited::CALLS), Mutex::default());
         let address = Address(rows.peers.own.name, mail.token);
         tokio::select! {
             biased;
@@ -34,14 +35,10 @@ impl<C: Caller> Forward<'_, C> {
             () = self.pass_news_on(answer, address, &awaited) => {}
         }
         // A call's gateway asks only once its server has accepted it, which may be after the stream's end.
-        let mut awaited = awaited.into_inner();
-        tokio::spawn(timeout(limits::BACKEND_TIME, async move {
-            while awaited.has_a_refund()
-                && let Some((letter, answer)) = mail.letters.recv().await
-            {
-                awaited.read(letter, answer);
-            }
-        }));
+        if awaited.lock().close() {
+            let reading = async move { read_letters(&mut mail, &awaited).await };
+            tokio::spawn(timeout(limits::BACKEND_TIME, reading));
+        }
     }
 
     /// It ends when the gateway stops or its caller is out of reach, and its client then asks again. But in the
@@ -77,7 +74,7 @@ impl<C: Caller> Forward<'_, C> {
             }
             if !answered.is_empty() {
                 self.hand_over().await;
-                answered.into_iter().for_each(|id| awaited.lock().end(id, true));
+                answered.into_iter().for_each(|id| awaited.lock().end(id));
             }
             if answer.is_done() {
                 break drop(self.kept.put(answer));

@@ -10,7 +10,7 @@ mod session;
 use std::collections::HashMap;
 use std::sync::Arc;
 
-pub use awaited::{Awaited, Note};
+pub use awaited::{Awaited, Due, Note, verdict};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use quietmeter_protocol::GatewayName;
@@ -70,7 +70,12 @@ pub struct Mail {
 
 impl Sessions {
     pub fn open(&self) -> Mail {
-        let (token, (mailbox, letters)) = (rand::random(), mpsc::channel(limits::SOCKET_LETTERS));
+        self.open_for(limits::SOCKET_LETTERS)
+    }
+
+    /// With `room` for so many unread letters.
+    pub fn open_for(&self, room: usize) -> Mail {
+        let (token, (mailbox, letters)) = (rand::random(), mpsc::channel(room));
         self.0.lock().insert(token, mailbox);
         Mail { sessions: self.clone(), token, letters }
     }

@@ -28,7 +28,10 @@ pub const STOPPING: &[u8] = b": quietmeter-stopping\n";
 /// lists the header, and a server ignores it if a gateway of 0.4.0 passes it on.
 pub const ADDRESS: &str = ": quietmeter-stream ";
 pub const STREAM: &str = "mcp-param-quietmeter-stream";
+/// The header of a call's event stream that gives the address at which its wallet can ask to be charged early.
+pub const KEEPER: &str = "quietmeter-keeper";
 
+pub(crate) const INITIALIZE: &str = "initialize";
 pub(crate) const CALL: &str = "tools/call";
 pub(crate) const CANCELLED: &str = "notifications/cancelled";
 /// Its reply is a stream of news that has no end.

@@ -11,11 +11,11 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use http::{HeaderMap, HeaderValue, StatusCode};
-use quietmeter_meter::dialect::mcp::{ADDRESS, ENDPOINT, SESSION, STOPPING};
+use quietmeter_meter::dialect::mcp::{ADDRESS, ENDPOINT, KEEPER, SESSION, STOPPING};
 use quietmeter_meter::events::Event;
 
 use super::marks::{Key, SENT, number_in};
-use super::recent::{Call, Listening, Recent, Session};
+use super::recent::{Call, Keeper, Listening, Recent, Session};
 use super::rpc;
 use crate::error::Result;
 
@@ -51,6 +51,9 @@ pub struct Ids {
     pub(super) listening: Option<Arc<Listening>>,
     /// The stream's, until it has named its session.
     address: Option<HeaderValue>,
+    keeper: Option<Arc<Keeper>>,
+    /// Its request answers so many of the server's.
+    answers: usize,
 }
 
 impl Ids {
@@ -73,6 +76,7 @@ impl Ids {
         }
         let body = ids.disguise(&rpc::respelled(body)?);
         ids.session.map(|session| recent.add(session, &ids.calls)).transpose()?;
+        ids.answers = if is_named { rpc::answers_in(&body) } else { 0 };
         Ok((body, ids))
     }
 
@@ -87,6 +91,8 @@ impl Ids {
             is_answered_elsewhere: false,
             listening: None,
             address: None,
+            keeper: None,
+            answers: 0,
         }
     }
 
@@ -136,10 +142,21 @@ impl Ids {
         self.session.inspect(|session| self.recent.release(*session, call));
     }
 
+    pub(super) fn count_question(&self, change: i32) {
+        self.session.inspect(|session| self.recent.count_question(*session, change));
+    }
+
+    fn note_keeper(&mut self, address: Option<HeaderValue>) {
+        self.keeper =
+            self.session.zip(address).map(|(it, address)| self.recent.keeper(it, address));
+    }
+
     /// Takes in the head of the reply, and marks the name of a session in it.
     pub fn begin(&mut self, status: StatusCode, headers: &mut HeaderMap) {
         self.is_answered_elsewhere =
             if self.keyed.is_some() { status == StatusCode::ACCEPTED } else { status.is_success() };
+        self.note_keeper(headers.remove(KEEPER));
+        (0..self.answers).filter(|_| status.is_success()).for_each(|_| self.count_question(-1));
         let Some(value) = headers.get_mut(SESSION) else { return };
         let (name, key) = (value.as_bytes(), self.recent.key);
         let marked = match &self.keyed {
@@ -161,6 +178,7 @@ impl Ids {
         let Event { name, data, .. } = Event::read(event);
         if name == ENDPOINT && self.session.is_none() {
             self.session = Some(Session::of(&String::from_utf8_lossy(&data), None));
+            self.note_keeper(self.address.clone());
             self.listening = Some(self.recent.listen(self.session, self.address.take()));
         }
         if event.split_inclusive(|byte| *byte == b'\n').any(|line| line == STOPPING) {
@@ -327,6 +345,23 @@ mod tests {
                 assert!(result(&mut stream(&recent, within(other), ""), &sent).is_err());
             }
         }
+        Ok(())
+    }
+
+    #[test]
+    fn only_a_session_with_an_open_question_waits_for_the_wallet() -> Result<()> {
+        let recent = wallet();
+        let start = |name| format!("{ADDRESS}{name}\n{}", OPENING.replace("=s", name));
+        let [mut own, _other] = ["=s", "=t"].map(|name| stream(&recent, MCP, &start(name)));
+        let waiting =
+            || Vec::from_iter(recent.waiting_keepers().iter().map(|it| it.address.clone()));
+        received(&mut own, json!({"method": "notifications/progress"}))?;
+        assert!(waiting().is_empty());
+        received(&mut own, json!({"id": "q", "method": "roots/list"}))?;
+        assert_eq!(waiting(), ["=s"]);
+        let (_, mut answer) = sent(&recent, OLDER, json!({"id": "q", "result": {}}))?;
+        answer.begin(StatusCode::ACCEPTED, &mut HeaderMap::new());
+        assert!(waiting().is_empty());
         Ok(())
     }
 

@@ -12,7 +12,7 @@ use quietmeter_meter::scan;
 
 use super::canonical::{self, Object};
 pub use super::ids::Ids;
-pub use super::recent::{Listening, Recent};
+pub use super::recent::{Keeper, Listening, Recent};
 use crate::error::{Error, Result};
 use crate::limits;
 
@@ -96,6 +96,11 @@ pub(super) fn is_about_a_task(body: &[u8]) -> bool {
     methods.any(|it| it.starts_with(b"\"tasks/"))
 }
 
+/// How many of the server's questions it answers.
+pub(super) fn answers_in(body: &[u8]) -> usize {
+    messages(body).filter(|it| is_an_answer(&members(it))).count()
+}
+
 /// Appends `text` with other bytes at the places of some parts of `json`, which is as long.
 fn splice(text: &[u8], json: &[u8], mut edits: Vec<(&[u8], impl AsRef<[u8]>)>, out: &mut Vec<u8>) {
     edits.sort_by_key(|(part, _)| part.as_ptr());
@@ -130,6 +135,9 @@ impl Ids {
             let at = |path| values_at(message, path).into_iter().filter(|it| *it != b"null");
             // The id of the server's own request is its own too.
             let asks = at(&["method"]).next().is_some() && !is_an_answer(message);
+            if asks && at(&["id"]).next().is_some() {
+                self.count_question(1);
+            }
             for sent in at(&["id"]).filter(|_| !asks) {
                 // The app could take any other id for that of another of its calls.
                 edits.push(match self.answered(sent) {

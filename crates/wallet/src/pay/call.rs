@@ -13,6 +13,7 @@ use quietmeter_wallet_core::request::Request;
 use super::answer::Answer;
 use super::caps::tier_for;
 use super::deliver::{IfRunning, Outcome, offer};
+use super::free::release_tools;
 use super::money::{self, Decided, Found, Held, Need, Search, Signed};
 use super::once::{Caller, Guest, close};
 use super::patience::Patience;
@@ -212,6 +213,15 @@ impl<'a> Payer<'a> {
 
     /// Waits until a lane can pay.
     async fn find_lane(&mut self) -> Result<Held> {
+        let wallet = self.wallet;
+        tokio::select! {
+            biased;
+            found = self.search() => found,
+            never = release_tools(wallet) => match never {},
+        }
+    }
+
+    async fn search(&mut self) -> Result<Held> {
         let (wallet, digest, purpose) = (self.wallet, self.digest, self.purpose);
         let (mut search, mut deposits) = (Search::new(), DepositSearch::NotBegun);
         while search.began.elapsed() < limits::QUEUE_TIME {

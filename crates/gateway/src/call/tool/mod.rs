@@ -1,8 +1,8 @@
 //! An MCP call, which is not always settled when its reply ends.
 //!
 //! On the older transport its result comes on the session's stream, so it is settled later (T7). At a switch
-//! of generations its tool may be waiting for the wallet's next call, so it is settled sooner (T8). The reply
-//! takes its usual way, while a keeper beside it holds the claim.
+//! of generations its tool may be waiting for the wallet's next call, so it is settled sooner (T8). So it is if its
+//! wallet needs the rest of its lane to answer the tool (T9). The reply takes its usual way, while a keeper beside it holds the claim.
 
 mod reply;
 
@@ -22,7 +22,7 @@ use super::forward::{Expected, Forward};
 use super::settle::{Order, Payment};
 use crate::exchange::{Caller, Refusal};
 use crate::load::holder::Holder;
-use crate::sockets::{Address, Note};
+use crate::sockets::{Address, Due, Letter, Mail, Note, verdict};
 use crate::upstream::{Outgoing, Pool};
 use crate::{Gateway, limits};
 
@@ -48,15 +48,24 @@ impl Stream<'_> {
     }
 
     /// What is due for a call that its server has `accepted`, once its result has left or is lost.
-    async fn charge(self, id: u32, accepted: Charge, tariff: Tariff) -> Charge {
-        tokio::select! {
-            word = self.ask(Note::Await(id)) => match word {
-                None => tariff.undelivered(),
-                Some(Some(0)) => tariff.failed(),
-                Some(_) => accepted,
-            },
-            () = self.gateway.stopping.cancelled() => accepted,
-            () = sleep(STALL_TIME) => accepted,
+    async fn charge(
+        self,
+        id: u32,
+        accepted: Charge,
+        tariff: Tariff,
+        own: Option<Generation>,
+    ) -> Charge {
+        let deadline = async {
+            tokio::select! {
+                () = self.gateway.stopping.cancelled() => {}
+                () = outlived(self.gateway, own) => {}
+                () = sleep(STALL_TIME) => {}
+            }
+        };
+        match verdict(|| self.ask(Note::Await(id)), deadline).await {
+            Due::Price => accepted,
+            Due::BaseFee => tariff.failed(),
+            Due::Nothing => tariff.undelivered(),
         }
     }
 }
@@ -82,7 +91,9 @@ impl<C: Caller> Forward<'_, C> {
         {
             stream.ask_briefly(Note::Cancel(id)).await;
         }
-        let id = expected.calls.as_ref().and_then(|it| it.sole_id()).map(str::to_owned);
+        // Only the server's own head can name a new session, and until then the server may ask for nothing.
+        let calls = expected.calls.as_ref().filter(|it| !it.opens_a_session());
+        let id = calls.and_then(|it| it.sole_id()).map(str::to_owned);
         let Some(id) = id.filter(|_| self.caller.takes_trailers()) else {
             return drop(Box::pin(self.begin(pool, request, expected, payment)).await);
         };
@@ -101,11 +112,13 @@ impl<C: Caller> Forward<'_, C> {
         let (keeper, orders) = mpsc::unbounded_channel();
         payment.keeper = Some(keeper);
         let Self { kept, caller, row, reads_on_until, .. } = self;
-        let shared = Shared::new(caller, id, takes_events);
+        let mail = gateway.rows.sessions().open();
+        let address = Address(gateway.rows.peers.own.name, mail.token);
+        let shared = Shared::new(caller, id, takes_events, address);
         let caller = &mut Borrower::new(&shared, holder);
         let mut forward = Forward { gateway, kept, holder, caller, row, reads_on_until };
         let reply = async { drop(Box::pin(forward.begin(pool, request, expected, payment)).await) };
-        tokio::join!(reply, keep(gateway, orders, awaited, &shared));
+        tokio::join!(reply, keep(gateway, orders, mail, awaited, &shared));
     }
 }
 
@@ -113,6 +126,7 @@ impl<C: Caller> Forward<'_, C> {
 async fn keep(
     gateway: &Gateway,
     mut orders: mpsc::UnboundedReceiver<Order<'_>>,
+    mail: Mail,
     awaited: Option<(Stream<'_>, u32)>,
     shared: &Shared<'_, impl Caller>,
 ) {
@@ -122,21 +136,36 @@ async fn keep(
     let due = async {
         let Order::Settle(charge) = orders.recv().await? else { return None };
         let awaited = awaited.filter(|_| charge == tariff.abandoned());
-        let later = awaited.map(|(stream, id)| stream.charge(id, charge, tariff));
-        Some(tokio::select! {
-            later = OptionFuture::from(later) => later.unwrap_or(charge),
-            () = outlived(gateway, own) => charge,
-        })
+        let later = awaited.map(|(stream, id)| stream.charge(id, charge, tariff, own));
+        Some(OptionFuture::from(later).await.unwrap_or(charge))
+    };
+    let is_wanted_early = async {
+        tokio::select! {
+            () = outlived(gateway, own) => {}
+            () = released(mail) => {}
+        }
+        shared.between_lines().await
     };
     tokio::select! {
         biased;
         charge = due => shared.settled(payment.settle(charge.unwrap_or(tariff.undelivered())).await),
-        mut reply = async { (outlived(gateway, own).await, shared.between_lines().await).1 } => {
+        mut reply = is_wanted_early => {
             let ticket = payment.settle_now(tariff.abandoned()).await;
             shared.settled(ticket.clone());
             OptionFuture::from(ticket.map(|it| reply.interject(it))).await;
         }
     }
+}
+
+/// Resolves once the call's wallet has asked to be charged now.
+async fn released(mut mail: Mail) {
+    while let Some((letter, answer)) = mail.letters.recv().await {
+        if let Letter::Send(0, _) = letter {
+            _ = answer.send(0);
+            return;
+        }
+    }
+    pending().await
 }
 
 /// Resolves a little after the generation `own` has ended.

@@ -16,6 +16,7 @@ use crate::call::forward::{UNBUFFERED, length_header};
 use crate::exchange::{Caller, Ending, ReplyHead, Trailers};
 use crate::http::{Fault, Header, header};
 use crate::load::holder::Holder;
+use crate::sockets::Address;
 
 /// What a call and its keeper share.
 pub struct Shared<'a, C> {
@@ -30,6 +31,8 @@ pub struct Reply<'a, C> {
     /// The call's, as JSON.
     id: String,
     takes_events: bool,
+    /// Where its wallet can reach its keeper.
+    keeper: Address,
     form: Form,
 }
 
@@ -42,15 +45,17 @@ enum Form {
     Other,
     /// The keeper has begun a stream, and the server has yet to answer.
     Opened,
-    /// Its JSON is becoming that stream's event.
-    Wrapped,
-    /// An error event has stood in for its reply.
+    /// Its JSON is becoming that stream's event, if it has any.
+    Wrapped {
+        has_begun: bool,
+    },
+    /// Its reply has no result, so an error event or nothing has stood in for it.
     Replaced,
 }
 
 impl<'a, C: Caller> Shared<'a, C> {
-    pub fn new(caller: &'a mut C, id: String, takes_events: bool) -> Self {
-        let reply = Mutex::new(Reply { caller, id, takes_events, form: Form::Unbegun });
+    pub fn new(caller: &'a mut C, id: String, takes_events: bool, keeper: Address) -> Self {
+        let reply = Mutex::new(Reply { caller, id, takes_events, keeper, form: Form::Unbegun });
         Self { reply, is_wanted: Notify::new(), ticket: SetOnce::new() }
     }
 
@@ -87,18 +92,24 @@ impl<C: Caller> Reply<'_, C> {
     /// Returns what goes before the body.
     fn begin(&mut self, head: ReplyHead, ending: Ending) -> Vec<u8> {
         let label = head.headers.iter().find(|(name, _)| name == "content-type");
-        let label = label.filter(|_| head.status == 200).map_or(&[][..], |(_, it)| it);
+        let label = label.filter(|_| matches!(head.status, 200..300)).map_or(&[][..], |(_, it)| it);
         let is_opened = self.form == Form::Opened;
         let (form, start) = match Label::of(label) {
             _ if label.starts_with(b"text/event-stream") => {
                 (Form::Events { is_between_lines: true }, String::new())
             }
             _ if !is_opened => (Form::Other, String::new()),
-            Label::Json => (Form::Wrapped, "event: message\ndata: ".into()),
+            Label::Json => (Form::Wrapped { has_begun: false }, String::new()),
+            // The result will come on the session's stream.
+            _ if head.status == 202 => (Form::Replaced, String::new()),
             _ => (Form::Replaced, mcp::failure_event(&self.id, head.status)),
         };
         if !is_opened {
-            self.caller.begin(head, ending);
+            let mut headers = head.headers.to_vec();
+            if let Form::Events { .. } = form {
+                headers.push((mcp::KEEPER.into(), self.keeper.to_string().into_bytes().into()));
+            }
+            self.caller.begin(ReplyHead { headers: &headers, ..head }, ending);
         }
         self.form = form;
         start.into()
@@ -112,7 +123,12 @@ impl<C: Caller> Reply<'_, C> {
         match &mut self.form {
             Form::Replaced => {}
             // In JSON a line break is only white space.
-            Form::Wrapped => out.extend(piece.iter().filter(|byte| !b"\r\n".contains(byte))),
+            Form::Wrapped { has_begun } => {
+                if !piece.is_empty() && !std::mem::replace(has_begun, true) {
+                    out.extend(b"event: message\ndata: ");
+                }
+                out.extend(piece.iter().filter(|byte| !b"\r\n".contains(byte)))
+            }
             form => {
                 if let (Form::Events { is_between_lines }, Some(last)) = (form, piece.last()) {
                     *is_between_lines = *last == b'\n';
@@ -220,7 +236,7 @@ impl<C: Caller> Caller for Borrower<'_, '_, C> {
         trailers.ticket = trailers.ticket.or(self.shared.ticket.wait().await.clone());
         let mut reply = self.shared.reply.lock().await;
         let mut piece = reply.convert(self.head.take(), piece);
-        if reply.form == Form::Wrapped {
+        if let Form::Wrapped { has_begun: true } = reply.form {
             piece.extend(b"\n\n");
         }
         reply.caller.end(&piece, trailers).await
