@@ -400,3 +400,4 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [`withdraw` took only a part, or gave a false reason for failing](withdraw-all.md)
 - [Lists of names mistook work for errors, and errors for work](work-after-error-is-free.md)
 - [One node's wrong date went into the ledger for good](wrong-clock-sets-dates.md)
+- [After a proxy's kill, a repeat could be refused twice](repeat-is-refused-twice.md)

@@ -71,7 +71,10 @@ async fn is_repeated_after_a_restart(overlaps: bool, job: &str, again: &str) -> 
     }
     assert_is_final(&repeat);
     assert_eq!(testbed.runs("job").await?, 1);
-    Ok(())
+    tokio::select! {
+        reply = as_an_sdk(&url, "/echo", again, 0) => panic!("refused twice: {reply:?}"),
+        ran = until_runs(&testbed, "job", 2) => ran,
+    }
 }
 
 #[tokio::test]
@@ -91,7 +94,8 @@ async fn a_download_that_was_settled_before_the_kill_is_not_paid_for_again() -> 
     assert_eq!(as_an_sdk(&url, "/echo", "other", 0).await?.status(), 200);
     assert_is_final(&as_an_sdk(&url, "/echo", &long, 1).await?);
     assert_eq!(testbed.runs("long").await?, 1);
-    assert_eq!(as_an_sdk(&url, "/echo", &long, 0).await?.status(), 200);
+    let anew = as_an_sdk(&url, "/echo", &long, 0).await?;
+    assert_eq!(anew.status(), 200, "{anew:?}");
     Ok(())
 }
 
