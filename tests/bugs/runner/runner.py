@@ -95,6 +95,7 @@ def main() -> None:
 
     LOGS.mkdir(parents=True, exist_ok=True)
     deadline = time.monotonic() + OPEN_BUGS_SECONDS
+    failures: list[str] = []
 
     def run(name: str, places: queue.SimpleQueue[list[int]]) -> str:
         if name in listed and (time.monotonic() > deadline or name in heavy and len(cores) < HEAVY_CORES):
@@ -104,8 +105,9 @@ def main() -> None:
         status, output = execute(name, place)
         places.put(place)
         verdict = judge(status, output[-1], listed.get(name), name in heavy)
-        shown = "\n    ".join(["", *output[-30:]]) if verdict.startswith("FAILED") else output[-1][:200]
-        print(f"{verdict}  {name} ({time.monotonic() - began:.0f} s): {shown}", flush=True)
+        print(f"{verdict}  {name} ({time.monotonic() - began:.0f} s): {output[-1][:200]}", flush=True)
+        if verdict.startswith("FAILED"):
+            failures.append("\n    ".join([f"{name} exited with {status} after:", *output[-30:]]))
         return verdict
 
     verdicts: collections.Counter[str] = collections.Counter()
@@ -118,8 +120,9 @@ def main() -> None:
         names = [it for it in in_order if (it in heavy) == is_heavy]
         with concurrent.futures.ThreadPoolExecutor(len(groups)) as pool:
             verdicts.update(pool.map(run, names, itertools.repeat(places)))
-    print("; ".join(f"{verdict}: {count}" for verdict, count in sorted(verdicts.items())))
-    sys.exit(any(verdict.startswith("FAILED") for verdict in verdicts))
+    # Last, since only the end of a long output may be kept.
+    print(*failures, "; ".join(f"{it}: {count}" for it, count in sorted(verdicts.items())), sep="\n")
+    sys.exit(bool(failures))
 
 
 if __name__ == "__main__":
