@@ -153,6 +153,8 @@ impl ShardMap {
             Step::Invite if seats.seat_of(from).is_none() || seats.seat_of(to).is_some() => {
                 Ok(false)
             }
+            // A restore may yet find that the seat has moved (S15).
+            Step::Invite if !seats.has_view() => Ok(false),
             Step::Invite if self.moves.heirs.contains_key(&shard) => Ok(false),
             Step::Invite => Ok(self.moves.heirs.insert(shard, heir).is_none()),
             Step::Dismiss => {

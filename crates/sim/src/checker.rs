@@ -138,34 +138,38 @@ impl Checker {
         })
     }
 
-    /// `signed` and `accepted` are as they stood when the audit began.
+    /// `decided` and `accepted` are as they stood when the audit began. Returns whether its charges are
+    /// exactly those of the spends that it counts.
     pub fn audited(
         &self,
         shard: ShardId,
         audit: ShardAudit,
-        signed: Tickets,
+        decided: Tickets,
         accepted: Tickets,
-    ) -> Verdict {
+    ) -> Result<bool, String> {
         let here = self.select(|ticket| ticket.slot.shard == shard);
         let counted =
             audit.epochs.values().fold(0, |all, totals| all | members(totals.fingerprint));
-        let (missed, open) = (signed & here & !counted, (accepted & here & !counted).count_ones());
+        let (missed, open) = (decided & here & !counted, (accepted & here & !counted).count_ones());
         ensure(missed == 0, || format!("an audit missed ticket {}", missed.trailing_zeros()))?;
         ensure(audit.open_claims >= open.into(), || "an audit missed an open claim".into())?;
         let mut epochs = audit.epochs.iter();
-        epochs.try_for_each(|(epoch, totals)| self.check_totals(shard, *epoch, totals, signed))
+        epochs.try_fold(true, |all, (epoch, totals)| {
+            Ok(self.check_totals(shard, *epoch, totals, decided)? && all)
+        })
     }
 
-    /// An epoch's totals must be exactly those of some settlements of that shard and epoch. Only a call
-    /// that was not `signed` before the audit may be in its count and not its charges, or the other way.
+    /// An epoch's totals must be exactly those of some settlements of that shard and epoch. Only a
+    /// posting that is decided during the audit may be in them without its spend, or the other way (S27).
     fn check_totals(
         &self,
         shard: ShardId,
         epoch: Epoch,
         totals: &Totals,
-        signed: Tickets,
-    ) -> Verdict {
+        decided: Tickets,
+    ) -> Result<bool, String> {
         let (mut count, mut charged, mut paid_out, mut recent) = (0, 0, 0, Vec::new());
+        let mut counted_recent = 0;
         for (number, ticket) in self.tickets.iter().enumerate() {
             let is_counted = members(totals.fingerprint) >> number & 1 == 1;
             let filed = ticket.settlement.as_ref();
@@ -178,15 +182,21 @@ impl Checker {
             let cost = u128::from(ticket.cost(filed).nanos());
             match filed.kind {
                 Kind::Payout => paid_out += cost * u128::from(is_counted),
-                _ if signed >> number & 1 == 1 => charged += cost,
-                _ => recent.push(cost),
+                _ if decided >> number & 1 == 1 || filed.charge > Money::ZERO => {
+                    charged += cost * u128::from(is_counted)
+                }
+                _ => {
+                    counted_recent += cost * u128::from(is_counted);
+                    recent.push(cost)
+                }
             }
         }
         recent.sort_unstable();
         let adds_up = totals.charged.checked_sub(charged).is_some_and(|it| is_sum(it, &recent));
         ensure(adds_up && (count, paid_out) == (totals.count, totals.paid_out), || {
             format!("an audit's totals for epoch {epoch} are not those of its spends")
-        })
+        })?;
+        Ok(totals.charged == charged + counted_recent)
     }
 }
 

@@ -55,6 +55,15 @@ pub fn run_until_violation(seeds: Range<u64>) -> Report {
 
 /// Runs one seed, with its own profile unless one is given. `trace` prints every event.
 pub fn run_one(seed: u64, profile: Option<Profile>, trace: bool) -> Report {
+    play(seed, profile, trace, true)
+}
+
+/// Runs one seed, and again with no till ever closed. Each message draws dice, so those are two courses.
+pub fn run_both_ways(seed: u64) -> Report {
+    run_one(seed, None, false).merge(play(seed, None, false, false))
+}
+
+fn play(seed: u64, profile: Option<Profile>, trace: bool, closes_tills: bool) -> Report {
     // Every fifth seed is an extra, so that those leave all the other runs as they are.
     let is_extra = seed % 5 == 4;
     let mut dice = Dice::new(if is_extra { !seed } else { seed - seed / 5 });
@@ -64,7 +73,8 @@ pub fn run_one(seed: u64, profile: Option<Profile>, trace: bool) -> Report {
         _ if is_extra => Profile::draw_extra,
         _ => Profile::draw,
     };
-    let profile = profile.unwrap_or_else(|| draw(&mut dice));
+    let mut profile = profile.unwrap_or_else(|| draw(&mut dice));
+    profile.closes_tills &= closes_tills;
     if trace {
         println!("{profile:?}");
     }

@@ -23,6 +23,8 @@ pub struct Counts {
     pub closed_tills: u64,
     pub refused: u64,
     pub audits: u64,
+    /// Those whose count and charges differ by a call that was settled meanwhile.
+    pub torn_audits: u64,
     /// Wide searches that a node had read elsewhere.
     pub searches: u64,
     /// Rises of a shard's horizon.
@@ -115,6 +117,7 @@ impl Report {
         sum.closed_tills += more.closed_tills;
         sum.refused += more.refused;
         sum.audits += more.audits;
+        sum.torn_audits += more.torn_audits;
         sum.horizons += more.horizons;
         sum.copied += more.copied;
         sum.files += more.files;

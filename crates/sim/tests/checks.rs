@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use quietmeter_sim::{Fault, HOME_SEEDS, ROLLBACK_SEEDS, model, planted, run};
+use quietmeter_sim::{Fault, HOME_SEEDS, ROLLBACK_SEEDS, model, planted, run, run_both_ways};
 
 #[test]
 fn a_slice_of_seeds_meets_every_fault_and_breaks_no_promise() {
@@ -40,6 +40,7 @@ fn a_ticket_with_a_home_runs_once_and_gets_one_refund_whatever_befalls_its_regio
     assert!(Fault::OF_REGIONS.iter().all(|it| counts.faults.contains_key(it)), "{counts:?}");
     let reached = [homes.early, homes.waited, homes.unclaimed, homes.barred, homes.closed];
     assert!(reached.iter().all(|count| *count >= 20), "{counts:?}");
+    assert!(counts.closed_tills >= 100, "{counts:?}");
 }
 
 /// A claim at a home once ran out of time in each: beside a settlement from before its floor, a dead rival's
@@ -47,33 +48,56 @@ fn a_ticket_with_a_home_runs_once_and_gets_one_refund_whatever_befalls_its_regio
 #[test]
 fn rivals_at_a_home_are_not_told_that_it_has_no_majority() {
     for seed in [2091, 3787, 4085].map(|it| HOME_SEEDS + it) {
-        assert_eq!(run(seed..seed + 1).violations, []);
+        assert_eq!(run_both_ways(seed).violations, []);
     }
 }
 
 /// Its overloaded spread shard refuses the second claim. The home then closes, and a cancel is tried there.
 #[test]
 fn a_call_that_started_early_keeps_its_charge_when_its_home_closes() {
-    assert_eq!(run(HOME_SEEDS + 9643..HOME_SEEDS + 9644).violations, []);
+    assert_eq!(run_both_ways(HOME_SEEDS + 9643).violations, []);
 }
 
 /// Two grants come in different views, beside a silent third seat.
 #[test]
 fn no_claim_at_a_home_is_refused_while_nodes_restart_in_turn() {
-    assert_eq!(run(HOME_SEEDS + 9524..HOME_SEEDS + 9525).violations, []);
+    assert_eq!(run_both_ways(HOME_SEEDS + 9524).violations, []);
 }
 
-/// One gateway still says that the home is closing, 7 s after its last map. The seed skews clocks.
+/// In each, one round trip fills most of 3 s on a gateway's clock.
 #[test]
-#[should_panic(expected = "cannot get their refunds")]
+fn a_gateway_whose_clock_is_fast_refuses_no_refund() {
+    for seed in [1397, 2589, 6547, 7570, 8792].map(|it| HOME_SEEDS + it) {
+        assert_eq!(run_both_ways(seed).violations, []);
+    }
+}
+
+/// It is invited while a restored ledger still takes a backup's word for who has the seats.
+#[test]
+fn no_heir_is_left_waiting_for_a_seat_that_it_has() {
+    assert_eq!(run_both_ways(11566).violations, []);
+}
+
+/// One gateway's clock is slow, and takes over 7 s for those 5.
+#[test]
 fn every_gateway_heeds_a_closing_in_time() {
-    assert_eq!(run(HOME_SEEDS + 9011..HOME_SEEDS + 9012).violations, []);
+    assert_eq!(run_both_ways(HOME_SEEDS + 9011).violations, []);
 }
 
 /// In this seed a node starts just after a rollback into a restore, whose first map lacked that node.
 #[test]
 fn a_node_that_starts_during_a_restore_waits_for_a_map_with_its_name() {
-    assert_eq!(run(ROLLBACK_SEEDS + 3009..ROLLBACK_SEEDS + 3010).violations, []);
+    assert_eq!(run_both_ways(ROLLBACK_SEEDS + 3009).violations, []);
+}
+
+/// Known issue: a charge and its spend's record reach a replica apart. About one seed in 200 shows it.
+#[test]
+#[should_panic(expected = "count and charges are of different spends")]
+fn an_audit_amid_calls_charges_exactly_the_spends_that_it_counts() {
+    for first in (0..4_000).step_by(20) {
+        let torn = run(first..first + 20).counts.torn_audits;
+        assert_eq!(torn, 0, "an audit's count and charges are of different spends");
+    }
 }
 
 #[test]

@@ -8,6 +8,10 @@ pub const MAX_REPLICAS: usize = 5;
 pub const MAX_OPERATIONS: usize = 65_536;
 /// How long a claim, a look-up or a sweep's recovery may take.
 pub const DEADLINE: Tick = 3_000;
+/// A caller's claim or look-up always has time for so many measured round trips, up to this long.
+/// A recovery takes three.
+pub const LEAST_ROUND_TRIPS: Tick = 4;
+pub const LONGEST_DEADLINE: Tick = 12_000;
 /// Settling reports failure after the first of these, and goes on trying until the second.
 pub const SETTLE_PATIENCE: Tick = 5_000;
 pub const SETTLE_DEADLINE: Tick = 60_000;

@@ -97,6 +97,15 @@ impl World {
         }
     }
 
+    /// Amid faults, no process has measured how far another region is.
+    fn as_measured(&mut self, by: Pid, peer: Option<Pid>, near: Tick) -> Tick {
+        let is_far = peer.is_some_and(|peer| self.region_of(peer) != self.region_of(by));
+        match self.healing && self.profile.has_homes() && is_far {
+            true => (near + self.profile.distance) * self.process(by).rate / 100,
+            false => near,
+        }
+    }
+
     /// Tells a process which links are up, as its transport would sooner or later.
     pub(super) fn report_links(&mut self, pid: Pid) {
         for node in self.nodes() {
@@ -104,6 +113,7 @@ impl World {
             let peer = self.machine(node).running.as_ref().ok().copied();
             let up = zombie || peer.is_some_and(|peer| !self.is_cut(peer, pid));
             let round_trip = up.then(|| self.dice.between(0..=2 * self.profile.latency));
+            let round_trip = round_trip.map(|near| self.as_measured(pid, peer, near));
             if peer != Some(pid) {
                 self.schedule(0, Event::Input(pid, Input::Link(node, round_trip)));
             }

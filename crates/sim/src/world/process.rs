@@ -56,7 +56,7 @@ pub(super) struct Process {
     pub map: Arc<ShardMap>,
     /// Its clock reads `offset` plus `rate` percent of the true time.
     pub offset: Tick,
-    rate: u64,
+    pub rate: u64,
     /// The true time of its next tick, if one is queued.
     alarm: Option<Tick>,
     /// That of its latest request for an incarnation.
@@ -80,13 +80,6 @@ impl fmt::Debug for Published {
 impl Process {
     pub fn clock(&self, now: Tick) -> Tick {
         self.offset + now * self.rate / 100
-    }
-
-    /// Has a faster clock go on at this `rate`, from what it shows.
-    pub fn slow_to(&mut self, now: Tick, rate: u64) {
-        if self.rate > rate {
-            (self.offset, self.rate) = (self.clock(now) - now * rate / 100, rate);
-        }
     }
 }
 
@@ -332,7 +325,7 @@ impl World {
                 for effect in effects {
                     match effect {
                         Effect::Send { request: Request::Decided { settlement, .. }, .. }
-                            if is_of_till(&settlement) && !self.closes_tills() => {}
+                            if is_of_till(&settlement) && !self.profile.closes_tills => {}
                         Effect::Send { to, request, .. } => {
                             self.on_request_sent(&request)?;
                             self.send_to_node(pid, to, Input::Request(pid, request));

@@ -123,6 +123,10 @@ impl World {
 
     /// Follows the map's views, so that faults are counted against the seats that hold the records.
     pub(super) fn note_seatings(&mut self) {
+        for (id, heir) in self.map.heirs() {
+            let is_seated = |node| self.map.shard(*id).is_some_and(|it| it.seat_of(node).is_some());
+            assert!(is_seated(heir.from) && !is_seated(heir.to), "an heir outlives its move");
+        }
         let mut viewless = self.map.shards().filter(|(_, shard)| !shard.has_view());
         self.restores.met_benching |= viewless.any(|(_, shard)| shard.has_benched());
         for (id, shard) in self.map.all_shards().filter(|(_, shard)| shard.has_view()) {

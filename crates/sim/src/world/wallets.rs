@@ -24,7 +24,7 @@ pub(super) enum Errand {
     Claim { ticket: usize, terms: Terms, signed: bool },
     Settle { ticket: usize },
     LookUp { ticket: usize, accepted: bool, signed: bool },
-    Audit { shard: ShardId, signed: Tickets, accepted: Tickets },
+    Audit { shard: ShardId, decided: Tickets, accepted: Tickets },
     Page(PageErrand),
     AtHome(Offer),
 }
@@ -123,9 +123,10 @@ impl World {
     }
 
     pub(super) fn audit(&mut self, shard: ShardId) -> Verdict {
-        let signed = self.checker.select(|ticket| ticket.signed);
+        let decided =
+            self.checker.select(|it| it.signed || it.settlement.is_some() && !it.is_given_up);
         let accepted = self.checker.select(|ticket| ticket.is_accepted());
-        let errand = Errand::Audit { shard, signed, accepted };
+        let errand = Errand::Audit { shard, decided, accepted };
         self.begin(None, errand, |gateway, now, job| gateway.audit(now, job, shard))
     }
 
@@ -163,18 +164,13 @@ impl World {
             return if is_early { self.drain(gateway) } else { Ok(()) };
         }
         // Few runs last long enough for a turning epoch to close many tills.
-        let closes = ticket % 4 == 3 && self.closes_tills();
+        let closes = ticket % 4 == 3 && self.profile.closes_tills;
         self.begin(Some(gateway), Errand::Settle { ticket }, |gateway, now, job| {
             gateway.settle(now, job, permit, charge(ticket), ticket as u64 % 3 * 15);
             if closes {
                 gateway.close_tills();
             }
         })
-    }
-
-    /// Other runs lose every till's record, so that their recorded seeds replay the faults that they found.
-    pub(super) fn closes_tills(&self) -> bool {
-        self.ledger.is_none() && !self.profile.has_homes()
     }
 
     pub(super) fn crash_gateway(&mut self) {
@@ -281,9 +277,10 @@ impl World {
                     format!("signed ticket {ticket} was said to be in progress")
                 })?;
             }
-            (Errand::Audit { shard, signed, accepted }, Outcome::Audited(audit)) => {
+            (Errand::Audit { shard, decided, accepted }, Outcome::Audited(audit)) => {
                 self.counts.audits += 1;
-                self.checker.audited(shard, audit, signed, accepted)?;
+                let is_exact = self.checker.audited(shard, audit, decided, accepted)?;
+                self.counts.torn_audits += u64::from(!is_exact);
             }
             (_, Outcome::Unavailable(cause)) => {
                 self.counts.refused += 1;

@@ -236,3 +236,35 @@ fn a_closed_homes_ticket_is_not_cancelled_while_its_call_is_named_as_running() {
     gateway.spread = Some(rules::vote(named, *tag, question).0);
     assert!(matches!(gateway.spend(cancel, 1), Some(Outcome::InProgress)));
 }
+
+#[test]
+fn a_charge_that_the_horizon_has_passed_is_given_up_and_keeps_no_cancel_out() {
+    let mut gateway = Gateway { spread: Some(ReplicaAnswer::Busy), ..Gateway::new() };
+    let Some(Outcome::Won(permit)) = gateway.call() else { panic!("it did not start") };
+    gateway.spread = Some(ReplicaAnswer::Expired);
+    gateway.coordinator.settle(0, Job::MAX, permit, Money::MAX, 0);
+    assert!(matches!(gateway.outcome(), Some(Outcome::Unavailable(Unavailable::Expired))));
+    assert_eq!(gateway.coordinator.running_calls(), 0);
+}
+
+#[test]
+fn both_claims_get_their_time_however_long_a_round_trip_seems() {
+    for round_trip in [1_600, 2_500, 4_000, 6_000] {
+        let mut gateway = Gateway { is_cut_off: true, ..Gateway::new() };
+        (0..9).for_each(|node| gateway.coordinator.on_link(0, NodeId(node), Some(round_trip)));
+        let mut told = gateway.spend(Work::BuiltIn { fee: Money::ZERO }, 1);
+        for _claim in 0..2 {
+            let Request::Ask { tag, .. } = gateway.sent[0] else { panic!("it asked nobody") };
+            gateway.now += round_trip;
+            gateway.coordinator.tick(gateway.now);
+            assert!(told.or(gateway.outcome()).is_none(), "it gave up within {round_trip} ms");
+            gateway.sent.clear();
+            for node in (0..9).map(NodeId) {
+                let grant = Reply { tag, view: gateway.map.version(), answer: ReplicaAnswer::Yes };
+                gateway.coordinator.on_reply(gateway.now, node, grant);
+            }
+            told = gateway.outcome();
+        }
+        assert!(matches!(told, Some(Outcome::Won(_))));
+    }
+}

@@ -1,17 +1,19 @@
 //! What an operation has learned about a record from all the answers that it has had.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 
+use quietmeter_protocol::Epoch;
 use quietmeter_shardmap::NodeId;
 
-use crate::{Accepted, Attempt, Ballot, Hold, Record, ReplicaAnswer, Terms};
+use crate::{Accepted, Attempt, Ballot, Hold, Question, Record, ReplicaAnswer, Terms};
 
 #[derive(Default)]
 pub(super) struct Evidence {
     /// Each claim, with the replica that showed it, if one did.
     claims: Vec<(Option<NodeId>, Terms)>,
-    /// Whether a replica has refused a floor as behind its horizon.
-    pub has_expired: bool,
+    /// The last floor that each replica has refused as behind its horizon.
+    expired: BTreeMap<NodeId, Epoch>,
     pub accepted: Option<Accepted>,
     pub highest: Ballot,
     pub running: bool,
@@ -20,7 +22,7 @@ pub(super) struct Evidence {
 }
 
 impl Evidence {
-    pub fn note(&mut self, from: NodeId, answer: &ReplicaAnswer) {
+    pub fn note(&mut self, from: NodeId, question: &Question, answer: &ReplicaAnswer) {
         match answer {
             ReplicaAnswer::Open { record, running } => {
                 self.claims.retain(|(node, _)| *node != Some(from));
@@ -35,7 +37,7 @@ impl Evidence {
             }
             ReplicaAnswer::Outbid(ballot) => self.highest = self.highest.max(*ballot),
             ReplicaAnswer::Running => self.running = true,
-            ReplicaAnswer::Expired => self.has_expired = true,
+            ReplicaAnswer::Expired => _ = self.expired.insert(from, *question.epochs().start()),
             ReplicaAnswer::Busy => self.busy = true,
             _ => {}
         }
@@ -58,9 +60,18 @@ impl Evidence {
         let holders = |terms: &Terms| {
             self.claims.iter().filter(|(node, held)| node.is_some() && held == terms).count()
         };
-        let floor = |terms: &Terms| self.has_expired.then_some(terms.floor);
+        let floor = |terms: &Terms| self.has_expired().then_some(terms.floor);
         let claims = self.claims.iter().map(|(_, terms)| terms);
         claims.max_by_key(|terms| (floor(terms), holders(terms), Reverse(terms.epoch))).cloned()
+    }
+
+    pub fn has_expired(&self) -> bool {
+        !self.expired.is_empty()
+    }
+
+    /// How many replicas will never take this floor.
+    pub fn expiries_of(&self, floor: Epoch) -> usize {
+        self.expired.values().filter(|refused| **refused >= floor).count()
     }
 
     pub fn highest_rival(&self) -> Option<Attempt> {

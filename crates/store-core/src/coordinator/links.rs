@@ -40,6 +40,8 @@ pub(super) struct Plan {
     pub chosen: [bool; MAX_REPLICAS],
     /// The round trip to the majority that is relied on.
     pub distance: Tick,
+    /// The round trip to the nearest majority, relied on or not.
+    pub nearest: Tick,
     /// The round trip to the first seat beyond the nearest majority.
     pub spare: Tick,
     /// How long a replica may take beyond its round trip.
@@ -153,6 +155,7 @@ impl Links {
             // Farther seats are seldom heard, so their averages may be stale.
             if up < poll.majority() {
                 quickest = quickest.min(link.service);
+                plan.nearest = link.round_trip;
             } else if up == poll.majority() {
                 plan.spare = link.round_trip;
             }

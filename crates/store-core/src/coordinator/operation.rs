@@ -7,7 +7,8 @@ use super::evidence::Evidence;
 use super::links::Plan;
 use super::wire::Wire;
 use crate::limits::{
-    DEADLINE, MARK_SLACK, MAX_REPLICAS, MAX_TIES, REASK, RESEND, SETTLE_DEADLINE, SETTLE_PATIENCE,
+    DEADLINE, LEAST_ROUND_TRIPS, LONGEST_DEADLINE, MARK_SLACK, MAX_REPLICAS, MAX_TIES, REASK,
+    RESEND, SETTLE_DEADLINE, SETTLE_PATIENCE,
 };
 use crate::{
     Accepted, Attempt, Ballot, Job, Kind, Outcome, Permit, Poll, Question, Record, ReplicaAnswer,
@@ -49,6 +50,8 @@ pub(super) struct Operation {
     pub begun: Tick,
     /// When its caller must have an answer, if that is sooner than usual.
     until: Tick,
+    /// The time that it gets in any case, because its shard is far away or this clock is fast.
+    least_time: Tick,
     purpose: Purpose,
     question: Question,
     asked_at: Tick,
@@ -81,6 +84,7 @@ impl Operation {
             purpose,
             begun: wire.now,
             until: Tick::MAX,
+            least_time: 0,
             question,
             asked_at: wire.now,
             slack: 0,
@@ -168,7 +172,10 @@ impl Operation {
     }
 
     fn deadline(&self) -> Tick {
-        if self.is_settling() { SETTLE_DEADLINE } else { DEADLINE.min(self.until - self.begun) }
+        match self.is_settling() {
+            true => SETTLE_DEADLINE,
+            false => DEADLINE.min(self.until - self.begun).max(self.least_time),
+        }
     }
 
     /// Shortens a claim or a look-up that a caller waits for.
@@ -192,6 +199,10 @@ impl Operation {
         let listed = wire.map.shard(self.slot.shard).map_or(&[][..], |shard| &shard.seats);
         let plan = wire.links.plan(wire.now, self.slot.shard, listed, &self.poll);
         self.plan = plan;
+        if self.purpose == Purpose::Tell {
+            self.least_time = (LEAST_ROUND_TRIPS * plan.nearest).min(LONGEST_DEADLINE);
+            self.until = self.until.max(self.begun + self.least_time);
+        }
         if self.purpose == Purpose::Sweep || self.setbacks > 0 {
             // Nothing is held back.
             self.plan.distance = 0;
@@ -214,7 +225,7 @@ impl Operation {
         if answer == ReplicaAnswer::YesWithoutTills {
             (answer, self.may_post) = (ReplicaAnswer::Yes, false);
         }
-        self.evidence.note(from, &answer);
+        self.evidence.note(from, &self.question, &answer);
         let sweeps = self.purpose == Purpose::Sweep;
         let seat = wire.map.shard(self.slot.shard).and_then(|shard| shard.seat_of(from));
         let is_void = seat.is_some_and(|seat| view < seat.seated);
@@ -279,7 +290,8 @@ impl Operation {
         if age >= self.deadline() {
             return self.fail(wire, Unavailable::NoMajority);
         }
-        if let Some(job) = self.job.take_if(|_| age >= SETTLE_PATIENCE) {
+        let is_overdue = self.is_settling() && age >= SETTLE_PATIENCE;
+        if let Some(job) = self.job.take_if(|_| is_overdue) {
             wire.done(job, Outcome::Unavailable(Unavailable::NoMajority));
         }
         self.poll.reseat(wire.members(self.slot.shard));
@@ -451,7 +463,7 @@ impl Operation {
                 return Next::Finish(Outcome::InProgress);
             }
             // No refund rests on the record, so a spend that is too old leaves it to the sweep.
-            if self.evidence.has_expired {
+            if self.evidence.has_expired() {
                 return Next::Finish(Outcome::Unavailable(Unavailable::Expired));
             }
         }
@@ -492,6 +504,10 @@ impl Operation {
         let Some(terms) = self.evidence.terms() else {
             return self.fail(wire, Unavailable::NoMajority);
         };
+        // No majority will take the charge, and the call's lease would only keep out its cancel.
+        if self.is_settling() && self.evidence.expiries_of(terms.floor) >= self.poll.majority() {
+            return self.fail(wire, Unavailable::Expired);
+        }
         // A read with a low floor may have met an earlier page's accept. Promises show none such (S23).
         self.evidence.accepted.take_if(|_| terms.kind == Kind::Page);
         let rival = matches!(self.question, Question::Prepare { .. } | Question::Accept { .. });

@@ -7,21 +7,15 @@ use super::WATCH_HOLD;
 use crate::checker::{Verdict, ensure};
 use crate::world::World;
 
-/// That which a topology allows.
-const LONGEST_ROUND_TRIP: u64 = 2_000;
-
 impl World {
     /// Each region has a home whose replicas agree and prune, and no money is stuck at any.
     pub(in crate::world) fn heal_homes(&mut self) -> Verdict {
         self.wait_for("each region to have a home", Self::has_all_homes)?;
         self.wait_for("the homes' replicas to agree, and prune", Self::homes_have_converged)?;
-        // Both claims share 3 s (H3), which one round trip can fill on a clock that runs threefold.
-        let (now, round_trip) =
-            (self.now, 2 * (self.profile.distance + self.profile.latency) + self.profile.sync);
-        for gateway in self.gateways.clone() {
-            self.process(gateway).slow_to(now, 100 * LONGEST_ROUND_TRIP / round_trip.max(1));
-        }
-        self.pass(CLOSING_HEEDED_AFTER + 2 * WATCH_HOLD)?;
+        // Each gateway times a closing by its own clock (H7).
+        let rates = self.gateways.clone().into_iter().map(|it| self.process(it).rate);
+        let slowest = rates.fold(100, u64::min);
+        self.pass(CLOSING_HEEDED_AFTER * 100 / slowest + 2 * WATCH_HOLD)?;
         // As a wallet does: it sends its last spend again, and then cancels.
         for cancels in [false, true] {
             for ticket in self.stuck_tickets() {
