@@ -401,3 +401,10 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [Lists of names mistook work for errors, and errors for work](work-after-error-is-free.md)
 - [One node's wrong date went into the ledger for good](wrong-clock-sets-dates.md)
 - [After a proxy's kill, a repeat could be refused twice](repeat-is-refused-twice.md)
+- [A charge that could never be filed kept its ticket from being cancelled](expired-charge-keeps-cancel-out.md)
+- [A gateway with a fast clock refused spends that had a home](fast-clock-refuses-spends.md)
+- [A gateway waited ten minutes for reports that could not come](gateway-waits-for-reports.md)
+- [An heir waited for a seat that it had already](heir-outlives-its-move.md)
+- [One reset between gateways made running tools free](reset-link-makes-tools-free.md)
+- [A rotation dropped a new MCP session's id](rotation-drops-mcp-sessions-id.md)
+- [A tool locked the money for its own answer](tool-locks-money-for-its-answer.md)
