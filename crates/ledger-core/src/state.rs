@@ -215,6 +215,9 @@ pub struct Added {
     /// That of generation 0, which has no notice.
     #[serde(skip_serializing_if = "Scheme::is_default")]
     pub first_scheme: Scheme,
+    /// A restore may have forgotten deposits to the codes of this epoch and earlier ones (D10).
+    #[serde(skip_serializing_if = "Option::is_none")]
+    doubted_codes: Option<Epoch>,
 }
 
 fn is_zero(count: &u64) -> bool {
@@ -469,6 +472,37 @@ impl State {
             }
             None => CodeState::Usable { last_epoch },
         })
+    }
+
+    /// What billing is told before it takes a payment. A code whose deposit was forgotten may have been spent from,
+    /// and then brings no other amount. So it is not sold again, though billing can still repeat that deposit (D10).
+    pub fn check_code(
+        &self,
+        commitment: &Commitment,
+        opened: Epoch,
+        leaves: &impl Leaves,
+    ) -> io::Result<CodeState> {
+        Ok(match self.code_state(commitment, opened, leaves)? {
+            CodeState::Usable { .. } if Some(opened) <= self.added.doubted_codes => {
+                CodeState::Unusable(DepositRefusal::Expired { opened })
+            }
+            state => state,
+        })
+    }
+
+    /// For a restore that may lack deposits. It learns only later which epoch the lost ledger had reached.
+    pub fn doubt_codes(&mut self) {
+        self.added.doubted_codes = Some(Epoch::MAX);
+    }
+
+    /// Once it has, it begins the next, since only their epochs tell new codes from those in doubt.
+    pub(crate) fn leave_doubted_codes_behind(&mut self) {
+        if self.added.doubted_codes == Some(Epoch::MAX) {
+            let last = self.head().epoch;
+            self.added.doubted_codes = Some(last);
+            self.skip_to(last + 1);
+            self.reach(last + 1);
+        }
     }
 
     pub fn apply(

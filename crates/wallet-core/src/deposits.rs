@@ -207,9 +207,9 @@ impl Deposits {
         self.offered.iter().any(|(opened, _)| opened + 1 >= self.epoch())
     }
 
-    /// The newest unfunded code, unless it is more than `age` epochs old.
-    pub fn offered_within(&self, age: Epoch) -> Option<Code> {
-        self.offered.last().copied().filter(|(opened, _)| opened + age >= self.epoch())
+    /// The newest unfunded code, if it is of this epoch. After a restore, billing may refuse any older one (D10).
+    pub fn fresh_code(&self) -> Option<Code> {
+        self.offered.last().copied().filter(|(opened, _)| *opened == self.epoch())
     }
 
     fn funded_in(&self, epoch: Epoch) -> impl Iterator<Item = u32> {

@@ -62,11 +62,11 @@ impl Wallet {
         self.prices.get(Duration::MAX).await
     }
 
-    /// The newest code that this copy has handed out, if that is unpaid and has half of its life left. Or else a new one.
+    /// The newest code that this copy has handed out, if that is unpaid and of this epoch. Or else a new one.
     pub async fn unpaid_code(&self) -> Result<DepositCode> {
         self.ledger.find_deposits().await?;
-        let (identity, age) = (&self.home.identity, self.deployment().code_lifetime() / 2);
-        let newest = move |state: &Arc<State>| Ok(state.deposits.offered_within(age));
+        let identity = &self.home.identity;
+        let newest = move |state: &Arc<State>| Ok(state.deposits.fresh_code());
         match self.home.state.look(newest).await? {
             Some(code) => Ok(DepositCode::new(&identity.id, identity.commitment(code), code.0)),
             None => self.deposit_code().await,

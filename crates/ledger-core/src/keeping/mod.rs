@@ -390,6 +390,7 @@ impl State {
     /// The map's version is above any that the store nodes have shown, so also above the beginning of any
     /// history that a silent keeper holds.
     fn end_recovery(&mut self, after: Version) {
+        self.leave_doubted_codes_behind();
         let keeping = &mut self.added.keeping;
         keeping.began = self.map.version().max(keeping.began.max(after) + 1);
         (keeping.began_at, keeping.recovery) = (self.time, None);

@@ -170,6 +170,9 @@ async fn rewrite<F: Future<Output = Option<Bytes>>>(
     state.added.ceiling = state.ceiling_at(now.as_millis() as u64);
     let mut state = state.restored(rand::random(), &restoration, &heads)?;
     state.take_notices(notices.chain(), notices.schedule())?;
+    if since.forgets_later_heads {
+        state.doubt_codes();
+    }
     let restored = Restored {
         head: state.head(),
         knows_epoch: restoration.knows_epoch,

@@ -105,7 +105,7 @@ pub async fn check_code(node: &Node, code: DepositCode) -> Result<CodeState, Fai
         return Ok(CodeState::Unusable(DepositRefusal::OtherDeployment));
     }
     let read = move |disk: &Reading| {
-        current.state.code_state(&code.commitment, code.opened, &disk.tree()?)
+        current.state.check_code(&code.commitment, code.opened, &disk.tree()?)
     };
     node.disk.read(read).await.map_err(unavailable)
 }

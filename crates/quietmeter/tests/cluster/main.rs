@@ -17,6 +17,7 @@ mod ledger;
 mod ledger_disks;
 mod ledger_members;
 mod ledger_outage;
+mod lost_deposits;
 mod operator;
 mod pools;
 mod private_ports;

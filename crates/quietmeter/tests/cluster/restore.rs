@@ -23,7 +23,7 @@ use serde_json::{Value, json};
 
 const LEDGERS: [&str; 3] = ["ledger-0", "ledger-1", "ledger-2"];
 
-fn quick() -> Shape {
+pub fn quick() -> Shape {
     let credit = Credit { root_interval: Duration::from_millis(100), ..Credit::default() };
     Shape { credit, ..Shape::default() }
 }
@@ -302,7 +302,7 @@ async fn forgetting_later_heads_does_not_set_the_epoch_back() -> Result<()> {
     Ok(())
 }
 
-async fn forget_later_heads(testbed: &mut Testbed, file: &Path) -> Result<()> {
+pub async fn forget_later_heads(testbed: &mut Testbed, file: &Path) -> Result<()> {
     lose_ledger(testbed)?;
     restore(testbed, file, &[&"--forget-later-heads"], &[])?;
     for process in &mut testbed.processes {

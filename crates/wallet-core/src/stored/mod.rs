@@ -1,5 +1,6 @@
 //! What a wallet keeps, and how the formats of earlier releases are read.
 
+pub mod backing;
 pub mod copies;
 pub mod envelope;
 pub mod history;
@@ -15,6 +16,7 @@ use quietmeter_credit::TicketId;
 use quietmeter_protocol::{Counterfoil, Epoch, Generation, HomeList, Money, Payee, Schedule};
 use serde::{Deserialize, Serialize};
 
+use self::backing::Backing;
 use self::history::{Event, History};
 use self::old_calls::OldCalls;
 use self::reading::Reading;
@@ -35,6 +37,8 @@ pub struct State {
     #[serde(default, skip_serializing_if = "Slots::is_blank")]
     pub slots: Slots,
     pub deposits: Deposits,
+    #[serde(default, skip_serializing_if = "Backing::is_empty")]
+    pub backing: Backing,
     pub history: History,
     /// How often it has been saved, which orders two copies of one epoch.
     #[serde(default)]
@@ -77,6 +81,7 @@ impl State {
             slots: Slots::default(),
             notes_since: None,
             deposits: Deposits::new(created),
+            backing: Backing::default(),
             history: History::default(),
             saves: 0,
             head: None,
@@ -157,7 +162,9 @@ impl State {
     /// that is known.
     pub fn reconcile(&mut self, now: &Reading) {
         if self.deposits.head.is_some() {
-            self.lanes.fit_to(&self.deposits.leaves(), &self.deposits.lost());
+            let leaves = self.deposits.leaves();
+            self.lanes.fit_to(&leaves, &self.deposits.lost());
+            self.backing.fit_to(&leaves);
         }
         self.slots.books.held += self.lanes.hand_over(self.notes_since) as i64;
         if !self.is_behind() {

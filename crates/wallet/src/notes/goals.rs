@@ -16,6 +16,7 @@ use crate::clock::reading;
 use crate::generations::crossing::report_on_purses;
 use crate::home::Home;
 use crate::limits;
+use crate::pay::unfunded;
 use crate::platform::timeout;
 use crate::wallet::Wallet;
 
@@ -143,6 +144,9 @@ async fn check_once(wallet: &Wallet, is_thorough: bool, counts: bool) -> Result<
         if totals(&home, &*home.state.snapshot().await?)?.in_rests > 0 {
             in_rests = count(wallet, Goal::CountRests).await?;
         }
+    }
+    if is_thorough {
+        unfunded::doubt_the_unseen(wallet).await?;
     }
     let own = wallet.slot.get().map(|it| it.id);
     let reconcile = move |state: &mut State| {

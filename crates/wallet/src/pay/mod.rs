@@ -18,4 +18,5 @@ mod pursuit;
 pub mod settlement;
 pub mod tabs;
 mod takeover;
+pub mod unfunded;
 pub mod withdraw;

@@ -26,7 +26,7 @@ use serde::de::DeserializeOwned;
 use super::answer::{Answer, Reply};
 use super::deliver::{IfRunning, Outcome, offer};
 use super::jobs::{self, Next};
-use super::{free, lanes, money, settlement};
+use super::{free, lanes, money, settlement, unfunded};
 use crate::clock::now;
 use crate::disk::leases::Lease;
 use crate::limits;
@@ -170,7 +170,7 @@ impl Wallet {
                 Action::AskForOffer if is_by_notes => {
                     return Box::pin(self.fulfil_from_purses(&run.order, fee)).await;
                 }
-                Action::AskForOffer => run.offered(self.offer_for(&payee).await?),
+                Action::AskForOffer => run.offered(self.offer_for(&run.order).await?),
                 Action::Prove(payout, proof) => {
                     proofs.next().ok_or(Error::NoVoucher("the lanes kept changing".into()))?;
                     match proof {
@@ -363,10 +363,11 @@ impl Wallet {
         }
     }
 
-    /// The largest new payout for `payee`. A reference that looks like another is refused only here, since an
+    /// The largest new payout for `order`. A reference that looks like another is refused only here, since an
     /// earlier release may have made a payout for it.
-    pub(crate) async fn offer_for(&self, payee: &Payee) -> Result<Money> {
-        if let Some(spelt) = payee.unmasked() {
+    pub(crate) async fn offer_for(&self, order: &Order) -> Result<Money> {
+        unfunded::check_leaves_it(self, order.amount).await?;
+        if let Some(spelt) = order.payee.unmasked() {
             return Err(Error::Input(format!(
                 "nothing was withdrawn, since the reference has characters that do not show as what they \
                  are: {spelt}. Type it in place of pasting it"

@@ -128,17 +128,18 @@ async fn a_restore_from_before_a_switch_gets_it_back_from_the_store_nodes_alone(
     testbed.until_healthy().await?;
 
     let status = testbed.operator.status().await;
-    assert_eq!((status.generation, status.epoch), (Some(1), Some(2)));
+    // The switch began epoch 2, and the restore the next (D10).
+    assert_eq!((status.generation, status.epoch), (Some(1), Some(3)));
     let (gateway, key) = (testbed.gateways().remove(0), (1, Statement::Spend));
-    let ticket = spender.deposit_everywhere(&testbed, 2, "1").await?;
+    let ticket = spender.deposit_everywhere(&testbed, 3, "1").await?;
     if scheme == Scheme::Notes {
         let keys = &Keys::fetch(&spender, &gateway, 1).await?;
-        let note = spender.enter(keys, ticket, [2; 3])?.served(BUILT_IN_PATH, &gateway).await?.next;
-        return spender.show(keys, &note, ticket, [2; 3])?.served(CHAT, &gateway).await.map(drop);
+        let note = spender.enter(keys, ticket, [3; 3])?.served(BUILT_IN_PATH, &gateway).await?.next;
+        return spender.show(keys, &note, ticket, [3; 3])?.served(CHAT, &gateway).await.map(drop);
     }
     spender.fetch_key(&gateway, key).await?;
     spender
-        .offer(key, &spender.witness(ticket, ticket, 2, 2), CHAT, 2)?
+        .offer(key, &spender.witness(ticket, ticket, 3, 3), CHAT, 3)?
         .served(&gateway)
         .await
         .map(drop)

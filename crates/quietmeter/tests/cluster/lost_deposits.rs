@@ -1,0 +1,84 @@
+//! Deposits that a wallet has spent from, and that a restore then forgets.
+
+use anyhow::Result;
+use quietmeter_lab::{CHAT, Testbed, chat};
+use quietmeter_ledger_client::{CodeState, PayoutSetting};
+use quietmeter_protocol::{DepositCode, Scheme};
+use quietmeter_wallet::{Error, Request, Setup, Wallet};
+
+use crate::common::{self, under_each_scheme};
+use crate::restore::{back_up, forget_later_heads, quick};
+
+const DOLLAR: u64 = 1_000_000_000;
+
+async fn fund(testbed: &Testbed, code: DepositCode, dollars: &str) -> Result<()> {
+    testbed.operator.deposit(code, dollars.parse()?).await?;
+    common::until_gateways_are_current(testbed).await
+}
+
+async fn pay(wallet: &Wallet) -> Result<(), Error> {
+    let mut answer = wallet.call(&Request::post(CHAT, chat("hello"))?).await?;
+    answer.bytes().await?;
+    answer.receipt().await.map(drop)
+}
+
+async fn withdraw(wallet: &Wallet, dollars: &str) -> Result<()> {
+    Ok(wallet.withdraw(Some(dollars.parse()?), &dollars.parse()?).await.map(drop)?)
+}
+
+/// Its balance and what is unfunded, to the nearest dollar.
+async fn dollars(wallet: &Wallet) -> Result<[u64; 2]> {
+    let shown = wallet.balance().await?;
+    Ok([shown.balance, shown.unfunded].map(|it| (it + DOLLAR / 2) / DOLLAR))
+}
+
+/// A repaired wallet that deposited $2 and then $20, and took out `withdrawn`. The $20 are lost, with this code.
+async fn after_a_loss(scheme: Scheme, withdrawn: &str) -> Result<(Testbed, Wallet, DepositCode)> {
+    let mut testbed = common::start(quick().with(scheme)).await;
+    testbed.operator.ledger.set_payouts(PayoutSetting::On { daily_limit: "100".parse()? }).await?;
+    let wallet = testbed.wallet("w", "2").await?;
+    let (file, code) = (back_up(&testbed)?, wallet.deposit_code().await?);
+    fund(&testbed, code, "20").await?;
+    withdraw(&wallet, withdrawn).await?;
+    forget_later_heads(&mut testbed, &file).await?;
+    assert!(matches!(wallet.balance().await, Err(Error::Fork(..))));
+    drop(wallet);
+    Wallet::repair(&testbed.scratch("w"), <_>::default()).await?;
+    let wallet = Wallet::open(&testbed.scratch("w"))?;
+    Ok((testbed, wallet, code))
+}
+
+under_each_scheme!(its_credit_is_unfunded_until_billing_repeats_it);
+async fn its_credit_is_unfunded_until_billing_repeats_it(scheme: Scheme) -> Result<()> {
+    let (testbed, wallet, code) = after_a_loss(scheme, "3").await?;
+    assert_eq!(dollars(&wallet).await?, [0, 19]);
+    assert!(matches!(pay(&wallet).await, Err(Error::InsufficientFunds(_))));
+
+    let (ledger, next) = (&testbed.operator.ledger, wallet.deposit_code().await?);
+    assert!(matches!(ledger.check_code(code).await?, CodeState::Unusable(_)));
+    assert!(matches!(ledger.check_code(next).await?, CodeState::Usable { .. }));
+    fund(&testbed, next, "5").await?;
+    pay(&wallet).await?;
+    assert_eq!(dollars(&wallet).await?, [5, 19], "what was spent is not taken from a new deposit");
+    assert!(withdraw(&wallet, "6").await.unwrap_err().to_string().contains("is unfunded"));
+    if scheme == Scheme::Notes {
+        assert!(matches!(wallet.allow("6".parse()?).await, Err(Error::Input(_))));
+        let setup = Setup::direct([&*testbed.gateways()[0]]);
+        let copy = Wallet::recover(&testbed.scratch("copy"), &wallet.words()?, setup).await?;
+        assert_eq!(dollars(&copy).await?, [4, 20]);
+    }
+    withdraw(&wallet, "1").await?;
+
+    fund(&testbed, code, "20").await?;
+    assert_eq!(dollars(&wallet).await?, [23, 0]);
+    withdraw(&wallet, "6").await
+}
+
+/// The ledger cannot tell a new payment from billing's repeat, and the code's one ticket is spent.
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn a_lost_code_that_is_paid_again_with_no_check_brings_the_new_amount() {
+    let (testbed, wallet, code) = after_a_loss(Scheme::Notes, "3").await.unwrap();
+    let owed = if fund(&testbed, code, "30").await.is_ok() { 29 } else { 0 };
+    assert_eq!(dollars(&wallet).await.unwrap()[0], owed, "known issue");
+}

@@ -1,0 +1,60 @@
+//! Credit that came from deposits which a restored ledger has lost.
+//!
+//! Once a deposit's own ticket is spent, any leaf of the wallet proves its money, and no lane says where its
+//! money came from. So this holds back an amount, and no lane. Upkeep goes on renewing all of them.
+
+use std::collections::BTreeMap;
+
+use quietmeter_credit::TicketId;
+use quietmeter_protocol::Money;
+use serde::{Deserialize, Serialize};
+
+use crate::deposits::Deposits;
+use crate::lanes::Totals;
+
+/// It is empty unless the ledger's tree may lack a deposit that the wallet has spent from.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Backing {
+    /// Such deposits, each with the amount that it brought.
+    doubted: Vec<(TicketId, Money)>,
+    /// What the wallet held when the last of them was doubted, and what had expired by then. Its owner has paid
+    /// for the lost deposits, so what was spent of them is never taken from a later one.
+    held_or_expired: u64,
+}
+
+impl Backing {
+    pub fn is_empty(&self) -> bool {
+        self.doubted.is_empty()
+    }
+
+    /// Has these deposits count only as far as the tree shows them. `totals` are with nothing held back.
+    pub fn doubt(&mut self, used: impl IntoIterator<Item = (TicketId, Money)>, totals: &Totals) {
+        for (ticket, amount) in used {
+            if self.doubted.iter().all(|it| it.0 != ticket) {
+                self.doubted.push((ticket, amount));
+                self.held_or_expired = totals.balance + totals.pending + totals.expired;
+            }
+        }
+    }
+
+    /// Forgets the deposits that the tree shows in full.
+    pub(super) fn fit_to(&mut self, leaves: &[(TicketId, Money)]) {
+        self.doubted.retain(|it| !leaves.iter().any(|leaf| leaf.0 == it.0 && leaf.1 >= it.1));
+        if self.doubted.is_empty() {
+            *self = Self::default();
+        }
+    }
+
+    /// The part of the balance in `totals` that must not be spent, in nano-dollars.
+    pub fn held_back(&self, deposits: &Deposits, totals: &Totals) -> u64 {
+        if self.is_empty() || deposits.head.is_none() {
+            return 0;
+        }
+        let leaves = BTreeMap::from_iter(deposits.leaves());
+        let lacking = self.doubted.iter().map(|(ticket, brought)| {
+            brought.nanos().saturating_sub(leaves.get(ticket).map_or(0, |it| it.nanos()))
+        });
+        let left = self.held_or_expired.saturating_sub(totals.expired);
+        lacking.sum::<u64>().min(left).min(totals.balance)
+    }
+}

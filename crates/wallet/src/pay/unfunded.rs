@@ -1,0 +1,89 @@
+//! Keeps calls, payouts and allowances off the credit of deposits that a restored ledger has lost.
+
+use quietmeter_credit::TicketId;
+use quietmeter_protocol::{Dollars, Money};
+use quietmeter_wallet_core::error::{Error, Result};
+use quietmeter_wallet_core::lanes::Totals;
+use quietmeter_wallet_core::stored::State;
+
+use super::money;
+use crate::clock::reading;
+use crate::home::Home;
+use crate::notes::device::{self, Device};
+use crate::wallet::Wallet;
+
+/// The nano-dollars that are held back from lanes which could be proved.
+pub(crate) fn held_back(home: &Home, state: &State) -> Result<u64> {
+    if state.backing.is_empty() {
+        return Ok(0);
+    }
+    Ok(state.backing.held_back(&state.deposits, &money::provable(home, state)?))
+}
+
+/// The rest of the money, if some is held back.
+pub(crate) async fn rest(wallet: &Wallet, state: &State) -> Result<Option<Totals>> {
+    if held_back(&wallet.home, state)? == 0 {
+        return Ok(None);
+    }
+    // A new deposit counts only once the purses have saved it.
+    if state.pays_by_notes() {
+        Box::pin(async { Device::up_to_date(wallet).await?.0.save().await }).await?;
+    }
+    money::totals(&wallet.home, &*wallet.home.state.snapshot().await?).map(Some)
+}
+
+/// Fails if `amount`, or with `None` all of the money, would take some of what is held back.
+pub(crate) async fn check_leaves_it(wallet: &Wallet, amount: Option<Money>) -> Result<()> {
+    let (home, state) = (&wallet.home, wallet.home.state.snapshot().await?);
+    match rest(wallet, &state).await? {
+        Some(Totals { balance, .. }) if amount.is_none_or(|it| it.nanos() > balance) => {
+            Err(Error::Input(format!(
+                "name an amount within the balance of {}. Another {} is unfunded, until the provider \
+                 enters a lost deposit again",
+                Dollars(balance.into()),
+                Dollars(held_back(home, &state)?.into())
+            )))
+        }
+        _ => Ok(()),
+    }
+}
+
+/// Call it before the tree is forgotten, since only that has the amounts of the lanes' deposits.
+pub(crate) fn doubt_all(home: &Home, state: &mut State) -> Result<()> {
+    let is_used = |it: TicketId| !state.is_of_notes(it.opened()) && !state.lanes.is_next(it);
+    let mut used = listed(home, state)?;
+    used.extend(state.deposits.leaves().into_iter().filter(|it| is_used(it.0)));
+    doubt(home, state, used)
+}
+
+/// For a copy that has just read the pages, and may never have seen the tree which had their deposits.
+pub(crate) async fn doubt_the_unseen(wallet: &Wallet) -> Result<()> {
+    let (home, state) = (wallet.home.clone(), wallet.home.state.snapshot().await?);
+    let (mut unseen, leaves) = (listed(&home, &state)?, state.deposits.leaves());
+    unseen.retain(|it| state.is_of_notes(it.0.opened()) && !leaves.contains(it));
+    if unseen.is_empty() || !state.deposits.is_shared() {
+        return Ok(());
+    }
+    // Another device may have made one since the last heads.
+    Box::pin(wallet.ledger.find_deposits()).await?;
+    let doubt = move |state: &mut State| match state.deposits.has_searched_all() {
+        true => doubt(&home, state, unseen).map(|()| state.reconcile(&reading())),
+        false => Ok(()),
+    };
+    wallet.home.state.change(doubt).await
+}
+
+fn doubt(home: &Home, state: &mut State, used: Vec<(TicketId, Money)>) -> Result<()> {
+    // An allowance's holder follows a leaf that is not its own.
+    if home.identity.holding.is_none() {
+        let totals = money::provable(home, state)?;
+        state.backing.doubt(used, &totals);
+    }
+    Ok(())
+}
+
+/// The deposits whose money is in notes.
+fn listed(home: &Home, state: &State) -> Result<Vec<(TicketId, Money)>> {
+    let slots = device::saved(home, state)?;
+    Ok(slots.iter().flat_map(|it| it.entered()).collect())
+}
