@@ -25,6 +25,7 @@ A false "arrived", as from a proxy in front of the relay, leaves a row as it was
 
 A killed process's kernel closes its connections, and a dead line closes nothing. A model's stream is stopped 30 s after such a close, and only if that lowers its charge. Any other call runs on, since a stop would only lose its answer.
 A tunnel or balancer that dies also closes, with the very same packets. If no way is back within 30 s its user gets the stream up to the stop, and pays for that much.
+No rule can serve both (`broken-line-stops-models-stream`). At 30 s the backend is either stopped, and the rest never exists, or runs on. Then the killed wallet pays for it, or else anyone can have a long stream made for the price of 30 s.
 
 HTTP/1.1 has no pings, and a relay at first reported 15 s without a sign as a close, so that idle connections would hold no gateway up. A model showed that this lost a Node.js program's answer
 at a gateway that was stopping. It now counts as silence.
@@ -50,7 +51,7 @@ Failing early and keeping the answer for the app's repeat was weighed and not bu
 ## What it costs
 
 - A ping to the wallet for each sealed reply, 96 bytes more in its head, and up to four small requests a second from each relay. Speed was not measured.
-- A gateway that stops stays for up to ten minutes if a caller is silent, or a relay has died with its reports or has no other gateway to give them to.
+- A gateway that stops must [leave its unreported rows to another](bugs/gateway-waits-for-reports.md). At first it waited for them.
 - An event stream at one price holds its reserve for up to ten minutes.
 - A wallet that calls directly through nginx looks up the refund of each reply that is no model's stream.
 - The links between gateways have version 2. A gateway of 0.4.0 writes no waybills, so it is sent no reports.

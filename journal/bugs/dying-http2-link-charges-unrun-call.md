@@ -14,4 +14,8 @@ The first fix also took a connection for dead once a new one was answered. A mod
 
 **Tests.** The script, and `busy-http2-worker-gives-stopped-job-away`.
 
-**Cost.** Such a call's refund ticket takes about a minute. A stopped job that blocks its server for longer than that costs only the base fee. A connection in HTTP/1.1 has no ping, so a call that is stopped on a dead one is charged as before.
+**Cost.** Such a call's refund ticket takes about a minute. A stopped job that blocks its server for longer than that costs only the base fee.
+
+**HTTP/1.1** has no ping, and was at first charged as before. The close that cancels the call now serves as one, since the server's kernel acknowledges it however busy the server is. With no acknowledgement in 20 s the call costs the base fee.
+So it does after a reset, but only if the request had not arrived, since some live servers answer a close with one. Keep-alive probes on every call were rejected: they would fail calls that now outlast an outage.
+A proxy in between still acknowledges for a dead server. A stop now waits for the acknowledgement, which Linux may delay by 40 ms. The test is `a_call_that_is_stopped_on_a_dead_connection_costs_the_base_fee_and_on_a_busy_one_its_price`.

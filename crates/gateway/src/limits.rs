@@ -97,6 +97,9 @@ pub const BACKLOG_SIGN_BYTES: usize = 8 << 10;
 /// It is then metered for so many more bytes at most, or until it has waited this long for them in all.
 pub const BACKLOG_BYTES: usize = 32 << 20;
 pub const BACKLOG_WAIT: Duration = Duration::from_millis(200);
+/// A backend's connection counts as dead if its close is not acknowledged in this time. That is looked for so often.
+pub const UNACKNOWLEDGED_TIME: Duration = Duration::from_secs(20);
+pub const ACKNOWLEDGEMENT_POLL: Duration = Duration::from_millis(10);
 /// How long a backend may take to end its reply after a stream's last event.
 pub const AFTER_LAST_EVENT_TIME: Duration = Duration::from_secs(1);
 /// For each pool's list of its models.

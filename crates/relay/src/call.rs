@@ -22,6 +22,7 @@ use crate::gateways::{Gateways, Wish};
 use crate::link::{INCREMENTAL, Link, Mark};
 use crate::refusal::{NO_STORE, Refusal};
 use crate::shares::{Address, Caller, Held, Holder, Memory, Resource, Turn};
+use crate::waybills::Consignment;
 use crate::{Relay, limits, strain};
 
 /// Each connection to a draining gateway may turn a call away once.
@@ -42,10 +43,20 @@ pub async fn carry(
     exchange: &mut impl Exchange,
 ) -> Result<(), Refusal> {
     // Boxed, so that an open stream does not carry the state of this phase.
-    let (head, stream) = Box::pin(deliver(gateways, caller, holder, wish, exchange)).await?;
+    let (head, mut stream) = Box::pin(deliver(gateways, caller, holder, wish, exchange)).await?;
     let waybill = head.text(waybill::HEADER).and_then(|it| Waybill::parse(it.as_bytes()));
-    let consignment = waybill.map(|it| waybills.consign(it));
-    match (pass_back(head, stream, holder, exchange).await, consignment) {
+    let (mut consignment, mut first) = (waybill.map(|it| waybills.consign(it)), None);
+    // A waybill may come long before its reply, and the caller hears of neither until then.
+    if consignment.is_some() {
+        let (mut piece, _getting_on) = (Vec::new(), getting_on(holder));
+        let reading = poll_fn(|cx| stream.poll_read(cx, &mut piece));
+        let Ok(is_last) = unless_hung_up(exchange, reading).await? else {
+            consignment.take().into_iter().for_each(Consignment::broke_off);
+            return Err(Refusal::LOST);
+        };
+        first = Some((piece, is_last));
+    }
+    match (pass_back(head, first, stream, holder, exchange).await, consignment) {
         (Ok(()), Some(consignment)) => exchange.confirm(consignment),
         (Err(Gone::Gateway), Some(consignment)) => consignment.broke_off(),
         (Err(Gone::Caller), _) | (_, None) => {}
@@ -233,6 +244,7 @@ impl Request {
 /// The gateway may send more only as the caller takes what has come (R7).
 async fn pass_back(
     head: Fields,
+    mut first: Option<(Vec<u8>, bool)>,
     mut stream: Stream,
     holder: &Holder,
     exchange: &mut impl Exchange,
@@ -247,10 +259,15 @@ async fn pass_back(
     exchange.splice(&mut stream);
     let mut paying = getting_on(holder);
     loop {
-        let mut piece = Vec::new();
-        let reading = poll_fn(|cx| stream.poll_read(cx, &mut piece));
-        let read = unless_hung_up(exchange, reading).await.map_err(|_| Gone::Caller)?;
-        let is_last = read.map_err(|_| Gone::Gateway)?;
+        let (piece, is_last) = match first.take() {
+            Some(first) => first,
+            None => {
+                let mut piece = Vec::new();
+                let reading = poll_fn(|cx| stream.poll_read(cx, &mut piece));
+                let read = unless_hung_up(exchange, reading).await.map_err(|_| Gone::Caller)?;
+                (piece, read.map_err(|_| Gone::Gateway)?)
+            }
+        };
         strain::count_work();
         let bytes = piece.capacity();
         let mut sending = pin!(exchange.send(piece, is_last));

@@ -9,7 +9,7 @@ use std::time::Instant;
 use futures_util::FutureExt;
 use futures_util::future::{OptionFuture, maybe_done};
 use quietmeter_meter::dialect::mcp;
-use quietmeter_meter::{Calls, Charge, HangUp, Kind, StreamMeter, UnlistedCalls, socket};
+use quietmeter_meter::{Calls, Charge, HangUp, Kind, StreamMeter, Tariff, UnlistedCalls, socket};
 use quietmeter_protocol::RefundTicket;
 use quietmeter_protocol::api::{
     ANSWER_HEADER, CAP_HEADER, CHARGE_HEADER, Code, ESTIMATED, LENGTH_HEADER, OPEN, TOKENS_HEADER,
@@ -190,13 +190,8 @@ impl<C: Caller> Forward<'_, C> {
         let (wanted, tagging) =
             (std::mem::take(&mut request.reply_headers), request.tagging.take());
         drop(request);
-        let written = sent.written.clone();
-        let answer = self.attend(sent.answer(has_body, &wanted), tariff.on_hang_up()).await;
-        match answer {
-            Err(Stop::HungUp) if written.went_unheard().await => {
-                drop(payment.settle(tariff.failed()))
-            }
-            Err(stop) => self.stopped(stop, payment).await,
+        match self.hear(sent, tariff, |sent| sent.answer(has_body, &wanted)).await {
+            Err(unsent) => self.give_up(unsent, payment).await,
             Ok(answer) if answer.head.status == 401 => {
                 drop(answer);
                 let refusal = Refusal::new(Code::BackendFailed, KEY_REFUSED);
@@ -211,6 +206,24 @@ impl<C: Caller> Forward<'_, C> {
             }
         }
         None
+    }
+
+    /// Has `read` take the reply. A call that is stopped on a dead connection costs no more than one that fails.
+    pub(super) async fn hear<T, F: Future<Output = Result<T, Fault>>>(
+        &mut self,
+        mut sent: Sent,
+        tariff: Tariff,
+        read: impl FnOnce(Sent) -> F,
+    ) -> Result<T, Unsent> {
+        let (written, on_hang_up) = (sent.written.clone(), tariff.on_hang_up());
+        let (is_dead, stop) = match self.attend(sent.stirs(), on_hang_up).await {
+            Err(stop) => (matches!(stop, Stop::HungUp) && sent.cancel().await, stop),
+            Ok(()) => match self.attend(read(sent), on_hang_up).await {
+                Ok(reply) => return Ok(reply),
+                Err(stop) => (matches!(stop, Stop::HungUp) && written.went_unheard().await, stop),
+            },
+        };
+        Err(if is_dead { Unsent::Left(tariff.failed()) } else { Unsent::Stopped(stop) })
     }
 
     /// Gets all of a request to one server. `has_written` says that the call has begun already.

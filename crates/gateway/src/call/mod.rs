@@ -137,6 +137,7 @@ pub async fn serve(context: &Context, request: Request, caller: &mut impl Caller
         drop(request);
         return Box::pin(built_in::answer(payment, price, &serde_json::json!({}), caller)).await;
     }
+    caller.send_waybill().await;
     let forward =
         Forward { gateway, kept, holder, row: caller.first_link(), caller, reads_on_until: None };
     forward.run(pool, request, expected, payment).await;

@@ -10,7 +10,7 @@ use crate::exchange::{Caller, JSON, Refusal};
 use crate::http::{BackendHead, Fault};
 use crate::limits;
 use crate::load::holder::Memory;
-use crate::upstream::{Name, Outgoing, Pool, Tags, Wanted};
+use crate::upstream::{Name, Outgoing, Pool, Sent, Tags, Wanted};
 
 /// Why a part has no answers.
 enum Miss {
@@ -144,16 +144,13 @@ impl<C: Caller> Forward<'_, C> {
         memory: &mut Memory,
     ) -> Result<(Name, BackendHead, Vec<u8>), Miss> {
         let sent = self.send(pool, request, payment, has_written).await.map_err(Miss::Unsent)?;
-        let (mut body, written) = (Vec::new(), sent.written.clone());
-        let read = async {
+        let mut body = Vec::new();
+        let into = &mut body;
+        let read = |sent: Sent| async move {
             let mut answer = sent.answer(true, &request.reply_headers).await?;
-            answer.collect(&mut body, usize::MAX, memory).await.map(|()| answer)
+            answer.collect(into, usize::MAX, memory).await.map(|()| answer)
         };
-        let answer = self.attend(read, payment.tariff.on_hang_up()).await;
-        if matches!(answer, Err(Stop::HungUp)) && written.went_unheard().await {
-            return Err(Miss::Unsent(Unsent::Left(payment.tariff.failed())));
-        }
-        let answer = answer.map_err(|stop| Miss::Unsent(Unsent::Stopped(stop)))?;
+        let answer = self.hear(sent, payment.tariff, read).await.map_err(Miss::Unsent)?;
         if answer.is_unreadable {
             let fault = Fault::Malformed("it has an unknown Content-Encoding");
             return Err(Miss::Unsent(Unsent::Stopped(Stop::Backend(fault))));

@@ -123,6 +123,11 @@ pub trait Caller: Send {
         false
     }
 
+    /// Follows [`Self::track`], where the head may take long. It lets a relay report a hang-up meanwhile.
+    fn send_waybill(&mut self) -> impl Future<Output = ()> + Send {
+        std::future::ready(())
+    }
+
     /// Resolves when no hang-up can be waiting unread. `is_behind` says that this thread has not
     /// caught up with its sockets for a while.
     fn hear_out(&mut self, is_behind: bool) -> impl Future<Output = ()> + Send;

@@ -164,8 +164,8 @@ impl Upload for Exchange<'_> {
         self.stream.is_read()
     }
 
-    fn is_reset(&self) -> bool {
-        self.stream.is_reset()
+    fn is_reset(&self) -> Option<bool> {
+        Some(self.stream.is_reset())
     }
 
     fn has_room_on_its_line(&self) -> bool {
@@ -209,7 +209,7 @@ impl Caller for Exchange<'_> {
     }
 
     fn has_closed(&mut self) -> bool {
-        self.is_reset()
+        self.stream.is_reset()
     }
 
     async fn hear_out(&mut self, is_behind: bool) {

@@ -53,9 +53,9 @@ trait Upload: Caller {
 
     fn is_read(&self) -> bool;
 
-    /// Whether this one request has been reset, on a connection that others share.
-    fn is_reset(&self) -> bool {
-        false
+    /// Whether this one request has been reset. `None` unless others share its connection.
+    fn is_reset(&self) -> Option<bool> {
+        None
     }
 
     /// Whether its connection, if that is shared, can carry another paid call.

@@ -78,6 +78,7 @@ async fn unseal<'a, C: Upload>(
         takes_body,
         waybills,
         leg: None,
+        has_outer_head: false,
     };
     match head {
         Ok(head) => Some((Request { head, body, memory, in_line }.into(), sealed)),
@@ -148,6 +149,7 @@ struct Sealed<'a, C> {
     /// If its relay has promised to say what becomes of the reply.
     waybills: Option<&'a Waybills>,
     leg: Option<Leg>,
+    has_outer_head: bool,
 }
 
 impl<C: Upload> Sealed<'_, C> {
@@ -160,6 +162,15 @@ impl<C: Upload> Sealed<'_, C> {
 
     fn writer(&mut self) -> &mut ReplyWriter {
         self.writer.as_mut().expect("a request has one reply")
+    }
+
+    fn begin_outer(&mut self) {
+        if !std::mem::replace(&mut self.has_outer_head, true) {
+            let waybill = self.waybills.map(|it| it.write(self.leg).to_string().into_bytes());
+            let waybill = waybill.map(|it| (waybill::HEADER.into(), it.into()));
+            let headers = &Vec::from_iter(OUTER_HEADERS.into_iter().chain(waybill));
+            self.outer.begin(ReplyHead { status: 200, headers, ticket: None }, Ending::Plain);
+        }
     }
 
     fn write_head(&mut self, head: ReplyHead) {
@@ -193,12 +204,20 @@ impl<C: Upload> Caller for Sealed<'_, C> {
 
     /// A connection's end may be the relay's own.
     fn has_closed(&mut self) -> bool {
-        self.outer.is_reset()
+        self.outer.is_reset() == Some(true)
     }
 
     fn track(&mut self, leg: Leg) -> bool {
         self.leg = Some(leg);
         self.waybills.is_some()
+    }
+
+    /// A balancer turns a relay's reset into a close, which says nothing. An error shows again at the next write.
+    async fn send_waybill(&mut self) {
+        if self.waybills.is_some() && self.leg.is_some() && self.outer.is_reset().is_none() {
+            self.begin_outer();
+            _ = Box::pin(self.outer.send(&[])).await;
+        }
     }
 
     fn hear_out(&mut self, is_behind: bool) -> impl Future<Output = ()> + Send {
@@ -235,10 +254,7 @@ impl<C: Upload> Caller for Sealed<'_, C> {
 
     fn begin(&mut self, head: ReplyHead<'_>, _: Ending) {
         self.write_head(head);
-        let waybill = self.waybills.map(|it| it.write(self.leg).to_string().into_bytes());
-        let waybill = waybill.map(|it| (waybill::HEADER.into(), it.into()));
-        let headers = &Vec::from_iter(OUTER_HEADERS.into_iter().chain(waybill));
-        self.outer.begin(ReplyHead { status: 200, headers, ticket: None }, Ending::Plain);
+        self.begin_outer();
     }
 
     async fn send(&mut self, piece: &[u8]) -> Result<(), Fault> {

@@ -293,6 +293,11 @@ impl Wire {
         !self.has_ended && socket::is_all_acknowledged(self.tcp()) == Some(false)
     }
 
+    /// How many there are, also after a reset, if the kernel will say.
+    pub fn unacknowledged(&self) -> Option<u32> {
+        quietmeter_dial::unacknowledged(self.tcp())
+    }
+
     /// Ends the connection without ending TLS, so that nothing which was cut short looks whole.
     pub fn break_off(&self) {
         _ = rustix::net::shutdown(self.tcp(), Shutdown::Write);

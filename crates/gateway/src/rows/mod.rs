@@ -219,10 +219,19 @@ impl Rows {
                     paying.insert(holder.paying()).won();
                     holder.settled();
                     caller.bear_stalls(STALL_TIME);
+                    tell_if(caller.track(leg), Word::Promised);
+                    caller.send_waybill().await;
                 }
                 self.resumes.increment(1);
                 part = tokio::select! {
-                    next = question.next() => next.ok_or_else(unreachable)?.0,
+                    next = question.next() => match next {
+                        // A refusal that arrived would be reported as the answer.
+                        None if is_paid => {
+                            caller.break_off();
+                            return Ok(());
+                        }
+                        next => next.ok_or_else(unreachable)?.0,
+                    },
                     () = caller.hung_up() => {
                         tell_if(caller.has_closed(), Word::Left);
                         return Ok(());
@@ -233,7 +242,6 @@ impl Rows {
         }
         match part {
             Part::Head(head) => {
-                tell_if(paying.is_some() && caller.track(leg), Word::Promised);
                 if pass_on(&mut question, head, resume.offset, caller).await.is_none() {
                     tell_if(caller.has_closed(), Word::Left);
                     caller.break_off();

@@ -10,12 +10,13 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::time::{Duration, Instant};
 
 use anyhow::ensure;
 use futures_util::future::join_all;
 use parking_lot::Mutex;
 use quietmeter_ledger_client::Peer;
-use quietmeter_protocol::{GatewayName, RESUME_TIME, Resume};
+use quietmeter_protocol::{GatewayName, RESUME_TIME, Resume, STALL_TIME};
 use quietmeter_transport::{Backoff, Credentials, Identity, Link, Protocol, Role, Sender};
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -91,6 +92,8 @@ pub struct Peers {
     pub own: Arc<Session>,
     /// Oldest first. Two gateways that dial each other at once have two.
     others: Arc<Mutex<Vec<Arc<Session>>>>,
+    /// Until when each gateway is expected back whose link has ended while it was serving.
+    expected: Arc<Mutex<HashMap<GatewayName, Instant>>>,
     is_draining: AtomicBool,
     pub isolation: Arc<Isolation>,
 }
@@ -156,8 +159,8 @@ impl Peers {
     ) -> Self {
         let whose = (&*credentials.identity().name, Some(rand::random()));
         let own = Session::new(whose, None, table, Arc::default());
-        let (others, is_draining, isolation) = Default::default();
-        Self { credentials, listed, own, others, is_draining, isolation }
+        let (others, expected, is_draining, isolation) = Default::default();
+        Self { credentials, listed, own, others, expected, is_draining, isolation }
     }
 
     /// One link to each process of that name.
@@ -200,9 +203,14 @@ impl Peers {
             .collect()
     }
 
-    /// Whether a caller could reach this gateway's rows through another.
+    /// Whether a caller could reach this gateway's rows through another, now or once a fault has passed.
     pub fn has_a_way_in(&self) -> bool {
-        self.others.lock().iter().any(|it| !it.is_draining.load(Relaxed))
+        let others = self.others.lock();
+        let is_expected = |(name, until): (&GatewayName, &Instant)| {
+            now() < *until && others.iter().all(|it| it.name != *name)
+        };
+        others.iter().any(|it| !it.is_draining.load(Relaxed))
+            || self.expected.lock().iter().any(is_expected)
     }
 
     pub fn is_draining(&self) -> bool {
@@ -311,7 +319,7 @@ impl Peers {
         if self.is_draining.load(SeqCst) {
             session.send(Message::Draining);
         }
-        let own = self.own.clone();
+        let (own, expected) = (self.own.clone(), self.expected.clone());
         let tell_of_estate =
             |to: &Arc<Session>| to.send_unless_old(Message::Bequest(Bequest::Heir));
         own.estate.is_heir().then(|| tell_of_estate(&session));
@@ -339,6 +347,14 @@ impl Peers {
                 {}
             };
             tokio::select! { () = reading => {}, () = writing => {} }
+            let patience = match sender.has_fallen_silent() {
+                _ if session.is_draining.load(Relaxed) => Duration::ZERO,
+                true => STALL_TIME,
+                // So ends each look for a namesake.
+                false if session.name == own.name => Duration::ZERO,
+                false => RESUME_TIME,
+            };
+            expected.lock().insert(session.name, now() + patience);
             others.lock().retain(|it| !Arc::ptr_eq(it, &session));
             if sender.has_fallen_silent() && others.lock().is_empty() {
                 isolation.suspect(now());

@@ -235,6 +235,10 @@ impl<C: Caller> Caller for Resumable<'_, C> {
         self.first.as_ref().map_or(has_left, |first| first.entry.close_if_lost())
     }
 
+    fn send_waybill(&mut self) -> impl Future<Output = ()> + Send {
+        self.caller.send_waybill()
+    }
+
     fn hear_out(&mut self, is_behind: bool) -> impl Future<Output = ()> + Send {
         self.caller.hear_out(is_behind)
     }

@@ -13,6 +13,7 @@ mod server;
 mod spelling;
 mod tagging;
 mod tags;
+mod unheard;
 mod unpack;
 mod unsent;
 mod websocket;

@@ -17,6 +17,7 @@ use quietmeter_testkit::{eventually, until};
 use quietmeter_transport::{Identity, Protocol, Role};
 use serde_json::json;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpListener;
 
 use crate::client::{CHAT, Call, Reply, connect_with_tls, send_raw};
 use crate::rig::{BACKEND_KEY, BASE_FEE, Node, Rig, soon};
@@ -307,6 +308,30 @@ async fn answers_that_no_relay_reports_hold_no_stop_up_and_outlive_one_gateway_a
         assert_eq!(resume.to(&second).await.refusal(), "409 in_progress");
         assert_eq!(stop.to(&late).await.ticket(), ticket);
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_draining_gateway_keeps_its_answers_while_its_only_link_is_broken() {
+    let (rig, owner) = Rig::start().await;
+    let (other, line) = (rig.gateway().await, TcpListener::bind("127.0.0.1:0").await.unwrap());
+    let address = line.local_addr().unwrap().to_string();
+    rig.gateways.send_replace(vec![Peer { name: name_of(&other), address }]);
+    let (call, mut turns) = Turns::of(&rig, &owner, Call::post("/echo", "kept"));
+    call.to(&owner).await;
+    let mut resume_while_linked = async || {
+        let carry = async {
+            loop {
+                let (mut near, _) = line.accept().await.unwrap();
+                _ = tokio::io::copy_bidirectional(&mut near, &mut send_raw(&other, "").await).await;
+            }
+        };
+        let has_come = async || turns.next(RESUME_PATH, 0).to(&other).await.body == "kept";
+        tokio::select! { () = carry => {}, () = until("it resumes", has_come) => {} }
+    };
+    resume_while_linked().await;
+    owner.shutdown.cancel();
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    resume_while_linked().await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -25,6 +25,25 @@ fn long_prompt() -> Value {
     "text ".repeat(20_000).into()
 }
 
+#[cfg(target_os = "linux")]
+#[tokio::test(flavor = "multi_thread")]
+async fn a_call_that_is_stopped_on_a_dead_connection_costs_the_base_fee_and_on_a_busy_one_its_price()
+ {
+    let stage @ Stage { rig, gateway, .. } = &Stage::start("").await;
+    for is_dead in [false, true] {
+        let call = rig.pay(Call::post("/echo", "job"));
+        let caller = send_raw(gateway, &call.bytes()).await;
+        let (backend, _) = stage.request().await;
+        if is_dead {
+            // `ret #0` drops every packet.
+            let silence = [socket2::SockFilter::new(0x06, 0, 0, 0)];
+            socket2::SockRef::from(&backend).attach_filter(&silence).unwrap();
+        }
+        drop(caller);
+        assert_eq!(rig.charge(&rig.refund(gateway, &call).await) <= BASE_FEE, is_dead);
+    }
+}
+
 impl Stage {
     /// Sends `first`, and has the caller leave once it has seen `seen`. Returns the backend's end.
     async fn leave(&self, call: &Call, first: &str, seen: &str) -> TcpStream {
