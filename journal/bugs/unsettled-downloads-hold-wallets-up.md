@@ -10,5 +10,9 @@ Models found these. [Settling after delivery](../settling-after-delivery.md) cau
 
 **Cost.** A gateway that dies after it has settled early leaves that download lost and charged.
 
-**Still open.** In `unread-download-hangs-next-call`, a download that is not read keeps its reserve from a wallet that has little else. Settling whenever a reader pauses would mend it, and was rejected:
-a paused film would be lost and charged at its gateway's death, which is the worse bug.
+**Unread downloads.** In `unread-download-hangs-next-call`, a download that was not read kept its reserve from a wallet that has little else. Settling whenever a reader pauses would mend it, and was rejected:
+a paused film would be lost and charged at its gateway's death, which is the worse bug. Instead, while a call has waited 2 s for money, the wallet takes up to 128 MiB more of each unread answer, so that it ends and is settled.
+That costs memory only in a wallet that is short, and does not help a longer download or another process's.
+
+**Still open.** `feed-holds-up-funded-calls`: a feed has no end to read up to. Settling it when the wallet asks would bring back [the charge for a feed that its gateway's death cuts](dead-gateway-keeps-charge-of-feed.md).
+The safe way is to reserve the exact price on a lane of that size. But a wallet cannot know beforehand that a reply will be a feed, so every call of a poor wallet would pay for a split, and its reserve would show that it is poor.

@@ -22,6 +22,9 @@ The tunnel took the upload at once, and had one queue for all its connections. T
 A connection is now kept while the look-up cannot reach anyone either, for as long as the upload could take at 2 kB/s. `an_upload_that_holds_up_every_other_request_keeps_its_answer` failed without that.
 The cost is that a large direct call on a line that is really dead fails up to two minutes later.
 
-**Still open.** `tunnelled-upload-sent-twice`: a tunnel that shares its line fairly lets the look-up pass, and below 50 kB/s the spend is offered again beside the first. It is charged once, but the copies slow each other down.
+**A fair tunnel.** `tunnelled-upload-sent-twice`: a tunnel that shares its line fairly lets the look-up pass, and below 50 kB/s the spend was offered again beside the first. It was charged once, but the copies slowed each other down.
 Treating every loopback address as a proxy would mend `ssh -L`, and make each large call to a frozen node on the same machine wait for 30 s or more. Asking the gateway whether the call is arriving would
 also say yes for a connection that has died in mid-upload, and hold that call for 120 s.
+
+So a loopback address gets a proxy's patience only while it answers on new connections, which a frozen node does not. The cost is up to 120 s for a large call whose gateway freezes behind a balancer on this machine.
+A tunnel on another machine is still not known as one.

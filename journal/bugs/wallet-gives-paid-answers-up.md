@@ -14,11 +14,20 @@ Scripts: `unreachable-gateway-loses-paid-answer`, `slow-line-loses-answers-that-
 Keeping the link was not enough on the slow line: tries for the dead gateway opened six connections a second, and their replies starved the answers. Such a call now asks only every 15 s.
 The rule also first needed the store's word that the call was paid, and one run of three still lost ten answers. Look-ups fail on such a line too, so an unknown fate now counts.
 
-**The slow line is mended only in part.** Its script sends 30 answers of 60 kB over 20 kB/s, and kills a gateway once all are settled. It then held four times, in 130 to 150 s.
-Four more runs beside a build had not ended after 245 s, with their wallets nearly idle. That was not traced. The script neither holds nor fails every time, so it is not among the tests.
+**That mended the slow line only in part.** With 30 answers of 60 kB over 20 kB/s, the script held four times, and hung four times beside a build. Counting the line's connections, and stalling it on purpose, showed three more causes.
+
+| Cause | Fix |
+|---|---|
+| Each call asked again every 2 s, on a new connection. After a stall of 15 s the line carried 250 connections in 10 s, and no answer arrived for over 80 s. At 5 kB/s that began with no stall | All calls share a window of questions, which only prompt replies widen. The same runs then had at most 32 connections, and made steady progress |
+| A call that has taken over 10 s waits on an `await`, which was dropped once its connection missed a ping. The only copy of the answer went with it: 16 of 30 were lost, with the window in place. A loaded machine makes calls that slow | It is watched like any other link |
+| A link was kept only within 10 s of a backlog, so a stall ended it if its gateway had been restarted. This was found by reading | A link that falls mute in a backlog is kept for the ten minutes |
+
+A fixed limit on open questions was weighed and not built: those that an outage swallows would hold it for 30 s after the line was back. Four plain runs on a loaded machine all held, so repeating the old script showed nothing.
+The script now has answers of 20 kB, the wait and the stall, and a limit in bytes in place of time. The window costs a crowd of calls a few round trips when their relay dies.
 
 A direct call to frozen gateways had also not ended after 750 s. By reading, its next offer began the ten minutes anew, which it no longer does.
 
 **Cost.** An answer that is really lost, with its gateway dead and still listed, takes ten minutes to fail.
 
-**Tests.** `an_inherited_answer_waits_as_long_and_so_does_a_paid_one_whose_gateway_no_other_reaches`, `a_paid_answer_in_line_at_its_relay_outlives_its_gateway` and `a_silent_offer_is_waited_for_only_once`.
+**Tests.** `an_inherited_answer_waits_as_long_and_so_does_a_paid_one_whose_gateway_no_other_reaches`, `a_paid_answer_in_line_at_its_relay_outlives_its_gateway`, `it_also_outlives_a_stall_of_that_line`,
+`a_silent_line_gets_few_questions_and_one_that_is_back_soon_gets_all` and `a_silent_offer_is_waited_for_only_once`.

@@ -70,6 +70,18 @@ pub const HURRIED_HEDGES: u32 = 5;
 pub const PING_HEDGES: u32 = 2;
 /// and is taken for frozen or cut off after so many more.
 pub const PONG_HEDGES: u32 = 3;
+/// So many questions about answers may always be open, and so many more follow each other with no reply.
+pub const LEAST_QUESTIONS: u32 = 2;
+pub const QUESTION_BURST: u32 = 8;
+/// Each prompt reply lets so many more go.
+pub const QUESTIONS_PER_REPLY: u32 = 3;
+/// How far an answer is read ahead while another call has waited so long for money.
+pub const FREEING_BYTES: u64 = 128 << 20;
+pub const FREEING_PIECES: usize = 1 << 17;
+pub const SHORTAGE_TIME: Duration = Duration::from_secs(2);
+/// How long an idle MCP stream, and a socket, keep their only relay from stopping. A response may take the second.
+pub const LISTENERS_GRACE: Duration = Duration::from_secs(5);
+pub const SOCKETS_GRACE: Duration = Duration::from_secs(120);
 /// Connections that are kept to one relay.
 pub const RELAY_CONNECTIONS: usize = 4;
 /// What a relay may send of one answer before the app has read any of it.

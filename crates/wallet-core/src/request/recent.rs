@@ -166,6 +166,12 @@ impl Listening {
         }
     }
 
+    /// Whether no result is due on it.
+    pub fn is_idle(&self) -> bool {
+        let memory = self.recent.memory.lock();
+        self.session.and_then(|it| memory.streams.get(&it)).is_none_or(|it| it.awaited.is_empty())
+    }
+
     /// Whether it holds up a stop, and has no result left to bring.
     pub fn is_over(&self) -> bool {
         let memory = self.recent.memory.lock();

@@ -286,6 +286,9 @@ impl Resumption {
     /// A link's connection has stopped answering pings, or has come back.
     pub fn set_mute(&mut self, turn: Turn, is_mute: bool, now: Millis) {
         self.doubt(turn, now);
+        if !is_mute && self.is_mute(turn) && self.is_in_line() {
+            self.crowded(now);
+        }
         let Some(health) = self.links.get_mut(&turn) else { return };
         self.is_line_slow |= *health == Health::Mute && !is_mute;
         *health = if is_mute { Health::Mute } else { Health::Open };
@@ -544,6 +547,7 @@ impl Resumption {
         // Tries for an owner that has gone would take the line from the answer itself.
         if (search.is_missed || self.is_out_of_reach)
             && self.is_in_line()
+            && self.is_crowded()
             && elapsed(self.tried_at, now) < limits::TOUCH_PERIOD
         {
             search.next_try = search.next_try.max(after(now, limits::RESUME_TICK));
@@ -739,10 +743,12 @@ impl Resumption {
     }
 
     /// Whether a relay may hold the only copy of a paid answer, behind others on a slow line (A8).
+    /// A line that stalls in mid-backlog shows nothing against that.
     fn is_in_line(&self) -> bool {
+        let was_crowded = |then| self.crowded_at.is_some_and(|at| elapsed(at, then) < RESUME_TIME);
         self.may_be_charged()
-            && (self.has(Health::Open) || self.has(Health::Mute))
-            && self.is_crowded()
+            && (self.has(Health::Open) && was_crowded(self.clock.own)
+                || self.has(Health::Mute) && was_crowded(self.moved_at))
     }
 
     /// On a slow line, look-ups may fail for as long as the answer takes.

@@ -462,6 +462,16 @@ fn a_paid_answer_in_line_at_its_relay_outlives_its_gateway() {
 }
 
 #[test]
+fn it_also_outlives_a_stall_of_that_line() {
+    for word in [Word::Missing, Word::Gone] {
+        let mut stalled = begun(Kind::Paid, 1);
+        stalled.crowded(0);
+        stalled.set_mute(1, true, 0);
+        assert_eq!(given_up(stalled, Some(word), Fate::Paid), Some(600), "{word:?}");
+    }
+}
+
+#[test]
 fn offers_go_on_once_a_try_has_reached_a_gateway() {
     let (last_offer, _) = outage(Some(Word::Nothing), 20_000);
     assert!((20_000..23_000).contains(&last_offer), "{last_offer}");

@@ -40,6 +40,8 @@ struct Table {
     forecast: Forecast,
     reported_at: Option<Millis>,
     takeover_at: Option<Millis>,
+    /// Each call that is short of money holds a clone.
+    shortage: Arc<()>,
 }
 
 /// What a call in the queue asks for, and since when.
@@ -154,6 +156,18 @@ impl Leases {
     pub fn expected(&self) -> Vec<Expected> {
         let table = self.table.lock();
         table.forecast.expected(&table.uses(), now())
+    }
+
+    /// Runs beside a call that waits for a lane.
+    pub async fn count_as_short(&self) -> std::convert::Infallible {
+        sleep(limits::SHORTAGE_TIME).await;
+        let _short = self.table.lock().shortage.clone();
+        std::future::pending().await
+    }
+
+    /// Whether some call has waited for a lane for longer than a split takes.
+    pub fn is_short(&self) -> bool {
+        Arc::strong_count(&self.table.lock().shortage) > 1
     }
 
     /// True for one caller now and then, so that a long queue is reported once.

@@ -25,18 +25,20 @@ use super::route::Route;
 use super::{Body, Piece, Pulse, describe};
 use crate::limits;
 use crate::platform::run::awaited;
-use crate::platform::{Instant, host};
+use crate::platform::{Instant, host, sleep};
 
 const IN_THE_QUERY: [(&str, &str); 3] =
     [(DETOUR_HEADER, "detour"), (URGENT_HEADER, "urgent"), (news::HEADER, "have")];
 
-/// A relay that has sent something so lately counts as connected.
+/// A reply shows that its relay takes new requests only if it began so soon. One that is stopping finishes old ones.
+const PROMPT_TIME: Duration = Duration::from_secs(2);
+/// A relay that has shown that so lately counts as connected.
 const LIVE_TIME: Duration = Duration::from_millis(250);
 
 /// What a browser opens to one host without HTTPS. A further request waits for one of them.
 const CONNECTIONS: usize = 6;
 
-/// When a relay last sent something. Its pool and each open exchange hold this.
+/// When a relay last showed it. Its pool and each open exchange hold this.
 type HeardAt = Arc<Mutex<Option<Instant>>>;
 
 pub(crate) struct Connector {
@@ -97,14 +99,24 @@ impl Pool {
         Arc::new(Self { connector, address, heard_at: HeardAt::default(), greeting: ().into() })
     }
 
+    /// Whether a browser would make another request wait.
+    fn is_full(&self) -> bool {
+        Arc::strong_count(&self.heard_at) > CONNECTIONS && host::queues_requests(&self.address.url)
+    }
+
+    /// Waits until it would not.
+    pub async fn room(&self) {
+        while self.is_full() {
+            sleep(limits::POLL).await;
+        }
+    }
+
     /// A `fetch` that fails does not say whether its request has left. So one with a body of some `bytes` follows a
     /// sign of life, as it would a handshake, or else an outage would leave each call in doubt.
     pub async fn connection(&self, bytes: usize) -> Result<Connection, Miss> {
         let is_silent = || self.heard_at.lock().is_none_or(|at| at.elapsed() > LIVE_TIME);
         // A greeting that waits for a connection would make a healthy relay look dead.
-        let would_wait = Arc::strong_count(&self.heard_at) > CONNECTIONS
-            && host::queues_requests(&self.address.url);
-        if bytes > 0 && is_silent() && !would_wait {
+        if bytes > 0 && is_silent() && !self.is_full() {
             let _turn = self.greeting.lock().await;
             if is_silent() {
                 self.greet().await?;
@@ -118,6 +130,7 @@ impl Pool {
         let request = Request::get(SEALING_KEYS_PATH).body(Bytes::new()).map_err(describe)?;
         let (mut head, body) = self.unchecked().await?.send(request).await?.into_parts();
         body.whole(&mut head, limits::REFUSAL_BYTES, limits::READ_TIME).await?;
+        *self.heard_at.lock() = Some(Instant::now());
         Ok(())
     }
 
@@ -139,6 +152,7 @@ impl Connection {
                 url += &format!("{}{name}={value}", if url.contains('?') { '&' } else { '?' });
             }
         }
+        let began = Instant::now();
         let exchange = host::send(request.method().as_str(), &url, request.body());
         let body = Incoming { exchange, pulse: self.pulse, heard_at: self.heard_at, reading: None };
         let read = |head| {
@@ -146,7 +160,10 @@ impl Connection {
             (head.get(0).as_f64().unwrap_or_default() as u16, head.get(1).as_string())
         };
         let (status, media_type) = awaited(host::reply_head(exchange), read).await?;
-        body.heard(1);
+        body.pulse.heard(1);
+        if began.elapsed() < PROMPT_TIME {
+            *body.heard_at.lock() = Some(Instant::now());
+        }
         let head = Response::builder().status(status);
         let head = head.header(CONTENT_TYPE, media_type.unwrap_or_default());
         head.body(Body::Incoming(body)).map_err(describe)
@@ -154,17 +171,12 @@ impl Connection {
 }
 
 impl Incoming {
-    fn heard(&self, bytes: usize) {
-        self.pulse.heard(bytes);
-        *self.heard_at.lock() = Some(Instant::now());
-    }
-
     pub async fn frame(&mut self) -> Piece {
         let read = |piece: JsValue| piece.dyn_ref().map(Uint8Array::to_vec);
         let begin = || -> Reading { Box::pin(awaited(host::reply_piece(self.exchange), read)) };
         let piece = self.reading.get_or_insert_with(begin).await;
         self.reading = None;
-        Ok(piece?.inspect(|piece| self.heard(piece.len())).map(|it| Frame::data(it.into())))
+        Ok(piece?.inspect(|piece| self.pulse.heard(piece.len())).map(|it| Frame::data(it.into())))
     }
 }
 

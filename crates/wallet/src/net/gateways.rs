@@ -44,6 +44,7 @@ pub(crate) struct Gateways {
     sealing: Option<Sealing>,
     /// When the list of relays was last asked for. It is held meanwhile.
     pub list_fetched: tokio::sync::Mutex<Option<Instant>>,
+    pub pacers: super::pacer::Pacers,
     options: Options,
 }
 
@@ -194,7 +195,7 @@ impl Gateways {
         });
         let way = Mutex::new((None, Arc::new(Way::new(route, None, options)?)));
         let (list_fetched, options) = (Default::default(), options.clone());
-        Ok(Self { files: None, way, sealing, list_fetched, options })
+        Ok(Self { files: None, way, sealing, list_fetched, pacers: Default::default(), options })
     }
 
     /// Takes the route of `identity` until a different one is stored in `files`.
@@ -256,6 +257,13 @@ impl Gateways {
             Some(_) => Some(self.key(to).await?),
             None => None,
         };
+        // In the browser's queue it would count as having left, and no other relay could show that it has not.
+        #[cfg(target_family = "wasm")]
+        if let Some(pool) = to.relay.as_ref().filter(|_| bytes > 0)
+            && self.last_way().urls.len() == 1
+        {
+            pool.room().await;
+        }
         let connection = self.open(to, bytes + limits::LEAST_SEALED_BYTES).await?;
         let line = Line { hop: to.clone(), pulse: connection.pulse() };
         Ok(Channel { gateways: self, line, connection, key })

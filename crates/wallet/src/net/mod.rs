@@ -8,6 +8,7 @@ pub mod gateways;
 pub mod introduce;
 mod known;
 pub mod near;
+mod pacer;
 mod pulse;
 pub mod relays;
 pub mod round;

@@ -26,7 +26,7 @@ use crate::net::Body;
 use crate::net::gateways::{Found, ticket_in};
 use crate::pay::bookmark::Bookmark;
 use crate::pay::money::{Decided, Held, Sent};
-use crate::pay::pursuit::Pursuit;
+use crate::pay::pursuit::{Grace, Pursuit};
 use crate::pay::settlement;
 use crate::platform::{Instant, sleep, timeout};
 use crate::wallet::Wallet;
@@ -188,6 +188,10 @@ impl Answer {
         self
     }
 
+    pub(crate) fn grace(&self) -> Grace {
+        self.pursuit.as_ref().map(Pursuit::grace).unwrap_or_default()
+    }
+
     /// For a `HEAD`, which is sent as a `GET`.
     pub(crate) fn without_body(self) -> Self {
         Self { start: Bytes::new(), rest: None, pursuit: None, ..self }
@@ -248,15 +252,17 @@ impl Answer {
 
     /// Ends a stream that only listens, in good order, once it is over.
     async fn next_piece_of(&mut self, listening: &Listening) -> Result<Option<Bytes>> {
+        let grace = self.grace();
         let is_over = async {
             while !listening.is_over() {
+                grace.set(listening.is_idle().then_some(limits::LISTENERS_GRACE));
                 sleep(LISTENING_PERIOD).await;
             }
         };
         tokio::select! {
             biased;
             () = is_over => (self.start, self.rest, self.pursuit) = (Bytes::new(), None, None),
-            piece = self.next_piece() => return piece,
+            piece = self.next_piece() => return (grace.set(None), piece).1,
         }
         Ok(None)
     }

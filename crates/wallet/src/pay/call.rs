@@ -218,6 +218,7 @@ impl<'a> Payer<'a> {
             biased;
             found = self.search() => found,
             never = release_tools(wallet) => match never {},
+            never = wallet.home.lane_leases.count_as_short() => match never {},
         }
     }
 

@@ -1,5 +1,6 @@
 //! Carries out what a [`Resumption`] decides, so that an answer outlives its connections.
 
+use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::future::pending;
 use std::sync::Arc;
@@ -56,7 +57,20 @@ struct Call {
     machine: watch::Sender<Resumption>,
     /// The hop of the newest offer, or that last led to the call's gateway.
     hop: Mutex<Option<Hop>>,
+    /// Since when each try has had its connection refused.
+    shut_out_at: Mutex<Option<Instant>>,
+    grace: Grace,
     _counted: TaskTrackerToken,
+}
+
+/// For how long a stream with no end of its own may keep a relay from stopping. At first that has no limit.
+#[derive(Clone, Default)]
+pub(crate) struct Grace(Arc<Mutex<Option<Duration>>>);
+
+impl Grace {
+    pub fn set(&self, limit: Option<Duration>) {
+        *self.0.lock() = limit;
+    }
 }
 
 impl Pursuit {
@@ -91,6 +105,8 @@ impl Pursuit {
             payment,
             machine: watch::Sender::new(machine),
             hop: Mutex::default(),
+            shut_out_at: Mutex::default(),
+            grace: Grace::default(),
             _counted: wallet.pursuits.token(),
         });
         Self { tries: Tries::new(&call).into(), call }
@@ -192,6 +208,10 @@ impl Pursuit {
         self.call.tell(|it, _| it.end())
     }
 
+    pub fn grace(&self) -> Grace {
+        self.call.grace.clone()
+    }
+
     /// The refund ticket has been saved.
     pub fn settled(&self) {
         self.call.tell(|it, _| it.paid())
@@ -207,7 +227,7 @@ impl Pursuit {
         };
         self.call.tell(|it, now| it.begun(asked, owner_in(&reply.head.headers), now));
         *self.call.hop.lock() = Some(line.hop.clone());
-        let (sender, pieces) = mpsc::channel(1);
+        let (sender, pieces) = mpsc::channel(limits::FREEING_PIECES);
         let tries = std::mem::replace(self.tries.get_mut(), Tries::new(&self.call));
         let work = self.call.clone().carry(Link::new(asked.turn, line, body), tries, sender);
         let work = quietmeter_confine::confined_task(work).map(drop);
@@ -276,6 +296,7 @@ impl Link {
                 frame = open.frame() => frame,
                 never = call.watch_pongs(line, *turn) => match never {},
                 never = call.watch_backlog(line) => match never {},
+                () = call.is_in_the_way(line, *turn) => Err(String::new()),
             };
             if let Ok(frame) = frame {
                 return frame;
@@ -313,12 +334,13 @@ impl Call {
 
     /// Passes the body on, each byte once, from whichever link has the answer.
     async fn carry(self: Arc<Self>, mut link: Link, mut tries: Tries, pieces: mpsc::Sender<Piece>) {
-        let mut room = None;
+        let (mut room, mut unread) = (None, VecDeque::new());
         let last = loop {
             let next = async {
                 while room.is_none() {
                     // The tries go on meanwhile, so that the gateway keeps what the app has yet to read.
-                    room = timeout(limits::RESUME_TICK, pieces.reserve()).await.ok();
+                    room =
+                        timeout(limits::RESUME_TICK, self.room_in(&pieces, &mut unread)).await.ok();
                     self.tell(Resumption::unread);
                 }
                 link.next(&self).await
@@ -343,8 +365,11 @@ impl Call {
             };
             data.advance(self.tell(|it, now| it.received(data.len(), now)));
             match room.take_if(|_| !data.is_empty()) {
-                Some(Ok(room)) => room.send(Ok(Some(Frame::data(data)))),
-                Some(Err(_)) => return,
+                Some(Some(room)) => {
+                    unread.push_back(unread.back().unwrap_or(&0) + data.len() as u64);
+                    room.send(Ok(Some(Frame::data(data))))
+                }
+                Some(None) => return,
                 None => {}
             }
         };
@@ -354,6 +379,36 @@ impl Call {
         let _link = last.is_ok().then_some(link);
         if pieces.send(last).await.is_ok() && has_trailers {
             let _ = pieces.send(Ok(None)).await;
+        }
+    }
+
+    /// Waits until the last piece has been read. A call is settled only once its answer has left its gateway, so
+    /// that is taken unread while another call waits for money. `ends` has the offset after each piece that was sent.
+    async fn room_in<'a>(
+        &self,
+        pieces: &'a mpsc::Sender<Piece>,
+        ends: &mut VecDeque<u64>,
+    ) -> Option<mpsc::Permit<'a, Piece>> {
+        let waiting = pieces.max_capacity() - pieces.capacity();
+        ends.drain(..ends.len().saturating_sub(waiting));
+        let bytes = ends.back().zip(ends.front()).map_or(0, |(last, first)| last - first);
+        let frees_money = self.kind == Kind::Paid && self.wallet.home.lane_leases.is_short();
+        if !frees_money || bytes >= limits::FREEING_BYTES {
+            drop(pieces.reserve_many(pieces.max_capacity()).await.ok()?);
+        }
+        pieces.reserve().await.ok()
+    }
+
+    /// Ends once a link should make way for a relay that is stopping, and is the only one. That waits for every
+    /// open stream, and meanwhile takes no call. The answer resumes if a relay is back in time.
+    async fn is_in_the_way(&self, line: &Line, turn: Turn) {
+        loop {
+            let (grace, shut_out_at) = (*self.grace.0.lock(), *self.shut_out_at.lock());
+            let is_over = grace.zip(shut_out_at).is_some_and(|(it, at)| at.elapsed() >= it);
+            if is_over && line.hop.relay.is_some() && !self.machine.borrow().is_mute(turn) {
+                return;
+            }
+            sleep(limits::RESUME_TICK).await;
         }
     }
 
@@ -395,6 +450,13 @@ impl Call {
         let patience = if attempt.ask == Ask::Await { Duration::MAX } else { RESUME_TIME };
         let ask = async {
             let hop = &self.hop_for(attempt)?;
+            // A try that has waited longer has been overtaken. Chance keeps any call from being first each time.
+            let longest = limits::RESUME_PACE.mul_f64(rand::random_range(0.5..1.0));
+            let turn = self.wallet.home.gateways.pacers.of(hop).turn(hop.hedge);
+            let _paced = match attempt.ask {
+                Ask::Resume => Some(timeout(longest, turn).await.ok()?),
+                Ask::Await | Ask::Stop => None,
+            };
             let is_busy = || {
                 sleep(limits::RESUME_TICK).map(|()| hop.connector.downloads.is_busy(&hop.address))
             };
@@ -414,7 +476,11 @@ impl Call {
         hop: &Hop,
         Try { ask, resume, number, .. }: Try,
     ) -> Option<Result<Got, Word>> {
+        let began = Instant::now();
         let channel = self.wallet.home.gateways.connect(hop, 0).await;
+        let is_refused = channel.is_err() && began.elapsed() < hop.connect_time();
+        let since = self.shut_out_at.lock().unwrap_or(began);
+        *self.shut_out_at.lock() = is_refused.then_some(since);
         let channel = channel.inspect_err(|_| hop.failed()).ok()?;
         let path = match ask {
             Ask::Resume => RESUME_PATH,
@@ -433,20 +499,25 @@ impl Call {
         // The call may have gone round its sector's gateway, or the way there may be what has failed.
         let sector = if number % 3 == 0 { self.sector } else { any_sector() };
         let (pulse, request) = (channel.line.pulse.clone(), request.body(Bytes::new()).ok()?);
-        let is_mute = async {
+        let line = channel.line.clone();
+        let watch = async {
+            // It is a link, on which the only copy of the answer may be waiting its turn.
+            if ask == Ask::Await {
+                tokio::select! {
+                    never = self.watch_pongs(&line, resume.turn) => match never {},
+                    never = self.watch_backlog(&line) => match never {},
+                }
+            }
             pulse.lost(hop.hedge).await;
             hop.failed();
-            // A later try overtakes any other.
-            if ask != Ask::Await {
-                pending().await
-            }
+            pending::<Infallible>().await
         };
         let moves = || pulse.moves_within(limits::RESUME_TICK);
         let mut reply = tokio::select! {
             biased;
             reply = channel.send(request, Some(sector)) => reply.ok()?,
             never = self.watch_queue(resume.turn, limits::TOUCH_PERIOD, moves) => match never {},
-            () = is_mute => return None,
+            never = watch => match never {},
         };
         let owner = owner_in(reply.headers());
         // A 503 names a gateway that this hop does not lead to.
@@ -476,6 +547,8 @@ impl Call {
     async fn look_up(self: Arc<Self>) -> Option<Got> {
         let ((sent, _), suspect) = (self.payment.as_ref()?, self.hop.lock().clone());
         let (gateways, epoch) = (&self.wallet.home.gateways, sent.claim.epoch);
+        let hedge = suspect.as_ref().map_or(limits::HEDGE, |it| it.hedge);
+        let _paced = gateways.pacers.look_ups.clone().turn(hedge).await;
         let found = gateways.look_up_besides(suspect.as_ref(), sent.sought(), (epoch, epoch));
         let found = found.await.ok();
         self.tell(|it, now| {
@@ -501,10 +574,23 @@ impl Call {
             let is_proxied = hop.connector.has_a_proxy_for(&hop.address);
             let hidden = if is_proxied { hidden_time(bytes) } else { Duration::ZERO };
             let allowance = upload_time(bytes, limits::SLOW_UPLOAD).max(hidden);
+            let began = Instant::now();
+            let has_arrived = async {
+                pulse.has_uploaded(silence).await;
+                // So may a tunnel on this machine. A frozen node there looks the same, but answers nothing else.
+                while hop.address.is_on_this_machine()
+                    && began.elapsed() < hidden_time(bytes)
+                    && timeout(silence / 2, Box::pin(gateways.is_reached(hop)))
+                        .await
+                        .unwrap_or(false)
+                {
+                    sleep(silence).await;
+                }
+            };
             timeout(allowance, self.until_relay_is_down(line)).await.is_ok()
                 || tokio::select! {
                     () = pulse.lost(hop.hedge) => true,
-                    _ = timeout(limits::ARRIVAL_TIME, pulse.has_uploaded(silence)) => false,
+                    _ = timeout(limits::ARRIVAL_TIME, has_arrived) => false,
                 }
         };
         let is_mute = tokio::select! {
