@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use quietmeter_protocol::Home;
 
-use super::founder::{has_majority, regions, serving_in, up_in};
+use super::founder::{has_majority, lacks_room, regions, serving_in, up_in};
 use crate::attention::list;
 use crate::limits::HOME_REGIONS;
 use crate::{Concern, Duty, Liveness, NodeId, Patience, Severity, ShardMap};
@@ -73,6 +73,9 @@ pub fn home_concerns(map: &ShardMap, liveness: &Liveness, has_notes: bool) -> Ve
                 let nodes = list(map, unfit.clone());
                 let problem = format!("{region} gets no home while {nodes} may run an old release");
                 add(Severity::Note, problem, "upgrade or drain those nodes");
+            } else if lacks_room(map, region) {
+                let problem = format!("{region} gets no home while its disks are full");
+                add(Severity::Note, problem, "give its store nodes more disk");
             } else if let Some(wait) = Patience::default().after_setbacks(map, region) {
                 let advice = format!(
                     "it gets a new one after {} healthy minutes, or by `quietmeter home found {region}`",

@@ -8,7 +8,7 @@ use crate::limits::{
     HOME_CLOSES_AFTER, HOME_DOUBLINGS, HOME_OUTGROWN, HOME_REGIONS, HOME_RETIRES_AFTER,
     HOME_RETURNS_AFTER,
 };
-use crate::{Command, Duty, Liveness, Seat, Shard, ShardId, ShardMap};
+use crate::{Command, Duty, Liveness, NodeId, Seat, Shard, ShardId, ShardMap, majority};
 
 /// How long the ledger waits before it acts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -67,7 +67,15 @@ impl Founder {
             self.outage = Some(now);
         }
         let shards = map.homes().flat_map(|(_, site)| site.shards());
-        let shut = shards.filter(|(_, shard)| !has_majority(shard, liveness));
+        let has_room = |shard: &Shard| {
+            has_majority_of(shard, |node| liveness.is_up(node) && !is_full(map, node))
+        };
+        // Likewise, full disks count only while most spread shards have room.
+        let roomy = map.shards().filter(|(_, shard)| has_room(shard)).count();
+        let shut = shards.filter(|(_, shard)| match roomy * 2 < map.shard_count() as usize {
+            true => !has_majority(shard, liveness),
+            false => !has_room(shard),
+        });
         self.shut = shut.map(|(id, _)| (id, *self.shut.get(&id).unwrap_or(&now))).collect();
         let over =
             map.homes().filter(|(_, it)| !are_wanted || self.is_over(map, liveness, it, now));
@@ -121,12 +129,16 @@ impl Founder {
     }
 }
 
-/// A shard that has yet to open needs only its nodes, since the planner replaces any that are down.
 pub(super) fn has_majority(shard: &Shard, liveness: &Liveness) -> bool {
+    has_majority_of(shard, |node| liveness.is_up(node))
+}
+
+/// A shard that has yet to open needs only its nodes, since the planner replaces any that are down.
+fn has_majority_of(shard: &Shard, serves: impl Fn(NodeId) -> bool) -> bool {
     if !shard.open {
-        return shard.nodes().all(|node| liveness.is_up(node));
+        return shard.nodes().all(serves);
     }
-    let is_voter = |seat: &Seat| seat.votes() && liveness.is_up(seat.member.node);
+    let is_voter = |seat: &Seat| seat.votes() && serves(seat.member.node);
     let voters = || (0..shard.seats.len()).filter(|at| is_voter(&shard.seats[*at]));
     let misses = |one: usize, other: usize| shard.seats[one].misses >> other & 1 == 1;
     // The ledger may hear a node that serves nobody. Such a node is missed, and reports nothing itself.
@@ -140,7 +152,19 @@ pub(super) fn has_majority(shard: &Shard, liveness: &Liveness) -> bool {
 fn needs_home(map: &ShardMap, liveness: &Liveness, region: &str) -> bool {
     let due = shards_for(map.hosts(region).len(), map.replicas());
     up_in(map, liveness, region) >= map.replicas()
+        && !lacks_room(map, region)
         && map.homes_in(region).all(|site| site.shards.len() * HOME_OUTGROWN <= due)
+}
+
+/// Such a node refuses new claims, or is about to.
+fn is_full(map: &ShardMap, node: NodeId) -> bool {
+    map.room(node).is_some_and(|room| room.free == 0)
+}
+
+/// Whether a new home could have a shard whose majority is full.
+pub(super) fn lacks_room(map: &ShardMap, region: &str) -> bool {
+    let full = map.hosts(region).into_iter().filter(|node| is_full(map, *node));
+    full.count() >= majority(map.replicas())
 }
 
 pub(super) fn up_in(map: &ShardMap, liveness: &Liveness, region: &str) -> usize {

@@ -286,3 +286,22 @@ fn a_home_opens_beside_nodes_that_have_long_been_dead() {
     cluster.run(40);
     assert_eq!(cluster.open(), ["r0", "r1", "r2"]);
 }
+
+#[test]
+fn a_home_on_full_disks_closes_unless_all_are_full_and_returns_once_they_have_room() {
+    let mut cluster = Cluster::of(9, 3);
+    let mut open_after = |seconds, full: &[u32]| {
+        for node in 0..9 {
+            let free = if full.contains(&node) { 0 } else { 1 << 40 };
+            let room = quietmeter_shardmap::Room { used: 1 << 20, free };
+            cluster.apply(Command::Measured { node: NodeId(node), room });
+        }
+        cluster.run(seconds);
+        cluster.open().len()
+    };
+    assert_eq!(open_after(60, &[0]), 3);
+    assert_eq!(open_after(60, &Vec::from_iter(0..9)), 3);
+    assert_eq!(open_after(11, &[0, 3]), 2);
+    assert!((0..700).all(|_| open_after(1, &[0, 3]) == 2));
+    assert_eq!(open_after(601, &[]), 3);
+}
