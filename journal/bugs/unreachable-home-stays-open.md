@@ -12,4 +12,4 @@ Script: `unreachable-home-stays-open`. Found by a model that tested partitions.
 
 **Cost.** A new request in the ledger's format 5, which older nodes are not sent.
 
-**Left.** A home whose nodes answer but refuse, as with full disks, stays open.
+It left [a home on full disks](full-home-stays-open.md) open, and let [one machine speak for its bundle](one-machine-closes-everyones-home.md).

@@ -83,8 +83,8 @@ pub enum Request {
     Presences,
     /// As `WatchMap`, with the number of the caller's list of homes.
     WatchHomes(Option<u64>),
-    /// From a gateway that reaches most spread shards, but not these homes (H7).
-    Unreached(BTreeSet<Home>),
+    /// From a gateway's process that reaches most spread shards, but not these homes (H7).
+    Unreached(u64, BTreeSet<Home>),
 }
 
 impl Request {
@@ -96,7 +96,7 @@ impl Request {
             Self::Present(..) | Self::Presences | Self::WatchHomes(_) => 4,
             Self::Payouts(PayoutQuestion::Return(..) | PayoutQuestion::ToldBefore(_)) => 4,
             Self::Payouts(PayoutQuestion::ReturnOf(..) | PayoutQuestion::Confirm(_)) => 5,
-            Self::Unreached(_) => 5,
+            Self::Unreached(..) => 5,
             _ => OLDEST_SPOKEN,
         }
     }

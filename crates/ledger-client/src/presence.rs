@@ -2,6 +2,7 @@
 //! and one address in the topology.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::LazyLock;
 
 use futures_util::future::join_all;
 use quietmeter_protocol::{Generation, Home};
@@ -13,6 +14,9 @@ use crate::LedgerClient;
 use crate::client::attempt;
 use crate::limits::{ATTEMPT, PRESENCE_EVERY};
 use crate::message::{Request, Success};
+
+/// Tells this process from others of its name.
+static PROCESS: LazyLock<u64> = LazyLock::new(rand::random);
 
 /// What one process says of itself.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,9 +33,8 @@ pub type Presences = BTreeMap<(String, u64), Presence>;
 impl LedgerClient {
     /// Tells every ledger node of this process, for as long as `presence` has a sender. Gateways only.
     pub async fn be_present(self, mut presence: watch::Receiver<Presence>) {
-        let process = rand::random();
         loop {
-            let request = Request::Present(process, *presence.borrow_and_update());
+            let request = Request::Present(*PROCESS, *presence.borrow_and_update());
             let nodes = self.members.connections();
             join_all(nodes.iter().map(|node| attempt(node, &request, ATTEMPT))).await;
             if let Ok(Err(_)) = timeout(PRESENCE_EVERY, presence.changed()).await {
@@ -44,7 +47,8 @@ impl LedgerClient {
     pub async fn report_homes(self, unreached: impl Fn() -> Option<BTreeSet<Home>>) {
         while let Some(homes) = unreached() {
             if !homes.is_empty() {
-                let (request, nodes) = (Request::Unreached(homes), self.members.connections());
+                let (request, nodes) =
+                    (Request::Unreached(*PROCESS, homes), self.members.connections());
                 join_all(nodes.iter().map(|node| attempt(node, &request, PRESENCE_EVERY))).await;
             }
             sleep(PRESENCE_EVERY).await;

@@ -32,7 +32,7 @@ use crate::raft::rejoin;
 fn is_allowed(role: Role, request: &Request) -> bool {
     match request {
         _ if role == Role::Observer => only_reads(request),
-        Request::Present(..) | Request::Unreached(_) => role == Role::Gateway,
+        Request::Present(..) | Request::Unreached(..) => role == Role::Gateway,
         Request::Phase | Request::WatchHeads(_) | Request::Tile(_) | Request::Members => true,
         Request::SealingKeys(_) | Request::ReturnSealingKeys(_) => role == Role::Gateway,
         Request::WatchNotices(_) | Request::WatchHomes(_) => true,
@@ -126,8 +126,13 @@ pub async fn answer(
             node.attendance.note(&caller.name, process, said);
             Ok(Success::Done)
         }
-        Request::Unreached(homes) => {
-            node.attendance.complaints.note(&caller.name, homes, std::time::Instant::now());
+        Request::Unreached(process, homes) => {
+            node.attendance.complaints.note(
+                &caller.name,
+                process,
+                homes,
+                std::time::Instant::now(),
+            );
             Ok(Success::Done)
         }
         Request::Presences => Ok(Success::Presences(node.attendance.list())),

@@ -1,6 +1,6 @@
 //! The processes of gateways that have called this ledger node lately. Nothing here is stored.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Instant;
 
 use parking_lot::Mutex;
@@ -37,8 +37,7 @@ impl Attendance {
 
     /// H7: the homes that most gateways cannot reach.
     pub fn unreached_homes(&self) -> Vec<Home> {
-        let names = BTreeSet::from_iter(self.list().into_keys().map(|(name, _)| name));
-        self.complaints.upheld_by(names.len() / 2 + 1, Instant::now())
+        self.complaints.upheld(&self.list(), Instant::now())
     }
 
     /// One that has not called since another of its name began is taken to have restarted as that.
