@@ -19,4 +19,16 @@ The wallet names home 0. It asks only what was charged, and learns from a cancel
 
 **Cost.** A look-up with no header that finds nothing asks each home too, and is refused as `shard_unavailable` while one is silent. That includes the look-ups of 0.4.0's wallets.
 
-**Left.** Such a look-up still says `not_spent` of a free run whose gateway died before its second claim left, or whose home has closed. For the second, no record exists anywhere.
+## Without the header
+
+Two more gaps were found by reading, and closed.
+
+- Such a look-up skipped a home that had only just closed, while a second claim could still be on its way. It is now refused for those 5 s, as one that names the home is.
+- A second claim to a near replica waited up to 40 ms for company. If the gateway died meanwhile, only one replica had it, and a look-up could miss it until the sweep.
+  It now leaves at once, which costs some batching (`the_second_claim_of_a_call_that_has_started_waits_for_no_company`).
+
+**What cannot be fixed** is a free run whose second claim never arrived (`unnamed-look-up-denies-free-run`). Take two histories: in one the call ran and its region burnt, and in the other the request was lost on its way there.
+Every surviving machine is the same in both, and the look-up does not even say which home the ticket has. So both get one answer, as does every unspent ticket of those epochs.
+
+That answer must be `not_spent`. The manual of 0.4.0 defines it as "not charged", and its wallets cancel or recover a ticket after no other answer, so anything else would freeze their money.
+The same holds where a living home knows of the run: only the message can say so. A client that wants to know names the home, and gets `ticket_barred`.

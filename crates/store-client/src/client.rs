@@ -256,9 +256,11 @@ impl StoreClient {
         self.silent_homes.clone()
     }
 
-    /// Those that a ticket can be spent at.
-    pub fn open_homes(&self) -> Vec<Home> {
-        self.maps.borrow().homes().filter(|(_, site)| site.is_open()).map(|it| it.0).collect()
+    /// Those at which a call can have started whose second claim is still on its way (H7).
+    pub fn live_homes(&self) -> Vec<Home> {
+        let mut homes = Vec::from_iter(self.silent_homes.borrow().closing.iter().copied());
+        homes.extend(self.maps.borrow().homes().filter(|(_, site)| site.is_open()).map(|it| it.0));
+        homes
     }
 
     /// Whether the call is sure not to have been refunded, as it is while a pause or a cut outlasts its

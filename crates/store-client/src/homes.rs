@@ -11,7 +11,7 @@ pub struct SilentHomes {
     /// Home shards to which most links are down.
     shards: BTreeSet<ShardId>,
     /// Closed, but not yet heeded.
-    closing: BTreeSet<Home>,
+    pub(crate) closing: BTreeSet<Home>,
     /// Most spread shards are out of reach too, so the fault is no home's.
     is_cut_off: bool,
 }

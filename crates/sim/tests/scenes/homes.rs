@@ -268,3 +268,22 @@ fn both_claims_get_their_time_however_long_a_round_trip_seems() {
         assert!(matches!(told, Some(Outcome::Won(_))));
     }
 }
+
+#[test]
+fn the_second_claim_of_a_call_that_has_started_waits_for_no_company() {
+    let mut gateway = Gateway { is_cut_off: true, ..Gateway::new() };
+    for node in 0..9 {
+        gateway.coordinator.on_link(0, NodeId(node), Some(Tick::from(node % 3) * 100));
+    }
+    gateway.call();
+    let Request::Ask { tag, .. } = gateway.sent[0] else { panic!("it asked nobody") };
+    for node in (0..9).map(NodeId) {
+        let grant = Reply { tag, view: gateway.map.version(), answer: ReplicaAnswer::Yes };
+        gateway.coordinator.on_reply(0, node, grant);
+    }
+    let waits = gateway.coordinator.effects().filter_map(|effect| match effect {
+        Effect::Send { within, .. } => Some(within),
+        Effect::Done { .. } => None,
+    });
+    assert_eq!(Vec::from_iter(waits), [0, 0]);
+}

@@ -1,7 +1,7 @@
 //! S27: no record keeps its charge, and every audit has each charge once.
 
 use quietmeter_protocol::Money;
-use quietmeter_shardmap::NodeId;
+use quietmeter_shardmap::{Command, NodeId};
 use quietmeter_store_core::limits::{PORTION_SUBTOTALS, SETTLE_DEADLINE, TILL_CLOSING_INTERVAL};
 use quietmeter_store_core::{
     Coordinator, Effect, Line, Outcome, Request, Settlement, Slot, Terms, Till, subtotals_of,
@@ -171,4 +171,34 @@ fn beside_a_node_that_may_not_know_tills_the_record_keeps_its_charge() {
     }
     assert_eq!(stage.pay(&mut gateway, 1, 5, money(CHARGE)).charge, money(CHARGE));
     assert_eq!((stage.audit(&ALL), stage.subtotals(X)), ((1, CHARGE), 0));
+}
+
+#[test]
+fn a_reopened_shard_keeps_no_later_charge_singly_and_counts_no_forgotten_one() {
+    for hears_the_ledger in [true, false] {
+        let mut stage = Stage::new(3, 0);
+        let mut gateway = stage.coordinator();
+        gateway.claim(stage.now, 0, slot(1), proof(1));
+        let Outcome::Won(permit) = stage.serve(&mut gateway, &[X, Y]) else {
+            panic!("it is fresh")
+        };
+        gateway.settle(stage.now, 0, permit, money(CHARGE), 0);
+        assert!(matches!(stage.serve(&mut gateway, &[X, Y]), Outcome::Settled(_)));
+        gateway.effects();
+        let [x, y] = [X, Y].map(|pid| stage.wipe(pid));
+        stage.processes.swap(X, x);
+        stage.processes.swap(Y, y);
+        gateway.on_map(stage.map.clone().into());
+        let (view, lost) =
+            (stage.map.shard(SHARD).unwrap().view_number, vec![NodeId(0), NodeId(1)]);
+        stage.map.apply(&Command::Reopen { shard: SHARD, view, lost }).unwrap();
+        stage.talk(&ALL, 3_000);
+        if hears_the_ledger {
+            gateway.on_map(stage.map.clone().into());
+        }
+        (1..=9).for_each(|number| _ = stage.pay(&mut gateway, number, 5, money(CHARGE)));
+        assert_eq!((stage.audit(&ALL), stage.subtotals(Z)), ((9, 9 * CHARGE), 1));
+        stage.stop_gateway(gateway);
+        assert_eq!(stage.audit(&ALL), (9, 9 * CHARGE));
+    }
 }

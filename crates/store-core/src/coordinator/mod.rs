@@ -132,6 +132,7 @@ impl Coordinator {
 
     pub fn on_map(&mut self, map: Arc<ShardMap>) {
         if map.version() > self.wire.map.version() {
+            self.wire.tills.on_map(&self.wire.map, &map);
             self.wire.map = map;
         }
     }

@@ -226,6 +226,7 @@ impl Operation {
             (answer, self.may_post) = (ReplicaAnswer::Yes, false);
         }
         self.evidence.note(from, &self.question, &answer);
+        wire.tills.on_view(&wire.map, self.slot.shard, view);
         let sweeps = self.purpose == Purpose::Sweep;
         let seat = wire.map.shard(self.slot.shard).and_then(|shard| shard.seat_of(from));
         let is_void = seat.is_some_and(|seat| view < seat.seated);
@@ -341,7 +342,11 @@ impl Operation {
     }
 
     fn slack_for(&self, wire: &Wire, node: NodeId) -> Tick {
-        self.slack + wire.links.head_start(node, wire.now, self.plan.distance)
+        match self.purpose {
+            // Until it has left for a majority, the gateway's death would leave a run with no record.
+            Purpose::Follow => 0,
+            _ => self.slack + wire.links.head_start(node, wire.now, self.plan.distance),
+        }
     }
 
     fn widen(&mut self, wire: &mut Wire) {

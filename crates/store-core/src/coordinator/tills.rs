@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use quietmeter_protocol::{Epoch, Money};
-use quietmeter_shardmap::ShardId;
+use quietmeter_shardmap::{ShardId, ShardMap, ViewNumber};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha12Rng;
 
@@ -26,6 +26,8 @@ pub(super) struct Tills {
     /// Those that take new postings.
     current: BTreeMap<(Epoch, ShardId), Till>,
     takings: BTreeMap<Name, Takings>,
+    /// The last view of each shard that replicas have shown, and no map has yet.
+    unlisted: BTreeMap<ShardId, ViewNumber>,
     /// When tills of earlier epochs are next retired.
     due: Tick,
     /// Closed tills' records, for every replica of their shards.
@@ -36,8 +38,8 @@ pub(super) struct Tills {
 impl Tills {
     pub fn new(seed: [u8; 32]) -> Self {
         let random = ChaCha12Rng::from_seed(blake3::derive_key("quietmeter tills", &seed));
-        let (current, takings, closed) = Default::default();
-        Self { current, takings, due: 0, closed, random }
+        let (current, takings, unlisted, closed) = Default::default();
+        Self { current, takings, unlisted, due: 0, closed, random }
     }
 
     /// Gives the charge the next number of a till. [`end`](Self::end) must follow.
@@ -85,6 +87,34 @@ impl Tills {
         self.close_if_ended(name);
     }
 
+    /// A reopened shard may have lost postings (S16). Later ones would lie behind that gap, and a closing
+    /// would count the lost ones beside their second runs. So where a majority is seated anew, tills are
+    /// left as a dead gateway's are.
+    pub fn on_map(&mut self, old: &ShardMap, new: &ShardMap) {
+        let is_intact = |id: ShardId| {
+            old.shard(id).zip(new.shard(id)).is_some_and(|(old, new)| {
+                let seats = old.seats.iter().zip(&new.seats);
+                seats.filter(|(old, new)| old.seated != new.seated).count() < new.majority()
+            })
+        };
+        self.current.retain(|(_, shard), _| is_intact(*shard));
+        self.takings.retain(|(_, shard, _), _| is_intact(*shard));
+        if self.unlisted.extract_if(.., |shard, view| !lacks(new, *shard, *view)).count() > 0 {
+            for name in Vec::from_iter(self.takings.keys().copied()) {
+                self.close_if_ended(name);
+            }
+        }
+    }
+
+    /// A view that the map lacks may be a reopening's. So the shard's tills take no more postings, and
+    /// close only once a map has shown that it was not.
+    pub fn on_view(&mut self, map: &ShardMap, shard: ShardId, view: ViewNumber) {
+        if lacks(map, shard, view) && self.unlisted.get(&shard) < Some(&view) {
+            self.unlisted.insert(shard, view);
+            self.retire(|_, at| at == shard);
+        }
+    }
+
     /// These take no more postings, and close once the last has its outcome.
     pub fn retire(&mut self, is_retired: impl Fn(Epoch, ShardId) -> bool) {
         let retired = self.current.extract_if(.., |&(epoch, shard), _| is_retired(epoch, shard));
@@ -95,6 +125,7 @@ impl Tills {
 
     fn close_if_ended(&mut self, name @ (epoch, shard, till): Name) {
         if self.current.get(&(epoch, shard)) != Some(&till)
+            && !self.unlisted.contains_key(&shard)
             && self.takings.get(&name).is_some_and(|it| it.ended == it.count)
             && let Some(Takings { decided, .. }) = self.takings.remove(&name)
             && decided > Money::ZERO
@@ -104,4 +135,8 @@ impl Tills {
             self.closed.push((shard, Request::Decided { slot, settlement }));
         }
     }
+}
+
+fn lacks(map: &ShardMap, shard: ShardId, view: ViewNumber) -> bool {
+    map.shard(shard).is_some_and(|listed| listed.view_number < view)
 }

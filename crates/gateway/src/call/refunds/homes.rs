@@ -98,7 +98,7 @@ impl Refunds {
         let homes = match home {
             Some(Home::NONE) => return Ok(false),
             Some(home) => vec![home],
-            None => store.open_homes(),
+            None => store.live_homes(),
         };
         let _room = self.room(holder)?;
         let ask = |home| store.look_up_at(home, nullifier, epoch);
