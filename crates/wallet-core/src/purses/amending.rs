@@ -371,6 +371,9 @@ impl Purses {
         if filing.outcome == Some(FilingOutcome::Unknown) {
             self.fail(Cause::Passing, matches!(filing.paper.id, PageId::Common { .. }));
         }
+        if outcome != FilingOutcome::Taken {
+            self.may_have_filed(&filing.amendment.allowances, &filing.amendment.deposits);
+        }
         match (filing.paper.id, outcome) {
             (PageId::Signpost { period }, FilingOutcome::Filed | FilingOutcome::Taken) => {
                 self.saw_signpost(period);
@@ -420,6 +423,9 @@ impl Purses {
             let keys = Vec::from_iter(self.lanes.at(place).filter(|it| is_it(it.1)).map(|it| it.0));
             keys.into_iter()
                 .for_each(|key| self.lanes.edit(key, |lane| lane.place = Place::Common));
+            // Another closer of its purse may have paid for a page from it.
+            let is_shared = matches!(place, Place::Returning(it) if self.closings.get(&it).is_some_and(|it| !it.is_own));
+            self.lanes.find(tip.ticket()).filter(|_| is_shared).inspect(|key| self.doubt(*key));
             // Its closing may have been given up meanwhile.
             if self.lanes.head_of(lane_of(tip.ticket()), Place::Common).is_none()
                 && !matches!(place, Place::Arriving(..))

@@ -6,6 +6,7 @@ use quietmeter_credit::TicketId;
 use quietmeter_protocol::{Element, Money, Salt};
 
 use super::lanes::{Place, Shelf};
+use super::pace::Backoff;
 use super::{CallId, Draft, Effect, Key, Label, Purpose, Purses, Tick};
 use crate::{Millis, after, elapsed, limits};
 
@@ -70,6 +71,8 @@ pub(super) struct Calls {
     pub just_served: Option<u64>,
     /// Calls that came after this one wait until it has a lane.
     pub favoured: Option<Tick>,
+    /// Before calls that have some lanes next close another's purse for more.
+    pub claims: Backoff,
 }
 
 impl Calls {

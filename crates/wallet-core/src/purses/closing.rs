@@ -14,7 +14,7 @@ use super::note::{Tip, lane_of};
 use super::pace::{Backoff, Progress};
 use super::pages::{Listed, Start, Text};
 use super::search::Subject;
-use super::{Effect, Key, Mark, Notes, Purpose, PurseId, Purses, Tick, limits};
+use super::{Effect, Key, Mark, Notes, Purpose, PurseId, Purses, Scene, Tick, limits};
 use crate::elapsed;
 
 /// A closing that is under way. Any number of devices may close one purse at once.
@@ -61,6 +61,12 @@ impl Closure {
     pub fn is_sweeping(&self) -> bool {
         self.stage == Stage::Sweep
     }
+}
+
+/// The lanes of a page, but for those that had expired before it was filed.
+fn unexpired(tips: &[Tip], scene: &Scene) -> Vec<Tip> {
+    let filed = tips.iter().map(Tip::born).max().unwrap_or(0);
+    tips.iter().filter(|it| it.born().saturating_add(scene.lifetime) >= filed).cloned().collect()
 }
 
 impl Purses {
@@ -269,16 +275,23 @@ impl Purses {
         let tips = if let Some(Text::Purse(tips)) = text { Some(tips) } else { None };
         self.surveyed.insert(purse, began);
         if self.is_counting() {
-            self.count_from(purse, tips.as_deref());
+            self.count_from(purse, tips.as_ref().map(|it| unexpired(it, &self.scene)).as_deref());
         }
         let (scene, has_lanes) = (self.scene.clone(), self.has_lanes(purse));
+        let is_closing = self.closings.contains_key(&purse);
         let Some(listed) = self.edit_common().listing.purses.get_mut(&purse) else {
             return self.discard(purse);
         };
         if let Some(tips) = tips.as_ref().filter(|_| listed.basis().is_none()) {
-            let worthy = tips.iter().filter(|tip| tip.value() > scene.merge_cost());
-            listed.most = listed.most.min(tips.iter().map(Tip::value).sum());
+            let alive = unexpired(tips, &scene);
+            let [all, most] =
+                [tips, &alive].map(|it| listed.most.min(it.iter().map(Tip::value).sum()));
+            let worthy = alive.iter().filter(|tip| tip.value() > scene.merge_cost());
             listed.fresh = worthy.map(Tip::born).min().unwrap_or(0).max(listed.fresh);
+            // A closing writes them off lane by lane.
+            let expired = if is_closing { 0 } else { all - most };
+            listed.most = all - expired;
+            self.report_loss(purse, expired, 0, 0);
         } else if listed.basis().is_none() && scene.is_beyond_recall(listed.born) && !has_lanes {
             let expired = std::mem::take(&mut listed.most);
             self.report_loss(purse, expired, 0, 0);

@@ -108,7 +108,9 @@ impl Purses {
         let rests = all.filter(|(id, it)| {
             it.basis().is_some() && !it.is_a_returned_payout() && !self.knows_all_of(*id)
         });
-        let open = self.others().filter(move |it| goal == Goal::Count && it.1.basis().is_none());
+        // A neighbour would pay for its next call with a ticket that the count had shown.
+        let is_a_strangers = |(id, it): &(PurseId, &Listed)| matches!(it.start, Start::Draw(draw) if !self.neighbours.contains(id) && !self.neighbours.contains(&draw.ticket));
+        let open = self.others().filter(move |it| goal == Goal::Count && is_a_strangers(it));
         rests.chain(open).filter(|it| it.1.most > 0)
     }
 

@@ -167,6 +167,10 @@ impl Purses {
             Goal::Check { is_thorough } => self.collect(tick).max(self.check(tick, is_thorough)),
             Goal::Count => match self.collect(tick).max(self.check(tick, true)) {
                 Progress::Working => Progress::Working,
+                _ if self.others().next().is_some() && self.adopted_at < Some(since) => {
+                    self.adopted_at = None;
+                    Progress::working_if(!self.has_adopted())
+                }
                 _ => self.count(goal, tick),
             },
             Goal::CountRests => self.count(goal, tick),

@@ -94,6 +94,29 @@ impl Purses {
         self.abandon(Place::Held(purse));
     }
 
+    /// For an expired lane. While the head is alive and unspent, no page can know more about that lane.
+    pub(super) fn expire_in(&mut self, purse: PurseId, key: Key) {
+        let (head, now) = (self.lanes.head_of(purse, Place::Held(purse)), self.now);
+        let Some(head) = head.filter(|it| self.scene.is_alive(self.lanes[*it].tip.born())) else {
+            return self.close_own(purse);
+        };
+        if self.lanes[head].live.doubted == 0 {
+            self.doubt(head);
+        }
+        match self.lanes[head].is_unchecked {
+            true => self.lanes.touch(key, |live| live.pause.fail(now)),
+            false => self.write_off(key, true),
+        }
+    }
+
+    pub(super) fn unlisted_purses(&self) -> Vec<PurseId> {
+        self.held
+            .keys()
+            .copied()
+            .filter(|it| !self.common.listing.purses.contains_key(it))
+            .collect()
+    }
+
     pub(super) fn count_call(&mut self, purse: PurseId, need: u64) {
         let now = self.now;
         if let Some(held) = self.edit_held(purse) {

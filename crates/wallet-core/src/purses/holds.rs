@@ -27,7 +27,7 @@ impl Purses {
             } else if lane.is_unchecked || has_expired {
                 // A newer page may know where its money has gone.
                 let is_common = matches!(lane.place, Place::Common | Place::Arriving(..));
-                if !(has_expired && is_common && self.common.is_behind) && self.may_look() {
+                if !(has_expired && is_common && self.common.is_behind) && self.may_look(born) {
                     self.look(key);
                 }
             } else if let Some(source) = lane.tip.hold {
@@ -156,7 +156,7 @@ impl Purses {
             && (self.lanes.at(lane.place).any(|(_, it)| it.is_unchecked && !it.live.is_running)
                 || lane.place == Place::Common && self.common.is_behind);
         // A search that stopped short of the newest page's epoch could miss the source's spend.
-        if is_passing || epoch < self.common.floor.unwrap_or(0) || !self.may_look() {
+        if is_passing || epoch < self.common.floor.unwrap_or(0) || !self.may_look(lane.tip.born()) {
             return;
         }
         // A transfer is filed no earlier than its target was issued, and nothing else matters here.

@@ -169,9 +169,11 @@ impl Purses {
         Some(job)
     }
 
-    pub(super) fn may_look(&self) -> bool {
+    /// For a search from that epoch on. Wide ones are rationed.
+    pub(super) fn may_look(&self, from: Epoch) -> bool {
+        use super::limits::{LOOKS, NARROW_LOOKS};
         let looks = self.jobs.chores().filter(|it| matches!(it, Task::Look(_) | Task::Trace(_)));
-        looks.count() < super::limits::LOOKS
+        looks.count() < if self.scene.epoch <= from + 1 { NARROW_LOOKS } else { LOOKS }
     }
 
     /// Asks whether a lane's ticket has been spent.

@@ -44,8 +44,9 @@ pub const PAGE_AGE: Duration = Duration::from_secs(3600);
 /// A device that stays puts a due page off by up to this long, at random.
 pub const PAGE_SPREAD: Duration = Duration::from_secs(10);
 
-/// Look-ups that are out at once.
+/// Look-ups that are out at once, and the same if they are of the last two epochs.
 pub const LOOKS: usize = 16;
+pub const NARROW_LOOKS: usize = 200;
 /// Merges and renewals that no call waits for, and that are out at once.
 pub const CHORES: usize = 32;
 /// Worn lanes are merged once a device has so many.
@@ -58,6 +59,8 @@ pub const CROWD: usize = 16;
 pub const KEPT_PURSES: usize = 2;
 /// How often one call or withdrawal may close this device's purses. More would be a fight, for fees.
 pub const OWN_CLOSINGS: usize = 8;
+/// The first pause after a device has closed a richer one's purse for its share.
+pub const CLAIM_PAUSE: Duration = Duration::from_millis(25);
 /// How often a device that stays looks for upkeep to do.
 pub const TENDING: Duration = Duration::from_secs(30);
 /// The longest pause before a job that nobody waits for is tried again.

@@ -56,7 +56,7 @@ mod upkeep;
 mod withdrawing;
 mod witness;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use quietmeter_credit::TicketId;
@@ -186,6 +186,8 @@ pub struct Purses {
     /// When the newest search for each purse's last page began.
     surveyed: BTreeMap<PurseId, Tick>,
     counts: BTreeMap<PurseId, Count>,
+    /// The purses of this wallet's other processes, and the tickets that they are drawing from.
+    neighbours: BTreeSet<TicketId>,
     allowances: allowances::Live,
     adopted_at: Option<Millis>,
     trouble: Trouble,
@@ -224,6 +226,7 @@ impl Purses {
             searches: BTreeMap::new(),
             surveyed: BTreeMap::new(),
             counts: BTreeMap::new(),
+            neighbours: BTreeSet::new(),
             allowances: allowances::Live::default(),
             adopted_at: None,
             trouble: Trouble::default(),

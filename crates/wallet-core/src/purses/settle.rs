@@ -403,7 +403,7 @@ impl Purses {
         match self.lanes[key].place {
             Place::Loose => drop(self.lanes.remove(key)),
             // This copy may be old, and the store may have forgotten how the money moved on.
-            Place::Held(purse) if !planted!(self, TrustsAnOldCopy) => self.close_own(purse),
+            Place::Held(purse) if !planted!(self, TrustsAnOldCopy) => self.expire_in(purse, key),
             Place::Closing(purse)
                 if self.closings[&purse].is_own && !planted!(self, TrustsAnOldCopy) =>
             {

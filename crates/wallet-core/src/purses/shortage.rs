@@ -8,11 +8,11 @@ use quietmeter_protocol::Money;
 
 use super::lanes::{Lane, Place};
 use super::note::{MOST, money};
-use super::pace::Progress;
+use super::pace::{Backoff, Progress};
 use super::spend::Spending;
 use super::{Key, Mark, Purpose, PurseId, Purses, Tick, Unpaid, limits};
 use crate::lanes::reserves::round_reserves;
-use crate::limits::{LONG_CALL, TIER_PATIENCE};
+use crate::limits::{IDLE, LONG_CALL, TIER_PATIENCE};
 use crate::{Millis, after, elapsed};
 
 /// What merges would make of some lanes, in nano-dollars.
@@ -32,6 +32,8 @@ struct Means {
     own: Vec<(u64, PurseId)>,
     /// What calls have, in all purses.
     later: u64,
+    /// The part of that which another device's calls have. That one's next calls will mostly take it first.
+    contested: u64,
     /// The most that one of its purses has now, and once its calls have ended.
     in_one_purse: Stock,
 }
@@ -176,7 +178,10 @@ impl Purses {
         let is_patient = !self.has_come(after(starved, TIER_PATIENCE));
         let will_return = |lane: &Lane| lane.live.paying.is_some() && lane.value() >= need;
         if is_patient && self.held_lanes().any(|it| will_return(it.1)) {
-            return self.wait_for_calls(tick, since, need);
+            return match self.claim_a_share(need, tick) {
+                Progress::Done => self.wait_for_calls(tick, since, need),
+                claiming => claiming,
+            };
         }
 
         // The draw after a closing needs pages, and no lane could hold much more than this.
@@ -192,7 +197,7 @@ impl Purses {
             return self.close_until(&means.own, wanted.saturating_sub(means.common));
         }
         let with_calls = (soon + means.later).saturating_sub(pages).max(means.in_one_purse.later);
-        if is_patient && means.later > 0 && with_calls >= need {
+        if is_patient && means.later > means.contested && with_calls >= need + means.contested {
             return self.wait_for_calls(tick, since, need);
         }
 
@@ -224,6 +229,27 @@ impl Purses {
         Progress::Done
     }
 
+    /// For a device whose calls take turns at too few lanes. It closes a purse that has more than all of its own.
+    /// It does so ever more seldom, since there may be too little for all.
+    fn claim_a_share(&mut self, need: u64, since: Tick) -> Progress {
+        let (now, until) = (self.now, self.calls.claims.until().unwrap_or(0));
+        if now >= after(until, IDLE) {
+            self.calls.claims = Backoff::default();
+        }
+        let richest = self.others_by_age().into_iter().max();
+        let is_short = 2 * self.wanted(need) >= self.lanes.paying() && now >= until;
+        match richest.filter(|it| is_short && it.0 > self.at_hand() + need) {
+            None => Progress::Done,
+            Some(_) if self.catch_up(since) == Progress::Working => Progress::Working,
+            Some(_) if !self.has_adopted() => Progress::Working,
+            Some((_, purse)) => {
+                self.calls.claims.begin(limits::CLAIM_PAUSE, now);
+                self.close_other(purse);
+                Progress::Working
+            }
+        }
+    }
+
     pub(super) fn held_lanes(&self) -> impl Iterator<Item = (Key, &Lane)> {
         self.held.keys().flat_map(|id| self.lanes.at(Place::Held(*id)))
     }
@@ -235,9 +261,12 @@ impl Purses {
 
     fn means(&self) -> Means {
         let common = self.stock(Place::Common);
-        let closing = self.closings.keys().map(|id| self.stock(Place::Closing(*id)).later);
-        let later = common.later + closing.sum::<u64>();
-        let mut means = Means { common: common.soon, later, ..Means::default() };
+        let mut means = Means { common: common.soon, later: common.later, ..Means::default() };
+        for (purse, closure) in &self.closings {
+            let later = self.stock(Place::Closing(*purse)).later;
+            means.later += later;
+            means.contested += if closure.is_own { 0 } else { later };
+        }
         for purse in self.held.keys() {
             let Stock { soon, later } = self.stock(Place::Held(*purse));
             means.own.push((soon.saturating_sub(self.toll()), *purse));

@@ -101,6 +101,7 @@ impl Purses {
             purses.fall_behind();
         }
         purses.suspect_expired_lanes();
+        purses.common.live.has_an_unlisted_purse = !purses.unlisted_purses().is_empty();
         Ok(purses)
     }
 
@@ -235,7 +236,8 @@ impl Purses {
         for (purse, known) in &other.common.listing.purses {
             let listed = self.edit_common().listing.purses.get_mut(purse);
             if let Some(listed) = listed.filter(|it| known.bounds(it, &other.scene)) {
-                listed.most = listed.most.min(known.most);
+                listed.most =
+                    listed.most.min(known.most).min(other.left_in(*purse).unwrap_or(u64::MAX));
             }
         }
         for (_, lane) in other.lanes.iter() {
@@ -264,9 +266,28 @@ impl Purses {
         let tick = self.tick();
         self.catch_up(tick);
         self.take_in_returns();
-        self.common.live.has_an_unlisted_purse |=
-            taken.iter().any(|it| !self.common.listing.purses.contains_key(it));
+        self.common.live.has_an_unlisted_purse = !self.unlisted_purses().is_empty();
         self.is_stirred = true;
+        Ok(())
+    }
+
+    /// Takes in the records of the slots that running processes have. No count follows their purses (F15).
+    pub fn run_beside(
+        &mut self,
+        records: impl IntoIterator<Item = (Key, Vec<u8>)>,
+    ) -> Result<(), Damaged> {
+        self.neighbours.clear();
+        for (_, bytes) in records {
+            self.neighbours.extend(match decode(&bytes)? {
+                Record::Held(purse, _) => Some(purse),
+                Record::Lane(lane)
+                    if lane.attempts.iter().any(|it| it.purpose == Purpose::Draw) =>
+                {
+                    Some(lane.ticket())
+                }
+                _ => None,
+            });
+        }
         Ok(())
     }
 

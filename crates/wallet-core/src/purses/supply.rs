@@ -34,6 +34,12 @@ impl Purses {
                     return;
                 }
                 self.review_held(false);
+                // Catching up has failed, and a closing may have shown these tickets.
+                for purse in self.unlisted_purses() {
+                    for key in self.lanes.keys_at(Place::Held(purse)) {
+                        self.lanes.edit(key, |lane| lane.is_shown = true);
+                    }
+                }
                 self.common.live.has_an_unlisted_purse = false;
             }
             if self.await_witnesses() == Progress::Working {

@@ -265,6 +265,11 @@ impl Device {
             Ok((state.clone(), locked.filter_map(Result::transpose).collect::<Result<Vec<_>>>()?))
         };
         let (state, free) = self.wallet.home.state.look(free).await?;
+        let running =
+            state.slots.ids().filter(|id| *id != own && free.iter().all(|it| it.0 != *id));
+        let records = Vec::from_iter(running.flat_map(|id| state.slots.records(id)));
+        self.peek(|inner| inner.purses.run_beside(records))
+            .map_err(|_| damaged(&self.wallet.home))?;
         for (id, lock) in free {
             let adopted = self.act(|inner, _| {
                 let records = state.slots.records(id);

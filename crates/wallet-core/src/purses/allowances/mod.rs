@@ -11,7 +11,7 @@ mod tending;
 mod vetting;
 mod visits;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use quietmeter_credit::TicketId;
 use quietmeter_protocol::{Epoch, Generation, Money};
@@ -28,7 +28,7 @@ use super::amending::Amendment;
 use super::lanes::Place;
 use super::pace::Progress;
 use super::pages::Listing;
-use super::{Note, PurseId, Purses, Tick, limits};
+use super::{Note, Opening, PurseId, Purses, Tick, limits};
 
 /// The allowances that a wallet can have at once.
 pub const ALLOWANCES: usize = 32;
@@ -169,8 +169,10 @@ pub(super) struct Live {
     repeats: Repeats,
     /// How the order that began then has ended.
     outcome: Option<(Tick, Result<AllowanceId, NotAllowed>)>,
-    /// The allowance that was last ordered back, and the amounts that this has brought.
+    /// The allowance that was last ordered back, and the amounts that this has brought, by their receipts. `None` is what was owed.
     returns: (AllowanceId, BTreeMap<Option<TicketId>, u64>),
+    /// Those of them that a page of this device's has listed, or may have.
+    own_returns: BTreeSet<Option<TicketId>>,
     reports: BTreeMap<AllowanceId, Report>,
     visits: Visits,
     /// The last whole visit to each that has paid for its upkeep: its errand, and when it began.
@@ -277,9 +279,26 @@ impl Purses {
         self.allowances.outcome.take().map(|it| it.1)
     }
 
-    /// The nano-dollars that the last order to take an allowance back has brought.
+    /// The nano-dollars that the last order to take an allowance back has brought. Of several devices' orders, each
+    /// amount counts for the one whose page has listed it.
     pub fn taken_back(&self) -> u64 {
-        self.allowances.returns.1.values().sum()
+        let Live { returns: (number, amounts), own_returns, .. } = &self.allowances;
+        let is_listed = |it: Option<TicketId>| {
+            it.map_or(!self.book().open.contains_key(number), |receipt| self.lists(receipt))
+        };
+        amounts
+            .iter()
+            .filter(|it| own_returns.contains(it.0) || !is_listed(*it.0))
+            .map(|it| it.1)
+            .sum()
+    }
+
+    /// For a page with these `changes` and `deposits` that was not refused.
+    pub(super) fn may_have_filed(&mut self, changes: &Changes, deposits: &[(TicketId, Money)]) {
+        let Live { returns: (number, _), own_returns, .. } = &mut self.allowances;
+        let ending = changes.reports.get(number).filter(|it| it.recalled.is_none());
+        own_returns.extend(ending.map(|_| None));
+        own_returns.extend(deposits.iter().filter(|it| it.0.index() > 0).map(|it| Some(it.0)));
     }
 
     /// For a holder: the last notes that the owner has taken, with their nano-dollars.
@@ -289,11 +308,15 @@ impl Purses {
 
     /// Takes in a note from another account, as if it were a deposit. It has no gate.
     fn receive(&mut self, note: &Note) {
-        let place = Place::Arriving(receipt_of(note), note.amount);
-        if !self.lists(receipt_of(note)) && self.lanes.sum(place).lanes == 0 {
-            self.put(place, note.clone().into(), false);
+        if !self.has_received(note) {
+            self.put(Place::Arriving(receipt_of(note), note.amount), note.clone().into(), false);
             self.is_stirred = true;
         }
+    }
+
+    fn has_received(&self, note: &Note) -> bool {
+        self.lists(receipt_of(note))
+            || self.lanes.sum(Place::Arriving(receipt_of(note), note.amount)).lanes > 0
     }
 
     pub(super) fn pursue_allowances(
@@ -327,6 +350,7 @@ impl Purses {
             let owed =
                 self.book().open.get(&number).map(|it| (None, it.owed.min(self.totals().owed)));
             self.allowances.returns = (number, owed.into_iter().collect());
+            self.allowances.own_returns.clear();
         }
         let Some(last) = last else {
             // A change of key may have recalled the others, whose holders are waiting.
@@ -392,7 +416,9 @@ impl Purses {
         let Listing { allowances: book, references, .. } = listing;
         references.retain(|_, it| !changes.told.contains(&it.payout));
         book.set_aside.retain(|it| !changes.freed.contains(it));
-        book.taken.retain(|it| self.scene.is_alive(it.born));
+        // A holder that has slept for longer still needs the amounts.
+        let expired = book.taken.iter_mut().filter(|it| !self.scene.is_alive(it.born));
+        expired.for_each(|it| it.opening = Opening::default());
         book.is_ended |= self.allowances.run.is_ending;
         for (number, report) in &changes.reports {
             let Some(allowance) = book.open.get_mut(number).filter(|it| self.is_news(report, it))

@@ -134,8 +134,12 @@ impl Purses {
     pub(super) fn brought(&mut self, job: JobId, note: Note) {
         let ordered = self.allowances.visits.under_way.get(&self.allowances.returns.0);
         if ordered.map(|it| it.key) == self.allowance_of(job) && !self.lists(receipt_of(&note)) {
-            self.allowances.returns.1.insert(Some(note.ticket), note.amount.nanos());
+            self.allowances.returns.1.insert(Some(receipt_of(&note)), note.amount.nanos());
         }
+        // The visit may be cut off, and the money must not count in both places.
+        let (key, is_new) = (self.allowance_of(job), !self.has_received(&note));
+        let source = self.edit_book().open.values_mut().filter(|it| Some(it.key) == key && is_new);
+        source.for_each(|it| it.left = it.left.saturating_sub(note.amount.nanos()));
         self.receive(&note);
         let taken = &mut self.visit_mut(job).expect("it is a visitor's").taken;
         taken.retain(|it| it.ticket != note.ticket);
@@ -331,9 +335,7 @@ impl Purses {
             let left = (totals.balance + totals.pending).min(allowance.allowed);
             // A merge that is half followed lacks its transfer.
             let left = if totals.is_torn { left.max(allowance.left) } else { left };
-            let gone = allowance
-                .left
-                .saturating_sub(left + taken.iter().map(|it| it.amount.nanos()).sum::<u64>());
+            let gone = allowance.left.saturating_sub(left);
             // Once its pages are gone, nothing shows how much of it was spent.
             let expired = match visitor.common.last {
                 _ if visitor.scene.is_alive(oldest) => 0,

@@ -317,3 +317,92 @@ fn credit_that_has_all_expired_is_written_off_once_and_keeps_no_call_waiting_aft
         }
     }
 }
+
+#[test]
+fn nor_does_it_pay_for_a_call_after_a_restart_or_while_pages_cannot_be_read() {
+    for restarts in [true, false] {
+        let mut world = funded(20 * DOLLAR, false);
+        world.pay(PROXY, CENT);
+        world.open_a_slot(COMMAND, false);
+        assert!(world.reach(COMMAND, Goal::Gather));
+        let records = world.snapshot(PROXY);
+        world.devices[COMMAND].purses.adopt(records).unwrap();
+        match restarts {
+            true => world.restart(COMMAND),
+            false => world.store.down = Some(super::store::SHARDS - 1),
+        }
+        world.call(COMMAND, demand(CENT, CENT, 1 << 32), FEE);
+        world.poll(COMMAND);
+        assert!(world.run_until(|it| it.devices[COMMAND].calls.is_empty()));
+        assert_eq!(world.store.fault, None);
+    }
+}
+
+#[test]
+fn an_allowance_counts_once_wherever_taking_it_back_is_cut_off() {
+    for steps in 0..250 {
+        let mut world = funded(20 * DOLLAR, false);
+        world.allow(5 * DOLLAR, None).unwrap();
+        world.want(0, Goal::Allowances(AllowanceOrder::TakeBack(1)));
+        world.poll(0);
+        (0..steps).for_each(|_| world.step());
+        world.restart(0);
+        assert!(world.reach(0, CHECK));
+        let Totals { balance, allowed, .. } = world.devices[0].purses.totals();
+        assert!((20 * DOLLAR - CENT..20 * DOLLAR).contains(&(balance + allowed)), "{steps}");
+    }
+}
+
+#[test]
+fn two_devices_that_take_one_allowance_back_report_it_once() {
+    for lead in 0..100 {
+        let mut world = funded(20 * DOLLAR, false);
+        world.allow(5 * DOLLAR, None).unwrap();
+        world.start(1, Default::default(), None, (true, false));
+        for at in [1, 0] {
+            world.want(at, Goal::Allowances(AllowanceOrder::TakeBack(1)));
+            world.poll(at);
+            (0..2 * lead).for_each(|_| world.step());
+        }
+        world.run_until(|it| it.devices.iter().all(|it| it.goals.values().all(Option::is_some)));
+        let taken: u64 = world.devices.iter().map(|it| it.purses.taken_back()).sum();
+        assert!((5 * DOLLAR - CENT..5 * DOLLAR).contains(&taken), "{lead}: {taken}");
+    }
+}
+
+#[test]
+fn a_check_of_400_lanes_takes_few_round_trips() {
+    let mut world = funded(20 * DOLLAR, true);
+    world.calls_are_short = false;
+    world.waits(0, &[CENT / 10; 400]);
+    world.finish();
+    let records = world.snapshot(0);
+    world.start(0, records, None, (false, false));
+    let goal = world.want(0, CHECK);
+    world.poll(0);
+    (0..4).for_each(|_| _ = world.round());
+    assert_eq!(world.devices[0].goals[&goal], Some(true));
+}
+
+#[test]
+fn another_device_counts_only_the_living_part_of_a_purse() {
+    let mut world = funded(20 * DOLLAR, false);
+    world.pay(0, CENT);
+    world.sleep(1);
+    // The head and one lane are renewed.
+    (0..300).for_each(|_| _ = world.pay(0, CENT));
+    world.sleep(200);
+    world.devices[0].purses.renew(lanes::Place::Common, u32::MAX);
+    world.deposit(DOLLAR, 0);
+    world.fund(0);
+    world.devices[0].purses.tend_common();
+    world.poll(0);
+    world.finish();
+    world.sleep(165);
+    assert!(world.reach(0, Goal::Renew));
+    world.start(1, Default::default(), None, (true, false));
+    assert!(world.reach(1, Goal::Count));
+    let [own, counted] = [0, 1].map(|at| world.devices[at].purses.totals());
+    assert!(own.lapsed > DOLLAR && counted.elsewhere > 0);
+    assert_eq!(counted.balance, own.balance);
+}

@@ -20,22 +20,22 @@ const HOLDER: usize = 2;
 const CHECK: Goal = Goal::Check { is_thorough: false };
 /// More than an owner's visits pay in fees, which to the holder are another device's spending.
 const VISITS: u64 = CENT;
-/// The seed of a life that has a test of its own.
-const PARTLY_EXPIRED: u64 = 172;
 
 #[test]
 fn each_figure_is_right_after_every_step() {
     let life = |seed| live(seed).err().map(|fault| format!("{seed}: {fault}"));
-    let faults: Vec<_> =
-        seeds(300).into_par_iter().filter(|it| *it != PARTLY_EXPIRED).filter_map(life).collect();
+    let faults: Vec<_> = seeds(300).into_par_iter().filter_map(life).collect();
     assert!(faults.is_empty(), "{} seeds: {:#?}", faults.len(), &faults[..faults.len().min(30)]);
 }
 
-/// A known issue: a page counts a purse's expired lanes, and so does a slot that takes over its holder's closing.
 #[test]
-#[should_panic(expected = "what is elsewhere")]
 fn so_it_is_after_part_of_a_purse_has_expired() {
-    live(PARTLY_EXPIRED).unwrap();
+    live(172).unwrap();
+}
+
+#[test]
+fn so_it_is_for_a_holder_that_slept_through_a_recall_and_for_a_closing_by_another_slot() {
+    assert_eq!([793, 1225, 336].map(live), [const { Ok(()) }; 3]);
 }
 
 fn live(seed: u64) -> Result<(), String> {

@@ -51,11 +51,9 @@ fn eight_devices_make_four_fifths_of_the_calls_of_eight_wallets() {
     assert_eq!(starving(&loads), []);
 }
 
-/// Still open: see `journal/words.md`.
 #[test]
-#[should_panic(expected = "some devices starve")]
 fn no_device_starves_while_calls_reserve_two_thirds_of_the_balance() {
-    assert_eq!(starving(&[(16, 10)]), [], "some devices starve");
+    assert_eq!(starving(&[(16, 10), (5, 30), (32, 5), (50, 3)]), [], "some devices starve");
 }
 
 /// Each call locks a whole lane, and none of these ends.
