@@ -408,3 +408,17 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [One reset between gateways made running tools free](reset-link-makes-tools-free.md)
 - [A rotation dropped a new MCP session's id](rotation-drops-mcp-sessions-id.md)
 - [A tool locked the money for its own answer](tool-locks-money-for-its-answer.md)
+- [`balance` took 9 s with 400 lanes](balance-of-many-lanes-is-slow.md)
+- [A balancer hid a killed wallet](balancer-hides-killed-wallet.md)
+- [`balance --catch-up` looked up the ticket of a proxy's next call](catch-up-shows-next-calls-ticket.md)
+- [A stopping gateway that was cut off dropped its answers](cut-in-drain-loses-paid-answer.md)
+- [Devices that share a wallet starved each other](devices-starve-each-other.md)
+- [A home on full disks stayed open](full-home-stays-open.md)
+- [A lost code that was paid again brought only its old amount](lost-code-paid-again-keeps-old-amount.md)
+- [A deposit that a restore had lost could still be withdrawn](lost-deposit-stays-spendable.md)
+- [Calls that were offered to a lost home wait until it has closed](lost-home-holds-calls-up.md)
+- [One cut-off machine closed a healthy home](one-machine-closes-everyones-home.md)
+- [The books were wrong after part of a purse had expired](part-of-a-purse-expires.md)
+- [A page's seventh call waited ten minutes, though it never left](queued-page-hangs-at-stopping-relay.md)
+- [`take-back` counted an allowance twice](take-back-counts-twice.md)
+- [After `reopen`, disks kept every charge in order, and audits counted spends twice](tills-outlive-a-reopening.md)
