@@ -69,7 +69,7 @@ pub(super) async fn serve<F: Future<Output = Response<Body>>>(
 fn refusal(cause: &hyper::Error) -> String {
     let (status, advice) = match cause.is_parse_too_large() {
         true => (431, ""),
-        false => (400, ". A URL must percent-encode any space, quotation mark, <, > or backtick"),
+        false => (400, ". A URL must percent-encode any space, `\"`, `<`, `>` or backtick"),
     };
     let message = format!("quietmeter wallet: the request is not valid HTTP: {cause}{advice}");
     let body = json!({"error": {"code": "invalid_request", "message": message}}).to_string();
