@@ -16,5 +16,10 @@ Nine tests failed, most for something that 0.4.0 does: embeddings as raw bytes, 
 The second had names and states equal one on a closed list. A tester, a model, found five common failures that then cost `max_units`, such as `execution_error` (`failure-in-two-words-costs-full-price`).
 That moved the error from the provider to the caller, so it was undone, and `no_word_in_a_result_makes_a_job_free` is expected to fail.
 
-**Still open.** Up to 1 KiB of plain text, or a stream of one or two short events in no known shape, is still delivered for the base fee. That loss is the provider's, who can report usage.
-`nor_is_a_stream_of_one_event_in_no_known_shape_given_away` is expected to fail. An error inside a job's 200 is still known by its form.
+**The rest, for models.** Short text, and a stream of one or two short events in no known shape, were still delivered for the base fee. Only those events now wait, and whatever comes next frees them, so other streams are as before.
+If nothing comes, the app gets an error. `nor_is_a_stream_of_one_event_in_no_known_shape_given_away` shows it. The cost is that a notice in plain text no longer reaches the app, which gets a 502.
+The property test that no byte is lost now excepts just that case.
+
+**The rest, for jobs.** No reading tells the result "trial and error" from the failure "CUDA error". So a route can declare its `success`, and no other word then counts (`where_success_is_declared_no_other_word_counts`).
+
+**Still open.** A route with `reserve` and no `success` still goes by words, as 0.4.0 promised. Dropping them would charge failures `max_units`, and demanding the setting would refuse that release's price files.

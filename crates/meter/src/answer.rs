@@ -1,9 +1,9 @@
 //! What counts as a model's answer, in a reply that reports no usage.
 //!
-//! Short JSON in no known shape could be either an answer or a failure. It costs what a failure does, and is withheld.
+//! Short JSON in no known shape, or short text, could be either an answer or a failure. It costs what a failure does, and is withheld.
 
 use crate::events::without_mark;
-use crate::notice::{NOTICE_BYTES, is_of_an_error, is_only_a_notice};
+use crate::notice::{NOTICE_BYTES, is_of_an_error, is_only_a_notice, is_page};
 use crate::scan::members;
 use crate::tariff::is_one_object;
 use crate::usage::{Carrier, Report, is_nothing};
@@ -28,7 +28,8 @@ const PLACES: [&str; 14] = [
 /// Of the objects that an answer may be wrapped in.
 const DEPTH: u8 = 2;
 
-pub(crate) const WITHHELD: &str =
+/// What its caller is told.
+pub const WITHHELD: &str =
     "the backend's reply is withheld, since it has no usage, and no answer in a known place";
 
 /// Whether a reply, or the data of an event, is a notice or could be one.
@@ -38,9 +39,12 @@ pub(crate) fn may_be_a_notice(body: &[u8]) -> bool {
     is_only_a_notice(body) || (is_short_object && !has_an_answer(body, DEPTH))
 }
 
-/// Whether a reply that costs what a failure does could be an answer all the same.
+/// Whether a reply, or the data of an event, that costs what a failure does could be an answer all the same.
 pub(crate) fn may_be_an_answer(body: &[u8]) -> bool {
     let json = without_mark(body).trim_ascii();
+    if !matches!(json, [] | [b'{' | b'[', ..]) {
+        return !is_page(json);
+    }
     let Carrier { has_error, has_failed_choice, .. } = Carrier::read(json, |_| Report::default());
     is_one_object(json) && !(has_error || has_failed_choice || is_only_a_notice(json))
 }

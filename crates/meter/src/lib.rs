@@ -30,12 +30,14 @@ mod sending;
 mod settings;
 pub mod socket;
 mod stream;
+mod success;
 mod table;
 mod tariff;
 mod units;
 mod usage;
 mod walk;
 
+pub use answer::WITHHELD;
 pub use cache::{Isolation, SessionLine, salted};
 pub use calls::{Calls, State};
 pub use dialect::Api;

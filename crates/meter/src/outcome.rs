@@ -2,6 +2,7 @@
 
 use crate::echo::{Echo, Shown, is_of_the_request};
 use crate::notice::{NOTICE_BYTES, is_bad_state, is_of_an_error, sounds_bad};
+use crate::success::Success;
 
 /// A number, a date or an id that begins with a digit is no longer than this.
 const FIGURE_BYTES: usize = 40;
@@ -17,7 +18,10 @@ pub(crate) struct Outcome {
     work: usize,
     request: Shown,
     /// Something, anywhere, may mean a failure. That is too little to give a fixed job away.
-    pub is_in_doubt: bool,
+    is_in_doubt: bool,
+    /// What its route declares, and whether that has come.
+    success: Option<Success>,
+    has_succeeded: bool,
     /// It has lines that only an event stream has.
     pub has_events: bool,
 }
@@ -60,6 +64,19 @@ fn names_an_error(name: &[u8]) -> bool {
 }
 
 impl Outcome {
+    pub fn new(success: Option<Success>) -> Self {
+        Self { success, ..Self::default() }
+    }
+
+    /// Whether a stream with no report is let off. Words count only if its route declares no success.
+    pub fn may_have_failed(&self, is_stream: bool) -> bool {
+        if self.success.is_some() && is_stream { !self.has_succeeded } else { self.is_in_doubt }
+    }
+
+    fn look_for_success(&mut self, place: &[u8], value: &[u8]) {
+        self.has_succeeded |= self.success.is_some_and(|it| it == Success::of(place, value));
+    }
+
     /// Takes the start of a line that holds no JSON.
     pub fn take_line(&mut self, line: &[u8]) {
         (self.event.latest, self.event.is_echo) = ((false, false), false);
@@ -71,6 +88,7 @@ impl Outcome {
             return;
         };
         self.has_events = true;
+        self.look_for_success(if name.is_some() { b"event" } else { b"data" }, text);
         self.is_in_doubt |= sounds_bad(text);
         if name.is_some() {
             self.event.is_error |= names_an_error(text);
@@ -87,7 +105,7 @@ impl Outcome {
         let steps = || at.split(|byte| *byte == b'/').skip(1);
         let (Some(first), Some(last)) = (steps().next(), steps().last()) else { return };
         if at == b"/0" && text == Some(b"DONE") {
-            return;
+            return self.look_for_success(b"data", b"[DONE]");
         }
         if self.document != document {
             if self.event.has_document {
@@ -102,6 +120,8 @@ impl Outcome {
         let is_more = at.starts_with(b"/message/") || !is_of_an_error(first);
         event.has_more |= is_more;
         let Some(text) = text else { return };
+        self.look_for_success(at, text);
+        let event = &mut self.event;
         let is_figure =
             text.first().is_some_and(u8::is_ascii_digit) && text.len() <= FIGURE_BYTES && !is_item;
         let is_type = matches!(at, b"/type" | b"/object" | b"/event");

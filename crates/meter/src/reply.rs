@@ -1,6 +1,6 @@
 //! Meters any successful reply but a model's event stream, whole or as it passes.
 
-use crate::answer::{WITHHELD, may_be_an_answer};
+use crate::answer::WITHHELD;
 use crate::calls::CallMeter;
 use crate::events::without_mark;
 use crate::walk::Walker;
@@ -105,7 +105,7 @@ impl ReplyMeter {
                 Err(Withheld { cause: "the backend went past the output cap", charge: failed })
             }
             Reader::Outline(_) => match self.tariff.whole(body) {
-                charge if charge == failed && may_be_an_answer(body) => {
+                charge if charge == failed && self.tariff.may_be_an_answer(body) => {
                     Err(Withheld { cause: WITHHELD, charge })
                 }
                 charge => Ok(charge),

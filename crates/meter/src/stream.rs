@@ -7,7 +7,7 @@ use crate::choices::Choices;
 use crate::dialect::{End, Meaning, chat};
 use crate::events::{Event, Splitter, without_mark};
 use crate::guess::Span;
-use crate::notice::{is_only_a_notice, is_page};
+use crate::notice::{NOTICE_BYTES, is_only_a_notice, is_page};
 use crate::tariff::{Terms, is_one_object};
 use crate::usage::{Carrier, Report};
 use crate::{Basis, Charge, HangUp, Tariff, limits, scan};
@@ -23,6 +23,8 @@ pub enum Flow {
     Overrun,
     /// One event is longer than [`limits::EVENT_BYTES`].
     Oversized,
+    /// The stream has ended while the meter [withholds](StreamMeter::withholds) all that it said.
+    Withheld,
 }
 
 /// Follows one stream, and knows at every byte what it would cost to stop there.
@@ -44,6 +46,8 @@ struct Tally {
     /// Before any output: the last event was only a notice, and a foreign one may be an answer.
     ends_in_notice: bool,
     has_foreign_answer: bool,
+    /// The first events, while they could be either. Whatever else follows decides that, and frees them.
+    in_doubt: Vec<u8>,
     /// The last event brought no output, and counts that only an end brings.
     looks_final: bool,
     /// The latest bytes brought output or counts, so the model has done nothing unseen since.
@@ -146,12 +150,16 @@ impl StreamMeter {
         if is_lines {
             let mut lines = json.split(|byte| *byte == b'\n').map(Event::of_json);
             _ = lines.try_for_each(|line| tally.take(terms, &line, &mut Vec::new()));
-            relay = rest.clone();
+            relay = if tally.in_doubt.is_empty() { rest.clone() } else { relay };
         } else if let ControlFlow::Break(Flow::Ended(last)) = tally.take(terms, &event, &mut relay)
         {
             relay = last;
         }
-        let ending = if tally.is_whole() { Ending::Complete } else { Ending::Cut };
+        let ending = if tally.is_whole() && tally.in_doubt.is_empty() {
+            Ending::Complete
+        } else {
+            Ending::Cut
+        };
         if *tally.ending.get_or_insert(ending) == Ending::Cut && !relay.is_empty() {
             relay.extend_from_slice(b"\n\n");
         }
@@ -161,6 +169,11 @@ impl StreamMeter {
     /// Whether [`Self::finish`] found the stream short of its end, with no error to say so.
     pub fn was_cut(&self) -> bool {
         self.tally.ending == Some(Ending::Cut)
+    }
+
+    /// Whether it holds back events that may be an answer, and would not be charged as one.
+    pub fn withholds(&self) -> bool {
+        !self.tally.in_doubt.is_empty()
     }
 
     /// The charge if the stream stops here, for whatever reason.
@@ -267,7 +280,8 @@ impl Tally {
         self.all_events == 0 || (self.ends_in_notice && !has_answer)
     }
 
-    fn look_for_notice(&mut self, event: &Event, meaning: &Meaning) {
+    /// True if it cannot tell.
+    fn look_for_notice(&mut self, event: &Event, meaning: &Meaning) -> bool {
         let body = if event.data.is_empty() { event.bytes } else { &event.data };
         // Text that goes on and on is an answer.
         let goes_on = self.all_events > self.own_events && !body.starts_with(b"{");
@@ -275,6 +289,8 @@ impl Tally {
         let is_notice = if is_among_first { may_be_a_notice } else { is_only_a_notice };
         self.ends_in_notice = !goes_on && meaning.end.is_none() && is_notice(body);
         self.has_foreign_answer |= meaning.is_foreign && !self.ends_in_notice;
+        let has_answer = self.has_foreign_answer || self.choices.have_finished();
+        is_among_first && self.ends_in_notice && !has_answer && may_be_an_answer(body)
     }
 
     fn take(&mut self, terms: &Terms, event: &Event, relay: &mut Vec<u8>) -> ControlFlow<Flow> {
@@ -286,9 +302,11 @@ impl Tally {
             self.ending = Some(Ending::Error);
         }
         let is_keep_alive = event.name == b"ping" || (event.data.is_empty() && !event.is_stray);
-        if !is_keep_alive && !event.data.starts_with(b"[DONE]") {
+        let says_something = !is_keep_alive && !event.data.starts_with(b"[DONE]");
+        let mut is_in_doubt = !says_something && !self.in_doubt.is_empty();
+        if says_something {
             if self.events == 0 && meaning.output.is_none() {
-                self.look_for_notice(event, &meaning);
+                is_in_doubt = self.look_for_notice(event, &meaning);
             }
             self.all_events += 1;
             self.own_events += u64::from(!meaning.is_foreign);
@@ -309,6 +327,17 @@ impl Tally {
         if let Some(carrier) = &carrier {
             self.record(terms, carrier, &meaning);
         }
+        if is_in_doubt && self.report == Report::default() {
+            if !says_something && !is_keep_alive {
+                self.ending = Some(Ending::Error);
+                return ControlFlow::Break(Flow::Withheld);
+            }
+            // Heartbeats keep their place too, unless they would pile up.
+            let waits = says_something || self.in_doubt.len() + event.bytes.len() <= NOTICE_BYTES;
+            (if waits { &mut self.in_doubt } else { relay }).extend_from_slice(event.bytes);
+            return ControlFlow::Continue(());
+        }
+        relay.append(&mut self.in_doubt);
         if matches!(meaning.end, Some(End::Error | End::LastAndError)) {
             self.ending = Some(Ending::Error);
         }

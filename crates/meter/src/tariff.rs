@@ -2,7 +2,7 @@
 
 use quietmeter_protocol::Money;
 
-use crate::answer::may_be_a_notice;
+use crate::answer::{may_be_a_notice, may_be_an_answer};
 use crate::dialect::Dialect;
 use crate::events::without_mark;
 use crate::rates::Schedule;
@@ -334,14 +334,24 @@ impl Tariff {
                 meter.charge(None)
             }
             Metering::Tokens(terms) if is_one_object(json) => self.for_reply(terms, json),
-            Metering::Tokens(_) => {
-                let mut meter = StreamMeter::new(*self).expect("this tariff counts tokens");
-                if meter.feed(body, &mut Vec::new()) == Flow::More {
-                    meter.finish();
-                }
-                meter.charge()
-            }
+            Metering::Tokens(_) => self.played(body).expect("this tariff counts tokens").charge(),
         }
+    }
+
+    /// Whether a model's reply that costs what a failure does could be an answer all the same.
+    pub(crate) fn may_be_an_answer(&self, body: &[u8]) -> bool {
+        match is_one_object(without_mark(body).trim_ascii_start()) {
+            true => self.counts_tokens() && may_be_an_answer(body),
+            false => self.played(body).is_some_and(|it| it.withholds()),
+        }
+    }
+
+    fn played(&self, body: &[u8]) -> Option<StreamMeter> {
+        let mut meter = StreamMeter::new(*self)?;
+        if meter.feed(body, &mut Vec::new()) == Flow::More {
+            meter.finish();
+        }
+        Some(meter)
     }
 
     fn for_reply(&self, terms: &Terms, json: &[u8]) -> Charge {

@@ -7,6 +7,7 @@ use crate::notice::{NOTICE_BYTES, is_of_an_error, is_only_a_notice, is_page, is_
 use crate::outcome::Outcome;
 use crate::reply::Label;
 use crate::settings::Settings;
+use crate::success::Success;
 use crate::table::{Route, UnreportedStream};
 use crate::walk::{LINE, Value, Walker};
 use crate::{Api, Basis, BodyType, Charge, QuoteError, Tariff};
@@ -54,6 +55,7 @@ pub(crate) struct UnitTerms {
     pub is_fixed: bool,
     /// What a stream is charged for that ends in good order with no report, unless units are fixed.
     pub if_unreported: Units,
+    success: Option<Success>,
     /// They are the items of a list that a backend could take for a number.
     is_doubtful: bool,
     /// They are the characters of a text, which the reply may repeat.
@@ -78,6 +80,7 @@ pub(crate) fn price(route: &Route, media: &Media, body: &[u8]) -> Result<Priced,
             (None, UnreportedStream::Reserve) => Units::whole(limit),
             _ => Units::ZERO,
         },
+        success: route.success.as_deref().and_then(Success::parse),
         is_doubtful: false,
         counts_text: route.request_text.is_some(),
     };
@@ -271,7 +274,7 @@ impl UnitMeter {
             terms,
             label: Label::Stream,
             header: Report::read(header),
-            found: Found { pointers, ..Found::default() },
+            found: Found { pointers, outcome: Outcome::new(terms.success), ..Found::default() },
             walker: Some(Walker::default()),
             start: Vec::new(),
         })
@@ -396,8 +399,12 @@ impl UnitMeter {
                     && (outcome.has_documents() || outcome.has_events || self.start.contains(&b'{'))
             }
         };
+        let is_stream =
+            self.label == Label::Stream || (self.label == Label::Other && is_text(&self.start));
         match self.falls_short(charge) {
-            true if outcome.is_in_doubt || (self.label != Label::Media && is_page(&self.start)) => {
+            true if outcome.may_have_failed(is_stream)
+                || (self.label != Label::Media && is_page(&self.start)) =>
+            {
                 Charge { basis: charge.basis, ..self.tariff.failed() }
             }
             true if is_finished => Charge { amount: self.tariff.price, ..charge },

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures_util::FutureExt;
 use futures_util::future::OptionFuture;
-use quietmeter_meter::{Flow, HangUp, StreamMeter};
+use quietmeter_meter::{Flow, HangUp, StreamMeter, WITHHELD};
 use quietmeter_protocol::api::{
     Code, ESTIMATE_COMMENT, REFUND_COMMENT, REST_COMMENT, TOKENS_COMMENT,
 };
@@ -215,8 +215,12 @@ impl<C: Caller> Forward<'_, C> {
                 Flow::Oversized => {
                     break End::Broken("an event from the backend is too long".into());
                 }
+                Flow::Withheld => break End::Broken(WITHHELD.into()),
                 Flow::More if answer.is_done() => {
                     let mut last = meter.finish();
+                    if meter.withholds() {
+                        break End::Broken(WITHHELD.into());
+                    }
                     if !meter.was_cut() {
                         break End::Last(last);
                     }

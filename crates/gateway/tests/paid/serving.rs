@@ -31,7 +31,7 @@ async fn the_backend_learns_nothing_of_the_caller_nor_the_caller_of_the_key() {
             let request = read_until(&mut socket, &call.body).await;
             let reply = format!(
                 "HTTP/1.1 103 Early\r\n\r\nHTTP/1.0 {status} X\r\ncontent-type: {content_type}\r\n\
-                 server-timing: {BACKEND_KEY}\r\nx-org: ours\r\n\r\ndata: key {BACKEND_KEY}\n\n"
+                 server-timing: {BACKEND_KEY}\r\nx-org: ours\r\n\r\ndata: key {BACKEND_KEY}\n\ndata: b\n\n"
             );
             for piece in reply.as_bytes().chunks(7) {
                 socket.write_all(piece).await.unwrap();
@@ -50,7 +50,7 @@ async fn the_backend_learns_nothing_of_the_caller_nor_the_caller_of_the_key() {
             call.body
         );
         assert_eq!(request, wanted);
-        let masked = format!("data: key {}\n\n", "*".repeat(BACKEND_KEY.len()));
+        let masked = format!("data: key {}\n\ndata: b\n\n", "*".repeat(BACKEND_KEY.len()));
         assert_eq!((reply.status, reply.body_without_ticket()), (status, masked));
         assert!(
             !format!("{reply:?}").contains(BACKEND_KEY) && !reply.headers.contains_key("x-org")

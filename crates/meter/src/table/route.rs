@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{ANY, matches, named_or_any};
 use crate::dialect::{CAPS, headers, mcp, rpc};
+use crate::success::Success;
 use crate::{Api, State, limits, walk};
 
 /// `A` is how amounts are spelled.
@@ -61,6 +62,9 @@ pub(crate) struct Route<A = Money> {
     pub request_text: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub unreported_stream: Option<UnreportedStream>,
+    /// What only a job that has succeeded sends. See [`Success`].
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub success: Option<String>,
     /// What a session on a WebSocket pays for each second, and a subscription for each notification.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub second_price: Option<A>,
@@ -315,7 +319,7 @@ impl Route {
         problems.find(|(found, _)| *found).map_or(Ok(()), |(_, problem)| Err(problem))
     }
 
-    fn unit_problems(&self) -> [(bool, &'static str); 8] {
+    fn unit_problems(&self) -> [(bool, &'static str); 10] {
         let is_by_unit = self.api.media().is_some();
         let is_priced = self.unit_price.is_some() || !self.variants.is_empty();
         let in_request = self.request_units.iter().chain(&self.request_text);
@@ -332,6 +336,15 @@ impl Route {
             (
                 !is_by_unit && self.unreported_stream.is_some(),
                 "`unreported_stream` is only for routes that sell by the unit",
+            ),
+            (
+                self.success.is_some() && self.unreported_stream != Some(UnreportedStream::Reserve),
+                "`success` is only for routes with `unreported_stream = \"reserve\"`",
+            ),
+            (
+                self.success.as_ref().is_some_and(|it| Success::parse(it).is_none()),
+                "`success` is up to 64 characters with no JSON, such as \"event: done\", \"data: [DONE]\" \
+                 or \"/status: succeeded\"",
             ),
             (is_by_unit && !is_priced, "it sells by the unit, and so needs a `unit_price`"),
             (

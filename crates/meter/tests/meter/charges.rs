@@ -216,6 +216,13 @@ proptest! {
         let (tariff, stream) = (tariff(path, WITH_USAGE), stream + "\n\n");
         let (sent, _, charge) = relay(tariff, stream.as_bytes(), &steps);
         prop_assert_eq!(charge, relay(tariff, stream.as_bytes(), &[usize::MAX]).2);
-        prop_assert_eq!(sent.trim_ascii_end(), stream.trim_ascii_end().as_bytes());
+        let mut meter = StreamMeter::new(tariff).unwrap();
+        meter.feed(stream.as_bytes(), &mut Vec::new());
+        if meter.withholds() {
+            meter.finish();
+            prop_assert!(meter.all_events() <= 2 && meter.charge() == tariff.failed());
+        } else {
+            prop_assert_eq!(sent.trim_ascii_end(), stream.trim_ascii_end().as_bytes());
+        }
     }
 }

@@ -240,11 +240,19 @@ fn a_reply_in_no_known_shape_is_either_charged_or_withheld() {
 }
 
 #[test]
-#[should_panic(expected = "delivered for the base fee")]
 fn nor_is_a_stream_of_one_event_in_no_known_shape_given_away() {
     let tariff = tariff(CHAT, &with(r#""stream":true,"input":"a long prompt""#));
-    let (relayed, charge) = played(tariff, &(data(json!({"capital": "Paris"})) + DONE));
-    assert!(!relayed.contains("Paris") || charge != tariff.failed(), "delivered for the base fee");
+    let (answer, pad) = (data(json!({"capital": "Paris"})), data(json!({"state": "x", "by": "y"})));
+    let usage = data(json!({"usage": {"prompt_tokens": 5, "completion_tokens": 1}}));
+    for events in [answer.clone(), answer.repeat(2), pad + &answer + ": ping\n\n", data("Paris")] {
+        for end in ["", DONE, &usage] {
+            let (relayed, charge) = played(tariff, &(events.clone() + end));
+            let outcome = [relayed.contains("Paris"), charge != tariff.failed()];
+            assert_eq!(outcome, [end == usage; 2], "{events}{end}");
+        }
+    }
+    let head = Head { label: Label::Other, is_open_ended: false, units: None };
+    assert!(ReplyMeter::new(tariff, None, None, head).whole(b"Paris", None).is_err());
 }
 
 #[test]
@@ -255,6 +263,28 @@ fn a_log_with_no_report_costs_what_its_route_declares() {
     }
     let file = "PK\x03\x04".repeat(900);
     assert_eq!(units_under("unreported_stream = 'base-fee'", "{}", "application/zip", &file), 100);
+}
+
+#[test]
+fn where_success_is_declared_no_other_word_counts() {
+    let results = data("A busy day of trial and error") + &data(json!({"error_rate": 0.5}));
+    for (success, last) in [
+        ("data: [DONE]", DONE),
+        ("event:job.done", "event: job.done\r\ndata: {}\r\n\r\n"),
+        ("data: all done", "data:all done\n\n"),
+        ("/job/status: succeeded", "data: {\"job\":{\"status\":\"succeeded\"}}\n\n"),
+        ("/done: true", "{\"done\":true}"),
+    ] {
+        let setting = format!("unreported_stream = 'reserve'\nsuccess = '{success}'");
+        for label in [EVENTS, "text/plain"] {
+            assert_eq!(
+                units_under(&setting, "{}", label, &(results.clone() + last)),
+                100,
+                "{success}"
+            );
+            assert_eq!(units_under(&setting, "{}", label, &(STEP.to_owned() + &data("kaputt"))), 0);
+        }
+    }
 }
 
 #[test]
