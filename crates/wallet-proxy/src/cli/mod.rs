@@ -2,6 +2,7 @@
 
 mod allowances;
 mod call;
+mod first_contact;
 mod news;
 mod proxy;
 mod show;
@@ -227,6 +228,13 @@ struct LimitArgs {
     share_cache: bool,
 }
 
+impl InitArgs {
+    fn setup(self) -> anyhow::Result<Setup> {
+        let setup = self.route.setup(self.deployment);
+        first_contact::confirm(&setup).map(|()| setup)
+    }
+}
+
 impl RouteArgs {
     fn setup(self, deployment: Option<DeploymentId>) -> Setup {
         let Self { gateways, relay, direct, near, socks5, ca } = self;
@@ -260,8 +268,8 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let options = Options { progress: Some(Arc::new(say)), ..Options::default() };
     let open = |options| Wallet::open_with(dir, options);
     match args.command {
-        Command::Init(InitArgs { route, deployment }) => {
-            let wallet = Wallet::init_with(dir, route.setup(deployment), options).await?;
+        Command::Init(args) => {
+            let wallet = Wallet::init_with(dir, args.setup()?, options).await?;
             say(&wallet.status()?.summary());
             say(&format!(
                 "made a wallet in {}. Write down the 24 words from `quietmeter wallet words`, which are its \
@@ -271,9 +279,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
             print(format_args!("deployment {}", wallet.deployment_id()))
         }
         Command::Words => words::show(dir),
-        Command::Recover(InitArgs { route, deployment }) => {
-            words::recover(dir, route.setup(deployment), options).await
-        }
+        Command::Recover(args) => words::recover(dir, args.setup()?, options).await,
         Command::Gateways { route, afresh } => {
             Wallet::reroute(dir, route.setup(None), afresh, options.clone()).await?;
             say(&quietmeter_wallet::hosting::status_of(dir, options)?.summary());
