@@ -50,4 +50,14 @@ mod tests {
         assert_eq!(age(at("second", 5, 51 * YEAR)), YEAR + 100);
         assert_eq!(age(at("second", 20_000, 0)), 100);
     }
+
+    /// A known issue: there, a new date looks just like a sleep or a restart.
+    #[test]
+    #[should_panic(expected = "the date has ended the day")]
+    fn nor_does_the_date_age_a_time_where_no_boot_has_a_name() {
+        let at = |up, wall| Reading { boot: None, steady: START + up, wall };
+        let (saved, now) = (at(9_000, 50 * YEAR), at(10_000, 51 * YEAR));
+        let midnight = saved.steady + 3_600_000;
+        assert!(now.carry(&saved, midnight) > now.steady, "the date has ended the day");
+    }
 }
