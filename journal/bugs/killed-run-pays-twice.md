@@ -11,7 +11,7 @@ An app that is interrupted hangs up, which leaves no entry either.
 
 **Test.** `a_repeat_of_a_call_whose_run_was_killed_is_not_paid_for`.
 
-**What stays.** A `serve` on port 0 still takes none over, since `killing_the_wallet_loses_nothing` counts on its serving an equal request. The wallet keeps 2,048 such entries, which is as many as one proxy can have open. Without a bound, each write of the state would grow with every kill.
+**What stays.** A `serve` on port 0 still takes none over, since `killing_the_wallet_loses_nothing` counts on its serving an equal request.
 A repeat that differs from its first try is a new request to any wallet.
 
 **The opposite mistake cannot go too.** After a crash, a new call that equals one which was just answered is refused once. The app's getting the reply and the disk's recording that are two events, and a crash can fall between them in either order.

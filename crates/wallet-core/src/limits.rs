@@ -52,8 +52,8 @@ pub const SETTLE_TIME: Duration = Duration::from_secs(30);
 /// How long a call's repeat is expected after a refusal that left its spend in doubt, or once its proxy
 /// has been seen to be gone.
 pub const DOUBT_MEMORY: Duration = Duration::from_secs(600);
-/// Such calls that are remembered, and as many for each proxy whose answers it has lost.
-pub const LOST_CALLS: usize = CONNECTIONS;
+/// Calls whose apps were told to try again, and whose spends are undecided. Any more are told that they are in doubt.
+pub const REFUSED_CALLS: usize = CONNECTIONS;
 /// Spends for one call that may be cut off, and paid again.
 pub const SPENDS_PER_CALL: usize = 4;
 /// A call is silent for this long before its answer is asked for on another connection.

@@ -8,7 +8,7 @@
 //! had its reply is not worth a sync: a proxy says so in its [`Roll`]. A roll that has gone back in
 //! time only keeps entries for longer.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use quietmeter_credit::TicketId;
 use quietmeter_protocol::{Element, Money, Salt};
@@ -54,7 +54,6 @@ impl Roll {
     pub fn cut(&mut self, number: u64, now: Millis) {
         if self.waiting.remove(&number) {
             self.cut.push((number, now));
-            self.cut.drain(..self.cut.len().saturating_sub(limits::LOST_CALLS));
         }
     }
 
@@ -186,6 +185,12 @@ impl Once {
         self.0.iter().any(|entry| entry.likeness == asker.likeness || entry.is_repeated_by(asker))
     }
 
+    /// Whether another app may be [told to try again](Input::Refused). All other entries end by themselves, and none
+    /// may be dropped sooner, or its repeat would be paid for.
+    pub fn has_room_for_a_refusal(&self) -> bool {
+        self.0.iter().filter(|entry| entry.may_yet_run()).count() < limits::REFUSED_CALLS
+    }
+
     /// The proxies whose rolls it needs before a request is judged.
     pub fn proxies(&self) -> BTreeSet<ProxyId> {
         self.0.iter().filter_map(|entry| Some(entry.visit()?.proxy)).collect()
@@ -217,14 +222,16 @@ impl Once {
                 }
             }
             Input::Roll { proxy, roll, is_running } => {
+                let cuts = BTreeMap::from_iter(roll.cut.iter().copied());
                 self.0.retain_mut(|entry| match entry.visit().filter(|it| it.proxy == proxy) {
-                    Some(visit) => entry.follow(visit, &roll, is_running, now),
+                    Some(visit) => {
+                        entry.follow(visit, (&roll, cuts.get(&visit.number)), is_running, now)
+                    }
                     None => true,
                 })
             }
             Input::Tick => {}
         }
-        self.keep_to_the_limit();
         None
     }
 
@@ -251,13 +258,6 @@ impl Once {
             }
             Some((_, effect)) => effect,
         }
-    }
-
-    /// Rolls and the number of connections bound the entries of running proxies.
-    fn keep_to_the_limit(&mut self) {
-        let unowned = self.0.iter().filter(|entry| entry.visit().is_none()).count();
-        let excess = unowned.saturating_sub(limits::LOST_CALLS);
-        self.0.extract_if(.., |entry| entry.visit().is_none()).take(excess).for_each(drop);
     }
 }
 
@@ -333,10 +333,16 @@ impl Entry {
         self.matters()
     }
 
-    fn follow(&mut self, visit: Visit, roll: &Roll, is_running: bool, now: Millis) -> bool {
-        match roll.cut.iter().find(|(number, _)| *number == visit.number) {
+    fn follow(
+        &mut self,
+        visit: Visit,
+        (roll, cut_at): (&Roll, Option<&Millis>),
+        is_running: bool,
+        now: Millis,
+    ) -> bool {
+        match cut_at {
             // The app of a proxy that has gone may have had nowhere to send its repeat.
-            Some((_, at)) if is_running && elapsed(*at, now) >= limits::CUT_MEMORY => return false,
+            Some(at) if is_running && elapsed(*at, now) >= limits::CUT_MEMORY => return false,
             Some(_) => self.app = App::Cut(visit),
             None if visit.number < roll.next && !roll.waiting.contains(&visit.number) => {
                 return false;
@@ -444,19 +450,29 @@ mod tests {
         assert!(!pays(&once, 0, asker(0, 2, true)), "it is paid for twice");
     }
 
-    /// A known issue.
     #[test]
-    #[should_panic(expected = "it is paid for twice")]
     fn a_repeat_of_the_oldest_of_too_many_lost_calls_is_not_paid_for() {
-        let (mut once, roll) = paying(limits::LOST_CALLS as u64 + 1, true);
-        once.handle(0, Input::Roll { proxy: 1, roll, is_running: false });
-        assert!(!pays(&once, 0, asker(0, 2, true)), "it is paid for twice");
+        let count = 2 * limits::CONNECTIONS as u64;
+        for is_running in [false, true] {
+            let (mut once, mut roll) = paying(count, true);
+            (0..count).filter(|_| is_running).for_each(|number| roll.cut(number, 0));
+            once.handle(0, Input::Roll { proxy: 1, roll: roll.clone(), is_running });
+            assert!(!pays(&once, 0, asker(0, 2, true)), "it is paid for twice");
+            once.handle(TEN_MINUTES, Input::Roll { proxy: 1, roll, is_running });
+            assert!(once.is_empty());
+        }
     }
 
     #[test]
-    fn past_the_limit_only_the_oldest_orphan_goes() {
-        let (mut once, roll) = paying(limits::LOST_CALLS as u64 + 1, true);
-        once.handle(0, Input::Roll { proxy: 1, roll, is_running: false });
-        assert!(pays(&once, 0, asker(0, 2, true)) && !pays(&once, 0, asker(1, 2, true)));
+    fn undecided_refusals_have_a_limit() {
+        let (mut once, ticket) = (Once::default(), TicketId::first(1, 0));
+        for request in 0..limits::REFUSED_CALLS as u64 {
+            assert!(once.has_room_for_a_refusal());
+            let Input::Asks(it) = asker(request, request, true) else { unreachable!() };
+            once.handle(0, Input::Refused(it, Spends { ticket, salts: vec![7], may_repeat: true }));
+        }
+        assert!(!once.has_room_for_a_refusal());
+        once.handle(0, Input::Decided(ticket, None));
+        assert!(once.has_room_for_a_refusal());
     }
 }

@@ -218,8 +218,9 @@ impl Caller {
         let note = move |state: &mut State| {
             // Another process may have taken the lane over, and the decision with it.
             let is_open = money::is_next(&home, state, spends.ticket)?;
-            is_open.then(|| state.once.handle(now(), Input::Refused(asker, spends)));
-            Ok(is_open)
+            let is_noted = is_open && state.once.has_room_for_a_refusal();
+            is_noted.then(|| state.once.handle(now(), Input::Refused(asker, spends)));
+            Ok(is_noted)
         };
         wallet.home.state.change(note).await.unwrap_or(false)
     }
