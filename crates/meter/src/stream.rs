@@ -327,8 +327,8 @@ impl Tally {
         if let Some(carrier) = &carrier {
             self.record(terms, carrier, &meaning);
         }
-        if is_in_doubt && self.report == Report::default() {
-            if !says_something && !is_keep_alive {
+        if is_in_doubt && self.events == 0 && self.report == Report::default() {
+            if !says_something && (!is_keep_alive || meaning.end.is_some()) {
                 self.ending = Some(Ending::Error);
                 return ControlFlow::Break(Flow::Withheld);
             }

@@ -15,7 +15,7 @@ use crate::client::{CHAT, Call, raw, read_until, send_raw};
 use crate::rig::*;
 use crate::script::*;
 
-const PONG: &str = "HTTP/1.1 200 OK\r\ncontent-length: 4\r\n\r\npong";
+const PONG: &str = "HTTP/1.1 200 OK\r\ncontent-length: 2\r\n\r\n{}";
 const FIRST: &str = r#"{"model":"sim","max_tokens":1}"#;
 const JOB: &str = r#"{"model":"sim","max_tokens":2}"#;
 const SMUGGLED: &str = "GET /jobs/theirs HTTP/1.1\r\nhost: a\r\n\r\n";

@@ -220,7 +220,8 @@ proptest! {
         meter.feed(stream.as_bytes(), &mut Vec::new());
         if meter.withholds() {
             meter.finish();
-            prop_assert!(meter.all_events() <= 2 && meter.charge() == tariff.failed());
+            prop_assert!(stream.as_bytes().starts_with(&sent));
+            prop_assert!(meter.events() == 0 && meter.charge() == tariff.failed());
         } else {
             prop_assert_eq!(sent.trim_ascii_end(), stream.trim_ascii_end().as_bytes());
         }
