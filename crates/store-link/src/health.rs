@@ -7,7 +7,10 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-use crate::limits::{FIRST_PING_GAP, LATE_PING_GAP, LATE_PONG, PINGS_KEPT, PONG_TIMEOUT, SILENCE};
+use crate::limits::{
+    DOUBTED_PONG_TIMEOUT, FIRST_PING_GAP, LATE_PING_GAP, LATE_PONG, PINGS_KEPT, PONG_TIMEOUT,
+    SILENCE,
+};
 
 pub struct Health {
     round_trips: VecDeque<Duration>,
@@ -16,6 +19,7 @@ pub struct Health {
     next_ping: Instant,
     ping_gap: Duration,
     last_ping_gap: Duration,
+    pong_timeout: Duration,
 }
 
 impl Health {
@@ -28,6 +32,7 @@ impl Health {
             next_ping: now,
             ping_gap: FIRST_PING_GAP,
             last_ping_gap,
+            pong_timeout: PONG_TIMEOUT,
         }
     }
 
@@ -36,7 +41,7 @@ impl Health {
     }
 
     pub fn on_pong(&mut self, now: Instant) {
-        self.heard = now;
+        (self.heard, self.pong_timeout) = (now, PONG_TIMEOUT);
         if let Some(pinged) = self.pinged.take() {
             if now - pinged > self.round_trip() + LATE_PONG {
                 self.ping_gap = self.ping_gap.min(LATE_PING_GAP);
@@ -45,6 +50,11 @@ impl Health {
             self.round_trips.truncate(PINGS_KEPT - 1);
             self.round_trips.push_front(now - pinged);
         }
+    }
+
+    /// For a link that may lead to a process that has ended. A ping is due, and must be answered soon.
+    pub fn doubt(&mut self) {
+        (self.next_ping, self.pong_timeout) = (self.heard, DOUBTED_PONG_TIMEOUT);
     }
 
     /// If this says yes, send a ping. `in_use` is whether other messages are leaving anyway.
@@ -60,7 +70,7 @@ impl Health {
     }
 
     pub fn is_dead(&self, now: Instant) -> bool {
-        let patience = PONG_TIMEOUT + 2 * self.round_trip();
+        let patience = self.pong_timeout + 2 * self.round_trip();
         self.pinged.is_some_and(|pinged| now >= pinged.max(self.heard) + patience)
     }
 
@@ -123,6 +133,16 @@ mod tests {
 
         run(&mut health, 5 * TRIP, 2 * LAST_PING_GAP);
         assert_eq!(run(&mut health, 5 * TRIP, 10 * LAST_PING_GAP), 10);
+    }
+
+    #[test]
+    fn a_doubted_link_is_pinged_at_once_and_soon_given_up() {
+        let now = Instant::now();
+        let mut health = measured(now);
+        assert!(!health.start_ping(now, false));
+        health.doubt();
+        assert!(health.start_ping(now, false));
+        assert!(health.is_dead(now + Duration::from_secs(1) + 2 * TRIP));
     }
 
     #[test]

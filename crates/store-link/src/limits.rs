@@ -12,6 +12,8 @@ pub const LAST_PING_GAP: Duration = Duration::from_secs(12);
 pub const SILENCE: Duration = Duration::from_millis(500);
 /// A link that stays silent this long after a ping is dead.
 pub const PONG_TIMEOUT: Duration = Duration::from_secs(2);
+/// The same once its node has started again. A new dial must fit into the 3 s that the node waits (S28).
+pub const DOUBTED_PONG_TIMEOUT: Duration = Duration::from_secs(1);
 /// The round trip is the least of this many pings, since load only ever adds to it.
 pub const PINGS_KEPT: usize = 6;
 /// A ping that takes this much longer than the round trip is repeated after this gap, in case the

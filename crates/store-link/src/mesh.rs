@@ -89,6 +89,9 @@ impl<M: DeserializeOwned + Send + 'static> Mesh<M> {
                 // In a rolling restart the next node stops as soon as this one is ready.
                 peer.incarnation = node.incarnation;
                 peer.hurry.notify_one();
+                // A machine that was reset has closed no link, and waits only briefly for its marks (S28).
+                peer.open.iter_mut().for_each(|open| open.health.doubt());
+                self.next_check = self.next_check.min(Instant::now());
             }
             if peer.is_none() && wanted.contains(&id) {
                 let (name, address) = (spec.name.clone(), spec.address.clone());

@@ -175,7 +175,21 @@ async fn two_earlier_copies_make_the_shard_refuse_and_say_what_they_are() {
 /// S28: only the gateway has seen these disks vote since they were copied.
 #[tokio::test]
 async fn so_do_two_copies_from_while_the_ledger_was_down() {
-    let mut cluster = Cluster::start(Plan::default()).await;
+    put_back_behind_the_ledger(Plan::default(), Duration::ZERO).await;
+}
+
+/// By then, the link's next ping is about ten seconds away.
+#[tokio::test]
+async fn so_do_they_on_machines_that_were_reset_while_that_gateway_was_idle() {
+    put_back_behind_the_ledger(
+        Plan { hides_ends: true, ..Plan::default() },
+        Duration::from_secs(15),
+    )
+    .await;
+}
+
+async fn put_back_behind_the_ledger(plan: Plan, idle: Duration) {
+    let mut cluster = Cluster::start(plan).await;
     let (witness, dirs) = (cluster.gateway().await, [0, 1].map(|index| cluster.data_dir(index)));
     cluster.stop_ledger().await;
     cluster.stop_store(2).await;
@@ -184,6 +198,7 @@ async fn so_do_two_copies_from_while_the_ledger_was_down() {
         until("a copy meets no change of files", async || copy_dir(dir, &backup).is_ok()).await;
     }
     let history = pay_many(&witness, 200, 1).await;
+    tokio::time::sleep(idle).await;
     cluster.stop_stores(&[0, 1]).await;
     dirs.iter().for_each(|dir| copy_dir(&dir.with_extension("backup"), dir).unwrap());
 

@@ -35,7 +35,7 @@ pub fn relay<F: Future<Output = io::Result<()>> + Send>(
 }
 
 pub async fn delay(
-    mut caller: TcpStream,
+    caller: &mut TcpStream,
     mut node: TcpStream,
     round_trip: Duration,
 ) -> io::Result<()> {
@@ -60,4 +60,11 @@ pub async fn delay(
         () = reading => Ok(()),
         written = writing => written,
     }
+}
+
+/// As a machine that is reset: a caller learns that its link has ended only by sending on it.
+pub async fn hide_end(mut caller: TcpStream, node: TcpStream) -> io::Result<()> {
+    // The delay loses the node's farewell.
+    let _ = delay(&mut caller, node, Duration::from_millis(50)).await;
+    caller.read_u8().await.map(drop)
 }

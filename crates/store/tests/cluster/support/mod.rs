@@ -39,6 +39,8 @@ pub struct Plan {
     pub round_trips: Vec<Duration>,
     /// Carries the links to the first stores, in place of any delay.
     pub line: Option<Arc<Line>>,
+    /// The first stores end without closing their links.
+    pub hides_ends: bool,
     /// Puts each of the first stores on a [`Device`].
     pub devices: bool,
     /// With devices only: how far past the ledger's epoch a claim may be.
@@ -58,6 +60,7 @@ impl Default for Plan {
             scrub_interval: Duration::from_secs(1),
             round_trips: Vec::new(),
             line: None,
+            hides_ends: false,
             devices: false,
             epochs_ahead: quietmeter_store::EPOCHS_AHEAD,
         }
@@ -93,14 +96,24 @@ pub struct Store {
 }
 
 impl Store {
-    fn new(spec: NodeSpec, round_trip: Option<Duration>, line: Option<Arc<Line>>) -> Self {
+    fn new(
+        spec: NodeSpec,
+        round_trip: Option<Duration>,
+        line: Option<Arc<Line>>,
+        hides_end: bool,
+    ) -> Self {
         let mut listen = spec.address.clone();
         if let Some(line) = line {
             listen = free_address();
             distance::relay(&spec.address, listen.clone(), |caller, node| line.carry(caller, node));
+        } else if hides_end {
+            listen = free_address();
+            distance::relay(&spec.address, listen.clone(), distance::hide_end);
         } else if let Some(round_trip) = round_trip.filter(|round_trip| !round_trip.is_zero()) {
             listen = free_address();
-            let delay = move |caller, node| distance::delay(caller, node, round_trip);
+            let delay = move |mut caller, node| async move {
+                distance::delay(&mut caller, node, round_trip).await
+            };
             distance::relay(&spec.address, listen.clone(), delay);
         }
         Self { spec, running: None, listen }
@@ -138,6 +151,7 @@ impl Cluster {
                 spec(index, regions),
                 plan.round_trips.get(index % regions).copied(),
                 plan.line.clone(),
+                plan.hides_ends,
             )
         };
         let stores: Vec<Store> = (0..plan.stores).map(store).collect();
@@ -229,7 +243,7 @@ impl Cluster {
     pub async fn add_store(&mut self) -> usize {
         let index = self.stores.len();
         let spec = spec(index, self.maps.borrow().replicas());
-        self.stores.push(Store::new(spec.clone(), None, None));
+        self.stores.push(Store::new(spec.clone(), None, None, false));
         self.start_store(index);
         self.ledger.change_map(Command::Add(spec)).await.unwrap();
         index
