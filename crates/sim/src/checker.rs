@@ -112,7 +112,9 @@ impl Checker {
 
     pub fn settled(&mut self, number: usize, settlement: &Settlement) -> Verdict {
         let ticket = &mut self.tickets[number];
-        let is_refund = ticket.cost(settlement) == Money::ZERO;
+        // A reopened shard may have lost the refund and kept the winner's accept, or the other way.
+        let is_refund =
+            ticket.settlement.iter().chain([settlement]).any(|it| ticket.cost(it) == Money::ZERO);
         let first = ticket.settlement.get_or_insert(settlement.clone());
         ensure(first == settlement || ticket.is_given_up && is_refund, || {
             format!("ticket {number} has two settlements")

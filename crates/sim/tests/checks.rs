@@ -100,6 +100,20 @@ fn an_audit_amid_calls_charges_exactly_the_spends_that_it_counts() {
     }
 }
 
+/// Known issue: a node that gets a seat back asks to end its cover, by a waiver from its earlier stay.
+#[test]
+#[should_panic(expected = "waited in vain for every node to catch up")]
+fn an_old_waiver_ends_no_later_cover() {
+    assert_eq!(run(12479..12480).violations, []);
+}
+
+/// Known issue: a repeat's claim, beside a dead replica, keeps the orphan's lease alive.
+#[test]
+#[should_panic(expected = "an orphan for over 10 s")]
+fn a_repeat_beside_a_dead_replica_delays_no_refund() {
+    assert_eq!(run(19718..19719).violations, []);
+}
+
 #[test]
 fn a_seed_replays_exactly() {
     assert_eq!(run(0..20), run(0..20));
