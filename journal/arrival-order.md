@@ -60,3 +60,15 @@ threads, which did not change, both builds add about 2 to 3.5 µs. The goal was 
 
 A restart now rereads the open batch from each source. The test that a rejoin copies only what it missed had 2,600 records, all in
 one open batch, and copied 4,505. It now closes a batch first, and keeps its limit.
+
+## A crashed node's last log
+
+It keeps the order of its last calls until it starts again (`nor_does_the_disk_of_a_node_that_has_crashed_place_its_last_calls`). These were weighed, and none was built.
+
+| Option | Why not |
+|---|---|
+| Encrypt the log under a key in memory | A power cut of every node would lose confirmed spends |
+| Keep that key on the disk, or with peers | The provider has those too |
+| Write each record at a place that its key gives | It would work. But every sync then rewrites sectors that hold confirmed records, so a torn write could lose those. That is a new engine |
+
+The test of a stolen disk now runs with notes too. It had expected a disk to hold exactly the spends that wallets sent, and with notes it holds their pages as well. It leaves pages out.

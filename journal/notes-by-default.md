@@ -81,4 +81,4 @@ A store's thief joins the state of a spend that reserves little to the refund of
 
 The two comparisons of an old and a young wallet, direct and sealed, were each run once with notes, after a wait for the checkpoint. No plain field of a paid or free call differed, the root included.
 What differed is the names of pages, the shapes and fees of built-in calls, the floors of those and of look-ups, and the size of a sealed split into four or more.
-They were not kept as tests, since which built-in calls a wallet makes depends on races. The test of a disk that is stolen a minute later never saw the records that it expected with notes. We did not find out why, so that check still runs only with Groth16.
+They were not kept as tests, since which built-in calls a wallet makes depends on races. The test of a disk that is stolen a minute later never saw the records that it expected with notes. It had not allowed for pages. It now runs with notes, and so do both comparisons, for the apps' calls.

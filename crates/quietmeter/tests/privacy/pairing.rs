@@ -14,7 +14,7 @@ use quietmeter_disk::{Config, Disk};
 use quietmeter_lab::{CHAT, Terms, chat, eventually};
 use quietmeter_protocol::{Element, Money, Scheme};
 use quietmeter_shardmap::{Layout, ShardId};
-use quietmeter_store_core::{Key, Kind, Locator, Settlement, Slot, Storage, Till};
+use quietmeter_store_core::{Key, Kind, Locator, Settlement, Slot, Storage};
 use quietmeter_wallet::{Request, Wallet};
 use tempfile::TempDir;
 
@@ -32,9 +32,8 @@ const MINUTE: Duration = Duration::from_secs(60);
 type Truths = BTreeMap<Key, Truth>;
 
 /// Real wallets and nodes with their default settings, in traffic too thin to close a batch.
-#[tokio::test(flavor = "multi_thread")]
-async fn a_minute_after_a_call_no_disk_of_a_cluster_places_it() -> Result<()> {
-    let mut testbed = common::start(short_epochs().with(Scheme::Groth16)).await;
+async fn a_minute_after_a_call_no_disk_of_a_cluster_places_it(scheme: Scheme) -> Result<()> {
+    let mut testbed = common::start(short_epochs().with(scheme)).await;
     let tap = Tap::new(&testbed)?;
     let wallets = try_join_all(DEPOSITS.map(async |amount| {
         let (setup, sent) = tap.line(URLS).await?;
@@ -113,6 +112,11 @@ async fn a_minute_after_a_call_no_disk_of_a_cluster_places_it() -> Result<()> {
     }
     Ok(())
 }
+
+common::under_each_scheme!(
+    a_minute_after_a_call_no_disk_of_a_cluster_places_it,
+    flavor = "multi_thread"
+);
 
 /// One node's engine with its default batches, and wallets whose conversations grow dearer by turns.
 #[test]
@@ -296,9 +300,10 @@ const PLANTS: [(&str, Plant); 4] = [
     }),
     ("salt", |it| it.settlement.salt = (it.truth.wallet as u64) << 60 | it.settlement.salt >> 56),
     ("reserve", |it| {
-        it.settlement.refund =
-            Money::from_nanos(it.settlement.refund.nanos() + ((it.truth.wallet as u64) << 40))
-                .unwrap()
+        it.settlement.refund = Money::from_nanos(
+            it.settlement.refund.nanos() % (1 << 39) + ((it.truth.wallet as u64) << 40),
+        )
+        .unwrap()
     }),
     ("key", |it| {
         let mut key: [u8; Key::BYTES] = it.key.into();
@@ -364,9 +369,9 @@ fn records_in(files: &Files, truths: &Truths) -> Result<Vec<Record>> {
     let ((_copy, mut disk), mut records) = (open_copy(files)?, Vec::new());
     for shard in disk.load().into_keys() {
         for (epoch, filed) in disk.filed(shard) {
-            let portion = disk.read(shard, epoch, 0..filed.all.count, None, truths.len() + 1);
+            let portion = disk.read(shard, epoch, 0..filed.all.count, None, usize::MAX);
             let filed = portion.unwrap_or_default().settlements.into_iter();
-            records.extend(filed.filter(|(key, _)| Till::with_key(*key).is_none()).map(
+            records.extend(filed.filter(|(_, it)| it.kind != Kind::Page).map(
                 |(key, settlement)| {
                     let (place, is_logged, number) = Default::default();
                     let truth = truths[&key];

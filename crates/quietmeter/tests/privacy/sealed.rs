@@ -44,11 +44,11 @@ impl Arrival {
     }
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_gateway_cannot_tell_two_wallets_apart_and_a_relay_cannot_read_them() -> Result<()> {
+async fn a_gateway_cannot_tell_two_wallets_apart_and_a_relay_cannot_read_them(
+    scheme: Scheme,
+) -> Result<()> {
     let mut testbed =
-        common::start(Shape { gateways: 1, relays: 0, ..short_epochs() }.with(Scheme::Groth16))
-            .await;
+        common::start(Shape { gateways: 1, relays: 0, ..short_epochs() }.with(scheme)).await;
     let (gateway, deployment) =
         (&testbed.gateways()[0], testbed.operator.cluster.deployment.clone());
     let at_gateway = Spy::before(gateway, Manner::Unchanged).await?;
@@ -62,7 +62,9 @@ async fn a_gateway_cannot_tell_two_wallets_apart_and_a_relay_cannot_read_them() 
     });
     let [old, young] = old_and_young(&testbed, setups).await?;
 
-    until_checkpoint(&testbed).await?;
+    if scheme == Scheme::Groth16 {
+        until_checkpoint(&testbed).await?;
+    }
     let ring = sealing_keys(&as_a_gateway(&testbed)?).await?;
     stop_time(&mut testbed);
     let keys = ring.keys().map(|key| OpeningKey::new(key, &deployment.id(), &deployment.head_key));
@@ -87,10 +89,15 @@ async fn a_gateway_cannot_tell_two_wallets_apart_and_a_relay_cannot_read_them() 
     let olds: BTreeSet<_> = sent[0].iter().map(|it| it.body.concat()).collect();
     let (ours, theirs): (Vec<_>, Vec<_>) = (arrivals.collect::<Result<Vec<_>>>()?.into_iter())
         .partition(|it| olds.contains(&it.outer.body.concat()));
-    the_gateway_finds_them_alike(&ours, &theirs);
+    the_gateway_finds_them_alike(scheme, [&ours, &theirs]);
     the_relay_finds_nothing(&sent, &[ours, theirs].concat());
     Ok(())
 }
+
+common::under_each_scheme!(
+    a_gateway_cannot_tell_two_wallets_apart_and_a_relay_cannot_read_them,
+    flavor = "multi_thread"
+);
 
 async fn a_resume_or_a_stop_names_its_own_call_and_nothing_else(scheme: Scheme) -> Result<()> {
     const CALLS: usize = 6;
@@ -180,21 +187,34 @@ fn calls_kept_apart(requests: &[String]) -> Option<usize> {
     calls.values_mut().all(is_apart).then_some(calls.len())
 }
 
-fn the_gateway_finds_them_alike(arrivals: &[Arrival], others: &[Arrival]) {
-    let [ours, theirs] = [arrivals, others].map(Fields::of_sealed);
+fn the_gateway_finds_them_alike(scheme: Scheme, arrivals: [&[Arrival]; 2]) {
+    // With notes, upkeep shows its shapes and its pages' names (N14), so only the apps' calls are compared.
+    let is_hidden = |path: &str| scheme == Scheme::Groth16 || !path.contains("/quietmeter/");
+    let is_compared = |it: &&Arrival| {
+        String::from_utf8_lossy(&it.inner.request).lines().next().is_none_or(is_hidden)
+    };
+    let [arrivals, others] =
+        arrivals.map(|all| Vec::from_iter(all.iter().filter(is_compared).cloned()));
+    // And a root shows whether a deposit is under a minute old (N16).
+    let fields = |all: &[Arrival]| {
+        Fields::of_sealed(all).only(|name| scheme == Scheme::Groth16 || !name.ends_with("root"))
+    };
+    let (ours, theirs) = (fields(&arrivals), fields(&others));
     assert_alike(&ours, &theirs);
-    assert!([REFUNDS_PATH, "/v1/models"].iter().all(|path| ours.has(&format!("GET {path}"))));
-    assert!([CHAT, MESSAGES, BUILT_IN_PATH].iter().all(|path| ours.has(&format!("POST {path}"))));
+    let is_covered = |method, path| !is_hidden(path) || ours.has(&format!("{method} {path}"));
+    assert!([REFUNDS_PATH, "/v1/models"].iter().all(|path| is_covered("GET", path)));
+    assert!([CHAT, MESSAGES, BUILT_IN_PATH].iter().all(|path| is_covered("POST", path)));
     let spends = [&ours, &theirs].map(|fields| fields.samples("proof"));
     assert!(spends.iter().all(|&spends| spends >= SAMPLES));
 
     let assert_found = |field: &str, plant: &dyn Fn(&mut Arrival)| {
-        let mut leaky = arrivals.to_vec();
+        let mut leaky = arrivals.clone();
         leaky.iter_mut().for_each(plant);
-        let found = Fields::of_sealed(&leaky).telling_apart(&theirs);
+        let found = fields(&leaky).telling_apart(&theirs);
         assert!(found.keys().any(|name| name.ends_with(field)), "a leak in `{field}` was missed");
     };
-    let inner = PLANTS.iter().filter(|(field, _)| INSIDE.contains(field));
+    let applies = |field| scheme == Scheme::Groth16 || !["refunds/: query", "root"].contains(field);
+    let inner = PLANTS.iter().filter(|(field, _)| INSIDE.contains(field) && applies(field));
     inner.clone().for_each(|(field, plant)| assert_found(field, &|it| plant(&mut it.inner)));
     OUTSIDE.iter().for_each(|(field, plant)| assert_found(field, &|it| plant(&mut it.outer)));
     let (requests, plants) = ([arrivals.len(), others.len()], inner.count() + OUTSIDE.len());
@@ -256,12 +276,16 @@ fn the_relay_finds_nothing(sent: &[Vec<Exchange>; 2], arrivals: &[Arrival]) {
         let (head, reply_head) = (it.head.as_bytes(), it.reply_head.as_bytes());
         search.kinds_in(&[head, &it.body.concat(), reply_head, &it.reply].concat())
     };
+    // The threat model says that a split of a note shows by its size.
+    let splits = arrivals.iter().filter(|it| it.inner.spend().is_some_and(|it| it.lanes() > 1));
+    let splits = BTreeSet::from_iter(splits.map(|it| it.outer.body.concat()));
     for exchanges in sent {
         // The price table names every route.
         let others = exchanges.iter().filter(|it| it.path != SIGNED_PRICES_PATH);
         assert_eq!(others.flat_map(found_in).collect::<Vec<_>>(), []);
         // Nor can it tell a short call from a look-up, a split or a free route by its request.
-        let sealed = exchanges.iter().filter(|it| it.is_sealed());
+        let sealed =
+            exchanges.iter().filter(|it| it.is_sealed() && !splits.contains(&it.body.concat()));
         let shape = |it: &Exchange| (it.head_and_sector().0, it.body.concat().len());
         assert_eq!(sealed.map(shape).collect::<BTreeSet<_>>().len(), 1);
     }
