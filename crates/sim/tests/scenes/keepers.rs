@@ -212,6 +212,35 @@ fn a_keepers_old_process_does_not_end_the_wait_of_a_ledger_that_has_gone_back() 
     assert!(!forgets_beside_a_clone(true));
 }
 
+/// Why a clean stop cannot let just any majority end the wait: see `journal/keepers-after-a-clean-stop.md`.
+#[test]
+fn keepers_that_lack_a_kept_fact_can_show_just_what_they_did_after_a_clean_stop() {
+    for seats in [3, 5] {
+        let mut walk = Walk::new(seats, 0);
+        let (stopped, disks) = (walk.state().clone(), walk.nodes.clone());
+        let keepers =
+            Vec::from_iter(stopped.seats().iter().map(|it| it.0.parse::<usize>().unwrap()));
+        let successor = |node: usize| Keeper {
+            stopped: Some(disks[node].0.process),
+            ..Keeper::start(disks[node].0.record.clone(), false, 1)
+        };
+        keepers.iter().for_each(|node| walk.nodes[*node].0 = successor(*node));
+        let all_but_one =
+            |walk: &Walk| Vec::from_iter(keepers[1..].iter().map(|it| walk.nodes[*it].0.clone()));
+        let after_the_stop = all_but_one(&walk);
+
+        let majority = &keepers[..=usize::from(seats / 2)];
+        walk.make_a_fact();
+        majority.iter().for_each(|node| walk.sync(*node));
+        walk.revealed = walk.hearing.kept(walk.state());
+        majority[1..].iter().for_each(|node| walk.nodes[*node].0 = successor(*node));
+
+        assert!(walk.revealed > stopped.added.keeping.facts);
+        assert_eq!(all_but_one(&walk), after_the_stop);
+        assert!(!walk.can_forget());
+    }
+}
+
 /// The two go on from one state: `lost` by facts that are never kept, and `fork` after a rollback.
 fn lost_and_fork() -> (Walk, Walk) {
     let (mut lost, mut fork) = (Walk::new(3, 0), Walk::new(3, 0));
