@@ -32,6 +32,7 @@ use crate::load::quota::{Quota, Rate, Share};
 
 pub struct Refunds {
     eras: Arc<Eras>,
+    lifetime: Epoch,
     void_ages: Range<Epoch>,
     window: watch::Receiver<Arc<Window>>,
     pub fates: Fates,
@@ -56,6 +57,7 @@ impl Refunds {
         let void_ages = void_ages(deployment.lifetime());
         Self {
             eras,
+            lifetime: deployment.lifetime(),
             void_ages,
             window,
             fates: Fates::new(ledger, deployment),
@@ -210,6 +212,13 @@ impl Refunds {
             found => found,
         };
         match found {
+            // The store may have pruned its record, and no proof of that ticket can be accepted any more.
+            Ok(None) if today.saturating_sub(claim.epoch) > self.lifetime.saturating_add(1) => {
+                Refusal::new(
+                    Code::InvalidSpend,
+                    "this spend's ticket has expired, and it is too old to know whether it was charged",
+                )
+            }
             Ok(None) => refusal,
             Ok(Some(found)) => Refusal::already_spent(found.refund_ticket),
             Err(unknown) => unknown,

@@ -93,7 +93,7 @@ impl Traffic {
                 Err(refusal) => {
                     let age = testbed.head().await?.epoch - call.spend.claim.epoch;
                     let is_pruned = age > testbed.operator.cluster.deployment.lifetime();
-                    ensure!(is_pruned && refusal.to_string().contains("stale_root"), refusal);
+                    ensure!(is_pruned && refusal.to_string().contains("too old to know"), refusal);
                 }
             }
             anyhow::Ok(())
