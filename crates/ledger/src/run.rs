@@ -51,9 +51,12 @@ fn keep_alive(
     builder.thread_keep_alive(Duration::MAX);
     let (mut last, mut pace) = (None, Pace::Near);
     loop {
-        let ended =
-            builder.build()?.block_on(live(config.clone(), last.as_ref(), pace, ready, stop));
+        let runtime = builder.build()?;
+        let ended = runtime.block_on(live(config.clone(), last.as_ref(), pace, ready, stop));
+        // Dropping it waits for the disk, which may hang.
         ready.send_replace(false);
+        tracing::info!("closing the ledger's file");
+        drop(runtime);
         let Some(setback) = ended? else { return Ok(()) };
         if let Setback::Distance(other) = setback {
             pace = other;
