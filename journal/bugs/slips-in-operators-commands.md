@@ -10,6 +10,6 @@ Models that tested the operator's tools found these. Each script failed before i
 | `restore-forgets-maintenance` | After a restore, a node in maintenance lost its seats | The restore reset all state of moves | It keeps maintenance and the pause |
 | `reopen-is-slow-with-many-shards` | `reopen` took 95 s for 1,024 shards, and stopped at the first failure | It sent one command after another | It has 128 out at once, and tries them all. 512 shards take under a second |
 
-**Cost.** A pause or maintenance that ended after the backup comes back with it, and `status` shows it.
+**Cost.** A pause or maintenance that ended after the backup came back with it, [until the keepers held both](restore-revives-ended-maintenance.md).
 
 **Left.** If two records of one code both lack an index and are later than the backup, the first is taken.

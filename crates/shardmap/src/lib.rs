@@ -34,7 +34,7 @@ pub use keeping::Lineage;
 pub use liveness::Liveness;
 pub use map::{Delta, Duty, Node, NodeId, ShardMap, SpreadDelta};
 pub use marks::{DiskMark, MarkReport, Marks};
-pub use moves::{Heir, Heirs, Move, Room, Step};
+pub use moves::{Heir, Heirs, Holds, Move, Room, Step};
 pub use muster::Restoration;
 pub use plan::plan;
 pub use shard::{Member, Seat, Shard, ShardId, Standing, View};

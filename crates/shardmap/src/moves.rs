@@ -89,7 +89,33 @@ impl Run {
     }
 }
 
+/// The moves that the operator has held back.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Holds {
+    is_paused: bool,
+    /// By name, since a restore may number later nodes differently.
+    in_maintenance: BTreeSet<String>,
+}
+
 impl ShardMap {
+    pub fn holds(&self) -> Holds {
+        let nodes = self.moves.in_maintenance.iter().filter_map(|id| self.node(*id));
+        let in_maintenance = nodes.map(|it| it.spec.name.clone()).collect();
+        Holds { is_paused: self.moves.is_paused, in_maintenance }
+    }
+
+    /// The commands that put `holds` in place of this map's own.
+    pub fn commands_for(&self, holds: &Holds) -> Vec<Command> {
+        let changes = self.nodes().filter_map(|(node, it)| {
+            let is_on = holds.in_maintenance.contains(&it.spec.name);
+            (is_on != self.moves.in_maintenance.contains(&node))
+                .then_some(Command::Maintain { node, is_on })
+        });
+        let pause =
+            (holds.is_paused != self.moves.is_paused).then_some(Command::Pause(holds.is_paused));
+        changes.chain(pause).collect()
+    }
+
     /// Watchers get these beside the map.
     pub fn heirs(&self) -> &Heirs {
         &self.moves.heirs

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use quietmeter_protocol::{Chain, Deployment, DeploymentId, Document, HeadKey, HomeList, Schedule};
-use quietmeter_shardmap::{Duty, Version, majority};
+use quietmeter_shardmap::{Command, Duty, Holds, Version, majority};
 use serde::{Deserialize, Serialize};
 
 use super::{Adoption, Entry, KEPT_SINCE, Processes, Rank, Roll, Seats, as_json};
@@ -21,6 +21,8 @@ pub struct Record {
     seats: Seats,
     roll: Option<Roll>,
     homes: HomeList,
+    /// Last, where 0.4.0 passes it by.
+    holds: Option<Holds>,
 }
 
 impl Record {
@@ -34,6 +36,7 @@ impl Record {
             seats: state.seats(),
             roll: state.added.keeping.roll.clone(),
             homes: state.map.home_list_to_keep(),
+            holds: state.holds_to_keep(),
         }
     }
 
@@ -44,7 +47,14 @@ impl Record {
 
     /// `None` unless the ledger of `deployment` has signed it.
     pub fn verify(signed: &[u8], id: &DeploymentId, deployment: &Deployment) -> Option<Self> {
-        postcard::from_bytes(Document::Record.verify(signed, id, &deployment.head_key).ok()?).ok()
+        let content = Document::Record.verify(signed, id, &deployment.head_key).ok()?;
+        // One of 0.4.0 ends before the holds, and a zero there says that it has none.
+        postcard::from_bytes(&[content, &[0]].concat()).ok()
+    }
+
+    /// What a restored ledger commits before it adopts this record, to hold back the same moves (D6).
+    pub fn holds_for(&self, restored: &State) -> Vec<Command> {
+        self.holds.iter().flat_map(|holds| restored.map.commands_for(holds)).collect()
     }
 
     /// Of two records, that with the higher one has all that was kept by the time of the other.

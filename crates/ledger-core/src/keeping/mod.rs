@@ -16,7 +16,7 @@ use std::io;
 use std::sync::Arc;
 
 use quietmeter_protocol::{Chain, Epoch, Head, HomeList, Schedule};
-use quietmeter_shardmap::{Command, Duty, ShardId, Version};
+use quietmeter_shardmap::{Command, Duty, Holds, ShardId, Version};
 use serde::{Deserialize, Serialize};
 
 pub use self::hearing::{Hearing, Keeper, Record, Ruling, Standing, Vouch, Vouching, Wait};
@@ -31,6 +31,8 @@ pub const KEEPERS: ShardId = ShardId(0);
 const SPARES: usize = 3;
 /// A ledger of an earlier format counts no facts, so none waits.
 pub const KEPT_SINCE: Format = 4;
+/// From this format on, maintenance and the pause of moves are facts too.
+const HOLDS_SINCE: Format = 5;
 
 /// Keepers by name, each with the map's version when it took its seat.
 pub type Seats = Vec<(String, Version)>;
@@ -126,6 +128,7 @@ pub(crate) struct Facts {
     seats: Seats,
     has_open_roll: bool,
     map: Version,
+    holds: Option<Holds>,
 }
 
 impl Keeping {
@@ -262,7 +265,12 @@ impl State {
             seats: self.seats(),
             has_open_roll: self.open_roll().is_some(),
             map: self.added.map_facts.newest,
+            holds: self.holds_to_keep(),
         }
+    }
+
+    fn holds_to_keep(&self) -> Option<Holds> {
+        (self.format >= HOLDS_SINCE).then(|| self.map.holds())
     }
 
     /// Call it after each entry, with the facts from before it.

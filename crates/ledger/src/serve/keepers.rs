@@ -177,6 +177,9 @@ async fn take_back(
     if record.milestone.notices.exceeds(chain.extent()) {
         return Err(refused("those are not all the notices of that record"));
     }
+    for command in record.holds_for(state) {
+        replica.forward(Change::Map(command)).await?;
+    }
     replica.end_wait(Some(record.adoption(chain, schedule, are_lists_lost))).await?;
     tracing::info!(
         payouts = source.count,

@@ -302,6 +302,27 @@ async fn forgetting_later_heads_does_not_set_the_epoch_back() -> Result<()> {
     Ok(())
 }
 
+#[tokio::test]
+async fn a_restore_keeps_the_changes_of_maintenance_and_the_pause_since_its_backup() -> Result<()> {
+    let mut testbed = common::start(quick()).await;
+    node(&testbed, "maintain", "store-0")?;
+    let file = back_up(&testbed)?;
+    quietmeter(&[&"node", &"maintain", &"--cluster", &testbed.directory(), &"store-0", &"--off"])?;
+    node(&testbed, "maintain", "store-2")?;
+    quietmeter(&[&"moves", &"pause", &"--cluster", &testbed.directory()])?;
+    let ledger = &testbed.operator.ledger;
+    let is_kept = async || Ok(ledger.wait_for_keepers().await?.is_none().then_some(()));
+    eventually("the keepers have it", is_kept).await?;
+    let (holds, gateway) = (ledger.status().await?.map.holds(), testbed.gateways().remove(0));
+
+    lose_ledger(&mut testbed)?;
+    restore(&mut testbed, &file, &[&"--gateway", &gateway], &[])?;
+    testbed.until_healthy().await?;
+    assert_eq!(testbed.operator.ledger.status().await?.map.holds(), holds);
+    assert!(format!("{holds:?}").contains("store-2"));
+    Ok(())
+}
+
 pub async fn forget_later_heads(testbed: &mut Testbed, file: &Path) -> Result<()> {
     lose_ledger(testbed)?;
     restore(testbed, file, &[&"--forget-later-heads"], &[])?;
