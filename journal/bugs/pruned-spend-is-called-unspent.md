@@ -7,7 +7,7 @@
 **Fix of the replay.** A spend that is not found, and whose epoch is over a lifetime and one epoch ago, gets `invalid_spend`: "too old to know". That code claims only that this request spent nothing.
 
 **The look-up is open.** A wallet of 0.4.0 takes any code but `not_spent` for a failed look-up, and asks again. Most of its searches end in the present epoch. But it follows a purse from the epoch of its draw (`Task::Seed`, `Task::Count`),
-and we did not show that those are never pruned. A new code could then stop such a wallet for good, where today's answer moves no money. That was read, and not run.
+however long ago that was. A new code could stop such a wallet for good, where today's answer moves no money. That was read, and not run.
 
 **Tests.** The script, whose control is now the replay, and the replays in `store_faults.rs`.
 
