@@ -14,4 +14,11 @@ Covers `rotate-passes-by-a-reissued-gateway` and `observer-stays-unhealthy-after
 
 **Cost.** A stolen gateway that forges its page is named by `rotate`, and holds up `payouts resume`, until it is deleted from the topology.
 
-**Left.** A stale copy still takes a reissued node for revoked while that node is down, since only its issuer knows of the certificate.
+## While the node is down
+
+A silent node has no page, so a stale copy still took it for revoked, and `rotate` passed it by. That was found by reading the fix above.
+
+The ledger now records, for each revoked name, the time of issue of the newest certificate that has called it. Commands hold that against the revocations too, so a second revocation needs no further entry.
+It is in the replicated state, since a ledger node's memory would not outlast a restart. The page still counts, for a gateway that has never reached the ledger.
+
+`a_copy_of_the_directory_knows_of_a_new_certificate_whose_node_is_down` tests it. It costs one entry and one request in the ledger's format 5. A restore forgets what came after its backup, until that node calls again.

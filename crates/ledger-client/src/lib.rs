@@ -23,7 +23,7 @@ pub use keeper::{KeeperAnswer, KeeperConfig, KeeperQuestion, News};
 pub use payouts::{
     Closure, IfExpired, PayoutAnswer, PayoutQuestion, PayoutStatus, Redemptions, verdict_as_json,
 };
-pub use presence::{Presence, Presences};
+pub use presence::{Presence, Presences, Reissued};
 pub use quietmeter_ledger_core::deposit::{CodeState, Deposit, DepositRefusal, Receipt, Totals};
 pub use quietmeter_ledger_core::keeping::{Vouch, Vouching, Wait};
 pub use quietmeter_ledger_core::payouts::{

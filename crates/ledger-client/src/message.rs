@@ -18,8 +18,8 @@ use serde::{Deserialize, Serialize};
 use crate::limits::MESSAGE_BYTES;
 use crate::{
     Calendar, CodeState, Deposit, DepositRefusal, KeeperAnswer, KeeperQuestion, PayoutAnswer,
-    PayoutQuestion, Peer, Phase, Presence, Presences, Receipt, Routine, SignedHomes, Status,
-    Totals,
+    PayoutQuestion, Peer, Phase, Presence, Presences, Receipt, Reissued, Routine, SignedHomes,
+    Status, Totals,
 };
 
 pub const PROTOCOL: Protocol = Protocol {
@@ -85,6 +85,7 @@ pub enum Request {
     WatchHomes(Option<u64>),
     /// From a gateway's process that reaches most spread shards, but not these homes (H7).
     Unreached(u64, BTreeSet<Home>),
+    Reissued,
 }
 
 impl Request {
@@ -97,6 +98,7 @@ impl Request {
             Self::Payouts(PayoutQuestion::Return(..) | PayoutQuestion::ToldBefore(_)) => 4,
             Self::Payouts(PayoutQuestion::ReturnOf(..) | PayoutQuestion::Confirm(_)) => 5,
             Self::Unreached(..) => 5,
+            Self::Reissued => 5,
             _ => OLDEST_SPOKEN,
         }
     }
@@ -137,6 +139,7 @@ pub enum Success {
     AttestedDelta(Delta, Lineage, Heirs, Bytes),
     Presences(Presences),
     Homes(SignedHomes),
+    Reissued(Reissued),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, thiserror::Error)]

@@ -30,6 +30,9 @@ pub struct Presence {
 /// By each gateway's name, and a number that its process drew.
 pub type Presences = BTreeMap<(String, u64), Presence>;
 
+/// For each revoked name that has since called the ledger, when its newest certificate was issued.
+pub type Reissued = BTreeMap<String, u64>;
+
 impl LedgerClient {
     /// Tells every ledger node of this process, for as long as `presence` has a sender. Gateways only.
     pub async fn be_present(self, mut presence: watch::Receiver<Presence>) {
@@ -53,6 +56,18 @@ impl LedgerClient {
             }
             sleep(PRESENCE_EVERY).await;
         }
+    }
+
+    /// As far as any ledger node that answers knows. Operators and observers only.
+    pub async fn reissued(&self) -> Reissued {
+        let (nodes, mut all) = (self.members.connections(), Vec::new());
+        let ask = |node| attempt(node, &Request::Reissued, 2 * PRESENCE_EVERY);
+        for answer in join_all(nodes.iter().map(ask)).await {
+            let Ok(Success::Reissued(known)) = answer else { continue };
+            all.extend(known);
+        }
+        all.sort_unstable();
+        all.into_iter().collect()
     }
 
     /// The processes that any ledger node has heard lately. Operators and observers only.

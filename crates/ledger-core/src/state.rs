@@ -95,6 +95,8 @@ pub enum Change {
     Keeping(keeping::Entry),
     /// Announces the newest root as the next checkpoint, unless one is announced (N16).
     Announce,
+    /// The holder of a revoked name has called with a good certificate, which was issued then.
+    Reissued(String, u64),
 }
 
 impl Change {
@@ -124,6 +126,7 @@ impl Change {
             Self::Upgrade(format) => *format,
             Self::Keeping(_) => KEPT_SINCE,
             Self::Announce => NOTES_SINCE,
+            Self::Reissued(..) => 5,
             Self::DiskMarks(_) | Self::SealingKeys(_) => 3,
             Self::PaidDeposit(_) | Self::Record(_) => 2,
             Self::Notices(..) | Self::Hurry(_) | Self::Date(..) => 2,
@@ -151,6 +154,7 @@ impl fmt::Display for Change {
             Self::DiskMarks(_) => "disk marks",
             Self::Keeping(_) => "keeping",
             Self::Announce => "announce",
+            Self::Reissued(..) => "reissued",
         })
     }
 }
@@ -218,6 +222,9 @@ pub struct Added {
     /// A restore may have forgotten deposits to the codes of this epoch and earlier ones (D10).
     #[serde(skip_serializing_if = "Option::is_none")]
     doubted_codes: Option<Epoch>,
+    /// For each revoked name that has called since, when its newest certificate was issued.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub reissued: BTreeMap<String, u64>,
 }
 
 fn is_zero(count: &u64) -> bool {
@@ -587,6 +594,10 @@ impl State {
             }
             Change::Checkpoint => self.admit(checkpoints::at_newest(self.head())),
             Change::Announce => self.admit(checkpoints::announcing(self.head())),
+            Change::Reissued(name, issued) => {
+                let newest = self.added.reissued.entry(name.clone()).or_default();
+                *newest = (*newest).max(*issued);
+            }
             Change::Record(Routine::Backup) => self.added.backed_up = self.time,
             Change::Record(Routine::Audit { passed }) => {
                 (self.added.audited, self.added.audit_failed) = (self.time, !passed);

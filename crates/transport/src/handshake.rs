@@ -124,8 +124,7 @@ async fn greet(
                 return Err(CertificateError::Revoked(certificate.identity.clone()).into());
             }
         }
-        let identity = peer.identity.clone();
-        let link = Link::start(stream, identity, version, protocol, revoked.clone(), enforcement);
+        let link = Link::start(stream, &peer, version, protocol, revoked.clone(), enforcement);
         revoked.enrol(peer, link.handle(), told);
         Ok(link)
     };

@@ -26,13 +26,15 @@ use tokio_util::sync::CancellationToken;
 
 use crate::frame::Frame;
 use crate::limits::{BUFFER_BYTES, SILENT_HEARTBEATS};
-use crate::{Error, Identity, Protocol, Revocation, Revoked, frame};
+use crate::{Certificate, Error, Identity, Protocol, Revocation, Revoked, frame};
 
 pub(crate) type Stream = TlsStream<TcpStream>;
 
 /// A connection whose peer and version have been checked. It lives as long as its `receiver`.
 pub struct Link {
     pub peer: Identity,
+    /// When its certificate was [issued](Certificate::issued).
+    pub issued: u64,
     /// The highest version of the protocol that both ends speak.
     pub version: u16,
     /// What the peer has done with the revocations that this end knew when the link began.
@@ -52,7 +54,7 @@ pub enum Enforcement {
 impl Link {
     pub(crate) fn start(
         stream: Stream,
-        peer: Identity,
+        certificate: &Certificate,
         version: u16,
         protocol: Protocol,
         revoked: Arc<Revoked>,
@@ -65,7 +67,8 @@ impl Link {
         tokio::spawn(shared.clone().watch(writing));
         let receiver =
             Receiver { stream: read, input: BytesMut::new(), shared: shared.clone(), revoked };
-        Self { peer, version, enforcement, sender: Sender(shared), receiver }
+        let (peer, issued) = (certificate.identity.clone(), certificate.issued);
+        Self { peer, issued, version, enforcement, sender: Sender(shared), receiver }
     }
 
     pub(crate) fn handle(&self) -> Handle {

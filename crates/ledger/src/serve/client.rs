@@ -83,6 +83,7 @@ fn is_allowed(role: Role, request: &Request) -> bool {
         | Request::Record(_)
         | Request::Calendar
         | Request::Presences
+        | Request::Reissued
         | Request::Switch { .. }
         | Request::BackupState
         | Request::BackupLeaves(_)
@@ -100,7 +101,7 @@ fn only_reads(request: &Request) -> bool {
         }
         Request::Keeper(question) => matches!(question, KeeperQuestion::Wait),
         Request::Phase | Request::Members | Request::Status | Request::Presences => true,
-        Request::Totals | Request::Calendar | Request::WatchHeads(_) => true,
+        Request::Totals | Request::Calendar | Request::WatchHeads(_) | Request::Reissued => true,
         Request::WatchMap(_) | Request::FollowMap(..) => true,
         _ => false,
     }
@@ -136,6 +137,9 @@ pub async fn answer(
             Ok(Success::Done)
         }
         Request::Presences => Ok(Success::Presences(node.attendance.list())),
+        Request::Reissued => {
+            Ok(Success::Reissued(node.replica()?.applied().state.added.reissued.clone()))
+        }
         Request::Found(topology) => rejoin::found(&node, &topology).await.map(done),
         Request::Deposit(deposits) => {
             let orders: Vec<_> = deposits.into_iter().map(Order::from).collect();

@@ -12,6 +12,7 @@ pub mod notices;
 mod payouts;
 mod peer;
 pub mod presences;
+mod reissued;
 
 use std::future::ready;
 use std::sync::Arc;
@@ -26,6 +27,7 @@ use crate::raft::peers::{PeerCall, PeerResponse, unavailable};
 
 pub async fn link(node: Arc<Node>, link: Link) {
     let (caller, format) = (Arc::new(link.peer.clone()), link.version);
+    let _noting = reissued::note(&node, &link);
     let ended = if caller.role == Role::Ledger {
         answer_calls(link, |request| peer::answer(node.clone(), format, request)).await
     } else {

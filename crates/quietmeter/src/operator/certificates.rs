@@ -4,6 +4,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use anyhow::Result;
 use quietmeter_deploy::Cluster;
+use quietmeter_ledger_client::Reissued;
 use quietmeter_shardmap::Concern;
 use quietmeter_transport::{Certificate, Role};
 
@@ -40,7 +41,7 @@ pub fn stray(certificate: &Certificate) -> Concern {
 }
 
 /// Whether its node runs on another certificate, as one that a copy of the directory has issued.
-pub fn is_replaced(listed: &Certificate, pages: &[Page]) -> bool {
+fn is_replaced(listed: &Certificate, pages: &[Page]) -> bool {
     pages.iter().any(|page| {
         *page.node.name == listed.identity.name
             && page.figure(IS_REVOKED) == Some(0.0)
@@ -49,8 +50,25 @@ pub fn is_replaced(listed: &Certificate, pages: &[Page]) -> bool {
 }
 
 impl Operator {
+    /// Whether `listed` is revoked, and its holder is not known to have a good one from another copy of the directory.
+    pub(super) fn is_shut_out(
+        &self,
+        listed: &Certificate,
+        pages: &[Page],
+        reissued: &Reissued,
+    ) -> bool {
+        let issued =
+            reissued.get(&listed.identity.name).map_or(listed.issued, |it| listed.issued.max(*it));
+        self.credentials.revoked().refuses(&Certificate { issued, ..listed.clone() })
+            && !is_replaced(listed, pages)
+    }
+
     /// Call it after the ledger has been asked something, so that its revocations are known.
-    pub(super) fn certificate_concerns(&self, pages: &[Page]) -> Result<Vec<Concern>> {
+    pub(super) fn certificate_concerns(
+        &self,
+        pages: &[Page],
+        reissued: &Reissued,
+    ) -> Result<Vec<Concern>> {
         let revoked = self.credentials.revoked();
         let mut concerns: Vec<_> = self.cluster.strays(revoked)?.iter().map(stray).collect();
         for certificate in self.cluster.certificates()? {
@@ -59,8 +77,7 @@ impl Operator {
                 *page.node.name == holder.name && page.figure(IS_REVOKED) == Some(1.0)
             };
             if self.cluster.employs(holder)
-                && (revoked.refuses(&certificate) && !is_replaced(&certificate, pages)
-                    || pages.iter().any(says_so))
+                && (self.is_shut_out(&certificate, pages, reissued) || pages.iter().any(says_so))
             {
                 // The nodes are whole without billing, and an upgrade that waits for that must go on.
                 let concern = if holder.role == Role::Billing { note } else { degraded };

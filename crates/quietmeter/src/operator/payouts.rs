@@ -191,7 +191,7 @@ impl Operator {
             return Ok(());
         }
         let (epoch, pages) = (self.ledger.head().await?.epoch, self.gateway_pages().await);
-        for name in self.unrevoked_gateways(&pages)? {
+        for name in self.unrevoked_gateways(&pages, &self.ledger.reissued().await)? {
             let page = pages.iter().find(|page| *page.node.name == name);
             if page.and_then(|it| it.figure("quietmeter_gateway_epoch")) < Some(epoch.into()) {
                 bail!(

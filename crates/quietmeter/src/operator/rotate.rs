@@ -6,14 +6,13 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use quietmeter_deploy::{NodeRole, Offline};
 use quietmeter_ledger_client::NOTES_SINCE;
-use quietmeter_ledger_client::Presences;
+use quietmeter_ledger_client::{Presences, Reissued};
 use quietmeter_protocol::{Chain, Epoch, Generation, Notices, Schedule, Scheme};
 use quietmeter_shardmap::Concern;
 use quietmeter_transport::Role;
 use tokio::time::{Instant, sleep};
 
 use super::Operator;
-use super::certificates::is_replaced;
 use super::page::Page;
 use super::revoke::Unaware;
 use super::status::{PATIENCE, degraded, some_of};
@@ -163,11 +162,12 @@ impl Operator {
         &self,
         pages: &[Page],
         processes: &Presences,
+        reissued: &Reissued,
         schedule: &Schedule,
         epoch: Epoch,
     ) -> Result<Vec<Concern>> {
         let (current, newest) = (schedule.of(epoch), schedule.newest());
-        let roll = self.roll(pages, processes, current, newest)?;
+        let roll = self.roll(pages, processes, reissued, current, newest)?;
         let concerns = roll.problems(current, newest).into_iter().filter(|_| newest > 0);
         Ok(concerns.map(|(problem, advice)| degraded(problem, &format!("{advice}."))).collect())
     }
@@ -190,9 +190,12 @@ impl Operator {
     ) -> Result<Roll> {
         let until = Instant::now() + GATEWAYS_TIME;
         loop {
-            let (pages, processes) =
-                tokio::join!(self.gateway_pages(), self.ledger.gateway_processes());
-            let roll = self.roll(&pages, &processes, current, newest)?;
+            let (pages, processes, reissued) = tokio::join!(
+                self.gateway_pages(),
+                self.ledger.gateway_processes(),
+                self.ledger.reissued()
+            );
+            let roll = self.roll(&pages, &processes, &reissued, current, newest)?;
             if is_enough(&roll) || Instant::now() >= until {
                 return Ok(roll);
             }
@@ -201,11 +204,15 @@ impl Operator {
     }
 
     /// It goes by certificates, since a gateway that has left the topology can still serve.
-    pub(super) fn unrevoked_gateways(&self, pages: &[Page]) -> Result<Vec<String>> {
+    pub(super) fn unrevoked_gateways(
+        &self,
+        pages: &[Page],
+        reissued: &Reissued,
+    ) -> Result<Vec<String>> {
         let revoked = self.credentials.revoked();
         let mut holders = self.cluster.certificates()?;
         holders.retain(|it| {
-            self.cluster.employs(&it.identity) && (!revoked.refuses(it) || is_replaced(it, pages))
+            self.cluster.employs(&it.identity) && !self.is_shut_out(it, pages, reissued)
         });
         holders.extend(self.cluster.strays(revoked)?);
         let gateways = holders.into_iter().filter(|it| it.identity.role == Role::Gateway);
@@ -217,11 +224,12 @@ impl Operator {
         &self,
         pages: &[Page],
         processes: &Presences,
+        reissued: &Reissued,
         current: Generation,
         newest: Generation,
     ) -> Result<Roll> {
         let mut roll = Roll::default();
-        for name in self.unrevoked_gateways(pages)? {
+        for name in self.unrevoked_gateways(pages, reissued)? {
             let page = pages.iter().find(|page| *page.node.name == name && !page.text.is_empty());
             let shows =
                 |gauge, least| page.and_then(|it| it.figure(gauge)) >= Some(f64::from(least));

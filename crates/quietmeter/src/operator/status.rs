@@ -94,13 +94,14 @@ impl Operator {
             (&self.cluster.topology, self.ledger.clone().with_patience(PATIENCE));
         let states = join_all(topology.nodes.iter().map(NodeState::probe));
         let nothing = Chain::default();
-        let (states, phases, reported, pages, chain, wait) = tokio::join!(
+        let (states, phases, reported, pages, chain, wait, reissued) = tokio::join!(
             states,
             ledger.phases(),
             ledger.status(),
             Page::of_all(topology),
             ledger.offer_notices(&nothing),
-            ledger.wait_for_keepers()
+            ledger.wait_for_keepers(),
+            ledger.reissued()
         );
         // A ledger that serves may only be far away.
         let serves = phases.iter().any(|(_, phase)| phase.as_ref().is_ok_and(Phase::is_serving));
@@ -117,7 +118,7 @@ impl Operator {
         let mut attention =
             [gateways::concerns(&pages), upkeep::concerns(&pages, self.has_seen_audit_fail())]
                 .concat();
-        attention.extend(self.certificate_concerns(&pages).unwrap_or_else(|error| {
+        attention.extend(self.certificate_concerns(&pages, &reissued).unwrap_or_else(|error| {
             vec![note(format!("{error:#}"), "Until that is mended, certificates go unchecked.")]
         }));
         let reported = reported.map_err(|error| attention.push(self.ledger_down(&error))).ok();
@@ -155,7 +156,8 @@ impl Operator {
         if let Some((schedule, epoch)) = known {
             // It fails only if the certificates cannot be read, which has been noted above.
             attention.extend(
-                self.generation_concerns(&pages, &processes, schedule, epoch).unwrap_or_default(),
+                self.generation_concerns(&pages, &processes, &reissued, schedule, epoch)
+                    .unwrap_or_default(),
             );
         }
         if let Some((reported, notices)) = reported.as_ref().zip(notices.as_ref()) {

@@ -68,6 +68,38 @@ async fn pay(testbed: &Testbed, gateway: &str, lane: &mut Lane) -> Result<()> {
 }
 
 #[tokio::test]
+async fn a_copy_of_the_directory_knows_of_a_new_certificate_whose_node_is_down() -> Result<()> {
+    let mut testbed = common::start(Shape::default()).await;
+    let copy = tempfile::tempdir()?;
+    for entry in fs::read_dir(testbed.directory())? {
+        let (from, name) = entry.map(|it| (it.path(), it.file_name()))?;
+        if name == "operator" {
+            quietmeter_testkit::copy_dir(&from, &copy.path().join(name))?;
+        } else if from.is_file() {
+            fs::copy(from, copy.path().join(name))?;
+        }
+    }
+    let copy = Operator::open(copy.path())?;
+    let calls_it_revoked = async || {
+        let concerns = copy.status().await.attention;
+        concerns.iter().any(|it| it.problem.contains("gateway-1 (gateway) is revoked"))
+    };
+    quietmeter(&testbed, &["revoke", "gateway-1"])?;
+    assert!(calls_it_revoked().await);
+    quietmeter(&testbed, &["provision"])?;
+    let has_called = async || Ok(copy.ledger.reissued().await.remove("gateway-1"));
+    eventually("it calls with its new certificate", has_called).await?;
+
+    testbed.process("gateway-1").kill();
+    LEDGER.iter().for_each(|name| testbed.process(name).kill());
+    LEDGER.iter().try_for_each(|name| testbed.process(name).start())?;
+    eventually("the ledger is back", async || Ok(copy.ledger.totals().await.ok())).await?;
+    eventually("it is only down", async || Ok((!calls_it_revoked().await).then_some(()))).await?;
+    quietmeter(&testbed, &["revoke", "gateway-1"])?;
+    eventually("it is revoked again", async || Ok(calls_it_revoked().await.then_some(()))).await
+}
+
+#[tokio::test]
 async fn a_revoked_gateway_is_cut_off_everywhere_and_returns_with_a_new_bundle() -> Result<()> {
     let mut testbed = common::start(Shape::default()).await;
     let (gateways, mut lane) = (testbed.gateways(), testbed.lanes(1).await?.remove(0));
