@@ -134,12 +134,17 @@ async fn a_restore_from_before_a_switch_gets_it_back_from_the_store_nodes_alone(
     let ticket = spender.deposit_everywhere(&testbed, 3, "1").await?;
     if scheme == Scheme::Notes {
         let keys = &Keys::fetch(&spender, &gateway, 1).await?;
-        let note = spender.enter(keys, ticket, [3; 3])?.served(BUILT_IN_PATH, &gateway).await?.next;
-        return spender.show(keys, &note, ticket, [3; 3])?.served(CHAT, &gateway).await.map(drop);
+        let note =
+            spender.enter(keys, ticket, [2, 3, 3])?.served(BUILT_IN_PATH, &gateway).await?.next;
+        return spender
+            .show(keys, &note, ticket, [2, 3, 3])?
+            .served(CHAT, &gateway)
+            .await
+            .map(drop);
     }
     spender.fetch_key(&gateway, key).await?;
     spender
-        .offer(key, &spender.witness(ticket, ticket, 3, 3), CHAT, 3)?
+        .offer(key, &spender.witness(ticket, ticket, 2, 3), CHAT, 3)?
         .served(&gateway)
         .await
         .map(drop)
