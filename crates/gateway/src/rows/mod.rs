@@ -39,7 +39,7 @@ use metrics::{Counter, counter, gauge};
 use quietmeter_ledger_client::Peer;
 use quietmeter_protocol::api::{AWAIT_PATH, Code, GATEWAY_HEADER, RESUME_PATH, STOP_PATH};
 use quietmeter_protocol::waybill::{REPORTS, Report};
-use quietmeter_protocol::{RefundReply, Resume, STALL_TIME};
+use quietmeter_protocol::{GatewayName, RefundReply, Resume, STALL_TIME};
 use quietmeter_transport::Credentials;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
@@ -123,7 +123,7 @@ impl Rows {
                     stays.then(|| self.table.waive_all());
                     isolation.end();
                 }
-                self.table.expire(now(), stays);
+                self.table.expire(now());
                 let limit = budget.for_rows();
                 self.table.fit(limit, budget.most_for_rows());
                 budget.count_rows(self.memory());
@@ -263,7 +263,7 @@ impl Rows {
                 let cause = "that part of the answer is no longer kept; look its refund up";
                 return Err(Refusal::new(Code::AnswerGone, cause));
             }
-            _ => return Err(unreachable()),
+            _ => return Err(unreachable().at(session.name)),
         }
         Ok(())
     }
@@ -302,16 +302,16 @@ impl Rows {
             } else if !holder.source().searches.allows(now()) || !self.searches.allows(now()) {
                 return Err(Refusal::new(Code::RateLimited, "too many searches for answers"));
             }
-            Ok(ask(self.peers.all()).await.filter(has_it))
+            let others = self.peers.all();
+            match (others.is_empty(), ask(others).await) {
+                (true, _) | (_, Some((_, Part::Unknown))) => Err(out_of_reach(self.peers.absent())),
+                (_, found) => Ok(found),
+            }
         };
         let settling = limits::STOPPING_TIME * u32::from(wish == Wish::Stop);
-        timeout(limits::ASKING_TIME + settling, search).await.unwrap_or(Ok(None))?.ok_or_else(
-            || {
-                let may_have_it = |name: &_| resume.gateway.is_none_or(|owner| owner == *name);
-                let out_of_reach = self.peers.unlinked().into_iter().find(may_have_it);
-                out_of_reach.map_or_else(unreachable, |name| unreachable().at(name))
-            },
-        )
+        let found = timeout(limits::ASKING_TIME + settling, search).await.unwrap_or(Ok(None))?;
+        let any_other = || self.peers.all().pop().map(|it| it.name);
+        found.ok_or_else(|| out_of_reach(resume.gateway.or_else(any_other)))
     }
 }
 
@@ -328,6 +328,11 @@ async fn best_of(questions: Vec<Question>) -> Option<(Question, Part)> {
         }
     }
     unknown.filter(|_| is_sure)
+}
+
+/// Without a `name`, it says that no gateway has the row, and a wallet soon gives its answer up.
+fn out_of_reach(name: Option<GatewayName>) -> Refusal {
+    name.map_or_else(unreachable, |name| unreachable().at(name))
 }
 
 fn unreachable() -> Refusal {

@@ -83,6 +83,7 @@ enum Message {
 
 /// Drawn by each process. From version 2 on it begins a link, first from the end that was dialled.
 type Process = u64;
+type Whose = (GatewayName, Option<Process>);
 
 /// All of a gateway's links.
 pub struct Peers {
@@ -93,7 +94,7 @@ pub struct Peers {
     /// Oldest first. Two gateways that dial each other at once have two.
     others: Arc<Mutex<Vec<Arc<Session>>>>,
     /// Until when each gateway is expected back whose link has ended while it was serving.
-    expected: Arc<Mutex<HashMap<GatewayName, Instant>>>,
+    expected: Arc<Mutex<HashMap<Whose, Instant>>>,
     is_draining: AtomicBool,
     pub isolation: Arc<Isolation>,
 }
@@ -205,12 +206,22 @@ impl Peers {
 
     /// Whether a caller could reach this gateway's rows through another, now or once a fault has passed.
     pub fn has_a_way_in(&self) -> bool {
+        let is_served = || self.others.lock().iter().any(|it| !it.is_draining.load(Relaxed));
+        // A link may end or come back between two looks.
+        is_served() || self.expected_back().is_some() || is_served()
+    }
+
+    /// One that may have rows, and cannot be asked. A gateway that was added later is not listed.
+    pub fn absent(&self) -> Option<GatewayName> {
+        self.unlinked().pop().or_else(|| self.expected_back())
+    }
+
+    fn expected_back(&self) -> Option<GatewayName> {
         let others = self.others.lock();
-        let is_expected = |(name, until): (&GatewayName, &Instant)| {
-            now() < *until && others.iter().all(|it| it.name != *name)
+        let is_expected = |(whose, until): (&Whose, &Instant)| {
+            now() < *until && others.iter().all(|it| (it.name, it.process) != *whose)
         };
-        others.iter().any(|it| !it.is_draining.load(Relaxed))
-            || self.expected.lock().iter().any(is_expected)
+        self.expected.lock().iter().find(|it| is_expected(*it)).map(|(whose, _)| whose.0)
     }
 
     pub fn is_draining(&self) -> bool {
@@ -354,7 +365,10 @@ impl Peers {
                 false if session.name == own.name => Duration::ZERO,
                 false => RESUME_TIME,
             };
-            expected.lock().insert(session.name, now() + patience);
+            // One that stops in good order speaks for the process that it has replaced.
+            let stops = |name| name == session.name && session.is_draining.load(Relaxed);
+            expected.lock().retain(|whose, until| now() < *until && !stops(whose.0));
+            expected.lock().insert((session.name, process), now() + patience);
             others.lock().retain(|it| !Arc::ptr_eq(it, &session));
             if sender.has_fallen_silent() && others.lock().is_empty() {
                 isolation.suspect(now());

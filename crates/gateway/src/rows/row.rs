@@ -376,7 +376,7 @@ impl Row {
     }
 
     /// Whether that is so, and its caller has shown no sign of having left.
-    pub fn is_cut_off(&self) -> bool {
+    fn is_cut_off(&self) -> bool {
         self.is_in_doubt() && self.word.1 != Word::Left
     }
 

@@ -179,9 +179,8 @@ impl Table {
         self.shard(entry.token).lock().reviews.push(Reverse((at, entry.token.0)));
     }
 
-    /// Closes and drops the rows whose time is up by `then`, but for those that get overtime. Unless the
-    /// gateway `stays`, a running call gets that only if its caller is cut off.
-    pub fn expire(&self, then: Instant, stays: bool) {
+    /// Closes and drops the rows whose time is up by `then`, but for those that get overtime.
+    pub fn expire(&self, then: Instant) {
         let (mut gone, mut later) = (Vec::new(), Vec::new());
         for shard in &self.shards {
             let mut locked = shard.lock();
@@ -193,7 +192,7 @@ impl Table {
                 if shared.review != Some(at) {
                     continue;
                 }
-                let goes_at = entry.review(&mut shared, then, stays);
+                let goes_at = entry.review(&mut shared, then);
                 shared.review = goes_at;
                 match goes_at {
                     Some(at) if at > then => later.push(Reverse((at, token))),
@@ -325,12 +324,11 @@ fn level_for(mut sizes: Vec<usize>, excess: usize) -> usize {
 
 impl Entry {
     /// When the row goes, with any overtime, if it has no link.
-    fn review(&self, shared: &mut Shared, then: Instant, stays: bool) -> Option<Instant> {
+    fn review(&self, shared: &mut Shared, then: Instant) -> Option<Instant> {
         let doubted = &self.room.doubted;
         doubted.fetch_sub(std::mem::take(&mut shared.doubted), Relaxed);
         let (row, at) = (&shared.row, shared.row.goes_at()?);
-        let may_stay = stays || row.is_cut_off() || row.is_unclaimed(then);
-        let overtime = row.overtime(then, self.room.usage()).filter(|_| at <= then && may_stay);
+        let overtime = row.overtime(then, self.room.usage()).filter(|_| at <= then);
         if overtime.is_some() && row.is_in_doubt() {
             shared.doubted = row.memory();
             doubted.fetch_add(shared.doubted, Relaxed);
@@ -563,7 +561,7 @@ mod tests {
         }
         assert!(3 * table.memory() < unpacked, "{} of {unpacked}", table.memory());
         tokio::time::advance(RESUME_TIME - Duration::from_secs(1)).await;
-        table.expire(now(), true);
+        table.expire(now());
         (0..9).for_each(|_| table.fit(0, usize::MAX));
         for entry in (0..50).map(|number| table.find(Token([number; 16])).unwrap()) {
             entry.pack_if_crowded();
@@ -579,7 +577,7 @@ mod tests {
             assert!(body == events.concat().as_bytes());
             table.leave(&entry, 2, RESUME_TIME);
         }
-        table.expire(now() + RESUME_TIME, true);
+        table.expire(now() + RESUME_TIME);
         assert_eq!(table.memory(), 0);
     }
 
@@ -712,9 +710,9 @@ mod tests {
                 .for_each(|it| it.write(|row| row.end(Some(Trailers::default()), now())));
             rows.iter().for_each(|it| table.leave(it, 1, RESUME_TIME));
             table.fit(room, usize::MAX);
-            (1..20).for_each(|step| table.expire(now() + step * RESUME_TIME, true));
+            (1..20).for_each(|step| table.expire(now() + step * RESUME_TIME));
             assert_eq!(rows.map(|it| !it.look(Row::is_closed)), stay);
-            table.expire(now() + STALL_TIME, true);
+            table.expire(now() + STALL_TIME);
             assert_eq!(table.memory(), 0);
         }
     }
@@ -732,31 +730,32 @@ mod tests {
         };
         let rows = Vec::from_iter((0..100).map(deliver));
         table.rooms[1].limit.store(40 * rows[0].look(Row::memory), Relaxed);
-        (1..20).for_each(|step| table.expire(now() + step * RESUME_TIME, true));
+        (1..20).for_each(|step| table.expire(now() + step * RESUME_TIME));
         let kept =
             |first: usize| rows[first..].iter().step_by(2).filter(|it| !it.look(Row::is_closed));
         assert_eq!([0, 1].map(|first| kept(first).count()), [20, 0]);
-        table.expire(now() + STALL_TIME, true);
+        table.expire(now() + STALL_TIME);
         assert_eq!(table.rooms[1].doubted.load(Relaxed), 0);
     }
 
     #[test]
-    fn in_a_drain_a_row_goes_half_a_minute_after_its_caller_has_left_and_gives_all_its_memory_back()
-    {
+    fn with_no_room_a_row_goes_half_a_minute_after_its_caller_has_left_and_gives_all_its_memory_back()
+     {
         let (table, second) = (Table::new(), Duration::from_secs(1));
         let (rows, before) = ([0, 1, 2].map(|number| row(&table, number, 999, 0)), now());
         rows.iter().for_each(|it| it.write(|row| row.hear(1, Word::Left)));
+        table.fit(0, usize::MAX);
         rows[..2].iter().for_each(|it| table.leave(it, 1, RESUME_TIME));
         table.leave(&rows[2], 1, STALL_TIME);
-        table.expire(before + RESUME_TIME - second, false);
+        table.expire(before + RESUME_TIME - second);
         assert!(can_resume(&rows[1], 2, 0));
-        table.expire(now() + RESUME_TIME, false);
+        table.expire(now() + RESUME_TIME);
         assert!(
             !can_resume(&rows[0], 2, 0) && can_resume(&rows[1], 3, 0) && can_resume(&rows[2], 3, 0)
         );
         rows.iter().for_each(|it| it.write(|row| row.hear(3, Word::Left)));
         rows.into_iter().for_each(|it| table.leave(&it, 3, RESUME_TIME));
-        table.expire(now() + RESUME_TIME, false);
+        table.expire(now() + RESUME_TIME);
         assert!(!table.has_answers() && table.memory() == 0);
     }
 

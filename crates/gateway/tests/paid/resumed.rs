@@ -331,6 +331,9 @@ async fn a_draining_gateway_keeps_its_answers_while_its_only_link_is_broken() {
     resume_while_linked().await;
     owner.shutdown.cancel();
     tokio::time::sleep(Duration::from_secs(2)).await;
+    // The other has it on no list.
+    let search = Turns::of(&rig, &owner, Call::chat("")).1.nameless(Call::post(RESUME_PATH, ""));
+    assert!(search.to(&other).await.headers.contains_key(GATEWAY_HEADER));
     resume_while_linked().await;
 }
 

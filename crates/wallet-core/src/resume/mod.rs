@@ -644,8 +644,9 @@ impl Resumption {
             return None;
         }
         // Others are heard, and yet the owner may have the answer that it has charged for.
+        let may_have_it = self.is_out_of_reach || self.owner.is_some();
         let is_walled_in =
-            self.is_out_of_reach && !self.is_gone && !self.was_paid_first && self.may_be_charged();
+            may_have_it && !self.is_gone && !self.was_paid_first && self.may_be_charged();
         self.has_waited |= quiet >= STALL_TIME;
         let waits_on =
             (self.may_be_kept() || is_walled_in || self.is_in_line()) && !self.has_waited;

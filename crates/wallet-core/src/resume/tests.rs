@@ -346,8 +346,8 @@ fn begun(kind: Kind, seed: u64) -> Resumption {
 fn a_silent_link_is_given_up_only_on_evidence() {
     for (word, fate, second) in [
         // Its owner is frozen or cut off, or has died.
-        (None, Fate::Paid, Some(40)),
-        (Some(Word::Missing), Fate::Paid, Some(40)),
+        (None, Fate::Paid, Some(600)),
+        (Some(Word::Missing), Fate::Paid, Some(600)),
         (Some(Word::Gone), Fate::Paid, Some(40)),
         (Some(Word::Missing), Fate::Unpaid, Some(10)),
         // It is being stopped, or only other gateways cannot reach it.
@@ -403,11 +403,11 @@ fn an_inherited_answer_waits_as_long_and_so_does_a_paid_one_whose_gateway_no_oth
     let mut inherited = Resumption::new(Kind::Free, StdRng::seed_from_u64(1), 0);
     inherited.inherit(machine(Kind::Paid, 1).1, 0);
     assert_eq!(given_up(inherited, Some(Word::Nothing), Fate::Unknown), Some(600));
-    for (is_out_of_reach, second) in [(true, 600), (false, 30)] {
+    for is_out_of_reach in [true, false] {
         let mut broken = begun(Kind::Paid, 1);
         broken.closed(1, 0);
         broken.set_out_of_reach(is_out_of_reach);
-        assert_eq!(given_up(broken, Some(Word::Missing), Fate::Paid), Some(second));
+        assert_eq!(given_up(broken, Some(Word::Missing), Fate::Paid), Some(600));
     }
 }
 
