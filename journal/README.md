@@ -138,6 +138,7 @@ Each was written at the time, so its figures are of that day's build. The [manua
 - [Old programs are refused, and old data is kept](old-programs.md). Old programs are refused, and old data is kept.
 - [A second deposit that names no payment is in doubt](unnamed-payments.md). Billing is told, and nothing is dropped in silence.
 - [The shard map after a rollback](map-after-a-rollback.md). What of the map waits for the keepers, and what the simulator found.
+- [Why a clean stop needs every keeper](keepers-after-a-clean-stop.md).
 
 ## Testing and measuring
 

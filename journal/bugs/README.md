@@ -422,3 +422,13 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A page's seventh call waited ten minutes, though it never left](queued-page-hangs-at-stopping-relay.md)
 - [`take-back` counted an allowance twice](take-back-counts-twice.md)
 - [After `reopen`, disks kept every charge in order, and audits counted spends twice](tills-outlive-a-reopening.md)
+- [Paid answers were given up on a guess](answers-given-up-on-a-guess.md)
+- [An idle gateway showed its marks too late, and a spend ran twice](idle-gateway-shows-its-mark-late.md)
+- [`init` showed the provider the user's address, and warned afterwards](init-shows-address.md)
+- [Past 2,048 lost answers, a repeat was paid for again](oldest-lost-call-is-paid-again.md)
+- [The npm package pays nothing for minutes after a sudden rotation](package-waits-after-rotation.md)
+- [A pruned spend was called unspent](pruned-spend-is-called-unspent.md)
+- [The proxy's refusal of a bare quotation mark did not show the character](refusal-names-no-character.md)
+- [A restore undid the changes of maintenance since its backup](restore-revives-ended-maintenance.md)
+- [A download that breaks off after a rotation stays charged](rotation-charges-broken-download.md)
+- [Three seeds of 20,000](three-seeds-of-twenty-thousand.md)
