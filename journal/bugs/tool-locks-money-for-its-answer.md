@@ -16,4 +16,7 @@ A tester, a model, found it in [the keepers](../mcp-keepers.md). Scripts: `older
 
 **Cost.** A released tool stays charged if its server or gateway then fails. The provider sees that the session's wallet had to wait, and may link its next call by the time.
 
-**Left.** A call whose reply has not begun has no address yet. So a server that replies in JSON, and asks on the session's stream, still waits in vain for such a wallet.
+**A reply that has not begun** has no address yet, as with a server that replies in JSON and asks on the session's stream (`unbegun-tool-locks-money`). So a call names that stream, and its keeper listens there for the release.
+Taking the address from the stream's first comment failed one run in ten, since an app can call as soon as it has the head. So the head has it too.
+
+**Left.** Such a call is not released if its session's stream was opened after it, was resumed, or has lost its link to the call's gateway.

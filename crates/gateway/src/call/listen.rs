@@ -7,7 +7,7 @@ use std::pin::pin;
 
 use parking_lot::Mutex;
 use quietmeter_meter::HangUp;
-use quietmeter_meter::dialect::mcp::{ADDRESS, ENDPOINT, Results, STOPPING};
+use quietmeter_meter::dialect::mcp::{ADDRESS, ENDPOINT, KEEPER, Results, STOPPING};
 use quietmeter_meter::events::{Event, Splitter};
 use tokio::time::timeout;
 
@@ -24,11 +24,12 @@ impl<C: Caller> Forward<'_, C> {
     pub(super) async fn listen(&mut self, mut answer: BackendReply, payment: Payment<'_>) {
         let (rows, charge) = (&self.gateway.rows, payment.tariff.abandoned());
         let ticket = payment.settle_now(charge).await;
-        self.begin_open(&mut answer, ticket, Ending::Plain);
-        answer.leave_crowd();
         // After a link's reset, all calls ask again at once.
         let (mut mail, awaited) = (rows.sessions().open_for(2 * Awaited::CALLS), Mutex::default());
         let address = Address(rows.peers.own.name, mail.token);
+        answer.head.headers.push((KEEPER.into(), address.to_string().into_bytes().into()));
+        self.begin_open(&mut answer, ticket, Ending::Plain);
+        answer.leave_crowd();
         tokio::select! {
             biased;
             never = read_letters(&mut mail, &awaited) => match never {},

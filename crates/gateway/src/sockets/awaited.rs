@@ -27,6 +27,8 @@ pub enum Note {
     Await(u32),
     /// Its client has given it up.
     Cancel(u32),
+    /// For a call of the newer transport, whose reply may not have begun. Answered once its wallet releases it (T9).
+    Watch,
 }
 
 /// No caller can send a piece at that offset.
@@ -81,6 +83,7 @@ pub struct Awaited {
     /// Those whose price is not due, each with its gateway's open question. Any other call's is.
     calls: HashMap<u32, Option<Answer>>,
     has_had_calls: bool,
+    watchers: Vec<Answer>,
 }
 
 impl Awaited {
@@ -90,7 +93,10 @@ impl Awaited {
     pub fn read(&mut self, letter: Letter, answer: Answer) {
         let note = match letter {
             Letter::Send(RECALL, note) => serde_json::from_slice(&note),
-            Letter::Send(0, _) => return (self.end_all(), _ = answer.send(0)).0,
+            Letter::Send(0, _) => {
+                self.end_all();
+                return self.watchers.drain(..).chain([answer]).for_each(|it| _ = it.send(0));
+            }
             _ => return,
         };
         match note {
@@ -113,6 +119,10 @@ impl Awaited {
             }
             Ok(Note::Await(id)) => _ = answer.send((!self.has(id)).into()),
             Ok(Note::Cancel(id)) => self.end(id),
+            Ok(Note::Watch) => {
+                self.watchers.retain(|it| !it.is_closed());
+                self.watchers.extend((self.watchers.len() < Self::CALLS).then_some(answer));
+            }
             Err(_) => {}
         }
     }

@@ -155,7 +155,11 @@ impl Ids {
     pub fn begin(&mut self, status: StatusCode, headers: &mut HeaderMap) {
         self.is_answered_elsewhere =
             if self.keyed.is_some() { status == StatusCode::ACCEPTED } else { status.is_success() };
-        self.note_keeper(headers.remove(KEEPER));
+        let address = headers.remove(KEEPER);
+        match self.has_others_results && self.keyed.is_some() && self.listening.is_some() {
+            true => self.announce(address),
+            false => self.note_keeper(address),
+        }
         (0..self.answers).filter(|_| status.is_success()).for_each(|_| self.count_question(-1));
         let Some(value) = headers.get_mut(SESSION) else { return };
         let (name, key) = (value.as_bytes(), self.recent.key);
@@ -178,12 +182,18 @@ impl Ids {
         let Event { name, data, .. } = Event::read(event);
         if name == ENDPOINT && self.session.is_none() {
             self.session = Some(Session::of(&String::from_utf8_lossy(&data), None));
-            self.note_keeper(self.address.clone());
-            self.listening = Some(self.recent.listen(self.session, self.address.take()));
+            let address = self.address.take();
+            self.announce(address);
         }
         if event.split_inclusive(|byte| *byte == b'\n').any(|line| line == STOPPING) {
             self.listening.iter().for_each(|it| it.finish());
         }
+    }
+
+    /// Has the session's calls name this stream from now on.
+    fn announce(&mut self, address: Option<HeaderValue>) {
+        self.note_keeper(address.clone());
+        self.listening = Some(self.recent.listen(self.session, address));
     }
 
     /// What goes behind the `name` of one of its events, if only that can lead back to its calls.

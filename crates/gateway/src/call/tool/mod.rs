@@ -86,6 +86,9 @@ impl<C: Caller> Forward<'_, C> {
         let named = listed.extract_if(.., |(name, _)| name == mcp::STREAM).last();
         let address = named.and_then(|(_, value)| Address::parse(&value));
         let stream = address.map(|address| Stream { gateway, holder, address });
+        // On the newer transport, that stream brings only the server's questions.
+        let is_newer = listed.iter().any(|(name, _)| name == mcp::SESSION);
+        let (stream, watched) = if is_newer { (None, stream) } else { (stream, None) };
         if let Some(stream) = stream
             && let Some(id) = mcp::cancelled_by(&request.body)
         {
@@ -118,7 +121,7 @@ impl<C: Caller> Forward<'_, C> {
         let caller = &mut Borrower::new(&shared, holder);
         let mut forward = Forward { gateway, kept, holder, caller, row, reads_on_until };
         let reply = async { drop(Box::pin(forward.begin(pool, request, expected, payment)).await) };
-        tokio::join!(reply, keep(gateway, orders, mail, awaited, &shared));
+        tokio::join!(reply, keep(gateway, orders, released(mail, watched), awaited, &shared));
     }
 }
 
@@ -126,7 +129,7 @@ impl<C: Caller> Forward<'_, C> {
 async fn keep(
     gateway: &Gateway,
     mut orders: mpsc::UnboundedReceiver<Order<'_>>,
-    mail: Mail,
+    released: impl Future<Output = ()>,
     awaited: Option<(Stream<'_>, u32)>,
     shared: &Shared<'_, impl Caller>,
 ) {
@@ -142,7 +145,7 @@ async fn keep(
     let is_wanted_early = async {
         tokio::select! {
             () = outlived(gateway, own) => {}
-            () = released(mail) => {}
+            () = released => {}
         }
         shared.between_lines().await
     };
@@ -158,14 +161,26 @@ async fn keep(
 }
 
 /// Resolves once the call's wallet has asked to be charged now.
-async fn released(mut mail: Mail) {
-    while let Some((letter, answer)) = mail.letters.recv().await {
-        if let Letter::Send(0, _) = letter {
-            _ = answer.send(0);
-            return;
+async fn released(mut mail: Mail, watched: Option<Stream<'_>>) {
+    let mut by_the_stream = std::pin::pin!(async {
+        if OptionFuture::from(watched.map(|it| it.ask(Note::Watch)))
+            .await
+            .flatten()
+            .flatten()
+            .is_none()
+        {
+            pending().await
+        }
+    });
+    loop {
+        tokio::select! {
+            () = &mut by_the_stream => return,
+            Some((letter, answer)) = mail.letters.recv() => if let Letter::Send(0, _) = letter {
+                _ = answer.send(0);
+                return;
+            },
         }
     }
-    pending().await
 }
 
 /// Resolves a little after the generation `own` has ended.
