@@ -20,8 +20,8 @@ Calls of the worst of eight devices, as a share of a lone wallet's:
 | Of more than its money, with a first pause of 200 ms | 0.95 | 0.90 | 0.24 | 0.65 | 0.67 |
 | **The same with 25 ms** | Over 0.5 | 0.90 | 0.52 | 0.69 | 0.70 |
 
-**Test.** `no_device_starves_while_calls_reserve_two_thirds_of_the_balance`, which now has the last four loads.
+**Test.** `no_device_starves_while_calls_reserve_two_thirds_of_the_balance`, with the second load and the last two. With other lane numbers the third gives 0.42, so that one is improved and not cured.
 
 **Cost.** Purses are closed in more cases, and a closing links the calls that the purse's last page lacks.
 
-**What is left.** Shares are uneven once the calls would reserve more than there is. Of two devices that each wanted twice their half, one made 408 calls and the other 64.
+**What is left.** Shares are uneven once the calls would reserve more than there is. Of two devices that each wanted twice their half, one made 408 calls and the other 64. `nor_does_one_while_calls_would_reserve_twice_the_balance` is the expected failure.

@@ -76,6 +76,7 @@ impl Purses {
             lanes * limits::TIP_BYTES
                 + 80 * listing.purses.len()
                 + 12 * listing.gates.len()
+                + self.common.annex.bytes()
                 + listing.bytes(),
         )
     }
@@ -87,7 +88,10 @@ impl Purses {
     /// Moves on all the money that is on its way to the common purse, or to this generation.
     pub(super) fn tend_common(&mut self) -> Progress {
         let moving = Progress::of([self.advance_closings(), self.reclaim()]);
-        let turning = Progress::of([self.enter(), self.tidy_common(), self.cross()]);
+        let turning = match self.make_up() {
+            Progress::Done => Progress::of([self.enter(), self.tidy_common(), self.cross()]),
+            making_up => making_up,
+        };
         let moving = moving.max(turning);
         let moving = moving.max(self.tend_allowances(moving));
         // Closings that end together share a page.
@@ -324,7 +328,8 @@ impl Purses {
         let mut tips = self.lanes.tips_at(Place::Common);
         tips.extend(amendment.lanes.iter().map(|(_, tip)| tip.clone()));
         let oldest = self.oldest_of(&tips);
-        let text = Sheet { lineage, number, epoch, tips, listing }.into_text();
+        let annex = self.annex_for(&listing);
+        let text = Sheet { lineage, number, epoch, tips, listing, annex }.into_text();
         if text.len() > TEXT_BYTES {
             self.fail(Cause::Lasting, true);
             return None;
@@ -349,7 +354,7 @@ impl Purses {
             Place::Returning(_) => Some(2),
             Place::Common => Some(1),
             Place::Held(_) => lane.is_head().then_some(0),
-            Place::Closing(_) | Place::Payout | Place::Loose => None,
+            Place::Closing(_) | Place::Payout | Place::Loose | Place::Stray => None,
         };
         let able = self.lanes.iter().filter(|(_, it)| it.value() >= cost && self.may_be_listed(it));
         let able = Vec::from_iter(able.filter_map(|(key, it)| Some((rank(it)?, it.value(), key))));
@@ -412,6 +417,7 @@ impl Purses {
         let spends = common.spends.saturating_sub(amendment.spends)
             + u32::from(amendment.is_paid_by_a_new_lane);
         (common.listing, common.spends, common.paged_oldest) = (listing, spends, oldest);
+        self.was_paged(Place::Common);
         if number == 0 {
             self.saw_page_0(epoch, oldest);
         }

@@ -192,6 +192,10 @@ impl Purses {
     }
 
     fn open_lanes(&mut self, purse: PurseId, tips: Vec<Tip>) {
+        // A later page may have both ends of a merge behind it.
+        if self.common.listing.purses.get(&purse).is_some_and(|it| it.basis().is_none()) {
+            self.edit_common().annex.halves.retain(|_, it| it.purse != Some(purse));
+        }
         self.abandon(Place::Closing(purse));
         self.abandon(Place::Returning(purse));
         tips.into_iter().for_each(|tip| _ = self.put(Place::Closing(purse), tip, false));
@@ -338,6 +342,10 @@ impl Purses {
         }
         self.closings.get_mut(&purse).expect("it was just there").pause.fail(self.now);
         self.fail(Cause::Passing, true);
+        if is_answer {
+            // The store has forgotten the draw, so only a page from its holder can help.
+            self.set_stage(purse, Stage::Find);
+        }
     }
 
     /// Whether a lane may be looked up or spent yet.

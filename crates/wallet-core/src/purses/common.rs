@@ -10,6 +10,7 @@ use quietmeter_credit::TicketId;
 use quietmeter_protocol::{Epoch, Money};
 use serde::{Deserialize, Serialize};
 
+use super::annex::Annex;
 use super::lanes::{Lane, Place};
 use super::mending::Audit;
 use super::note::Tip;
@@ -19,6 +20,7 @@ use super::payouts::Heard;
 use super::search::Found;
 use super::spend::Own;
 use super::stored::COMMON;
+use super::strays::Stray;
 use super::{Effect, Funds, Note, Opening, PageId, PurseId, Purses, Tick, Unrenewed};
 use crate::Millis;
 
@@ -62,9 +64,14 @@ pub(super) struct Common {
     /// The base fee that this device last paid.
     pub paid_fee: Money,
     pub heard: BTreeMap<PurseId, Heard>,
-    /// The last grants that this device has delivered, each with its allowance's key. It is saved after the rest.
+    /// This and the next two are saved after the rest.
     #[serde(skip)]
-    pub delivered: Vec<(u64, Note)>,
+    pub annex: Annex,
+    #[serde(skip)]
+    pub strays: Vec<Stray>,
+    /// The purses that have been drawn or had a merge since `renew` last filed their pages (F22).
+    #[serde(skip)]
+    pub fragile: BTreeSet<Place>,
     #[serde(skip)]
     pub live: Live,
 }
@@ -267,12 +274,13 @@ impl Purses {
         self.common.last.map(|it| it.0)
     }
 
-    fn adopt_sheet(&mut self, Sheet { tips, listing, .. }: Sheet) {
+    fn adopt_sheet(&mut self, Sheet { tips, listing, annex, .. }: Sheet) {
         self.abandon(Place::Common);
         let paged_oldest = self.oldest_of(&tips);
         let common = self.edit_common();
         (common.spends, common.paged_oldest) = (0, paged_oldest);
         let known = std::mem::replace(&mut common.listing, listing);
+        common.listing.allowances.learn_from(&known.allowances);
         self.keep_returns(&known);
         self.surveyed.clear();
         for (deposit, leaf) in self.arrivals() {
@@ -291,6 +299,7 @@ impl Purses {
             }
         }
         tips.into_iter().for_each(|tip| _ = self.put(Place::Common, tip, false));
+        self.adopt_annex(annex);
         self.review_payouts();
     }
 

@@ -301,6 +301,7 @@ impl Purses {
             Vec::from_iter(self.common.listing.payouts.keys().copied().filter(|_| is_thorough));
         let payouts = Progress::of(payouts.into_iter().map(|it| self.check_payout(it, since)))
             .max(self.reclaim())
+            .max(self.make_up())
             .max(self.count_lapsed_allowances(since));
         let others = Vec::from_iter(self.others().map(|(id, _)| id));
         let is_open = |lane: &Lane| match lane.place {

@@ -72,6 +72,7 @@ impl Purses {
         self.held.insert(purse, held);
         self.edit_held(purse);
         lanes.iter().for_each(|note| _ = self.put(Place::Held(purse), note.clone().into(), true));
+        self.mark_fragile(Place::Held(purse));
         self.common.live.has_drawn = true;
     }
 
@@ -80,6 +81,7 @@ impl Purses {
         self.edit_held(purse);
         let Some(held) = self.held.remove(&purse) else { return };
         let value = self.lanes.sum(Place::Held(purse)).value;
+        self.common.fragile.remove(&Place::Held(purse));
         if let Some(listed) =
             self.edit_common().listing.purses.get_mut(&purse).filter(|it| it.basis().is_none())
         {
@@ -240,6 +242,7 @@ impl Purses {
                 (held.next, held.paged_at, held.paged_oldest) = ((period, count + 1), now, oldest);
                 (held.calls, held.live) =
                     (held.calls.saturating_sub(held.live.covered), Live::default());
+                self.was_paged(Place::Held(purse));
             }
         }
     }
@@ -249,7 +252,8 @@ impl Purses {
         let mut progress = Progress::Done;
         for purse in Vec::from_iter(self.held.keys().copied()) {
             let place = Place::Held(purse);
-            if self.held[&purse].paged_oldest >= before || !self.scene.is_current(purse.opened()) {
+            let is_paged = self.held[&purse].paged_oldest >= before && !self.needs_a_page(place);
+            if is_paged || !self.scene.is_current(purse.opened()) {
                 continue;
             }
             let renewing = self.renew(place, before);

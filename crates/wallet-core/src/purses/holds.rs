@@ -4,8 +4,6 @@
 //! wallet that reaches the target learns of the hold. None spends the target until the source is
 //! settled, and for that reason any of them may make the second half (F11).
 
-use quietmeter_credit::TicketId;
-
 use super::jobs::Task;
 use super::lanes::{Lane, Place};
 use super::note::{Address, MOST, money};
@@ -76,7 +74,8 @@ impl Purses {
     }
 
     fn source_in(&self, place: Place, source: Address) -> Option<Key> {
-        self.lanes.find(source.ticket).filter(|key| self.lanes[*key].place == place)
+        let is_it = |lane: &Lane| lane.place == place && lane.tip.address() == Some(source);
+        self.lanes.find(source.ticket).filter(|key| is_it(&self.lanes[*key]))
     }
 
     /// Starts merges in pairs among free lanes of one purse, and says how many.
@@ -164,7 +163,10 @@ impl Purses {
     }
 
     pub(super) fn source_settled(&mut self, key: Key, notes: &Notes) {
-        let transfer = notes.merged().filter(|it| it.to == self.lanes[key].ticket()).cloned();
+        let (lane, transfer) = (&self.lanes[key], notes.sent_to(&self.lanes[key].tip));
+        if let Some(source) = lane.tip.hold.filter(|_| transfer.is_some()) {
+            self.met_half(lane.place, source.nullifier, None);
+        }
         self.release_hold(key, transfer);
     }
 
@@ -191,8 +193,9 @@ impl Purses {
         self.lanes.touch(key, |live| live.source_missed = Some(tick));
     }
 
-    /// For when `source` has been settled, perhaps with a `transfer`.
-    pub(super) fn end_holds(&mut self, place: Place, source: TicketId, transfer: Option<Transfer>) {
+    /// For when `source` has been settled, with these `notes` if they can be read.
+    pub(super) fn end_holds(&mut self, place: Place, source: Address, notes: Option<&Notes>) {
+        let mut transfer = notes.and_then(Notes::merged);
         let target = transfer.as_ref().and_then(|it| self.lanes.leading_to(it.to, place));
         // The first half has been made, by a copy that knew more.
         if let Some(key) = target
@@ -200,10 +203,15 @@ impl Purses {
         {
             self.doubt(key);
         }
-        for key in self.lanes.held_for(source) {
+        for key in self.lanes.held_for(source.ticket) {
             let lane = &self.lanes[key];
-            self.release_hold(key, transfer.clone().filter(|it| it.to == lane.ticket()));
+            if lane.tip.hold == Some(source) {
+                let incoming = notes.and_then(|it| it.sent_to(&lane.tip));
+                transfer.take_if(|_| incoming.is_some() && lane.place == place);
+                self.release_hold(key, incoming);
+            }
         }
+        transfer.inspect(|it| self.met_half(place, source.nullifier, Some(it.amount.nanos())));
     }
 
     pub(super) fn release_hold(&mut self, key: Key, transfer: Option<Transfer>) {

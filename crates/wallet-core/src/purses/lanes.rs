@@ -26,6 +26,17 @@ pub(super) enum Place {
     Payout,
     /// Its money is followed elsewhere. It is kept until this device's spends of it are decided (F6).
     Loose,
+    /// It was given up, and may hold money that no page leads to (F23).
+    Stray,
+}
+
+impl Place {
+    pub fn purse(self) -> Option<PurseId> {
+        match self {
+            Self::Held(purse) | Self::Closing(purse) | Self::Returning(purse) => Some(purse),
+            _ => None,
+        }
+    }
 }
 
 /// A proof of a lane's ticket that may have left. The store may accept any one of them (C11).

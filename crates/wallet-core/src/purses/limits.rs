@@ -83,3 +83,5 @@ pub const NEAR_LANES: usize = 16;
 pub const MANY_LANES: usize = 48;
 /// How long a device that stays holds up its calls for its first look-ups.
 pub const WITNESS_TIME: Duration = Duration::from_secs(2);
+/// The lanes that a device keeps of those that it has given up, and the broken merges that a page lists.
+pub const STRAYS: usize = 48;

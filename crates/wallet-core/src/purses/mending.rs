@@ -29,6 +29,25 @@ enum Stage {
 }
 
 impl Purses {
+    /// For a spend that nobody else could get past if the store forgot it, or one before it.
+    pub(super) fn mark_fragile(&mut self, place: Place) {
+        if matches!(place, Place::Common | Place::Held(_)) && !self.common.fragile.contains(&place)
+        {
+            self.edit_common().fragile.insert(place);
+        }
+    }
+
+    /// Whether a renewal is under way that has yet to put such spends behind a page.
+    pub(super) fn needs_a_page(&self, place: Place) -> bool {
+        self.common.fragile.contains(&place) && self.renewing_since().is_some()
+    }
+
+    pub(super) fn was_paged(&mut self, place: Place) {
+        if self.needs_a_page(place) {
+            self.edit_common().fragile.remove(&place);
+        }
+    }
+
     /// Sees to it that the secret alone finds the newest page that this device knows.
     pub(super) fn audit_pages(&mut self, since: Tick) -> Progress {
         let is_busy = self.is_filing_common() || self.searches.contains_key(&Subject::Common);
@@ -78,17 +97,19 @@ impl Purses {
         }
     }
 
-    /// For an arriving lane that has made a spend which only a listed one makes. If the newest page has been read
+    /// For an arriving or returning lane that has made a spend which only a listed one makes. If the newest page has been read
     /// since that was first seen, the page that listed it is forgotten. Whether it now counts as listed.
     pub(super) fn list_if_forgotten(&mut self, key: Key) -> bool {
-        let place @ Place::Arriving(deposit, leaf) = self.lanes[key].place else { return false };
+        let place = self.lanes[key].place;
         let was_seen =
             self.lanes.touch(key, |live| std::mem::replace(&mut live.seems_listed, true));
         if !was_seen || self.common.is_behind {
             self.fall_behind();
             return false;
         }
-        self.edit_common().listing.leaves.insert(deposit, leaf);
+        if let Place::Arriving(deposit, leaf) = place {
+            self.edit_common().listing.leaves.insert(deposit, leaf);
+        }
         for key in self.lanes.keys_at(place) {
             self.lanes.edit(key, |lane| lane.place = Place::Common);
             self.doubt(key);

@@ -21,6 +21,7 @@ macro_rules! planted {
 
 mod allowances;
 mod amending;
+mod annex;
 mod calls;
 mod closing;
 mod common;
@@ -49,6 +50,7 @@ mod settle;
 mod shortage;
 mod spend;
 mod stored;
+mod strays;
 mod supply;
 mod thrift;
 mod totals;
@@ -80,7 +82,7 @@ pub use self::homes::Homes;
 pub use self::jobs::{Cause, Ending, Reach};
 use self::jobs::{Jobs, Trouble};
 use self::lanes::{Lanes, Place};
-pub use self::note::{Funds, Lead, Mark, Note, Notes, Opening, Transfer};
+pub use self::note::{Funds, Lead, Mark, Note, Notes, Opening, Transfer, label_of};
 pub use self::overdue::Awaited;
 use self::pace::Backoff;
 pub use self::pages::{PageId, PageKeys, Paper, PurseId};
@@ -114,7 +116,7 @@ pub struct Setup {
     pub stays: bool,
     /// How long jobs may fail before those who wait for them are told.
     pub patience: Duration,
-    /// Fresh randomness. It decides only when things happen.
+    /// Fresh randomness. No secret depends on it.
     pub seed: [u8; 32],
 }
 

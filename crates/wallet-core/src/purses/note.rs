@@ -68,6 +68,13 @@ pub struct Notes {
     pub lanes: Vec<Note>,
     pub transfer: Option<Transfer>,
     pub lead: Option<Lead>,
+    /// The [label](label_of) of a merge's target. Release 0.4.0 writes none.
+    pub target: Option<[u8; 15]>,
+}
+
+/// What tells a merge's target from another ticket with its number (F23).
+pub fn label_of(nullifier: Nullifier) -> [u8; 15] {
+    *nullifier.0.as_bytes().first_chunk().expect("it is longer")
 }
 
 /// What a spend draws on, besides a transfer.
@@ -165,6 +172,15 @@ impl Tip {
 
     pub fn value(&self) -> u64 {
         self.funds.amount().nanos() + self.incoming.as_ref().map_or(0, |it| it.amount.nanos())
+    }
+
+    /// `None` for an entry.
+    pub fn nullifier(&self) -> Option<Nullifier> {
+        self.funds.note().map(|note| note.nullifier)
+    }
+
+    pub fn address(&self) -> Option<Address> {
+        Some(Address { ticket: self.ticket(), nullifier: self.nullifier()? })
     }
 
     pub fn is_entry(&self) -> bool {

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use quietmeter_protocol::Epoch;
 
 use super::pages::{Gate, Sheet, TEXT_BYTES, Text};
-use super::stored::{Damaged, decode, encode};
+use super::stored::{Damaged, decode, decode_first, encode};
 
 const PACKED: u8 = 2;
 
@@ -15,8 +15,14 @@ const PACKED: u8 = 2;
 type Used = (Epoch, Vec<u8>);
 
 impl Sheet {
-    /// Version 1 if that fits, since release 0.4.0 reads no other.
+    /// Its annex is left out if there is no room for that.
     pub(super) fn into_text(mut self) -> Vec<u8> {
+        let (annex, text) = (std::mem::take(&mut self.annex).into_text(), self.pack());
+        if text.len() + annex.len() <= TEXT_BYTES { [text, annex].concat() } else { text }
+    }
+
+    /// Version 1 if that fits, since release 0.4.0 reads no other.
+    fn pack(mut self) -> Vec<u8> {
         let plain = encode(&Text::Common(self.clone()));
         if plain.len() <= TEXT_BYTES {
             return plain;
@@ -45,15 +51,23 @@ impl Sheet {
 
 impl Text {
     pub(super) fn read(bytes: &[u8]) -> Result<Self, Damaged> {
-        let Some((&PACKED, rest)) = bytes.split_first() else { return decode(bytes) };
-        let (mut sheet, used): (Sheet, Vec<Used>) =
-            postcard::from_bytes(rest).map_err(|_| Damaged::Unreadable)?;
+        let (mut text, rest) = Self::unpack(bytes)?;
+        if let (Self::Common(sheet), [1..=u8::MAX, ..]) = (&mut text, rest) {
+            sheet.annex = decode(rest).unwrap_or_default();
+        }
+        Ok(text)
+    }
+
+    fn unpack(bytes: &[u8]) -> Result<(Self, &[u8]), Damaged> {
+        let Some((&PACKED, rest)) = bytes.split_first() else { return decode_first(bytes) };
+        let ((mut sheet, used), rest): ((Sheet, Vec<Used>), _) =
+            postcard::take_from_bytes(rest).map_err(|_| Damaged::Unreadable)?;
         let listing = &mut sheet.listing;
         for (switch, bits) in used {
             let is_set = |at: usize| bits.get(at / 8).is_some_and(|it| it >> (at % 8) & 1 == 1);
             let leaves = listing.leaves.keys().enumerate().filter(|it| is_set(it.0));
             listing.gates.extend(leaves.filter_map(|it| Some((it.1.gate(switch)?, Gate::Used))));
         }
-        Ok(Self::Common(sheet))
+        Ok((Self::Common(sheet), rest))
     }
 }

@@ -11,6 +11,7 @@ use zeroize::Zeroizing;
 
 use super::Scene;
 use super::allowances::Allowances;
+use super::annex::Annex;
 use super::limits::TIP_BYTES;
 use super::note::{Address, Tip};
 use super::payouts::{Payout, RETURNED, Reference};
@@ -82,6 +83,8 @@ pub(super) struct Sheet {
     pub epoch: Epoch,
     pub tips: Vec<Tip>,
     pub listing: Listing,
+    #[serde(skip)]
+    pub annex: Annex,
 }
 
 /// What the common purse knows besides its lanes.

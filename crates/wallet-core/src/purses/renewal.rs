@@ -46,10 +46,9 @@ impl Purses {
         }
         let (own, common) = (self.renew_held(epoch), self.tend_common());
         self.rescue_common();
-        if Progress::of([own, common, self.progress_at(Place::Common)]) == Progress::Working {
-            return Progress::Working;
-        }
-        if self.audit_pages(since) == Progress::Working {
+        let audit = self.audit_pages(since);
+        if Progress::of([own, common, audit, self.progress_at(Place::Common)]) == Progress::Working
+        {
             return Progress::Working;
         }
         let crossing = if self.has_old_money() { common } else { Progress::Done };

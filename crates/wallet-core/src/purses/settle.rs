@@ -5,7 +5,7 @@ use quietmeter_protocol::{Money, Refund};
 
 use super::jobs::{Cause, Task};
 use super::lanes::{Lane, Live, Place};
-use super::note::{Address, Tip, lane_of};
+use super::note::{Address, Tip, label_of, lane_of};
 use super::pages::{Gate, Listed, Start};
 use super::spend::Own;
 use super::{Effect, JobId, Key, Lead, Mark, Note, Notes, Purpose, Purses, Spent, Transfer};
@@ -16,7 +16,7 @@ use crate::Millis;
 pub struct Mismatch;
 
 impl Notes {
-    fn mark(&self) -> Option<Mark> {
+    pub(super) fn mark(&self) -> Option<Mark> {
         if let Some(Lead::Mark(mark)) = self.lead { Some(mark) } else { None }
     }
 
@@ -26,6 +26,17 @@ impl Notes {
             return None;
         };
         (transfer.amount == Money::ZERO).then_some(Address { ticket: transfer.to, nullifier })
+    }
+
+    /// The lane as this spend leaves it.
+    pub(super) fn tip(&self) -> Tip {
+        Tip { hold: self.hold(), ..self.next.clone().into() }
+    }
+
+    /// The transfer of a merge's second half, if that is for `tip`.
+    pub(super) fn sent_to(&self, tip: &Tip) -> Option<Transfer> {
+        let is_it = self.target.is_none() || self.target == tip.nullifier().map(label_of);
+        self.merged().filter(|it| it.to == tip.ticket() && is_it).cloned()
     }
 
     /// The transfer of a merge's second half.
@@ -164,7 +175,7 @@ impl Purses {
         let lane = &self.lanes[key];
         let (place, ticket, is_head) = (lane.place, lane.ticket(), lane.is_head());
         let (was_tried, is_entry) = (!lane.attempts.is_empty(), lane.tip.is_entry());
-        let address = lane.tip.funds.note().map(|it| Address { ticket, nullifier: it.nullifier });
+        let address = lane.tip.address();
         let purpose = spent.own.as_ref().map(|own| own.purpose);
         if was_tried {
             // A payout is news of its own.
@@ -178,7 +189,12 @@ impl Purses {
         self.is_stirred |= !matches!(place, Place::Held(_));
         let is_foreign = purpose.is_none();
         let goes_on = match place {
-            Place::Loose => false,
+            Place::Loose if is_foreign => false,
+            Place::Loose => {
+                self.follow_stray(key, &notes);
+                false
+            }
+            Place::Stray => !is_foreign,
             Place::Payout => {
                 self.lanes.remove(key);
                 self.payout_settled(ticket, notes.next);
@@ -247,16 +263,17 @@ impl Purses {
     }
 
     fn follow(&mut self, key: Key, notes: Notes, is_sure: bool, was_a_call: bool) {
-        let (mark, hold, merged) = (notes.mark(), notes.hold(), notes.merged().cloned());
+        let (mark, tip, is_a_merge) = (notes.mark(), notes.tip(), notes.merged().is_some());
+        self.watch_merge(key, &notes);
         let (lane, now) = (&self.lanes[key], self.now);
-        let (place, spent) = (lane.place, lane.ticket());
+        let (place, spent, address) = (lane.place, lane.ticket(), lane.tip.address());
         let used_at = if was_a_call { now } else { lane.live.used_at };
-        let tip = Tip { hold, ..notes.next.into() };
         let next = if self.lanes.find(tip.ticket()).is_some() {
             self.lanes.remove(key);
             self.put(place, tip, is_sure)
         } else {
             let tick = self.tick();
+            self.drop_stray(tip.nullifier());
             self.lanes.edit(key, |lane| {
                 (lane.tip, lane.is_shown, lane.is_unchecked) = (tip, false, !is_sure);
                 lane.live = Live::after(&lane.live, used_at, tick);
@@ -266,30 +283,39 @@ impl Purses {
         let opened_in = match (mark, place) {
             (Some(Mark::SamePurse), _) => Some(place),
             (Some(Mark::Common), Place::Closing(purse)) => Some(Place::Returning(purse)),
+            (Some(Mark::Common), Place::Stray) => {
+                self.made_up(notes.lanes.iter().map(|it| it.amount.nanos()).sum());
+                Some(Place::Common)
+            }
             _ => None,
         };
         if let Some(place) = opened_in {
             let is_sure = is_sure || matches!(place, Place::Returning(_));
-            notes.lanes.into_iter().for_each(|note| _ = self.put(place, note.into(), is_sure));
+            notes.lanes.iter().for_each(|note| _ = self.put(place, note.clone().into(), is_sure));
         }
-        if let Some(transfer) = notes.transfer.filter(|_| mark == Some(Mark::Gate)) {
+        if let Some(transfer) = notes.transfer.clone().filter(|_| mark == Some(Mark::Gate)) {
             self.sent_to_gate(transfer, is_sure);
         }
-        if merged.is_some() && place == Place::Common {
+        if is_a_merge && place == Place::Common {
             let emptied = Gate::GivenTo(lane_of(spent));
             self.edit_common().listing.gates.retain(|_, gate| *gate != emptied);
         }
-        self.end_holds(place, spent, merged);
+        address.into_iter().for_each(|source| self.end_holds(place, source, Some(&notes)));
         self.drop_if_dust(next);
     }
 
     /// Adds a lane. One that has its ticket already takes its place, with the spends that it has out.
     pub(super) fn put(&mut self, place: Place, tip: Tip, is_sure: bool) -> Key {
+        self.drop_stray(tip.nullifier());
+        let has_room = self.make_room_for(place, &tip);
         let key = match self.lanes.find(tip.ticket()) {
+            Some(twin) if !has_room => return twin,
             Some(key) => {
                 self.lanes.edit(key, |lane| {
                     lane.place = place;
-                    if lane.tip.hold.is_some() && lane.live.job.is_none() {
+                    if lane.tip.hold.is_some()
+                        && (lane.live.job.is_none() || tip.incoming.is_some())
+                    {
                         lane.tip = tip;
                     }
                 });
@@ -309,6 +335,9 @@ impl Purses {
 
     /// Forgets the lanes in `place`, but for those on which this device has something open.
     pub(super) fn abandon(&mut self, place: Place) {
+        if place != Place::Payout {
+            self.keep_strays(place.purse(), self.lanes.tips_at(place));
+        }
         for key in self.lanes.keys_at(place) {
             let lane = &self.lanes[key];
             let keeps = !lane.attempts.is_empty() && !planted!(self, ForgetsOpenSpends);
@@ -401,7 +430,7 @@ impl Purses {
     /// For a lane that was not found spent after its last chance.
     pub(super) fn expire(&mut self, key: Key) {
         match self.lanes[key].place {
-            Place::Loose => drop(self.lanes.remove(key)),
+            Place::Loose | Place::Stray => drop(self.lanes.remove(key)),
             // This copy may be old, and the store may have forgotten how the money moved on.
             Place::Held(purse) if !planted!(self, TrustsAnOldCopy) => self.expire_in(purse, key),
             Place::Closing(purse)

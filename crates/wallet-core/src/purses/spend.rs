@@ -2,6 +2,7 @@
 
 use quietmeter_credit::TicketId;
 use quietmeter_protocol::{Claim, Element, Epoch, FilingOutcome, Generation, Money, Salt};
+use rand::RngExt;
 use serde::{Deserialize, Serialize};
 
 use super::amending::Amendment;
@@ -245,10 +246,10 @@ impl Purses {
         mark: Mark,
     ) -> &mut Spending {
         assert!(count.is_power_of_two() && each <= MOST, "a split has one shape (N14)");
-        let lane = &self.lanes[key];
-        // A ticket is spent once, so numbers that come from it are never given twice. Random ones would
-        // be, by two runs of one snapshot of a machine.
-        let hash = blake3::hash(&super::stored::encode(&lane.ticket()));
+        let (chance, lane) = (self.random.random::<u64>(), &self.lanes[key]);
+        // Two runs of one snapshot of a machine have the same randomness, and a ticket whose spend the store has
+        // forgotten is split again. Neither may give a number twice.
+        let hash = blake3::hash(&super::stored::encode(&(lane.ticket(), chance)));
         let number = u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("it is longer"));
         let generation = self.scene.schedule.of(lane.tip.born());
         let first =

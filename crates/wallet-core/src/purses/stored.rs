@@ -2,10 +2,10 @@
 //!
 //! A record, like the text of a page, is a version byte and then postcard. That form has no names, so any
 //! change to a type in it needs a new version, and a reader for the old one. The common purse's record may be followed
-//! by its delivered grants, with a version byte of their own, which release 0.4.0 takes for padding.
+//! by its annex and strays, with a version byte of their own, which release 0.4.0 takes for padding.
 
 use std::borrow::Cow;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -51,7 +51,7 @@ pub(super) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Damaged> {
 }
 
 /// The value, and the bytes after it.
-fn decode_first<T: DeserializeOwned>(bytes: &[u8]) -> Result<(T, &[u8]), Damaged> {
+pub(super) fn decode_first<T: DeserializeOwned>(bytes: &[u8]) -> Result<(T, &[u8]), Damaged> {
     match bytes.split_first() {
         Some((&VERSION, rest)) => postcard::take_from_bytes(rest).map_err(|_| Damaged::Unreadable),
         Some((&version, _)) => Err(Damaged::Version(version)),
@@ -73,13 +73,14 @@ impl Purses {
             let (record, rest) = decode_first(&bytes)?;
             purses.load(key, record)?;
             if key == COMMON && !rest.is_empty() {
-                purses.common.delivered = decode(rest)?;
+                let common = &mut purses.common;
+                (common.annex, common.strays, common.fragile) = decode(rest)?;
             }
         }
         let has_its_purse = |(place, _)| match place {
             Place::Held(purse) => purses.held.contains_key(&purse),
             Place::Closing(purse) | Place::Returning(purse) => purses.closings.contains_key(&purse),
-            Place::Common | Place::Arriving(..) | Place::Payout | Place::Loose => true,
+            _ => true,
         };
         let payouts = BTreeSet::from_iter(purses.lanes.at(Place::Payout).map(|it| it.1.ticket()));
         if !purses.lanes.places().all(has_its_purse)
@@ -133,9 +134,9 @@ impl Purses {
 
     fn record(&self, key: Key, purse: Option<PurseId>) -> Option<Vec<u8>> {
         if key == COMMON {
-            let delivered = Some(&self.common.delivered).filter(|it| !it.is_empty());
+            let Common { annex, strays, fragile, .. } = &self.common;
             let record = encode(&Record::Common(Cow::Borrowed(&self.common)));
-            return Some([record, delivered.map(encode).unwrap_or_default()].concat());
+            return Some([record, encode(&(annex, strays, fragile))].concat());
         }
         let Some(purse) = purse else {
             return self.lanes.get(key).map(|it| encode(&Record::Lane(Cow::Borrowed(it))));
@@ -240,12 +241,22 @@ impl Purses {
                     listed.most.min(known.most).min(other.left_in(*purse).unwrap_or(u64::MAX));
             }
         }
+        let mut given_up = BTreeMap::<_, Vec<_>>::new();
+        for stray in other.common.strays.iter().filter(|it| !self.is_on_a_lane(&it.tip)) {
+            given_up.entry(stray.purse).or_default().push(stray.tip.clone());
+        }
         for (_, lane) in other.lanes.iter() {
             let is_taken = match lane.place {
                 Place::Held(purse) => taken.contains(&purse),
                 Place::Closing(purse) | Place::Returning(purse) => closings.contains(&purse),
                 _ => false,
             };
+            if !is_taken
+                && !matches!(lane.place, Place::Payout | Place::Loose)
+                && !self.is_on_a_lane(&lane.tip)
+            {
+                given_up.entry(lane.place.purse()).or_default().push(lane.tip.clone());
+            }
             if let Some(key) = self.lanes.find(lane.ticket()) {
                 let unknown =
                     lane.attempts.iter().filter(|it| !self.has_saved(lane.ticket(), it.salt));
@@ -260,8 +271,11 @@ impl Purses {
                 self.lanes.insert(key, Lane { place, ..lane.clone() });
             }
         }
+        self.edit_common().listing.allowances.learn_from(&other.common.listing.allowances);
         self.learn_payouts_from(&other.common);
-        other.common.delivered.iter().for_each(|(key, note)| self.keep_delivered(*key, note));
+        given_up.into_iter().for_each(|(purse, tips)| self.keep_strays(purse, tips));
+        self.edit_common().fragile.extend(&other.common.fragile);
+        other.common.annex.delivered.iter().for_each(|(key, note)| self.keep_delivered(*key, note));
         // This device may not have followed their draws yet.
         let tick = self.tick();
         self.catch_up(tick);

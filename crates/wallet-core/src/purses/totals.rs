@@ -84,7 +84,7 @@ impl Totals {
             (listing.allowances.granted, received.map(|it| it.1.nanos()).sum());
         totals.allowed =
             listing.allowances.left_by(slots.iter().map(|it| &*it.common.listing.allowances));
-        totals.balance += listing.allowances.set_aside();
+        totals.balance += listing.allowances.set_aside() + view.found();
         listing.allowances.oldest(scene).inspect(|born| totals.lasts_until(*born, scene));
         for (ticket, payout) in &listing.payouts {
             let amount = payout.note.amount.nanos();

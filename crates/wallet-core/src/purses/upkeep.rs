@@ -148,7 +148,7 @@ impl Purses {
         if progress != Progress::Done && !planted!(self, SignpostsFirst) {
             return progress;
         }
-        let filing = match self.is_page_stale(before) {
+        let filing = match self.is_page_stale(before) || self.needs_a_page(Place::Common) {
             true => self.file_common(Amendment::renewal()),
             false if self.common.signposted >= Some(self.scene.period()) => Some(Progress::Done),
             false => self.file_signpost(),
@@ -177,7 +177,8 @@ impl Purses {
         (lineage, number, epoch): (u64, u64, Epoch),
     ) -> Option<Progress> {
         let (tips, listing) = (self.lanes.tips_at(Place::Common), self.common.listing.clone());
-        let text = Sheet { lineage, number, epoch, tips, listing }.into_text();
+        let annex = self.annex_for(&listing);
+        let text = Sheet { lineage, number, epoch, tips, listing, annex }.into_text();
         let payer = match self.payer(self.scene.page_cost(text.len())) {
             Ok(payer) if text.len() <= TEXT_BYTES => payer,
             Ok(_) => return None,

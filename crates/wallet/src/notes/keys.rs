@@ -13,7 +13,7 @@ use quietmeter_notes::{
 use quietmeter_protocol::{Epoch, Height, Home, HomeList, Nullifier, RefundTicket, SchnorrTicket};
 use quietmeter_wallet_core::error::{Error, Result};
 use quietmeter_wallet_core::purses::{
-    Draft, Funds, Lead, Mark, Note, Notes, Opening, PageKeys, Purpose, Send, Transfer,
+    Draft, Funds, Lead, Mark, Note, Notes, Opening, PageKeys, Purpose, Send, Transfer, label_of,
 };
 
 use crate::disk::holding::Holding;
@@ -147,9 +147,9 @@ impl Keys {
     }
 
     fn send(&self, send: &Send) -> Result<crypto::Send> {
-        let marked = |mark| {
+        let marked = |mark, label| {
             let (_, purpose) = MARKS.into_iter().find(|it| it.0 == mark).expect("all are listed");
-            crypto::Lead::Mark { purpose, label: [0; 15] }
+            crypto::Lead::Mark { purpose, label }
         };
         let (amount, to, lead) = match *send {
             Send::Split { count, each, first, home: at, mark } => {
@@ -158,18 +158,20 @@ impl Keys {
                     each,
                     first,
                     home: home(at)?,
-                    lead: marked(mark),
+                    lead: marked(mark, [0; 15]),
                 });
             }
             Send::Hold { ref source } => {
                 let lead = crypto::Lead::Nullifier(source.nullifier);
                 (<_>::default(), opened(source)?.address().clone(), lead)
             }
-            Send::Merge { ref target, amount } => {
-                (amount, opened(target)?.address().clone(), marked(Mark::SamePurse))
-            }
+            Send::Merge { ref target, amount } => (
+                amount,
+                opened(target)?.address().clone(),
+                marked(Mark::SamePurse, label_of(target.nullifier)),
+            ),
             Send::Gate { gate, amount } => {
-                (amount, Address::of_entry(&self.secret, gate), marked(Mark::Gate))
+                (amount, Address::of_entry(&self.secret, gate), marked(Mark::Gate, [0; 15]))
             }
         };
         Ok(crypto::Send::Transfer { amount, to, lead })
@@ -216,13 +218,23 @@ impl Keys {
             amount: it.amount(),
             opening: Opening(Bytes::copy_from_slice(&it.to_bytes())),
         });
+        let target = match lead {
+            Some(crypto::Lead::Mark { label, .. }) if label != [0; 15] => Some(label),
+            _ => None,
+        };
         let lead = lead.and_then(|lead| match lead {
             crypto::Lead::Nullifier(nullifier) => Some(Lead::Nullifier(nullifier)),
             crypto::Lead::Mark { purpose, .. } => {
                 MARKS.into_iter().find(|it| it.1 == purpose).map(|it| Lead::Mark(it.0))
             }
         });
-        Ok(Notes { next: plain(&next), lanes: lanes.iter().map(plain).collect(), transfer, lead })
+        Ok(Notes {
+            next: plain(&next),
+            lanes: lanes.iter().map(plain).collect(),
+            transfer,
+            lead,
+            target,
+        })
     }
 }
 

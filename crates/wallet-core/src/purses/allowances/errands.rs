@@ -215,8 +215,8 @@ impl Purses {
             self.fail(Cause::Passing, true);
             return self.doubt(key);
         }
-        self.lanes.remove(key);
-        self.end_holds(place, note.ticket, None);
+        let source = self.lanes.remove(key).tip.address().expect("it is no entry");
+        self.end_holds(place, source, None);
         self.allowances.run.seen.insert(note.ticket);
         if place == Place::Common && !planted!(self, ForgetsATakenLane) {
             let taken = &mut self.edit_book().taken;

@@ -216,9 +216,22 @@ impl Allowances {
         self.open.iter().map(least).sum()
     }
 
+    /// Takes in the lower counts of another slot, or of an earlier page.
+    pub fn learn_from(&mut self, other: &Self) {
+        for (number, own) in &mut self.open {
+            let known =
+                other.open.get(number).filter(|it| (it.last, it.born) == (own.last, own.born));
+            own.left = known.map_or(own.left, |it| it.left.min(own.left));
+        }
+    }
+
     /// The part of that which is to be granted again.
     pub fn owed(&self) -> u64 {
         self.open.values().map(|it| it.owed).sum()
+    }
+
+    pub fn has_key(&self, key: u64) -> bool {
+        self.open.values().any(|it| it.key == key)
     }
 
     pub fn set_aside(&self) -> u64 {

@@ -200,7 +200,7 @@ impl Purses {
     /// The store may forget the page that lists a grant, which would then have been its only copy (L3).
     pub(in crate::purses) fn keep_delivered(&mut self, key: u64, note: &Note) {
         let scene = self.scene.clone();
-        let kept = &mut self.edit_common().delivered;
+        let kept = &mut self.edit_common().annex.delivered;
         kept.retain(|it| scene.is_alive(it.1.born) && it.1 != *note);
         kept.push((key, note.clone()));
         kept.sort_by_key(|it| it.1.born);
@@ -211,7 +211,7 @@ impl Purses {
     pub(super) fn delivered_to(&self, number: AllowanceId) -> Vec<Note> {
         let (scene, open) = (&self.scene, self.book().open.get(&number));
         let Some(&Allowance { key, born: Some(born), .. }) = open else { return Vec::new() };
-        let own = self.common.delivered.iter().filter(|it| it.0 == key).map(|it| &it.1);
+        let own = self.common.annex.delivered.iter().filter(|it| it.0 == key).map(|it| &it.1);
         let is_in_it = |it: &&Note| {
             scene.is_alive(it.born) && scene.schedule.of(it.born) == scene.schedule.of(born)
         };
@@ -319,6 +319,9 @@ impl Purses {
         if errand >= Errand::Tend {
             self.allowances.tendings.insert(number, (errand, began, then));
         }
+        // A store forgets only its last moments.
+        let is_safe = |note: &Note| note.born + 1 < then && visitor.lists(receipt_of(note));
+        self.edit_common().annex.delivered.retain(|it| !is_safe(&it.1));
         if let Some(Allowance { key, undelivered, .. }) = self.book().open.get(&number).cloned() {
             let delivered = undelivered.iter().filter(|it| visitor.lists(receipt_of(it)));
             delivered.for_each(|note| self.keep_delivered(key, note));

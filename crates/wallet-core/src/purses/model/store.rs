@@ -7,6 +7,7 @@ use quietmeter_protocol::{
     Claim, Element, Epoch, FilingOutcome, Money, Nullifier, Payee, Refund, Schedule,
 };
 
+use super::forks::Forks;
 use super::homes::{self, AtHome};
 use super::payouts::Payout;
 use crate::purses::note::{MOST, money};
@@ -53,6 +54,7 @@ pub struct Store {
     pub doubled: BTreeSet<(TicketId, (u64, Epoch))>,
     /// It may have forgotten a page and kept the next, so that both are filed again.
     pub has_gaps: bool,
+    pub forks: Forks,
     /// The transfers that no spend has taken, by their targets.
     pub sent: BTreeSet<(TicketId, u64, TicketId)>,
     pub records: BTreeMap<TicketId, Record>,
@@ -105,6 +107,7 @@ impl Store {
             unspent: BTreeMap::new(),
             doubled: BTreeSet::new(),
             has_gaps: false,
+            forks: Forks::default(),
             sent: BTreeSet::new(),
             records: BTreeMap::new(),
             pruned: BTreeSet::new(),
@@ -373,6 +376,10 @@ pub fn notes_of(draft: &Draft, charge: u64) -> Notes {
         lanes,
         transfer,
         lead,
+        target: match &draft.send {
+            Some(Send::Merge { target, .. }) => Some(label_of(target.nullifier)),
+            _ => None,
+        },
     }
 }
 

@@ -368,6 +368,9 @@ impl Storm {
             if balance > shown + DUST * 8 {
                 world.store.blame(format!("a check showed {shown} of {balance}"));
             }
+            if world.devices[at].purses.missing() > 0 {
+                world.note("missing in vain");
+            }
             if balance > held {
                 world.store.blame("the balance is too high");
             }

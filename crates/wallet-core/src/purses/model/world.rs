@@ -293,7 +293,7 @@ impl World {
                 Effect::Pay { call, draft } => self.prove(at, Some(call), draft),
                 Effect::Spend(draft) => self.prove(at, None, draft),
                 Effect::Look { job, ticket, nullifier: named, from, to, counterfoil, .. } => {
-                    assert!(named.is_none_or(|it| it == nullifier(ticket)));
+                    let ticket = self.store.forks.in_the_store(ticket, named);
                     self.fly(at, job, None, Leg::Look(ticket, (from, to), counterfoil.is_some()));
                 }
                 Effect::Read { job, page, from } => self.fly(
@@ -442,8 +442,8 @@ impl World {
                     failed(Reach::InDoubt, Cause::Passing)
                 }
             },
-            Leg::Out(packet) => match self.deliver(*packet) {
-                Answer::Started => Leg::Open(flight.ticket.unwrap()),
+            Leg::Out(packet) => match self.deliver((*packet).clone()) {
+                Answer::Started => Leg::Open(packet.draft.funds.ticket()),
                 Answer::Refused(cause) => {
                     failed(self.pick(&[Reach::Refused, Reach::InDoubt]), cause)
                 }
@@ -474,7 +474,8 @@ impl World {
             {
                 return self.go_on(&flight, None, None);
             }
-            Leg::Back(Answer::Settled(refund, notes, outcome)) => {
+            Leg::Back(Answer::Settled(refund, mut notes, outcome)) => {
+                self.store.forks.receive(&mut notes);
                 self.trace(|| {
                     format!("d{at} j{} settled {outcome:?} salt {}", flight.job, refund.salt)
                 });
@@ -534,7 +535,8 @@ impl World {
         let lane = || &device.purses.lanes[device.purses.lanes.find(ticket).unwrap()];
         let request = call.map(|_| lane().attempts.last().unwrap().digest);
         self.trace(|| format!("d{at} j{} leaves with salt {salt}", flight.job));
-        self.show(at, ticket, request);
+        self.store.forks.send(&mut draft);
+        self.show(at, draft.funds.ticket(), request);
         self.write_under_its_key(at, &mut draft, salt);
         let packet = Packet { draft, claim, call, payee: flight.payee.clone() };
         if packet.draft.purpose == Purpose::Signed {

@@ -76,9 +76,7 @@ fn no_grant_is_lost_with_the_page_that_lists_it() {
     }
 }
 
-/// A known issue: only the device that delivered a grant keeps it, and it visits no allowance that has ended.
 #[test]
-#[should_panic(expected = "the top-up is lost")]
 fn nor_if_another_device_takes_the_allowance_back() {
     let (mut world, key) = allowed(DOLLAR, 0, None);
     world.allow(15 * DOLLAR, Some(1)).unwrap();

@@ -136,7 +136,7 @@ impl World {
                 &record.packet.draft,
                 accounts.writers.get(&record.packet.claim.salt).copied().flatten(),
             );
-            let Notes { next, lanes, transfer, lead } = notes_of(draft, record.charge.unwrap());
+            let Notes { next, lanes, transfer, lead, .. } = notes_of(draft, record.charge.unwrap());
             match (accounts.issued.get(&ticket).and_then(|it| it.2), writer) {
                 (None, Some(_)) if !accounts.grants.contains(&ticket) => {
                     fault = Some("a holder got the owner's money")
