@@ -21,4 +21,9 @@ Saving the whole visitor was not chosen. It would put a holder's false pages int
 **Cost.** The common purse's record grows by up to 32 notes, which 0.4.0 passes over. Each `renew` reads about a dozen more pages, by which a provider can link it to the wallet's earlier upkeep.
 
 **What is left.** Holders get the money only once the owner runs `renew`, or next visits. A forgotten spend doubles its lane at the provider's cost, as the manual says. That is probably why
-a holder still paid after `take-back`, and why `recover` once showed too much. The model forgets only the last spend of a lane, so a forgotten half of a merge is not tried.
+a holder still paid after `take-back`, and why `recover` once showed too much. [A forgotten half of a merge](reopen-forgets-half-a-merge.md) has its own note.
+
+## Another device
+
+Only the device that had delivered a top-up kept it, so another that took the allowance back first lost it for good. The owner's pages now carry those grants, after the part that 0.4.0 reads.
+A grant costs about 3.5 base fees on each page, until its allowance ends or a visit finds it listed two epochs on. `nor_if_another_device_takes_the_allowance_back` shows it.
