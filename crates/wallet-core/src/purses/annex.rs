@@ -31,13 +31,13 @@ impl Annex {
 
 impl Purses {
     /// That of a page with this `listing`. The closing of a purse that has no rest begins anew, and meets all again.
-    pub(super) fn annex_for(&self, listing: &Listing) -> Annex {
+    pub(super) fn annex_for(&self, listing: &Listing) -> Box<Annex> {
         let Annex { mut delivered, halves } = self.common.annex.clone();
         delivered.retain(|it| listing.allowances.has_key(it.0) && self.scene.is_alive(it.1.born));
         let is_drawn = |purse| listing.purses.get(&purse).is_some_and(|it| it.basis().is_none());
         let matters = |it: &Half| self.scene.is_alive(it.epoch) && !it.purse.is_some_and(is_drawn);
         let halves = halves.into_iter().filter(|it| matters(&it.1)).take(limits::STRAYS).collect();
-        Annex { delivered, halves }
+        Box::new(Annex { delivered, halves })
     }
 
     /// Takes in that of a newer page, once the closings that it has overtaken are gone.

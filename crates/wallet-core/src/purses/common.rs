@@ -299,7 +299,7 @@ impl Purses {
             }
         }
         tips.into_iter().for_each(|tip| _ = self.put(Place::Common, tip, false));
-        self.adopt_annex(annex);
+        self.adopt_annex(*annex);
         self.review_payouts();
     }
 

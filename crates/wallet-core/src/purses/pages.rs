@@ -84,7 +84,7 @@ pub(super) struct Sheet {
     pub tips: Vec<Tip>,
     pub listing: Listing,
     #[serde(skip)]
-    pub annex: Annex,
+    pub annex: Box<Annex>,
 }
 
 /// What the common purse knows besides its lanes.
