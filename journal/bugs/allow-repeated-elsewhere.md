@@ -34,5 +34,8 @@ Listing the allowances does not close an order. Someone who looks, and then repe
 | `finished-allow-swallows-the-next` | The first wallet still had the order that another device had finished | Its record counts without the reference only if it was itself taking that off |
 | `renew-leaves-a-told-allow-open` | If the last page failed, only a further `allow` filed it | Every process hears of such grants, so any upkeep does |
 
-**What no rule can mend.** Telling the owner and filing that page are two steps. If the line fails between them, another device takes an equal order for the repeat, and says so, until this wallet next does its upkeep.
-So does one that starts beside an equal order which needs over 10 s more. An order that 0.4.0 itself makes or repeats is not protected.
+**A third hole,** from another tester: `successful-allow-swallows-another-devices`. Until that upkeep, another device still took its own order for a repeat of the one that had exited 0. It cannot tell the two apart,
+so an order whose last page fails now fails too, and says to repeat it. That made the saved list of told grants needless. The new script replaces `renew-leaves-a-told-allow-open`, which required the exit status 0.
+
+**What no rule can mend.** Filing that page and exiting are two steps. If the page is filed and the command still fails or is killed, only the same wallet knows a repeat for one: `killed-allow-is-granted-twice-elsewhere`. Orders would need names.
+An order is taken for a repeat if it starts beside an equal order which needs over 10 s more. An order that 0.4.0 itself makes or repeats is not protected.

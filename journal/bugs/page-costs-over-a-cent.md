@@ -13,3 +13,4 @@
 **Cost.** A provider with a base fee over $0.00001 earns less for large pages.
 
 **What is left.** The wallet still reserves the old price, since a gateway of 0.4.0 refuses less, and credit would expire over that. So such a gateway, or an altered one, can still charge it.
+For the same reason `withdraw all` keeps eight pages at the old price, which is $0.70 at a base fee of $0.005: `wallet-budgets-pages-above-their-cap`. With less, such a gateway would refuse the pages that a voucher depends on.

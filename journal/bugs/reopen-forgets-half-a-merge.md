@@ -22,7 +22,7 @@ The model's store could not show this, since it had one nullifier for each numbe
 | Take every unspent lane that was given up | A forgotten spend doubles its lane, so honest wallets would mint nearly their whole balance |
 | File no page while money is missing | The device that knows may be lost |
 
-**A mistake on the way.** Money seemed missing in 248 of 300 ordinary storms, because a target that is already spent is followed without asking for its source. That now counts as the transfer's arrival, and one storm is left. A false entry costs look-ups.
+**A mistake on the way.** Money seemed missing in 248 of 300 ordinary storms, because a target that is already spent is followed without asking for its source. That now counts as the transfer's arrival, and about four are left. A false entry costs look-ups.
 
 **Test.** `no_money_is_lost_whatever_a_reopened_store_has_forgotten`, with one to three devices. None of 6,000 seeds ends with too little, and two are stuck.
 

@@ -138,12 +138,13 @@ impl Purses {
 
     /// Takes what is missing from the strays that are unspent. The rest of them is money that the store has doubled.
     pub(super) fn make_up(&mut self) -> Progress {
-        if !self.common.annex.halves.is_empty() && self.is_caught_up() {
-            let mut halves = std::mem::take(&mut self.common.annex.halves);
-            halves.retain(|_, it| {
-                self.scene.is_alive(it.epoch) && (it.sent.is_some() || !self.is_alone(it))
-            });
-            self.common.annex.halves = halves;
+        let is_idle = |it: &Half| {
+            !self.scene.is_alive(it.epoch)
+                || it.sent.is_none() && self.is_alone(it) && self.is_caught_up()
+        };
+        let idle = self.common.annex.halves.iter().filter(|it| is_idle(it.1));
+        for source in Vec::from_iter(idle.map(|it| *it.0)) {
+            self.edit_common().annex.halves.remove(&source);
         }
         let missing = self.missing();
         if missing <= self.scene.merge_cost() {

@@ -74,9 +74,6 @@ pub struct Books {
     /// The orders to allow whose outcomes the owner has yet to hear. An equal order is their repeat.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub grants: Vec<Begun>,
-    /// The grants that the owner has heard of, though the page that says so may not have been filed.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub told: Vec<TicketId>,
     /// The reserves of each slot's open calls, which count against the cap for a day.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     reserved: BTreeMap<SlotId, u64>,

@@ -3,9 +3,7 @@
 use quietmeter_notes::Account;
 use quietmeter_protocol::Money;
 use quietmeter_wallet_core::error::{Error, Result};
-use quietmeter_wallet_core::purses::{
-    ALLOWANCES, AllowanceOrder, AllowanceStatus, Goal, NotAllowed,
-};
+use quietmeter_wallet_core::purses::{AllowanceOrder, AllowanceStatus, Goal, NotAllowed};
 use quietmeter_wallet_core::stored::State;
 use quietmeter_wallet_core::stored::slots::SlotId;
 
@@ -105,11 +103,13 @@ impl Wallet {
         Ok((outcome?.ok_or(Error::InProgress)?, turn))
     }
 
-    /// For when the owner has been told of this allowance's last grant, so that an equal order is a new one. The order
-    /// has succeeded even if no page can say so now.
+    /// For when the owner has been told of this allowance's last grant, so that an equal order is a new one. Until a page
+    /// says so the order has not succeeded, since other devices would take an equal one for its repeat.
     async fn conclude(&self, number: u32) -> Result<()> {
         let Some(device) = self.device() else { return Ok(()) };
-        let Some(grant) = device.peek(|inner| inner.purses.tell_of(number)) else { return Ok(()) };
+        if device.peek(|inner| inner.purses.tell_of(number)).is_none() {
+            return Ok(());
+        }
         let key = self.known_allowances().iter().find(|it| it.number == number).map(|it| it.key);
         let mark = move |state: &mut State| {
             let begun = state.slots.books.grants.iter_mut();
@@ -117,17 +117,12 @@ impl Wallet {
             Ok(())
         };
         self.home.state.change(mark).await?;
-        let _ = goals::pursue(self, Goal::Allowances(AllowanceOrder::Conclude)).await;
-        if device.peek(|inner| inner.purses.told_in_vain().is_empty()) {
-            return Ok(());
-        }
-        let keep = move |state: &mut State| {
-            let told = &mut state.slots.books.told;
-            told.drain(..told.len().saturating_sub(ALLOWANCES));
-            told.push(grant);
-            Ok(())
-        };
-        self.home.state.change(keep).await
+        let concluded = goals::pursue(self, Goal::Allowances(AllowanceOrder::Conclude)).await;
+        concluded.map(drop).inspect_err(|_| {
+            self.home.options.say(
+                "the amount is granted, but its order is not closed. Repeat the command with this wallet, which grants nothing more",
+            )
+        })
     }
 
     async fn turn_to_grant(&self) -> Result<File> {

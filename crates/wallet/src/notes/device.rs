@@ -110,7 +110,6 @@ impl Device {
         let (device, state) =
             (Self { wallet: wallet.clone(), slot }, wallet.home.state.snapshot().await?);
         state.check_not_halted()?;
-        device.peek(|inner| inner.purses.was_told_of(&state.slots.books.told));
         device.observe(&state, prices);
         Ok(device)
     }

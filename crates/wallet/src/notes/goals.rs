@@ -63,6 +63,12 @@ impl Device {
         match told {
             Some(Told::Done { is_whole: true }) => {}
             Some(_) => return Err(self.trouble()),
+            None if goal == Goal::Gather
+                && self.peek(|it| it.purses.tickets().any(|next| it.purses.is_promised(next))) =>
+            {
+                let cause = "a spend from `sign` has not been sent, and holds this up. Send it, or run `quietmeter wallet cancel`";
+                return Err(Error::Input(cause.into()));
+            }
             None if goal != Goal::Renew => return Err(Error::InProgress),
             None => return Err(Error::NotRenewed(self.peek(|it| it.purses.totals().balance))),
         }

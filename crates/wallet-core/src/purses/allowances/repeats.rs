@@ -55,17 +55,7 @@ pub(super) fn name_of(key: u64) -> [u8; 16] {
 impl Purses {
     /// Call before an order to allow, with an equal one that was `begun`.
     pub fn repeat(&mut self, begun: Option<Begun>) {
-        let told = std::mem::take(&mut self.allowances.repeats.told);
-        self.allowances.repeats = Repeats { begun, told, ..Repeats::default() };
-    }
-
-    /// Takes in the `grants` that the owner has been told of, though no page may say so.
-    pub fn was_told_of(&mut self, grants: &[TicketId]) {
-        for grant in grants {
-            if !self.allowances.repeats.told.contains(grant) {
-                self.allowances.repeats.told.push(*grant);
-            }
-        }
+        self.allowances.repeats = Repeats { begun, ..Repeats::default() };
     }
 
     /// Whether the last order to allow found that an interrupted one had granted its amount.
@@ -97,7 +87,7 @@ impl Purses {
     }
 
     /// The grants that the owner has been told of, and that the pages still refer to.
-    pub fn told_in_vain(&self) -> Vec<TicketId> {
+    pub(super) fn told_in_vain(&self) -> Vec<TicketId> {
         let all = self.common.listing.references.values().map(|it| it.payout);
         all.filter(|it| self.allowances.repeats.told.contains(it)).collect()
     }

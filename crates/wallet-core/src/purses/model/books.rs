@@ -406,3 +406,21 @@ fn another_device_counts_only_the_living_part_of_a_purse() {
     assert!(own.lapsed > DOLLAR && counted.elsewhere > 0);
     assert_eq!(counted.balance, own.balance);
 }
+
+/// A known issue: see `journal/bugs/balance-is-a-pseudonym.md`.
+#[test]
+#[should_panic(expected = "the checks are linked")]
+fn two_checks_ask_for_no_page_twice() {
+    let mut world = funded(20 * DOLLAR, false);
+    world.pay(0, CENT);
+    let [first, second] =
+        [(); 2].map(|()| {
+            world.restart(0);
+            world.want(0, CHECK);
+            let effects = world.devices[0].purses.poll(world.now).into_iter();
+            Vec::from_iter(effects.filter_map(|it| {
+                if let Effect::Read { page, .. } = it { Some(page) } else { None }
+            }))
+        });
+    assert!(!first.iter().any(|it| second.contains(it)), "the checks are linked");
+}

@@ -176,3 +176,19 @@ fn more_money_than_one_lane_holds_crosses_whole() {
     assert_eq!((0..200).find(|seed| !crosses(*seed, None)), None);
     assert!(!(0..200).all(|seed| crosses(seed, Some(Mistake::WastesAGate))));
 }
+
+/// A known issue: no device can count the codes that others have handed out.
+#[test]
+#[should_panic(expected = "TooManyDeposits")]
+fn all_deposits_are_renewed_however_many_devices_have_handed_out_codes() {
+    let mut world = funded(20 * DOLLAR, false);
+    world.renewal();
+    let listed = &mut world.devices[0].purses.common.listing.leaves;
+    let leaf =
+        |it: u64| (quietmeter_credit::TicketId::first(40, (1 << 47) + it), note::money(DOLLAR));
+    listed.extend((0..2914).map(leaf));
+    world.deposit(DOLLAR, 0);
+    world.fund(0);
+    world.renewal();
+    assert_eq!(world.devices[0].purses.unrenewed(), None);
+}
