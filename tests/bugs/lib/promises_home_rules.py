@@ -84,7 +84,7 @@ class HomeRules:
         for it in {it["home"]: it for it in reversed(self.r["closings"])}.values():
             faults = self.check.during(it["at"] - NOTICED, it["at"])
             self.check.require(
-                "117 a home closes only for a cause",
+                "a home closes only for a cause",
                 any(map(self.is_in_the_way, faults)) or self.check.is_aging and it["has_heir"],
                 f"home {it['home']}, {self.check.named(it['at'] - NOTICED, it['at'])}",
             )
@@ -144,28 +144,28 @@ def plants(r, base):
     barred = reply("replay", -100, 409, "ticket_barred")
     elsewhere = [fault(down={"ledger-0", "gateway-9"}), fault(edges={("gateway-9", "store-0")})]
     for promise, stories in {
-        "3 one racer wins": [story(*race(503, "shard_unavailable"), runs=False, closed_at=-70)],
-        "3 a closed home bars every racer": [
+        "one racer wins": [story(*race(503, "shard_unavailable"), runs=False, closed_at=-70)],
+        "a closed home bars every racer": [
             story(*race(503, "shard_unavailable"), runs=False, closed_at=-110),
             story(served | dict(kind="race"), *race(409, "ticket_barred"), closed_at=-110),
             story(*race(409, "in_progress"), runs=False, closed_at=-110),
         ],
-        "10 a ticket is barred only for a cause": [
+        "a ticket is barred only for a cause": [
             story(barred, runs=False, closed_at=-70),
             *[story(barred, runs=False, amid=[killed])] * (not base.is_aging),
             story(reply("look-up", -100, 409, "ticket_barred"), runs=False, closed_at=-70),
         ],
-        "13 an accepted spend is never called unspent": [
+        "an accepted spend is never called unspent": [
             story(not_spent(-99.95), served),
             story(not_spent(-99.5), served, amid=[killed]),
             story(not_spent(-95), served, amid=elsewhere),
             story(not_spent(-80), served, amid=[killed]),
             story(served, reply("replay", -40, 409, "ticket_barred"), closed_at=-48),
         ],
-        "33 a ticket charges what was metered": [
+        "a ticket charges what was metered": [
             story(served | dict(ticket=None), cancelled, amid=elsewhere, closed_at=-95),
             *[story(served | dict(ticket=None), cancelled, amid=[killed])] * (not base.is_aging),
         ],
-        "117 a home closes only for a cause": [story(served, closed_at=-40)],
+        "a home closes only for a cause": [story(served, closed_at=-40)],
     }.items():
         yield from ((promise, it) for it in stories)

@@ -73,7 +73,7 @@ def destroyed(run, kind, region):
         began, other = now(), next(name for name in w.gateways if name not in inside)
         yield
         run.probe(
-            "117 a lost region's home is closed",
+            "a lost region's home is closed",
             all(home["is_closed"] for home in w.homes(other) if home["region"] == region),
             f"{region}, {now() - began:.0f} s after its loss at {began:.1f} s",
         )
@@ -97,7 +97,7 @@ def found_again(run):
         return set(REGIONS) - {home["region"] for home in w.homes() if not home["is_closed"]}
 
     [w.cli("home", "found", region) for region in lacking()]
-    run.probe("117 a region gets a new home", until(lambda: not lacking(), 60), f"at {now():.1f} s")
+    run.probe("a region gets a new home", until(lambda: not lacking(), 60), f"at {now():.1f} s")
 
 
 def plans(run):

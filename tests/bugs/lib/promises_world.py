@@ -38,6 +38,7 @@ DOLLAR, BASE_FEE, TOKEN = (
     1000,
     10**6,
 )  # An input token costs one nano-dollar, so a charge names the run that reported it.
+UNRUN = BASE_FEE - 1  # The charge that says that no backend was called.
 ROUTER, CALLER = "10.92.0.1", "10.92.0.59"
 FORWARDED, AGENT = (
     "203.0.113.199",
@@ -167,6 +168,13 @@ def until(check, seconds, pause=0.1):
     while not (value := check()) and now() < deadline:
         time.sleep(pause)
     return value
+
+
+def grouped(items, key):
+    groups = collections.defaultdict(list)
+    for item in items:
+        groups[key(item)].append(item)
+    return groups
 
 
 def together(work, items):
