@@ -8,6 +8,7 @@ import re
 import socket
 
 from lib import promises_account_rules as account_rules
+from lib import promises_reopen as reopen
 from lib.promises_home_rules import COPIED, HomeRules
 from lib.promises_losses import require_delivery
 from lib.promises_order_rules import OrderRules
@@ -74,6 +75,7 @@ class Check:
             grouped(record["runs"], lambda run: run["tag"]),
             {run["number"]: run for run in record["runs"]},
         )
+        self.has_forgotten = any(fault["kind"] == reopen.KIND for fault in self.faults)
         self.has_notes = record.get("has_notes", False)
         self.homes, self.orders = HomeRules(self), OrderRules(self)
         self.sessions = grouped(record["sessions"], lambda session: session[0])
@@ -103,6 +105,8 @@ class Check:
             part()
 
     def require(self, promise, holds, detail=None):
+        if self.has_forgotten and promise in reopen.WAIVED:
+            return
         self.count[promise] += 1
         if not holds:
             self.breaches.append((promise, detail() if callable(detail) else detail))
