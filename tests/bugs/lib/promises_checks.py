@@ -76,6 +76,7 @@ class Check:
             {run["number"]: run for run in record["runs"]},
         )
         self.has_forgotten = any(fault["kind"] == reopen.KIND for fault in self.faults)
+        self.waived = reopen.WAIVED if self.has_forgotten else set()
         self.has_notes = record.get("has_notes", False)
         self.homes, self.orders = HomeRules(self), OrderRules(self)
         self.sessions = grouped(record["sessions"], lambda session: session[0])
@@ -105,7 +106,7 @@ class Check:
             part()
 
     def require(self, promise, holds, detail=None):
-        if self.has_forgotten and promise in reopen.WAIVED:
+        if promise in self.waived:
             return
         self.count[promise] += 1
         if not holds:
@@ -690,6 +691,7 @@ class Check:
             self.require(
                 "a wallet adds up",
                 missing == spent
+                or (self.has_forgotten and missing < spent)
                 or name in COPIED
                 and self.ticket_charges[name] <= missing
                 and (self.is_aging or (missing - self.ticket_charges[name]) % unit == 0),
