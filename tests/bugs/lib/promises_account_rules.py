@@ -23,10 +23,10 @@ def visits(check):
     """An allowance pays for its owner's visits, which no history lists as fees."""
     r = check.r
     granted = [amount for it in r["allowances"] for amount in it["grants"]]
-    returned = sum(it["amount"] for it in r["histories"]["owner"] if it["kind"] == "taken_back")
-    fees = (
-        sum(granted) - returned - sum(spent(r["histories"].get(it["holder"], [])) for it in r["allowances"])
-    )
+    # At a rotation each is also taken back and granted again.
+    signs = dict(allowed=1, taken_back=-1)
+    lent = sum(it["amount"] * signs.get(it["kind"], 0) for it in r["histories"]["owner"])
+    fees = lent - sum(spent(r["histories"].get(it["holder"], [])) for it in r["allowances"])
     periods = 8 * check.epochs[-1] // r["options"]["lifetime"]
     most = VISIT * (len(granted) + len(r["allowances"]) + len(r["switches"]) + periods)
     if check.has_forgotten:  # A second refund ticket can double a lane.
@@ -100,6 +100,7 @@ def plants(r, base):
         yield ONCE, allowance(grants=standing["grants"][:-1])
         yield WITHIN, allowance(grants=[1])
         for amount in least, 10**14:
-            yield RETURNS, allowance(grants=[*standing["grants"], amount])
+            history = [*r["histories"]["owner"], dict(kind="allowed", amount=amount)]
+            yield RETURNS, {"histories": r["histories"] | dict(owner=history)}
         yield TAKEN, allowance(ended=None)
         yield STOPS, allowance(ended=-1)
