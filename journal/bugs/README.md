@@ -432,3 +432,6 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A restore undid the changes of maintenance since its backup](restore-revives-ended-maintenance.md)
 - [A download that breaks off after a rotation stays charged](rotation-charges-broken-download.md)
 - [Three seeds of 20,000](three-seeds-of-twenty-thousand.md)
+- [Each `balance` asks for the same page](balance-is-a-pseudonym.md)
+- [After `reopen`, a half-forgotten merge lost its money](reopen-forgets-half-a-merge.md)
+- [`gather` blamed a running call for an unsent spend](unsent-sign-holds-up-gather.md)
