@@ -24,6 +24,8 @@ Otherwise the lane is split first. If no split can start, the call takes it all 
 
 **What the fix broke.** A tester found `calls-in-turn-split-and-merge-for-ever`: where every other call reserves nearly all of $1, 150 calls paid 386 base fees for lanes, against 34. Our model missed it, since we tried reserves only up to half.
 
-The split was right, and its size wrong: it took up to a twelfth of the money for the small call. A split now leaves the lane enough for the purse's last call, if the rest serves the calls that wait.
+The split was right, and its size wrong: it took up to a twelfth of the money for the small call. A split now leaves the lane enough for the purse's largest call, if the rest serves the calls that wait.
+At first it went by the last call, and a tester brought the bug back with three sizes in turn.
 Both sizes then keep a lane each. Not splitting while no other call runs was rejected, since one small, long call would lock the whole balance again.
 Two calls that together reserve more than the balance still split and merge, for that reason. The script and `small_calls_leave_large_ones_their_lane_and_never_lock_it` show it.
+A purse whose head has given all its money to the large call cannot pay for its page, so it is closed and drawn again after 64 calls. That rule is older than the slack.

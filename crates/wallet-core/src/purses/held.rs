@@ -24,7 +24,7 @@ pub(super) struct Held {
     /// The birth of the oldest note in that page.
     pub paged_oldest: Epoch,
     pub used_at: Millis,
-    /// What its last call needed of a lane.
+    /// The most that a call has needed of a lane, for as long as the purse has so much.
     pub need: u64,
     #[serde(skip)]
     pub key: Key,
@@ -120,8 +120,9 @@ impl Purses {
     }
 
     pub(super) fn count_call(&mut self, purse: PurseId, need: u64) {
-        let now = self.now;
+        let (now, value) = (self.now, self.lanes.sum(Place::Held(purse)).value);
         if let Some(held) = self.edit_held(purse) {
+            let need = if held.need <= value { held.need.max(need) } else { need };
             (held.calls, held.used_at, held.need) = (held.calls.saturating_add(1), now, need);
         }
     }

@@ -271,11 +271,12 @@ impl Purses {
         if lane.is_head() {
             return keeping(self.kept_for_pages(self.lanes.sum(lane.place).lanes + most), 0);
         }
-        // If the last call's like could no longer take the lane, it would merge again what this splits.
-        let last = if let Place::Held(purse) = lane.place { self.held[&purse].need } else { 0 };
+        // If the purse's largest call could no longer take the lane, it would merge again what this splits.
+        let large = if let Place::Held(purse) = lane.place { self.held[&purse].need } else { 0 };
         // Both sides wear down, so each gets half of what is to spare.
-        let spare = lane.value().saturating_sub(last + least(need) * most as u64);
-        let sparing = keeping(last + spare / 2, 0).filter(|it| last > least(need) && it.0 == most);
+        let spare = lane.value().saturating_sub(large + least(need) * most as u64);
+        let sparing =
+            keeping(large + spare / 2, 0).filter(|it| large > least(need) && it.0 == most);
         sparing.or_else(|| keeping(0, 1))
     }
 

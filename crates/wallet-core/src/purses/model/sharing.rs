@@ -103,3 +103,19 @@ fn small_calls_leave_large_ones_their_lane_and_never_lock_it() {
         assert_eq!([small, large].map(|mills| world.waits(0, &[mills * CENT / 10])[0]), [0, 0]);
     }
 }
+
+#[test]
+fn so_they_do_whatever_other_sizes_come_between() {
+    for (stays, sizes) in [[1, 970, 700], [1, 10, 970], [10, 970, 1]]
+        .into_iter()
+        .flat_map(|it| [(false, it), (true, it)])
+    {
+        let mut world = funded(100 * CENT, stays);
+        let mut moves_after = |rounds| {
+            sizes.repeat(rounds).into_iter().for_each(|mills| _ = world.pay(0, mills * CENT / 10));
+            world.spends(Purpose::Split) + world.spends(Purpose::Merge)
+        };
+        // Up to its first page, for which a purse whose head has given all to a call is closed.
+        assert_eq!(moves_after(3), moves_after(18), "{sizes:?}");
+    }
+}
