@@ -7,7 +7,7 @@ use quietmeter_protocol::{DepositCode, Scheme};
 use quietmeter_wallet::{Error, Request, Setup, Wallet};
 
 use crate::common::{self, under_each_scheme};
-use crate::restore::{back_up, forget_later_heads, quick};
+use crate::restore::{back_up, forget_later_heads, quick, quietmeter};
 
 const DOLLAR: u64 = 1_000_000_000;
 
@@ -32,14 +32,17 @@ async fn dollars(wallet: &Wallet) -> Result<[u64; 2]> {
     Ok([shown.balance, shown.unfunded].map(|it| (it + DOLLAR / 2) / DOLLAR))
 }
 
-/// A repaired wallet that deposited $2 and then $20, and took out `withdrawn`. The $20 are lost, with this code.
-async fn after_a_loss(scheme: Scheme, withdrawn: &str) -> Result<(Testbed, Wallet, DepositCode)> {
+/// A repaired wallet that deposited $2 and then $20, and did `something` with that. The $20 are lost, with this code.
+async fn after_a_loss(
+    scheme: Scheme,
+    something: impl AsyncFnOnce(&Wallet) -> Result<()>,
+) -> Result<(Testbed, Wallet, DepositCode)> {
     let mut testbed = common::start(quick().with(scheme)).await;
     testbed.operator.ledger.set_payouts(PayoutSetting::On { daily_limit: "100".parse()? }).await?;
     let wallet = testbed.wallet("w", "2").await?;
     let (file, code) = (back_up(&testbed)?, wallet.deposit_code().await?);
     fund(&testbed, code, "20").await?;
-    withdraw(&wallet, withdrawn).await?;
+    something(&wallet).await?;
     forget_later_heads(&mut testbed, &file).await?;
     assert!(matches!(wallet.balance().await, Err(Error::Fork(..))));
     drop(wallet);
@@ -50,7 +53,7 @@ async fn after_a_loss(scheme: Scheme, withdrawn: &str) -> Result<(Testbed, Walle
 
 under_each_scheme!(its_credit_is_unfunded_until_billing_repeats_it);
 async fn its_credit_is_unfunded_until_billing_repeats_it(scheme: Scheme) -> Result<()> {
-    let (testbed, wallet, code) = after_a_loss(scheme, "3").await?;
+    let (testbed, wallet, code) = after_a_loss(scheme, async |it| withdraw(it, "3").await).await?;
     assert_eq!(dollars(&wallet).await?, [0, 19]);
     assert!(matches!(pay(&wallet).await, Err(Error::InsufficientFunds(_))));
 
@@ -74,11 +77,35 @@ async fn its_credit_is_unfunded_until_billing_repeats_it(scheme: Scheme) -> Resu
     withdraw(&wallet, "6").await
 }
 
+under_each_scheme!(so_is_what_comes_back_from_a_payout_or_an_allowance);
+async fn so_is_what_comes_back_from_a_payout_or_an_allowance(scheme: Scheme) -> Result<()> {
+    let (mut voucher, mut allowance) = (None, None);
+    let give_out = async |wallet: &Wallet| {
+        voucher = Some(wallet.withdraw(Some("8".parse()?), &"payee".parse()?).await?);
+        if scheme == Scheme::Notes {
+            allowance = Some(wallet.allow("7".parse()?).await?.number);
+        }
+        Ok(())
+    };
+    let (testbed, wallet, _) = after_a_loss(scheme, give_out).await?;
+    if let Some(number) = allowance {
+        wallet.take_back(number).await?;
+    }
+    assert_eq!(dollars(&wallet).await?, [0, 14]);
+
+    let voucher = voucher.expect("it was withdrawn").to_string();
+    quietmeter(&[&"payouts", &"void", &"--cluster", &testbed.directory(), &voucher])?;
+    assert!(wallet.withdraw(Some("8".parse()?), &"payee".parse()?).await.is_err());
+    assert_eq!(dollars(&wallet).await?, [2, 20]);
+    Ok(())
+}
+
 /// The ledger cannot tell a new payment from billing's repeat, and the code's one ticket is spent.
 #[tokio::test]
 #[should_panic(expected = "known issue")]
 async fn a_lost_code_that_is_paid_again_with_no_check_brings_the_new_amount() {
-    let (testbed, wallet, code) = after_a_loss(Scheme::Notes, "3").await.unwrap();
+    let (testbed, wallet, code) =
+        after_a_loss(Scheme::Notes, async |it| withdraw(it, "3").await).await.unwrap();
     let owed = if fund(&testbed, code, "30").await.is_ok() { 29 } else { 0 };
     assert_eq!(dollars(&wallet).await.unwrap()[0], owed, "known issue");
 }

@@ -29,7 +29,7 @@ pub fn quick() -> Shape {
 }
 
 /// Returns what the command printed, on either stream.
-fn quietmeter(arguments: &[&dyn AsRef<OsStr>]) -> Result<String> {
+pub fn quietmeter(arguments: &[&dyn AsRef<OsStr>]) -> Result<String> {
     let mut command = Program::at(env!("CARGO_BIN_EXE_quietmeter")).command();
     let output = command.args(arguments).output()?;
     let text = String::from_utf8([output.stdout, output.stderr].concat())?;

@@ -164,6 +164,7 @@ fn enter_payout(state: &mut State, news: &PayoutNews, withdrawn: u64, now: &Read
             (Event::Payout { payee: payee.clone() }, amount as i64)
         }
         PayoutNews::Lapsed(ref payee, amount) if books.withdrawn >= withdrawn + amount => {
+            state.backing.came_back(amount);
             (Event::Lapsed { payee: payee.clone() }, -(amount as i64))
         }
         _ => return,

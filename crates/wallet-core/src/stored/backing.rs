@@ -17,7 +17,7 @@ use crate::lanes::Totals;
 pub struct Backing {
     /// Such deposits, each with the amount that it brought.
     doubted: Vec<(TicketId, Money)>,
-    /// What the wallet held when the last of them was doubted, and what had expired by then. Its owner has paid
+    /// What the wallet and its allowances held when the last of them was doubted, and what had expired by then. Its owner has paid
     /// for the lost deposits, so what was spent of them is never taken from a later one.
     held_or_expired: u64,
 }
@@ -28,12 +28,24 @@ impl Backing {
     }
 
     /// Has these deposits count only as far as the tree shows them. `totals` are with nothing held back.
-    pub fn doubt(&mut self, used: impl IntoIterator<Item = (TicketId, Money)>, totals: &Totals) {
+    pub fn doubt(
+        &mut self,
+        used: impl IntoIterator<Item = (TicketId, Money)>,
+        totals: &Totals,
+        allowed: u64,
+    ) {
         for (ticket, amount) in used {
             if self.doubted.iter().all(|it| it.0 != ticket) {
                 self.doubted.push((ticket, amount));
-                self.held_or_expired = totals.balance + totals.pending + totals.expired;
+                self.held_or_expired = totals.balance + totals.pending + totals.expired + allowed;
             }
+        }
+    }
+
+    /// For a payout that has lapsed. It is no new money, and may have come from a lost deposit.
+    pub fn came_back(&mut self, amount: u64) {
+        if !self.is_empty() {
+            self.held_or_expired = self.held_or_expired.saturating_add(amount);
         }
     }
 

@@ -10,6 +10,7 @@ use super::money;
 use crate::clock::reading;
 use crate::home::Home;
 use crate::notes::device::{self, Device};
+use crate::notes::goals;
 use crate::wallet::Wallet;
 
 /// The nano-dollars that are held back from lanes which could be proved.
@@ -76,8 +77,9 @@ pub(crate) async fn doubt_the_unseen(wallet: &Wallet) -> Result<()> {
 fn doubt(home: &Home, state: &mut State, used: Vec<(TicketId, Money)>) -> Result<()> {
     // An allowance's holder follows a leaf that is not its own.
     if home.identity.holding.is_none() {
-        let totals = money::provable(home, state)?;
-        state.backing.doubt(used, &totals);
+        let (totals, allowed) =
+            (money::provable(home, state)?, goals::totals(home, state)?.allowed);
+        state.backing.doubt(used, &totals, allowed);
     }
     Ok(())
 }
