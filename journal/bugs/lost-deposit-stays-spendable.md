@@ -5,12 +5,12 @@
 **Cause.** A wallet held back only lanes whose next spend needs the lost leaf. After its first spend, any leaf proves a deposit's money. Lanes of Groth16 had the same gap.
 
 **Fix.** `repair` writes down the deposits that have been spent from, with their amounts. What the next tree lacks of them is `unfunded`, and no call, payout or allowance may take the balance below it.
-A wallet that was recovered from its words never saw the lost tree, so it goes by the deposits that its pages list, after a search of all leaves.
 
 | Option that lost | Why |
 |---|---|
 | Set those lanes aside | Merges mix deposits, and a lane that is set aside is not renewed |
 | Hold back the whole lost amount | Its owner has paid for it. What he had spent would come out of his next deposit, so the sum is capped at what the wallet held when it noticed |
+| Let a recovered wallet go by the deposits that its pages list | We landed this, and a tester showed it locking a new deposit where the lost one had been spent (`recover-locks-deposit-made-after-restore`). It was undone |
 | Have gateways refuse such notes | They cannot tell, by promise 5. Only a rotation asks for each leaf again |
 
 **Tests.** The script, and `lost_deposits::its_credit_is_unfunded_until_billing_repeats_it` under both schemes. The latter caught our first draft, which refused a call before the purses had heard of a new deposit.
@@ -20,5 +20,5 @@ A wallet that was recovered from its words never saw the lost tree, so it goes b
 
 **Cost.** While something is held back, each call saves the state once more and `withdraw all` asks for an amount. Other wallets pay nothing.
 
-**Left.** It binds only honest wallets, and calls that begin together are each checked against the same balance. A device that is not shared, and never saw the deposit's leaf, does not notice.
-A copy that is recovered after a later deposit cannot know what was held at the loss, and may hold back more than the first device.
+**Left.** It binds only honest wallets, and calls that begin together are each checked against the same balance. A copy that needs no `repair` holds nothing back, so `a_wallet_that_is_recovered_from_its_words_holds_a_lost_deposit_back` is expected to fail.
+A device that had not heard of another's spending can hold back too much, until the deposit is repeated or the wallet is recovered. That was read, and not run.

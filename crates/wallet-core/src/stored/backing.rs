@@ -17,7 +17,7 @@ use crate::lanes::Totals;
 pub struct Backing {
     /// Such deposits, each with the amount that it brought.
     doubted: Vec<(TicketId, Money)>,
-    /// What the wallet and its allowances held when the last of them was doubted, and what had expired by then. Its owner has paid
+    /// What the wallet and its allowances held when the first of them was doubted, and what had expired by then. Its owner has paid
     /// for the lost deposits, so what was spent of them is never taken from a later one.
     held_or_expired: u64,
 }
@@ -34,10 +34,13 @@ impl Backing {
         totals: &Totals,
         allowed: u64,
     ) {
+        // By a second repair, the totals can include later deposits.
+        if self.is_empty() {
+            self.held_or_expired = totals.balance + totals.pending + totals.expired + allowed;
+        }
         for (ticket, amount) in used {
             if self.doubted.iter().all(|it| it.0 != ticket) {
                 self.doubted.push((ticket, amount));
-                self.held_or_expired = totals.balance + totals.pending + totals.expired + allowed;
             }
         }
     }

@@ -16,7 +16,6 @@ use crate::clock::reading;
 use crate::generations::crossing::report_on_purses;
 use crate::home::Home;
 use crate::limits;
-use crate::pay::unfunded;
 use crate::platform::timeout;
 use crate::wallet::Wallet;
 
@@ -150,9 +149,6 @@ async fn check_once(wallet: &Wallet, is_thorough: bool, counts: bool) -> Result<
         if totals(&home, &*home.state.snapshot().await?)?.in_rests > 0 {
             in_rests = count(wallet, Goal::CountRests).await?;
         }
-    }
-    if is_thorough {
-        unfunded::doubt_the_unseen(wallet).await?;
     }
     let own = wallet.slot.get().map(|it| it.id);
     let reconcile = move |state: &mut State| {

@@ -11,7 +11,6 @@ use super::device::{Device, Told};
 use super::job::Job;
 use super::spends;
 use crate::pay::deliver::{IfRunning, Outcome, offer};
-use crate::pay::unfunded;
 use crate::pay::withdraw::payout_request;
 use crate::wallet::Wallet;
 
@@ -31,7 +30,6 @@ pub(crate) async fn withdraw(wallet: &Wallet, order: &Order) -> Result<Result<Vo
             Some(Told::Withdrawn(Withdrawn::Voucher(voucher))) => Ok(Ok(voucher)),
             Some(Told::Withdrawn(Withdrawn::Refused(refusal))) => Ok(Err(refusal)),
             Some(Told::Withdrawn(Withdrawn::NeedsOffer)) => {
-                unfunded::doubt_the_unseen(wallet).await?;
                 most = Some(wallet.offer_for(order).await?);
                 continue;
             }

@@ -7,7 +7,6 @@ use quietmeter_wallet_core::lanes::Totals;
 use quietmeter_wallet_core::stored::State;
 
 use super::money;
-use crate::clock::reading;
 use crate::home::Home;
 use crate::notes::device::{self, Device};
 use crate::notes::goals;
@@ -54,27 +53,6 @@ pub(crate) fn doubt_all(home: &Home, state: &mut State) -> Result<()> {
     let is_used = |it: TicketId| !state.is_of_notes(it.opened()) && !state.lanes.is_next(it);
     let mut used = listed(home, state)?;
     used.extend(state.deposits.leaves().into_iter().filter(|it| is_used(it.0)));
-    doubt(home, state, used)
-}
-
-/// For a copy that has just read the pages, and may never have seen the tree which had their deposits.
-pub(crate) async fn doubt_the_unseen(wallet: &Wallet) -> Result<()> {
-    let (home, state) = (wallet.home.clone(), wallet.home.state.snapshot().await?);
-    let (mut unseen, leaves) = (listed(&home, &state)?, state.deposits.leaves());
-    unseen.retain(|it| state.is_of_notes(it.0.opened()) && !leaves.contains(it));
-    if unseen.is_empty() || !state.deposits.is_shared() {
-        return Ok(());
-    }
-    // Another device may have made one since the last heads.
-    Box::pin(wallet.ledger.find_deposits()).await?;
-    let doubt = move |state: &mut State| match state.deposits.has_searched_all() {
-        true => doubt(&home, state, unseen).map(|()| state.reconcile(&reading())),
-        false => Ok(()),
-    };
-    wallet.home.state.change(doubt).await
-}
-
-fn doubt(home: &Home, state: &mut State, used: Vec<(TicketId, Money)>) -> Result<()> {
     // An allowance's holder follows a leaf that is not its own.
     if home.identity.holding.is_none() {
         let (totals, allowed) =
