@@ -11,4 +11,6 @@ Script: `stalled-http2-backend-uses-up-descriptors`. Found by a model that tried
 **It came back** once a sign of life [freed all waiting calls at once](calls-queue-for-a-backends-ping.md), since each that found the connection full dialled its own. So did any burst at a gateway with no connection yet.
 Calls now join a dial that is under way, as many as the last connection had streams. One dial at a time was rejected: a far server that allows few streams would then take a burst only slowly.
 
-**Tests.** The script, and `a_crowd_of_calls_opens_only_the_connections_that_it_fills`. **Cost.** An uncontended lock for each call on a shared connection.
+**What a tester, a model, then broke.** One dial that failed or hung took all who had joined it along. A call now fails only at its second, and joins a second beside one that is a second old.
+
+**Tests.** The script, `a_dial_that_fails_or_hangs_costs_only_its_own_call`, and `a_crowd_of_calls_opens_only_the_connections_that_it_fills`. **Cost.** An uncontended lock for each call on a shared connection.
