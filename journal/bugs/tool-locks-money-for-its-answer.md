@@ -19,4 +19,7 @@ A tester, a model, found it in [the keepers](../mcp-keepers.md). Scripts: `older
 **A reply that has not begun** has no address yet, as with a server that replies in JSON and asks on the session's stream (`unbegun-tool-locks-money`). So a call names that stream, and its keeper listens there for the release.
 Taking the address from the stream's first comment failed one run in ten, since an app can call as soon as it has the head. So the head has it too.
 
+**What a tester, a model, then broke.** A `ping` on the session's stream released tools that had asked nothing (`ping-makes-lost-tool-cost-its-price`). It no longer counts, nor does a question that the server has cancelled.
+The pong of such a wallet therefore waits for the tool. A server that ends the session over that loses the tool's price.
+
 **Left.** Such a call is not released if its session's stream was opened after it, was resumed, or has lost its link to the call's gateway.

@@ -44,7 +44,7 @@ pub struct Ids {
     /// `None` outside MCP, and until a stream of the older transport has named it.
     session: Option<Session>,
     /// Whether it may bring the results of the session's other calls, and whether their progress.
-    has_others_results: bool,
+    pub(super) has_others_results: bool,
     has_others_progress: bool,
     /// The server will answer `calls` on the session's stream.
     is_answered_elsewhere: bool,
@@ -52,8 +52,8 @@ pub struct Ids {
     /// The stream's, until it has named its session.
     address: Option<HeaderValue>,
     keeper: Option<Arc<Keeper>>,
-    /// Its request answers so many of the server's.
-    answers: usize,
+    /// The ids of the server's requests that its own answers.
+    answers: Vec<Vec<u8>>,
 }
 
 impl Ids {
@@ -76,7 +76,7 @@ impl Ids {
         }
         let body = ids.disguise(&rpc::respelled(body)?);
         ids.session.map(|session| recent.add(session, &ids.calls)).transpose()?;
-        ids.answers = if is_named { rpc::answers_in(&body) } else { 0 };
+        ids.answers = if is_named { rpc::answers_in(&body) } else { Vec::new() };
         Ok((body, ids))
     }
 
@@ -92,7 +92,7 @@ impl Ids {
             listening: None,
             address: None,
             keeper: None,
-            answers: 0,
+            answers: Vec::new(),
         }
     }
 
@@ -142,8 +142,8 @@ impl Ids {
         self.session.inspect(|session| self.recent.release(*session, call));
     }
 
-    pub(super) fn count_question(&self, change: i32) {
-        self.session.inspect(|session| self.recent.count_question(*session, change));
+    pub(super) fn note_question(&self, id: &[u8], is_open: bool) {
+        self.session.inspect(|session| self.recent.note_question(*session, id, is_open));
     }
 
     fn note_keeper(&mut self, address: Option<HeaderValue>) {
@@ -160,7 +160,10 @@ impl Ids {
             true => self.announce(address),
             false => self.note_keeper(address),
         }
-        (0..self.answers).filter(|_| status.is_success()).for_each(|_| self.count_question(-1));
+        self.answers
+            .iter()
+            .filter(|_| status.is_success())
+            .for_each(|id| self.note_question(id, false));
         let Some(value) = headers.get_mut(SESSION) else { return };
         let (name, key) = (value.as_bytes(), self.recent.key);
         let marked = match &self.keyed {
@@ -366,6 +369,12 @@ mod tests {
         let waiting =
             || Vec::from_iter(recent.waiting_keepers().iter().map(|it| it.address.clone()));
         received(&mut own, json!({"method": "notifications/progress"}))?;
+        received(&mut own, json!({"id": 0, "method": "ping"}))?;
+        received(&mut own, json!({"id": 1, "method": "roots/list"}))?;
+        received(
+            &mut own,
+            json!({"method": "notifications/cancelled", "params": {"requestId": 1}}),
+        )?;
         assert!(waiting().is_empty());
         received(&mut own, json!({"id": "q", "method": "roots/list"}))?;
         assert_eq!(waiting(), ["=s"]);

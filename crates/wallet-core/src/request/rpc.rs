@@ -96,9 +96,10 @@ pub(super) fn is_about_a_task(body: &[u8]) -> bool {
     methods.any(|it| it.starts_with(b"\"tasks/"))
 }
 
-/// How many of the server's questions it answers.
-pub(super) fn answers_in(body: &[u8]) -> usize {
-    messages(body).filter(|it| is_an_answer(&members(it))).count()
+/// The ids of the server's questions that it answers.
+pub(super) fn answers_in(body: &[u8]) -> Vec<Vec<u8>> {
+    let answers = messages(body).map(members).filter(is_an_answer);
+    answers.flat_map(|it| values_at(&it, &["id"])).map(Vec::from).collect()
 }
 
 /// Appends `text` with other bytes at the places of some parts of `json`, which is as long.
@@ -135,8 +136,14 @@ impl Ids {
             let at = |path| values_at(message, path).into_iter().filter(|it| *it != b"null");
             // The id of the server's own request is its own too.
             let asks = at(&["method"]).next().is_some() && !is_an_answer(message);
-            if asks && at(&["id"]).next().is_some() {
-                self.count_question(1);
+            match at(&["method"]).next().filter(|_| asks) {
+                Some(br#""notifications/cancelled""#) => {
+                    at(CANCELLED).for_each(|id| self.note_question(id, false))
+                }
+                // No tool waits for one that only keeps the session alive.
+                Some(br#""ping""#) if self.has_others_results => {}
+                Some(_) => at(&["id"]).for_each(|id| self.note_question(id, true)),
+                None => {}
             }
             for sent in at(&["id"]).filter(|_| !asks) {
                 // The app could take any other id for that of another of its calls.

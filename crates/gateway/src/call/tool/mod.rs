@@ -95,7 +95,7 @@ impl<C: Caller> Forward<'_, C> {
             stream.ask_briefly(Note::Cancel(id)).await;
         }
         // Only the server's own head can name a new session, and until then the server may ask for nothing.
-        let calls = expected.calls.as_ref().filter(|it| !it.opens_a_session());
+        let calls = expected.calls.as_ref().filter(|it| stream.is_some() || !it.opens_a_session());
         let id = calls.and_then(|it| it.sole_id()).map(str::to_owned);
         let Some(id) = id.filter(|_| self.caller.takes_trailers()) else {
             return drop(Box::pin(self.begin(pool, request, expected, payment)).await);
