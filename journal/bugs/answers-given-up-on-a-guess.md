@@ -13,3 +13,4 @@ A model that tested the core found four cases, each with a script that takes min
 
 **Tests.** `a_silent_link_is_given_up_only_on_evidence` and `an_inherited_answer_waits_as_long_and_so_does_a_paid_one_whose_gateway_no_other_reaches` expected the early end, and now expect the wait.
 `a_draining_gateway_keeps_its_answers_while_its_only_link_is_broken` has a gateway that is not listed.
+`a_caller_who_seems_to_have_left_a_draining_gateway_loses_no_answer_early_or_late` has the last two cases.

@@ -18,4 +18,5 @@ The first fix also took a connection for dead once a new one was answered. A mod
 
 **HTTP/1.1** has no ping, and was at first charged as before. The close that cancels the call now serves as one, since the server's kernel acknowledges it however busy the server is. With no acknowledgement in 20 s the call costs the base fee.
 So it does after a reset, but only if the request had not arrived, since some live servers answer a close with one. Keep-alive probes on every call were rejected: they would fail calls that now outlast an outage.
+A tester showed that a close also waits behind a large request that a busy server has not read, which then ran for the base fee (`busy-worker-gives-stopped-upload-away`). The connection is now reset, so that rest never arrives.
 A proxy in between still acknowledges for a dead server. A stop now waits for the acknowledgement, which Linux may delay by 40 ms. The test is `a_call_that_is_stopped_on_a_dead_connection_costs_the_base_fee_and_on_a_busy_one_its_price`.

@@ -23,7 +23,10 @@ The rule also first needed the store's word that the call was paid, and one run 
 | A link was kept only within 10 s of a backlog, so a stall ended it if its gateway had been restarted. This was found by reading | A link that falls mute in a backlog is kept for the ten minutes |
 
 A fixed limit on open questions was weighed and not built: those that an outage swallows would hold it for 30 s after the line was back. Four plain runs on a loaded machine all held, so repeating the old script showed nothing.
-The script now has answers of 20 kB, the wait and the stall, and a limit in bytes in place of time. The window costs a crowd of calls a few round trips when their relay dies.
+The script now has answers of 20 kB, the wait and the stall, and a limit in bytes in place of time. 
+
+The window first broke far wallets, as a tester showed in `far-wallet-loses-streams-in-short-cut`. With a round trip of 1 s no reply was prompt, and 18 of 40 streams were not resumed in time.
+A call with no link now waits for no turn, and a reply that finds its call always counts as prompt.
 
 A direct call to frozen gateways had also not ended after 750 s. By reading, its next offer began the ten minutes anew, which it no longer does.
 

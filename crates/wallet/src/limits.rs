@@ -79,9 +79,8 @@ pub const QUESTIONS_PER_REPLY: u32 = 3;
 pub const FREEING_BYTES: u64 = 128 << 20;
 pub const FREEING_PIECES: usize = 1 << 17;
 pub const SHORTAGE_TIME: Duration = Duration::from_secs(2);
-/// How long an idle MCP stream, and a socket, keep their only relay from stopping. A response may take the second.
+/// How long an idle MCP stream keeps its only relay from stopping.
 pub const LISTENERS_GRACE: Duration = Duration::from_secs(5);
-pub const SOCKETS_GRACE: Duration = Duration::from_secs(120);
 /// Connections that are kept to one relay.
 pub const RELAY_CONNECTIONS: usize = 4;
 /// What a relay may send of one answer before the app has read any of it.

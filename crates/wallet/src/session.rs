@@ -86,7 +86,6 @@ impl Wallet {
             let cause = said["error"]["message"].as_str().unwrap_or("the session was not opened");
             return Err(Error::Unreachable(cause.into()));
         }
-        answer.grace().set(Some(crate::limits::SOCKETS_GRACE));
         let mut events = Events { answer, splitter: Splitter::default(), whole: VecDeque::new() };
         let (name, address) = events.next().await?;
         if name != b"open" {

@@ -1,6 +1,6 @@
 //! Whether a connection in HTTP/1.1 had died unseen when its call was stopped.
 //!
-//! It has no ping. But the close that cancels the call is acknowledged by the server's kernel, however busy that is.
+//! It has no ping. But the close that cancels the call is acknowledged by the server's kernel.
 
 use tokio::time::{Instant, sleep};
 
@@ -33,6 +33,8 @@ impl Sent {
             if !wire.is_quiet() {
                 return bytes > 1 && wire.unread() == 0;
             } else if Instant::now() >= deadline {
+                // A busy server may only have no room for the rest, which a close in good order would still deliver.
+                wire.reset_on_close(true);
                 return true;
             }
             sleep(limits::ACKNOWLEDGEMENT_POLL).await;

@@ -338,6 +338,27 @@ async fn a_draining_gateway_keeps_its_answers_while_its_only_link_is_broken() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_caller_who_seems_to_have_left_a_draining_gateway_loses_no_answer_early_or_late() {
+    let stage = Stage::start("").await;
+    let (heir, mut calls) = (beside(&stage.rig, &stage.gateway).await, Vec::new());
+    for wait in [Duration::from_secs(1), RESUME_TIME * 7 / 6] {
+        let (call, turns) = Turns::of(&stage.rig, &stage.gateway, Call::post("/echo", "job"));
+        let _caller = send_raw(&stage.gateway, &call.bytes()).await;
+        calls.push((wait, stage.request().await.0, turns));
+    }
+    stage.gateway.shutdown.cancel();
+    for (wait, backend, _) in &mut calls {
+        tokio::time::sleep(*wait).await;
+        backend.write_all(ok("application/json", "{}").as_bytes()).await.unwrap();
+        backend.shutdown().await.unwrap();
+    }
+    stage.gateway.stop().await;
+    for (.., mut turns) in calls {
+        assert_eq!(turns.next(RESUME_PATH, 0).to(&heir).await.body, "{}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn sealed_and_free_answers_resume_too_and_bad_requests_are_refused() {
     let (rig, gateway) = Rig::start().await;
     let (link, other) = (Link::to(&gateway).await, beside(&rig, &gateway).await);

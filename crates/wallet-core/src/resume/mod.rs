@@ -520,6 +520,10 @@ impl Resumption {
             && self.unanswered_at.is_some_and(|at| elapsed(at, self.clock.own) >= time)
     }
 
+    pub fn has_a_link(&self) -> bool {
+        !self.links.is_empty()
+    }
+
     pub fn is_open(&self, turn: Turn) -> bool {
         self.links.contains_key(&turn)
     }

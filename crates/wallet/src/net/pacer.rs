@@ -34,7 +34,7 @@ pub(crate) struct Pacer {
 pub(crate) struct Paced {
     pacer: Arc<Pacer>,
     asked_at: Millis,
-    hedge: Duration,
+    prompt: Duration,
 }
 
 #[derive(Default)]
@@ -77,14 +77,24 @@ impl Pacer {
         while !self.window.lock().admits(now()) {
             _ = timeout(limits::POLL, self.ended.notified()).await;
         }
-        Paced { pacer: self.clone(), asked_at: now(), hedge }
+        let prompt = limits::RESUME_PACE.max(limits::PONG_HEDGES * hedge);
+        Paced { pacer: self.clone(), asked_at: now(), prompt }
+    }
+}
+
+impl Paced {
+    /// One that `has_found` its call counts as prompt, however far it had to go.
+    pub fn end(mut self, has_found: bool) {
+        if has_found {
+            self.prompt = Duration::MAX;
+        }
+        drop(self)
     }
 }
 
 impl Drop for Paced {
     fn drop(&mut self) {
-        let prompt = limits::RESUME_PACE.max(limits::PONG_HEDGES * self.hedge);
-        self.pacer.window.lock().ended(elapsed(self.asked_at, now()) < prompt);
+        self.pacer.window.lock().ended(elapsed(self.asked_at, now()) < self.prompt);
         self.pacer.ended.notify_one();
     }
 }

@@ -188,7 +188,7 @@ impl Answer {
         self
     }
 
-    pub(crate) fn grace(&self) -> Grace {
+    fn grace(&self) -> Grace {
         self.pursuit.as_ref().map(Pursuit::grace).unwrap_or_default()
     }
 

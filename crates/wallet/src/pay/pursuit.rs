@@ -453,15 +453,18 @@ impl Call {
             // A try that has waited longer has been overtaken. Chance keeps any call from being first each time.
             let longest = limits::RESUME_PACE.mul_f64(rand::random_range(0.5..1.0));
             let turn = self.wallet.home.gateways.pacers.of(hop).turn(hop.hedge);
-            let _paced = match attempt.ask {
-                Ask::Resume => Some(timeout(longest, turn).await.ok()?),
-                Ask::Await | Ask::Stop => None,
-            };
+            // A call with no link has only half a minute to come back.
+            let may_wait = attempt.ask == Ask::Resume && self.machine.borrow().has_a_link();
+            let paced = if may_wait { Some(timeout(longest, turn).await.ok()?) } else { None };
             let is_busy = || {
                 sleep(limits::RESUME_TICK).map(|()| hop.connector.downloads.is_busy(&hop.address))
             };
             tokio::select! {
-                outcome = self.ask(hop, attempt) => outcome,
+                outcome = self.ask(hop, attempt) => {
+                    let has_found = matches!(outcome, Some(Ok(_) | Err(Word::Running(_))));
+                    paced.into_iter().for_each(|it| it.end(has_found));
+                    outcome
+                }
                 never = self.watch_queue(attempt.resume.turn, limits::SILENCE / 2, is_busy) => match never {},
             }
         };
@@ -548,7 +551,9 @@ impl Call {
         let ((sent, _), suspect) = (self.payment.as_ref()?, self.hop.lock().clone());
         let (gateways, epoch) = (&self.wallet.home.gateways, sent.claim.epoch);
         let hedge = suspect.as_ref().map_or(limits::HEDGE, |it| it.hedge);
-        let _paced = gateways.pacers.look_ups.clone().turn(hedge).await;
+        let may_wait = self.machine.borrow().has_a_link();
+        let turn = gateways.pacers.look_ups.clone().turn(hedge);
+        let _paced = if may_wait { Some(turn.await) } else { None };
         let found = gateways.look_up_besides(suspect.as_ref(), sent.sought(), (epoch, epoch));
         let found = found.await.ok();
         self.tell(|it, now| {
