@@ -2,7 +2,7 @@
 
 use crate::echo::{Echo, Shown, is_of_the_request};
 use crate::notice::{NOTICE_BYTES, is_bad_state, is_of_an_error, sounds_bad};
-use crate::success::Success;
+use crate::success::{Line, Success};
 
 /// A number, a date or an id that begins with a digit is no longer than this.
 const FIGURE_BYTES: usize = 40;
@@ -22,6 +22,9 @@ pub(crate) struct Outcome {
     /// What its route declares, and whether that has come.
     success: Option<Success>,
     has_succeeded: bool,
+    /// No failure has followed it.
+    success_stands: bool,
+    line: Line,
     /// It has lines that only an event stream has.
     pub has_events: bool,
 }
@@ -70,11 +73,29 @@ impl Outcome {
 
     /// Whether a stream with no report is let off. Words count only if its route declares no success.
     pub fn may_have_failed(&self, is_stream: bool) -> bool {
-        if self.success.is_some() && is_stream { !self.has_succeeded } else { self.is_in_doubt }
+        if self.success.is_some() && is_stream {
+            !(self.has_succeeded || self.is_at_success())
+        } else {
+            self.is_in_doubt
+        }
     }
 
-    fn look_for_success(&mut self, place: &[u8], value: &[u8]) {
-        self.has_succeeded |= self.success.is_some_and(|it| it == Success::of(place, value));
+    fn is_at_success(&self) -> bool {
+        self.success.is_some_and(|it| self.line.is(it))
+    }
+
+    fn succeed_if(&mut self, is_success: bool) {
+        self.has_succeeded |= is_success;
+        self.success_stands |= is_success;
+    }
+
+    /// Takes the bytes of one line, or of a part of one, after any values in them.
+    pub fn take_bytes(&mut self, bytes: &[u8]) {
+        self.line.extend(bytes);
+        if matches!(bytes, [.., b'\n' | b'\r']) {
+            self.succeed_if(self.is_at_success());
+            self.line.clear();
+        }
     }
 
     /// Takes the start of a line that holds no JSON.
@@ -88,7 +109,6 @@ impl Outcome {
             return;
         };
         self.has_events = true;
-        self.look_for_success(if name.is_some() { b"event" } else { b"data" }, text);
         self.is_in_doubt |= sounds_bad(text);
         if name.is_some() {
             self.event.is_error |= names_an_error(text);
@@ -105,7 +125,7 @@ impl Outcome {
         let steps = || at.split(|byte| *byte == b'/').skip(1);
         let (Some(first), Some(last)) = (steps().next(), steps().last()) else { return };
         if at == b"/0" && text == Some(b"DONE") {
-            return self.look_for_success(b"data", b"[DONE]");
+            return;
         }
         if self.document != document {
             if self.event.has_document {
@@ -120,7 +140,7 @@ impl Outcome {
         let is_more = at.starts_with(b"/message/") || !is_of_an_error(first);
         event.has_more |= is_more;
         let Some(text) = text else { return };
-        self.look_for_success(at, text);
+        self.succeed_if(self.success.is_some_and(|it| it == Success::of(at, text)));
         let event = &mut self.event;
         let is_figure =
             text.first().is_some_and(u8::is_ascii_digit) && text.len() <= FIGURE_BYTES && !is_item;
@@ -152,6 +172,7 @@ impl Outcome {
         self.since_error = self.words_since_error();
         let is_failure = self.is_failure();
         let Event { work, echo, .. } = std::mem::take(&mut self.event);
+        self.success_stands &= !is_failure;
         if !is_failure {
             self.work += work - self.request.discount(echo);
         }
@@ -176,8 +197,10 @@ impl Outcome {
         self.since_error.map(|it| it + words).filter(|it| *it <= NOTICE_BYTES && !has_more)
     }
 
+    /// A declared success undoes an error only if some words followed that, since servers close failures with `[DONE]` too.
     pub fn ends_in_error(&self) -> bool {
-        self.words_since_error().is_some()
+        let has_recovered = self.success_stands || self.is_at_success();
+        self.words_since_error().is_some_and(|words| words == 0 || !has_recovered)
     }
 
     pub fn has_documents(&self) -> bool {

@@ -46,8 +46,10 @@ struct Tally {
     /// Before any output: the last event was only a notice, and a foreign one may be an answer.
     ends_in_notice: bool,
     has_foreign_answer: bool,
-    /// The first events, while they could be either. Whatever else follows decides that, and frees them.
+    /// The first events, while they could be either, and the heartbeats and notices behind them.
+    /// Whatever else follows decides that, and frees them.
     in_doubt: Vec<u8>,
+    owes_heartbeat: bool,
     /// The last event brought no output, and counts that only an end brings.
     looks_final: bool,
     /// The latest bytes brought output or counts, so the model has done nothing unseen since.
@@ -174,6 +176,12 @@ impl StreamMeter {
     /// Whether it holds back events that may be an answer, and would not be charged as one.
     pub fn withholds(&self) -> bool {
         !self.tally.in_doubt.is_empty()
+    }
+
+    /// What to send after [`Self::feed`], so that the caller hears of heartbeats that are held back.
+    pub fn heartbeat(&mut self) -> &'static [u8] {
+        let is_due = std::mem::take(&mut self.tally.owes_heartbeat) && self.withholds();
+        if is_due { b": waiting\n" } else { b"" }
     }
 
     /// The charge if the stream stops here, for whatever reason.
@@ -303,7 +311,7 @@ impl Tally {
         }
         let is_keep_alive = event.name == b"ping" || (event.data.is_empty() && !event.is_stray);
         let says_something = !is_keep_alive && !event.data.starts_with(b"[DONE]");
-        let mut is_in_doubt = !says_something && !self.in_doubt.is_empty();
+        let mut is_in_doubt = false;
         if says_something {
             if self.events == 0 && meaning.output.is_none() {
                 is_in_doubt = self.look_for_notice(event, &meaning);
@@ -327,13 +335,15 @@ impl Tally {
         if let Some(carrier) = &carrier {
             self.record(terms, carrier, &meaning);
         }
-        if is_in_doubt && self.events == 0 && self.report == Report::default() {
+        let stays_in_doubt = !self.in_doubt.is_empty() && (!says_something || self.has_no_answer());
+        if (is_in_doubt || stays_in_doubt) && self.events == 0 && self.report == Report::default() {
             if !says_something && (!is_keep_alive || meaning.end.is_some()) {
                 self.ending = Some(Ending::Error);
                 return ControlFlow::Break(Flow::Withheld);
             }
-            // Heartbeats keep their place too, unless they would pile up.
-            let waits = says_something || self.in_doubt.len() + event.bytes.len() <= NOTICE_BYTES;
+            // Heartbeats and notices keep their place too, unless they would pile up.
+            let waits = is_in_doubt || self.in_doubt.len() + event.bytes.len() <= NOTICE_BYTES;
+            self.owes_heartbeat |= waits && !is_in_doubt;
             (if waits { &mut self.in_doubt } else { relay }).extend_from_slice(event.bytes);
             return ControlFlow::Continue(());
         }

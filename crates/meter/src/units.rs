@@ -275,7 +275,7 @@ impl UnitMeter {
             label: Label::Stream,
             header: Report::read(header),
             found: Found { pointers, outcome: Outcome::new(terms.success), ..Found::default() },
-            walker: Some(Walker::default()),
+            walker: Some(Walker::new(terms.success.is_some())),
             start: Vec::new(),
         })
     }
@@ -321,7 +321,17 @@ impl UnitMeter {
         }
         let Self { walker: Some(walker), found, terms, .. } = self else { return };
         let counts_items = terms.media().counts_items;
-        walker.feed(bytes, |document, at, value| found.take(document, at, value, counts_items));
+        let mut walk = |bytes, found: &mut Found| {
+            walker.feed(bytes, |document, at, value| found.take(document, at, value, counts_items));
+        };
+        if terms.success.is_some() {
+            for line in bytes.split_inclusive(|byte| matches!(byte, b'\n' | b'\r')) {
+                walk(line, found);
+                found.outcome.take_bytes(line);
+            }
+        } else {
+            walk(bytes, found);
+        }
         // Where the other choice is the whole reserve, even a report in such text is of use.
         if self.is_text() && self.terms.is_fixed {
             (self.walker, self.found) = (None, Found::default());

@@ -38,6 +38,9 @@ pub(crate) struct Walker {
     place: Place,
     /// How many documents have begun.
     documents: u64,
+    /// Whether a blank line ends an event's open document, and whether the latest is an event's.
+    ends_with_events: bool,
+    is_in_event: bool,
     /// A line has ended, and nothing has come since.
     is_after_line: bool,
     /// The last byte was a CR, which ends a line by itself or with an LF.
@@ -65,6 +68,15 @@ enum Place {
 }
 
 impl Walker {
+    pub fn new(ends_with_events: bool) -> Self {
+        Self { ends_with_events, ..Self::default() }
+    }
+
+    fn abandon_document(&mut self) {
+        let Self { documents, ends_with_events, has_other_text, is_after_cr, .. } = *self;
+        *self = Self { documents, has_other_text, is_after_cr, ..Self::new(ends_with_events) };
+    }
+
     /// Calls `found` with each value's pointer, and the number of its document, from 1.
     pub fn feed(&mut self, mut bytes: &[u8], mut found: impl FnMut(u64, &[u8], Value)) {
         while let [byte, rest @ ..] = bytes {
@@ -74,8 +86,8 @@ impl Walker {
                 _ if is_after_cr && *byte == b'\n' => {}
                 // No string holds a line break, so this document is broken and the next may not be.
                 (Place::Text, b'\n') => {
-                    *self =
-                        Self { documents: self.documents, has_other_text: true, ..Self::default() };
+                    self.has_other_text = true;
+                    self.abandon_document();
                 }
                 (Place::Skipping, b'\n') => {
                     self.report(LINE, &mut found);
@@ -127,6 +139,7 @@ impl Walker {
         self.is_after_line = byte == b'\n';
         match byte {
             b'{' | b'[' if matches!(&*self.token, b"" | b"data:") => {
+                self.is_in_event = !self.token.is_empty();
                 self.token.clear();
                 self.documents += 1;
                 self.inside(byte, found);
@@ -145,6 +158,11 @@ impl Walker {
     }
 
     fn inside(&mut self, byte: u8, found: &mut impl FnMut(u64, &[u8], Value)) {
+        let was_after_line = std::mem::replace(&mut self.is_after_line, byte == b'\n');
+        if self.ends_with_events && self.is_in_event && was_after_line && byte == b'\n' {
+            self.abandon_document();
+            return found(self.documents, LINE, Value::Scalar(b""));
+        }
         if !b"{}[],:\"".contains(&byte) && !byte.is_ascii_whitespace() {
             return self.keep(&[byte]);
         }

@@ -27,6 +27,7 @@ impl Metered {
     /// Appends to `events` what the caller may see of `data`. No socket or clock is involved.
     pub fn take(&mut self, data: &[u8], events: &mut Vec<u8>) -> Flow {
         let flow = self.meter.feed(data, events);
+        events.extend_from_slice(self.meter.heartbeat());
         self.answer.mask().answer(events);
         flow
     }

@@ -287,6 +287,80 @@ fn where_success_is_declared_no_other_word_counts() {
     }
 }
 
+fn units_if(success: &str, reply: &str) -> u64 {
+    units_under(
+        &format!("unreported_stream = 'reserve'\nsuccess = '{success}'"),
+        "{}",
+        EVENTS,
+        reply,
+    )
+}
+
+#[test]
+fn only_the_whole_line_is_a_declared_success() {
+    for line in [
+        "[DONE] loading weights",
+        r#"["DONE","FAILED"]"#,
+        r#"["DONE"]"#,
+        &format!("[DONE]{:200}x", ""),
+    ] {
+        assert_eq!(units_if("data: [DONE]", &(data(line) + &data("error: oom"))), 0, "{line}");
+    }
+    for last in ["data:[DONE]", "data: [DONE] \r\n\r\n", "data: [DONE]\r\r"] {
+        assert_eq!(units_if("data: [DONE]", &format!("{STEP}{last}")), 100, "{last}");
+    }
+}
+
+#[test]
+fn neither_an_open_bracket_nor_a_past_error_hides_a_declared_success() {
+    let (error, result) = ("event: error\ndata: retrying\n\n", data("result"));
+    for (success, last) in [
+        ("data: [DONE]", DONE),
+        ("event: done", "event: done\ndata: {}\n\n"),
+        ("/status: good", "data: {\"status\":\"good\"}\n\n"),
+    ] {
+        for first in ["data: [0, 1)\n\n", "data: {\r\n\r\n", error] {
+            assert_eq!(units_if(success, &format!("{first}{result}{last}")), 100, "{first}{last}");
+        }
+        assert_eq!(units_if(success, &format!("{last}{error}data: bye\n\n")), 0, "{last}");
+    }
+    assert_eq!(units_if("data: [DONE]", &format!("{result}{error}{DONE}")), 0);
+}
+
+#[test]
+fn a_closing_event_frees_no_withheld_answer() {
+    let tariff = tariff(CHAT, &with(r#""stream":true,"input":"a long prompt""#));
+    for stream in [
+        "data: {\"capital\":\"Paris\"}\n\nevent: done\ndata: {}\n\n",
+        "data: Paris\n\ndata: {\"done\":true}\n\ndata: [DONE]\n\n",
+        "{\"capital\":\"Paris\"}\n{\"done\":true}\n",
+        &(data("Paris") + &STEP.repeat(999)),
+    ] {
+        let (relayed, charge) = played(tariff, stream);
+        assert_eq!((relayed.contains("Paris"), charge), (false, tariff.failed()), "{stream}");
+    }
+    let failure = data(json!({"queue": "gpu"})) + &data(json!({"error": {"message": "oom"}}));
+    assert!(played(tariff, &failure).0.contains("oom"));
+}
+
+#[test]
+fn a_heartbeat_is_heard_while_the_first_event_waits() {
+    let tariff = tariff(CHAT, &with(r#""stream":true,"input":"a long prompt""#));
+    let (first, answer) =
+        (data(json!({"queue": "gpu"})), chunk(json!({"content": "a"}), json!({})));
+    for beat in [": ping\n\n", "\n", "event: ping\ndata: {}\n\n", STEP] {
+        let (mut meter, mut sent) = (StreamMeter::new(tariff).unwrap(), Vec::new());
+        meter.feed(first.as_bytes(), &mut sent);
+        for _ in 0..3 {
+            assert_eq!(meter.heartbeat(), b"");
+            meter.feed(beat.as_bytes(), &mut sent);
+            assert!(meter.heartbeat().starts_with(b":"), "silence for {beat:?}");
+        }
+        meter.feed(answer.as_bytes(), &mut sent);
+        assert_eq!(sent, format!("{first}{}{answer}", beat.repeat(3)).as_bytes());
+    }
+}
+
 #[test]
 #[should_panic(expected = "trial and error")]
 fn no_word_in_a_result_makes_a_job_free() {
