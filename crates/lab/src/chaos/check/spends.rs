@@ -131,6 +131,12 @@ fn answer(
         (Ask::Pay(mark), Ending::Refused(Code::StaleRoot)) => {
             require(!is_fresh(index, index.offers[mark], exchange), Promise::RootWindow);
         }
+        // An honest spend gets this only once its record may have been pruned.
+        (Ask::Pay(mark), Ending::Refused(Code::InvalidSpend)) => {
+            let last_kept = index.offers[mark].claim.epoch + index.lifetime + 1;
+            let now = index.ledger_after(span.to);
+            require(now.is_none_or(|it| it.epoch > last_kept), Promise::RightAnswer);
+        }
         (Ask::Pay(mark), Ending::Refused(Code::GenerationEnded)) => {
             let (offer, now) = (index.offers[mark], index.ledger_after(span.to));
             let ends_it = |first: &Epoch| {
