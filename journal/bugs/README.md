@@ -400,7 +400,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [`withdraw` took only a part, or gave a false reason for failing](withdraw-all.md)
 - [Lists of names mistook work for errors, and errors for work](work-after-error-is-free.md)
 - [One node's wrong date went into the ledger for good](wrong-clock-sets-dates.md)
-- [After a proxy's kill, a repeat could be refused twice](repeat-is-refused-twice.md)
+- [A test killed a proxy before its download was settled](repeat-is-refused-twice.md)
 - [A charge that could never be filed kept its ticket from being cancelled](expired-charge-keeps-cancel-out.md)
 - [A gateway with a fast clock refused spends that had a home](fast-clock-refuses-spends.md)
 - [A gateway waited ten minutes for reports that could not come](gateway-waits-for-reports.md)

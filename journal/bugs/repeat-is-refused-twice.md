@@ -1,19 +1,13 @@
-# After a proxy's kill, a repeat could be refused twice
-
-Rank 3.
+# A test killed a proxy before its download was settled
 
 **Found by** CI, where `a_download_that_was_settled_before_the_kill_is_not_paid_for_again` failed. On busy cores it failed 12 times in 100.
 
-**How it showed.** The manual says that a repeat is refused once, and that the request after it pays again. If the killed proxy had not yet saved the refund ticket, that request was refused too.
+**How it showed.** After the kill the repeat was refused, as it should be. So was the request after it, which the test expects to be served.
 
-**Cause.** The next proxy learnt the call's fate only when the repeat came. It told the app as if an answer had just been lost, and a lost answer guards against one more repeat.
-In 0.4.0 a download's ticket came in its head, so the test never went that way. Since calls are settled last, the ticket races with the kill.
+**Cause.** The test took a download for settled once its head had come. That held in 0.4.0, whose ticket came in the head. Now the ticket comes last, and raced with the kill.
+If the next proxy must learn the call's fate, it tells the repeat by a 502 that names the charge. Many clients repeat a 502, so it guards against one more.
 
-**Fix.** An app whose proxy has gone has seen its call fail, whenever the fate is learnt. `Entry::effect` in `once.rs` gives it the plain refusal of a repeat.
+**Fix.** The test waits until the wallet has saved the settlement. Its checks are unchanged. The manual had only the first refusal, and now has both.
 
-**Cost.** That refusal does not name the charge. `history` has it.
-
-**Tests.** The three tests of `is_repeated_after_a_restart` now ask a third time, and always go that way. The one that was tried failed without the fix. The test that CI caught is unchanged, but for its message.
-The model counted refusals of refunded calls by their wording, and now counts them by the store's record.
-
-**Wrong guess.** That the repeat had been paid for, or the large request had timed out. CI kept only the test's name.
+**What failed.** We first took the second refusal for the bug, and gave such a repeat the plain refusal. The test then passed 40 times of 40.
+But the app no longer heard the charge, and the model no longer reached one kind of refusal. `restart-says-unrun-call-ran` and `second-restart-pays-twice` both failed, and the change was undone.

@@ -300,10 +300,7 @@ impl Entry {
     /// What its repeat would get.
     fn effect(&self) -> Effect {
         match (self.app, &self.fate) {
-            (App::Cut(_) | App::Orphan { is_lost: true, .. }, _)
-            | (App::Orphan { .. }, Fate::Charged(_) | Fate::MayHaveRun) => {
-                Effect::Refuse(Loss::Known)
-            }
+            (App::Cut(_) | App::Orphan { is_lost: true, .. }, _) => Effect::Refuse(Loss::Known),
             (_, Fate::Open(spends)) => Effect::Decide(spends.ticket),
             (_, Fate::Charged(charge)) => Effect::Refuse(Loss::Charged(*charge)),
             (_, Fate::MayHaveRun) => Effect::Refuse(Loss::MayHaveRun),

@@ -83,7 +83,7 @@ struct Machine {
     refused: Vec<TicketId>,
     booted_at: Millis,
     date_offset: Millis,
-    refusals: Vec<Refusal>,
+    refusals: Vec<Loss>,
     false_refusals: usize,
 }
 
@@ -235,17 +235,10 @@ impl Machine {
             let won = |(ticket, salt): &(TicketId, Salt)| {
                 records.get(ticket).is_some_and(|it| it.message.claim.salt == *salt)
             };
-            let was_free = |spend: &(TicketId, Salt)| {
-                let signed = self.world.store.ticket(spend.0).filter(|_| won(spend));
-                signed
-                    .is_some_and(|it| it.1.refund.amount == records[&spend.0].message.claim.reserve)
-            };
-            let losses = self.losses.iter().filter(|it| it.app.request == digest);
-            let has_cause = losses.clone().any(|it| it.is_cut || it.spends.iter().any(won));
-            let ran_for_free =
-                losses.filter(|it| !it.is_cut).any(|it| it.spends.iter().any(was_free));
+            let mut losses = self.losses.iter().filter(|it| it.app.request == digest);
+            let has_cause = losses.any(|it| it.is_cut || it.spends.iter().any(won));
             self.false_refusals += usize::from(!has_cause);
-            self.refusals.push(Refusal { loss, ran_for_free });
+            self.refusals.push(loss);
             return Stage::Refusing;
         }
         self.once = saved;
@@ -270,7 +263,7 @@ impl Machine {
                 return self.leave(guest);
             }
             Stage::Asking => match self.ask(&guest) {
-                Stage::Refusing if self.refusals.last().unwrap().loss != Loss::Known => {
+                Stage::Refusing if self.refusals.last() != Some(&Loss::Known) => {
                     return self.cut(guest);
                 }
                 stage => stage,
@@ -386,14 +379,8 @@ impl Machine {
     }
 }
 
-struct Refusal {
-    loss: Loss,
-    /// The call that it repeats was accepted, and refunded in full.
-    ran_for_free: bool,
-}
-
 /// The refusals that were given, or the promise that was broken.
-fn run(seed: u64, mistake: Option<Mistake>) -> Result<Vec<Refusal>, String> {
+fn run(seed: u64, mistake: Option<Mistake>) -> Result<Vec<Loss>, String> {
     let mut machine = Machine::new(seed, mistake);
     (0..1500).for_each(|_| machine.step());
     machine.running().into_iter().for_each(|proxy| machine.stop(proxy));
@@ -427,13 +414,9 @@ fn whatever_befalls_the_proxies_no_repeat_runs_and_no_new_call_is_refused() {
     let seeds = std::env::var("WALLET_SEEDS").map_or(2000, |seeds| seeds.parse().unwrap());
     let refusals: Vec<_> =
         (0..seeds).into_par_iter().flat_map(|it| run(it, None).unwrap()).collect();
-    let count = |is_of_a_kind: fn(&&Refusal) -> bool| refusals.iter().filter(is_of_a_kind).count();
-    for (count, kind) in [
-        (count(|it| it.loss == Loss::Known), "known losses"),
-        (count(|it| it.loss == Loss::Charged(money(FEE))), "charged"),
-        (count(|it| it.ran_for_free), "refunded, and perhaps run"),
-    ] {
-        println!("{count} repeats were refused as {kind}");
+    for kind in [Loss::Known, Loss::Charged(money(FEE)), Loss::MayHaveRun] {
+        let count = refusals.iter().filter(|loss| **loss == kind).count();
+        println!("{count} repeats were refused as {kind:?}");
         assert!(count as u64 > seeds / 20, "the faults left too little to check");
     }
 }
