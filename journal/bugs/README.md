@@ -436,3 +436,4 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [After `reopen`, a half-forgotten merge lost its money](reopen-forgets-half-a-merge.md)
 - [`gather` blamed a running call for an unsent spend](unsent-sign-holds-up-gather.md)
 - [Two devices that close one purse can lose a merge](two-closers-lose-a-merge.md)
+- [Four gaps in withheld events and declared success](withheld-events-and-declared-success.md)
