@@ -177,3 +177,20 @@ The same two commands and the same kind of machine, in turn. No call failed, no 
 
 A short call's server CPU is inside the old range. By the medians, its relay's is 16% higher and its p99 2 ms. **A chat costs the servers 29% more** and the relay 18%, and its p99 is 3 ms higher.
 None of those ranges meet. The fixes were timed only together. [Waybills](waybills.md) and the watching of a relay's line are the likeliest causes, and nothing was profiled.
+
+## From e28820b5 to 69d0ef5b
+
+The same two commands and the same kind of machine, in turn. No call failed, no answer was wrong, and no run was void.
+
+| Commit | Run | Short: server | Relay | p99 | Chat: server | Relay | p99 | Held back, s |
+|---|---|---:|---:|---:|---:|---:|---:|---:|
+| Old | 1 | 1,777 | 155 | 23.8 | 4,220 | 4,123 | 24.3 | 0.2 |
+| | 2 | 1,935 | 172 | 22.8 | 4,447 | 4,396 | 24.4 | 0.9 |
+| | 3 | 1,943 | 166 | 22.4 | 3,512 | 3,836 | 22.7 | 0.3 |
+| New | 1 | 1,800 | 182 | 24.4 | 4,408 | 4,384 | 27.6 | 0.4 |
+| | 2 | 2,003 | 203 | 25.0 | 4,523 | 4,755 | 27.9 | 1.1 |
+| | 3 | 1,920 | 196 | 24.3 | 3,985 | 4,417 | 28.2 | 0.8 |
+
+Three costs show in every run, as they did in the section above: a short call's relay takes 18% more CPU, its p99 is 1.7 ms higher, and a chat's p99 is 3.6 ms higher.
+The servers' medians are inside the old ranges, for chat too, so the 29% above did not repeat. A chat's relay takes 7% more, and its ranges just meet.
+The wallet, direct calls, overload and faults were not timed.
