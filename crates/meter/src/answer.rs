@@ -1,9 +1,9 @@
 //! What counts as a model's answer, in a reply that reports no usage.
 //!
-//! Short JSON in no known shape, or short text, could be either an answer or a failure. It costs what a failure does, and is withheld.
+//! Short JSON in no known shape, short text or a web page could be either an answer or a failure. It costs what a failure does, and is withheld.
 
 use crate::events::without_mark;
-use crate::notice::{NOTICE_BYTES, is_of_an_error, is_only_a_notice, is_page};
+use crate::notice::{NOTICE_BYTES, is_of_an_error, is_only_a_notice};
 use crate::scan::members;
 use crate::tariff::is_one_object;
 use crate::usage::{Carrier, Report, is_nothing};
@@ -43,7 +43,7 @@ pub(crate) fn may_be_a_notice(body: &[u8]) -> bool {
 pub(crate) fn may_be_an_answer(body: &[u8]) -> bool {
     let json = without_mark(body).trim_ascii();
     if !matches!(json, [] | [b'{' | b'[', ..]) {
-        return !is_page(json);
+        return true;
     }
     let Carrier { has_error, has_failed_choice, .. } = Carrier::read(json, |_| Report::default());
     is_one_object(json) && !(has_error || has_failed_choice || is_only_a_notice(json))

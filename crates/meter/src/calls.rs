@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use quietmeter_protocol::Money;
 
 use crate::dialect::mcp;
-use crate::notice::is_page;
+use crate::notice::is_markup;
 use crate::walk::{LINE, Value, Walker};
 use crate::{Basis, Charge, Kind, Quote, Tariff, limits};
 
@@ -194,7 +194,7 @@ impl CallMeter {
         walker.feed(bytes, |_, at, value| {
             let inside = within_a_message(at);
             *is_foreign |= match (at, value) {
-                (LINE, Value::Scalar(line)) => is_page(line) || (*is_stream && is_text(line)),
+                (LINE, Value::Scalar(line)) => is_markup(line) || (*is_stream && is_text(line)),
                 _ => *is_stream && at.is_empty(),
             };
             // An event's id is how a server says that the result can be fetched later.

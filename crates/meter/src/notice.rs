@@ -35,17 +35,28 @@ pub(crate) fn is_bad_state(key: &[u8], value: &[u8]) -> bool {
         || (is_among("ok success", key) && value == b"false")
 }
 
-/// Whether it begins a web page, which is how a proxy or a login portal says no.
+/// Whether it begins a web page, which is how a proxy or a login portal says no. Models begin their
+/// answers with tags of their own, such as `<think>`.
 pub(crate) fn is_page(bytes: &[u8]) -> bool {
+    const TAGS: &str = "body center div error fault h1 h2 h3 head html meta p pre script soap \
+        soapenv style title";
+    let tag = without_mark(bytes).trim_ascii_start().get(1..).unwrap_or_default();
+    let name = tag.split(|it| !it.is_ascii_alphanumeric()).next().unwrap_or_default();
+    is_markup(bytes) && (name.is_empty() || is_among(TAGS, name))
+}
+
+/// Whether it begins with any tag.
+pub(crate) fn is_markup(bytes: &[u8]) -> bool {
     let text = without_mark(bytes).trim_ascii_start();
     matches!(text, [b'<', b'!' | b'?' | b'a'..=b'z' | b'A'..=b'Z', ..])
         && text.iter().take(16).all(|it| it.is_ascii_graphic() || it.is_ascii_whitespace())
 }
 
-/// Whether the start of a reply has no byte that only a binary file would.
+/// Whether the start of a reply has no byte that only a binary file would. A log may have any that
+/// a terminal heeds, from the bell to the carriage return, and escapes.
 pub(crate) fn is_text(start: &[u8]) -> bool {
     str::from_utf8(start).err().is_none_or(|it| it.error_len().is_none())
-        && start.iter().all(|it| *it >= b' ' || *it == 0x1b || it.is_ascii_whitespace())
+        && start.iter().all(|it| matches!(it, 0x07..=b'\r' | 0x1b | b' '..))
 }
 
 /// Whether a model's reply or event has no room for an answer, as `{"detail":"busy"}` has not.

@@ -73,11 +73,12 @@ impl Outcome {
 
     /// Whether a stream with no report is let off. Words count only if its route declares no success.
     pub fn may_have_failed(&self, is_stream: bool) -> bool {
-        if self.success.is_some() && is_stream {
-            !(self.has_succeeded || self.is_at_success())
-        } else {
-            self.is_in_doubt
-        }
+        if self.success.is_some() && is_stream { !self.has_succeeded() } else { self.is_in_doubt }
+    }
+
+    /// Whether the success that its route declares has come, even in a line that has not ended.
+    pub fn has_succeeded(&self) -> bool {
+        self.has_succeeded || self.is_at_success()
     }
 
     fn is_at_success(&self) -> bool {

@@ -246,9 +246,9 @@ impl StreamMeter {
         least.nanos() * 5 >= most.nanos() * 4
     }
 
-    /// The memory that it holds for an event that is not whole yet.
+    /// The memory that it holds for an event that is not whole yet, or is in doubt.
     pub fn held_bytes(&self) -> usize {
-        self.splitter.pending()
+        self.splitter.pending() + self.tally.in_doubt.len()
     }
 
     /// How many events have carried output.
@@ -307,7 +307,10 @@ impl Tally {
         self.hides_work |= meaning.hides_work;
         self.is_fresh |= meaning.output.is_some() || meaning.has_counts;
         if event.is_stray && self.all_events == 0 && is_page(event.bytes) {
+            // A model can be asked for one.
+            self.in_doubt.extend_from_slice(event.bytes);
             self.ending = Some(Ending::Error);
+            return ControlFlow::Break(Flow::Withheld);
         }
         let is_keep_alive = event.name == b"ping" || (event.data.is_empty() && !event.is_stray);
         let says_something = !is_keep_alive && !event.data.starts_with(b"[DONE]");

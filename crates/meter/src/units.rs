@@ -3,7 +3,7 @@
 use quietmeter_protocol::Money;
 
 use crate::dialect::media::Media;
-use crate::notice::{NOTICE_BYTES, is_of_an_error, is_only_a_notice, is_page, is_text};
+use crate::notice::{NOTICE_BYTES, is_markup, is_of_an_error, is_only_a_notice, is_page, is_text};
 use crate::outcome::Outcome;
 use crate::reply::Label;
 use crate::settings::Settings;
@@ -373,7 +373,7 @@ impl UnitMeter {
             && self.label != Label::Media
             && match self.start.first() {
                 None => false,
-                Some(b'<') => is_page(&self.start),
+                Some(b'<') => is_markup(&self.start),
                 Some(b'{') => is_notice(),
                 Some(_) => counts_items && !self.found.outcome.has_documents() && is_notice(),
             }
@@ -399,6 +399,7 @@ impl UnitMeter {
         let has_documents = outcome.has_documents() && !self.is_text();
         let is_finished = match self.label {
             Label::Json | Label::Media => !self.start.is_empty(),
+            _ if outcome.has_succeeded() && self.terms.if_unreported > Units::ZERO => true,
             // A file is the job's result. Text may be its log, which ends alike whatever became of it.
             Label::Other if !has_documents && !outcome.has_events => {
                 self.start.len() > NOTICE_BYTES
@@ -411,9 +412,10 @@ impl UnitMeter {
         };
         let is_stream =
             self.label == Label::Stream || (self.label == Label::Other && is_text(&self.start));
+        let says_no = if self.start.len() > NOTICE_BYTES { is_page } else { is_markup };
         match self.falls_short(charge) {
             true if outcome.may_have_failed(is_stream)
-                || (self.label != Label::Media && is_page(&self.start)) =>
+                || (self.label != Label::Media && says_no(&self.start)) =>
             {
                 Charge { basis: charge.basis, ..self.tariff.failed() }
             }

@@ -255,6 +255,64 @@ fn nor_is_a_stream_of_one_event_in_no_known_shape_given_away() {
     assert!(ReplyMeter::new(tariff, None, None, head).whole(b"Paris", None).is_err());
 }
 
+/// Whether a model's text reaches its caller, and whether it is charged: whole, and then as a stream.
+fn fate_of(path: &str, text: &str) -> [(bool, bool); 2] {
+    let tariff = tariff(path, &with(r#""input":"a long prompt""#));
+    let head = Head { label: Label::Other, is_open_ended: false, units: None };
+    let whole = ReplyMeter::new(tariff, None, None, head).whole(text.as_bytes(), None);
+    let (relayed, charge) = played(tariff, text);
+    [
+        (whole.is_ok(), whole.unwrap_or_else(|it| it.charge) != tariff.failed()),
+        (!relayed.trim().is_empty(), charge != tariff.failed()),
+    ]
+}
+
+#[test]
+fn an_answer_that_begins_with_a_tag_is_sold_as_any_other_text() {
+    let long = "Paris it is. ".repeat(99);
+    for start in ["", "<think>", "<thinking>\n", "\n<answer>", "<tool_call>", "<header>"] {
+        assert_eq!(fate_of(CHAT, &format!("{start}{long}")), [(true, true); 2], "{start}");
+        assert_eq!(fate_of(CHAT, &format!("{start}So\n\n{long}")), [(true, true); 2], "{start}");
+        assert_eq!(fate_of(CHAT, &format!("{start}Paris")), [(false, false); 2], "{start}");
+        assert_eq!(units("{}", "text/plain", &format!("{start}{long}")), 100, "{start}");
+    }
+}
+
+#[test]
+fn a_web_page_in_place_of_a_models_answer_costs_the_base_fee_and_is_withheld() {
+    for path in [CHAT, MESSAGES, RESPONSES, EMBEDDINGS] {
+        for start in ["<html>", "<!DOCTYPE html>", "<?xml ?>", "\n<H1>", "<div id=a>"] {
+            for rest in ["Sign in".into(), "Sign in".repeat(999), "Sign in\n\n".repeat(999)] {
+                let page = format!("{start}{rest}");
+                assert_eq!(fate_of(path, &page), [(false, false); 2], "{path} {page}");
+            }
+        }
+    }
+    assert_eq!(fate_of(CHAT, &(data("<html>Paris</html>") + DONE)), [(false, false); 2]);
+}
+
+#[test]
+fn a_text_log_is_judged_by_its_declared_success_whatever_moves_its_cursor() {
+    let setting = "unreported_stream = 'reserve'\nsuccess = 'data: all done'";
+    for bar in ["50%\r", "50%\x08\x08\x08", "\x1b[2K\x07"] {
+        let log = bar.repeat(400) + "\n{\"step\":1}\n";
+        assert_eq!(units_under(setting, "{}", "text/plain", &log), 0, "{bar:?}");
+        assert_eq!(units_under(setting, "{}", "text/plain", &(log + "data: all done\n")), 100);
+    }
+}
+
+#[test]
+fn a_declared_success_needs_no_line_end_and_no_earlier_event() {
+    for success in ["data: all done", "event: done", "data: [DONE]"] {
+        let setting = format!("unreported_stream = 'reserve'\nsuccess = '{success}'");
+        for (label, end) in [EVENTS, "text/plain"].into_iter().flat_map(|it| [(it, "\n"), (it, "")])
+        {
+            let log = format!("frame 1\n{success}{end}");
+            assert_eq!(units_under(&setting, "{}", label, &log), 100, "{label} {log:?}");
+        }
+    }
+}
+
 #[test]
 fn a_log_with_no_report_costs_what_its_route_declares() {
     let log = "frame\n".repeat(900) + "error: no memory\n";

@@ -94,6 +94,7 @@ fn played(tariff: Tariff, stream: &str) -> (String, Charge) {
     let (mut meter, mut relayed) = (StreamMeter::new(tariff).unwrap(), Vec::new());
     match meter.feed(stream.as_bytes(), &mut relayed) {
         quietmeter_meter::Flow::Ended(last) => relayed.extend(last),
+        quietmeter_meter::Flow::Withheld => {}
         _ => relayed.extend(meter.finish()),
     }
     (String::from_utf8(relayed).unwrap(), meter.charge())

@@ -33,7 +33,6 @@ fn an_answer_that_is_only_an_error_costs_the_base_fee() {
             r#"{"status":"failed","error":{"code":"server_error"},"output":[]}"#,
             r#"{"choices":[{"message":{"content":""},"finish_reason":"error"}]}"#,
             r#"{"detail":"overloaded"}"#,
-            "<html>Sign in to this network</html>",
             "",
         ] {
             assert_eq!(tariff.whole(body.as_bytes()), base_fee, "{path} {body}");
