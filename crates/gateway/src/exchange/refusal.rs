@@ -183,8 +183,12 @@ impl Refusal {
 
 impl From<Fault> for Refusal {
     fn from(fault: Fault) -> Self {
-        let is_large = matches!(fault, Fault::TooLarge { .. });
-        let code = if is_large { Code::TooLarge } else { Code::InvalidRequest };
+        let code = match fault {
+            Fault::TooLarge { .. } => Code::TooLarge,
+            // The line or this gateway may have stalled. Released wallets know no closer code.
+            Fault::TimedOut => Code::Overloaded,
+            _ => Code::InvalidRequest,
+        };
         Self::new(code, format!("the request cannot be read: {fault}"))
     }
 }

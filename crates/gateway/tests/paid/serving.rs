@@ -132,7 +132,7 @@ async fn input_past_a_limit_or_beyond_reading_is_refused_with_its_cause() {
         ),
         ("GET http://example.com/ HTTP/1.1\r\n\r\n".into(), 400, "path"),
         ("\x16\x03\x01 hello\r\n\r\n".into(), 400, "not HTTP"),
-        ("GET /v1/mod".into(), 400, "too long"),
+        ("GET /v1/mod".into(), 503, "too long"),
     ] {
         let answer = raw(&gateway, &request).await;
         assert!(
