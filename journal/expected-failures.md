@@ -33,6 +33,16 @@ The failures of `a_program_that_only_calls…`, `…suspended_for_long…` and a
 
 Some were seen once or only on many machines, some need an earlier release, and the rest are what fixes left and nobody has yet reproduced. The README lists them apart.
 
+Nine of them later got expected failures on pure rules or models, which no slow machine can upset. Those show a cause, and were not run on real processes.
+The test of a holder's call first passed for the crossing, since the model's new epoch ends every running call. These were left without one:
+
+| Bug | Why |
+|---|---|
+| A panic under a lock | No known input causes one, and a test that wanted it confined would contradict `work_is_confined_only_while_it_holds_no_lock_that_lets_it_write` |
+| A home that is founded out of gateways' reach | Gateways can name only homes that exist, so the founder has no input that a test could set. A run takes over ten minutes |
+| A line that downloads fill, a socket at a stopping relay, and reading ahead | They are in code that has sockets and real timers |
+| Those that need 0.3.1 or 0.4.0, or a starved machine | CI has no released program, and a test of starvation would race |
+
 ## Two more tests that failed once
 
 `nodes_are_added_drained_and_replaced_unasked` counted 55 refusals in a whole run. Twenty at a time, it failed 2 of 30 on 0.4.0's program and none of 30 on the new one.

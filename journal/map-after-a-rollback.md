@@ -62,6 +62,7 @@ A later run of 8,000 seeds, with 33,250 rollbacks, met the third again, and that
 
 - In 1585, 2390, 4449, 6722 and 6777 the cluster never becomes healthy. In each, the ledger was put back to one restored history while a second restore was under way. We read it so: a process that took the
   unfinished restore's map halts nothing, and takes no lower version until it is restarted. Halting for such a map would let an abandoned restore with a wrong date halt a sound ledger, so this is **open**.
+  Seed 377 of a later sweep is the same. Its trace has three store nodes and the gateways at version 3,211,355 of an unfinished restore, and the ledger put back to 1,114,154. Only the two nodes that then start take its maps.
 - In 3009 a lone process is told that it is superseded, after lost lists and two rollbacks into one unfinished restore. The simulator was wrong. It looked for the node's name in the ledger's own map, and then gave
   the process the last map that had been served, which lacked it. A real node waits until the map that it holds has its name, and now the simulated one does.
 

@@ -429,6 +429,17 @@ mod tests {
         assert!(pays(&once, late + TEN_MINUTES, asker(0, 1, true)));
     }
 
+    /// A known issue: nothing tells it from a new call.
+    #[test]
+    #[should_panic(expected = "both can run")]
+    fn a_repeat_that_differs_from_its_refused_call_is_not_paid_for_beside_it() {
+        let (mut once, ticket) = (Once::default(), TicketId::first(1, 0));
+        let Input::Asks(first) = asker(0, 1, true) else { unreachable!() };
+        once.handle(0, Input::Refused(first, Spends { ticket, salts: vec![7], may_repeat: true }));
+        assert!(!pays(&once, 0, asker(0, 1, true)));
+        assert!(!pays(&once, 0, asker(1, 1, true)), "both can run");
+    }
+
     /// A known issue: the roll is not synced.
     #[test]
     #[should_panic(expected = "a new call is refused")]

@@ -738,6 +738,36 @@ mod tests {
         assert_eq!(table.rooms[1].doubted.load(Relaxed), 0);
     }
 
+    /// A known issue: nginx returns no waybills, so an answer that it has taken looks as if it had arrived.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "the paid answer is gone")]
+    async fn an_answer_that_only_nginx_has_taken_outlasts_a_minutes_outage_at_a_busy_gateway() {
+        for (word, failure) in
+            [(Word::Promised, "so is a relay's"), (Word::None, "the paid answer is gone")]
+        {
+            let table = Table::new();
+            let (_running, taken) = (row(&table, 199, 2 << 20, 0), row(&table, 0, 16_000, 0));
+            taken.write(|row| (row.end(Some(Trailers::default()), now()), row.hear(1, word)));
+            table.leave(&taken, 1, RESUME_TIME);
+            table.rooms[1].limit.store(2 << 20, Relaxed);
+            table.expire(now() + 2 * RESUME_TIME);
+            assert!(can_resume(&taken, 2, 0), "{failure}");
+        }
+    }
+
+    /// A known issue: with no word from a relay, a killed wallet looks like one that is cut off.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "the gateway still waits")]
+    async fn a_killed_wallets_long_call_holds_no_stopping_gateway_for_over_two_minutes() {
+        let table = Table::new();
+        table.leave(&row(&table, 0, 999, 999), 1, RESUME_TIME);
+        for _ in 0..4 {
+            tokio::time::advance(RESUME_TIME).await;
+            table.expire(now());
+        }
+        assert!(!table.has_answers(), "the gateway still waits");
+    }
+
     #[test]
     fn with_no_room_a_row_goes_half_a_minute_after_its_caller_has_left_and_gives_all_its_memory_back()
      {

@@ -384,6 +384,30 @@ mod tests {
         Ok(())
     }
 
+    /// A known issue: until its reply begins, a call can be reached only through the stream that it named.
+    #[test]
+    #[should_panic(expected = "no release reaches the call")]
+    fn a_tool_whose_reply_has_not_begun_is_released_though_its_sessions_stream_is_newer() {
+        let (recent, context) = (wallet(), within(Some("a")));
+        let listen = |address: u16| {
+            let context = Context { only_listens: true, ..context };
+            let mut ids = Ids::of(&recent, context, b"").unwrap().1;
+            let mut head = HeaderMap::from_iter([(KEEPER.parse().unwrap(), address.into())]);
+            ids.begin(StatusCode::OK, &mut head);
+            Restorer::new(ids)
+        };
+        let mut first = listen(1);
+        let (_, call) = sent(&recent, context, json!({"id": 7, "method": "tools/call"})).unwrap();
+        let named = call.stream().unwrap();
+        let is_released = |stream: &mut Restorer| {
+            received(stream, json!({"id": "q", "method": "roots/list"})).unwrap();
+            recent.waiting_keepers().iter().any(|it| it.address == named)
+        };
+        assert!(is_released(&mut first));
+        drop(first);
+        assert!(is_released(&mut listen(2)), "no release reaches the call");
+    }
+
     #[test]
     fn nothing_reaches_the_app_under_another_calls_id() -> Result<()> {
         for context in [MCP, within(Some("a"))] {

@@ -73,3 +73,31 @@ impl Backing {
         lacking.sum::<u64>().min(left).min(totals.balance)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use quietmeter_credit::tree::Frontier;
+    use quietmeter_protocol::Head;
+
+    use super::*;
+    use crate::deposits::Mark;
+
+    /// What is held back of a later $5, once a lost $20 are all spent, and `repair` has seen so much of them left.
+    fn held_back_after_seeing(left: u64) -> u64 {
+        let (mut backing, frontier) = (Backing::default(), Frontier::default());
+        let lost = [(TicketId::first(1, 0), "20".parse().unwrap())];
+        backing.doubt(lost, &Totals { balance: left, ..Totals::default() }, 0);
+        let root = frontier.root();
+        let mut deposits = Deposits::new(&Mark { epoch: 1, frontier });
+        deposits.head = Some(Head { height: 1, root, size: 0, epoch: 1, checkpoint: 1, ahead: 0 });
+        backing.held_back(&deposits, &Totals { balance: 5_000_000_000, ..Totals::default() })
+    }
+
+    /// A known issue: the cap is what this device knew at its repair.
+    #[test]
+    #[should_panic(expected = "a later deposit is unfunded")]
+    fn what_another_device_had_spent_of_a_lost_deposit_is_not_taken_from_a_later_one() {
+        assert_eq!(held_back_after_seeing(0), 0);
+        assert_eq!(held_back_after_seeing(20_000_000_000), 0, "a later deposit is unfunded");
+    }
+}

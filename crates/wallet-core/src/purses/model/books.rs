@@ -372,16 +372,28 @@ fn two_devices_that_take_one_allowance_back_report_it_once() {
 
 #[test]
 fn a_check_of_400_lanes_takes_few_round_trips() {
+    check_400_lanes_after(0);
+}
+
+/// A known issue: store nodes ration searches that span more epochs.
+#[test]
+#[should_panic(expected = "the check is still running")]
+fn so_it_does_once_they_have_lain_idle() {
+    check_400_lanes_after(3);
+}
+
+fn check_400_lanes_after(epochs: u32) {
     let mut world = funded(20 * DOLLAR, true);
     world.calls_are_short = false;
     world.waits(0, &[CENT / 10; 400]);
     world.finish();
     let records = world.snapshot(0);
+    (0..epochs).for_each(|_| world.store.next_epoch());
     world.start(0, records, None, (false, false));
     let goal = world.want(0, CHECK);
     world.poll(0);
     (0..4).for_each(|_| _ = world.round());
-    assert_eq!(world.devices[0].goals[&goal], Some(true));
+    assert_eq!(world.devices[0].goals[&goal], Some(true), "the check is still running");
 }
 
 #[test]

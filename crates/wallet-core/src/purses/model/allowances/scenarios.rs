@@ -311,6 +311,47 @@ fn an_allowance_that_a_thief_has_put_under_another_key_is_taken_back() {
     );
 }
 
+/// Whether what the owner `begins` is done within a minute, while a holder's call runs. It is once that has ended.
+fn is_done_beside_a_call<T>(begin: fn(&mut World) -> T, is_done: fn(&World, &T) -> bool) -> bool {
+    let (mut world, _) = allowed(5 * DOLLAR, 1, None);
+    world.calls_are_short = false;
+    world.waits(1, &[CENT]);
+    while world.round() {}
+    assert_eq!(world.store.running.len(), 1);
+    world.calls_are_short = true;
+    let begun = begin(&mut world);
+    for _ in 0..600 {
+        world.poll(0);
+        world.round();
+        world.pass(100);
+    }
+    let is_in_time = is_done(&world, &begun);
+    assert!(world.run_until(|it| is_done(it, &begun)));
+    is_in_time
+}
+
+/// A known issue: see `journal/bugs/holder-holds-up-its-owner.md`.
+#[test]
+#[should_panic(expected = "the owner waits: [false, false]")]
+fn a_holders_running_call_holds_up_neither_taking_back_nor_its_owners_crossing() {
+    let pay_after_a_switch = |world: &mut World| {
+        // The model's epochs end all calls, and a real switch does not.
+        let running = std::mem::take(&mut world.store.running);
+        world.change_keys();
+        world.store.running = running;
+        let digest = world.number();
+        world.call(0, demand(CENT, CENT, digest), CENT)
+    };
+    let done = [
+        is_done_beside_a_call(
+            |it| it.want(0, TAKE_BACK),
+            |it, id| it.devices[0].goals[id] == Some(true),
+        ),
+        is_done_beside_a_call(pay_after_a_switch, |it, _| it.devices[0].calls.is_empty()),
+    ];
+    assert!(done == [true; 2], "the owner waits: {done:?}");
+}
+
 #[test]
 fn what_a_change_of_key_recalls_stays_its_holders() {
     for spends_it in [false, true] {
