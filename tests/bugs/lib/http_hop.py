@@ -72,10 +72,16 @@ class Slow(Recorder):
     """A hop that holds a wallet's next look-ups back until `meanwhile`, which it runs once, has ended."""
 
     def __init__(self, far):
-        self.meanwhile, self.lock = None, threading.Lock()
+        self.meanwhile, self.lock, self.early = None, threading.Lock(), {}
         super().__init__(far)
 
+    def answer_early(self, *paths):
+        """The next request for each gets the reply of this moment. It is for delays that no wallet would sit out."""
+        self.early = {path: send(self.far, Request("GET", path, {}, None)) for path in paths}
+
     def forward(self, request):
+        if reply := self.early.pop(request.path, None):
+            return reply
         if "/refunds/" in request.path or "/pages/" in request.path:
             with self.lock:
                 if self.meanwhile:

@@ -177,7 +177,11 @@ class Site(Cluster):
         return True
 
     def heal(self, seconds=60, **more):
-        self.heals(seconds, **more) or need(False, f"the cluster did not become healthy: {self.problems()}")
+        if not self.heals(seconds, **more):
+            for n in self.nodes:
+                if "child" in n and n["child"].poll() is not None:
+                    print(n["name"], "has ended:", *n["log"].read_text().splitlines()[-1:])
+            need(False, f"the cluster did not become healthy: {self.problems()}")
 
     def audit(self):
         return json.loads(self.qm("audit", "--json").out or "null")

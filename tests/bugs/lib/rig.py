@@ -183,12 +183,15 @@ class Wallet:
     def __init__(self, cluster, path, program=None):
         self.cluster, self.path, self.codes, self.program = cluster, path, [], program or cluster.program
 
-    def __call__(self, *args):
-        return run("wallet", "--dir", self.path, *args, program=self.program)
+    def __call__(self, *args, **options):
+        return run("wallet", "--dir", self.path, *args, program=self.program, **options)
 
-    def fund(self, dollars):
+    def deposit(self, dollars):
         self.codes.append(self("deposit-code"))
         run("deposit", "--cluster", self.cluster.dir, self.codes[-1], dollars, program=self.cluster.program)
+
+    def fund(self, dollars):
+        self.deposit(dollars)
         time.sleep(3)  # the promised bound
 
     def sign(self, body):
@@ -244,7 +247,7 @@ class Cluster:
         try:
             until(
                 lambda: any(row.startswith("ready") for row in log.read_text().splitlines()),
-                30,
+                90,
                 "dev never got ready",
             )
         except SystemExit:
@@ -297,7 +300,14 @@ class Cluster:
         return json.loads(run("audit", "--cluster", self.dir, "--json"))["charged"]
 
     def wallet(self, name="wallet", dollars=20, program=None):
-        wallet = Wallet(self, self.root / name, program)
-        wallet("init", *self.gateways)
-        wallet.fund(dollars)
-        return wallet
+        return self.new_wallets(name, dollars=dollars, program=program)[0]
+
+    def new_wallets(self, *names, dollars=20, program=None):
+        """All are made before any is funded, or short-lived credit would age while later ones check the keys."""
+        *others, last = wallets = [Wallet(self, self.root / name, program) for name in names]
+        for wallet in wallets:
+            wallet("init", *self.gateways)
+        for wallet in others:
+            wallet.deposit(dollars)
+        last.fund(dollars)
+        return wallets

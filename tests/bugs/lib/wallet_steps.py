@@ -3,8 +3,10 @@
 import collections
 import contextlib
 import json
+import os
 import pathlib
 import re
+import signal
 import socket
 import subprocess
 import time
@@ -15,6 +17,9 @@ from decimal import Decimal
 from lib import ledger_ops as ops
 from lib.known_common import at, audit, epoch, in_thread, said
 from lib.rig import CHAT, DOLLAR, Wallet, binary, chat, need, run, until
+
+# For a command that makes a proof for each of some hundred deposits. It only ends a hang.
+LONG_WORK = 600
 
 
 def call(wallet, *flags, **more):
@@ -54,6 +59,19 @@ def nanos(text):
 
 def reach(cluster, number, seconds=170):
     until(lambda: epoch(cluster) >= number, seconds, f"epoch {number} did not come")
+
+
+@contextlib.contextmanager
+def during(cluster, number):
+    """Awaits that epoch, and pauses the ledger so that it lasts however slow the steps are. They cannot deposit or withdraw."""
+    reach(cluster, number)
+    for node in cluster.role("ledger"):
+        os.kill(node["pid"], signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        for node in cluster.role("ledger"):
+            os.kill(node["pid"], signal.SIGCONT)
 
 
 def rotate(cluster):

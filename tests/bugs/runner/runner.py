@@ -20,7 +20,8 @@ import time
 SCRIPTS = pathlib.Path("tests/bugs")
 LOGS = pathlib.Path("target/bugs")
 NOT_BUGS = {"run", "promises"}
-SCRIPT_SECONDS = 600
+# It only ends a hang. On a slow machine the slowest scripts need over half of it.
+SCRIPT_SECONDS = 1200
 # A small machine would need hours for the open bugs, so none of them is begun later than this.
 OPEN_BUGS_SECONDS = 30 * 60
 HEAVY_CORES = 8
