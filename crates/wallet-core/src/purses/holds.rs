@@ -150,16 +150,33 @@ impl Purses {
 
     /// Looks up a source that is on no known lane. It may have been settled, or not be reached yet.
     fn trace(&mut self, key: Key, source: Address) {
+        let (place, missed) = (self.lanes[key].place, self.lanes[key].live.source_missed);
+        let is_passing = missed.is_some_and(|missed| self.pass_over(place, missed));
         let (lane, epoch) = (&self.lanes[key], self.scene.epoch);
-        let is_passing = lane.live.source_missed.is_some()
-            && (self.lanes.at(lane.place).any(|(_, it)| it.is_unchecked && !it.live.is_running)
-                || lane.place == Place::Common && self.common.is_behind);
         // A search that stopped short of the newest page's epoch could miss the source's spend.
         if is_passing || epoch < self.common.floor.unwrap_or(0) || !self.may_look(lane.tip.born()) {
             return;
         }
         // A transfer is filed no earlier than its target was issued, and nothing else matters here.
         self.look_up(Task::Trace(key), source, (lane.tip.born(), epoch));
+    }
+
+    /// Has each of a purse's lanes followed to its end by a look-up that began after `since`. False once all are.
+    ///
+    /// Nothing else will do. However late an earlier look-up or an own spend is answered, the lane may have moved on
+    /// before then.
+    fn pass_over(&mut self, place: Place, since: Tick) -> bool {
+        let mut is_passing = place == Place::Common && self.common.is_behind;
+        for key in self.lanes.keys_at(place) {
+            let Lane { is_unchecked, ref live, .. } = self.lanes[key];
+            let is_followed =
+                live.followed > since || planted!(self, TrustsAnEarlierLookUp) && live.is_running;
+            is_passing |= !is_followed || is_unchecked && !live.is_running;
+            if !is_followed && !is_unchecked {
+                self.doubt(key);
+            }
+        }
+        is_passing
     }
 
     pub(super) fn source_settled(&mut self, key: Key, notes: &Notes) {
@@ -185,7 +202,6 @@ impl Purses {
         if is_whole {
             return self.release_hold(key, None);
         }
-        self.doubt_all(place);
         if place == Place::Common {
             self.fall_behind();
         }

@@ -250,7 +250,11 @@ impl Purses {
             (Task::Spend(key, spending), _) => self.leave_open(key, spending, ending),
             (Task::Look(key), Ending::NotFound) => self.not_spent(key, job.began, job.epoch),
             (Task::Trace(key), Ending::NotFound) => self.source_not_found(key, job.began),
-            (Task::Look(key) | Task::Trace(key), Ending::Running) => self.is_running(key),
+            (Task::Look(key), Ending::Running) => {
+                self.lanes.touch(key, |live| live.followed = job.began);
+                self.is_running(key);
+            }
+            (Task::Trace(key), Ending::Running) => self.is_running(key),
             (Task::Look(key) | Task::Trace(key), Ending::Failed { .. }) => {
                 self.lanes.touch(key, |live| live.pause.fail(now));
             }
@@ -335,7 +339,7 @@ impl Purses {
             return;
         }
         self.lanes.edit(key, |lane| {
-            (lane.is_unchecked, lane.live.is_running) = (false, false);
+            (lane.is_unchecked, lane.live.is_running, lane.live.followed) = (false, false, began);
             // Gateways take no proof of an earlier epoch than the last, so these have not arrived and never will.
             let is_late =
                 |it: &&mut Attempt| !it.purpose.is_call() && epoch > it.epoch.saturating_add(1);

@@ -88,6 +88,8 @@ pub(super) struct Live {
     pub is_abandoned: bool,
     /// When it last became unchecked. A look-up that began earlier does not answer that.
     pub doubted: Tick,
+    /// When the last look-up began that found the lane's end: a ticket that was unspent, or running.
+    pub followed: Tick,
     /// When its hold's source was found to be unknown.
     pub source_missed: Option<Tick>,
     pub used_at: Millis,
@@ -99,7 +101,7 @@ pub(super) struct Live {
 impl Live {
     /// For the lane's next ticket.
     pub fn after(&self, used_at: Millis, doubted: Tick) -> Self {
-        Self { used_at, doubted, entry: self.entry, ..Self::default() }
+        Self { used_at, doubted, followed: self.followed, entry: self.entry, ..Self::default() }
     }
 }
 

@@ -6,6 +6,7 @@
 
 mod allowances;
 mod books;
+mod closers;
 mod counts;
 mod device;
 mod directory;
@@ -46,6 +47,7 @@ pub enum Mistake {
     TakesAnUnknownSourceForDust,
     TakesAnyPageForFiled,
     TrustsALongLookback,
+    TrustsAnEarlierLookUp,
     TrustsAnOldCopy,
     TrustsAnyCancel,
     WaitsForAPageInVain,

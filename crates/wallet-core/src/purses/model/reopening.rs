@@ -43,7 +43,7 @@ impl World {
     }
 
     /// What the words find on a new device.
-    fn found_by_the_words(&mut self) -> Option<u64> {
+    pub fn found_by_the_words(&mut self) -> Option<u64> {
         let at = self.devices.len();
         self.devices.iter_mut().for_each(|it| it.speed = 0);
         self.start(at, Records::new(), None, (true, false));

@@ -363,6 +363,19 @@ impl World {
         }
     }
 
+    /// The same, but one job in so many is a hundred times slower than the rest.
+    pub fn step_unevenly(&mut self, odds: u32) {
+        if !self.flights.is_empty() {
+            let at = self.random.random_range(0..self.flights.len());
+            let Flight { run, job, .. } = self.flights[at];
+            let is_slow = StdRng::seed_from_u64(run << 32 | job).random_ratio(1, odds);
+            if !is_slow || self.one_in(100) {
+                let flight = self.flights.swap_remove(at);
+                self.advance(flight);
+            }
+        }
+    }
+
     /// One round trip for all jobs of the devices that move. False if there were none.
     pub fn round(&mut self) -> bool {
         let devices = &self.devices;
