@@ -437,3 +437,6 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [`gather` blamed a running call for an unsent spend](unsent-sign-holds-up-gather.md)
 - [Two devices that close one purse can lose a merge](two-closers-lose-a-merge.md)
 - [Four gaps in withheld events and declared success](withheld-events-and-declared-success.md)
+- [A request that arrived too slowly was called invalid](late-request-is-called-invalid.md)
+- [Scripts that failed on a slow machine](scripts-that-needed-a-quick-machine.md)
+- [An answer that began with `<think>` was free](tagged-answer-is-free.md)
