@@ -275,7 +275,8 @@ impl UnitMeter {
             label: Label::Stream,
             header: Report::read(header),
             found: Found { pointers, outcome: Outcome::new(terms.success), ..Found::default() },
-            walker: Some(Walker::new(terms.success.is_some())),
+            // A job's events may be any text, which need not close its brackets.
+            walker: Some(Walker::new(true)),
             start: Vec::new(),
         })
     }

@@ -385,6 +385,31 @@ fn neither_an_open_bracket_nor_a_past_error_hides_a_declared_success() {
     assert_eq!(units_if("data: [DONE]", &format!("{result}{error}{DONE}")), 0);
 }
 
+const OPEN_BRACKETS: [&str; 5] = ["[\x1b[32mINFO\x1b[0m] loading", "[====>", "[", "{", "{\"a\":["];
+
+#[test]
+fn an_open_bracket_in_one_event_hides_no_later_report_or_error() {
+    for setting in ["unreported_stream = 'reserve'", "unreported_stream = 'base-fee'"] {
+        for (log, end) in
+            OPEN_BRACKETS.iter().flat_map(|it| ["\n", "\r\n", "\r"].map(|end| (it, end)))
+        {
+            for (last, due) in [(json!({"used": 5}), 5), (json!({"error": "oom"}), 0)] {
+                let reply = (data(log) + &data("step 1") + &data(last)).replace('\n', end);
+                assert_eq!(units_under(setting, "{}", EVENTS, &reply), due, "{setting} {reply:?}");
+            }
+        }
+    }
+}
+
+/// A known issue: outside an event stream, such a line looks like the start of a document of many lines.
+#[test]
+#[should_panic(expected = "the report is missed")]
+fn nor_does_one_in_a_line_of_plain_text() {
+    let units_after = |log| units("{}", "text/plain", &format!("{log}\nstep 1\n{{\"used\":5}}\n"));
+    assert_eq!(units_after("[INFO] loading"), 5);
+    assert_eq!(OPEN_BRACKETS.map(units_after), [5; 5], "the report is missed");
+}
+
 #[test]
 fn a_closing_event_frees_no_withheld_answer() {
     let tariff = tariff(CHAT, &with(r#""stream":true,"input":"a long prompt""#));
