@@ -22,4 +22,11 @@ Taking the address from the stream's first comment failed one run in ten, since 
 **What a tester, a model, then broke.** A `ping` on the session's stream released tools that had asked nothing (`ping-makes-lost-tool-cost-its-price`). It no longer counts, nor does a question that the server has cancelled.
 The pong of such a wallet therefore waits for the tool. A server that ends the session over that loses the tool's price.
 
-**Left.** Such a call is not released if its session's stream was opened after it, was resumed, or has lost its link to the call's gateway.
+**What that broke.** A tester, a model, found `pong-holds-up-tools-answer`. A waiting call looked for open questions only as it began to wait. MCP's Python SDK sends in turn, so a later question's answer stayed behind the pong and released nothing.
+We had argued that each question brings its own waiting answer. A waiting call now looks every 2 s, which costs it a timer.
+
+The same tester saw a tool of a $200 wallet charged early because another token's call waited for its own cap. Such a wait now releases only that token's tools
+(`a_call_that_waits_for_a_cap_releases_only_the_tools_under_that_cap`). Ignoring caps altogether lost, since a tool can hold all of its own token's.
+
+**Left.** Any other wait of 2 s for a lane still releases, as for a slow split. The purses do not say what a given call waits for, and a wrong guess would have the tool time out.
+On the older transport a tool's own `ping` looks like the session's, so a tool that awaits its pong times out. And a call whose reply has not begun is not released if its session's stream was opened after it, was resumed, or has lost its link to the call's gateway.

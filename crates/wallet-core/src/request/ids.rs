@@ -52,6 +52,8 @@ pub struct Ids {
     /// The stream's, until it has named its session.
     address: Option<HeaderValue>,
     keeper: Option<Arc<Keeper>>,
+    /// The name of the cap under which its request is made.
+    pub cap: Option<String>,
     /// The ids of the server's requests that its own answers.
     answers: Vec<Vec<u8>>,
 }
@@ -92,6 +94,7 @@ impl Ids {
             listening: None,
             address: None,
             keeper: None,
+            cap: None,
             answers: Vec::new(),
         }
     }
@@ -147,8 +150,10 @@ impl Ids {
     }
 
     fn note_keeper(&mut self, address: Option<HeaderValue>) {
-        self.keeper =
-            self.session.zip(address).map(|(it, address)| self.recent.keeper(it, address));
+        self.keeper = self
+            .session
+            .zip(address)
+            .map(|(it, address)| self.recent.keeper(it, address, self.cap.clone()));
     }
 
     /// Takes in the head of the reply, and marks the name of a session in it.
@@ -367,7 +372,7 @@ mod tests {
         let start = |name| format!("{ADDRESS}{name}\n{}", OPENING.replace("=s", name));
         let [mut own, _other] = ["=s", "=t"].map(|name| stream(&recent, MCP, &start(name)));
         let waiting =
-            || Vec::from_iter(recent.waiting_keepers().iter().map(|it| it.address.clone()));
+            || Vec::from_iter(recent.waiting_keepers(None).iter().map(|it| it.address.clone()));
         received(&mut own, json!({"method": "notifications/progress"}))?;
         received(&mut own, json!({"id": 0, "method": "ping"}))?;
         received(&mut own, json!({"id": 1, "method": "roots/list"}))?;
@@ -381,6 +386,25 @@ mod tests {
         let (_, mut answer) = sent(&recent, OLDER, json!({"id": "q", "result": {}}))?;
         answer.begin(StatusCode::ACCEPTED, &mut HeaderMap::new());
         assert!(waiting().is_empty());
+        Ok(())
+    }
+
+    #[test]
+    fn a_call_that_waits_for_a_cap_releases_only_the_tools_under_that_cap() -> Result<()> {
+        let (recent, mut replies) = (wallet(), Vec::new());
+        for (address, cap) in [(1, Some("agent")), (2, None)] {
+            let (_, mut ids) = sent(&recent, MCP, json!({"id": address, "method": "tools/call"}))?;
+            ids.cap = cap.map(Into::into);
+            ids.begin(
+                StatusCode::OK,
+                &mut HeaderMap::from_iter([(KEEPER.parse().unwrap(), address.into())]),
+            );
+            replies.push(Restorer::new(ids));
+        }
+        received(&mut replies[0], json!({"id": "q", "method": "roots/list"}))?;
+        let released =
+            [None, Some("agent"), Some("crawler")].map(|it| recent.waiting_keepers(it).len());
+        assert_eq!(released, [2, 1, 0]);
         Ok(())
     }
 
@@ -401,7 +425,7 @@ mod tests {
         let named = call.stream().unwrap();
         let is_released = |stream: &mut Restorer| {
             received(stream, json!({"id": "q", "method": "roots/list"})).unwrap();
-            recent.waiting_keepers().iter().any(|it| it.address == named)
+            recent.waiting_keepers(None).iter().any(|it| it.address == named)
         };
         assert!(is_released(&mut first));
         drop(first);

@@ -213,11 +213,11 @@ impl<'a> Payer<'a> {
 
     /// Waits until a lane can pay.
     async fn find_lane(&mut self) -> Result<Held> {
-        let wallet = self.wallet;
+        let (wallet, room) = (self.wallet, self.room.clone());
         tokio::select! {
             biased;
             found = self.search() => found,
-            never = release_tools(wallet) => match never {},
+            never = release_tools(wallet, room.as_deref()) => match never {},
             never = wallet.home.lane_leases.count_as_short() => match never {},
         }
     }

@@ -20,6 +20,7 @@ use tokio::sync::Notify;
 
 use super::answer::{Answer, Reply, has_media_type};
 use super::pursuit::{Overdue, Pursuit};
+use super::tabs::Room;
 use crate::ledger::heads;
 use crate::limits;
 use crate::net::gateways::{refusal_in, stranger};
@@ -85,10 +86,12 @@ pub(crate) async fn unblock(
 
 /// Runs beside a call that waits for a lane. An MCP tool that has asked its client something may be waiting for
 /// that call while it locks the money for it, so it is charged before its result (T9).
-pub(crate) async fn release_tools(wallet: &Wallet) -> Infallible {
-    while !wallet.rpc_calls.waiting_keepers().is_empty() {
+pub(crate) async fn release_tools(wallet: &Wallet, room: Option<&Room>) -> Infallible {
+    // A question may come later, and its answer wait behind this call in a client that sends in turn.
+    loop {
         sleep(LOCKED_OUT).await;
-        for keeper in wallet.rpc_calls.waiting_keepers() {
+        let cap = wallet.cap_name().filter(|_| room.is_some_and(Room::is_lacking));
+        for keeper in wallet.rpc_calls.waiting_keepers(cap) {
             let piece = [keeper.address.as_bytes(), b" 0\n"].concat();
             if let Ok(request) = crate::Request::post(SEND_PATH, piece)
                 && Box::pin(call(wallet, &request.0)).await.is_ok()
@@ -97,7 +100,6 @@ pub(crate) async fn release_tools(wallet: &Wallet) -> Infallible {
             }
         }
     }
-    std::future::pending().await
 }
 
 /// A relay that is restarting refuses connections for a moment, and then has no gateway yet.

@@ -46,6 +46,10 @@ impl Wallet {
         let cap = Cap { name: name.into(), amount: cap, promised: 0.into(), tidied_at: 0.into() };
         Self(self.0.clone(), Some(cap.into()))
     }
+
+    pub(crate) fn cap_name(&self) -> Option<&str> {
+        self.1.as_ref().map(|cap| &*cap.name)
+    }
 }
 
 impl Room {
@@ -81,6 +85,11 @@ impl Room {
             Err(_) => sleep(limits::POLL).await,
         }
         Ok(None)
+    }
+
+    /// Whether [`Self::find`] has yet to give it any.
+    pub fn is_lacking(&self) -> bool {
+        self.promised.load(Relaxed) == 0
     }
 
     /// Whether a spend may leave. Other processes may have the same cap, so this is asked in the write that saves it.

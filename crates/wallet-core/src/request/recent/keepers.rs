@@ -13,6 +13,8 @@ use crate::limits;
 pub struct Keeper {
     pub address: HeaderValue,
     session: Session,
+    /// The name of the cap under which its calls were made.
+    cap: Option<String>,
     /// The ids of the server's, in that session, which the client has yet to answer.
     questions: Mutex<HashSet<blake3::Hash>>,
 }
@@ -25,8 +27,13 @@ impl Keeper {
 }
 
 impl Recent {
-    pub(in crate::request) fn keeper(&self, session: Session, address: HeaderValue) -> Arc<Keeper> {
-        let keeper = Arc::new(Keeper { address, session, questions: Mutex::default() });
+    pub(in crate::request) fn keeper(
+        &self,
+        session: Session,
+        address: HeaderValue,
+        cap: Option<String>,
+    ) -> Arc<Keeper> {
+        let keeper = Arc::new(Keeper { address, session, cap, questions: Mutex::default() });
         let keepers = &mut self.memory.lock().keepers;
         keepers.retain(|it| it.strong_count() > 0);
         keepers.push(Arc::downgrade(&keeper));
@@ -47,10 +54,12 @@ impl Recent {
         }
     }
 
-    /// Those whose calls may end only once the wallet has paid for something else.
-    pub fn waiting_keepers(&self) -> Vec<Arc<Keeper>> {
+    /// Those whose calls may end only once the wallet has paid for something else. If that waits for a `cap`,
+    /// only the calls under the same one can be in its way.
+    pub fn waiting_keepers(&self, cap: Option<&str>) -> Vec<Arc<Keeper>> {
         let memory = self.memory.lock();
         let keepers = memory.keepers.iter().filter_map(Weak::upgrade);
+        let keepers = keepers.filter(|it| cap.is_none() || it.cap.as_deref() == cap);
         keepers.filter(|it| !it.questions.lock().is_empty()).collect()
     }
 }
