@@ -1,5 +1,5 @@
 use anyhow::Result;
-use quietmeter::local::{Program, Shape};
+use quietmeter::local::{Program, Shape, Signal};
 use quietmeter_deploy::NodeRole;
 use quietmeter_lab::{Testbed, eventually};
 
@@ -24,6 +24,34 @@ pub async fn until_gateways_are_current(testbed: &Testbed) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// Freezes the ledger for `work`. Calls go on, and no epoch turns (S11), so a proof is not stale and no credit
+/// expires however long it waits for a core. Deposits and payouts need the ledger.
+#[allow(dead_code, reason = "not every suite needs it")]
+pub async fn within_one_epoch<T>(
+    testbed: &mut Testbed,
+    work: impl AsyncFnOnce(&Testbed) -> Result<T>,
+) -> Result<T> {
+    let signal = |testbed: &mut Testbed, signal| {
+        let ledger = testbed.processes.iter_mut().filter(|it| it.node.role == NodeRole::Ledger);
+        ledger.for_each(|process| process.signal(signal));
+    };
+    // A gateway that is behind would stay so.
+    eventually("time stops with all gateways in one epoch", async || {
+        signal(testbed, Signal::CONT);
+        until_gateways_are_current(testbed).await?;
+        signal(testbed, Signal::STOP);
+        let mut epochs = Vec::new();
+        for gateway in testbed.operator.cluster.topology.with_role(NodeRole::Gateway) {
+            epochs.push(testbed.metric(&gateway.name, "quietmeter_gateway_epoch").await?);
+        }
+        Ok(epochs.iter().all(|it| *it == epochs[0]).then_some(()))
+    })
+    .await?;
+    let outcome = work(testbed).await;
+    signal(testbed, Signal::CONT);
+    outcome
 }
 
 /// Fails the audit, by a charge that no deposit stands behind, written with a gateway's bundle.

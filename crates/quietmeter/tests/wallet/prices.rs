@@ -146,16 +146,13 @@ async fn no_rise_hides_behind_something_new_in_the_request() -> Result<()> {
 async fn renewals_go_on_under_their_cap_when_the_base_fee_has_risen(scheme: Scheme) -> Result<()> {
     let epoch = std::time::Duration::from_secs(1);
     let credit = quietmeter_deploy::Credit { epoch, lifetime: 60, ..Default::default() };
-    let testbed = common::start(Shape { credit, ..Shape::default() }.with(scheme)).await;
+    let mut testbed = common::start(Shape { credit, ..Shape::default() }.with(scheme)).await;
     testbed.wallet("w", "1").await?;
-    let said = Arc::new(Mutex::new(String::new()));
+    let (dir, said) = (testbed.scratch("w"), Arc::new(Mutex::new(String::new())));
     let open = || {
         let heard = said.clone();
         let progress = Arc::new(move |news: &str| heard.lock().unwrap().push_str(news));
-        Wallet::open_with(
-            &testbed.scratch("w"),
-            Options { progress: Some(progress), ..Options::default() },
-        )
+        Wallet::open_with(&dir, Options { progress: Some(progress), ..Options::default() })
     };
     reprice(&testbed, ("$0.000001", "$0.011"), 11_000_000).await?;
     let wallet = open()?;
@@ -163,8 +160,11 @@ async fn renewals_go_on_under_their_cap_when_the_base_fee_has_risen(scheme: Sche
     assert!(matches!(refusal, Error::PriceRise { .. }), "{refusal}");
     assert!(said.lock().unwrap().contains("base fee from $0.000001 to $0.011"));
 
-    reprice(&testbed, ("$0.011", "$0.0099"), 9_900_000).await?;
-    let paid = open()?.upkeep().await?;
+    let paid = common::within_one_epoch(&mut testbed, async |testbed| {
+        reprice(testbed, ("$0.011", "$0.0099"), 9_900_000).await?;
+        Ok(open()?.upkeep().await?)
+    })
+    .await?;
     // Notes are kept alive by pages, which have waited until the deposit was ageing. Each costs a cent.
     let history = open()?.history().await?;
     let pages = history

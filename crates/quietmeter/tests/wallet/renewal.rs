@@ -6,6 +6,7 @@ use quietmeter::local::Shape;
 use quietmeter_deploy::Credit;
 
 use super::crossing::rotate_now;
+use super::stand_in::{Act, StandIn, spend_in};
 use super::*;
 
 const LIFETIME: u32 = 1000;
@@ -100,3 +101,22 @@ async fn run_renews_ageing_credit_however_short_its_command_is(scheme: Scheme) -
     Ok(())
 }
 common::under_each_scheme!(run_renews_ageing_credit_however_short_its_command_is);
+
+#[tokio::test]
+async fn upkeep_with_notes_proves_again_what_came_too_late() -> Result<()> {
+    let testbed = common::start(Shape::default().with(Scheme::Notes)).await;
+    let stand_in = StandIn::to(&testbed.gateways()[0]).await?;
+    let wallet = wallet_via(&testbed, "w", &[&stand_in.url]).await?;
+    until_gateways_are_current(&testbed).await?;
+    assert_eq!(wallet.balance().await?.balance, DOLLAR);
+    let stale = r#"{"error":{"code":"stale_root","message":"old","retryable":false}}"#;
+    let refusal = move || Act::Reply(400, stale.into());
+    stand_in.rule(move |request| spend_in(request).map_or(Act::Pass, |_| refusal()));
+    assert_fails_with(wallet.upkeep().await, "old");
+
+    let mut once = Some(refusal());
+    stand_in.rule(move |request| spend_in(request).and_then(|_| once.take()).unwrap_or(Act::Pass));
+    wallet.upkeep().await?;
+    assert_eq!(fees_paid(&wallet).await?, PAGE);
+    assert_books_balance(&testbed, &wallet).await
+}

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use quietmeter_credit::TicketId;
 use quietmeter_protocol::Epoch;
+use quietmeter_protocol::api::Code;
 use quietmeter_wallet_core::error::{Error, Result};
 use quietmeter_wallet_core::notes::books;
 use quietmeter_wallet_core::purses::{Goal, Totals, Unrenewed};
@@ -16,6 +17,7 @@ use crate::clock::reading;
 use crate::generations::crossing::report_on_purses;
 use crate::home::Home;
 use crate::limits;
+use crate::pay::patience::Patience;
 use crate::platform::timeout;
 use crate::wallet::Wallet;
 
@@ -52,8 +54,18 @@ pub(crate) async fn pursue(wallet: &Wallet, goal: Goal) -> Result<Paid> {
 impl Device {
     pub(super) async fn pursue(&self, goal: Goal) -> Result<Paid> {
         let (before, asker) = (self.peek(|inner| inner.fees), self.asker());
-        let told = asker.ask(|purses, now| purses.want(asker.id, goal, now));
-        let told = self.while_it_moves(told).await;
+        let mut patience = Patience::default();
+        let told = loop {
+            let told = asker.ask(|purses, now| purses.want(asker.id, goal, now));
+            let (told, cause) = (self.while_it_moves(told).await, self.trouble());
+            // Upkeep ends at its first failure, so that it waits out no outage. A late proof is none.
+            let was_late = goal == Goal::Upkeep
+                && matches!(told, Some(Told::Done { is_whole: false }))
+                && cause.code() == Some(Code::StaleRoot);
+            if !was_late || patience.endure(cause).await.is_err() {
+                break told;
+            }
+        };
         self.save().await?;
         // The process may end before the last built-in call gets to say so.
         if matches!(goal, Goal::Upkeep | Goal::Renew | Goal::Gather) {
