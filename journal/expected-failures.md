@@ -27,7 +27,7 @@ Seventeen of them ran at once on two cores. Both forms of `a_counterfoil_gets_th
 That test voids a voucher without `--even-if-expired`, which the ledger rightly refuses once its key is a lifetime old. There that is 40 s, so the test relied on a quick set-up.
 The failures of `a_program_that_only_calls…`, `…suspended_for_long…` and a thief's test did not repeat, and are still not traced.
 
-`credit_survives_any_sleep_within_its_lifetime_and_no_longer` failed once, at a load of 270 on 32 cores. Its epochs last a second, so a proof that waits two seconds for a core is stale, and the proxy's renewals never arrived. It still relies on that much speed.
+`credit_survives_any_sleep_within_its_lifetime_and_no_longer` failed once, at a load of 270 on 32 cores. Its epochs last a second, so a proof that waits two seconds for a core is stale, and the proxy's renewals never arrived. It has since been [mended](bugs/tests-that-assumed-an-order.md).
 
 ## Bugs that have no test
 
@@ -49,7 +49,7 @@ The test of a holder's call first passed for the crossing, since the model's new
 It kills its last founder as soon as the ledger shows the newcomers caught up, and in 46 of 84 runs they did not yet have a vote in the map that gateways get. We took that for the cause, wrongly:
 with a wait for that map, 1 of 42 runs still failed, and none of 42 without. The wait was undone. It has since been [traced](bugs/second-fault-during-a-move.md).
 
-`renewals_go_on_under_their_cap_when_the_base_fee_has_risen` failed once with notes, at a load of 300, with a stale spend. It too has epochs of a second, and is unchanged.
+`renewals_go_on_under_their_cap_when_the_base_fee_has_risen` failed once with notes, at a load of 300, with a stale spend. It too has epochs of a second, and had [found a bug](bugs/upkeep-gave-up-on-a-late-proof.md).
 
 ## A control that had the bug
 

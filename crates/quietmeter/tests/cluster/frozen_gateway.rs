@@ -11,6 +11,8 @@ use quietmeter_protocol::api::{Code, REFUNDS_PATH};
 use tokio::net::TcpListener;
 use tokio::sync::{mpsc, watch};
 
+const ADMISSIONS: &str = "quietmeter_gateway_admissions_total";
+
 /// A server of HTTP/2 that greets nobody until it `is_awake`, and reports each request.
 async fn drowsy_backend(
     listener: TcpListener,
@@ -43,12 +45,10 @@ async fn a_gateway_that_thaws_starts_no_call_that_was_refunded_meanwhile() -> Re
     let (nullifier, epoch) = (spend.claim.nullifier.0, spend.claim.epoch);
     let look_up = format!("{}{REFUNDS_PATH}{nullifier}?epoch={epoch}", gateways[1]);
     let pause = async {
-        eventually("the spend is claimed", async || {
-            let reply = fetch::get(&look_up).await?;
-            let is_running = fetch::refusal(&reply) == Some(Code::InProgress);
-            Ok((is_running || reply.status() == 200).then_some(()))
-        })
-        .await?;
+        // The store shows a claim before its gateway has heard so. Paused then, that would win nothing.
+        let admitted = async || testbed.metric("gateway-0", ADMISSIONS).await;
+        let has_won = async || Ok((admitted().await? > 0.0).then_some(()));
+        eventually("the gateway has won its claim", has_won).await?;
         testbed.process("gateway-0").signal(Signal::STOP);
         let refund = async || Ok(fetch::ticket(&fetch::get(&look_up).await?).ok());
         let ticket = eventually("the other gateway has the refund", refund).await?;

@@ -173,7 +173,13 @@ impl App {
             .uri(format!("{}{path}", self.1))
     }
 
-    /// The charges of its calls, once there are so many.
+    /// The charge of its newest call, which makes so many `calls`. Ask after each.
+    async fn last_charge(&self, calls: usize) -> Result<u64> {
+        Ok(self.charges(calls).await?[calls - 1])
+    }
+
+    /// The charges of its calls, once there are so many. An answer comes before its ticket (A8), so they
+    /// may be in another order than the calls.
     async fn charges(&self, calls: usize) -> Result<Vec<u64>> {
         eventually("the calls are settled", async || {
             self.0.balance().await?;
@@ -209,7 +215,8 @@ async fn first_piece(reply: &mut Response<Incoming>) -> Result<Bytes> {
 async fn each_report_is_charged_and_counted_and_a_hang_up_reads_on_to_it() -> Result<()> {
     let rig = Rig::start().await?;
     for app in rig.apps(Default::default()).await? {
-        for report in ["1", "75", "750", "many", ""] {
+        let reports = [("1", 1), ("75", 75), ("750", 100), ("many", 0), ("", 0)];
+        for (earlier, (report, units)) in reports.into_iter().enumerate() {
             let header = [(if report.is_empty() { "x-other" } else { UNITS_HEADER }, report)];
             let (is_valid, reply) = (report.parse::<u64>().is_ok(), whole(200, &header, "done"));
             // The proxy refuses the repeat of a job that ran and got 502. Any other may be repeated.
@@ -217,9 +224,8 @@ async fn each_report_is_charged_and_counted_and_a_hang_up_reads_on_to_it() -> Re
             let (_, reply) = rig.exchange(app.to("/work"), &job, reply).await?;
             assert_eq!(reply.status(), if is_valid { 200 } else { 502 });
             assert_eq!(reply.collect().await?.to_bytes() == "done", is_valid);
+            assert_eq!(app.last_charge(earlier + 1).await?, FEE + units * UNIT, "{report}");
         }
-        let expected = [1, 75, 100, 0, 0].map(|units| FEE + units * UNIT);
-        assert_eq!(app.charges(5).await?, expected);
 
         let (reply, rest) = begun(&[("trailer", UNITS_HEADER)]);
         let (_, mut reply) = rig.exchange(app.to("/work"), "", reply).await?;
@@ -229,7 +235,7 @@ async fn each_report_is_charged_and_counted_and_a_hang_up_reads_on_to_it() -> Re
         rest.send(Frame::data(vec![b'a'; 64 << 20].into()))?;
         rest.send(Frame::trailers([(UNITS_HEADER.parse()?, 9.into())].into_iter().collect()))?;
         drop(rest);
-        assert_eq!(app.charges(6).await?[5], FEE + 9 * UNIT);
+        assert_eq!(app.last_charge(6).await?, FEE + 9 * UNIT);
     }
     for basis in ["units_over", "units_invalid", "units_missing"] {
         assert_eq!(rig.settled_as(basis).await?, 2.0, "{basis}");
@@ -256,16 +262,18 @@ async fn a_guess_is_marked_though_its_reply_has_no_length() -> Result<()> {
 async fn speech_with_a_length_reaches_the_app_before_the_backend_has_sent_it_all() -> Result<()> {
     let rig = Rig::start().await?;
     for app in rig.apps(Default::default()).await? {
-        for (path, body) in
-            [("/v1/audio/speech", r#"{"input":"four"}"#), ("/echo", ""), ("/free", "")]
-        {
+        for (path, body, paid_calls, charge) in [
+            ("/v1/audio/speech", r#"{"input":"four"}"#, 1, FEE + 4 * 15_000),
+            ("/echo", "", 2, FEE + UNIT),
+            ("/free", "", 2, FEE + UNIT),
+        ] {
             let (reply, rest) = begun(&[("content-length", "9"), ("content-type", "audio/mpeg")]);
             let (_, mut reply) = rig.exchange(app.to(path), body, reply).await?;
             assert_eq!(first_piece(&mut reply).await?, "first");
             rest.send(Frame::data("last".into()))?;
             assert_eq!(reply.collect().await?.to_bytes(), "last");
+            assert_eq!(app.last_charge(paid_calls).await?, charge, "{path}");
         }
-        assert_eq!(app.charges(2).await?, [FEE + 4 * 15_000, FEE + UNIT]);
     }
     Ok(())
 }

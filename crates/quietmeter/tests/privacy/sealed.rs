@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use futures_util::future::try_join_all;
 use quietmeter::fetch;
 use quietmeter::local::Shape;
@@ -100,6 +100,27 @@ common::under_each_scheme!(
 );
 
 async fn a_resume_or_a_stop_names_its_own_call_and_nothing_else(scheme: Scheme) -> Result<()> {
+    // Now and then a try leaves on a connection that is just being broken, and its turn is never seen.
+    // Calls that shared a count would skip turns every time.
+    for _ in 0..5 {
+        if resume_and_stop(scheme).await? == Turns::AllSeen {
+            return Ok(());
+        }
+    }
+    bail!("calls do not count their turns by themselves")
+}
+common::under_each_scheme!(
+    a_resume_or_a_stop_names_its_own_call_and_nothing_else,
+    flavor = "multi_thread"
+);
+
+#[derive(Debug, PartialEq)]
+enum Turns {
+    AllSeen,
+    SomeSkipped,
+}
+
+async fn resume_and_stop(scheme: Scheme) -> Result<Turns> {
     const CALLS: usize = 6;
     let testbed =
         common::start(Shape { gateways: 1, relays: 0, ..Shape::default() }.with(scheme)).await;
@@ -147,23 +168,20 @@ async fn a_resume_or_a_stop_names_its_own_call_and_nothing_else(scheme: Scheme) 
 
     let inside = arrivals.iter().map(|it| String::from_utf8_lossy(&it.inner.request).into_owned());
     let inside = Vec::from_iter(inside);
-    assert_eq!(calls_kept_apart(&inside), Some(CALLS));
+    let (calls, turns) = calls_kept_apart(&inside).with_context(|| format!("{inside:#?}"))?;
+    assert_eq!(calls, CALLS);
     let token = |it: &str| Some(it.split_once("resume: ")?.1[..32].to_owned());
     let first = inside.iter().find_map(|it| token(it)).context("no token")?;
     let one_token = |it: &String| token(it).map_or(it.clone(), |own| it.replace(&own, &first));
     assert_eq!(calls_kept_apart(&Vec::from_iter(inside.iter().map(one_token))), None);
     let names_another = |it: &String| it.replace("\r\nte:", &format!("\r\nalso: {first}\r\nte:"));
     assert_eq!(calls_kept_apart(&Vec::from_iter(inside.iter().map(names_another))), None);
-    Ok(())
+    Ok(turns)
 }
-common::under_each_scheme!(
-    a_resume_or_a_stop_names_its_own_call_and_nothing_else,
-    flavor = "multi_thread"
-);
 
-/// How many calls were resumed and stopped, if each has a token of its own, counts its turns by itself,
+/// How many calls were resumed and stopped, if each has a token of its own, counts its turns from 1,
 /// and says nothing more in those requests.
-fn calls_kept_apart(requests: &[String]) -> Option<usize> {
+fn calls_kept_apart(requests: &[String]) -> Option<(usize, Turns)> {
     let mut calls = BTreeMap::<_, Vec<_>>::new();
     for request in requests {
         let Some((_, rest)) = request.split_once("quietmeter-resume: ") else { continue };
@@ -179,12 +197,15 @@ fn calls_kept_apart(requests: &[String]) -> Option<usize> {
     }
     let is_apart = |turns: &mut Vec<(u32, &str)>| {
         turns.sort();
-        turns.iter().map(|it| it.0).eq(1..=turns.len() as u32)
+        turns.first() == Some(&(1, CHAT))
+            && turns.is_sorted_by(|one, next| one.0 < next.0)
             && [CHAT, RESUME_PATH, STOP_PATH]
                 .iter()
                 .all(|path| turns.iter().any(|it| it.1 == *path))
     };
-    calls.values_mut().all(is_apart).then_some(calls.len())
+    calls.values_mut().all(is_apart).then_some(())?;
+    let skips = calls.values().any(|turns| turns.iter().any(|it| it.0 as usize > turns.len()));
+    Some((calls.len(), if skips { Turns::SomeSkipped } else { Turns::AllSeen }))
 }
 
 fn the_gateway_finds_them_alike(scheme: Scheme, arrivals: [&[Arrival]; 2]) {

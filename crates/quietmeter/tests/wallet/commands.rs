@@ -183,46 +183,51 @@ common::under_each_scheme!(a_damaged_file_is_named_and_loses_nothing);
 
 async fn credit_survives_any_sleep_within_its_lifetime_and_no_longer(scheme: Scheme) -> Result<()> {
     let credit = Credit { epoch: Duration::from_secs(1), lifetime: 20, ..Credit::default() };
-    let testbed = common::start(Shape { credit, ..Shape::default() }.with(scheme)).await;
-    let until_epoch = async |epoch| {
-        eventually("the epoch comes", async || {
-            Ok((testbed.head().await?.epoch >= epoch).then_some(()))
-        })
-        .await?;
-        until_gateways_are_current(&testbed).await
+    let mut testbed = common::start(Shape { credit, ..Shape::default() }.with(scheme)).await;
+    let until_epoch = async |testbed: &Testbed, epoch| {
+        let has_come = async || Ok((testbed.head().await?.epoch >= epoch).then_some(()));
+        eventually("the epoch comes", has_come).await
     };
     let (sleeper, served) = (Cli(testbed.scratch("sleeper")), Cli(testbed.scratch("served")));
-    testbed.wallet("served", "1").await?;
-    let _proxy = served.serve("127.0.0.1:0", &[]).await?;
-    let forgotten = testbed.wallet("forgotten", "1").await?;
-    let last_epoch = forgotten.balance().await?.last_epoch.unwrap();
-
-    let wallet = testbed.wallet("sleeper", "1").await?;
-    let (spend, ticket) = eventually("a signed spend arrives in time", async || {
-        let spend = wallet.sign(&Request::post(CHAT, chat("uncollected"))?).await?;
-        match testbed.settle(&testbed.gateways()[0], &spend, &chat("uncollected")).await {
-            Ok(ticket) => Ok(Some((spend, ticket))),
-            // A spend lasts two epochs (C8), and on a slow machine proving it can take as long.
-            Err(cause) => {
-                let is_late = testbed.head().await?.epoch > spend.claim.epoch + 1;
-                assert!(is_late && cause.to_string().contains("stale_root"), "{cause}");
-                wallet.cancel().await.map(|_| None).map_err(Into::into)
-            }
-        }
+    let funded = |name| testbed.wallet(name, "1");
+    let (renewed, forgotten, wallet) =
+        tokio::try_join!(funded("served"), funded("forgotten"), funded("sleeper"))?;
+    let last_of = async |it: &Wallet| it.balance().await?.last_epoch.context("it has no credit");
+    let (_proxy, (at_first, last_epoch), spend, ticket) =
+        common::within_one_epoch(&mut testbed, async |testbed| {
+            let ends = (last_of(&renewed).await?, last_of(&forgotten).await?);
+            drop(renewed);
+            let proxy = served.serve("127.0.0.1:0", &[]).await?;
+            let spend = wallet.sign(&Request::post(CHAT, chat("uncollected"))?).await?;
+            let ticket =
+                testbed.settle(&testbed.gateways()[0], &spend, &chat("uncollected")).await?;
+            Ok((proxy, ends, spend, ticket))
+        })
+        .await?;
+    drop(wallet);
+    until_epoch(&testbed, spend.claim.epoch + 5).await?;
+    common::within_one_epoch(&mut testbed, async |_| {
+        assert!(sleeper.run(&["balance"]).await?.contains("expires 20"));
+        let charge = spend.claim.reserve.nanos() - ticket.refund.amount.nanos();
+        let fees = fees_paid(&Wallet::open(&sleeper.0)?).await?;
+        assert_eq!(sleeper.balance().await?, (DOLLAR - fees - charge, 0));
+        sleeper.call("awake").await
     })
     .await?;
-    drop(wallet);
-    until_epoch(spend.claim.epoch + 5).await?;
-    assert!(sleeper.run(&["balance"]).await?.contains("expires 20"));
-    let charge = spend.claim.reserve.nanos() - ticket.refund.amount.nanos();
-    let fees = fees_paid(&Wallet::open(&sleeper.0)?).await?;
-    assert_eq!(sleeper.balance().await?, (DOLLAR - fees - charge, 0));
-    sleeper.call("awake").await?;
 
-    until_epoch(last_epoch + 3).await?;
-    assert_fails_with(pay(&forgotten, "too late").await, "$1.00 has expired");
-    let balance = forgotten.balance().await?;
-    assert_eq!((balance.balance, balance.expired), (0, DOLLAR));
-    served.call("renewed meanwhile").await.map(drop)
+    until_epoch(&testbed, at_first - 5).await?;
+    let is_renewed =
+        async || Ok((last_of(&Wallet::open(&served.0)?).await? > at_first + 5).then_some(()));
+    common::within_one_epoch(&mut testbed, async |_| eventually("a renewal", is_renewed).await)
+        .await?;
+
+    until_epoch(&testbed, last_epoch + 3).await?;
+    common::within_one_epoch(&mut testbed, async |_| {
+        assert_fails_with(pay(&forgotten, "too late").await, "$1.00 has expired");
+        let balance = forgotten.balance().await?;
+        assert_eq!((balance.balance, balance.expired), (0, DOLLAR));
+        served.call("renewed meanwhile").await.map(drop)
+    })
+    .await
 }
 common::under_each_scheme!(credit_survives_any_sleep_within_its_lifetime_and_no_longer);
