@@ -16,7 +16,7 @@
 **Tests.** The script, and `lost_deposits::its_credit_is_unfunded_until_billing_repeats_it` under both schemes. The latter caught our first draft, which refused a call before the purses had heard of a new deposit.
 
 **A hole in the fix.** The next tester took an allowance back after the repair, and withdrew that (`lost-deposit-comes-back-by-allowance`). The cap had left out money that can return. It now includes allowances, and rises by each payout that lapses.
-`so_is_what_comes_back_from_a_payout_or_an_allowance` tests both. A holder can still spend an allowance whose own leaf survived.
+`so_is_what_comes_back_from_a_payout_or_an_allowance` tests both. That cap had faults of its own, and [a rule](../old-and-new-money.md) has replaced it. A holder can still spend an allowance whose own leaf survived.
 
 **Cost.** While something is held back, each call saves the state once more and `withdraw all` asks for an amount. Other wallets pay nothing.
 

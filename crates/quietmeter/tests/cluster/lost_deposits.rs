@@ -1,5 +1,7 @@
 //! Deposits that a wallet has spent from, and that a restore then forgets.
 
+use std::path::Path;
+
 use anyhow::Result;
 use quietmeter_lab::{CHAT, Testbed, chat, eventually};
 use quietmeter_ledger_client::{CodeState, PayoutSetting};
@@ -49,12 +51,26 @@ async fn after_a_loss(
     let (file, code) = (back_up(&testbed)?, wallet.deposit_code().await?);
     fund(&testbed, code, "20").await?;
     something(&wallet).await?;
-    forget_later_heads(&mut testbed, &file).await?;
+    let wallet = restore_and_repair(&mut testbed, &file, wallet).await?;
+    Ok((testbed, wallet, code))
+}
+
+async fn restore_and_repair(testbed: &mut Testbed, file: &Path, wallet: Wallet) -> Result<Wallet> {
+    forget_later_heads(testbed, file).await?;
     assert!(matches!(wallet.balance().await, Err(Error::Fork(..))));
     drop(wallet);
     Wallet::repair(&testbed.scratch("w"), <_>::default()).await?;
-    let wallet = Wallet::open(&testbed.scratch("w"))?;
-    Ok((testbed, wallet, code))
+    Ok(Wallet::open(&testbed.scratch("w"))?)
+}
+
+async fn deposit(testbed: &Testbed, wallet: &Wallet, dollars: &str) -> Result<()> {
+    fund(testbed, wallet.deposit_code().await?, dollars).await?;
+    Ok(pay(wallet).await?)
+}
+
+fn void(testbed: &Testbed, voucher: impl ToString) -> Result<()> {
+    quietmeter(&[&"payouts", &"void", &"--cluster", &testbed.directory(), &voucher.to_string()])
+        .map(drop)
 }
 
 under_each_scheme!(its_credit_is_unfunded_until_billing_repeats_it);
@@ -97,10 +113,123 @@ async fn so_is_what_comes_back_from_a_payout_or_an_allowance(scheme: Scheme) -> 
     }
     assert_eq!(dollars(&wallet).await?, [0, 14]);
 
-    let voucher = voucher.expect("it was withdrawn").to_string();
-    quietmeter(&[&"payouts", &"void", &"--cluster", &testbed.directory(), &voucher])?;
+    void(&testbed, voucher.expect("it was withdrawn"))?;
     assert!(wallet.withdraw(Some("8".parse()?), &"payee".parse()?).await.is_err());
     assert_eq!(dollars(&wallet).await?, [2, 20]);
+    Ok(())
+}
+
+under_each_scheme!(a_later_deposit_stays_free_beside_payouts_and_allowances);
+async fn a_later_deposit_stays_free_beside_payouts_and_allowances(scheme: Scheme) -> Result<()> {
+    let mut allowance = None;
+    let give_out = async |wallet: &Wallet| {
+        withdraw(wallet, "8").await?;
+        match scheme {
+            Scheme::Notes => allowance = Some(wallet.allow("7".parse()?).await?.number),
+            _ => withdraw(wallet, "7").await?,
+        }
+        Ok(())
+    };
+    let (testbed, wallet, _) = after_a_loss(scheme, give_out).await?;
+    deposit(&testbed, &wallet, "10").await?;
+    assert_eq!(dollars(&wallet).await?, [10, 7]);
+
+    let withdrawn = wallet.balance().await?.withdrawn;
+    let later = wallet.withdraw(Some("4".parse()?), &"new".parse()?).await?;
+    void(&testbed, later)?;
+    eventually("the void is seen", async || {
+        wallet.assume_copied().await?;
+        Ok((wallet.balance().await?.withdrawn == withdrawn).then_some(()))
+    })
+    .await?;
+    assert_eq!(dollars(&wallet).await?, [10, 7]);
+
+    if let Some(old) = allowance {
+        wallet.take_back(old).await?;
+        let new = wallet.allow("3".parse()?).await?.number;
+        assert_eq!(dollars(&wallet).await?, [7, 14]);
+        wallet.take_back(new).await?;
+        assert_eq!(dollars(&wallet).await?, [10, 14]);
+    }
+    Ok(())
+}
+
+/// A wallet with $7 of old money and a later $10, all of which would fit the lost deposit's gate.
+async fn before_a_rotation() -> Result<(Testbed, Wallet, DepositCode)> {
+    let mut voucher = None;
+    let pay_out = async |wallet: &Wallet| {
+        voucher = Some(wallet.withdraw(Some("15".parse()?), &"payee".parse()?).await?);
+        Ok(())
+    };
+    let (testbed, wallet, code) = after_a_loss(Scheme::Notes, pay_out).await?;
+    let voucher = voucher.expect("it was withdrawn").to_string();
+    quietmeter(&[&"redeem", &"--cluster", &testbed.directory(), &voucher])?;
+    deposit(&testbed, &wallet, "10").await?;
+    Ok((testbed, wallet, code))
+}
+
+async fn rotate(testbed: &Testbed) -> Result<()> {
+    testbed.operator.rotate(true).await?.check()?;
+    common::until_gateways_are_current(testbed).await
+}
+
+#[tokio::test]
+async fn a_later_deposit_stays_free_through_rotations() -> Result<()> {
+    let (testbed, wallet, code) = before_a_rotation().await?;
+    for _ in 0..2 {
+        rotate(&testbed).await?;
+        wallet.renew().await?;
+        pay(&wallet).await?;
+        assert_eq!(dollars(&wallet).await?, [10, 7]);
+    }
+    fund(&testbed, code, "20").await?;
+    until_funded(&wallet).await?;
+    wallet.renew().await?;
+    withdraw(&wallet, "16").await
+}
+
+/// It keeps trying to pass the lost deposit's gate, with the money that the other gates had no room for.
+#[tokio::test]
+#[should_panic(expected = "spends for this call were cut off")]
+async fn a_copy_from_the_words_takes_a_later_deposit_through_a_rotation() {
+    copy_and_rotate().await.unwrap();
+}
+
+async fn copy_and_rotate() -> Result<()> {
+    let (testbed, wallet, _) = before_a_rotation().await?;
+    let (setup, words) = (Setup::direct([&*testbed.gateways()[0]]), wallet.words()?);
+    drop(wallet);
+    let copy = Wallet::recover(&testbed.scratch("copy"), &words, setup).await?;
+    rotate(&testbed).await?;
+    pay(&copy).await?;
+    withdraw(&copy, "9").await
+}
+
+#[tokio::test]
+async fn a_second_loss_is_held_back_beside_the_first() -> Result<()> {
+    let (mut testbed, wallet, _) =
+        after_a_loss(Scheme::Notes, async |it| withdraw(it, "19").await).await?;
+    std::fs::remove_file(testbed.scratch("backup"))?;
+    let file = back_up(&testbed)?;
+    deposit(&testbed, &wallet, "30").await?;
+    let wallet = restore_and_repair(&mut testbed, &file, wallet).await?;
+    assert_eq!(dollars(&wallet).await?, [0, 33]);
+    deposit(&testbed, &wallet, "5").await?;
+    assert_eq!(dollars(&wallet).await?, [5, 33]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn renew_says_that_the_only_deposit_is_lost() -> Result<()> {
+    let mut testbed = common::start(quick().with(Scheme::Notes)).await;
+    let wallet = Wallet::init(&testbed.scratch("w"), Setup::new(testbed.gateways())).await?;
+    let file = back_up(&testbed)?;
+    deposit(&testbed, &wallet, "20").await?;
+    let wallet = restore_and_repair(&mut testbed, &file, wallet).await?;
+    assert!(wallet.renew().await.unwrap_err().to_string().contains("has lost every deposit"));
+    deposit(&testbed, &wallet, "1").await?;
+    wallet.renew().await?;
+    assert_eq!(dollars(&wallet).await?, [1, 20]);
     Ok(())
 }
 

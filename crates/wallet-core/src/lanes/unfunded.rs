@@ -39,4 +39,9 @@ impl Lanes {
     pub fn unfunded(&self) -> u64 {
         self.unfunded.iter().map(Lane::value).sum()
     }
+
+    /// The same, without the deposits that have not been spent from.
+    pub fn stranded(&self) -> u64 {
+        self.unfunded.iter().filter(|it| !it.is_deposit()).map(Lane::value).sum()
+    }
 }

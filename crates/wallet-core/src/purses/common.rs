@@ -95,6 +95,8 @@ pub(super) struct Live {
     pub returned: BTreeMap<PurseId, Note>,
     /// The deposits that a restored ledger lacks.
     pub lost: Vec<TicketId>,
+    /// The deposits that it has found in the tree. A copy from the words cannot name those that are lost.
+    pub in_the_tree: BTreeSet<TicketId>,
     /// It has adopted a purse that is either too new for it to know, or closed already. Catching up tells which.
     pub has_an_unlisted_purse: bool,
     pub audit: Audit,
@@ -140,6 +142,11 @@ impl Purses {
     /// Takes in which deposits a restored ledger lacks. Billing may enter them again, so none is dropped.
     pub fn lack(&mut self, lost: Vec<TicketId>) {
         (self.common.live.lost, self.is_stirred) = (lost, true);
+    }
+
+    /// Takes in the deposits whose leaves it could prove, and so whose gates it could pass.
+    pub fn find_in_the_tree(&mut self, deposits: impl Iterator<Item = TicketId>) {
+        self.common.live.in_the_tree = deposits.collect();
     }
 
     /// Whether its next spend would need the leaf of such a deposit.

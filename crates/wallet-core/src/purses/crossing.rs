@@ -18,10 +18,14 @@ use super::{Funds, Key, Lead, Mark, Notes, Purpose, Purses, Send, Transfer, limi
 use crate::after;
 use crate::lanes::Remainder;
 
-/// The smallest of `gates` that has room for `amount`, or else the largest. They are in order of size.
-fn choose(gates: &mut Vec<(u64, TicketId)>, amount: u64) -> Option<(u64, TicketId)> {
-    let at = gates.iter().position(|it| it.0 >= amount).or(gates.len().checked_sub(1))?;
-    Some(gates.remove(at))
+/// The smallest of `gates` that has room for `amount`, or else the largest. Each has whether its deposit may be lost, and
+/// its room, and they are in order. Money stays at a lost deposit's gate, so all others are filled first.
+fn choose(gates: &mut Vec<(bool, u64, TicketId)>, amount: u64) -> Option<(u64, TicketId)> {
+    let is_lost = gates.first()?.0;
+    let best = &gates[..gates.partition_point(|it| it.0 == is_lost)];
+    let at = best.iter().position(|it| it.1 >= amount).unwrap_or(best.len() - 1);
+    let (_, room, gate) = gates.remove(at);
+    Some((room, gate))
 }
 
 /// Money that has come from an allowance has none, nor has that which has gone into one.
@@ -43,7 +47,7 @@ impl Purses {
         if self.scene.generation() == 0 {
             return BTreeSet::new();
         }
-        let lanes = self.lanes.at(Place::Common).map(|it| it.1);
+        let lanes = self.lanes.at(Place::Common).map(|it| it.1).filter(|it| !self.is_unfunded(it));
         let lanes = lanes.filter(|it| it.tip.hold.is_some() || self.scene.is_worth_moving(&it.tip));
         let purses = self
             .common
@@ -71,7 +75,9 @@ impl Purses {
     /// What has yet to reach the current generation, if anything has.
     pub fn remainder(&self) -> Option<Remainder> {
         let is_a_gate = |it: &Lane| {
-            matches!(it.tip.funds, Funds::Gate { .. }) && self.scene.is_worth_moving(&it.tip)
+            matches!(it.tip.funds, Funds::Gate { .. })
+                && self.scene.is_worth_moving(&it.tip)
+                && !self.is_unfunded(it)
         };
         if !self.has_old_money() && !self.lanes.at(Place::Common).any(|it| is_a_gate(it.1)) {
             return None;
@@ -150,7 +156,9 @@ impl Purses {
             return Progress::Blocked;
         }
         self.merge_all(Place::Common, |lane| is_of_it(lane.tip.born()));
-        let lanes = self.lanes.at(Place::Common).filter(|it| is_of_it(it.1.tip.born()));
+        // What waits for a lost deposit can follow through that deposit's next gate.
+        let lanes = self.lanes.at(Place::Common);
+        let lanes = lanes.filter(|it| is_of_it(it.1.tip.born()) && !self.is_unfunded(it.1));
         let progress = Progress::of(lanes.clone().map(|it| self.progress_of(it.1)));
         let is_entering = |lane: &Lane| lane.tip.is_entry() && scene.is_worth_moving(&lane.tip);
         if progress != Progress::Done || lanes.clone().any(|it| is_entering(it.1)) {
@@ -185,12 +193,15 @@ impl Purses {
         let (name, amount) = (lane_of(lane.ticket()), lane.value() - scene.cost(1));
         let switch = scene.schedule.first_epoch(generation).expect("it has begun");
         let gates = |state: Option<&Gate>| {
-            let all = listing
-                .leaves
-                .iter()
-                .filter_map(|(it, leaf)| Some((leaf.nanos().min(MOST), gate_of(*it, switch)?)));
+            let all = listing.leaves.iter().filter_map(|(it, leaf)| {
+                Some((
+                    !self.common.live.in_the_tree.contains(it),
+                    leaf.nanos().min(MOST),
+                    gate_of(*it, switch)?,
+                ))
+            });
             let worthy =
-                all.filter(|it| it.0 > scene.merge_cost() && listing.gates.get(&it.1) == state);
+                all.filter(|it| it.1 > scene.merge_cost() && listing.gates.get(&it.2) == state);
             let mut gates = Vec::from_iter(worthy);
             gates.sort();
             gates

@@ -135,6 +135,7 @@ impl Device {
             }
             if std::mem::replace(&mut inner.funded, paths) != paths {
                 inner.purses.lack(state.deposits.lost());
+                inner.purses.find_in_the_tree(state.deposits.leaves().into_iter().map(|it| it.0));
                 fundings(state).for_each(|funding| inner.purses.fund(funding));
             }
         });

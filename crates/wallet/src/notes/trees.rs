@@ -61,7 +61,8 @@ impl Trees {
         if leaf.is_none() && !prover.needs_tree_proof() {
             return Ok((0, None));
         }
-        let (height, tree) = self.named(wallet, state, leaf.is_none()).ok_or_else(|| lost(home))?;
+        let (height, tree) =
+            self.named(wallet, state, leaf.is_none()).ok_or_else(|| lost(home, state))?;
         if leaf.is_none() {
             let proof = self.member(wallet, state, (draft.generation, tree), false).await?;
             return Ok((height, Some(proof)));
@@ -148,7 +149,7 @@ async fn obtain(
     if let Some(kept) = kept.filter(|it| it.root() == tree.root()) {
         return Ok(Arc::new(kept));
     }
-    let (ticket, path) = state.deposits.path(None, &tree).ok_or_else(|| lost(&home))?;
+    let (ticket, path) = state.deposits.path(None, &tree).ok_or_else(|| lost(&home, &state))?;
     let standing = match &home.identity.holding {
         Some(holding) => Standing::Granted { membership: holding.membership(), path },
         None => Standing::Member { secret: home.identity.secret.clone(), ticket, path },
@@ -171,6 +172,11 @@ fn kept(home: &Home, generation: Generation) -> Option<TreeProof> {
     TreeProof::from_bytes(contents.body.strip_prefix(&generation.to_le_bytes())?)
 }
 
-fn lost(home: &Home) -> Error {
+fn lost(home: &Home, state: &State) -> Error {
+    if state.deposits.are_all_lost() {
+        let cause = "the provider's ledger has lost every deposit of this wallet, so its credit can be neither spent \
+            nor renewed. Ask the provider to enter them again. A new deposit also lets the credit be renewed";
+        return Error::Input(cause.into());
+    }
     home.files.damaged(Name::State, "it has no path to the deposit tree")
 }

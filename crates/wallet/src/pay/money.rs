@@ -397,7 +397,7 @@ pub(crate) fn is_next(home: &Home, state: &State, ticket: TicketId) -> Result<bo
 /// All of the wallet's money that is funded.
 pub(crate) fn totals(home: &Home, state: &State) -> Result<Totals> {
     let all = provable(home, state)?;
-    Ok(Totals { balance: all.balance - state.backing.held_back(&state.deposits, &all), ..all })
+    Ok(Totals { balance: all.balance - unfunded::held_back(home, state)?, ..all })
 }
 
 /// The same, with what is [held back](unfunded).

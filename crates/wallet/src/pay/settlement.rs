@@ -152,10 +152,10 @@ pub(crate) fn record(wallet: &Wallet, state: &mut State, spent: TicketId, news: 
                 false => "is back in the balance",
             };
             wallet.home.options.say(format_args!("a payout has lapsed: its {sum} {fate}"));
-            state.backing.came_back(amount);
             (Event::Lapsed { payee }, amount)
         }
     };
+    state.backing.enter(&event, amount);
     state.history.record(event, amount, &reading());
 }
 

@@ -4,20 +4,30 @@ use quietmeter_credit::TicketId;
 use quietmeter_protocol::{Dollars, Money};
 use quietmeter_wallet_core::error::{Error, Result};
 use quietmeter_wallet_core::lanes::Totals;
+use quietmeter_wallet_core::notes::books;
 use quietmeter_wallet_core::stored::State;
+use quietmeter_wallet_core::stored::backing::Held;
 
 use super::money;
+use crate::clock::reading;
 use crate::home::Home;
 use crate::notes::device::{self, Device};
-use crate::notes::goals;
 use crate::wallet::Wallet;
 
 /// The nano-dollars that are held back from lanes which could be proved.
 pub(crate) fn held_back(home: &Home, state: &State) -> Result<u64> {
-    if state.backing.is_empty() {
+    if state.backing.is_empty() || state.deposits.head.is_none() {
         return Ok(0);
     }
-    Ok(state.backing.held_back(&state.deposits, &money::provable(home, state)?))
+    Ok(state.backing.held_back(&state.deposits.leaves(), held(home, state)?))
+}
+
+fn held(home: &Home, state: &State) -> Result<Held> {
+    let Totals { balance, pending, expired, .. } = money::provable(home, state)?;
+    let purses = books::totals(state, &device::saved(home, state)?);
+    let leafless = if state.deposits.are_all_lost() { purses.balance } else { 0 };
+    let stranded = state.lanes.stranded() + purses.stranded + leafless;
+    Ok(Held { balance, pending, stranded, expired })
 }
 
 /// The rest of the money, if some is held back.
@@ -50,20 +60,19 @@ pub(crate) async fn check_leaves_it(wallet: &Wallet, amount: Option<Money>) -> R
 
 /// Call it before the tree is forgotten, since only that has the amounts of the lanes' deposits.
 pub(crate) fn doubt_all(home: &Home, state: &mut State) -> Result<()> {
-    let is_used = |it: TicketId| !state.is_of_notes(it.opened()) && !state.lanes.is_next(it);
-    let mut used = listed(home, state)?;
-    used.extend(state.deposits.leaves().into_iter().filter(|it| is_used(it.0)));
     // An allowance's holder follows a leaf that is not its own.
-    if home.identity.holding.is_none() {
-        let (totals, allowed) =
-            (money::provable(home, state)?, goals::totals(home, state)?.allowed);
-        state.backing.doubt(used, &totals, allowed);
+    if home.identity.holding.is_some() {
+        return Ok(());
     }
+    let slots = &device::saved(home, state)?;
+    // What has come back already must not be taken for money that comes back later.
+    books::enter_allowances(state, books::Saved { slots, is_a_holder: false }, &reading());
+    let mut used = Vec::from_iter(slots.iter().flat_map(|it| it.entered()));
+    let is_used = |it: TicketId| !state.is_of_notes(it.opened()) && !state.lanes.is_next(it);
+    let mut unspent = state.deposits.leaves();
+    used.extend(unspent.iter().filter(|it| is_used(it.0)));
+    unspent.retain(|leaf| used.iter().all(|it| it.0 != leaf.0));
+    let held = held(home, state)?;
+    state.backing.doubt(&used, &unspent, held);
     Ok(())
-}
-
-/// The deposits whose money is in notes.
-fn listed(home: &Home, state: &State) -> Result<Vec<(TicketId, Money)>> {
-    let slots = device::saved(home, state)?;
-    Ok(slots.iter().flat_map(|it| it.entered()).collect())
 }
