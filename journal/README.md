@@ -177,6 +177,7 @@ Each was written at the time, so its figures are of that day's build. The [manua
 - [Settling after delivery](settling-after-delivery.md), so that a lost answer is not charged.
 - [Waybills](waybills.md), by which a gateway knows which answers to keep.
 - [An expected failure must fail for its reason](expected-failures.md).
+- [Old and new money](old-and-new-money.md). What a wallet holds back after a restore has lost a deposit.
 - [How a socket ends](finishing.md). It finishes the work that it has charged for.
 - [Knowing an MCP call again without remembering it](mcp-marks.md).
 - [Keeping an MCP call's claim beside its reply](mcp-keepers.md), to settle it later or sooner.

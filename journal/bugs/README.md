@@ -440,3 +440,13 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A request that arrived too slowly was called invalid](late-request-is-called-invalid.md)
 - [Scripts that failed on a slow machine](scripts-that-needed-a-quick-machine.md)
 - [An answer that began with `<think>` was free](tagged-answer-is-free.md)
+- [An allowance locked a deposit made after a restore](allowance-locks-deposit-made-after-restore.md)
+- [A crossing sent a new deposit to a lost deposit's gate](crossing-sends-new-deposit-to-lost-gate.md)
+- [An open bracket in a job's log hid its report](open-bracket-hides-jobs-report.md)
+- [`renew` called a repaired wallet damaged](renew-calls-repaired-wallet-damaged.md)
+- [A reopening that forgets a payout leaves `status` unhealthy](reopen-leaves-status-unhealthy.md)
+- [A rotation locked a deposit made after a restore](rotation-locks-deposit-made-after-restore.md)
+- [A second restore left its lost deposit spendable](second-restore-leaves-lost-deposit-spendable.md)
+- [Tests that assumed an order, or a quick proof](tests-that-assumed-an-order.md)
+- [Upkeep with notes gave up on a proof that came too late](upkeep-gave-up-on-a-late-proof.md)
+- [A voided payout locked a deposit made after a restore](voided-payout-locks-deposit-made-after-restore.md)

@@ -29,7 +29,7 @@ pub fn concerns(pages: &[Page], has_seen_audit_fail: bool) -> Vec<Concern> {
     if let Some(page) = ledger.max_by_key(rank) {
         let is_paused = shows(page, "quietmeter_ledger_payouts_paused");
         if shows(page, "quietmeter_ledger_audit_failed") || is_paused && has_seen_audit_fail {
-            let problem = "the last audit found more charged than deposited".into();
+            let problem = "the last audit found that more has gone out than came in".into();
             concerns.push(degraded(problem, "Follow AuditFailed in docs/recover.md."));
         }
         if is_paused {

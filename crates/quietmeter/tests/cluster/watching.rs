@@ -76,7 +76,7 @@ async fn a_failed_audit_shows_until_one_passes_and_a_backup_is_noted() -> Result
 
     common::mint(&testbed).await?;
     assert!(!succeeds(&testbed, &["audit"])?);
-    let failed = "the last audit found more charged than deposited";
+    let failed = "the last audit found that more has gone out than came in";
     assert!(!until_status_says(&testbed, failed).await?);
     let ledger = ["ledger-0", "ledger-1", "ledger-2"];
     ledger.iter().for_each(|name| testbed.process(name).kill());
