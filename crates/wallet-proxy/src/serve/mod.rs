@@ -200,7 +200,7 @@ impl Handler {
         } else if let Some(receipt) = self.desk.receipt_at(request.uri().path()).await {
             receipt.map(whole)
         } else if request.headers().get(UPGRADE).is_some_and(is_websocket) {
-            let reply = socket::accept(payer, request.map(drop)).await;
+            let reply = socket::accept(payer, &self.desk, request.map(drop)).await;
             reply.unwrap_or_else(Refusal::into_response).map(whole)
         } else {
             self.forward(payer, request, backlog)

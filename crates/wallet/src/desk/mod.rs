@@ -8,7 +8,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures_util::stream::{self, BoxStream};
 use futures_util::{StreamExt, TryStreamExt};
-use http::{HeaderValue, Method, Response};
+use http::{HeaderValue, Method, Response, StatusCode};
 use quietmeter_meter::{Kind, PriceTable, QuoteError};
 use quietmeter_wallet_core::error::{Error, Result};
 use quietmeter_wallet_core::request::Request;
@@ -71,10 +71,7 @@ impl Desk {
         let wants_the_cost = receipts::is_cost_wanted(request.headers());
         let request = self.read(request).await.map_err(refuse)?;
         let prices = self.wallet.known_prices().await.map_err(refuse)?;
-        let kind = request.quote(&prices).map_or(Kind::Free, |quote| quote.kind);
-        let likeness = request.likeness(&prices, kind, &self.wallet.deployment_id());
-        let stay =
-            self.host.receive(likeness, matches!(kind, Kind::Paid(it) if it.is_for_models()));
+        let (kind, stay) = self.receive_at(&prices, &request);
         let guest = &stay.guest;
         let mut is_guarded = true;
         let reply = async {
@@ -96,14 +93,40 @@ impl Desk {
                 .into_response()
                 .map(Content::Whole),
             Err(cause) => {
+                Refusal::tells_of_a_loss(&cause).then(|| guest.cut());
                 let refusal = refuse(cause);
-                refusal.is_of_a_lost_answer().then(|| guest.cut());
                 let refusal =
                     if request.mentions_json_rpc() { refusal.for_json_rpc() } else { refusal };
                 refusal.for_mcp_if(request.is_for_mcp(&prices)).into_response().map(Content::Whole)
             }
         };
         Ok((response, is_guarded.then_some(stay)))
+    }
+
+    fn receive_at(&self, prices: &PriceTable, request: &Request) -> (Kind, Stay) {
+        let kind = request.quote(prices).map_or(Kind::Free, |quote| quote.kind);
+        let likeness = request.likeness(prices, kind, &self.wallet.deployment_id());
+        (kind, self.host.receive(likeness, matches!(kind, Kind::Paid(it) if it.is_for_models())))
+    }
+
+    /// For a request that an app has made on a socket. Keep it as that of [`Self::serve`].
+    pub async fn receive(&self, request: &crate::Request) -> Result<Stay> {
+        Ok(self.receive_at(&*self.wallet.known_prices().await?, &request.0).1)
+    }
+
+    /// Pays for a request that was [received](Self::receive), and reads all of its answer.
+    pub async fn call(
+        &self,
+        request: &crate::Request,
+        guest: &Guest,
+    ) -> Result<(StatusCode, Vec<u8>)> {
+        let reply = async {
+            guest.check_for_a_cut(&self.wallet).await?;
+            let mut answer = self.wallet.begin_call(&request.0, Some(guest)).await?;
+            answer.is_of_a_job_that_may_have_run().then(|| guest.cut());
+            Ok((answer.status, answer.bytes().await?))
+        };
+        reply.await.inspect_err(|cause| _ = Refusal::tells_of_a_loss(cause).then(|| guest.cut()))
     }
 
     /// The whole of a stream that an earlier desk had begun to serve.

@@ -41,8 +41,8 @@ impl Refusal {
     }
 
     /// Whether the call ran or may have, so that a repeat would run and pay again.
-    pub fn is_of_a_lost_answer(&self) -> bool {
-        self.code == ANSWER_LOST
+    pub(super) fn tells_of_a_loss(error: &Error) -> bool {
+        Self::kind_of(error).1 == ANSWER_LOST
     }
 
     /// The SDKs retry 409, 429 and 5xx unless they are told not to, and each retry is a new payment.

@@ -19,6 +19,7 @@ use quietmeter_meter::Api;
 use quietmeter_meter::limits::EVENT_BYTES;
 use quietmeter_meter::socket::{BETA, BETA_HEADER};
 use quietmeter_protocol::STALL_TIME;
+use quietmeter_wallet::hosting::Desk;
 use quietmeter_wallet::{Wallet, limits};
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
@@ -54,6 +55,7 @@ type Talk =
 /// Answers a request for a WebSocket.
 pub(super) async fn accept(
     wallet: &Wallet,
+    desk: &Desk,
     request: Request<()>,
 ) -> Result<Response<Bytes>, Refusal> {
     let refuse = |cause| Refusal::of(cause, wallet);
@@ -86,8 +88,8 @@ pub(super) async fn accept(
         let session = session.map_err(refuse)?;
         Box::new(move |app, stop| Box::pin(realtime::talk(app, session, stop)))
     } else {
-        let wallet = wallet.clone();
-        Box::new(move |app, stop| Box::pin(rpc::talk(app, wallet, target, stop)))
+        let (desk, wallet) = (desk.through(wallet), wallet.clone());
+        Box::new(move |app, stop| Box::pin(rpc::talk(app, wallet, desk, target, stop)))
     };
     reply.extensions_mut().insert(Upgrade(Arc::new(Some(talk).into())));
     Ok(reply)

@@ -6,11 +6,13 @@
 
 use std::collections::HashMap;
 use std::pin::pin;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use futures_util::{FutureExt, SinkExt, Stream, StreamExt};
 use quietmeter_confine::confined_task;
 use quietmeter_meter::socket::SUBSCRIBE;
+use quietmeter_wallet::hosting::{Desk, Stay};
 use quietmeter_wallet::{Heard, Request, Session, Wallet, limits};
 use serde_json::value::{RawValue, to_raw_value};
 use serde_json::{Value, json};
@@ -33,12 +35,13 @@ const EARLY_NOTIFICATIONS: usize = 1024;
 pub(super) async fn talk(
     app: &mut App,
     wallet: Wallet,
+    desk: Desk,
     target: String,
     stop: &CancellationToken,
 ) -> Close {
     let ((mut to_app, from_app), (out, mut outgoing)) = (app.split(), mpsc::channel(1));
     let socket = Socket {
-        way: Way { wallet, target, out },
+        way: Way { wallet, desk: desk.into(), target, out, stop: stop.clone() },
         calls: JoinSet::new(),
         subscriptions: JoinSet::new(),
         names: HashMap::new(),
@@ -46,8 +49,9 @@ pub(super) async fn talk(
         cause: None,
     };
     let down = async {
-        while let Some(text) = outgoing.recv().await {
+        while let Some((text, owed)) = outgoing.recv().await {
             to_app.send(Message::text(text)).await.map_err(drop)?;
+            owed.into_iter().for_each(Owed::has_left);
         }
         Ok(())
     };
@@ -59,8 +63,27 @@ pub(super) async fn talk(
 #[derive(Clone)]
 struct Way {
     wallet: Wallet,
+    desk: Arc<Desk>,
     target: String,
-    out: mpsc::Sender<String>,
+    out: mpsc::Sender<(String, Option<Owed>)>,
+    stop: CancellationToken,
+}
+
+/// Keeps a call's app on the roll until its reply has left (U2). One that is given up at a stop stays there.
+struct Owed(Option<Stay>, CancellationToken);
+
+impl Owed {
+    fn has_left(mut self) {
+        self.0 = None;
+    }
+}
+
+impl Drop for Owed {
+    fn drop(&mut self) {
+        if let Some(stay) = self.0.take_if(|_| self.1.is_cancelled()) {
+            stay.outlive_the_proxy();
+        }
+    }
 }
 
 struct Socket {
@@ -99,7 +122,7 @@ impl Socket {
                     if let message @ (Message::Text(_) | Message::Binary(_)) = message?.ok()?
                         && let Some(reply) = self.take(message.into_data())
                     {
-                        self.way.out.send(reply).await.ok()?;
+                        self.way.out.send((reply, None)).await.ok()?;
                     }
                 }
             }
@@ -164,9 +187,11 @@ fn errors(request: &Value, error: &Value) -> String {
 impl Way {
     /// Makes the paid `call`, whose JSON is `text`.
     async fn call(self, call: Value, text: Bytes) {
+        let mut owed = Owed(None, self.stop);
         let reply = async {
-            let mut answer = self.wallet.call(&Request::post(&self.target, text)?).await?;
-            Ok((answer.status, answer.bytes().await?))
+            let request = Request::post(&self.target, text)?;
+            let stay = owed.0.insert(self.desk.receive(&request).await?);
+            self.desk.call(&request, &stay.guest).await
         };
         let reply = match reply.await {
             Ok((status, body)) if status.is_success() => String::from_utf8_lossy(&body).into(),
@@ -182,19 +207,21 @@ impl Way {
             }
             Err(cause) => errors(&call, &own_error(FINAL, &self.wallet.explain(&cause))),
         };
-        if !reply.is_empty() {
-            _ = self.out.send(reply).await;
+        match reply.is_empty() {
+            true => owed.has_left(),
+            false => _ = self.out.send((reply, Some(owed))).await,
         }
     }
 
     /// Runs one subscription, which the app knows by `name`, until it is lost or has been told to `finish`.
     /// It returns a close if it had begun.
     async fn subscribe(self, call: Value, name: String, finish: CancellationToken) -> Close {
-        let Self { wallet, target, out } = self;
+        let Self { wallet, target, out, .. } = self;
+        let send = |text| out.send((text, None));
         let opening =
             json!({"id": 1, "jsonrpc": "2.0", "method": SUBSCRIBE, "params": call["params"]});
         let refuse = async |cause: String| {
-            out.send(errors(&call, &own_error(FINAL, &cause))).await.ok().and(None)
+            send(errors(&call, &own_error(FINAL, &cause))).await.ok().and(None)
         };
         let Session { sender, mut receiver } =
             match wallet.open_session(&target, opening.to_string().into()).await {
@@ -229,14 +256,14 @@ impl Way {
             } else if !has_begun && ["result", "error"].iter().any(|it| message.contains_key(*it)) {
                 message.insert("id".into(), to_raw_value(&call["id"]).ok()?);
                 let Some(result) = message.get_mut("result").filter(|it| it.get() != "null") else {
-                    return out.send(serde_json::to_string(&message).ok()?).await.ok().and(None);
+                    return send(serde_json::to_string(&message).ok()?).await.ok().and(None);
                 };
                 (*result, has_begun) = (name.clone(), true);
                 ready.insert(0, message);
             }
             if has_begun {
                 for message in ready.drain(..) {
-                    out.send(serde_json::to_string(&message).ok()?).await.ok()?;
+                    send(serde_json::to_string(&message).ok()?).await.ok()?;
                 }
             } else if ready.len() > EARLY_NOTIFICATIONS {
                 return refuse("the node sends notifications and names no subscription".into())
