@@ -13,6 +13,7 @@ use futures_util::future::FusedFuture;
 use futures_util::{FutureExt, poll};
 use quietmeter_budget::Paying;
 use quietmeter_mux::{Error, Fields, Stream};
+use quietmeter_protocol::api::SEALED_REPLY_TYPE;
 use quietmeter_protocol::waybill::{self, Waybill};
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
@@ -56,10 +57,19 @@ pub async fn carry(
         };
         first = Some((piece, is_last));
     }
-    match (pass_back(head, first, stream, holder, exchange).await, consignment) {
+    let is_sealed =
+        head.status() == Some(200) && head.text("content-type") == Some(SEALED_REPLY_TYPE);
+    let passed = pass_back(head, first, stream, holder, exchange).await;
+    let ends_early = is_sealed && matches!(passed, Err(Gone::Gateway));
+    match (passed, consignment) {
         (Ok(()), Some(consignment)) => exchange.confirm(consignment),
         (Err(Gone::Gateway), Some(consignment)) => consignment.broke_off(),
         (Err(Gone::Caller), _) | (_, None) => {}
+    }
+    // Its missing last chunk shows the break. At a reset, HTTP libraries drop the bytes before it,
+    // which may be paid for, and each resume would lose the same ones.
+    if ends_early {
+        exchange.send([], true).await;
     }
     Ok(())
 }

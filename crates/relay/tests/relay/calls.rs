@@ -134,7 +134,7 @@ async fn a_caller_that_hangs_up_stops_the_gateway_and_a_cut_reply_does_not_look_
 
     for caller_stops in [true, false] {
         let reply = wallet.call("", "during the reply");
-        let mut stream = rig.arrival().await.begin_reply();
+        let mut stream = rig.arrival().await.begin_unsealed_reply();
         stream.send_data("first".into(), false).unwrap();
         let mut body = soon(reply).await.unwrap().into_body();
         assert_eq!(soon(body.data()).await.unwrap().unwrap(), "first");
@@ -288,11 +288,36 @@ async fn over_http_1_too_hanging_up_crosses_and_a_cut_reply_does_not_look_whole(
 
     let (mut outsider, mut text) = (rig.socket(1).await, Vec::new());
     outsider.write_all(typed.as_bytes()).await.unwrap();
-    let mut stream = rig.arrival().await.begin_reply();
+    let mut stream = rig.arrival().await.begin_unsealed_reply();
     stream.send_data("first".into(), false).unwrap();
     while !text.ends_with(b"first\r\n") {
         assert!(soon(outsider.read_buf(&mut text)).await.unwrap() > 0);
     }
     stream.send_reset(Reason::INTERNAL_ERROR);
     assert_eq!(soon(outsider.read_to_end(&mut text)).await.unwrap(), 0);
+}
+
+#[tokio::test]
+async fn a_sealed_reply_that_breaks_off_ends_with_no_reset_and_nothing_added() {
+    let mut rig = Rig::start(1).await;
+    let reply = rig.wallet(1).await.call("", "call");
+    let mut stream = rig.arrival().await.begin_reply();
+    stream.send_data("first".into(), false).unwrap();
+    let mut body = soon(reply).await.unwrap().into_body();
+    assert_eq!(soon(body.data()).await.unwrap().unwrap(), "first");
+    stream.send_reset(Reason::INTERNAL_ERROR);
+    assert_eq!(read(&mut body).await.unwrap(), b"");
+
+    let typed = "POST /quietmeter/v1/sealed HTTP/1.1\r\nHost: a\r\nContent-Length: 4\r\n\
+                 Connection: close\r\n\r\ncall";
+    let (mut outsider, mut text) = (rig.socket(2).await, Vec::new());
+    outsider.write_all(typed.as_bytes()).await.unwrap();
+    let mut stream = rig.arrival().await.begin_reply();
+    stream.send_data("first".into(), false).unwrap();
+    while !text.ends_with(b"first\r\n") {
+        assert!(soon(outsider.read_buf(&mut text)).await.unwrap() > 0);
+    }
+    stream.send_reset(Reason::INTERNAL_ERROR);
+    soon(outsider.read_to_end(&mut text)).await.unwrap();
+    assert!(text.ends_with(b"first\r\n0\r\n\r\n"), "{}", String::from_utf8_lossy(&text));
 }

@@ -141,6 +141,11 @@ impl Arrival {
             .unwrap()
     }
 
+    /// Nothing within such a reply shows whether it is whole.
+    pub fn begin_unsealed_reply(&mut self) -> SendStream<Bytes> {
+        self.respond.send_response(Response::new(()), false).unwrap()
+    }
+
     /// Sends the request's body back.
     pub async fn echo(mut self) {
         let body = read(self.request.body_mut()).await.unwrap();
