@@ -7,6 +7,8 @@ const REDIRECTS = [301, 302, 303, 307, 308];
 const NOT_MODIFIED = 304;
 /** Without it, a repeat is refused with 400, which tells that from a new loss. */
 const TRY_HEADER = "x-stainless-retry-count";
+/** Every paid reply has it. */
+const RECEIPT_HEADER = "quietmeter-receipt";
 /** As in the Fetch standard. */
 const MOST_REDIRECTS = 20;
 
@@ -28,11 +30,17 @@ export async function following(first: Request, send: Send, signal?: AbortSignal
 
 async function lastReply(first: Request, send: Send, isLost: Promise<boolean>): Promise<Call> {
   const receipts: Call["receipt"][] = [];
+  let hasPaid = false;
   for (let request = first, before: Call | undefined; ; ) {
     let call = await send(request);
-    // The first request has been paid for anew, so this step repeats nothing.
-    if (before && (await isRefusedAsARepeat(call.response))) call = await send(request);
+    if (before && (await isRefusedAsARepeat(call.response))) {
+      // Free steps have no guard of their own, so this refusal is the app's.
+      if (!hasPaid) return call;
+      // An earlier step has been paid for anew, so this one repeats nothing.
+      call = await send(request);
+    }
     const { response } = call;
+    hasPaid ||= response.headers.has(RECEIPT_HEADER);
     receipts.push(call.receipt);
     const target = REDIRECTS.includes(response.status) && first.redirect !== "manual" && response.headers.get("location");
     if (!target) {
@@ -41,7 +49,7 @@ async function lastReply(first: Request, send: Send, isLost: Promise<boolean>): 
       if (!response.ok && response.headers.has("x-should-retry")) {
         // Each of the wallet's refusals has that header, and reads as if nothing had been bought.
         // The app would repeat the first request, which has run. The redirect tells it where to go on.
-        if (!response.bodyUsed) await response.body?.cancel();
+        await response.body?.cancel();
         const redirect = Object.defineProperty(new Response(null, before.response), "url", { value: before.response.url });
         return { ...before, response: redirect, receipt };
       }
@@ -58,10 +66,9 @@ async function lastReply(first: Request, send: Send, isLost: Promise<boolean>): 
   }
 }
 
-/** It reads only a refusal, which the app never gets. */
 async function isRefusedAsARepeat(response: Response): Promise<boolean> {
   if (response.status !== 400 || !response.headers.has("x-should-retry")) return false;
-  const refusal = (await response.json().catch(() => null)) as { error?: { code?: unknown } } | null;
+  const refusal = (await response.clone().json().catch(() => null)) as { error?: { code?: unknown } } | null;
   return refusal?.error?.code === "answer_lost";
 }
 
