@@ -163,8 +163,13 @@ export class Chat {
     if (reply) await this.loadModels();
   }
 
+  /** It must not throw, or a call would be left half begun or half read. */
   #save(): void {
-    sessionStorage.setItem(this.#key, JSON.stringify(this.#turns));
+    try {
+      sessionStorage.setItem(this.#key, JSON.stringify(this.#turns));
+    } catch {
+      report(new Error("the browser has no room for this conversation, so a reload would lose its end"));
+    }
   }
 
   #draw(): void {
