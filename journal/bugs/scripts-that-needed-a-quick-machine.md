@@ -8,7 +8,7 @@
 | `allowance-expires-before-the-date-shown` | "the grants were too slow" | Two grants had 4.5 s, and so had the owner's return | `during` pauses the ledger, which holds the epoch |
 | `newcomer-needs-ledger-to-vote` | 7 of 40 calls refused | The ledger was killed by the clock, 10 ms after a line in its log. A kill 0.6 s late refused 6 of 40, since the next two of 16 shards were benched by then. That is [the open case](newcomer-needs-ledger-to-vote.md#the-second-before-the-move), and so is a kill before every node has the map | One shard, so no next seat. The kill waits until the newcomer copies, and a trial counts only if the newcomer is still unready and the gateway asks it |
 | `rotation-makes-true-ticket-look-forged` | "the other device did not cross" | A look-up was held during a rotation and a check of new keys, and `renew` gives up after 30 s | The other device goes first, and the hop gives the wallet heads from before |
-| `distant-regions-have-no-ledger` | No deposit within 60 s of the delay | Restarts, elections and the keepers' hearing took 33 to 58 s in ten runs, most of it round trips. The manual allows a minute and then twelve round trips | The script allows just that, which is 77 s. The bug never let a deposit through |
+| `distant-regions-have-no-ledger` | No deposit within 60 s of the delay | Restarts, elections and the keepers' hearing took 33 to 58 s in seventeen runs, most of it round trips. The manual allows a minute and then twelve round trips | The script allows just that, which is 77 s. The bug never let a deposit through |
 | `renew-never-crosses-many-deposits` | `gather` was killed after 50 s | It takes 69 s of CPU for 300 deposits, and `renew` 84 s | Such commands have a limit that only a hang reaches |
 | `pool-alters-callers-number` | Killed after 600 s | 2,400 large calls in turn, half of them a control that matters only after a failure | The control has 100 calls unless a number was altered. The runner allows 1,200 s, and starts the slowest scripts first |
 | `relay-filled-by-waiters` | The control had 20 of 185 honest requests refused | See below | The control runs only to explain a failure |
