@@ -1,7 +1,7 @@
 //! A payout that is closed unpaid comes back to a late wallet, and never gets two refund tickets (W9).
 
 use quietmeter_deploy::NodeRole;
-use quietmeter_protocol::api::{ErrorBody, PAYOUT_PATH, REFUNDS_PATH};
+use quietmeter_protocol::api::{ErrorBody, PAGES_PATH, PAYOUT_PATH, REFUNDS_PATH};
 use quietmeter_protocol::{Epoch, Money, RefundTicket};
 
 use super::payout_accidents::{
@@ -205,3 +205,29 @@ async fn a_counterfoil_gets_the_ticket_that_was_given_before_with_or_without_the
 common::under_each_scheme!(
     a_counterfoil_gets_the_ticket_that_was_given_before_with_or_without_the_ledger
 );
+
+/// No page says that the payout was made, so the other device tries to cancel it, and meets its refund ticket.
+#[tokio::test]
+async fn a_device_gathers_a_voided_payout_that_it_never_heard_of() -> Result<()> {
+    let testbed = with_a_lifetime_of(365, Scheme::Notes).await?;
+    let stand_in = StandIn::to(&testbed.gateways()[0]).await?;
+    wallet_via(&testbed, "w", &[&stand_in.url]).await?;
+    let cli = Cli(testbed.scratch("w"));
+    let other = backup_of(&testbed, &cli, "other")?;
+    let mut is_made = false;
+    stand_in.rule(move |request| {
+        is_made |= request.uri() == PAYOUT_PATH && spend_in(request).is_some();
+        if is_made && request.uri() == PAGES_PATH { Act::LoseRequest } else { Act::Pass }
+    });
+    let voucher = pay_out(&cli, "0.50", "r-1").await?;
+    stand_in.rule(|_| Act::Pass);
+    until_epoch(&testbed, testbed.head().await?.epoch + 2).await?;
+    operator(&testbed, &["payouts", "void", &voucher]).await?;
+    let gather = async || match other.run(&["gather"]).await {
+        Err(cause) if cause.to_string().contains("refund ticket") => Err(cause),
+        outcome => Ok(outcome.ok()),
+    };
+    eventually("a gathering", gather).await?;
+    assert!(figures(&other, &[]).await?[0] > 99 * CENT, "the payout is lost");
+    Ok(())
+}

@@ -153,6 +153,18 @@ impl Purses {
         self.lanes.find(ticket).expect("each listed payout has a lane")
     }
 
+    /// The lane of a spend or a look-up, if its ticket may be a payout's.
+    fn payout_in(&self, task: &Task) -> Option<Key> {
+        let (Task::Spend(key, _) | Task::Look(key)) = *task else { return None };
+        Some(key).filter(|_| matches!(self.lanes[key].place, Place::Payout | Place::Loose))
+    }
+
+    /// Whether a job spends a ticket that another copy may have made a payout of.
+    pub fn may_meet_a_payout(&self, id: JobId) -> bool {
+        let task = self.jobs.get(id).map(|job| &job.task);
+        task.is_some_and(|it| matches!(it, Task::Spend(..)) && self.payout_in(it).is_some())
+    }
+
     /// Ends a spend or a look-up whose ticket a gateway says was paid out.
     pub fn paid_out(
         &mut self,
@@ -162,15 +174,8 @@ impl Purses {
     ) {
         self.now = now;
         let Some(job) = self.take(id) else { return };
-        let key = match job.task {
-            Task::Spend(key, _) | Task::Look(key)
-                if matches!(self.lanes[key].place, Place::Payout | Place::Loose) =>
-            {
-                key
-            }
-            // Only a payout's lane is ever proved as one.
-            _ => return self.refuse(job),
-        };
+        // Only a payout's lane is ever proved as one.
+        let Some(key) = self.payout_in(&job.task) else { return self.refuse(job) };
         let (ticket, scene) = (self.lanes[key].ticket(), self.scene.clone());
         self.lanes.edit(key, |lane| {
             (lane.attempts, lane.is_unchecked, lane.live.is_running) = (Vec::new(), false, false);

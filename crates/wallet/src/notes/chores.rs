@@ -55,7 +55,12 @@ pub(super) fn run(
             done = work => done,
             _ = stopped => return,
         };
-        if let Err(cause) = done {
+        if matches!(done, Err(Error::BadTicket(_)))
+            && device.peek(|inner| inner.purses.may_meet_a_payout(job.id))
+        {
+            // Only a look-up says in which epoch a payout was proved that has come back (W12).
+            job.end(Ending::Running);
+        } else if let Err(cause) = done {
             job.failed(&cause);
             // The next try must be drafted under the heads and prices that this failure has brought.
             if cause.code().is_some() {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use quietmeter_protocol::{Money, Payee, PayoutReply, Voucher};
 use quietmeter_wallet_core::error::{Error, Result};
 use quietmeter_wallet_core::lanes::{Order, Refusal};
-use quietmeter_wallet_core::purses::{Draft, Ending, PaidOut, Withdrawn};
+use quietmeter_wallet_core::purses::{Draft, PaidOut, Withdrawn};
 
 use super::device::{Device, Told};
 use super::job::Job;
@@ -57,8 +57,6 @@ pub(super) async fn pay_out(job: &Arc<Job>, draft: Draft, payee: &Payee) -> Resu
             let (epoch, counterfoil) = (counterfoil.payout().epoch, Some(counterfoil));
             job.paid_out(PaidOut { epoch, counterfoil, voucher: Some(voucher) });
         }
-        // Only a look-up says in which epoch a payout was proved that has come back.
-        Outcome::Failed(Error::BadTicket(_), _) => job.end(Ending::Running),
         Outcome::Failed(cause, _) => return Err(cause),
         Outcome::Settled(..) | Outcome::Overtaken => {}
     }
