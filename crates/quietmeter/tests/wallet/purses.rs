@@ -100,3 +100,14 @@ async fn after_a_change_of_key_a_redeemed_reference_keeps_its_voucher_and_a_laps
     assert_eq!(add_up(&testbed, &wallet).await?, 6 * DOLLAR);
     Ok(())
 }
+
+#[tokio::test]
+async fn gather_collects_a_signed_spend_that_was_sent_and_names_one_that_was_not() -> Result<()> {
+    let testbed = start(Scheme::Notes).await?;
+    let wallet = testbed.wallet("w", "1").await?;
+    let spend = wallet.sign(&Request::post(CHAT, chat("signed"))?).await?;
+    assert_fails_with(wallet.gather().await, "has not been sent");
+    testbed.settle(&testbed.gateways()[0], &spend, &chat("signed")).await?;
+    wallet.gather().await?;
+    assert_books_balance(&testbed, &wallet).await
+}

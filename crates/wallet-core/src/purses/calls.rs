@@ -339,9 +339,4 @@ impl Purses {
     pub fn is_promised(&self, ticket: TicketId) -> bool {
         self.lanes.find(ticket).is_some_and(|key| self.lanes[key].is_promised())
     }
-
-    /// The next ticket of each lane.
-    pub fn tickets(&self) -> impl Iterator<Item = TicketId> {
-        self.lanes.iter().map(|(_, lane)| lane.ticket())
-    }
 }

@@ -33,7 +33,8 @@ pub enum Goal {
     Cancel,
     /// Gives all the money a whole lifetime.
     Renew,
-    /// Closes every purse, so that the balance is exact.
+    /// Closes every purse, so that the balance is exact. It ends early if it
+    /// [awaits only an unsent spend](Purses::awaits_only_an_unsent_spend).
     Gather,
     Allowances(AllowanceOrder),
 }
@@ -113,8 +114,9 @@ impl Purses {
             let end = match &mut wish.aim {
                 Aim::Goal(aim, purses) => {
                     let progress = self.pursue(*aim, purses, began);
-                    let waits =
-                        progress == Progress::Blocked && matches!(aim, Goal::Renew | Goal::Gather);
+                    let waits = progress == Progress::Blocked
+                        && (*aim == Goal::Renew
+                            || *aim == Goal::Gather && !self.awaits_only_an_unsent_spend());
                     (progress != Progress::Working && !waits)
                         .then_some(Effect::Done { goal, is_whole: true })
                 }
@@ -183,7 +185,7 @@ impl Purses {
                 ]),
             },
             Goal::Renew => self.renew_all(tick, epoch),
-            Goal::Gather => self.gather(purses, tick),
+            Goal::Gather => self.look_once(tick, Lane::is_promised).max(self.gather(purses, tick)),
             Goal::Allowances(order) => self.pursue_allowances(order, purses, tick),
         }
     }
@@ -313,6 +315,15 @@ impl Purses {
         let is_open = self.lanes.iter().any(|it| is_open(it.1)) || !self.searches.is_empty();
         let surveys = others.into_iter().map(|purse| self.survey(purse, since));
         Progress::of(surveys.chain([own, Progress::working_if(is_open), payouts]))
+    }
+
+    /// Whether a closing is held up by a signed spend that a look-up has not found, and by no call. Its sender tells
+    /// nobody when it leaves, so waiting would not help.
+    pub fn awaits_only_an_unsent_spend(&self) -> bool {
+        let closing =
+            || self.lanes.iter().map(|it| it.1).filter(|it| matches!(it.place, Place::Closing(_)));
+        closing().any(|it| it.is_promised() && !it.is_unchecked)
+            && !closing().any(|it| it.live.is_running || it.live.paying.is_some())
     }
 
     pub(super) fn has_a_wish_from(&self, tick: Tick) -> bool {

@@ -72,14 +72,15 @@ impl Device {
             report_on_purses(self);
         }
         match told {
-            Some(Told::Done { is_whole: true }) => {}
-            Some(_) => return Err(self.trouble()),
-            None if goal == Goal::Gather
-                && self.peek(|it| it.purses.tickets().any(|next| it.purses.is_promised(next))) =>
+            Some(Told::Done { is_whole: true })
+                if goal == Goal::Gather
+                    && self.peek(|it| it.purses.awaits_only_an_unsent_spend()) =>
             {
                 let cause = "a spend from `sign` has not been sent, and holds this up. Send it, or run `quietmeter wallet cancel`";
                 return Err(Error::Input(cause.into()));
             }
+            Some(Told::Done { is_whole: true }) => {}
+            Some(_) => return Err(self.trouble()),
             None if goal != Goal::Renew => return Err(Error::InProgress),
             None => return Err(Error::NotRenewed(self.peek(|it| it.purses.totals().balance))),
         }

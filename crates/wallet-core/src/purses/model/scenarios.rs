@@ -255,6 +255,24 @@ fn a_closing_looks_up_few_of_a_busy_devices_calls() {
 }
 
 #[test]
+fn a_gather_waits_for_no_signed_spend_and_collects_one_that_was_sent() {
+    let mut world = funded(DOLLAR, false);
+    world.call(0, Demand { is_signed: true, ..demand(CENT, CENT, 1) }, FEE);
+    world.poll(0);
+    world.finish();
+    for is_sent in [false, true] {
+        if is_sent {
+            let spend = world.held_back.pop().unwrap();
+            world.deliver(spend);
+        }
+        let began = world.now;
+        assert!(world.reach(0, Goal::Gather) && world.now < began + 1000);
+        assert_eq!(world.devices[0].purses.awaits_only_an_unsent_spend(), !is_sent);
+    }
+    assert_eq!(world.devices[0].purses.totals().balance, world.left());
+}
+
+#[test]
 fn eight_devices_pay_at_once_and_close_none_of_each_others_purses() {
     let mut world = funded(20 * DOLLAR, true);
     (1..8).for_each(|at| world.start(at, Records::new(), None, (true, true)));
