@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use rayon::prelude::*;
 
 use super::device::Records;
-use super::scenarios::{CENT, DOLLAR, FEE};
+use super::scenarios::{CENT, DOLLAR, FEE, funded};
 use super::seeds;
 use super::storm::demand;
 use super::world::World;
@@ -119,4 +119,46 @@ fn no_money_is_lost_whatever_a_reopened_store_has_forgotten() {
     };
     let faults: Vec<_> = seeds(600).into_par_iter().filter_map(life).collect();
     assert!(faults.is_empty(), "{} seeds: {:#?}", faults.len(), &faults[..faults.len().min(40)]);
+}
+
+/// A known issue: a device whose secret is younger than a lifetime reads no signpost.
+#[test]
+#[should_panic(expected = "the copy is misled")]
+fn a_renewal_leads_a_young_copy_past_a_forgotten_first_page() {
+    let mut world = funded(20 * DOLLAR, false);
+    world.pay(0, CENT);
+    world.store.pages.remove(&PageId::FIRST);
+    world.store.has_gaps = true;
+    assert!(world.reach(0, Goal::Renew));
+    world.start(1, Records::new(), None, (false, false));
+    world.fund(1);
+    assert!(world.reach(1, Goal::Count));
+    assert_eq!(world.devices[1].purses.totals().balance, world.left(), "the copy is misled");
+}
+
+/// A known issue: the other device's pages take the forgotten ones' places, and list no payout.
+#[test]
+#[should_panic(expected = "a redeemed payout is not shown")]
+fn a_payout_stays_withdrawn_although_its_draw_and_pages_are_forgotten() {
+    let mut world = funded(20 * DOLLAR, false);
+    assert!(world.reach(0, Goal::Renew));
+    let (spends, pages) = (world.store.settled.len(), world.store.pages.clone());
+    let order = world.withdraw(0, Some(DOLLAR), "a", None);
+    world.poll(0);
+    assert!(world.run_until(|it| it.devices[0].goals[&order].is_some()));
+    let payout = *world.store.payouts.keys().next().unwrap();
+    world.store.bill(payout, false);
+
+    Vec::from(&world.store.settled[spends..]).into_iter().for_each(|it| world.store.forget(it));
+    (world.store.pages, world.store.has_gaps) = (pages, true);
+    world.start(1, Records::new(), None, (true, false));
+    for _ in 0..3 {
+        world.deposit(DOLLAR, 0);
+        world.fund(1);
+        assert!(world.reach(1, Goal::Renew));
+    }
+    assert!(world.reach(0, Goal::Renew) && world.reach(0, Goal::Count));
+    let totals = world.devices[0].purses.totals();
+    assert!(totals.balance >= world.left());
+    assert_eq!(totals.withdrawn, DOLLAR, "a redeemed payout is not shown");
 }
