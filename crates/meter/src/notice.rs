@@ -38,11 +38,10 @@ pub(crate) fn is_bad_state(key: &[u8], value: &[u8]) -> bool {
 /// Whether it begins a web page, which is how a proxy or a login portal says no. Models begin their
 /// answers with tags of their own, such as `<think>`.
 pub(crate) fn is_page(bytes: &[u8]) -> bool {
-    const TAGS: &str = "body center div error fault h1 h2 h3 head html meta p pre script soap \
-        soapenv style title";
+    const MODELS_TAGS: &str = "answer reasoning think thinking thought tool_call";
     let tag = without_mark(bytes).trim_ascii_start().get(1..).unwrap_or_default();
-    let name = tag.split(|it| !it.is_ascii_alphanumeric()).next().unwrap_or_default();
-    is_markup(bytes) && (name.is_empty() || is_among(TAGS, name))
+    let name = tag.split(|it| *it == b'>').next().unwrap_or_default();
+    is_markup(bytes) && !is_among(MODELS_TAGS, name)
 }
 
 /// Whether it begins with any tag.

@@ -125,8 +125,9 @@ impl StreamMeter {
     pub fn finish(&mut self) -> Vec<u8> {
         let (rest, terms, tally) = (self.splitter.finish(), terms(&self.tariff), &mut self.tally);
         let (json, mut relay) = (without_mark(&rest).trim_ascii(), Vec::new());
-        let is_json = tally.all_events == 0 && is_one_object(json);
-        let is_lines = tally.all_events == 0 && !is_json && json.starts_with(b"{\"");
+        let is_all = tally.all_events == 0 && tally.in_doubt.is_empty();
+        let is_json = is_all && is_one_object(json);
+        let is_lines = is_all && !is_json && json.starts_with(b"{\"");
         let event = match is_lines {
             true => Event::of_json(json.rsplit(|byte| *byte == b'\n').next().unwrap_or(json)),
             false if is_json => Event::of_json(json),
@@ -306,11 +307,16 @@ impl Tally {
         let meaning = (dialect.event)(event);
         self.hides_work |= meaning.hides_work;
         self.is_fresh |= meaning.output.is_some() || meaning.has_counts;
-        if event.is_stray && self.all_events == 0 && is_page(event.bytes) {
-            // A model can be asked for one.
-            self.in_doubt.extend_from_slice(event.bytes);
+        if event.is_stray
+            && self.all_events == 0
+            && (is_page(event.bytes) || !self.in_doubt.is_empty())
+        {
+            // A model can be asked for a page. Its start waits, in case it only pads a stream, and its rest is dropped.
+            if self.in_doubt.is_empty() {
+                self.in_doubt.extend_from_slice(event.bytes);
+            }
             self.ending = Some(Ending::Error);
-            return ControlFlow::Break(Flow::Withheld);
+            return ControlFlow::Continue(());
         }
         let is_keep_alive = event.name == b"ping" || (event.data.is_empty() && !event.is_stray);
         let says_something = !is_keep_alive && !event.data.starts_with(b"[DONE]");

@@ -416,7 +416,9 @@ impl UnitMeter {
         let says_no = if self.start.len() > NOTICE_BYTES { is_page } else { is_markup };
         match self.falls_short(charge) {
             true if outcome.may_have_failed(is_stream)
-                || (self.label != Label::Media && says_no(&self.start)) =>
+                || (self.label != Label::Media
+                    && says_no(&self.start)
+                    && !outcome.has_succeeded()) =>
             {
                 Charge { basis: charge.basis, ..self.tariff.failed() }
             }

@@ -270,7 +270,7 @@ fn fate_of(path: &str, text: &str) -> [(bool, bool); 2] {
 #[test]
 fn an_answer_that_begins_with_a_tag_is_sold_as_any_other_text() {
     let long = "Paris it is. ".repeat(99);
-    for start in ["", "<think>", "<thinking>\n", "\n<answer>", "<tool_call>", "<header>"] {
+    for start in ["", "<think>", "<thinking>\n", "\n<answer>", "<tool_call>"] {
         assert_eq!(fate_of(CHAT, &format!("{start}{long}")), [(true, true); 2], "{start}");
         assert_eq!(fate_of(CHAT, &format!("{start}So\n\n{long}")), [(true, true); 2], "{start}");
         assert_eq!(fate_of(CHAT, &format!("{start}Paris")), [(false, false); 2], "{start}");
@@ -281,14 +281,33 @@ fn an_answer_that_begins_with_a_tag_is_sold_as_any_other_text() {
 #[test]
 fn a_web_page_in_place_of_a_models_answer_costs_the_base_fee_and_is_withheld() {
     for path in [CHAT, MESSAGES, RESPONSES, EMBEDDINGS] {
-        for start in ["<html>", "<!DOCTYPE html>", "<?xml ?>", "\n<H1>", "<div id=a>"] {
+        for start in ["<html>", "<!DOCTYPE html>", "<?xml ?>", "\n<H1>", "<br />", "<s:Envelope>"] {
             for rest in ["Sign in".into(), "Sign in".repeat(999), "Sign in\n\n".repeat(999)] {
                 let page = format!("{start}{rest}");
+                assert_eq!(units("{}", "text/html", &page), 0, "{page}");
                 assert_eq!(fate_of(path, &page), [(false, false); 2], "{path} {page}");
             }
         }
     }
     assert_eq!(fate_of(CHAT, &(data("<html>Paris</html>") + DONE)), [(false, false); 2]);
+}
+
+#[test]
+fn a_stream_that_a_tag_only_pads_is_sold() {
+    let tariff = tariff(CHAT, &with(r#""stream":true,"input":"a long prompt""#));
+    let usage = data(json!({"usage": {"prompt_tokens": 5, "completion_tokens": 1}}));
+    let stream = chunk(json!({"content": "a"}), json!({})) + &usage + DONE;
+    let ((relayed, charge), pad) = (played(tariff, &stream), "<!-- pad -->\n\n");
+    assert_eq!(played(tariff, &format!("{pad}{stream}")), (format!("{pad}{relayed}"), charge));
+}
+
+/// A known issue: only its bytes tell a log from a file, which needs no success.
+#[test]
+#[should_panic(expected = "a failed job is charged")]
+fn a_log_with_a_byte_that_is_no_text_is_judged_by_its_declared_success() {
+    let setting = "unreported_stream = 'reserve'\nsuccess = 'data: all done'";
+    let log = "\x1b[m\x0fframe\n".repeat(400);
+    assert_eq!(units_under(setting, "{}", "text/plain", &log), 0, "a failed job is charged");
 }
 
 #[test]
@@ -307,7 +326,7 @@ fn a_declared_success_needs_no_line_end_and_no_earlier_event() {
         let setting = format!("unreported_stream = 'reserve'\nsuccess = '{success}'");
         for (label, end) in [EVENTS, "text/plain"].into_iter().flat_map(|it| [(it, "\n"), (it, "")])
         {
-            let log = format!("frame 1\n{success}{end}");
+            let log = format!("<info> frame 1\n{success}{end}");
             assert_eq!(units_under(&setting, "{}", label, &log), 100, "{label} {log:?}");
         }
     }
