@@ -21,4 +21,4 @@ Reading for the model also showed that a lost deposit which was never spent from
 - While an allowance from before the repair and one from after it are both open, what comes back first counts as new, up to the later one's amount.
 - A call that was open at the repair is held back with its reserve, so its charge can come out of new money.
 - Old money is what this device knew of at its repair.
-- A copy from the words cannot name a lost deposit. It fills that gate last, but counts what stays there in its balance.
+- A copy from the words cannot name a lost deposit. It fills that gate last, but if money is left for it, the copy keeps trying to pass it and its calls fail. The attempt is also what starts the search for another device's deposit, so it cannot just be left out. Marking the deposit as lost once that search has failed is the next thing to try.

@@ -6,6 +6,6 @@
 
 **Fix.** Gates whose leaves the wallet has found in the tree are filled first, and a crossing does not wait for unfunded lanes. See [the rule](../old-and-new-money.md).
 
-**Tests.** `a_later_deposit_stays_free_through_rotations` and `a_copy_from_the_words_takes_a_later_deposit_through_a_rotation`.
+**Tests.** `a_later_deposit_stays_free_through_rotations`. A copy from the words can still be stuck, so `a_copy_from_the_words_takes_a_later_deposit_through_a_rotation` is expected to fail.
 
 **Cost.** Such a wallet may use more gates, at a few base fees each.
