@@ -11,6 +11,8 @@ The model gave restored devices no bound, so they read the signposts and it saw 
 
 **Wrong guesses.** That `renew` had filed nothing, and that the refilled store nodes disagreed about the page. Restarting the recorder's kept cluster, and listing each wallet's reads, showed neither.
 
-**Fix.** Still open. A search that knows no page should also read the signposts since that bound (`search` in `purses/search.rs`), in the same round trip.
+**Fix.** A search that knows no page also reads the signposts since that bound (`search` in `purses/search.rs`), in the same round trip.
 
 **Test.** `a_renewal_leads_a_young_copy_past_a_forgotten_first_page`.
+
+**Cost.** One more read for a new wallet that has no page yet, and up to nine for the words.

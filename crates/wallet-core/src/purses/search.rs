@@ -113,15 +113,16 @@ impl Purses {
                 let periods = scene.periods_since(purse.opened());
                 (periods.map(|period| PageId::Purse { purse, period, count: 0 }).collect(), None)
             }
-            _ if is_whole => {
-                let signposts = scene.periods_since(0).map(|period| PageId::Signpost { period });
-                (signposts.chain([PageId::FIRST]).collect(), None)
-            }
-            (_, Some((lineage, number)), Some(epoch)) => (
+            (_, Some((lineage, number)), Some(epoch)) if !is_whole => (
                 Vec::new(),
                 Some(Found { id: PageId::Common { lineage, number }, epoch, text: None }),
             ),
-            _ => (vec![PageId::FIRST], None),
+            // However young page 0 is, a reopened store may have only a signpost in its place (F22).
+            (_, _, floor) => {
+                let periods = scene.periods_since(floor.filter(|_| !is_whole).unwrap_or(0));
+                let signposts = periods.map(|period| PageId::Signpost { period });
+                (signposts.chain([PageId::FIRST]).collect(), None)
+            }
         };
         let (epoch, began, pause) = (scene.epoch, self.tick(), Backoff::default());
         self.searches.insert(

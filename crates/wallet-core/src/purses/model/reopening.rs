@@ -121,9 +121,8 @@ fn no_money_is_lost_whatever_a_reopened_store_has_forgotten() {
     assert!(faults.is_empty(), "{} seeds: {:#?}", faults.len(), &faults[..faults.len().min(40)]);
 }
 
-/// A known issue: a device whose secret is younger than a lifetime reads no signpost.
+/// A real wallet always has a bound on its age, which for the words is the deployment's.
 #[test]
-#[should_panic(expected = "the copy is misled")]
 fn a_renewal_leads_a_young_copy_past_a_forgotten_first_page() {
     let mut world = funded(20 * DOLLAR, false);
     world.pay(0, CENT);
