@@ -450,3 +450,10 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [Tests that assumed an order, or a quick proof](tests-that-assumed-an-order.md)
 - [Upkeep with notes gave up on a proof that came too late](upkeep-gave-up-on-a-late-proof.md)
 - [A voided payout locked a deposit made after a restore](voided-payout-locks-deposit-made-after-restore.md)
+- [A lost job behind a free redirect was paid for twice](free-redirect-pays-twice.md)
+- [A large paste left the web wallet's button at Stop](large-paste-jams-page.md)
+- [The package never got the last bytes of a reply that broke off](package-hangs-on-broken-reply.md)
+- [After `reopen`, a redeemed payout is not shown as withdrawn](reopen-forgets-a-payouts-draw.md)
+- [A call on a socket was paid for twice after a kill](socket-call-is-paid-twice.md)
+- [`gather` called a voided payout's refund ticket altered](voided-payouts-ticket-called-altered.md)
+- [After `reopen`, the words found no page](words-miss-a-forgotten-first-page.md)
