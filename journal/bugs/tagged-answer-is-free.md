@@ -12,6 +12,10 @@ A tester, which is a model, found it, and two gaps in declared success. The test
 **A wrong first fix** listed HTML's tags, since anyone can prompt for a new one. A tester, a model, was then charged for PHP's error page, which begins with `<br />`.
 Once pages are withheld, an unlisted tag gives nothing away, so the short list is the models'. That fix also ended a stream at its first tag, which lost one that a comment only padded.
 
+**A wrong second fix** kept a page's start, dropped its rest, and marked the stream as failed for good. Another tester then got text with a hole in it for the base fee,
+and a padded stream that was cut looked whole. Now all of a page waits, up to the size of one event, and nothing is marked until the stream ends.
+`text_that_begins_as_a_page_is_sold_whole_or_withheld` and `a_stream_that_a_tag_only_pads_is_sold` failed before that.
+
 **Cost.** An app gets a 502 where it got a portal's page with a 200. So does a model's plain text with no usage that begins with an unlisted tag.
 In place of JSON-RPC, images or speech, any tag is still a failure.
 

@@ -311,12 +311,13 @@ impl Tally {
             && self.all_events == 0
             && (is_page(event.bytes) || !self.in_doubt.is_empty())
         {
-            // A model can be asked for a page. Its start waits, in case it only pads a stream, and its rest is dropped.
-            if self.in_doubt.is_empty() {
-                self.in_doubt.extend_from_slice(event.bytes);
+            // A model can be asked for a page. It waits, in case it only pads a stream.
+            self.in_doubt.extend_from_slice(event.bytes);
+            if self.in_doubt.len() <= limits::EVENT_BYTES {
+                return ControlFlow::Continue(());
             }
             self.ending = Some(Ending::Error);
-            return ControlFlow::Continue(());
+            return ControlFlow::Break(Flow::Withheld);
         }
         let is_keep_alive = event.name == b"ping" || (event.data.is_empty() && !event.is_stray);
         let says_something = !is_keep_alive && !event.data.starts_with(b"[DONE]");

@@ -38,9 +38,9 @@ pub(crate) struct Walker {
     place: Place,
     /// How many documents have begun.
     documents: u64,
-    /// Whether a blank line ends an event's open document, and whether the latest is an event's.
+    /// Whether a blank line ends an event's open document, and whether any `data:` has come.
     ends_with_events: bool,
-    is_in_event: bool,
+    has_events: bool,
     /// A line has ended, and nothing has come since.
     is_after_line: bool,
     /// The last byte was a CR, which ends a line by itself or with an LF.
@@ -73,8 +73,9 @@ impl Walker {
     }
 
     fn abandon_document(&mut self) {
-        let Self { documents, ends_with_events, has_other_text, is_after_cr, .. } = *self;
-        *self = Self { documents, has_other_text, is_after_cr, ..Self::new(ends_with_events) };
+        let Self { documents, has_events, has_other_text, is_after_cr, .. } = *self;
+        let new = Self::new(self.ends_with_events);
+        *self = Self { documents, has_events, has_other_text, is_after_cr, ..new };
     }
 
     /// Calls `found` with each value's pointer, and the number of its document, from 1.
@@ -139,7 +140,6 @@ impl Walker {
         self.is_after_line = byte == b'\n';
         match byte {
             b'{' | b'[' if matches!(&*self.token, b"" | b"data:") => {
-                self.is_in_event = !self.token.is_empty();
                 self.token.clear();
                 self.documents += 1;
                 self.inside(byte, found);
@@ -148,6 +148,7 @@ impl Walker {
             b' ' | b'\t' | 0xef | 0xbb | 0xbf => {}
             _ => {
                 self.token.push(byte);
+                self.has_events |= self.token == b"data:";
                 let is_field = FIELDS.iter().any(|field| self.token.starts_with(field));
                 if !FIELDS.iter().any(|field| field.starts_with(&self.token)) {
                     self.place = Place::Skipping;
@@ -159,7 +160,7 @@ impl Walker {
 
     fn inside(&mut self, byte: u8, found: &mut impl FnMut(u64, &[u8], Value)) {
         let was_after_line = std::mem::replace(&mut self.is_after_line, byte == b'\n');
-        if self.ends_with_events && self.is_in_event && was_after_line && byte == b'\n' {
+        if self.ends_with_events && self.has_events && was_after_line && byte == b'\n' {
             self.abandon_document();
             return found(self.documents, LINE, Value::Scalar(b""));
         }

@@ -296,9 +296,30 @@ fn a_web_page_in_place_of_a_models_answer_costs_the_base_fee_and_is_withheld() {
 fn a_stream_that_a_tag_only_pads_is_sold() {
     let tariff = tariff(CHAT, &with(r#""stream":true,"input":"a long prompt""#));
     let usage = data(json!({"usage": {"prompt_tokens": 5, "completion_tokens": 1}}));
-    let stream = chunk(json!({"content": "a"}), json!({})) + &usage + DONE;
-    let ((relayed, charge), pad) = (played(tariff, &stream), "<!-- pad -->\n\n");
-    assert_eq!(played(tariff, &format!("{pad}{stream}")), (format!("{pad}{relayed}"), charge));
+    let word = chunk(json!({"content": "a"}), json!({}));
+    for pad in ["<!-- pad -->\n\n", "<!-- a -->\n\n<!-- b -->\n\n"] {
+        for stream in [[&*word, &usage, DONE], [&word, DONE, &usage], [&usage, DONE, ""]] {
+            let (stream, (relayed, charge)) = (stream.concat(), played(tariff, &stream.concat()));
+            let padded = played(tariff, &format!("{pad}{stream}"));
+            assert_eq!(padded, (format!("{pad}{relayed}"), charge));
+        }
+        let mut meter = StreamMeter::new(tariff).unwrap();
+        meter.feed(format!("{pad}{word}").as_bytes(), &mut Vec::new());
+        meter.finish();
+        assert!(meter.was_cut());
+    }
+}
+
+#[test]
+fn text_that_begins_as_a_page_is_sold_whole_or_withheld() {
+    let tariff = tariff(CHAT, &with(r#""stream":true,"input":"a long prompt""#));
+    let long = "Paris it is. ".repeat(200);
+    for event in ["data: x", r#"data: {"response":"x"}"#, ": ping"] {
+        let text = format!("<p>{long}\n\nMIDDLE\n\n{event}\n\n{long}\n\n{long}");
+        let (relayed, charge) = played(tariff, &text);
+        let outcome = [relayed.contains("Paris"), relayed.contains("MIDDLE")];
+        assert_eq!(outcome, [charge != tariff.failed(); 2], "{event}");
+    }
 }
 
 /// A known issue: only its bytes tell a log from a file, which needs no success.
@@ -404,7 +425,8 @@ fn neither_an_open_bracket_nor_a_past_error_hides_a_declared_success() {
     assert_eq!(units_if("data: [DONE]", &format!("{result}{error}{DONE}")), 0);
 }
 
-const OPEN_BRACKETS: [&str; 5] = ["[\x1b[32mINFO\x1b[0m] loading", "[====>", "[", "{", "{\"a\":["];
+const OPEN_BRACKETS: [&str; 6] =
+    ["[\x1b[32mINFO\x1b[0m] loading", "[====>", "\r[\x1b[32m=>", "[", "{", "{\"a\":["];
 
 #[test]
 fn an_open_bracket_in_one_event_hides_no_later_report_or_error() {
@@ -426,7 +448,16 @@ fn an_open_bracket_in_one_event_hides_no_later_report_or_error() {
 fn nor_does_one_in_a_line_of_plain_text() {
     let units_after = |log| units("{}", "text/plain", &format!("{log}\nstep 1\n{{\"used\":5}}\n"));
     assert_eq!(units_after("[INFO] loading"), 5);
-    assert_eq!(OPEN_BRACKETS.map(units_after), [5; 5], "the report is missed");
+    assert_eq!(OPEN_BRACKETS.map(units_after), [5; 6], "the report is missed");
+}
+
+/// A known issue: the line is taken for a list of JSON, whose items are not searched for words.
+#[test]
+#[should_panic(expected = "a failed job is charged")]
+fn an_error_in_brackets_is_heeded_as_any_other() {
+    let units_after = |last| units("{}", EVENTS, &(data("step 1") + &data(last)));
+    assert_eq!(units_after("ERROR out of memory"), 0);
+    assert_eq!(units_after("[ERROR] out of memory"), 0, "a failed job is charged");
 }
 
 #[test]
