@@ -11,3 +11,6 @@
 **Test.** The script, which failed before.
 
 **Cost.** None.
+
+**Left.** A second tester gave the redirect a new signed URL each time, and the repeat was paid for: `free-redirect-to-signed-url-pays-twice`.
+The guard would have to go by the first request, which is free and so is never entered in the wallet's roll. That was not attempted.
