@@ -134,7 +134,10 @@ async fn a_caller_that_hangs_up_stops_the_gateway_and_a_cut_reply_does_not_look_
 
     for caller_stops in [true, false] {
         let reply = wallet.call("", "during the reply");
-        let mut stream = rig.arrival().await.begin_unsealed_reply();
+        let mut call = rig.arrival().await;
+        let mut stream =
+            if caller_stops { call.begin_reply() } else { call.begin_unsealed_reply() };
+        drop(call);
         stream.send_data("first".into(), false).unwrap();
         let mut body = soon(reply).await.unwrap().into_body();
         assert_eq!(soon(body.data()).await.unwrap().unwrap(), "first");
