@@ -28,7 +28,7 @@ pub async fn rotate_now(testbed: &Testbed) -> Result<()> {
 }
 
 /// The wallet's state as it was last saved whole.
-fn state(dir: &Path) -> Result<Value> {
+pub fn state(dir: &Path) -> Result<Value> {
     let text = std::fs::read_to_string(dir.join("state"))?;
     Ok(serde_json::from_str(text.lines().find(|it| it.starts_with('{')).context("it is empty")?)?)
 }

@@ -50,6 +50,7 @@ mod sectors;
 mod slow_lines;
 mod socks;
 mod stand_in;
+mod stored;
 mod surroundings;
 mod suspended;
 mod token_caps;

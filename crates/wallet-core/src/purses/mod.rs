@@ -43,6 +43,8 @@ mod pace;
 mod packing;
 mod pages;
 mod payouts;
+#[cfg(test)]
+mod released;
 mod renewal;
 mod scene;
 mod search;
