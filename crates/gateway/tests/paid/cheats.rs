@@ -7,17 +7,17 @@ use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use futures_util::future::join_all;
 use quietmeter_meter::{PriceTable, SAMPLE_PRICES};
 use quietmeter_protocol::api::BUILT_IN_PATH;
-use quietmeter_protocol::{Claim, Money, Proof, Spend};
+use quietmeter_protocol::{Claim, Money, Scheme, Spend};
 use quietmeter_testkit::eventually;
 
 use crate::client::{CHAT, Call};
 use crate::rig::*;
 
 const INVALID: &str = "400 invalid_spend";
+const NULLIFIER_AT: usize = 17;
 
-#[tokio::test]
-async fn a_proof_pays_for_its_own_request_and_values_only() {
-    let (rig, gateway) = Rig::start().await;
+async fn a_proof_pays_for_its_own_request_and_values_only(scheme: Scheme) {
+    let (rig, gateway) = Rig::start_in(scheme).await;
     let call = rig.pay(Call::model("/v1/messages", "hello", false).with("anthropic-version", "1"));
     let altered_requests = [
         Call { body: call.body.replace("hello", "hellO"), ..call.clone() },
@@ -32,29 +32,34 @@ async fn a_proof_pays_for_its_own_request_and_values_only() {
     ];
     let claim = call.spend().claim;
     let altered_claims = [
-        Claim { nullifier: rig.claim().nullifier, ..claim },
         Claim { salt: claim.salt ^ 1, ..claim },
-        Claim { state: random_element(), ..claim },
-        Claim { reserve: Money::MAX, ..claim },
+        Claim { state: rig.claim().state, ..claim },
+        Claim { reserve: (2 * RESERVE).try_into().unwrap(), ..claim },
         Claim { floor: claim.epoch, ..claim },
     ];
     let altered_claims =
         altered_claims.map(|claim| call.clone().spending(&Spend { claim, ..call.spend() }));
-    for (index, cheat) in altered_requests.iter().chain(&altered_claims).enumerate() {
+    // With notes, these bytes are the name that the nullifier is a hash of.
+    let (mut bytes, another) = (call.spend().to_bytes(), rig.pay(call.clone()).spend().to_bytes());
+    bytes[NULLIFIER_AT..][..32].copy_from_slice(&another[NULLIFIER_AT..][..32]);
+    let renamed = call.clone().spending(&Spend::from_bytes(&bytes).unwrap());
+    for (index, cheat) in
+        altered_requests.iter().chain(&altered_claims).chain([&renamed]).enumerate()
+    {
         assert_eq!(cheat.to(&gateway).await.refusal(), INVALID, "cheat {index}");
     }
     assert_eq!(rig.backend_count("calls").await, 0);
     // None of that has claimed the nullifier.
     assert_eq!(call.to(&gateway).await.status, 200);
 }
+under_each_scheme!(a_proof_pays_for_its_own_request_and_values_only);
 
 #[tokio::test]
-async fn a_spent_nullifier_has_no_second_spelling() {
+async fn a_spent_nullifier_of_groth16_has_no_second_spelling() {
     const MODULUS: [u128; 2] =
         [0x53bd_a402_fffe_5bfe_ffff_ffff_0000_0001, 0x73ed_a753_299d_7d48_3339_d808_09a1_d805];
-    const NULLIFIER_AT: usize = 17;
     const RESERVE_TOP_BYTE: usize = 96;
-    let (rig, gateway) = Rig::start().await;
+    let (rig, gateway) = Rig::start_in(Scheme::Groth16).await;
     let call = rig.pay(Call::chat("hello"));
     let first = call.to(&gateway).await;
 
@@ -87,9 +92,8 @@ async fn a_spent_nullifier_has_no_second_spelling() {
     assert_eq!(rig.backend_count("calls").await, 1);
 }
 
-#[tokio::test]
-async fn the_reserve_must_cover_the_price_and_bounds_the_charge() {
-    let (rig, gateway) = Rig::start().await;
+async fn the_reserve_must_cover_the_price_and_bounds_the_charge(scheme: Scheme) {
+    let (rig, gateway) = Rig::start_in(scheme).await;
     let call = Call::chat("[sim tokens=100000 cap=off]");
     let unpaid = call.clone().with("authorization", "Bearer sk-1").to(&gateway).await;
     assert_eq!(unpaid.refusal(), "402 payment_required");
@@ -106,18 +110,24 @@ async fn the_reserve_must_cover_the_price_and_bounds_the_charge() {
     assert_eq!(reply.json()["usage"]["completion_tokens"], 100_000);
     assert_eq!(reply.ticket().unwrap().refund.amount, Money::ZERO);
 }
+under_each_scheme!(the_reserve_must_cover_the_price_and_bounds_the_charge);
 
-#[tokio::test]
-async fn false_proofs_do_not_harm_the_true_ones_beside_them() {
-    let (rig, gateway) = Rig::start().await;
+async fn false_proofs_do_not_harm_the_true_ones_beside_them(scheme: Scheme) {
+    let (rig, gateway) = Rig::start_in(scheme).await;
     let calls: Vec<_> = (0..200)
         .map(|index| {
             let call = rig.pay(Call::chat("hello"));
             let spend = call.spend();
             match index % 10 {
-                0 => call
-                    .spending(&Spend { proof: Proof::Groth16(rig.forger.forge_false()), ..spend }),
-                1 => call.spending(&Spend { proof: Proof::Groth16([0xff; _]), ..spend }),
+                0 => call.spending(&rig.prove(&Call::chat("another"), spend.claim)),
+                1 => {
+                    // With notes, a proof begins with the claim's state.
+                    let kept = if scheme == Scheme::Notes { 32 } else { 0 };
+                    let mut bytes = spend.to_bytes();
+                    let start = bytes.len() - spend.proof.as_bytes().len() + kept;
+                    bytes[start..].fill(0xff);
+                    call.spending(&Spend::from_bytes(&bytes).unwrap())
+                }
                 _ => call,
             }
         })
@@ -129,10 +139,10 @@ async fn false_proofs_do_not_harm_the_true_ones_beside_them() {
     }
     assert_eq!(rig.backend_count("calls").await, 160);
 }
+under_each_scheme!(false_proofs_do_not_harm_the_true_ones_beside_them);
 
-#[tokio::test]
-async fn a_root_that_has_left_the_window_still_yields_its_refunds() {
-    let (mut rig, gateway) = Rig::start().await;
+async fn a_root_that_has_left_the_window_still_yields_its_refunds(scheme: Scheme) {
+    let (mut rig, gateway) = Rig::start_in(scheme).await;
     let [spent, unspent] = [(); 2].map(|()| rig.pay(Call::chat("hello")));
     let first = spent.to(&gateway).await;
     let ahead = Spend { height: rig.head.height + 1, ..unspent.spend() };
@@ -149,10 +159,11 @@ async fn a_root_that_has_left_the_window_still_yields_its_refunds() {
     let again = rig.prove(&unspent, unspent.spend().claim);
     assert_eq!(unspent.spending(&again).to(&gateway).await.status, 200);
 }
+under_each_scheme!(a_root_that_has_left_the_window_still_yields_its_refunds);
 
 #[tokio::test]
 async fn an_old_wallet_is_told_to_upgrade_on_every_route_and_still_gets_its_refunds() {
-    let (rig, gateway) = Rig::start().await;
+    let (rig, gateway) = Rig::start_in(Scheme::Groth16).await;
     // The version is the first six bits and the next two.
     let as_version_1 = |call: &Call| {
         let mut header = call.value("authorization").as_bytes().to_vec();
@@ -172,9 +183,8 @@ async fn an_old_wallet_is_told_to_upgrade_on_every_route_and_still_gets_its_refu
     assert_eq!((first.status, rig.backend_count("calls").await), (200, 1));
 }
 
-#[tokio::test]
-async fn an_epoch_is_taken_for_two_epochs_and_old_floors_only_to_renew() {
-    let mut rig = Rig::with_epoch(Duration::from_secs(1)).await;
+async fn an_epoch_is_taken_for_two_epochs_and_old_floors_only_to_renew(scheme: Scheme) {
+    let mut rig = Rig::founded(scheme, Duration::from_secs(1)).await;
     rig.head =
         eventually("epoch 4", async || rig.ledger.head().await.ok().filter(|head| head.epoch >= 4))
             .await;
@@ -206,6 +216,7 @@ async fn an_epoch_is_taken_for_two_epochs_and_old_floors_only_to_renew() {
     let (spent, retry) = (offer(epoch).await, offer(epoch - 2).await);
     assert_eq!((retry.refusal(), retry.ticket()), ("409 already_spent".into(), spent.ticket()));
 }
+under_each_scheme!(an_epoch_is_taken_for_two_epochs_and_old_floors_only_to_renew);
 
 #[tokio::test]
 async fn new_prices_apply_at_once_and_hide_no_earlier_refund() {

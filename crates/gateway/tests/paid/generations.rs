@@ -3,17 +3,15 @@
 use std::sync::Arc;
 
 use futures_util::future::join_all;
-use quietmeter_credit::{PUBLIC_INPUTS, RefundKey, public_inputs};
-use quietmeter_forge::Forger;
 use quietmeter_gateway::Generations;
 use quietmeter_protocol::api::{BRIDGE_PATH, BUILT_IN_PATH, REFUNDS_PATH};
 use quietmeter_protocol::*;
+use quietmeter_scheme::{Design, Forge, PublicKeys, Recipe, Trapdoor, refund_key};
 use quietmeter_testkit::{eventually, until};
-use sha2::{Digest, Sha256};
 
 use crate::client::{Call, Reply};
 use crate::pages;
-use crate::rig::{Node, PROVING_KEY, Rig, SEED};
+use crate::rig::{Node, PROVING_KEY, Rig, SEED, Throwaway, under_each_scheme};
 
 const SEEDS: [[u8; 32]; 2] = [SEED, [8; 32]];
 
@@ -21,29 +19,34 @@ const SEEDS: [[u8; 32]; 2] = [SEED, [8; 32]];
 struct Switching {
     rig: Rig,
     notices: Notices,
-    spend: Forger,
-    bridge: Forger,
+    spend: Box<dyn Forge>,
+    /// Only Groth16's can be forged. `notes.rs` has real crossings.
+    bridge: Option<Box<dyn Forge>>,
 }
 
 impl Switching {
-    async fn start(seeds: usize) -> (Self, Node) {
-        let (rig, gateway) = Rig::start().await;
-        let [spend, bridge] = [(); 2].map(|()| Forger::random(PUBLIC_INPUTS));
-        let setup = |forger: &Forger| Setup {
-            verifying_key: forger.verifying_key().to_bytes(),
-            proving_key_sha256: Sha256::digest(PROVING_KEY).into(),
+    async fn start(scheme: Scheme, seeds: usize) -> (Self, Node) {
+        let (rig, gateway) = Rig::start_in(scheme).await;
+        let spend = Throwaway::new(scheme, SEEDS[1]);
+        let bridge = (scheme == Scheme::Groth16).then(|| Throwaway::new(scheme, SEEDS[1]));
+        let real_bridge = || {
+            let lookbacks = rig.deployment.lookbacks.clone();
+            let recipe = Recipe { scheme, design: Design::EverySpend, lookbacks };
+            let before = (scheme, rig.deployment.refund_key);
+            recipe.set_up_bridge(&Trapdoor::random(), before).unwrap().1
         };
-        let refund_key = RefundKey::from_seed(&SEEDS[1]).public();
         let keys = Keys {
-            scheme: Scheme::Groth16,
-            refund_key,
+            scheme,
+            refund_key: refund_key(scheme, &SEEDS[1]).unwrap(),
             voucher_key: [0; 32],
-            spend: setup(&spend),
-            bridge: setup(&bridge),
+            spend: spend.setup.clone(),
+            bridge: bridge.as_ref().map_or_else(real_bridge, |it| it.setup.clone()),
         };
         let (deployment, key) = (&rig.deployment, HeadKey::from_seed(&[9; 32]));
         let first = Notices::begin(deployment, &HeadKey::from_seed(&SEED), key.public(), [0; 32]);
         let notices = first.unwrap().announce(deployment, &key, keys).unwrap();
+        let public = || PublicKeys::of(deployment, &notices, 1).unwrap();
+        let (spend, bridge) = (spend.forger(public()), bridge.map(|it| it.forger(public())));
         let switching = Self { rig, notices, spend, bridge };
         switching.give(seeds);
         let is_served = async || {
@@ -83,12 +86,20 @@ impl Switching {
     }
 
     /// `call`, with a proof under the key of `forger` that names the epoch `named`.
-    fn pay(&self, call: Call, claim: Claim, forger: &Forger, named: Epoch) -> Call {
-        let (id, head) = (self.rig.deployment.id(), self.rig.head);
+    fn pay(&self, call: Call, claim: Claim, forger: &dyn Forge, named: Epoch) -> Call {
+        let id = self.rig.deployment.id();
         let digest = request_digest(&id, call.method, &call.target, [b""; 3], call.body.as_bytes());
-        let proof =
-            forger.forge(&public_inputs(&Claim { epoch: named, ..claim }, head.root, digest));
-        call.spending(&Spend { height: head.height, claim, proof: Proof::Groth16(proof) })
+        call.spending(&self.rig.forge(forger, digest, claim, named))
+    }
+
+    /// The generation whose key signed the reply's ticket, and the epoch that it names.
+    fn signed(&self, reply: &Reply) -> (Generation, Epoch) {
+        let ticket = reply.ticket().unwrap_or_else(|| panic!("no ticket in {reply:?}"));
+        let signs = |generation: &Generation| {
+            let keys = PublicKeys::of(&self.rig.deployment, &self.notices, *generation).unwrap();
+            keys.checker().unwrap().check(&ticket).is_ok()
+        };
+        ((0..2).find(signs).expect("some key signed it"), ticket.refund.epoch)
     }
 }
 
@@ -102,14 +113,6 @@ async fn settled(call: &Call, gateway: &Node) -> Reply {
     eventually("a final answer", async || Some(call.to(gateway).await).filter(is_final)).await
 }
 
-/// The generation whose key signed the reply's ticket, and the epoch that it names.
-fn signed(reply: &Reply) -> (usize, Epoch) {
-    let ticket = reply.ticket().unwrap_or_else(|| panic!("no ticket in {reply:?}"));
-    let signs =
-        |seed| RefundKey::from_seed(seed).public_key().verify(&ticket.schnorr().unwrap()).is_ok();
-    (SEEDS.iter().position(signs).expect("some key signed it"), ticket.refund.epoch)
-}
-
 fn noop() -> Call {
     Call::post(BUILT_IN_PATH, "")
 }
@@ -118,9 +121,8 @@ fn bridge() -> Call {
     Call::post(BRIDGE_PATH, "")
 }
 
-#[tokio::test]
-async fn an_ended_generation_buys_nothing_and_what_it_had_bought_keeps_its_ticket() {
-    let (mut at, gateway) = Switching::start(2).await;
+async fn an_ended_generation_buys_nothing_and_what_it_had_bought_keeps_its_ticket(scheme: Scheme) {
+    let (mut at, gateway) = Switching::start(scheme, 2).await;
     let (served, unsent) = (at.rig.pay(Call::chat("served")), at.rig.pay(Call::chat("unsent")));
     let ticket = served.to(&gateway).await.ticket().unwrap();
     let running = at.rig.pay(Call::model(crate::client::CHAT, "[sim tokens=30 pace=100ms]", true));
@@ -129,28 +131,39 @@ async fn an_ended_generation_buys_nothing_and_what_it_had_bought_keeps_its_ticke
 
     assert_eq!(unsent.to(&gateway).await.refusal(), "410 generation_ended");
     for named in [1, 2] {
-        let later = at.pay(Call::chat("later"), at.claim(1), &at.rig.forger, named);
+        let later = at.pay(Call::chat("later"), at.claim(1), &*at.rig.forger, named);
         assert_eq!(later.to(&gateway).await.refusal(), "410 generation_ended");
     }
     assert_eq!(at.rig.backend_count("calls").await, 2);
     assert_eq!(served.to(&gateway).await.ticket(), Some(ticket));
     drop(stream);
-    assert_eq!(signed(&at.rig.refund(&gateway, &running).await), (0, 1));
+    assert_eq!(at.signed(&at.rig.refund(&gateway, &running).await), (0, 1));
 }
+under_each_scheme!(an_ended_generation_buys_nothing_and_what_it_had_bought_keeps_its_ticket);
 
-#[tokio::test]
-async fn each_floor_and_route_takes_one_key_and_one_epoch_and_is_signed_by_its_own_generation() {
-    let (mut at, gateway) = Switching::start(2).await;
+async fn each_floor_and_route_takes_one_key_and_one_epoch_and_is_signed_by_its_own_generation(
+    scheme: Scheme,
+) {
+    let (mut at, gateway) = Switching::start(scheme, 2).await;
     at.switch(&[&gateway]).await;
     let mut taken = Vec::new();
     for (route, call) in [("call", Call::chat("hello")), ("noop", noop()), ("bridge", bridge())] {
-        for (key, forger) in [("old", &at.rig.forger), ("new", &at.spend), ("bridge", &at.bridge)] {
-            for (floor, named) in (0..=2).flat_map(|floor| [(floor, 1), (floor, 2)]) {
+        let bridge = at.bridge.as_deref().map(|it| ("bridge", it));
+        for (key, forger) in
+            [("old", &*at.rig.forger), ("new", &*at.spend)].into_iter().chain(bridge)
+        {
+            // A forged note has no epoch to name but its own.
+            let is_forged = |&(floor, named): &(Epoch, Epoch)| {
+                scheme == Scheme::Groth16 || named == floor.max(1)
+            };
+            for (floor, named) in
+                (0..=2).flat_map(|floor| [(floor, 1), (floor, 2)]).filter(is_forged)
+            {
                 let paid = at.pay(call.clone(), at.claim(floor), forger, named);
                 let reply = settled(&paid, &gateway).await;
                 if reply.status == 200 {
                     assert_eq!(paid.to(&gateway).await.ticket(), reply.ticket());
-                    taken.push((route, key, floor, named, signed(&reply)));
+                    taken.push((route, key, floor, named, at.signed(&reply)));
                 }
             }
         }
@@ -162,17 +175,19 @@ async fn each_floor_and_route_takes_one_key_and_one_epoch_and_is_signed_by_its_o
         ("noop", "new", 2, 2, (1, 2)),
         ("bridge", "bridge", 2, 2, (1, 2)),
     ];
-    assert_eq!(taken, expected);
+    assert_eq!(taken, expected[..4 + usize::from(at.bridge.is_some())]);
 }
+under_each_scheme!(
+    each_floor_and_route_takes_one_key_and_one_epoch_and_is_signed_by_its_own_generation
+);
 
-#[tokio::test]
-async fn a_look_up_searches_one_generation_and_no_epoch_that_is_still_to_come() {
-    let (mut at, gateway) = Switching::start(2).await;
+async fn a_look_up_searches_one_generation_and_no_epoch_that_is_still_to_come(scheme: Scheme) {
+    let (mut at, gateway) = Switching::start(scheme, 2).await;
     assert_eq!(look_up(&gateway, &at.claim(0), "epoch=2").await.refusal(), "503 root_unknown");
     at.switch(&[&gateway]).await;
     let [old, new] = [1, 2].map(|floor| at.claim(floor));
-    settled(&at.pay(noop(), old, &at.rig.forger, 1), &gateway).await;
-    let spent = at.pay(noop(), new, &at.spend, 2);
+    settled(&at.pay(noop(), old, &*at.rig.forger, 1), &gateway).await;
+    let spent = at.pay(noop(), new, &*at.spend, 2);
     settled(&spent, &gateway).await;
     for (query, finds_old) in [
         ("epoch=2", false),
@@ -182,69 +197,69 @@ async fn a_look_up_searches_one_generation_and_no_epoch_that_is_still_to_come() 
     ] {
         let (found, missed) = if finds_old { (old, new) } else { (new, old) };
         let expected = if finds_old { (0, 1) } else { (1, 2) };
-        assert_eq!(signed(&look_up(&gateway, &found, query).await), expected, "{query}");
+        assert_eq!(at.signed(&look_up(&gateway, &found, query).await), expected, "{query}");
         assert_eq!(look_up(&gateway, &missed, query).await.refusal(), "404 not_spent", "{query}");
     }
     assert_eq!(look_up(&gateway, &new, "epoch=2&generation=2").await.refusal(), "503 root_unknown");
 
     // A final refusal is given only if the spend's own generation has no record of it.
-    let unpriced = at.pay(Call::post("/v1/unknown", ""), new, &at.spend, 2);
+    let unpriced = at.pay(Call::post("/v1/unknown", ""), new, &*at.spend, 2);
     assert_eq!(unpriced.to(&gateway).await.refusal(), "409 already_spent");
 }
+under_each_scheme!(a_look_up_searches_one_generation_and_no_epoch_that_is_still_to_come);
 
 #[tokio::test]
 async fn a_gate_that_is_offered_under_both_statements_at_once_is_accepted_once() {
-    let (mut at, one) = Switching::start(2).await;
+    let (mut at, one) = Switching::start(Scheme::Groth16, 2).await;
     let other = at.rig.gateway().await;
     at.switch(&[&one, &other]).await;
     let race = async |_| {
         let claim = at.claim(2);
-        let crossing = at.pay(bridge(), claim, &at.bridge, 2);
-        let spending = at.pay(noop(), Claim { salt: !claim.salt, ..claim }, &at.spend, 2);
+        let crossing = at.pay(bridge(), claim, at.bridge.as_deref().unwrap(), 2);
+        let spending = at.pay(noop(), Claim { salt: !claim.salt, ..claim }, &*at.spend, 2);
         let offers =
             [(&crossing, &one), (&spending, &one), (&crossing, &other), (&spending, &other)];
         let replies = join_all(offers.map(|(call, gateway)| settled(call, gateway))).await;
         assert!(replies.iter().filter(|reply| reply.status == 200).count() <= 1);
-        assert_eq!(signed(&replies[0]), (1, 2));
+        assert_eq!(at.signed(&replies[0]), (1, 2));
         assert!(replies.iter().all(|reply| reply.ticket() == replies[0].ticket()));
     };
     join_all((0..24).map(race)).await;
 }
 
-#[tokio::test]
-async fn a_gateway_that_lacks_the_seed_asks_for_a_retry_until_it_is_given_it() {
-    let (mut at, gateway) = Switching::start(1).await;
+async fn a_gateway_that_lacks_the_seed_asks_for_a_retry_until_it_is_given_it(scheme: Scheme) {
+    let (mut at, gateway) = Switching::start(scheme, 1).await;
     at.switch(&[&gateway]).await;
-    let (claim, old) = (at.claim(2), at.pay(noop(), at.claim(1), &at.rig.forger, 1));
-    let call = at.pay(Call::chat("hello"), claim, &at.spend, 2);
+    let (claim, old) = (at.claim(2), at.pay(noop(), at.claim(1), &*at.rig.forger, 1));
+    let call = at.pay(Call::chat("hello"), claim, &*at.spend, 2);
     assert_eq!(call.to(&gateway).await.refusal(), "503 root_unknown");
     assert_eq!(look_up(&gateway, &claim, "epoch=2").await.refusal(), "503 root_unknown");
-    assert_eq!(signed(&old.to(&gateway).await), (0, 1));
+    assert_eq!(at.signed(&old.to(&gateway).await), (0, 1));
     at.give(2);
-    assert_eq!(signed(&settled(&call, &gateway).await), (1, 2));
+    assert_eq!(at.signed(&settled(&call, &gateway).await), (1, 2));
 }
+under_each_scheme!(a_gateway_that_lacks_the_seed_asks_for_a_retry_until_it_is_given_it);
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_proving_key_that_is_not_kept_is_read_for_whoever_asks() {
-    let (_switching, gateway) = Switching::start(1).await;
+    let (_switching, gateway) = Switching::start(Scheme::Notes, 1).await;
     let ask =
         async |number| Call::get(&api::key_path(number, Statement::Bridge)).to(&gateway).await;
     assert_eq!(ask(1).await.body.as_bytes(), PROVING_KEY);
     assert_eq!(ask(2).await.refusal(), "503 root_unknown");
 }
 
-#[tokio::test]
-async fn a_switch_frees_no_name_and_an_ended_generation_files_only_so_many_bytes() {
-    let (mut at, gateway) = Switching::start(2).await;
+async fn a_switch_frees_no_name_and_an_ended_generation_files_only_so_many_bytes(scheme: Scheme) {
+    let (mut at, gateway) = Switching::start(scheme, 2).await;
     assert_eq!(at.rig.pay(pages::filing(1, b'a', 512)).to(&gateway).await.status, 200);
     at.switch(&[&gateway]).await;
-    let rival = at.pay(pages::filing(1, b'b', 512), at.claim(2), &at.spend, 2);
+    let rival = at.pay(pages::filing(1, b'b', 512), at.claim(2), &*at.spend, 2);
     assert_eq!(settled(&rival, &gateway).await.json()["outcome"], "taken");
     assert_eq!(pages::page_in(&pages::read(1).to(&gateway).await), (1, b'a', 512));
 
     let (began, mut filed) = (std::time::Instant::now(), 0);
     for name in 2..40 {
-        let old = at.pay(pages::filing(name, b'c', 65_536), at.claim(1), &at.rig.forger, 1);
+        let old = at.pay(pages::filing(name, b'c', 65_536), at.claim(1), &*at.rig.forger, 1);
         match old.to(&gateway).await {
             reply if reply.status == 200 => {
                 filed += 1;
@@ -256,3 +271,4 @@ async fn a_switch_frees_no_name_and_an_ended_generation_files_only_so_many_bytes
     assert!(filed <= 2 + began.elapsed().as_secs() / 2, "{filed}");
     assert_eq!(pages::page_in(&pages::read(2).to(&gateway).await), (2, b'c', 65_536));
 }
+under_each_scheme!(a_switch_frees_no_name_and_an_ended_generation_files_only_so_many_bytes);

@@ -1,7 +1,6 @@
 //! What the gateway does for MCP beyond JSON-RPC. `tests/outside/mcp` has the real SDKs.
 
-use quietmeter_credit::public_inputs;
-use quietmeter_protocol::{Proof, Spend, request_digest_with};
+use quietmeter_protocol::request_digest_with;
 use serde_json::json;
 use tokio::io::AsyncWriteExt;
 
@@ -22,9 +21,7 @@ async fn the_headers_that_repeat_a_call_say_what_was_priced() {
     let (id, claim, body) = (rig.deployment.id(), rig.claim(), call.body.as_bytes());
     let covered = listed.map(|(name, value)| (name, value.as_bytes()));
     let digest = request_digest_with(&id, "POST", "/mcp", [&[]; 3], body, covered);
-    let proof = Proof::Groth16(rig.forger.forge(&public_inputs(&claim, rig.head.root, digest)));
-    let spend = Spend { proof, ..rig.prove(&call, claim) };
-    let call = call.spending(&spend);
+    let call = call.spending(&rig.prove_digest(digest, claim));
     let (reply, head) = tokio::join!(call.to(gateway), async {
         let mut socket = soon(listener.accept()).await.unwrap().0;
         let head = read_until(&mut socket, "}}").await;

@@ -64,7 +64,7 @@ struct Purse {
 impl World {
     /// In generation 1, with so many of notes announced.
     async fn start(generations: usize, design: Design) -> Self {
-        let (rig, gateway) = Rig::start().await;
+        let (rig, gateway) = Rig::start_in(Scheme::Groth16).await;
         let (deployment, key) = (&rig.deployment, HeadKey::from_seed(&[9; 32]));
         let vouchers = |seed| HeadKey::from_seed(&voucher_seed(seed)).public();
         let first = Notices::begin(deployment, &HeadKey::from_seed(&SEED), key.public(), [0; 32]);

@@ -1,9 +1,10 @@
 //! Filing and reading pages.
 
 use quietmeter_protocol::api::PAGES_PATH;
-use quietmeter_protocol::{Claim, FiledPage, Filing, Money, Nullifier, Page, PageName};
+use quietmeter_protocol::{Claim, FiledPage, Filing, Money, Page, PageName, request_digest};
+use tokio::io::AsyncWriteExt;
 
-use crate::client::{Call, Reply};
+use crate::client::{Call, Reply, read_until, send_raw};
 use crate::rig::{BASE_FEE, Rig};
 
 /// All its bytes are text, as this client needs.
@@ -66,13 +67,20 @@ async fn only_the_winner_of_a_spend_that_covers_that_very_page_files_it() {
 #[tokio::test]
 async fn a_page_under_the_bytes_of_a_nullifier_is_no_spend_of_it() {
     let (rig, gateway) = Rig::start().await;
-    assert_eq!(rig.pay(filing(1, 0, 512)).to(&gateway).await.json()["outcome"], "filed");
-    let nullifier = Nullifier(quietmeter_protocol::Element::from_bytes([1; 32]).unwrap());
-    let call = Call::chat("unspent");
-    let call = call.clone().spending(&rig.prove(&call, Claim { nullifier, ..rig.claim() }));
+    let call = rig.pay(Call::chat("unspent"));
+    // A note's nullifier cannot be chosen to be text, so the filing is sent by hand.
+    let name = PageName(*call.spend().claim.nullifier.0.as_bytes());
+    let body = Filing { name, floor: 0, page: Page::new(vec![0; 512]).unwrap() }.to_bytes();
+    let digest = request_digest(&rig.deployment.id(), "POST", PAGES_PATH, [b""; 3], &body);
+    let head = Call::post(PAGES_PATH, "").spending(&rig.prove_digest(digest, rig.claim())).head();
+    let head = format!("{head}content-length: {}\r\n\r\n", body.len());
+    let mut socket = send_raw(&gateway, &head).await;
+    socket.write_all(&body).await.unwrap();
+    read_until(&mut socket, r#""outcome":"filed""#).await;
+
     assert_eq!(rig.refund(&gateway, &call).await.refusal(), "404 not_spent");
     assert_eq!(call.to(&gateway).await.status, 200);
-    assert_eq!(page_in(&read(1).to(&gateway).await), (1, 0, 512));
+    assert_eq!(page_in(&Call::get(&name.path(0)).to(&gateway).await), (1, 0, 512));
 }
 
 #[tokio::test]

@@ -1,15 +1,20 @@
 //! A cluster on a loopback address of its own, and spends that it accepts.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU16, Ordering};
 use std::time::Duration;
 
-use quietmeter_credit::{PUBLIC_INPUTS, RefundKey, RefundPublicKey, public_inputs};
+use parking_lot::Mutex;
+use quietmeter_credit::PUBLIC_INPUTS;
 use quietmeter_forge::Forger;
 use quietmeter_gateway::{Backend, BackendPool, Generations, PublicTls};
 use quietmeter_ledger_client::{Deposit, LedgerClient, Peer};
 use quietmeter_meter::{PriceTable, SAMPLE_PRICES};
 use quietmeter_protocol::*;
+use quietmeter_scheme::{
+    Checker, Design, Forge, Forgery, PublicKeys, Recipe, SecretKeys, Trapdoor, refund_key,
+};
 use quietmeter_shardmap::{NodeSpec, Topology};
 use quietmeter_testkit::{PATIENCE, eventually, until};
 use quietmeter_transport::{Authority, Role};
@@ -25,6 +30,7 @@ pub const BASE_FEE: u64 = 1000;
 pub const RESERVE: u64 = 1_000_000_000;
 pub const PROVING_KEY: &[u8] = b"stands in for the proving key";
 pub const SEED: [u8; 32] = [7; 32];
+const LOOKBACKS: [Epoch; 2] = [1, 365];
 
 pub struct Node {
     pub address: String,
@@ -66,9 +72,43 @@ impl Node {
     }
 }
 
+/// A generation's setup of spends, with the means to forge them once its keys are published.
+pub struct Throwaway {
+    pub setup: Setup,
+    seed: [u8; 32],
+    trapdoor: Trapdoor,
+    /// It has no circuit behind it, which saves the time of a setup.
+    groth16: Option<Forger>,
+}
+
+impl Throwaway {
+    pub fn new(scheme: Scheme, seed: [u8; 32]) -> Self {
+        let groth16 = (scheme == Scheme::Groth16).then(|| Forger::random(PUBLIC_INPUTS));
+        let recipe = Recipe { scheme, design: Design::EverySpend, lookbacks: LOOKBACKS.into() };
+        let trapdoor = Trapdoor::random();
+        let verifying_key = match &groth16 {
+            Some(forger) => forger.verifying_key().to_bytes(),
+            None => recipe.set_up(&seed, &trapdoor).unwrap().1.verifying_key,
+        };
+        let setup = Setup { verifying_key, proving_key_sha256: Sha256::digest(PROVING_KEY).into() };
+        Self { setup, seed, trapdoor, groth16 }
+    }
+
+    pub fn forger(self, keys: PublicKeys) -> Box<dyn Forge> {
+        let keys = SecretKeys::new(keys, &self.seed).unwrap();
+        match self.groth16 {
+            Some(forger) => Box::new(forger),
+            None => quietmeter_forge::forger(&keys, &self.trapdoor).unwrap(),
+        }
+    }
+}
+
 pub struct Rig {
     pub deployment: Deployment,
-    pub forger: Forger,
+    pub forger: Box<dyn Forge>,
+    checker: Checker,
+    /// A note's nullifier and state cannot be chosen. This has what picked each that a claim was given.
+    seeds: Mutex<HashMap<Element, Element>>,
     pub ledger: LedgerClient,
     pub prices: watch::Sender<Arc<PriceTable>>,
     pub generations: watch::Sender<Arc<Generations>>,
@@ -89,26 +129,36 @@ pub struct Rig {
 impl Rig {
     /// With one plain gateway in front of the simulated backend.
     pub async fn start() -> (Self, Node) {
-        let rig = Self::with_epoch(Duration::from_hours(24)).await;
+        Self::start_in(Scheme::Notes).await
+    }
+
+    pub async fn start_in(scheme: Scheme) -> (Self, Node) {
+        let rig = Self::founded(scheme, Duration::from_hours(24)).await;
         let gateway = rig.gateway().await;
         (rig, gateway)
     }
 
     pub async fn with_epoch(epoch: Duration) -> Self {
+        Self::founded(Scheme::Notes, epoch).await
+    }
+
+    pub async fn founded(scheme: Scheme, epoch: Duration) -> Self {
         let [a, b, c] = [(); 3].map(|()| rand::random_range(2..250u8));
         let host = format!("127.{a}.{b}.{c}");
-        let (files, forger) = (tempfile::tempdir().unwrap(), Forger::random(PUBLIC_INPUTS));
+        let (files, spends) = (tempfile::tempdir().unwrap(), Throwaway::new(scheme, SEED));
         let (authority, head_key) = (Authority::generate().unwrap(), HeadKey::from_seed(&SEED));
         let deployment = Deployment {
-            version: Deployment::VERSION,
-            refund_key: RefundKey::from_seed(&SEED).public(),
+            version: Deployment::version_for(scheme).unwrap(),
+            refund_key: refund_key(scheme, &SEED).unwrap(),
             head_key: head_key.public(),
-            verifying_key: forger.verifying_key().to_bytes(),
-            proving_key_sha256: Sha256::digest(PROVING_KEY).into(),
+            verifying_key: spends.setup.verifying_key.clone(),
+            proving_key_sha256: spends.setup.proving_key_sha256,
             reserve_tiers: vec![Money::MAX],
-            lookbacks: vec![1, 365],
+            lookbacks: LOOKBACKS.into(),
             epoch_ms: epoch.as_millis() as u64,
         };
+        let keys = PublicKeys::first(&deployment);
+        let (checker, forger) = (keys.checker().unwrap(), spends.forger(keys));
         let peers = vec![Peer { name: "ledger".into(), address: format!("{host}:7000") }];
         let config = quietmeter_ledger::Config {
             moved: tokio::sync::watch::channel(Vec::new()).1,
@@ -181,6 +231,8 @@ impl Rig {
             _files: files,
             deployment,
             forger,
+            checker,
+            seeds: Mutex::default(),
             ledger,
             host,
             authority,
@@ -239,20 +291,24 @@ impl Rig {
     pub async fn next_root(&mut self) {
         let code =
             DepositCode::new(&self.deployment.id(), Commitment(random_element()), self.head.epoch);
-        self.ledger.deposit(Deposit { code, amount: Money::LARGEST_DEPOSIT }).await.unwrap();
+        self.ledger.deposit(Deposit { code, amount: RESERVE.try_into().unwrap() }).await.unwrap();
         self.head = self.ledger.head().await.unwrap();
     }
 
     /// A claim on a fresh nullifier in the current epoch.
     pub fn claim(&self) -> Claim {
-        Claim {
+        let seeds = Claim {
             nullifier: Nullifier(random_element()),
             salt: rand::random(),
             state: random_element(),
             reserve: RESERVE.try_into().unwrap(),
             epoch: self.head.epoch,
             floor: self.head.epoch - 1,
-        }
+        };
+        let claim = self.forger.claim(&seeds);
+        let picked = [(claim.nullifier.0, seeds.nullifier.0), (claim.state, seeds.state)];
+        self.seeds.lock().extend(picked);
+        claim
     }
 
     pub fn prove(&self, call: &Call, claim: Claim) -> Spend {
@@ -264,8 +320,23 @@ impl Rig {
             headers,
             call.body.as_bytes(),
         );
-        let proof = self.forger.forge(&public_inputs(&claim, self.head.root, digest));
-        Spend { height: self.head.height, claim, proof: Proof::Groth16(proof) }
+        self.prove_digest(digest, claim)
+    }
+
+    pub fn prove_digest(&self, digest: Element, claim: Claim) -> Spend {
+        self.forge(&*self.forger, digest, claim, claim.epoch)
+    }
+
+    /// With a proof that names the epoch `named`. With notes, the nullifier and the state must be from [`Self::claim`].
+    pub fn forge(&self, forger: &dyn Forge, digest: Element, claim: Claim, named: Epoch) -> Spend {
+        let seed = |it| self.seeds.lock().get(&it).copied().unwrap_or(it);
+        let [nullifier, state] = [claim.nullifier.0, claim.state].map(seed);
+        let (seeds, Head { height, root, .. }) =
+            (Claim { nullifier: Nullifier(nullifier), state, ..claim }, self.head);
+        let forgery = Forgery { claim: seeds, named, height, root, digest, home: Home::NONE };
+        let spend = forger.spend_all(&[forgery]).remove(0);
+        assert_eq!(spend.claim, claim);
+        spend
     }
 
     pub fn pay(&self, call: Call) -> Call {
@@ -276,10 +347,7 @@ impl Rig {
     /// What a reply's ticket says was charged out of [`RESERVE`], once its signature has passed.
     pub fn charge(&self, reply: &Reply) -> u64 {
         let ticket = reply.ticket().unwrap_or_else(|| panic!("no ticket in {reply:?}"));
-        RefundPublicKey::from_bytes(&self.deployment.refund_key)
-            .unwrap()
-            .verify(&ticket.schnorr().unwrap())
-            .unwrap();
+        self.checker.check(&ticket).unwrap();
         RESERVE - ticket.refund.amount.nanos()
     }
 
@@ -302,6 +370,24 @@ impl Rig {
         until("the calls are open", async || self.backend_count("open").await == calls).await;
     }
 }
+
+/// Makes two tests of a function that takes a scheme. Other tests pay by notes.
+macro_rules! under_each_scheme {
+    ($test:ident) => {
+        mod $test {
+            #[tokio::test]
+            async fn groth16() {
+                super::$test(quietmeter_protocol::Scheme::Groth16).await
+            }
+
+            #[tokio::test]
+            async fn notes() {
+                super::$test(quietmeter_protocol::Scheme::Notes).await
+            }
+        }
+    };
+}
+pub(crate) use under_each_scheme;
 
 pub fn random_element() -> Element {
     Element::truncating(rand::random())

@@ -288,7 +288,8 @@ async fn keys_turn_with_no_failed_call_and_an_old_one_is_erased() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_sealed_head_has_the_limit_of_any_other() {
     let (rig, gateway, link, key) = start().await;
-    let [long, short] = [9000, 7000].map(|bytes| "a".repeat(bytes));
+    let spend = rig.pay(Call::chat("")).value("authorization").len();
+    let [long, short] = [18_000, 14_700].map(|bytes| "a".repeat((bytes - spend) / 2));
     let with = |text: &str| rig.pay(Call::chat("").with("x-a", text).with("anthropic-beta", text));
     let refused = with(&long);
     assert_eq!(link.call(&key, &refused).await.refusal(), "413 too_large");

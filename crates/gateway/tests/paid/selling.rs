@@ -7,10 +7,9 @@ use compression_codecs::brotli::params::EncoderParams;
 use compression_codecs::core::util::{PartialBuffer, WriteBuffer};
 use compression_codecs::{BrotliEncoder, EncodeV2, ZstdEncoder};
 use http_body_util::BodyExt;
-use quietmeter_credit::public_inputs;
 use quietmeter_gateway::{Backend, BackendPool};
 use quietmeter_meter::{PriceTable, SAMPLE_PRICES};
-use quietmeter_protocol::{Proof, Spend, api, request_digest_with};
+use quietmeter_protocol::{api, request_digest_with};
 use serde_json::json;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpListener;
@@ -159,9 +158,7 @@ async fn listed_headers_pass_and_the_proof_covers_those_of_the_request() {
     let Stage { rig, gateway, listener } = Stage::start(ROUTES).await;
     let (listed, claim) = ([("accept", &b"a/b"[..]), ("range", b"bytes=1-")], rig.claim());
     let digest = request_digest_with(&rig.deployment.id(), "POST", "/jobs", [b""; 3], b"", listed);
-    let proof = rig.forger.forge(&public_inputs(&claim, rig.head.root, digest));
-    let spend =
-        Spend { proof: Proof::Groth16(proof), ..rig.prove(&Call::post("/jobs", ""), claim) };
+    let spend = rig.prove_digest(digest, claim);
     let call = Call::post("/jobs", "").with("Range", "bytes=1-").with("accept", "a/b");
     let call = call.with("cookie", "unlisted").spending(&spend);
     for altered in [
