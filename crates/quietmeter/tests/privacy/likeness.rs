@@ -86,25 +86,48 @@ async fn nor_does_any_field_of_a_call_that_is_paid_by_notes() -> Result<()> {
         [tap.line(PYTHON.urls).await?, tap.line(NODE.urls).await?];
     let [old, young] = old_and_young(&testbed, [first, second]).await?;
     stop_time(&mut testbed);
-    let calls = || {
+    let take = || {
         [&ours, &theirs].map(|line| {
-            let is_a_call = |it: &Connection| it.request.starts_with(b"POST /v1/");
-            Vec::from_iter(line.take().into_iter().filter(is_a_call))
+            let public = [HEADS_PATH, PRICES_PATH].map(|path| format!("GET {path}"));
+            let starts = ["POST /v1/", "GET /v1/", &public[0], &public[1]].map(str::as_bytes);
+            let is_compared = |it: &Connection| starts.iter().any(|at| it.request.starts_with(at));
+            Vec::from_iter(line.take().into_iter().filter(is_compared))
         })
     };
-    calls();
+    take();
     tokio::try_join!(old.use_commands(), young.use_commands())?;
+    let commands: (_, _) = take().into();
     tokio::try_join!(old.use_proxy(), young.use_proxy())?;
+    let proxied: (_, _) = take().into();
     let fields = |sent: &[Connection]| Fields::of(sent).only(|name| !name.ends_with("root"));
-    let [sent, theirs] = calls();
-    let (ours, theirs) = (fields(&sent), fields(&theirs));
-    assert_alike(&ours, &theirs);
-    assert!(ours.samples("proof").min(theirs.samples("proof")) >= SAMPLES);
-    for (field, plant) in PLANTS.into_iter().filter(|it| ["proof", "token"].contains(&it.0)) {
-        let mut leaky = sent.clone();
+    let chat_only = |sent: &[Connection]| fields(sent).only(|name| name.contains(CHAT));
+    assert_alike(&chat_only(&commands.0), &chat_only(&proxied.1));
+    let sent = [[commands.0, proxied.0].concat(), [commands.1, proxied.1].concat()];
+
+    let alike = sent.each_ref().map(|sent| fields(sent));
+    assert_alike(&alike[0], &alike[1]);
+    assert!(
+        [HEADS_PATH, PRICES_PATH, "/v1/models"]
+            .iter()
+            .all(|path| alike[0].has(&format!("GET {path}")))
+    );
+    assert!([CHAT, MESSAGES].iter().all(|path| alike[0].has(&format!("POST {path}"))));
+    assert!(alike.iter().all(|fields| fields.samples("proof") >= SAMPLES));
+    let applies = |it: &(&str, Plant)| !["refunds/: query", "root"].contains(&it.0);
+    for (field, plant) in PLANTS.into_iter().filter(applies).chain([FAVOURITE_SECTOR]) {
+        let mut leaky = sent[0].clone();
         leaky.iter_mut().for_each(plant);
-        assert!(fields(&leaky).telling_apart(&theirs).contains_key(field), "{field}");
+        let found = fields(&leaky).telling_apart(&alike[1]);
+        assert!(found.keys().any(|name| name.ends_with(field)), "a leak in `{field}` was missed");
     }
+    let mut offered_again = sent[0].clone();
+    offered_again.extend(sent[0].iter().cloned().filter_map(second_offer_with_a_fixed_salt));
+    let found = fields(&offered_again).telling_apart(&alike[1]);
+    assert!(found.keys().any(|name| name.ends_with("cache")), "a later offer's salt was missed");
+    let (_child, proxy) = old.serve(&["--allow-field", "user"]).await?;
+    old.ask(&proxy, CHAT, PYTHON.chat).await?;
+    let found = chat_only(&ours.take()).telling_apart(&chat_only(&sent[1]));
+    assert!(found[&format!("POST {CHAT}: body")].contains("ann"));
     Ok(())
 }
 

@@ -5,7 +5,8 @@ use futures_util::future::try_join_all;
 use quietmeter::fetch;
 use quietmeter::local::Shape;
 use quietmeter_credit::TicketId;
-use quietmeter_lab::CHAT;
+use quietmeter_deploy::Bundle;
+use quietmeter_lab::{CHAT, eventually};
 use quietmeter_notes::{Entry, Homes, Note, ProveError};
 use quietmeter_protocol::api::{BRIDGE_PATH, BUILT_IN_PATH, Code, REFUNDS_PATH};
 use quietmeter_protocol::{Claim, Epoch, Money, Refund, Scheme, Spend};
@@ -71,12 +72,27 @@ async fn after_revoke_and_rotate_he_keeps_only_the_face_value_of_his_deposits() 
     let planted = [made_up(TicketId::random_lane(1), 1)?, made_up(gate(five), E)?];
     try_join_all(planted.map(|claim| plant(&store, claim))).await?;
     old.public.checker()?.check(&fetch::ticket(&look_up(&planted[0], "epoch=1").await?)?)?;
+    let ahead = format!("{honest}{REFUNDS_PATH}{}?epoch=2", planted[1].nullifier.0);
+    assert_eq!(fetch::refusal(&fetch::get(&ahead).await?), Some(Code::RootUnknown));
+    // Nor is a record of an unseen epoch signed for one who meets it with a spend.
+    let met = spender.show(old, &forge(&spender, 1)?, five, BEFORE)?.offer(BUILT_IN_PATH)?;
+    plant(&store, Claim { nullifier: met.spend.claim.nullifier, ..planted[1] }).await?;
+    let reply = met.once(honest).await?;
+    assert!(fetch::refusal(&reply).is_some_and(Code::retryable) && fetch::ticket(&reply).is_err());
 
     // During: revoking stops the planting, and only the switch stops the signing.
     quietmeter(&testbed, &["revoke", "gateway-0"]).await?;
     assert!(plant(&store, made_up(TicketId::random_lane(1), 1)?).await.is_err());
     spender.show(old, &forge(&spender, 1)?, five, BEFORE)?.served(CHAT, honest).await?;
-    quietmeter(&testbed, &["rotate", "--now"]).await?;
+    let until_refused = eventually("a forged call is refused", async || {
+        let forged = spender.show(old, &forge(&spender, 1)?, five, BEFORE)?.offer(CHAT)?;
+        Ok(fetch::refusal(&forged.to(honest).await?))
+    });
+    let (said, code) = tokio::try_join!(quietmeter(&testbed, &["rotate", "--now"]), until_refused)?;
+    assert!(said.contains("generation 1 began with epoch 2, and every gateway has"), "{said}");
+    assert_eq!(code, Code::GenerationEnded);
+    let robbed = Bundle::open(&testbed.operator.cluster.bundle_path("gateway-0"))?;
+    assert_eq!(robbed.generations()?.seeds.len(), 1, "a revoked gateway is given no seed");
     let late = spender.deposit(&testbed, 1, "1").await?;
     let fresh = spender.deposit(&testbed, E, "3").await?;
 
@@ -116,9 +132,14 @@ async fn after_revoke_and_rotate_he_keeps_only_the_face_value_of_his_deposits() 
     let mut held = 0;
     for (leaf, amount) in [(five, "5"), (two, "2"), (late, "1")] {
         let crossing = spender.cross(new, leaf, &send(amount, gate(leaf)).await?, E)?;
-        held += crossing.served(BRIDGE_PATH, honest).await?.next.amount().nanos();
+        let ticket = crossing.offer(BRIDGE_PATH)?.served(honest).await?;
+        held += crossing.read(&ticket)?.next.amount().nanos();
         let again = crossing.taking(&send(amount, gate(leaf)).await?);
-        assert_eq!(refusal(again, BRIDGE_PATH, honest).await?, Code::AlreadySpent);
+        let again = again.offer(BRIDGE_PATH)?.to(honest).await?;
+        assert_eq!(
+            (fetch::refusal(&again), fetch::ticket(&again)?),
+            (Some(Code::AlreadySpent), ticket)
+        );
     }
     // A deposit that has crossed cannot enter the new generation as well, and a new one can.
     let twice = spender.enter(new, five, [1, E, E])?;

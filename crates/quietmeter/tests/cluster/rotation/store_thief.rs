@@ -7,6 +7,7 @@ use quietmeter_circuit::{ProveError, Witness};
 use quietmeter_credit::TicketId;
 use quietmeter_deploy::Bundle;
 use quietmeter_lab::{CHAT, Testbed, chat, eventually};
+use quietmeter_notes::Note;
 use quietmeter_protocol::api::{BRIDGE_PATH, BUILT_IN_PATH, Code, REFUNDS_PATH};
 use quietmeter_protocol::{Element, Money, RefundTicket, Salt, Scheme};
 use quietmeter_store_core::{Fetch, Fetched, PeerMessage, Request, Settlement, Slot, Terms};
@@ -176,21 +177,41 @@ async fn after_revoke_and_rotate_he_keeps_no_more_than_he_deposited() -> Result<
     Ok(())
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn nor_does_he_keep_more_with_notes() -> Result<()> {
-    let (testbed, stolen) = robbed(Scheme::Notes).await?;
-    let (gateway, mut spender) = (&testbed.gateways()[0], Spender::new(&testbed));
-    let leaf = spender.deposit_everywhere(&testbed, 1, DEPOSIT).await?;
-    let (old, new) =
-        (&Keys::fetch(&spender, gateway, 0).await?, &Keys::fetch(&spender, gateway, 1).await?);
+/// He makes a deposit, and then a note of his own choosing. Returns the deposit's ticket and that note.
+async fn mint_a_note(
+    testbed: &Testbed,
+    stolen: &Credentials,
+    spender: &mut Spender,
+) -> Result<(TicketId, Note)> {
+    let (gateway, leaf) =
+        (&testbed.gateways()[0], spender.deposit_everywhere(testbed, 1, DEPOSIT).await?);
+    let old = &Keys::fetch(spender, gateway, 0).await?;
     let note = spender.enter(old, leaf, BEFORE)?.served(BUILT_IN_PATH, gateway).await?.next;
     // He joins the state of a spend that reserves little to the refund of one that reserves much.
     let mut call = spender.show(old, &note, leaf, BEFORE)?;
     let thrifty = call.draft()?.claim();
     call.plan.reserve = dollars("1");
     let slow = call.offer_body(CHAT, slow_chat())?;
-    let minted =
-        call.read(&mint(&testbed, &stolen, &slow, (thrifty.salt, thrifty.state)).await?)?.next;
+    let ticket = mint(testbed, stolen, &slow, (thrifty.salt, thrifty.state)).await?;
+    Ok((leaf, call.read(&ticket)?.next))
+}
+
+/// Still open too.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "one store node's certificate has minted credit")]
+async fn nor_does_it_mint_a_note() {
+    let (testbed, stolen) = robbed(Scheme::Notes).await.unwrap();
+    let (_, note) = mint_a_note(&testbed, &stolen, &mut Spender::new(&testbed)).await.unwrap();
+    assert!(note.amount() <= dollars(DEPOSIT), "one store node's certificate has minted credit");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nor_does_he_keep_more_with_notes() -> Result<()> {
+    let (testbed, stolen) = robbed(Scheme::Notes).await?;
+    let (gateway, mut spender) = (&testbed.gateways()[0], Spender::new(&testbed));
+    let (leaf, minted) = mint_a_note(&testbed, &stolen, &mut spender).await?;
+    let (old, new) =
+        (&Keys::fetch(&spender, gateway, 0).await?, &Keys::fetch(&spender, gateway, 1).await?);
     assert!(minted.amount() > dollars("5.9"));
     revoke_and_rotate(&testbed, &stolen).await?;
 
