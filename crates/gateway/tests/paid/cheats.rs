@@ -55,7 +55,7 @@ async fn a_proof_pays_for_its_own_request_and_values_only(scheme: Scheme) {
 under_each_scheme!(a_proof_pays_for_its_own_request_and_values_only);
 
 #[tokio::test]
-async fn a_spent_nullifier_of_groth16_has_no_second_spelling() {
+async fn a_spent_nullifier_has_no_second_spelling() {
     const MODULUS: [u128; 2] =
         [0x53bd_a402_fffe_5bfe_ffff_ffff_0000_0001, 0x73ed_a753_299d_7d48_3339_d808_09a1_d805];
     const RESERVE_TOP_BYTE: usize = 96;
