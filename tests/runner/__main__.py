@@ -6,6 +6,7 @@ import pathlib
 import shlex
 import signal
 import sys
+import tempfile
 import time
 import typing
 
@@ -55,12 +56,12 @@ class Run:
         self.passed = 0
         self.failures: list[str] = []
 
-    def work_through(self) -> None:
+    def work_through(self, keys: pathlib.Path) -> None:
         gauge = machine.Gauge()
         while True:
             now = time.monotonic()
             for job, cores in self.schedule.starts(now, gauge.busy(now)):
-                self.wardens[warden.start(job, cores)] = job
+                self.wardens[warden.start(job, cores, keys)] = job
             if not self.wardens:
                 break
             time.sleep(POLL_SECONDS)
@@ -120,11 +121,12 @@ def main() -> None:
 
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     LOGS.mkdir(parents=True, exist_ok=True)
-    with costs.LAST_RUN.open("w") as record:
+    with costs.LAST_RUN.open("w") as record, tempfile.TemporaryDirectory() as keys:
+        pathlib.Path(keys, "secret").write_bytes(os.urandom(32))
         print(costs.HEADING, file=record, flush=True)
         run = Run(schedule, record)
         try:
-            run.work_through()
+            run.work_through(pathlib.Path(keys))
         except KeyboardInterrupt:
             run.stop()
 

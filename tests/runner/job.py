@@ -4,7 +4,7 @@ import dataclasses
 import enum
 import pathlib
 import typing
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Sequence
 
 LOGS = pathlib.Path("target/logs")
 
@@ -46,7 +46,8 @@ class Job:
     # The least room that it is given, whatever it uses on average.
     least_cores: float = 0
     directory: pathlib.Path = pathlib.Path()
-    environment: Mapping[str, str] = dataclasses.field(default_factory=dict)
+    # Whether its clusters take the keys that the run shares. See crates/circuit/src/test_keys.rs.
+    shares_keys: bool = False
     judge: Callable[[int, str], Verdict] = by_status
     # The jobs that are known only once it has passed, given its output.
     brings: Callable[[str], list["Job"]] = lambda _: []

@@ -45,6 +45,7 @@ def jobs(build_output: str) -> Iterator[Job]:
         program, target = message["executable"], message["target"]
         crate = pathlib.Path(message["manifest_path"]).parent
         prefix = f"{crate.name}::{target['name']}::" if target["kind"] == ["test"] else f"{crate.name}::"
+        shares_keys = crate.name in ("quietmeter", "lab") and target["kind"] == ["test"]
         ignored = listed(program, "--ignored")
         for test in sorted(listed(program) - ignored):
             name = prefix + test
@@ -53,7 +54,7 @@ def jobs(build_output: str) -> Iterator[Job]:
                 (cores for pattern, cores in LEAST_CORES.items() if re.match(pattern, name)), default=0
             )
             argv = [program, "--exact", test, "--nocapture"]
-            yield Job(name, argv, kind, (), MOST_SECONDS[kind], least, crate, judge=judge)
+            yield Job(name, argv, kind, (), MOST_SECONDS[kind], least, crate, shares_keys, judge)
         if apart := [it for it in ignored if (prefix + it).startswith(APART)]:
             argv = [program, "--ignored", "--exact", *sorted(apart)]
             yield Job(APART, argv, Kind.HEAVY, (), MOST_SECONDS[Kind.HEAVY], directory=crate, judge=judge)

@@ -76,6 +76,7 @@ def jobs() -> list[Job]:
             Kind.HEAVY if name in heavy else Kind.TIMED,
             needs=[builds.RELEASE, builds.TOOLS, *[builds.WEB] * uses_javascript(SCRIPTS / name)],
             most_seconds=MOST_SECONDS,
+            shares_keys=True,
             judge=functools.partial(judge, reasons.get(name), name in heavy),
         )
         for name in sorted(names())

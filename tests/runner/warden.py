@@ -17,7 +17,7 @@ SECONDS_TO_CLEAN_UP = 60
 BROKE, HUNG = 125, 124
 
 
-def start(job: Job, cores: Collection[int]) -> int:
+def start(job: Job, cores: Collection[int], keys: pathlib.Path) -> int:
     """The id of a child that exits as the job does. SIGTERM makes it stop the job."""
     job.log.parent.mkdir(parents=True, exist_ok=True)
     with job.log.open("w") as log:
@@ -27,14 +27,14 @@ def start(job: Job, cores: Collection[int]) -> int:
         try:
             for stream in 1, 2:
                 os.dup2(log.fileno(), stream)
-            status = watch(job, cores)
+            status = watch(job, cores, keys)
         except Exception:
             traceback.print_exc()
         finally:
             os._exit(status)
 
 
-def watch(job: Job, cores: Collection[int]) -> int:
+def watch(job: Job, cores: Collection[int], keys: pathlib.Path) -> int:
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     # A shell starts a command in the background with this ignored, and jobs would inherit that.
     signal.signal(signal.SIGINT, signal.default_int_handler)
@@ -48,9 +48,9 @@ def watch(job: Job, cores: Collection[int]) -> int:
         with contextlib.suppress(OSError):
             pathlib.Path("/proc/self/autogroup").write_text(str(NICENESS[job.kind]))
 
-    child = subprocess.Popen(
-        job.argv, cwd=job.directory, env={**os.environ, **job.environment}, stdin=subprocess.DEVNULL
-    )
+    if job.shares_keys:
+        os.environ["QUIETMETER_TEST_KEYS"] = str(keys)
+    child = subprocess.Popen(job.argv, cwd=job.directory, stdin=subprocess.DEVNULL)
     signal.signal(signal.SIGALRM, signal.default_int_handler)
     signal.alarm(int(job.most_seconds))
     try:

@@ -11,6 +11,7 @@ mod gadgets;
 mod groth16;
 mod statement;
 mod system;
+mod test_keys;
 pub mod tree;
 #[cfg(test)]
 mod vectors;

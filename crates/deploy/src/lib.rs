@@ -27,4 +27,5 @@ pub use field::{Address, Name, parse_duration, parse_scheme};
 pub use generations::{Offline, ProvingKeys};
 use keys::Secret;
 pub use keys::Seed;
+pub use quietmeter_circuit::Trapdoor;
 pub use topology::{Credit, Node, NodeRole, OutsideRelay, RoundTrip, Store, Tls, Topology};

@@ -67,7 +67,8 @@ impl Mint {
         let path = trapdoor_path(directory);
         if !path.exists() {
             ensure!(Cluster::open(directory).is_err(), "this cluster's trapdoor was thrown away");
-            let Trapdoor { tau, alpha, beta, gamma, delta } = &Trapdoor::random();
+            let Trapdoor { tau, alpha, beta, gamma, delta } =
+                &Trapdoor::of_test_run().unwrap_or_else(Trapdoor::random);
             let elements = [tau, alpha, beta, gamma, delta].map(|scalar| to_element(*scalar));
             files::write(&path, serde_json::to_vec(&elements)?)?;
         }

@@ -7,6 +7,7 @@ use zeroize::Zeroizing;
 
 use super::statement::{ROWS, TreeStatement};
 use crate::groth16::{Points, Reader, check, setup};
+use crate::test_keys::Shelf;
 use crate::{KeyError, Trapdoor};
 
 /// A proving key, with its verifying key. That has one row more than the statement: `eta / gamma`,
@@ -49,6 +50,11 @@ impl TreeStatement {
 impl TreeKey {
     /// The same trapdoor always gives the same keys.
     pub fn set_up(statement: TreeStatement, common: &Trapdoor) -> Self {
+        let make = || Self::make(statement, common);
+        Shelf::of_test_run().map_or_else(make, |shelf| shelf.key(statement, common, make))
+    }
+
+    fn make(statement: TreeStatement, common: &Trapdoor) -> Self {
         let (trapdoor, eta) = statement.trapdoor(common);
         let polynomials = trapdoor.polynomials(&statement.record(), statement.shape());
         let (points, mut verifying) =
@@ -89,6 +95,11 @@ impl TreeKey {
 
     /// Fails if proofs under it could leak a wallet's secrets. Once is enough for the same bytes.
     pub fn check(&self) -> Result<(), KeyError> {
+        let check = || self.check_points();
+        Shelf::of_test_run().map_or_else(check, |shelf| shelf.verdict(self.statement, self, check))
+    }
+
+    fn check_points(&self) -> Result<(), KeyError> {
         let (verifying, shape) = (&self.verifying, self.statement.shape());
         self.points.check(verifying, &self.statement.record(), shape)?;
         // With no blind, a commitment would be the same in all of an owner's spends.

@@ -11,7 +11,7 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
-use quietmeter_deploy::{Cluster, NodeRole, files};
+use quietmeter_deploy::{Cluster, NodeRole, Trapdoor, files};
 pub use rustix::process::Signal;
 use serde_json::json;
 
@@ -39,7 +39,7 @@ pub struct LocalCluster {
 impl LocalCluster {
     /// Provisions the topology in `directory` and starts its nodes.
     pub fn launch(directory: &Path, program: Program) -> Result<Self> {
-        Cluster::provision(directory, None)?;
+        Cluster::provision(directory, Trapdoor::of_test_run().as_ref())?;
         let mut cluster = Self { operator: Operator::open(directory)?, processes: vec![], program };
         cluster.start_new_nodes()?;
         Ok(cluster)
