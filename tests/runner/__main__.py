@@ -27,7 +27,7 @@ def arguments() -> argparse.Namespace:
         "patterns",
         nargs="*",
         metavar="JOB",
-        help="bugs/NAME, outside/NAME or part of a Rust test's name, with * for anything",
+        help="bugs/NAME, outside/NAME, a crate or part of a Rust test's name, with * for anything",
     )
     parser.add_argument("-j", type=int, metavar="N", help="run at most this many at once")
     parser.add_argument(

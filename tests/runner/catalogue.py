@@ -25,11 +25,16 @@ def outside_check(path: pathlib.Path) -> Job:
     return Job(f"outside/{name}", [str(path)], Kind.TIMED, needs, least_cores=1)
 
 
-class Choice:
-    """A pattern is the name of a job in one of `GROUPS`, or any part of a Rust test's. It may have `*`."""
+def glob(pattern: str) -> str:
+    """A pattern names a job in one of `GROUPS`, a crate, or any part of a Rust test. It may have `*`."""
+    if pattern.startswith("quietmeter-"):
+        return f"{pattern.removeprefix('quietmeter-')}::*"
+    return pattern if pattern.startswith(GROUPS) else f"*{pattern}*"
 
+
+class Choice:
     def __init__(self, patterns: Sequence[str]) -> None:
-        self.globs = {it: it if it.startswith(GROUPS) else f"*{it}*" for it in patterns}
+        self.globs = {it: glob(it) for it in patterns}
         self.unmatched = set(patterns)
         self.wants_rust = not patterns or not all(it.startswith(GROUPS) for it in patterns)
 
