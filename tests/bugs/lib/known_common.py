@@ -42,12 +42,12 @@ def verdict(ok, right, wrong):
 
 
 def in_thread(work, *args, **more):
-    """Returns the thread. Its `result` is set when it ends."""
+    """Returns the thread. Its `result` is what `work` returns or raises, as it does when a set-up gives up."""
 
     def body():
         try:
             thread.result = work(*args, **more)
-        except Exception as cause:
+        except (Exception, SystemExit) as cause:
             thread.result = cause
 
     thread = threading.Thread(target=body, daemon=True)

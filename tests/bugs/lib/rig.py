@@ -23,6 +23,11 @@ import urllib.parse
 CHAT = "/v1/chat/completions"
 DOLLAR = 10**9
 
+if "SCRIPT_SEED" not in os.environ:
+    os.environ["SCRIPT_SEED"] = str(random.randrange(10**9))
+    print(f"SCRIPT_SEED={os.environ['SCRIPT_SEED']}", file=sys.stderr)
+random.seed(os.environ["SCRIPT_SEED"])
+
 
 give_up = sys.exit  # Helpers that tell a broken set-up from the bug replace this.
 
@@ -34,7 +39,7 @@ def need(ok, why):
 
 def free_port():
     """One that stays this script's own: below those of the system and of `dev`, and claimed by name."""
-    for port in random.sample(range(2000, 10_000), 2000):
+    for port in random.SystemRandom().sample(range(2000, 10_000), 2000):
         with contextlib.suppress(OSError), socket.socket(socket.AF_UNIX) as claim:
             claim.bind(f"\0quietmeter-port-{port}")
             socket.create_server(("127.0.0.1", port)).close()

@@ -74,7 +74,10 @@ async fn a_flood_of_false_proofs_gets_no_honest_call_refused_and_leaves_no_addre
         for _ in 0..200 {
             let (sender, call, answered) = (sender.clone(), false_call.clone(), answered.clone());
             flood.spawn(async move {
-                while post(&sender, call.clone()).await.is_ok() {
+                loop {
+                    if let Err(cause) = post(&sender, call.clone()).await {
+                        return cause;
+                    }
                     answered.fetch_add(1, Relaxed);
                 }
             });
@@ -102,7 +105,9 @@ async fn a_flood_of_false_proofs_gets_no_honest_call_refused_and_leaves_no_addre
             headers.into_iter().find(|it| it.0 == api::REFUND_HEADER).context("no ticket")?;
         lane.redeem(&testbed.mint, &String::from_utf8(ticket)?.parse::<RefundTicket>()?)?;
     }
-    ensure!(flood.try_join_next().is_none(), "the flood ended early");
+    if let Some(cause) = flood.try_join_next() {
+        return Err(cause?.context("the flood ended early"));
+    }
     flood.shutdown().await;
     assert_eq!(testbed.all_runs().await?, 30);
 
