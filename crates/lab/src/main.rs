@@ -35,6 +35,14 @@ enum Lab {
         #[arg(long, value_name = "DIR")]
         cluster: std::path::PathBuf,
     },
+    /// Stop a cluster's epochs for good, go on to EPOCH if that is later, and print the epoch
+    ///
+    /// Only epochs of under a minute can be stepped.
+    Step {
+        #[arg(long, value_name = "DIR")]
+        cluster: std::path::PathBuf,
+        epoch: Option<quietmeter_protocol::Epoch>,
+    },
     /// The product's own command line. The lab's nodes run through it
     #[command(hide = true)]
     Quietmeter(quietmeter::Cli),
@@ -62,6 +70,11 @@ fn run(lab: Lab, program: Program) -> Result<()> {
         Lab::Micro(args) => quietmeter_lab::micro::run(args, program),
         Lab::Wallet(args) => quietmeter_lab::wallet::run(args, program),
         Lab::Provision { cluster } => Mint::provision(&cluster),
+        Lab::Step { cluster, epoch } => tokio::runtime::Runtime::new()?.block_on(async {
+            let operator = quietmeter::operator::Operator::open(&cluster)?;
+            println!("{}", quietmeter_lab::step_to(&operator, epoch.unwrap_or(0)).await?);
+            Ok(())
+        }),
         Lab::Quietmeter(cli) => cli.run(program),
     }
 }

@@ -86,6 +86,9 @@ pub enum Request {
     /// From a gateway's process that reaches most spread shards, but not these homes (H7).
     Unreached(u64, BTreeSet<Home>),
     Reissued,
+    /// For a deployment that was founded for testing: no epoch turns by itself any more, and this one
+    /// begins if it is the next.
+    Step(quietmeter_protocol::Epoch),
 }
 
 impl Request {
@@ -99,6 +102,7 @@ impl Request {
             Self::Payouts(PayoutQuestion::ReturnOf(..) | PayoutQuestion::Confirm(_)) => 5,
             Self::Unreached(..) => 5,
             Self::Reissued => 5,
+            Self::Step(_) => 6,
             _ => OLDEST_SPOKEN,
         }
     }

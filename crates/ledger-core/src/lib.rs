@@ -29,7 +29,7 @@ pub const FIRST_FORMAT: Format = 1;
 /// The oldest that it writes and speaks, which is that of 0.3.1.
 pub const OLDEST_SPOKEN: Format = 3;
 /// The newest that it reads. It rises once in each release that adds anything.
-pub const FORMAT: Format = 5;
+pub const FORMAT: Format = 6;
 /// The first in which a generation can be one of notes.
 pub const NOTES_SINCE: Format = 4;
 /// The first that bounds what lost lists put in doubt, and holds doubtful replays (W7, W12).

@@ -97,6 +97,8 @@ pub enum Change {
     Announce,
     /// The holder of a revoked name has called with a good certificate, which was issued then.
     Reissued(String, u64),
+    /// Ends all ticks, and begins this epoch if it is the next. Only where [`State::is_for_testing`].
+    Step(Epoch),
 }
 
 impl Change {
@@ -127,6 +129,7 @@ impl Change {
             Self::Keeping(_) => KEPT_SINCE,
             Self::Announce => NOTES_SINCE,
             Self::Reissued(..) => 5,
+            Self::Step(_) => 6,
             Self::DiskMarks(_) | Self::SealingKeys(_) => 3,
             Self::PaidDeposit(_) | Self::Record(_) => 2,
             Self::Notices(..) | Self::Hurry(_) | Self::Date(..) => 2,
@@ -155,6 +158,7 @@ impl fmt::Display for Change {
             Self::Keeping(_) => "keeping",
             Self::Announce => "announce",
             Self::Reissued(..) => "reissued",
+            Self::Step(_) => "step",
         })
     }
 }
@@ -225,6 +229,9 @@ pub struct Added {
     /// For each revoked name that has called since, when its newest certificate was issued.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub reissued: BTreeMap<String, u64>,
+    /// Since the first [`Change::Step`], only those move the time on.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_stepped: bool,
 }
 
 fn is_zero(count: &u64) -> bool {
@@ -609,7 +616,8 @@ impl State {
                 self.added.sealing_keys = Some((*digest, self.now().time))
             }
             Change::Keeping(entry) => self.keep(entry, &mut stubs)?,
-            Change::Tick(_) if self.stands_still() => {}
+            Change::Step(epoch) => self.step(*epoch),
+            Change::Tick(_) if self.stands_still() || self.added.is_stepped => {}
             Change::Tick(time) if *time == self.next_tick() => self.tick(*time),
             Change::Tick(_) | Change::Upgrade(_) => {}
         }
@@ -668,6 +676,20 @@ impl State {
         self.time = time;
         if time == self.next_epoch_at() {
             self.reach(self.head().epoch + 1);
+        }
+    }
+
+    /// Credit that lasts for epochs of under a minute cannot be sold. Wallets pin that length at founding.
+    pub fn is_for_testing(&self) -> bool {
+        self.epoch_ms < TICK_MS
+    }
+
+    fn step(&mut self, epoch: Epoch) {
+        if self.is_for_testing() {
+            self.added.is_stepped = true;
+            if epoch == self.head().epoch + 1 && !self.stands_still() {
+                self.tick(self.next_epoch_at());
+            }
         }
     }
 

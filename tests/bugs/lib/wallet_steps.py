@@ -15,8 +15,8 @@ from concurrent.futures import ThreadPoolExecutor
 from decimal import Decimal
 
 from lib import ledger_ops as ops
-from lib.known_common import at, audit, epoch, in_thread, said
-from lib.rig import CHAT, DOLLAR, Wallet, binary, chat, need, run, until
+from lib.known_common import at, audit, epoch, in_thread, metric, said
+from lib.rig import CHAT, DOLLAR, Cluster, Wallet, binary, chat, need, run, until
 
 # For a command that makes a proof for each of some hundred deposits. It only ends a hang.
 LONG_WORK = 600
@@ -57,7 +57,21 @@ def nanos(text):
     return int(Decimal(re.search(r"\$([0-9,]+(?:\.[0-9]+)?)", text)[1].replace(",", "")) * DOLLAR)
 
 
+class Stepped(Cluster):
+    """A `dev` cluster whose epochs turn only in `reach`, however slow a step between them is."""
+
+    def start(self):
+        super().start()
+        reach(self, 0)
+        return self
+
+
 def reach(cluster, number, seconds=170):
+    if isinstance(cluster, Stepped):
+        number = int(run("step", "--cluster", cluster.dir, number, name="quietmeter-lab", timeout=seconds))
+        for node in cluster.role("gateway"):
+            until(lambda: metric(node, "quietmeter_gateway_epoch") >= number, seconds, "a gateway is behind")
+        time.sleep(2)  # Relays and running wallets fetch heads a few times in an epoch's length.
     until(lambda: epoch(cluster) >= number, seconds, f"epoch {number} did not come")
 
 

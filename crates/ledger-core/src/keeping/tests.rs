@@ -318,3 +318,15 @@ fn a_false_list_is_not_adopted_and_gives_way_to_the_true_one() {
     (0..2).for_each(|_| restored.adopt(&lost, false));
     assert_eq!(restored.redeem(1), Ok(Redemption::AlreadyRedeemed));
 }
+
+#[test]
+fn a_step_ends_the_ticks_and_begins_only_the_next_epoch_once_this_one_is_kept() {
+    let mut ledger = Ledger::paying();
+    ledger.keep_all();
+    let mut epoch_after = |change| (ledger.apply(change), ledger.0.head().epoch).1;
+    let changes = [Change::Step(3), Change::Tick(1000), Change::Step(2), Change::Step(3)];
+    assert_eq!(changes.map(&mut epoch_after), [1, 1, 2, 2]);
+    ledger.keep_all();
+    ledger.apply(Change::Step(3));
+    assert_eq!((ledger.0.head().epoch, ledger.0.time), (3, 2000));
+}

@@ -100,6 +100,7 @@ pub async fn watch_progress(node: &Node, replica: &Replica) {
         let (state, term) = (&replica.applied().state, replica.followed_term());
         // No leader can do without the keepers, nor publish a root in a dispute.
         let needs_tick = replica.clock.lock().read(Instant::now()) >= state.next_tick()
+            && !state.added.is_stepped
             && !replica.stands_still();
         let needs_root = state.frontier.size() > state.head().size
             && !replica.agreement.is_disputed()

@@ -75,6 +75,10 @@ pub async fn mark_checkpoints(replica: &Replica) {
 pub async fn keep_time(node: &Node, replica: &Replica) {
     loop {
         let applied = replica.applied();
+        if applied.state.added.is_stepped {
+            drop(applied);
+            return std::future::pending().await;
+        }
         let (time, next) = (applied.state.time, applied.state.next_tick());
         let mut reached = {
             let mut clock = replica.clock.lock();

@@ -45,7 +45,7 @@ pub fn safe_to_apply(log: Vec<Change>, mut held: Generation, switched: Generatio
             is_a_switch
         }
         // It could begin that switch's epoch in the old generation.
-        Change::Tick(_) | Change::Date(..) if lacks_switch => {
+        Change::Tick(_) | Change::Step(_) | Change::Date(..) if lacks_switch => {
             lacks_ticks = true;
             false
         }

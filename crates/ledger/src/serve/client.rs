@@ -85,6 +85,7 @@ fn is_allowed(role: Role, request: &Request) -> bool {
         | Request::Presences
         | Request::Reissued
         | Request::Switch { .. }
+        | Request::Step(_)
         | Request::BackupState
         | Request::BackupLeaves(_)
         | Request::BackupSteps(_)
@@ -161,6 +162,7 @@ pub async fn answer(
         Request::Switch { generation, at_once } => {
             notices::switch(&node, generation, at_once).await.map(Success::Notices)
         }
+        Request::Step(epoch) => super::step::step(&node, epoch).await.map(done),
         Request::WatchHomes(known) => homes::watch(&node, known).await,
         Request::WatchMap(known) => map::watch(&node, format, known, None).await,
         Request::FollowMap(known, shown) => {

@@ -13,6 +13,7 @@ mod payouts;
 mod peer;
 pub mod presences;
 mod reissued;
+mod step;
 
 use std::future::ready;
 use std::sync::Arc;

@@ -29,6 +29,7 @@ mod rollout;
 mod rotation;
 mod selling;
 mod stalled_log;
+mod stepping;
 mod store_faults;
 mod true_status;
 mod watching;

@@ -9,6 +9,33 @@ pub async fn start(shape: Shape) -> Testbed {
     Testbed::start(program, shape).await.expect("the cluster starts")
 }
 
+/// The same, with epochs that turn only by [`step_to`]. Their length then only sets how often wallets look.
+#[allow(dead_code, reason = "not every suite needs it")]
+pub async fn start_stepped(shape: Shape) -> Result<Testbed> {
+    let testbed = start(shape).await;
+    step_to(&testbed, 0).await?;
+    Ok(testbed)
+}
+
+/// Returns once the ledger, gateways and relays are in `epoch`, or in a later one. None turns by itself after that.
+#[allow(dead_code, reason = "not every suite needs it")]
+pub async fn step_to(testbed: &Testbed, epoch: quietmeter_protocol::Epoch) -> Result<()> {
+    use quietmeter_protocol::{SignedHead, api::HEADS_PATH};
+    let epoch = quietmeter_lab::step_to(&testbed.operator, epoch).await?;
+    until_gateways_are_current(testbed).await?;
+    let deployment = &testbed.operator.cluster.deployment;
+    let verify = |bytes: &[u8]| SignedHead::verify(bytes, &deployment.id(), &deployment.head_key);
+    for relay in testbed.urls(NodeRole::Relay) {
+        eventually("a relay shows the epoch", async || {
+            let heads = quietmeter::fetch::get(&format!("{relay}{HEADS_PATH}")).await?.into_body();
+            let mut heads = heads.chunks(SignedHead::BYTES).flat_map(verify);
+            Ok(heads.any(|it| it.head().epoch >= epoch).then_some(()))
+        })
+        .await?;
+    }
+    Ok(())
+}
+
 /// Waits until every gateway has the ledger's root and epoch. A deposit returns once the ledger has
 /// its root, and a gateway may take 3 s more (promise 3).
 #[allow(dead_code, reason = "not every suite needs it")]

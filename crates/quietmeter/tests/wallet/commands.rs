@@ -183,51 +183,36 @@ common::under_each_scheme!(a_damaged_file_is_named_and_loses_nothing);
 
 async fn credit_survives_any_sleep_within_its_lifetime_and_no_longer(scheme: Scheme) -> Result<()> {
     let credit = Credit { epoch: Duration::from_secs(1), lifetime: 20, ..Credit::default() };
-    let mut testbed = common::start(Shape { credit, ..Shape::default() }.with(scheme)).await;
-    let until_epoch = async |testbed: &Testbed, epoch| {
-        let has_come = async || Ok((testbed.head().await?.epoch >= epoch).then_some(()));
-        eventually("the epoch comes", has_come).await
-    };
+    let testbed = common::start_stepped(Shape { credit, ..Shape::default() }.with(scheme)).await?;
     let (sleeper, served) = (Cli(testbed.scratch("sleeper")), Cli(testbed.scratch("served")));
     let funded = |name| testbed.wallet(name, "1");
     let (renewed, forgotten, wallet) =
         tokio::try_join!(funded("served"), funded("forgotten"), funded("sleeper"))?;
     let last_of = async |it: &Wallet| it.balance().await?.last_epoch.context("it has no credit");
-    let (_proxy, (at_first, last_epoch), spend, ticket) =
-        common::within_one_epoch(&mut testbed, async |testbed| {
-            let ends = (last_of(&renewed).await?, last_of(&forgotten).await?);
-            drop(renewed);
-            let proxy = served.serve("127.0.0.1:0", &[]).await?;
-            let spend = wallet.sign(&Request::post(CHAT, chat("uncollected"))?).await?;
-            let ticket =
-                testbed.settle(&testbed.gateways()[0], &spend, &chat("uncollected")).await?;
-            Ok((proxy, ends, spend, ticket))
-        })
-        .await?;
+    let (at_first, last_epoch) = (last_of(&renewed).await?, last_of(&forgotten).await?);
+    drop(renewed);
+    let _proxy = served.serve("127.0.0.1:0", &[]).await?;
+    until_gateways_are_current(&testbed).await?;
+    let spend = wallet.sign(&Request::post(CHAT, chat("uncollected"))?).await?;
+    let ticket = testbed.settle(&testbed.gateways()[0], &spend, &chat("uncollected")).await?;
     drop(wallet);
-    until_epoch(&testbed, spend.claim.epoch + 5).await?;
-    common::within_one_epoch(&mut testbed, async |_| {
-        assert!(sleeper.run(&["balance"]).await?.contains("expires 20"));
-        let charge = spend.claim.reserve.nanos() - ticket.refund.amount.nanos();
-        let fees = fees_paid(&Wallet::open(&sleeper.0)?).await?;
-        assert_eq!(sleeper.balance().await?, (DOLLAR - fees - charge, 0));
-        sleeper.call("awake").await
-    })
-    .await?;
 
-    until_epoch(&testbed, at_first - 5).await?;
+    common::step_to(&testbed, spend.claim.epoch + 5).await?;
+    assert!(sleeper.run(&["balance"]).await?.contains("expires 20"));
+    let charge = spend.claim.reserve.nanos() - ticket.refund.amount.nanos();
+    let fees = fees_paid(&Wallet::open(&sleeper.0)?).await?;
+    assert_eq!(sleeper.balance().await?, (DOLLAR - fees - charge, 0));
+    sleeper.call("awake").await?;
+
+    common::step_to(&testbed, at_first - 5).await?;
     let is_renewed =
         async || Ok((last_of(&Wallet::open(&served.0)?).await? > at_first + 5).then_some(()));
-    common::within_one_epoch(&mut testbed, async |_| eventually("a renewal", is_renewed).await)
-        .await?;
+    eventually("a renewal", is_renewed).await?;
 
-    until_epoch(&testbed, last_epoch + 3).await?;
-    common::within_one_epoch(&mut testbed, async |_| {
-        assert_fails_with(pay(&forgotten, "too late").await, "$1.00 has expired");
-        let balance = forgotten.balance().await?;
-        assert_eq!((balance.balance, balance.expired), (0, DOLLAR));
-        served.call("renewed meanwhile").await.map(drop)
-    })
-    .await
+    common::step_to(&testbed, last_epoch + 3).await?;
+    assert_fails_with(pay(&forgotten, "too late").await, "$1.00 has expired");
+    let balance = forgotten.balance().await?;
+    assert_eq!((balance.balance, balance.expired), (0, DOLLAR));
+    served.call("renewed meanwhile").await.map(drop)
 }
 common::under_each_scheme!(credit_survives_any_sleep_within_its_lifetime_and_no_longer);

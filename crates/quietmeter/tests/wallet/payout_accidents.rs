@@ -4,8 +4,7 @@ use std::time::Duration;
 
 use quietmeter::local::Shape;
 use quietmeter_deploy::{Credit, NodeRole};
-use quietmeter_protocol::SignedHead;
-use quietmeter_protocol::api::{HEADS_PATH, PAYOUT_PATH, REFUNDS_PATH};
+use quietmeter_protocol::api::{PAYOUT_PATH, REFUNDS_PATH};
 use serde_json::json;
 
 use super::payouts::{
@@ -64,7 +63,14 @@ pub fn just_enough(scheme: Scheme) -> &'static str {
     if scheme == Scheme::Notes { "1.001" } else { "1" }
 }
 
-pub async fn with_a_lifetime_of(lifetime: u32, scheme: Scheme) -> Result<Testbed> {
+/// Its epochs turn only by [`common::step_to`].
+pub async fn stepped_with_a_lifetime_of(lifetime: u32, scheme: Scheme) -> Result<Testbed> {
+    let testbed = with_a_lifetime_of(lifetime, scheme).await?;
+    common::step_to(&testbed, 0).await?;
+    Ok(testbed)
+}
+
+async fn with_a_lifetime_of(lifetime: u32, scheme: Scheme) -> Result<Testbed> {
     let credit = Credit { epoch: Duration::from_secs(4), lifetime, ..Credit::default() };
     let testbed = common::start(Shape { credit, ..Shape::default() }.with(scheme)).await;
     testbed.operator.open_payouts().await?;
@@ -351,17 +357,10 @@ common::under_each_scheme!(
 async fn a_voucher_that_may_be_too_old_to_come_back_is_not_voided_unasked(
     scheme: Scheme,
 ) -> Result<()> {
-    let testbed = with_a_lifetime_of(4, scheme).await?;
+    let testbed = stepped_with_a_lifetime_of(4, scheme).await?;
     let (_, cli) = (testbed.wallet("w", "1").await?, Cli(testbed.scratch("w")));
-    let mut vouchers = Vec::new();
-    for payee in ["r-1", "r-2"] {
-        vouchers.push(
-            eventually("a payout", async || Ok(withdraw(&cli, "0.40", payee).await.ok())).await?,
-        );
-    }
-    let last = testbed.head().await?.epoch + 4;
-    eventually("a lifetime", async || Ok((testbed.head().await?.epoch > last).then_some(())))
-        .await?;
+    let vouchers = [withdraw(&cli, "0.40", "r-1").await?, withdraw(&cli, "0.40", "r-2").await?];
+    common::step_to(&testbed, testbed.head().await?.epoch + 5).await?;
     fails(operator(&testbed, &["payouts", "void", &vouchers[0]]).await, "destroy its money");
     assert_eq!(redeem(&testbed, &vouchers[0]).await?["status"], "redeemed");
     operator(&testbed, &["payouts", "void", &vouchers[1], "--even-if-expired"]).await?;
@@ -371,21 +370,10 @@ async fn a_voucher_that_may_be_too_old_to_come_back_is_not_voided_unasked(
 common::under_each_scheme!(a_voucher_that_may_be_too_old_to_come_back_is_not_voided_unasked);
 
 async fn a_renewal_fails_if_it_cannot_take_back_a_payout_that_is_due(scheme: Scheme) -> Result<()> {
-    let mut testbed = with_a_lifetime_of(16, scheme).await?;
+    let mut testbed = stepped_with_a_lifetime_of(16, scheme).await?;
     let (_, cli) = (testbed.wallet("w", just_enough(scheme)).await?, Cli(testbed.scratch("w")));
-    eventually("a payout", async || Ok(withdraw(&cli, "1", "r-1").await.ok())).await?;
-    let due = testbed.head().await?.epoch + 8;
-    // The wallet learns the epoch from the relay, which follows the gateways.
-    let url = format!("{}{HEADS_PATH}", testbed.urls(NodeRole::Relay)[0]);
-    let deployment = &testbed.operator.cluster.deployment;
-    let verify = |bytes: &[u8]| SignedHead::verify(bytes, &deployment.id(), &deployment.head_key);
-    eventually("half a lifetime", async || {
-        let heads = fetch::get(&url).await?.into_body();
-        let mut heads = heads.chunks(SignedHead::BYTES).flat_map(verify);
-        Ok(heads.any(|it| it.head().epoch >= due).then_some(()))
-    })
-    .await?;
-    until_gateways_are_current(&testbed).await?;
+    withdraw(&cli, "1", "r-1").await?;
+    common::step_to(&testbed, testbed.head().await?.epoch + 8).await?;
     kill_the_ledger(&mut testbed);
     fails(cli.run(&["renew"]).await, "$1.00 is not renewed yet");
     Ok(())
@@ -393,14 +381,11 @@ async fn a_renewal_fails_if_it_cannot_take_back_a_payout_that_is_due(scheme: Sch
 common::under_each_scheme!(a_renewal_fails_if_it_cannot_take_back_a_payout_that_is_due);
 
 async fn an_early_renewal_does_not_hide_the_deadline_of_a_payout(scheme: Scheme) -> Result<()> {
-    let testbed = with_a_lifetime_of(1000, scheme).await?;
+    let testbed = stepped_with_a_lifetime_of(1000, scheme).await?;
     let (wallet, cli) = (testbed.wallet("w", "1").await?, Cli(testbed.scratch("w")));
-    // An epoch may turn under any command.
-    eventually("a payout", async || Ok(withdraw(&cli, "0.90", "r-1").await.ok())).await?;
+    withdraw(&cli, "0.90", "r-1").await?;
     let made = testbed.head().await?.epoch;
-    eventually("a later epoch", async || Ok((testbed.head().await?.epoch > made).then_some(())))
-        .await?;
-    until_gateways_are_current(&testbed).await?;
+    common::step_to(&testbed, made + 1).await?;
     let renewed =
         async || Ok(Some(cli.command(&["renew"]).output().await?).filter(|it| it.status.success()));
     let said = String::from_utf8(eventually("a renewal", renewed).await?.stderr)?;

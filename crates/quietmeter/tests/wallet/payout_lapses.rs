@@ -5,8 +5,8 @@ use quietmeter_protocol::api::{ErrorBody, PAGES_PATH, PAYOUT_PATH, REFUNDS_PATH}
 use quietmeter_protocol::{Epoch, Money, RefundTicket};
 
 use super::payout_accidents::{
-    backup_of, figures, just_enough, kill_the_ledger, until_gateways_have_copied_one,
-    with_a_lifetime_of,
+    backup_of, figures, just_enough, kill_the_ledger, stepped_with_a_lifetime_of,
+    until_gateways_have_copied_one,
 };
 use super::payouts::{CENT, fails, operator, paying_by, redeem, withdraw};
 use super::stand_in::{Act, StandIn, spend_in};
@@ -14,31 +14,18 @@ use super::*;
 
 const LIFETIME: Epoch = 10;
 
-async fn until_epoch(testbed: &Testbed, epoch: Epoch) -> Result<()> {
-    for next in testbed.head().await?.epoch..=epoch {
-        eventually("an epoch", async || Ok((testbed.head().await?.epoch >= next).then_some(())))
-            .await?;
-    }
-    until_gateways_are_current(testbed).await
-}
-
-/// An epoch may turn under any command.
-async fn pay_out(cli: &Cli, amount: &str, payee: &str) -> Result<String> {
-    eventually("a payout", async || Ok(withdraw(cli, amount, payee).await.ok())).await
-}
-
 /// A wallet withdraws all that it has, and next runs when that payout is past its lifetime.
 async fn comes_back_after(
     scheme: Scheme,
     close: impl AsyncFnOnce(&Testbed, &str) -> Result<String>,
 ) -> Result<()> {
-    let testbed = with_a_lifetime_of(LIFETIME, scheme).await?;
+    let testbed = stepped_with_a_lifetime_of(LIFETIME, scheme).await?;
     let (_, cli) = (testbed.wallet("w", just_enough(scheme)).await?, Cli(testbed.scratch("w")));
-    let voucher = pay_out(&cli, "1", "r-1").await?;
+    let voucher = withdraw(&cli, "1", "r-1").await?;
     let (backup, made) = (backup_of(&testbed, &cli, "backup")?, testbed.head().await?.epoch);
-    until_epoch(&testbed, made + 6).await?;
+    common::step_to(&testbed, made + 6).await?;
     close(&testbed, &voucher).await?;
-    until_epoch(&testbed, made + LIFETIME + 1).await?;
+    common::step_to(&testbed, made + LIFETIME + 1).await?;
     until_renewed(&cli).await?;
     assert!(figures(&cli, &[]).await?[0] > 99 * CENT, "the payout is lost");
     eventually("a paid call", async || Ok(cli.call("with the payout").await.ok())).await?;
@@ -84,7 +71,7 @@ async fn emptied(scheme: Scheme) -> Result<(Testbed, StandIn, Cli, String)> {
     let wallet = Wallet::init(&testbed.scratch("w"), Setup::direct([&*stand_in.url])).await?;
     fund(&testbed, &wallet, just_enough(scheme)).await?;
     let cli = Cli(testbed.scratch("w"));
-    let voucher = pay_out(&cli, "1", "r-1").await?;
+    let voucher = withdraw(&cli, "1", "r-1").await?;
     Ok((testbed, stand_in, cli, voucher))
 }
 
@@ -157,15 +144,15 @@ async fn ticket_at(url: &str) -> Result<RefundTicket> {
 async fn a_counterfoil_gets_the_ticket_that_was_given_before_with_or_without_the_ledger(
     scheme: Scheme,
 ) -> Result<()> {
-    let mut testbed = with_a_lifetime_of(LIFETIME, scheme).await?;
+    let mut testbed = stepped_with_a_lifetime_of(LIFETIME, scheme).await?;
     let gateway = testbed.gateways()[0].clone();
     let stand_in = StandIn::to(&gateway).await?;
     wallet_via(&testbed, "w", &[&stand_in.url]).await?;
     let cli = Cli(testbed.scratch("w"));
-    redeem(&testbed, &pay_out(&cli, "0.10", "paid").await?).await?;
+    redeem(&testbed, &withdraw(&cli, "0.10", "paid").await?).await?;
     let (mut payouts, mut given, mut made) = (Vec::new(), Vec::new(), 0);
     for payee in ["voided", "lapsed", "lapsed without the ledger", "not asked about"] {
-        let voucher = pay_out(&cli, "0.10", &payee.replace(' ', "-")).await?;
+        let voucher = withdraw(&cli, "0.10", &payee.replace(' ', "-")).await?;
         let seen = stand_in.take().into_iter().filter(|it| it.request.uri() == PAYOUT_PATH);
         let claim = seen.filter_map(|it| spend_in(&it.request)).next_back().unwrap().claim;
         let (nullifier, from) = (claim.nullifier.0, claim.epoch - 1);
@@ -180,7 +167,7 @@ async fn a_counterfoil_gets_the_ticket_that_was_given_before_with_or_without_the
         }
         payouts.push((format!("{url}&counterfoil={counterfoil}"), url, counterfoil.payout().epoch));
     }
-    until_epoch(&testbed, made + 1).await?;
+    common::step_to(&testbed, made + 1).await?;
     operator(&testbed, &["rotate", "--now"]).await?;
     until_gateways_are_current(&testbed).await?;
     until_gateways_have_copied_one(&testbed).await?;
@@ -188,7 +175,7 @@ async fn a_counterfoil_gets_the_ticket_that_was_given_before_with_or_without_the
     kill_the_ledger(&mut testbed);
     given.push(ticket_at(&payouts[2].1).await?);
     start_the_ledger(&mut testbed).await?;
-    until_epoch(&testbed, made + LIFETIME).await?;
+    common::step_to(&testbed, made + LIFETIME).await?;
     let mut are_renewed = Vec::new();
     for (by_counterfoil, _, epoch) in &payouts {
         let ticket = ticket_at(by_counterfoil).await?;
@@ -209,7 +196,7 @@ common::under_each_scheme!(
 /// No page says that the payout was made, so the other device tries to cancel it, and meets its refund ticket.
 #[tokio::test]
 async fn a_device_gathers_a_voided_payout_that_it_never_heard_of() -> Result<()> {
-    let testbed = with_a_lifetime_of(365, Scheme::Notes).await?;
+    let testbed = stepped_with_a_lifetime_of(365, Scheme::Notes).await?;
     let stand_in = StandIn::to(&testbed.gateways()[0]).await?;
     wallet_via(&testbed, "w", &[&stand_in.url]).await?;
     let cli = Cli(testbed.scratch("w"));
@@ -219,9 +206,9 @@ async fn a_device_gathers_a_voided_payout_that_it_never_heard_of() -> Result<()>
         is_made |= request.uri() == PAYOUT_PATH && spend_in(request).is_some();
         if is_made && request.uri() == PAGES_PATH { Act::LoseRequest } else { Act::Pass }
     });
-    let voucher = pay_out(&cli, "0.50", "r-1").await?;
+    let voucher = withdraw(&cli, "0.50", "r-1").await?;
     stand_in.rule(|_| Act::Pass);
-    until_epoch(&testbed, testbed.head().await?.epoch + 2).await?;
+    common::step_to(&testbed, testbed.head().await?.epoch + 2).await?;
     operator(&testbed, &["payouts", "void", &voucher]).await?;
     let gather = async || match other.run(&["gather"]).await {
         Err(cause) if cause.to_string().contains("refund ticket") => Err(cause),

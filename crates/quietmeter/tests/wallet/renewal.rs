@@ -14,19 +14,17 @@ const LIFETIME: u32 = 1000;
 /// A wallet whose two lanes are of earlier epochs than the present one, which is returned too.
 async fn two_young_lanes(scheme: Scheme) -> Result<(Testbed, Wallet, u32)> {
     let credit = Credit { epoch: Duration::from_secs(8), lifetime: LIFETIME, ..Credit::default() };
-    let testbed = common::start(Shape { credit, ..Shape::default() }.with(scheme)).await;
+    let testbed = common::start_stepped(Shape { credit, ..Shape::default() }.with(scheme)).await?;
     // Direct, since a relay may show the heads of the epoch before for a while.
     let wallet = wallet_via(&testbed, "w", &[&testbed.gateways()[0]]).await?;
     fund(&testbed, &wallet, "1").await?;
-    let next = until_the_next_epoch(&testbed).await?;
+    let next = step(&testbed).await?;
     Ok((testbed, wallet, next))
 }
 
-async fn until_the_next_epoch(testbed: &Testbed) -> Result<u32> {
+async fn step(testbed: &Testbed) -> Result<u32> {
     let next = testbed.head().await?.epoch + 1;
-    let has_turned = async || Ok((testbed.head().await?.epoch >= next).then_some(()));
-    eventually("the epoch turns", has_turned).await?;
-    until_gateways_are_current(testbed).await?;
+    common::step_to(testbed, next).await?;
     Ok(next)
 }
 
@@ -83,18 +81,18 @@ async fn renew_leaves_a_lane_to_the_call_that_another_process_has_running(
     let stuck = Request::post("/echo", "[sim mark=long delay=9m]")?;
     let _call = tokio::spawn(async move { wallet.call(&stuck).await.map(drop) });
     until_runs(&testbed, "long", 1).await?;
-    until_the_next_epoch(&testbed).await?;
+    step(&testbed).await?;
     renew(&Cli(testbed.scratch("w")), scheme, 1).await
 }
 common::under_each_scheme!(renew_leaves_a_lane_to_the_call_that_another_process_has_running);
 
 async fn run_renews_ageing_credit_however_short_its_command_is(scheme: Scheme) -> Result<()> {
     let credit = Credit { epoch: Duration::from_secs(2), lifetime: 20, ..Credit::default() };
-    let testbed = common::start(Shape { credit, ..Shape::default() }.with(scheme)).await;
+    let testbed = common::start_stepped(Shape { credit, ..Shape::default() }.with(scheme)).await?;
     let wallet = wallet_via(&testbed, "w", &[&testbed.gateways()[0]]).await?;
     pay(&wallet, "first").await?;
     let (paid, due) = (fees(&wallet).await?, testbed.head().await?.epoch + 10);
-    while until_the_next_epoch(&testbed).await? < due {}
+    common::step_to(&testbed, due).await?;
     Cli(testbed.scratch("w")).run(&["run", "--", "true"]).await?;
     assert!(scheme == Scheme::Notes || fees(&wallet).await? == paid + 1);
     assert!(wallet.balance().await?.last_epoch >= Some(due + 20));
