@@ -71,7 +71,7 @@ def reach(cluster, number, seconds=170):
         number = int(run("step", "--cluster", cluster.dir, number, name="quietmeter-lab", timeout=seconds))
         for node in cluster.role("gateway"):
             until(lambda: metric(node, "quietmeter_gateway_epoch") >= number, seconds, "a gateway is behind")
-        time.sleep(2)  # Relays and running wallets fetch heads a few times in an epoch's length.
+        time.sleep(1)  # For the relay and running wallets.
     until(lambda: epoch(cluster) >= number, seconds, f"epoch {number} did not come")
 
 

@@ -25,20 +25,20 @@ async fn stepped_epochs_turn_only_on_command_even_after_a_restart() -> Result<()
     let mut testbed = common::start_stepped(with_epochs_of(1)).await?;
     let first = testbed.head().await?.epoch;
     stays_in(&testbed, first).await?;
-    common::step_to(&testbed, first + 30).await?;
-    stays_in(&testbed, first + 30).await?;
+    common::step_to(&testbed, first + 5).await?;
+    stays_in(&testbed, first + 5).await?;
 
     for process in testbed.processes.iter_mut().filter(|it| it.node.role == NodeRole::Ledger) {
         process.kill();
         process.start()?;
     }
     testbed.until_healthy().await?;
-    stays_in(&testbed, first + 30).await?;
+    stays_in(&testbed, first + 5).await?;
     let (mut lane, body) = (testbed.lanes(1).await?.remove(0), chat("stepped"));
-    common::step_to(&testbed, first + 31).await?;
+    common::step_to(&testbed, first + 6).await?;
     let spend = testbed.spend(&mut lane, &body).await?;
     let ticket = testbed.settle(&testbed.gateways()[0], &spend, &body).await?;
-    assert_eq!(ticket.refund.epoch, first + 31);
+    assert_eq!(ticket.refund.epoch, first + 6);
     Ok(())
 }
 

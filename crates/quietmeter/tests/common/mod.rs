@@ -9,7 +9,7 @@ pub async fn start(shape: Shape) -> Testbed {
     Testbed::start(program, shape).await.expect("the cluster starts")
 }
 
-/// The same, with epochs that turn only by [`step_to`]. Their length then only sets how often wallets look.
+/// The same, with epochs that turn only by [`step_to`].
 #[allow(dead_code, reason = "not every suite needs it")]
 pub async fn start_stepped(shape: Shape) -> Result<Testbed> {
     let testbed = start(shape).await;
