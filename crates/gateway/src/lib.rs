@@ -1,7 +1,7 @@
 //! The gateway: takes a spend, runs the backend once, and signs the refund.
 //!
-//! A request comes in through `front`, lives in `call` and goes out through `upstream`. A gateway keeps
-//! nothing on disk, so any gateway can take any call and return any refund. `docs/spec/gateway.md`
+//! A request comes in through `front`, lives in `call` and goes out through `upstream`. A gateway's disk
+//! has only answers that may not have arrived, so any gateway can take any call and return any refund. `docs/spec/gateway.md`
 //! describes it for operators.
 
 // A panic under any of these locks must end the process.
@@ -24,6 +24,7 @@ mod stats;
 mod takings;
 mod upstream;
 
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::Context;
@@ -57,6 +58,8 @@ pub struct Config {
     pub threads: usize,
     /// The bytes that the whole process may take, whatever its callers do.
     pub memory: usize,
+    /// Where it parks answers. With `None`, only other gateways do that for it.
+    pub data_dir: Option<PathBuf>,
     pub deployment: Deployment,
     /// A generation whose seed has been here once is served until the gateway stops.
     pub generations: watch::Receiver<Arc<Generations>>,
@@ -90,6 +93,7 @@ struct Gateway {
     payouts: call::Payouts,
     pages: call::Pages,
     rows: rows::Rows,
+    spills: Option<call::Spills>,
     public: public::Public,
     budget: Arc<Budget>,
     heavy: Heavy,
@@ -123,7 +127,8 @@ pub async fn run(
     let (store_key, chain) = (store_key(&given.seeds[0]), given.notices.chain().clone());
     let page_key = page_key(&given.seeds[0]);
     let pools = upstream::Pools::new(config.backends, &given.seeds[0])?;
-    let rows = rows::Rows::new(credentials.clone(), config.peers, &given.seeds[0]);
+    let parking = rows::Parking::start(config.data_dir.as_deref(), memory);
+    let rows = rows::Rows::new(credentials.clone(), config.peers, &given.seeds[0], parking);
     drop(given);
     let socket = front::bind(&config.listen).await?;
 
@@ -194,6 +199,7 @@ pub async fn run(
         pools,
         backend_descriptors: Semaphore::new(connections).into(),
         rows,
+        spills: config.data_dir.and_then(|dir| call::Spills::new(&dir, memory)),
         public,
         budget: Budget::new(memory, connections, threads),
         heavy: Heavy::new(threads.div_ceil(2)),

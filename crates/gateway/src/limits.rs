@@ -97,6 +97,9 @@ pub const BACKLOG_SIGN_BYTES: usize = 8 << 10;
 /// It is then metered for so many more bytes at most, or until it has waited this long for them in all.
 pub const BACKLOG_BYTES: usize = 32 << 20;
 pub const BACKLOG_WAIT: Duration = Duration::from_millis(200);
+/// A caller that takes no piece of a reply for so long stands still. So much more is then read on to the disk.
+pub const STANDSTILL_TIME: Duration = Duration::from_secs(5);
+pub const SPILL_BYTES: usize = 128 << 20;
 /// A backend's connection counts as dead if its close is not acknowledged in this time. That is looked for so often.
 pub const UNACKNOWLEDGED_TIME: Duration = Duration::from_secs(20);
 pub const ACKNOWLEDGEMENT_POLL: Duration = Duration::from_millis(10);
@@ -143,8 +146,30 @@ pub const PACKED_ROW_BYTES: usize = 544;
 pub const RESUMED_PIECE_BYTES: usize = 32 << 10;
 /// at most this far ahead of its caller, and its call writes at most as far ahead of that.
 pub const RESUMED_WINDOW_BYTES: usize = 128 << 10;
-/// How long a settlement waits to hear that its answer has left this process. Silence is charged.
+/// How long an answer may go without word of it before it is parked: that it has left this machine, which its
+/// settlement waits for, and after its end that it has arrived.
 pub const HANDOVER_TIME: Duration = Duration::from_secs(5);
+/// The pauses between looks at whether a caller has acknowledged all that the kernel was given.
+pub const HANDOVER_POLLS: Range<Duration> = Duration::from_millis(1)..Duration::from_millis(16);
+/// How long a settlement waits for its answer to be parked.
+pub const PARKING_TIME: Duration = Duration::from_secs(2);
+/// How long a parked answer stays while there is room, and how much of its end is parked.
+pub const PARKED_TIME: Duration = Duration::from_hours(24);
+pub const PARKED_BYTES: usize = 32 << 20;
+/// Its record is padded to a power of two from the first of these on, and above the second to a multiple of that.
+pub const LEAST_RECORD_BYTES: usize = 4 << 10;
+pub const RECORD_STEP_BYTES: usize = 1 << 20;
+/// Parked answers take so many times the gateway's memory at most, so that their index takes a fortieth of it.
+pub const PARKING_ROOM_FACTOR: u64 = 4;
+/// Those that are being sealed take one part in so many of the memory, and so do those that wait for the disk.
+pub const PARKING_MEMORY_SHARE: usize = 64;
+/// For a row that its gateway does not give, so many of those that would park for it are asked.
+pub const ASKED_HEIRS: usize = 3;
+/// So many parked answers are read at once.
+pub const PARKED_READS: usize = 2;
+/// A file of them is full at this size, or at one part in so many of their room.
+pub const SEGMENT_BYTES: u64 = 64 << 20;
+pub const SEGMENTS_IN_A_QUOTA: u64 = 32;
 /// Rows whose callers may lack them stay past their half minute in one part in so many of the room, however full it is.
 pub const DOUBTED_ROOM_SHARE: usize = 2;
 /// A delivered row stays past its half minute while rows take under one part in so many of their room,

@@ -2,14 +2,15 @@
 //!
 //! A model's stream goes on in [`super::stream`], and any other reply in [`super::plain`].
 
+use std::convert::Infallible;
 use std::future::poll_fn;
 use std::task::Poll;
 use std::time::Instant;
 
 use futures_util::FutureExt;
-use futures_util::future::{OptionFuture, maybe_done};
+use futures_util::future::OptionFuture;
 use quietmeter_meter::dialect::mcp;
-use quietmeter_meter::{Calls, Charge, HangUp, Kind, StreamMeter, Tariff, UnlistedCalls, socket};
+use quietmeter_meter::{Calls, Charge, HangUp, Kind, StreamMeter, UnlistedCalls, socket};
 use quietmeter_protocol::RefundTicket;
 use quietmeter_protocol::api::{
     ANSWER_HEADER, CAP_HEADER, CHARGE_HEADER, Code, ESTIMATED, LENGTH_HEADER, OPEN, TOKENS_HEADER,
@@ -17,9 +18,12 @@ use quietmeter_protocol::api::{
 use tokio::task::unconstrained;
 use tokio::time::{sleep_until, timeout_at};
 
+use super::deadline::overdue;
+use super::finality::{Event, Failure};
 use super::pump::Metered;
 use super::scatter;
 use super::settle::Payment;
+use super::spill::Spill;
 use crate::exchange::{Caller, Ending, JSON, Refusal, ReplyHead, Trailers, WHOLE_ANSWER};
 use crate::http::{Fault, Header, header};
 use crate::load::holder::Holder;
@@ -64,8 +68,8 @@ pub enum Unsent {
     Unreachable,
     /// The store may have refunded the call by now.
     HeldUp,
-    /// Its caller left first, and owes this.
-    Left(Charge),
+    /// Its caller left first.
+    Left,
     Stopped(Stop),
 }
 
@@ -91,6 +95,16 @@ pub fn counted(bytes: usize, answer: &BackendReply) -> usize {
     bytes.saturating_sub(limits::UNCOUNTED_BYTES) + answer.decoder_bytes()
 }
 
+/// Counts what a backend sends while nobody reads it, as that comes. All that it may send is hundreds of times as
+/// much as a chat does, and a slow link would then fill the budget with nothing.
+fn count_unread(holder: &Holder, answer: &mut BackendReply) -> impl Future<Output = Infallible> {
+    let mut piled_up = None;
+    poll_fn(move |cx| {
+        piled_up.get_or_insert_with(|| holder.memory()).set(answer.watch_unread(cx));
+        Poll::Pending
+    })
+}
+
 /// Lets a caller see that it has all of a body, while the store has yet to settle the call.
 pub fn length_header(bytes: u64) -> Header {
     (LENGTH_HEADER.into(), bytes.to_string().into_bytes().into())
@@ -102,26 +116,26 @@ impl<C: Caller> Forward<'_, C> {
         pool: &Pool,
         request: Box<Outgoing>,
         mut expected: Expected,
-        payment: Payment<'_>,
+        payment: Box<Payment<'_>>,
     ) {
         if let Some(terms) = expected.session.take() {
             return match socket::split(&request.head.target) {
-                Some((_, true)) => Box::pin(self.session(pool, request, *terms, payment)).await,
-                _ => Box::pin(self.lend(&request.body, &terms, payment)).await,
+                Some((_, true)) => Box::pin(self.session(pool, request, *terms, *payment)).await,
+                _ => Box::pin(self.lend(&request.body, &terms, *payment)).await,
             };
         }
         if let Some(calls) =
             expected.calls.take_if(|it| scatter::is_needed(it, &request.body, pool))
         {
             let calls = (*calls, expected.unlisted_calls);
-            return Box::pin(self.scatter(pool, request, calls, payment)).await;
+            return Box::pin(self.scatter(pool, request, calls, *payment)).await;
         }
         if expected.calls.as_ref().is_some_and(|it| it.is_mcp() && !it.only_listens()) {
-            return Box::pin(self.tool(pool, request, expected, payment)).await;
+            return Box::pin(self.tool(pool, request, expected, *payment)).await;
         }
         let is_ticket_last = expected.is_ticket_last;
         // Boxed, so that an open stream does not carry the state of this phase.
-        let Some((stream, payment)) = Box::pin(self.begin(pool, request, expected, payment)).await
+        let Some((stream, payment)) = Box::pin(self.begin(pool, request, expected, *payment)).await
         else {
             return;
         };
@@ -144,7 +158,7 @@ impl<C: Caller> Forward<'_, C> {
             drop(answer);
             let cause = "the backend's reply has an unknown Content-Encoding";
             let refusal = Refusal::new(Code::BackendFailed, cause);
-            self.refuse(refusal, tariff.misconfigured(), payment).await;
+            self.refuse(refusal, Event::Failed(Failure::Misconfigured), payment).await;
             return None;
         }
         let head = &mut answer.head;
@@ -170,10 +184,10 @@ impl<C: Caller> Forward<'_, C> {
         &mut self,
         pool: &Pool,
         mut request: Box<Outgoing>,
-        payment: Payment<'p>,
+        mut payment: Payment<'p>,
     ) -> Option<(BackendReply, Payment<'p>)> {
         let (started, tariff) = (Instant::now(), payment.tariff);
-        let sent = match self.send(pool, &request, &payment, false).await {
+        let sent = match self.send(pool, &request, &mut payment).await {
             Ok(sent) => sent,
             Err(Unsent::Unreachable) if let Some(notice) = lost(pool, &request) => {
                 let headers = vec![JSON, header("x-should-retry", "false")];
@@ -186,16 +200,16 @@ impl<C: Caller> Forward<'_, C> {
                 return None;
             }
         };
-        let (has_body, payment) = (request.head.method != "HEAD", payment.once_sent());
+        let (has_body, mut payment) = (request.head.method != "HEAD", payment.once_sent());
         let (wanted, tagging) =
             (std::mem::take(&mut request.reply_headers), request.tagging.take());
         drop(request);
-        match self.hear(sent, tariff, |sent| sent.answer(has_body, &wanted)).await {
+        match self.hear(sent, &mut payment, |sent| sent.answer(has_body, &wanted)).await {
             Err(unsent) => self.give_up(unsent, payment).await,
             Ok(answer) if answer.head.status == 401 => {
                 drop(answer);
                 let refusal = Refusal::new(Code::BackendFailed, KEY_REFUSED);
-                self.refuse(refusal, tariff.misconfigured(), payment).await;
+                self.refuse(refusal, Event::Failed(Failure::Misconfigured), payment).await;
             }
             Ok(mut answer) => {
                 self.gateway.stats.backend.count(1, started.elapsed());
@@ -212,10 +226,10 @@ impl<C: Caller> Forward<'_, C> {
     pub(super) async fn hear<T, F: Future<Output = Result<T, Fault>>>(
         &mut self,
         mut sent: Sent,
-        tariff: Tariff,
+        payment: &mut Payment<'_>,
         read: impl FnOnce(Sent) -> F,
     ) -> Result<T, Unsent> {
-        let (written, on_hang_up) = (sent.written.clone(), tariff.on_hang_up());
+        let (written, on_hang_up) = (sent.written.clone(), payment.tariff.on_hang_up());
         let (is_dead, stop) = match self.attend(sent.stirs(), on_hang_up).await {
             Err(stop) => (matches!(stop, Stop::HungUp) && sent.cancel().await, stop),
             Ok(()) => match self.attend(read(sent), on_hang_up).await {
@@ -223,16 +237,19 @@ impl<C: Caller> Forward<'_, C> {
                 Err(stop) => (matches!(stop, Stop::HungUp) && written.went_unheard().await, stop),
             },
         };
-        Err(if is_dead { Unsent::Left(tariff.failed()) } else { Unsent::Stopped(stop) })
+        Err(if is_dead {
+            (payment.note(Event::Sending), Unsent::Left).1
+        } else {
+            Unsent::Stopped(stop)
+        })
     }
 
-    /// Gets all of a request to one server. `has_written` says that the call has begun already.
+    /// Gets all of a request to one server.
     pub(super) async fn send(
         &mut self,
         pool: &Pool,
         request: &Outgoing,
-        payment: &Payment<'_>,
-        mut has_written: bool,
+        payment: &mut Payment<'_>,
     ) -> Result<Sent, Unsent> {
         let (mut tried, tariff) = (Tried::default(), payment.tariff);
         loop {
@@ -242,25 +259,26 @@ impl<C: Caller> Forward<'_, C> {
                 return Err(Unsent::HeldUp);
             }
             // Once the call has begun, a broken line must not end it (A6).
-            let has_left = match has_written {
+            let has_left = match payment.finality().has_begun() {
                 true => unconstrained(self.caller.hung_up()).now_or_never().is_some(),
                 false => self.caller.has_left(),
             };
             if self.reads_on_until.is_some() || has_left {
-                return Err(Unsent::Left(if has_written {
-                    tariff.failed()
-                } else {
-                    tariff.unrun()
-                }));
+                payment.finality().has_begun().then(|| payment.note(Event::Sending));
+                return Err(Unsent::Left);
             }
-            match self.attend(link.send(request, &mut tried), tariff.on_hang_up()).await {
-                Ok(None) => has_written = true,
-                Ok(Some(sent)) => return Ok(sent),
+            payment.note(Event::Sending);
+            let sent = match self.attend(link.send(request, &mut tried), tariff.on_hang_up()).await
+            {
+                Ok(None) => continue,
+                Ok(Some(sent)) => Ok(sent),
                 Err(Stop::HungUp) if !tried.is_sent || tried.written.went_unheard().await => {
-                    return Err(Unsent::Left(tariff.failed()));
+                    return Err(Unsent::Left);
                 }
-                Err(stop) => return Err(Unsent::Stopped(stop)),
-            }
+                Err(stop) => Err(Unsent::Stopped(stop)),
+            };
+            payment.note(Event::Sent);
+            return sent;
         }
     }
 
@@ -269,11 +287,11 @@ impl<C: Caller> Forward<'_, C> {
         let cause = match unsent {
             Unsent::Unreachable => "no backend could be reached",
             Unsent::HeldUp => "this gateway was held up for too long to begin the call",
-            Unsent::Left(charge) => return drop(payment.settle(charge)),
+            Unsent::Left => return self.stopped(Stop::HungUp, payment).await,
             Unsent::Stopped(stop) => return self.stopped(stop, payment).await,
         };
         let refusal = Refusal::new(Code::BackendFailed, cause).worth_a_new_call();
-        self.refuse(refusal, payment.tariff.undelivered(), payment).await
+        self.refuse(refusal, Event::Failed(Failure::Undelivered), payment).await
     }
 
     /// Waits for `work` on the backend, and does as `on_hang_up` says if the caller leaves or has left.
@@ -312,20 +330,25 @@ impl<C: Caller> Forward<'_, C> {
     }
 
     /// Settles a call that stopped before the caller was sent anything.
-    pub(super) async fn stopped(&mut self, stop: Stop, payment: Payment<'_>) {
-        let tariff = payment.tariff;
-        let Stop::Backend(fault) = stop else { return drop(payment.settle(tariff.abandoned())) };
+    pub(super) async fn stopped(&mut self, stop: Stop, mut payment: Payment<'_>) {
+        let Stop::Backend(fault) = stop else {
+            payment.note(Event::Stopped);
+            return;
+        };
         let refusal =
             Refusal::new(Code::BackendFailed, format!("the backend's reply failed: {fault}"));
         if fault == Fault::TurnedAway {
-            return self.refuse(refusal.worth_a_new_call(), tariff.undelivered(), payment).await;
+            return self
+                .refuse(refusal.worth_a_new_call(), Event::Failed(Failure::Undelivered), payment)
+                .await;
         }
         // The backend may have run the call, so an SDK is not told to make another.
-        self.refuse(refusal, tariff.failed(), payment).await
+        self.refuse(refusal, Event::Failed(Failure::Backend), payment).await
     }
 
-    pub(super) async fn refuse(&mut self, refusal: Refusal, charge: Charge, payment: Payment<'_>) {
-        let ticket = payment.settle_now(charge).await;
+    /// `why` must settle the call.
+    pub(super) async fn refuse(&mut self, refusal: Refusal, why: Event, mut payment: Payment<'_>) {
+        let ticket = payment.note(why).ticket().await;
         refusal.with(ticket).of_a_cleared_call().send(self.gateway, self.caller).await;
     }
 
@@ -335,11 +358,11 @@ impl<C: Caller> Forward<'_, C> {
         status: u16,
         mut headers: Vec<Header>,
         body: &[u8],
-        payment: Payment<'_>,
+        mut payment: Payment<'_>,
         charge: Charge,
     ) {
         if self.reads_on_until.is_some() {
-            return drop(payment.settle(charge));
+            return self.conclude(&mut payment, charge, false).await;
         }
         headers.extend(charge.is_estimate().then_some(header(CHARGE_HEADER, ESTIMATED)));
         let tokens = charge.tokens.counted().map(|it| it.to_string().into_bytes());
@@ -349,35 +372,19 @@ impl<C: Caller> Forward<'_, C> {
         headers.extend(trails.then(|| length_header(body.len() as u64)));
         let headers = &headers;
         if !trails {
-            let ticket = payment.settle_now(charge).await;
+            let ticket = payment.note(Event::Prepaid(charge)).ticket().await;
             return self.caller.reply(ReplyHead { status, headers, ticket }, body).await;
         }
         self.caller.begin(ReplyHead { status, headers, ticket: None }, Ending::Ticket);
-        let (is_sent, ticket) = {
-            let sending = async {
-                self.caller.send(body).await.is_ok() && (self.caller.hand_over().await, true).1
-            };
-            let mut sending = std::pin::pin!(maybe_done(sending));
-            // A caller that has gone may need its refund ticket long before its row goes.
-            tokio::select! {
-                biased;
-                () = &mut sending => {}
-                Some(()) = OptionFuture::from(self.row.as_ref().map(FirstLink::is_unread)) => {}
-            }
-            let ticket = payment.settle(charge);
-            sending.as_mut().await;
-            (sending.take_output(), ticket)
-        };
-        if is_sent == Some(true) {
-            self.caller.end(&[], Trailers { ticket: ticket.await, is_estimate: false }).await;
-        }
-    }
-
-    /// Comes between an answer's last byte and its settlement, so that this gateway's death cannot
-    /// leave the answer both lost and charged (A8).
-    pub(super) async fn hand_over(&mut self) {
-        if self.reads_on_until.is_none() {
-            _ = Box::pin(self.caller.hand_over()).await;
+        payment.note(Event::Answering(Some(charge)));
+        let overdue = overdue(self.gateway, self.row.clone(), &payment);
+        let is_sent = payment.unless_overdue(overdue, self.caller.send(body)).await.is_ok();
+        (!is_sent).then(|| self.caller_has_left());
+        self.conclude(&mut payment, charge, is_sent).await;
+        if is_sent {
+            self.caller
+                .end(&[], Trailers { ticket: payment.ticket().await, is_estimate: false })
+                .await;
         }
     }
 
@@ -387,6 +394,7 @@ impl<C: Caller> Forward<'_, C> {
         &mut self,
         mut answer: BackendReply,
         mut held: Vec<u8>,
+        mut spill: Spill,
         deadline: Option<tokio::time::Instant>,
     ) {
         let end = deadline.map(sleep_until);
@@ -394,22 +402,22 @@ impl<C: Caller> Forward<'_, C> {
         let mut end = std::pin::pin!(OptionFuture::from(end));
         has_end.then(|| answer.leave_crowd());
         loop {
-            memory.set(counted(held.capacity(), &answer));
+            memory.set(counted(held.capacity() + spill.memory(), &answer));
             let unsure = answer.mask().answer(&mut held);
-            if answer.is_done() {
+            if spill.is_done(&answer) {
                 self.kept.put(answer);
                 return self.caller.end(&held, Trailers::default()).await;
             }
             let rest = held.split_off(held.len() - unsure);
-            self.send_or_leave(&std::mem::replace(&mut held, rest), &mut answer).await;
+            self.send_or_spill(&std::mem::replace(&mut held, rest), &mut answer, &mut spill).await;
             if self.reads_on_until.is_some() {
                 return;
             }
-            memory.set(counted(held.capacity(), &answer));
+            memory.set(counted(held.capacity() + spill.memory(), &answer));
             let next = tokio::select! {
                 biased;
                 _ = &mut end, if has_end => None,
-                next = self.attend(answer.next(), HangUp::Cancel) => next.ok(),
+                next = self.attend(spill.next(&mut answer), HangUp::Cancel) => next.ok(),
             };
             match next {
                 Some(data) => self.append(&mut held, data).await,
@@ -429,23 +437,52 @@ impl<C: Caller> Forward<'_, C> {
         held.extend(data);
     }
 
+    /// Only a paid answer that can be resumed is worth the disk.
+    pub(super) fn spill_for(&self, payment: &Payment) -> Spill {
+        Spill::new(self.gateway.spills.clone().filter(|_| self.row.is_some() && !payment.is_free()))
+    }
+
     /// A caller that cannot be sent it, or holds up too much by not reading, counts as having left.
-    ///
-    /// What the backend sends meanwhile is counted as it comes. All that it may send is hundreds of
-    /// times as much as a chat does, and a slow link would then fill the budget with nothing.
     pub(super) async fn send_or_leave(&mut self, piece: &[u8], answer: &mut BackendReply) {
-        if self.reads_on_until.is_none() {
-            let (holder, mut piled_up) = (self.holder, None);
-            let while_behind = poll_fn(|cx| {
-                piled_up.get_or_insert_with(|| holder.memory()).set(answer.watch_unread(cx));
-                Poll::Pending
-            });
-            let is_sent = tokio::select! {
-                biased;
-                sent = self.caller.send(piece) => sent.is_ok(),
-                () = while_behind => false,
+        self.send_while(piece, count_unread(self.holder, answer)).await
+    }
+
+    /// The same, but once the caller has stood still, the reply is read on into `spill` until it has caught up.
+    pub(super) async fn send_or_spill(
+        &mut self,
+        piece: &[u8],
+        answer: &mut BackendReply,
+        spill: &mut Spill,
+    ) {
+        let holder = self.holder;
+        // In parts, so that the time is the caller's and not the piece's. An empty piece sends the head.
+        for part in piece.chunks(limits::READ_BYTES).chain(piece.is_empty().then_some(piece)) {
+            let spilling = async {
+                let standstill = tokio::time::Instant::now() + limits::STANDSTILL_TIME;
+                if spill.is_empty() {
+                    _ = timeout_at(standstill, count_unread(holder, answer)).await;
+                }
+                if spill.fill(answer).await {
+                    _ = timeout_at(standstill, count_unread(holder, answer)).await;
+                    spill.held_up();
+                }
+                count_unread(holder, answer).await
             };
-            if !is_sent {
+            self.send_while(part, Box::pin(spilling)).await;
+            if piece.len() > limits::READ_BYTES {
+                holder.turn_to_move(part.len()).await;
+            }
+        }
+    }
+
+    async fn send_while(&mut self, piece: &[u8], meanwhile: impl Future<Output = Infallible>) {
+        if self.reads_on_until.is_none() {
+            let sent = tokio::select! {
+                biased;
+                sent = self.caller.send(piece) => sent,
+                never = meanwhile => match never {},
+            };
+            if sent.is_err() {
                 self.holder.has_let_go();
                 self.caller_has_left();
             }

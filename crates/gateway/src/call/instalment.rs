@@ -7,9 +7,11 @@ use bytes::Bytes;
 use quietmeter_meter::socket::{SEND_BYTES, Terms};
 use quietmeter_meter::{Basis, Charge};
 use quietmeter_protocol::api::{ANSWER_HEADER, Code, OPEN};
-use quietmeter_protocol::{Generation, Money};
+use quietmeter_protocol::{Epoch, Money};
 use tokio::time::{sleep, timeout};
 
+use super::deadline::switched;
+use super::finality::Event;
 use super::forward::Forward;
 use super::settle::Payment;
 use crate::exchange::{
@@ -26,18 +28,17 @@ const RECALL_DELAY: Duration = Duration::from_secs(1);
 impl<C: Caller> Forward<'_, C> {
     /// Lends a claimed spend to the session at `address`, and settles it when that says what it has used.
     /// If the session cannot be heard any more, it is refunded in full.
-    pub(super) async fn lend(&mut self, address: &[u8], terms: &Terms, payment: Payment<'_>) {
+    pub(super) async fn lend(&mut self, address: &[u8], terms: &Terms, mut payment: Payment<'_>) {
         let (tariff, worth) = (payment.tariff, terms.instalment.nanos());
         let headers = &[header("content-type", "text/plain"), header(ANSWER_HEADER, OPEN)];
         self.caller.begin(ReplyHead { status: 200, headers, ticket: None }, Ending::Ticket);
         let (gateway, holder) = (self.gateway, self.holder);
-        let own =
-            payment.claimed.as_ref().map(|it| gateway.refunds.generation_of(it.claim().floor));
+        let floor = payment.floor();
         let lent = async {
             let address = Address::parse(address)?;
             tokio::select! {
                 used = gateway.rows.write_to(address, Letter::Lend(worth), holder) => used.ok()?,
-                never = ask_back(gateway, address, own, holder) => match never {},
+                never = ask_back(gateway, address, floor, holder) => match never {},
             }
         };
         // Its caller cannot take it back by leaving, since the session may have begun work on it.
@@ -47,25 +48,24 @@ impl<C: Caller> Forward<'_, C> {
             let due = used.and_then(|used| tariff.failed().amount.checked_add(used));
             Charge::new(due.expect("a session uses no more than it is lent"), Basis::Reported)
         });
-        let ticket = payment.settle(charge).await;
+        let ticket = payment.note(Event::Reported(charge)).ticket().await;
         self.caller.end(&[], Trailers { ticket, is_estimate: false }).await;
     }
 }
 
-/// Asks a session for an instalment of the generation `own`, when the gateway stops and when that generation ends.
+/// Asks a session for an instalment with this `floor`, when the gateway stops and when its generation ends.
 async fn ask_back(
     gateway: &Gateway,
     address: Address,
-    own: Option<Generation>,
+    floor: Option<Epoch>,
     holder: &Holder,
 ) -> Infallible {
     let mut asked = Vec::new();
     loop {
-        let has_switched = Some(gateway.window.borrow().generation()) > own;
         let why = tokio::select! {
             () = gateway.stopping.cancelled(), if !asked.contains(&RECALL) => RECALL,
-            () = async {}, if has_switched && !asked.contains(&OUTDATED) => OUTDATED,
-            () = sleep(RECALL_DELAY) => continue,
+            () = switched(gateway, floor), if !asked.contains(&OUTDATED) => OUTDATED,
+            else => std::future::pending().await,
         };
         // Letters can overtake each other, and this gateway may be given the next instalment too.
         sleep(RECALL_DELAY).await;

@@ -11,6 +11,7 @@ use quietmeter_meter::dialect::mcp::{ADDRESS, ENDPOINT, KEEPER, Results, STOPPIN
 use quietmeter_meter::events::{Event, Splitter};
 use tokio::time::timeout;
 
+use super::finality::Event::Prepaid;
 use super::forward::{Forward, Stop, counted};
 use super::session::unreached;
 use super::settle::Payment;
@@ -21,9 +22,9 @@ use crate::upstream::BackendReply;
 
 impl<C: Caller> Forward<'_, C> {
     /// It is settled first, and so holds none of the caller's money.
-    pub(super) async fn listen(&mut self, mut answer: BackendReply, payment: Payment<'_>) {
+    pub(super) async fn listen(&mut self, mut answer: BackendReply, mut payment: Payment<'_>) {
         let (rows, charge) = (&self.gateway.rows, payment.tariff.abandoned());
-        let ticket = payment.settle_now(charge).await;
+        let ticket = payment.note(Prepaid(charge)).ticket().await;
         // After a link's reset, all calls ask again at once.
         let (mut mail, awaited) = (rows.sessions().open_for(2 * Awaited::CALLS), Mutex::default());
         let address = Address(rows.peers.own.name, mail.token);
@@ -74,7 +75,9 @@ impl<C: Caller> Forward<'_, C> {
                 return;
             }
             if !answered.is_empty() {
-                self.hand_over().await;
+                if !self.hand_over().await {
+                    self.park(false).await;
+                }
                 answered.into_iter().for_each(|id| awaited.lock().end(id));
             }
             if answer.is_done() {

@@ -53,7 +53,7 @@ impl Pages {
 
 /// Answers a request to file a page.
 pub async fn answer_filing(
-    Context { gateway, signer, .. }: &Context,
+    context @ Context { gateway, .. }: &Context,
     request: Request,
     tender: Tender,
     caller: &mut impl Caller,
@@ -91,18 +91,8 @@ pub async fn answer_filing(
         claimed.zip(filing.ok()).expect("only a filing has a quote here, and none is free");
     ration.inspect(|it| it.count_many(now(), filing.page.as_bytes().len()));
 
-    let (epoch, stats, tariff) = (claimed.claim().epoch, &gateway.stats, quote.tariff);
-    let till = stats.takings.of(None);
-    let payment = Payment {
-        keeper: None,
-        signer,
-        stats,
-        till,
-        holder,
-        claimed: Some(claimed.into()),
-        tariff,
-        receipt: None,
-    };
+    let (epoch, till) = (claimed.claim().epoch, gateway.stats.takings.of(None));
+    let payment = Payment::new(context, holder, Some(claimed.into()), quote.tariff, till);
     // A wallet that has had its refund was told that this call will never run (C13).
     let outcome = match gateway.refunds.may_start(&payment).await {
         true => file(gateway, &filing, epoch).await.ok(),

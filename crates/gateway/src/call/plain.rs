@@ -1,25 +1,21 @@
 //! Any reply but a model's event stream. It is passed on as it arrives, unless its charge or its
 //! repair needs all of it first.
 
-use std::time::{Duration, Instant};
-
 use quietmeter_meter::{Api, Charge, HangUp, Head, Kind, Label, ReplyMeter};
 use quietmeter_protocol::api::{
     CHARGE_HEADER, Code, ESTIMATE_COMMENT, ESTIMATED, REFUND_COMMENT, REST_COMMENT, UNITS_HEADER,
 };
-use quietmeter_protocol::{RefundTicket, STALL_TIME};
 
+use super::deadline::overdue;
+use super::finality::Event;
 use super::forward::{Expected, Forward, Stop, counted, length_header};
 use super::settle::Payment;
-use super::stream::{desertion, is_labelled_events};
+use super::stream::is_labelled_events;
 use crate::exchange::{Caller, Ending, Refusal, Trailers};
 use crate::http::header;
-use crate::rows::FirstLink;
+use crate::limits;
 use crate::upstream::BackendReply;
-use crate::{Gateway, limits};
 
-/// A caller that holds up a reply for so long in all may be why its backend gave up on it.
-const HOLDING_UP: Duration = Duration::from_secs(5);
 /// How much of a reply is held back in the hope of charging for it before any of it leaves.
 const HELD_BYTES: usize = 16 << 20;
 
@@ -47,59 +43,13 @@ impl Shape {
     }
 }
 
-/// The payment of a reply that may be settled before its end.
-struct Bill<'a> {
-    payment: Option<Payment<'a>>,
-    ticket: Option<RefundTicket>,
-}
-
-impl Bill<'_> {
-    fn is_open(&self) -> bool {
-        self.payment.is_some()
-    }
-
-    /// Only the first charge counts.
-    async fn settle(&mut self, charge: Charge) -> Option<RefundTicket> {
-        if let Some(payment) = self.payment.take() {
-            self.ticket = payment.settle(charge).await;
-        }
-        self.ticket.clone()
-    }
-
-    /// The same, for a caller who will not get the ticket here.
-    fn abandon(self, charge: Charge) {
-        drop(self.payment.map(|payment| payment.settle(charge)));
-    }
-}
-
-/// Gives the `price` of a reply, if that is known, once it must not wait for the end any more (A8). A feed may
-/// have none, and an open call holds up its wallet's repeat and its crossing.
-fn due<'a>(
-    gateway: &'a Gateway,
-    row: Option<FirstLink>,
-    payment: &Payment,
-    price: Option<Charge>,
-) -> impl Future<Output = Charge> + use<'a> {
-    let own = payment.claimed.as_ref().map(|it| gateway.refunds.generation_of(it.claim().floor));
-    async move {
-        let Some((price, own)) = price.zip(own) else { return std::future::pending().await };
-        let mut window = gateway.window.clone();
-        tokio::select! {
-            () = tokio::time::sleep(STALL_TIME) => {}
-            Some(()) = desertion(&row) => {}
-            true = async { window.wait_for(|it| it.generation() > own).await.is_ok() } => {}
-        }
-        price
-    }
-}
-
 impl<C: Caller> Forward<'_, C> {
     pub(super) async fn plain(
         &mut self,
         mut answer: BackendReply,
         is_stream: bool,
         Expected { kind, calls, unlisted_calls, units_at, is_ticket_last, .. }: Expected,
-        payment: Payment<'_>,
+        mut payment: Payment<'_>,
     ) {
         let (tariff, length, head) = (payment.tariff, answer.length(), &mut answer.head);
         // A 303 says that the work is done or begun, and where its result is.
@@ -154,7 +104,9 @@ impl<C: Caller> Forward<'_, C> {
         if let Err(stop) = self.attend(collected, tariff.on_hang_up()).await {
             drop((answer, body, memory));
             return match stop {
-                Stop::HungUp if !is_success => drop(payment.settle(for_an_error)),
+                Stop::HungUp if !is_success => {
+                    self.conclude(&mut payment, for_an_error, false).await
+                }
                 stop => self.stopped(stop, payment).await,
             };
         }
@@ -179,10 +131,11 @@ impl<C: Caller> Forward<'_, C> {
                 drop(memory);
                 return Box::pin(self.flow(answer, body, shape, meter, payment)).await;
             };
-            let ticket = payment.settle_now(charge).await;
+            let spill = self.spill_for(&payment);
+            let ticket = payment.note(Event::Prepaid(charge)).ticket().await;
             self.begin_open(&mut answer, ticket, Ending::Plain);
             drop(memory);
-            return self.pass_on(answer, body, None).await;
+            return self.pass_on(answer, body, spill, None).await;
         }
         let trailer = match tariff.counts_units() && is_success {
             true => Box::pin(self.units_trailer(&mut answer)).await.flatten(),
@@ -213,7 +166,7 @@ impl<C: Caller> Forward<'_, C> {
             Err(withheld) => {
                 drop((body, memory));
                 let refusal = Refusal::new(Code::BackendFailed, withheld.cause);
-                return self.refuse(refusal, withheld.charge, payment).await;
+                return self.refuse(refusal, Event::Prepaid(withheld.charge), payment).await;
             }
         };
         // A batch of notifications has no reply, but its unknown methods may.
@@ -229,7 +182,7 @@ impl<C: Caller> Forward<'_, C> {
         mut held: Vec<u8>,
         shape: Shape,
         mut meter: ReplyMeter,
-        payment: Payment<'_>,
+        mut payment: Payment<'_>,
     ) {
         let tariff = payment.tariff;
         // Lines may be added to events.
@@ -238,46 +191,41 @@ impl<C: Caller> Forward<'_, C> {
         self.begin_open(&mut answer, None, Ending::Ticket);
         let awaits_report = shape.known.is_none() && tariff.counts_units();
         let on_hang_up = if awaits_report { HangUp::ReadOn } else { HangUp::Cancel };
-        let (mut held_up, mut memory) = (Duration::ZERO, self.holder.memory());
+        let (mut spill, mut memory) = (self.spill_for(&payment), self.holder.memory());
         let (mut last_byte, mut bytes) = (None, held.len());
-        let mut is_due = Box::pin(due(self.gateway, self.row.clone(), &payment, shape.known));
-        let mut bill = Bill { payment: Some(payment), ticket: None };
+        payment.note(Event::Answering(shape.known));
+        let mut overdue = Box::pin(overdue(self.gateway, self.row.clone(), &payment));
         let stop = loop {
             last_byte = held.last().copied().or(last_byte);
-            memory.set(counted(held.capacity(), &answer));
+            memory.set(counted(held.capacity() + spill.memory(), &answer));
             let unsure = answer.mask().answer(&mut held);
-            if answer.is_done() {
+            if spill.is_done(&answer) {
                 break None;
             }
-            let (rest, began) = (held.split_off(held.len() - unsure), Instant::now());
-            {
-                let piece = std::mem::replace(&mut held, rest);
-                let mut sending = std::pin::pin!(self.send_or_leave(&piece, &mut answer));
-                tokio::select! {
-                    biased;
-                    () = &mut sending => {}
-                    price = &mut is_due, if bill.is_open() => {
-                        tokio::join!(bill.settle(price), sending);
-                    }
-                }
-            }
-            memory.set(counted(held.capacity(), &answer));
-            held_up += began.elapsed();
+            let rest = held.split_off(held.len() - unsure);
+            let piece = std::mem::replace(&mut held, rest);
+            payment
+                .unless_overdue(&mut overdue, self.send_or_spill(&piece, &mut answer, &mut spill))
+                .await;
+            drop(piece);
+            memory.set(counted(held.capacity() + spill.memory(), &answer));
             let metered = held.len();
             let next = tokio::select! {
                 biased;
-                price = &mut is_due, if bill.is_open() => Err(price),
-                next = self.attend(answer.next(), on_hang_up) => Ok(next),
+                () = &mut overdue, if !payment.finality().is_settled() => None,
+                next = self.attend(spill.next(&mut answer), on_hang_up) => Some(next),
             };
             match next {
-                Ok(Ok(data)) => self.append(&mut held, data).await,
-                Ok(Err(stop)) => break Some(stop),
-                Err(price) => {
+                Some(Ok(data)) => self.append(&mut held, data).await,
+                Some(Err(stop)) => break Some(stop),
+                None => {
                     let fits = shape.is_events
                         && shape.is_ticket_last
                         && held.is_empty()
                         && last_byte == Some(b'\n');
-                    if let Some(ticket) = bill.settle(price).await.filter(|_| fits) {
+                    if let Some(ticket) =
+                        payment.note(Event::Overdue).ticket().await.filter(|_| fits)
+                    {
                         held = format!("{REFUND_COMMENT}{ticket}\n").into();
                     }
                     continue;
@@ -286,7 +234,8 @@ impl<C: Caller> Forward<'_, C> {
             meter.feed(&held[metered..]);
             bytes += held.len() - metered;
             if bytes > shape.most_bytes {
-                return bill.abandon(tariff.failed());
+                drop(answer);
+                return self.conclude(&mut payment, tariff.failed(), false).await;
             }
         };
         let is_whole = stop.is_none() && !meter.is_cut();
@@ -302,13 +251,12 @@ impl<C: Caller> Forward<'_, C> {
             _ if is_whole && let Some(trailer) = trailer => meter.ended(trailer.as_deref()),
             _ if is_whole => meter.broken(),
             Some(Stop::HungUp) => meter.stopped(),
-            _ if held_up >= HOLDING_UP => meter.stopped(),
+            _ if spill.is_callers_fault() => meter.stopped(),
             _ if shape.is_json || shape.is_short || shape.known.is_some() => tariff.failed(),
             _ => meter.broken(),
         };
         if !is_whole || self.reads_on_until.is_some() {
-            self.hand_over().await;
-            return bill.abandon(charge);
+            return self.conclude(&mut payment, charge, false).await;
         }
         let (is_estimate, mut marks) = (charge.is_estimate(), String::new());
         if shape.is_events && last_byte == Some(b'\n') {
@@ -316,11 +264,11 @@ impl<C: Caller> Forward<'_, C> {
             marks.extend(shape.is_ticket_last.then(|| format!("{REST_COMMENT}0\n")));
         }
         let is_sent = marks.is_empty() || self.caller.send(marks.as_bytes()).await.is_ok();
-        self.hand_over().await;
-        if !is_sent {
-            return bill.abandon(charge);
+        (!is_sent).then(|| self.caller_has_left());
+        self.conclude(&mut payment, charge, is_sent).await;
+        if is_sent {
+            self.caller.end(&[], Trailers { ticket: payment.ticket().await, is_estimate }).await;
         }
-        self.caller.end(&[], Trailers { ticket: bill.settle(charge).await, is_estimate }).await;
     }
 
     /// `None` if the backend broke off before it could have sent one.

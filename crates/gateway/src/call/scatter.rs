@@ -4,6 +4,7 @@
 use quietmeter_meter::{Calls, Parts, State, Unanswered, UnlistedCalls};
 use quietmeter_protocol::api::Code;
 
+use super::finality::{Event, Failure};
 use super::forward::{Forward, Stop, Unsent};
 use super::settle::Payment;
 use crate::exchange::{Caller, JSON, Refusal};
@@ -49,7 +50,7 @@ impl<C: Caller> Forward<'_, C> {
         pool: &Pool,
         mut request: Box<Outgoing>,
         (calls, unlisted): (Calls, Option<Box<UnlistedCalls>>),
-        payment: Payment<'_>,
+        mut payment: Payment<'_>,
     ) {
         let (tags, tariff) = (self.gateway.pools.tags, payment.tariff);
         request.memory.set(2 * request.body.capacity());
@@ -68,7 +69,7 @@ impl<C: Caller> Forward<'_, C> {
                 last.filter(|_| wanted == Wanted::Any).map_or(wanted, Wanted::Preferably);
             request.body = parts.request(&part);
             let mut reading = self.holder.memory();
-            let miss = match self.fetch(pool, &request, &payment, is_any_sent, &mut reading).await {
+            let miss = match self.fetch(pool, &request, &mut payment, &mut reading).await {
                 Ok((server, head, body)) => {
                     (is_any_sent, last, held) = (true, Some(server), held + body.len());
                     headers.get_or_insert(head.headers);
@@ -91,12 +92,12 @@ impl<C: Caller> Forward<'_, C> {
                 Err(miss) => miss,
             };
             let cause = match &miss {
-                Miss::Unsent(Unsent::Left(charge)) => {
-                    return drop(payment.settle(parts.charge(&tariff).unwrap_or(*charge)));
-                }
-                Miss::Unsent(Unsent::Stopped(Stop::HungUp)) => {
-                    parts.abandoned(&part);
-                    return drop(payment.settle(parts.charge(&tariff).expect("that part counts")));
+                Miss::Unsent(left @ (Unsent::Left | Unsent::Stopped(Stop::HungUp))) => {
+                    matches!(left, Unsent::Stopped(_)).then(|| parts.abandoned(&part));
+                    return match parts.charge(&tariff) {
+                        Some(charge) => self.conclude(&mut payment, charge, false).await,
+                        None => _ = payment.note(Event::Stopped),
+                    };
                 }
                 Miss::Unsent(Unsent::Unreachable) if is_a_filters => {
                     parts.unanswered(&part, Unanswered::NoFilter);
@@ -139,18 +140,17 @@ impl<C: Caller> Forward<'_, C> {
         &mut self,
         pool: &Pool,
         request: &Outgoing,
-        payment: &Payment<'_>,
-        has_written: bool,
+        payment: &mut Payment<'_>,
         memory: &mut Memory,
     ) -> Result<(Name, BackendHead, Vec<u8>), Miss> {
-        let sent = self.send(pool, request, payment, has_written).await.map_err(Miss::Unsent)?;
+        let sent = self.send(pool, request, payment).await.map_err(Miss::Unsent)?;
         let mut body = Vec::new();
         let into = &mut body;
         let read = |sent: Sent| async move {
             let mut answer = sent.answer(true, &request.reply_headers).await?;
             answer.collect(into, usize::MAX, memory).await.map(|()| answer)
         };
-        let answer = self.hear(sent, payment.tariff, read).await.map_err(Miss::Unsent)?;
+        let answer = self.hear(sent, payment, read).await.map_err(Miss::Unsent)?;
         if answer.is_unreadable {
             let fault = Fault::Malformed("it has an unknown Content-Encoding");
             return Err(Miss::Unsent(Unsent::Stopped(Stop::Backend(fault))));
@@ -172,7 +172,7 @@ impl<C: Caller> Forward<'_, C> {
             Miss::Unsent(unsent) => self.give_up(unsent, payment).await,
             Miss::Error(head, _) if head.status == 401 => {
                 let refusal = Refusal::new(Code::BackendFailed, super::forward::KEY_REFUSED);
-                self.refuse(refusal, tariff.misconfigured(), payment).await
+                self.refuse(refusal, Event::Failed(Failure::Misconfigured), payment).await
             }
             Miss::Error(head, body) => {
                 let charge =

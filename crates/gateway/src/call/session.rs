@@ -14,6 +14,7 @@ use quietmeter_protocol::RESUME_TIME;
 use quietmeter_protocol::api::{ANSWER_HEADER, Code, OPEN};
 use tokio::time::{Instant, sleep, timeout};
 
+use super::finality::{Event, Failure};
 use super::forward::{Forward, UNBUFFERED, Unsent};
 use super::settle::Payment;
 use crate::exchange::{Caller, Ending, Refusal, ReplyHead, Trailers};
@@ -30,14 +31,14 @@ impl<C: Caller> Forward<'_, C> {
         pool: &Pool,
         request: Box<Outgoing>,
         terms: Terms,
-        payment: Payment<'_>,
+        mut payment: Payment<'_>,
     ) {
         let (gateway, tariff) = (self.gateway, payment.tariff);
         if !gateway.refunds.may_start(&payment).await {
             return self.give_up(Unsent::HeldUp, payment).await;
         }
         if self.caller.has_left() {
-            return self.give_up(Unsent::Left(tariff.unrun()), payment).await;
+            return self.give_up(Unsent::Left, payment).await;
         }
         let socket = match WebSocket::open(pool, &request).await {
             Ok(socket) => socket,
@@ -47,20 +48,19 @@ impl<C: Caller> Forward<'_, C> {
             Err(Unopened::Refused(status)) => {
                 let cause =
                     format!("the backend answered {status} in place of opening a WebSocket");
-                let charge = if matches!(status, 401 | 403) {
-                    tariff.misconfigured()
+                let failure = if matches!(status, 401 | 403) {
+                    Failure::Misconfigured
                 } else {
-                    tariff.failed()
+                    Failure::Backend
                 };
-                return self
-                    .refuse(Refusal::new(Code::BackendFailed, cause), charge, payment)
-                    .await;
+                let refusal = Refusal::new(Code::BackendFailed, cause);
+                return self.refuse(refusal, Event::Failed(failure), payment).await;
             }
         };
         let (target, _) = socket::split(&request.head.target).expect("it was quoted as an opening");
         let target = target.to_owned();
         drop(request);
-        let ticket = payment.settle_now(tariff.opened()).await;
+        let ticket = payment.note(Event::Prepaid(tariff.opened())).ticket().await;
         let headers = [
             &[header("content-type", "text/event-stream"), header(ANSWER_HEADER, OPEN)][..],
             &UNBUFFERED,

@@ -5,7 +5,6 @@ use std::pin::pin;
 use std::time::Duration;
 
 use futures_util::FutureExt;
-use futures_util::future::OptionFuture;
 use quietmeter_meter::{Flow, HangUp, StreamMeter, WITHHELD};
 use quietmeter_protocol::api::{
     Code, ESTIMATE_COMMENT, REFUND_COMMENT, REST_COMMENT, TOKENS_COMMENT,
@@ -13,10 +12,12 @@ use quietmeter_protocol::api::{
 use tokio::task::unconstrained;
 use tokio::time::{Instant, timeout};
 
+use super::deadline::desertion;
 use super::forward::{Forward, Stop, counted};
 use super::gather::{self, Gather};
 use super::pump::{Metered, Piece, Pump};
 use super::settle::Payment;
+use super::spill::Spill;
 use crate::exchange::{Caller, Ending, Refusal, Trailers};
 use crate::http::header;
 use crate::limits;
@@ -114,7 +115,7 @@ impl<C: Caller> Forward<'_, C> {
         &mut self,
         stream: Box<Metered>,
         mut end: End,
-        payment: Payment<'_>,
+        mut payment: Payment<'_>,
         is_ticket_last: bool,
     ) {
         let Metered { mut answer, mut meter } = *stream;
@@ -136,7 +137,10 @@ impl<C: Caller> Forward<'_, C> {
                 drop(answer);
                 (Refusal::new(Code::BackendFailed, cause).as_event(events), None)
             }
-            _ => return drop(payment.settle(charge)),
+            _ => {
+                drop(answer);
+                return self.conclude(&mut payment, charge, false).await;
+            }
         };
         // No blank line follows: one SDK takes a comment that stands alone for an empty event.
         let mut ending = Vec::new();
@@ -163,12 +167,14 @@ impl<C: Caller> Forward<'_, C> {
                 ending.extend(last.drain(..lines));
             }
             if Box::pin(self.caller.send(&std::mem::take(&mut ending))).await.is_err() {
-                return drop(payment.settle(charge));
+                drop(answer);
+                self.caller_has_left();
+                return self.conclude(&mut payment, charge, false).await;
             }
         }
         answer.iter_mut().for_each(BackendReply::leave_crowd);
-        self.hand_over().await;
-        if let Some(ticket) = payment.settle(charge).await {
+        self.conclude(&mut payment, charge, is_ticket_last).await;
+        if let Some(ticket) = payment.ticket().await {
             _ = writeln!(ending, "{REFUND_COMMENT}{ticket}");
         }
         ending.append(&mut last);
@@ -180,7 +186,7 @@ impl<C: Caller> Forward<'_, C> {
         // By now the end of the body has usually arrived, and the connection can be used again.
         ending.extend(answer.reached().unwrap_or_default());
         let deadline = Instant::now() + limits::AFTER_LAST_EVENT_TIME;
-        Box::pin(self.pass_on(answer, ending, Some(deadline))).await;
+        Box::pin(self.pass_on(answer, ending, Spill::default(), Some(deadline))).await;
     }
 
     async fn pass_events(&mut self, mut stream: Box<Metered>) -> (Box<Metered>, End) {
@@ -292,11 +298,6 @@ impl<C: Caller> Forward<'_, C> {
         outlet.into_iter().for_each(|it| self.caller.take_back(it));
         (stream, piece)
     }
-}
-
-/// `None` for a call that has no row.
-pub(super) fn desertion(row: &Option<FirstLink>) -> impl Future<Output = Option<()>> {
-    OptionFuture::from(row.as_ref().map(FirstLink::until_deserted))
 }
 
 pub(super) fn is_labelled_events(answer: &BackendReply) -> bool {

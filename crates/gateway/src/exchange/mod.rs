@@ -118,10 +118,8 @@ pub trait Caller: Send {
         false
     }
 
-    /// Comes before the head of a paid answer. Returns whether its row will be told of its arrival (A9).
-    fn track(&mut self, _: Leg) -> bool {
-        false
-    }
+    /// Comes before the head of a paid answer. Its row is then told if it is seen to arrive (A9).
+    fn track(&mut self, _: Leg) {}
 
     /// Follows [`Self::track`], where the head may take long. It lets a relay report a hang-up meanwhile.
     fn send_waybill(&mut self) -> impl Future<Output = ()> + Send {
@@ -132,7 +130,7 @@ pub trait Caller: Send {
     /// caught up with its sockets for a while.
     fn hear_out(&mut self, is_behind: bool) -> impl Future<Output = ()> + Send;
 
-    /// From now on it may take no bytes for this long before a write fails.
+    /// For a paid answer that has a row: from now on it may take no bytes for this long before a write fails.
     fn bear_stalls(&mut self, patience: Duration);
 
     /// Breaks the reply off now, and not only when its request has been served. Nothing may follow.
@@ -156,7 +154,7 @@ pub trait Caller: Send {
     /// Waits while the caller is behind, and fails once it has left or stopped reading.
     fn send(&mut self, piece: &[u8]) -> impl Future<Output = Result<(), Fault>> + Send;
 
-    /// Resolves once all that has been sent would arrive even if this process died, or never will.
+    /// Resolves once all that has been sent would arrive even if this machine died. It fails if that is not known.
     fn hand_over(&mut self) -> impl Future<Output = Result<(), Fault>> + Send {
         std::future::ready(Ok(()))
     }

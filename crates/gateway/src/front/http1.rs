@@ -35,11 +35,15 @@ pub struct Connection {
     expects_continue: bool,
     takes_trailers: bool,
     takes_chunks: bool,
+    /// The connection is the caller's own, and no proxy's.
+    is_first_hand: bool,
     takes_body: bool,
     /// The present reply's head has given its length.
     has_length: bool,
     /// For how long the caller may take nothing of it.
     patience: Duration,
+    /// The present reply is a paid answer that can be resumed.
+    has_a_row: bool,
     /// The last reply, if that was a paid answer.
     leg: Option<Leg>,
 }
@@ -58,9 +62,11 @@ impl Connection {
             expects_continue: false,
             takes_trailers: false,
             takes_chunks: false,
+            is_first_hand: false,
             takes_body: true,
             has_length: false,
             patience: limits::WRITE_TIME,
+            has_a_row: false,
             leg: None,
         }
     }
@@ -81,6 +87,10 @@ impl Connection {
     pub fn report(&mut self, rows: &Rows) {
         let Some(leg) = self.leg.take() else { return };
         let word = if self.keep_alive && self.wire.has_moved_on() {
+            // A proxy moves on as soon as it has the answer itself.
+            if !self.is_first_hand {
+                return;
+            }
             Word::Arrived
         } else if self.wire.is_unacknowledged() {
             return;
@@ -93,7 +103,7 @@ impl Connection {
     async fn read_head(&mut self) -> Result<RequestHead, Fault> {
         // Until a head has parsed, there is no telling where the next one would start.
         self.turn_away();
-        (self.takes_body, self.patience) = (true, limits::WRITE_TIME);
+        (self.takes_body, self.patience, self.has_a_row) = (true, limits::WRITE_TIME, false);
         let (deadline, mut reads) = (Instant::now() + limits::HEAD_TIME, 1);
         let ((head, framing), bytes) = loop {
             if let Some(head) = self.wire.take_head(RequestHead::parse)? {
@@ -113,6 +123,7 @@ impl Connection {
         self.expects_continue = framing.expects_continue;
         self.takes_trailers = framing.takes_trailers;
         self.takes_chunks = framing.takes_chunks;
+        self.is_first_hand = framing.is_first_hand;
         self.takes_body = head.method != "HEAD";
         Ok(head)
     }
@@ -265,9 +276,8 @@ impl Caller for Connection {
         self.wire.has_ended
     }
 
-    fn track(&mut self, leg: Leg) -> bool {
-        self.leg = self.keep_alive.then_some(leg);
-        self.keep_alive
+    fn track(&mut self, leg: Leg) {
+        self.leg = Some(leg);
     }
 
     fn hear_out(&mut self, _: bool) -> impl Future<Output = ()> + Send {
@@ -275,7 +285,7 @@ impl Caller for Connection {
     }
 
     fn bear_stalls(&mut self, patience: Duration) {
-        self.patience = patience;
+        (self.patience, self.has_a_row) = (patience, true);
     }
 
     fn break_off(&mut self) {
@@ -305,6 +315,11 @@ impl Caller for Connection {
     async fn send(&mut self, piece: &[u8]) -> Result<(), Fault> {
         self.queue_piece(piece).await?;
         self.flush().await
+    }
+
+    /// A caller without a token could not resume, and would only get its ticket later.
+    async fn hand_over(&mut self) -> Result<(), Fault> {
+        if self.has_a_row { self.wire.acknowledged().await } else { Ok(()) }
     }
 
     async fn end(&mut self, piece: &[u8], trailers: Trailers) {

@@ -68,6 +68,8 @@ pub struct Framing {
     pub keep_alive: bool,
     pub takes_chunks: bool,
     pub takes_trailers: bool,
+    /// No proxy has passed it on. One would have dropped its `Connection: te`.
+    pub is_first_hand: bool,
     pub expects_continue: bool,
 }
 
@@ -186,6 +188,7 @@ impl RequestHead {
             keep_alive: is_modern && !headers.lists("connection", "close"),
             takes_chunks: is_modern,
             takes_trailers: is_modern && takes_trailers(headers.0),
+            is_first_hand: headers.lists("connection", "te"),
             expects_continue: is_modern && headers.lists("expect", "100-continue"),
         };
         Ok(Some(((head, framing), length)))

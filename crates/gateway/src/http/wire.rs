@@ -293,6 +293,19 @@ impl Wire {
         !self.has_ended && socket::is_all_acknowledged(self.tcp()) == Some(false)
     }
 
+    /// Resolves once none are, so that this machine holds no byte alone. It fails if the peer has gone first.
+    pub async fn acknowledged(&mut self) -> Result<(), Fault> {
+        let mut pause = limits::HANDOVER_POLLS.start;
+        while socket::is_all_acknowledged(self.tcp()) == Some(false) {
+            if self.has_ended {
+                return Err(Fault::Closed);
+            }
+            _ = tokio::time::timeout(pause, self.closed()).await;
+            pause = limits::HANDOVER_POLLS.end.min(2 * pause);
+        }
+        Ok(())
+    }
+
     /// How many there are, also after a reset, if the kernel will say.
     pub fn unacknowledged(&self) -> Option<u32> {
         quietmeter_dial::unacknowledged(self.tcp())

@@ -1,8 +1,8 @@
 //! Answers that outlive their connections. `docs/spec/calls.md` has the rules.
 //!
 //! A call with a token has a *row*, which keeps the head and the newest bytes of its answer. Any
-//! request with that token, at any gateway, can take the rest of the answer or stop the call. Neither a
-//! token nor a byte of an answer may reach a disk, a log or a metric (P1).
+//! request with that token, at any gateway, can take the rest of the answer or stop the call. No token may
+//! reach a disk, a log or a metric, and no byte of an answer unless it is sealed under its token (P1).
 //!
 //! | Module | Job |
 //! |---|---|
@@ -12,6 +12,7 @@
 //! | `peers` | The links over which a row is read, here or from another gateway |
 //! | `shortcut` | How a resumed stream's pieces pass the tasks at both ends of such a link |
 //! | `waybills` | What is heard of an answer after it has left |
+//! | `parking` | How rows that may not have arrived reach disks, and come back |
 //! | `bequest` | How rows outlive a gateway that stops |
 //! | `isolation` | Whether any answer can leave |
 //! | this one | The requests that resume and stop |
@@ -20,6 +21,7 @@ mod bequest;
 mod growth;
 mod isolation;
 mod packed;
+mod parking;
 mod peers;
 mod resumable;
 mod row;
@@ -44,10 +46,11 @@ use quietmeter_transport::Credentials;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
+pub use parking::Parking;
 pub use peers::{KNOCK, Wish};
 use peers::{Peers, Question, Session};
 pub use resumable::{FirstLink, Receipt, Resumable};
-use row::{Head, Part};
+use row::{End, Head, Part, Stored};
 use table::{Table, now};
 pub use waybills::{Leg, Waybills, Word};
 
@@ -62,6 +65,7 @@ use crate::sockets::{Address, Letter, Sessions};
 /// A gateway's rows, and its way to those of the others.
 pub struct Rows {
     table: Arc<Table>,
+    parking: Arc<Parking>,
     pub peers: Peers,
     pub waybills: Waybills,
     /// What each answer with a row says of this gateway.
@@ -91,9 +95,10 @@ impl Rows {
         credentials: Credentials,
         peers: watch::Receiver<Vec<Peer>>,
         first_seed: &[u8; 32],
+        parking: Parking,
     ) -> Self {
-        let table = Arc::new(Table::new());
-        let peers = Peers::new(&table, credentials, peers);
+        let (table, parking) = (Arc::new(Table::new()), Arc::new(parking));
+        let peers = Peers::new(&table, &parking, credentials, peers);
         Self {
             name_header: (GATEWAY_HEADER.into(), peers.own.name.to_string().into_bytes().into()),
             searches: Rate::per_second(2 * limits::SEARCHES),
@@ -101,6 +106,7 @@ impl Rows {
             waybills: Waybills::new(first_seed),
             linking_since: OnceLock::new(),
             table,
+            parking,
             peers,
         }
     }
@@ -123,6 +129,7 @@ impl Rows {
                     stays.then(|| self.table.waive_all());
                     isolation.end();
                 }
+                self.park_unconfirmed(now());
                 self.table.expire(now());
                 let limit = budget.for_rows();
                 self.table.fit(limit, budget.most_for_rows());
@@ -137,14 +144,41 @@ impl Rows {
         tokio::join!(tidy, self.peers.keep_linked());
     }
 
+    /// Parks the rows that have had no word in their time, or will have had none by `then` (A12).
+    fn park_unconfirmed(&self, then: Instant) {
+        let (due, heir) = (self.table.unconfirmed(then), self.peers.heir());
+        heir.iter().for_each(|it| it.parcels.tidy());
+        for entry in due {
+            let (parking, heir) = (self.parking.clone(), heir.clone());
+            tokio::spawn(async move {
+                let is_parked = parking.park(&entry, End::Broken, heir).await;
+                entry.change(|row| {
+                    row.stored = if is_parked { Stored::Parked } else { Stored::Refused }
+                });
+            });
+        }
+    }
+
+    /// Parks the answer of a call that is about to be settled. Its body `is_whole` if only its ticket is to follow.
+    /// It waits a short time at most, since a call that is not settled is free.
+    pub async fn park(&self, FirstLink { entry, .. }: FirstLink, is_whole: bool) {
+        if entry.look(|row| row.is_worth_parking() && row.head().is_some()) {
+            let end = if is_whole { End::Whole(Default::default()) } else { End::Broken };
+            let (parking, heir) = (self.parking.clone(), self.peers.heir());
+            let parked = tokio::spawn(async move { parking.park(&entry, end, heir).await });
+            _ = timeout(limits::PARKING_TIME, parked).await;
+        }
+    }
+
     /// Waits for the last `calls` of a gateway that has stopped listening, and then until each row has gone or has an heir.
-    /// If no other gateway could pass a request on, a row without a connection is closed at once.
+    /// If no other gateway could pass a request on, a row without a connection is parked if it has ended, and closed at once.
     pub async fn drain(&self, calls: impl Future<Output = ()>) {
         self.peers.announce_drain();
         let (mut calls, mut are_over) = (pin!(calls), false);
         let mut bequeathing = pin!(bequest::bequeath(&self.table, &self.peers));
         loop {
             if !self.peers.has_a_way_in() {
+                self.park_unconfirmed(now() + limits::HANDOVER_TIME);
                 self.table.close_lost();
             }
             if are_over && !self.table.has_answers() {
@@ -208,7 +242,7 @@ impl Rows {
         let holder = &caller.holder().clone();
         let (mut question, mut part) = self.find(wish, resume, holder).await?;
         let (session, mut paying) = (question.session.clone(), None);
-        let leg = Leg { owner: session.name, token: resume.token, turn: resume.turn };
+        let leg = session.leg(resume);
         let tell_if = |is_so: bool, word| _ = is_so.then(|| session.tell(&[(leg, word)]));
         match part {
             Part::Running { is_due: true } => holder.source().forgive(),
@@ -219,7 +253,8 @@ impl Rows {
                     paying.insert(holder.paying()).won();
                     holder.settled();
                     caller.bear_stalls(STALL_TIME);
-                    tell_if(caller.track(leg), Word::Promised);
+                    caller.track(leg);
+                    tell_if(!session.parks, Word::Promised);
                     caller.send_waybill().await;
                 }
                 self.resumes.increment(1);
@@ -292,7 +327,8 @@ impl Rows {
                 if named.as_ref().is_some_and(has_it) {
                     return Ok(named);
                 }
-                let (named, heirs) = (named.filter(|_| self.knows_the_heirs()), self.peers.heirs());
+                let (named, heirs) =
+                    (named.filter(|_| self.knows_the_heirs()), self.peers.heirs_of(name));
                 if heirs.is_empty() {
                     return Ok(named);
                 }
@@ -371,6 +407,8 @@ async fn pass_on(
                     }
                 }
                 (Part::End(trailers), _) => break caller.end(&[], *trailers).await,
+                // As on its first link, it is left without an end.
+                (Part::Broken, _) => break,
                 _ => return None,
             }
         }

@@ -13,10 +13,11 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::{Duration, Instant};
 
 use anyhow::ensure;
+use bytes::Bytes;
 use futures_util::future::join_all;
 use parking_lot::Mutex;
 use quietmeter_ledger_client::Peer;
-use quietmeter_protocol::{GatewayName, RESUME_TIME, Resume, STALL_TIME};
+use quietmeter_protocol::{GatewayName, RESUME_TIME, Resume, STALL_TIME, Token};
 use quietmeter_transport::{Backoff, Credentials, Identity, Link, Protocol, Role, Sender};
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -28,6 +29,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::bequest::{Bequest, Estate};
 use super::isolation::Isolation;
+use super::parking::{Name, Parcel, Parcels, Parking, Unread};
 use super::row::{Handover, Part, Row};
 use super::shortcut::{Lent, Tap};
 use super::table::{Entry, Table, now};
@@ -44,8 +46,8 @@ const COME_IN: u8 = b'+';
 
 const PROTOCOL: Protocol = Protocol {
     name: "rows",
-    version: 2,
-    oldest_version: 1,
+    version: 3,
+    oldest_version: 2,
     max_message: 2 * limits::RESUMED_PIECE_BYTES,
     max_queued: limits::PEER_QUEUE_BYTES,
     heartbeat: limits::PEER_HEARTBEAT,
@@ -73,17 +75,18 @@ enum Message {
     Draining,
     /// A question for the session with this token.
     Write(u64, u128, Letter),
-    /// From version 2 on: what has become of answers that have left.
+    /// What has become of answers that have left.
     Words(Vec<(Leg, Word)>),
-    /// Likewise: the sender has a link to another process of the receiver's name.
+    /// The sender has a link to another process of the receiver's name.
     Namesake,
-    /// Likewise.
     Bequest(Bequest),
+    /// From version 3 on.
+    Parcel(Parcel),
 }
 
-/// Drawn by each process. From version 2 on it begins a link, first from the end that was dialled.
+/// Drawn by each process. It begins a link, first from the end that was dialled.
 type Process = u64;
-type Whose = (GatewayName, Option<Process>);
+type Whose = (GatewayName, Process);
 
 /// All of a gateway's links.
 pub struct Peers {
@@ -103,14 +106,17 @@ pub struct Peers {
 pub struct Session {
     /// Of the other end.
     pub name: GatewayName,
-    /// `None` in version 1.
-    process: Option<Process>,
+    process: Process,
+    /// It speaks version 3, and so parks answers.
+    pub parks: bool,
     /// Whether another process may have a row with this end's name on it: a namesake, of which it may have
     /// more than it has links to, or an heir.
     has_namesakes: Arc<AtomicBool>,
     /// With the queue of messages that cannot wait for room. Each open question has a few at most.
     wire: Option<(Sender, mpsc::UnboundedSender<Message>)>,
     table: Arc<Table>,
+    parking: Arc<Parking>,
+    pub parcels: Parcels,
     questions: AtomicU64,
     asked: Mutex<HashMap<u64, Asker>>,
     served: Mutex<HashMap<u64, Served>>,
@@ -131,8 +137,8 @@ struct Asker {
 struct Served {
     /// The bytes that may still be sent.
     window: Arc<Semaphore>,
-    /// The row that it is about.
-    entry: Option<Arc<Entry>>,
+    /// Of the row that it is about.
+    token: Option<Token>,
     _task: AbortOnDropHandle<()>,
 }
 
@@ -155,11 +161,12 @@ struct Reader {
 impl Peers {
     pub fn new(
         table: &Arc<Table>,
+        parking: &Arc<Parking>,
         credentials: Credentials,
         listed: watch::Receiver<Vec<Peer>>,
     ) -> Self {
-        let whose = (&*credentials.identity().name, Some(rand::random()));
-        let own = Session::new(whose, None, table, Arc::default());
+        let whose = (&*credentials.identity().name, rand::random());
+        let own = Session::new(whose, true, None, (table, parking), Arc::default());
         let (others, expected, is_draining, isolation) = Default::default();
         Self { credentials, listed, own, others, expected, is_draining, isolation }
     }
@@ -174,17 +181,39 @@ impl Peers {
         newest(self.others.lock().iter())
     }
 
-    /// Those that may keep the rows of gateways that have stopped. This one may be among them.
-    pub fn heirs(&self) -> Vec<Arc<Session>> {
-        newest(self.others.lock().iter().chain([&self.own]).filter(|it| it.estate.is_heir()))
+    /// The processes that park answers, in the order in which `owner` would choose them. This one is among them.
+    fn in_line_for(&self, owner: GatewayName) -> Vec<Arc<Session>> {
+        let mut all = newest(self.others.lock().iter().chain([&self.own]).filter(|it| it.parks));
+        let rank =
+            |heir: GatewayName| *blake3::hash(format!("{owner}{heir}").as_bytes()).as_bytes();
+        all.sort_by_cached_key(|it| (it.name == owner, rank(it.name), it.process));
+        all
     }
 
-    /// Those that rows can be left to, in a steady order. A gateway of version 1 would not look for them there.
+    /// The one that parks this gateway's answers beside itself (A12).
+    pub fn heir(&self) -> Option<Arc<Session>> {
+        let stays = |it: &Arc<Session>| it.wire.is_some() && !it.is_draining.load(Relaxed);
+        self.in_line_for(self.own.name).into_iter().find(stays)
+    }
+
+    /// The others that may have a row of `owner`: those that park for it, and those that gateways have left
+    /// rows to. This one may be among them.
+    pub fn heirs_of(&self, owner: GatewayName) -> Vec<Arc<Session>> {
+        let mut parking = self.in_line_for(owner);
+        parking.retain(|it| it.name != owner);
+        parking.truncate(limits::ASKED_HEIRS);
+        let others = self.others.lock();
+        newest(
+            parking.iter().chain(others.iter().chain([&self.own]).filter(|it| it.estate.is_heir())),
+        )
+    }
+
+    /// Those that rows can be left to, in a steady order.
     pub fn possible_heirs(&self) -> Vec<Arc<Session>> {
         let mut all = self.all();
         all.retain(|it| !it.is_draining.load(Relaxed));
         all.sort_by_key(|it| it.process);
-        if all.iter().all(|it| it.process.is_some()) { all } else { Vec::new() }
+        all
     }
 
     /// Passes words on to the rows of `owner`. False if there is no link to it.
@@ -276,7 +305,7 @@ impl Peers {
         }
     }
 
-    async fn dial(&self, Peer { name, address }: &Peer) -> anyhow::Result<(Link, Option<Process>)> {
+    async fn dial(&self, Peer { name, address }: &Peer) -> anyhow::Result<(Link, Process)> {
         let knock = async {
             let mut socket = quietmeter_dial::connect(address).await?;
             socket.write_all(KNOCK).await?;
@@ -293,9 +322,7 @@ impl Peers {
 
     /// An error shows again at the link's next use.
     fn introduce(&self, link: &Link) {
-        if let Some(process) = self.own.process.filter(|_| link.version > 1) {
-            _ = link.sender.send(&process);
-        }
+        _ = link.sender.send(&self.own.process);
     }
 
     /// Takes a connection that has begun with [`KNOCK`], if a gateway's certificate follows.
@@ -312,16 +339,22 @@ impl Peers {
         }
     }
 
-    fn adopt(&self, Link { peer, sender, mut receiver, .. }: Link, process: Option<Process>) {
+    fn adopt(&self, Link { peer, sender, mut receiver, version, .. }: Link, process: Process) {
         let (queue, mut queued) = mpsc::unbounded_channel();
-        let Session { table, has_namesakes, .. } = &*self.own;
+        let Session { table, parking, has_namesakes, .. } = &*self.own;
         let wire = Some((sender.clone(), queue));
-        let session = Session::new((&peer.name, process), wire, table, has_namesakes.clone());
+        let session = Session::new(
+            (&peer.name, process),
+            version >= 3,
+            wire,
+            (table, parking),
+            has_namesakes.clone(),
+        );
         let (others, isolation) = (self.others.clone(), self.isolation.clone());
         others.lock().push(session.clone());
         isolation.end();
         if let namesakes @ [_, _, ..] = &self.to(session.name)[..] {
-            namesakes.iter().for_each(|it| it.send_unless_old(Message::Namesake));
+            namesakes.iter().for_each(|it| it.send(Message::Namesake));
         }
         let is_same = |it: &&Arc<Session>| (it.name, it.process) == (session.name, process);
         for old in others.lock().iter().rev().filter(is_same).skip(limits::LINKS_TO_A_PEER) {
@@ -331,8 +364,7 @@ impl Peers {
             session.send(Message::Draining);
         }
         let (own, expected) = (self.own.clone(), self.expected.clone());
-        let tell_of_estate =
-            |to: &Arc<Session>| to.send_unless_old(Message::Bequest(Bequest::Heir));
+        let tell_of_estate = |to: &Arc<Session>| to.send(Message::Bequest(Bequest::Heir));
         own.estate.is_heir().then(|| tell_of_estate(&session));
         tokio::spawn(async move {
             let reading = async {
@@ -374,6 +406,7 @@ impl Peers {
                 isolation.suspect(now());
             }
             drop((receiver, queued));
+            session.parcels.close();
             session.asked.lock().clear();
             session.served.lock().clear();
         });
@@ -387,26 +420,27 @@ fn newest<'a>(links: impl Iterator<Item = &'a Arc<Session>>) -> Vec<Arc<Session>
 }
 
 /// Hears which process is at the other end.
-async fn identify(mut link: Link) -> anyhow::Result<(Link, Option<Process>)> {
-    if link.version == 1 {
-        return Ok((link, None));
-    }
+async fn identify(mut link: Link) -> anyhow::Result<(Link, Process)> {
     let process = timeout(limits::KNOCK_TIME, link.receiver.receive()).await??;
-    Ok((link, Some(process)))
+    Ok((link, process))
 }
 
 impl Session {
     fn new(
-        (node, process): (&str, Option<Process>),
+        (node, process): (&str, Process),
+        parks: bool,
         wire: Option<(Sender, mpsc::UnboundedSender<Message>)>,
-        table: &Arc<Table>,
+        (table, parking): (&Arc<Table>, &Arc<Parking>),
         has_namesakes: Arc<AtomicBool>,
     ) -> Arc<Self> {
         let (name, table) = (GatewayName::of(node), table.clone());
-        let (questions, asked, served, estate, is_draining) = Default::default();
+        let (parcels, questions, asked, served, estate, is_draining) = Default::default();
         Self {
             name,
             process,
+            parks,
+            parking: parking.clone(),
+            parcels,
             has_namesakes,
             wire,
             table,
@@ -451,16 +485,27 @@ impl Session {
         }
     }
 
-    /// For a message that version 1 lacks.
-    fn send_unless_old(self: &Arc<Self>, message: Message) {
-        if self.process.is_some() {
-            self.send(message);
+    /// The link on which a request would take a row of the other end's.
+    pub fn leg(&self, Resume { token, turn, .. }: Resume) -> Leg {
+        // Version 2 knows a row only by its token.
+        Leg {
+            owner: self.name,
+            name: if self.parks { Name::of(token) } else { Name(token.0) },
+            turn,
         }
+    }
+
+    /// Returns whether the other end has put a record on its disk.
+    pub(super) async fn park(&self, record: Bytes) -> bool {
+        let Some((sender, _)) = &self.wire else { return false };
+        let send =
+            |parcel| async { sender.send_when_ready(&Message::Parcel(parcel)).await.is_ok() };
+        self.parcels.send(record, send).await
     }
 
     /// Passes words on to the other end's rows.
     pub fn tell(self: &Arc<Self>, words: &[(Leg, Word)]) {
-        self.send_unless_old(Message::Words(words.into()));
+        self.send(Message::Words(words.into()));
     }
 
     /// What to say of a row or a session that this gateway's name is on, and that is not here (A4).
@@ -539,13 +584,14 @@ impl Session {
                 });
                 let served = Served {
                     window: Semaphore::new(0).into(),
-                    entry: None,
+                    token: None,
                     _task: AbortOnDropHandle::new(task),
                 };
                 self.served.lock().insert(number, served);
             }
             Message::Passed(number, 0) => {
-                let entry = self.served.lock().get(&number).and_then(|it| it.entry.clone());
+                let token = self.served.lock().get(&number).and_then(|it| it.token);
+                let entry = token.and_then(|it| self.table.find(it));
                 entry.inspect(|it| it.change(|row| row.handover = Handover::Done));
             }
             Message::Passed(number, bytes) => {
@@ -557,42 +603,85 @@ impl Session {
                 words.into_iter().for_each(|(leg, word)| self.table.hear(leg, word))
             }
             Message::Bequest(bequest) => _ = self.estate.receive(bequest, &self.table),
+            Message::Parcel(parcel) => {
+                let Some((number, record)) = self.parcels.receive(parcel) else { return };
+                let session = self.clone();
+                tokio::spawn(async move {
+                    let is_kept = session.parking.shelf.put(record).await;
+                    session.send(Message::Parcel(Parcel::Receipt(number, is_kept)));
+                });
+            }
             Message::Namesake => self.has_namesakes.store(true, Relaxed),
         }
     }
 
-    /// Acts on a question at once. Returns its answer, unless a task is to give that.
+    /// Acts on a question at once, unless its row is parked. Returns its answer, unless a task is to give that.
     fn serve(self: &Arc<Self>, number: u64, wish: Wish, resume: Resume) -> Option<Part> {
-        let Resume { token, turn, offset, .. } = resume;
-        let Some(entry) = self.table.find(token) else {
-            return Some(resume.gateway.map_or(Part::Unknown, |_| self.missing()));
+        let Resume { token, turn, offset, gateway } = resume;
+        let window = Arc::new(Semaphore::new(limits::RESUMED_WINDOW_BYTES));
+        let tap = Tap { session: self.clone(), number, turn, window: window.clone() };
+        let has_dropped = move |row: &Row| wish != Wish::Stop && row.has_dropped(turn, offset);
+        let (found, table) = (self.table.find(token), self.table.clone());
+        let parked = match &found {
+            Some(entry) if !entry.look(has_dropped) => Err(Unread::NotHere),
+            _ => self.parking.read(token, move |row| {
+                let is_longer = row.piece_at(offset).is_some();
+                table.adopt(token, row, |earlier| is_longer && has_dropped(earlier))
+            }),
         };
-        let (session, window) =
-            (self.clone(), Arc::new(Semaphore::new(limits::RESUMED_WINDOW_BYTES)));
-        let about = Some(entry.clone());
-        let task = if wish == Wish::Stop {
-            entry.change(Row::close);
-            tokio::spawn(async move {
-                session.answer(number, entry.settled(limits::STOPPING_TIME).await).await
-            })
-        } else {
-            let found = entry.change(|row| row.ask(turn, offset, wish == Wish::Await, now()));
-            let Part::Taken { .. } = found else { return Some(found) };
-            let reader = Reader { table: self.table.clone(), entry, turn };
-            let tap = Arc::new(Tap { session: self.clone(), number, turn, window: window.clone() });
-            tokio::spawn(async move {
-                session.answer(number, found).await;
-                let why = tokio::select! {
-                    Err(why) = session.read_out(&reader.entry, &tap) => why,
-                    Err(why) = reader.entry.read(turn, |_| None::<()>) => why,
-                };
-                session.answer(number, why).await
-            })
+        let missing = gateway.map_or(Part::Unknown, |_| self.missing());
+        let lacking = |why| if let Unread::NotHere = why { missing } else { Part::Broken };
+        let task = match (parked, found) {
+            (Ok(_), _) if self.table.is_cramped() => return Some(Part::Broken),
+            (Ok(parked), _) => tokio::spawn(async move {
+                let session = tap.session.clone();
+                match parked.await.map_err(lacking).and_then(|it| Self::act(it, wish, offset, tap))
+                {
+                    Ok(work) => work.await,
+                    Err(part) => session.answer(number, part).await,
+                }
+            }),
+            (Err(why), None) => return Some(lacking(why)),
+            (Err(_), Some(entry)) => match Self::act(entry, wish, offset, tap) {
+                Ok(work) => tokio::spawn(work),
+                Err(part) => return Some(part),
+            },
         };
-        self.served
-            .lock()
-            .insert(number, Served { window, entry: about, _task: AbortOnDropHandle::new(task) });
+        let served = Served { window, token: Some(token), _task: AbortOnDropHandle::new(task) };
+        self.served.lock().insert(number, served);
         None
+    }
+
+    /// Stops a row or takes it, and returns the work of answering. An error is the whole answer.
+    fn act(
+        entry: Arc<Entry>,
+        wish: Wish,
+        offset: u64,
+        tap: Tap,
+    ) -> Result<impl Future<Output = ()>, Part> {
+        let Tap { number, turn, .. } = tap;
+        let (session, tap) = (tap.session.clone(), Arc::new(tap));
+        let taken = match wish {
+            Wish::Stop => (entry.change(Row::close), None).1,
+            _ => match entry.change(|row| row.ask(turn, offset, wish == Wish::Await, now())) {
+                taken @ Part::Taken { .. } => Some((
+                    taken,
+                    Reader { table: session.table.clone(), entry: entry.clone(), turn },
+                )),
+                other => return Err(other),
+            },
+        };
+        Ok(async move {
+            let Some((taken, _reader)) = taken else {
+                return session.answer(number, entry.settled(limits::STOPPING_TIME).await).await;
+            };
+            session.answer(number, taken).await;
+            let why = tokio::select! {
+                Err(why) = session.read_out(&entry, &tap) => why,
+                Err(why) = entry.read(turn, |_| None::<()>) => why,
+            };
+            session.answer(number, why).await
+        })
     }
 
     async fn read_out(self: &Arc<Self>, entry: &Entry, tap: &Arc<Tap>) -> Result<(), Part> {

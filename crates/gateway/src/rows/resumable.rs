@@ -33,7 +33,7 @@ pub struct Resumable<'a, C: Caller> {
 /// A row, and the turn of the request that began its call.
 #[derive(Clone)]
 pub struct FirstLink {
-    entry: Arc<Entry>,
+    pub(super) entry: Arc<Entry>,
     turn: u32,
 }
 
@@ -143,11 +143,9 @@ impl<'a, C: Caller> Resumable<'a, C> {
         let first = resume.and_then(|Resume { token, turn, .. }| {
             Some(FirstLink { entry: rows.table.open(token, turn, is_paid)?, turn })
         });
-        if is_paid && let (Some(first), Some(Resume { token, turn, .. })) = (&first, resume) {
+        if is_paid && let Some(FirstLink { entry, turn }) = &first {
             caller.bear_stalls(STALL_TIME);
-            if caller.track(Leg { owner: rows.peers.own.name, token, turn }) {
-                first.entry.write(|row| row.hear(turn, Word::Promised));
-            }
+            caller.track(Leg { owner: rows.peers.own.name, name: entry.name(), turn: *turn });
         }
         Self { caller, holder, rows, first, is_linked: true }
     }
@@ -188,6 +186,7 @@ impl<'a, C: Caller> Resumable<'a, C> {
             row.end(Some(trailers.clone()), now());
             is_held
         });
+        self.rows.table.watch(entry);
         if !is_held {
             return self.unlink(RESUME_TIME);
         }
@@ -320,8 +319,11 @@ impl<C: Caller> Caller for Resumable<'_, C> {
                     Err(patience) => self.unlink(patience),
                 }
             }
-            let is_over = |row: &Row| row.handover == Handover::Done || row.has_no_reader();
-            first.entry.until(|row| is_over(row).then_some(Ok(()))).await
+            let outcome = |row: &Row| match row.handover {
+                Handover::Done => Some(Ok(())),
+                _ => row.has_no_reader().then_some(Err(Fault::Closed)),
+            };
+            first.entry.until(outcome).await
         };
         let handed = tokio::time::timeout(HANDOVER_TIME, handing).await;
         while self.first.is_some() && self.rows.peers.isolation.is_suspected() {

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use quietmeter_protocol::{RESUME_TIME, RefundTicket, STALL_TIME};
 use serde::{Deserialize, Serialize};
+use zeroize::Zeroizing;
 
 use super::bequest::Deed;
 use super::growth::Growth;
@@ -16,7 +17,7 @@ use crate::exchange::{Ending, ReplyHead, Trailers};
 use crate::http::Header;
 use crate::limits::{
     ASKING_PERIOD, BEQUEST_PERIOD, DOUBTED_ROOM_SHARE, EVENT_BLOCK_BYTES, LAST_RESUMES_TIME,
-    OWED_TAIL_BYTES, PACKED_ROW_BYTES, PACKED_TAIL_BYTES, RESUMED_PIECE_BYTES,
+    OWED_TAIL_BYTES, PACKED_ROW_BYTES, PACKED_TAIL_BYTES, PARKED_BYTES, RESUMED_PIECE_BYTES,
     RESUMED_WINDOW_BYTES, ROW_BYTES, SPARE_ROOM_SHARE, SPARE_ROW_WEIGHT,
 };
 
@@ -87,6 +88,17 @@ pub enum Handover {
     Asked,
 }
 
+/// Whether a disk has the answer as it has ended (A12).
+#[derive(Clone, Copy, PartialEq)]
+pub enum Stored {
+    No,
+    /// One will, unless it is confirmed first.
+    Due,
+    Parked,
+    /// None has taken it.
+    Refused,
+}
+
 #[derive(Clone, Serialize, Deserialize)]
 pub enum End {
     Whole(Box<Trailers>),
@@ -122,6 +134,7 @@ pub struct Row {
     /// How much of the body the present or the last link has been given.
     sent: u64,
     pub handover: Handover,
+    pub stored: Stored,
     /// With its time.
     end: Option<(End, Instant)>,
     /// Nobody will get any more of it, so its call must stop.
@@ -154,6 +167,7 @@ impl Row {
             packed: None,
             is_sought: false,
             handover: Handover::Done,
+            stored: Stored::No,
             sent,
             end,
             is_closed,
@@ -176,14 +190,54 @@ impl Row {
         self.tail.push(piece, self.is_events);
     }
 
-    /// Whether a gateway that stops should offer it to another now. Its report has had time to come. One that
-    /// has probably arrived is offered only once.
+    /// One that was parked, with all of its `body` that was.
+    pub fn unparked(deed: Deed, body: &[u8], now: Instant) -> Self {
+        let mut row = Self::of(Deed { time_left: STALL_TIME, ..deed }, now);
+        row.restore(body);
+        (row.stored, row.is_sought, row.sent) = (Stored::Parked, true, row.tail.kept().start);
+        row
+    }
+
+    /// Whether it is paid for, or may yet be, and its caller may lack it.
+    pub fn is_worth_parking(&self) -> bool {
+        self.is_paid && !self.is_closed && !self.has_arrived()
+    }
+
+    /// Whether it has just come to need a disk.
+    pub fn becomes_due(&mut self) -> bool {
+        let is_due = self.stored == Stored::No && self.end.is_some() && self.is_worth_parking();
+        is_due.then(|| self.stored = Stored::Due).is_some()
+    }
+
+    pub fn awaits_a_disk(&self) -> bool {
+        self.stored == Stored::Due && self.is_worth_parking()
+    }
+
+    /// How much of its body a [copy](Self::copy) has.
+    pub fn parked_bytes(&self) -> usize {
+        (self.tail.kept().end - self.tail.kept().start).min(PARKED_BYTES as u64) as usize
+    }
+
+    /// What is parked of it, with this `end` if it has none yet.
+    pub fn copy(&mut self, end: End) -> Option<(Deed, Zeroizing<Vec<u8>>)> {
+        self.is_worth_parking().then(|| self.unpack_for_now())?;
+        let (bytes, deed) = (self.parked_bytes(), self.describe(end, Duration::ZERO)?);
+        let start = self.tail.kept().end - bytes as u64;
+        let body = if bytes > 0 { self.tail.read(start, bytes) } else { Vec::new() };
+        Some((Deed { start, ..deed }, body.into()))
+    }
+
+    /// Whether a request with this turn would take it, if only it still had these bytes, which a disk may.
+    pub fn has_dropped(&self, turn: u32, offset: u64) -> bool {
+        let is_dropped = offset < self.tail.kept().start && turn > self.turn;
+        is_dropped && self.stored == Stored::Parked && !self.is_closed
+    }
+
+    /// Whether a gateway that stops should offer it to another now. Its report has had time to come.
     pub fn is_unclaimed(&self, now: Instant) -> bool {
         let Link::Lost { latest, .. } = self.link else { return false };
         let is_finished = self.end.is_some() && (self.ticket.is_some() || self.packed.is_some());
-        let is_wanted = self.is_in_doubt() || (self.word.1 == Word::None && !self.is_offered);
-        let is_due = latest + BEQUEST_PERIOD <= now + STALL_TIME;
-        self.is_paid && !self.is_closed && is_finished && is_wanted && is_due
+        is_finished && self.is_worth_parking() && latest + BEQUEST_PERIOD <= now + STALL_TIME
     }
 
     /// Begins such an offer, if it is still due.
@@ -193,16 +247,22 @@ impl Row {
         };
         self.unpack_for_now();
         self.is_offered = true;
-        let least = if self.is_in_doubt() { Word::Promised } else { Word::None };
+        self.describe(End::Broken, latest.saturating_duration_since(now))
+    }
+
+    fn describe(&self, end: End, time_left: Duration) -> Option<Deed> {
         Some(Deed {
             turn: self.turn,
-            word: (self.word.0, if self.word.1 == Word::None { least } else { self.word.1 }),
+            word: (
+                self.word.0,
+                if self.word.1 == Word::None { Word::Promised } else { self.word.1 },
+            ),
             head: self.head()?.clone(),
             start: self.tail.kept().start,
             sent: self.sent,
-            end: self.end.clone()?.0,
-            ticket: self.ticket.clone()?,
-            time_left: latest.saturating_duration_since(now),
+            end: self.end.clone().map_or(end, |it| it.0),
+            ticket: self.ticket.clone().flatten(),
+            time_left,
         })
     }
 
@@ -356,7 +416,7 @@ impl Row {
     pub fn holds_up_a_drain(&self, now: Instant) -> bool {
         let wait = if self.is_delivered() { LAST_RESUMES_TIME } else { RESUME_TIME };
         let is_quiet = self.goes_at().is_some_and(|at| at + wait <= now + RESUME_TIME);
-        self.is_paid && !self.is_closed && (!is_quiet || self.is_cut_off())
+        self.is_paid && !self.is_closed && (!is_quiet || self.is_cut_off() || self.awaits_a_disk())
     }
 
     /// Takes in what is heard of the link with this turn. Words can be repeated, and overtake each other.
@@ -366,13 +426,14 @@ impl Row {
         }
     }
 
-    /// Whether its caller may lack some of the answer, for all that is known.
+    /// Silence never shows that (A9).
+    fn has_arrived(&self) -> bool {
+        self.word.1 == Word::Arrived && self.end.is_some()
+    }
+
+    /// Whether its caller may lack some of the answer, and this may be the only copy.
     pub fn is_in_doubt(&self) -> bool {
-        match self.word.1 {
-            Word::None => !self.is_delivered() || self.handover != Handover::Done,
-            Word::Promised | Word::Left => true,
-            Word::Arrived => self.end.is_none(),
-        }
+        !self.has_arrived() && self.stored != Stored::Parked
     }
 
     /// Whether that is so, and its caller has shown no sign of having left.
@@ -455,7 +516,11 @@ impl Row {
         if is_newest && is_broken_there {
             self.word.1 = Word::Arrived;
         }
-        if self.is_closed || (is_newest && (offset < kept.start || is_broken_there)) {
+        // A copy that was parked before its settlement lacks the lines that came with its ticket.
+        let is_past_a_copy = offset > kept.end && matches!(self.ticket, Some(None));
+        if self.is_closed
+            || (is_newest && (offset < kept.start || is_broken_there || is_past_a_copy))
+        {
             return Part::Gone;
         } else if is_newest && offset > kept.end {
             return Part::Beyond;
@@ -624,6 +689,7 @@ mod tests {
         }
         let [left, heard, unsent, linked] = &mut rows;
         unsent.hear(1, Word::Left);
+        [&mut *left, heard].into_iter().for_each(|row| row.stored = Stored::Parked);
         assert!(left.has_sent_all(1) && heard.has_sent_all(1) && linked.has_sent_all(1));
         [left, heard, unsent].into_iter().for_each(|row| row.leave(1, start, RESUME_TIME));
         rows[1].ask(0, 0, false, start + 5 * SECOND);

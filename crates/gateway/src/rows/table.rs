@@ -1,7 +1,7 @@
-//! A gateway's rows by their tokens: their memory, their time, and the tasks that wait on each.
+//! A gateway's rows by their names: their memory, their time, and the tasks that wait on each.
 
 use std::cmp::Reverse;
-use std::collections::{BinaryHeap, HashMap};
+use std::collections::{BinaryHeap, HashMap, VecDeque};
 use std::future::poll_fn;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
@@ -12,11 +12,13 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use quietmeter_protocol::Token;
 
-use super::row::{Part, Row};
+use super::parking::Name;
+use super::row::{Part, Row, Stored};
 use super::shortcut::Tap;
 use super::waybills::{Leg, Word};
 use crate::limits::{
-    CRAMPED_TAIL_BYTES, FREE_ROWS_SHARE, FREE_TAIL_BYTES, ROW_SHARDS, SENT_BYTES_SHARE, TAIL_BYTES,
+    CRAMPED_TAIL_BYTES, FREE_ROWS_SHARE, FREE_TAIL_BYTES, HANDOVER_TIME, ROW_SHARDS,
+    SENT_BYTES_SHARE, TAIL_BYTES,
 };
 
 pub struct Table {
@@ -30,9 +32,11 @@ pub struct Table {
 
 #[derive(Default)]
 struct Shard {
-    entries: HashMap<Token, Arc<Entry>>,
+    entries: HashMap<Name, Arc<Entry>>,
     /// When to look whether a row's time is up, soonest first.
-    reviews: BinaryHeap<Reverse<(Instant, [u8; 16])>>,
+    reviews: BinaryHeap<Reverse<(Instant, Name)>>,
+    /// The rows that are to be parked unless they are confirmed first, and when. The soonest comes first.
+    unconfirmed: VecDeque<(Instant, Weak<Entry>)>,
 }
 
 /// The memory of all rows of one kind.
@@ -46,6 +50,10 @@ struct Room {
 }
 
 impl Room {
+    fn is_cramped(&self) -> bool {
+        self.used.load(Relaxed) / 9 * 8 > self.limit.load(Relaxed)
+    }
+
     /// As [`Row::overtime`] takes it.
     fn usage(&self) -> [usize; 3] {
         [&self.used, &self.doubted, &self.limit].map(|it| it.load(Relaxed))
@@ -96,23 +104,27 @@ impl Table {
         self.rooms.iter().map(|room| room.used.load(Relaxed)).sum()
     }
 
-    fn shard(&self, token: Token) -> &Mutex<Shard> {
-        &self.shards[usize::from(token.0[0]) % ROW_SHARDS]
+    fn shard(&self, name: Name) -> &Mutex<Shard> {
+        &self.shards[usize::from(name.0[0]) % ROW_SHARDS]
+    }
+
+    fn named(&self, name: Name) -> Option<Arc<Entry>> {
+        self.shard(name).lock().entries.get(&name).cloned()
     }
 
     /// A new row. One that had the same token is closed, since nothing could stop it any more. But a
     /// relay can run a free call again, or deliver a spend late, and that gets `None`.
     pub fn open(&self, token: Token, turn: u32, is_paid: bool) -> Option<Arc<Entry>> {
-        let entries = &mut self.shard(token).lock().entries;
+        let (name, entry) = (Name::of(token), self.entry(token, Row::new(turn, is_paid)));
+        let entries = &mut self.shard(name).lock().entries;
         let stays = |row: &mut Row| {
             (row.turn < turn).then(|| row.close());
             !row.is_closed()
         };
-        if entries.get(&token).is_some_and(|earlier| earlier.change(stays)) {
+        if entries.get(&name).is_some_and(|earlier| earlier.change(stays)) {
             return None;
         }
-        let entry = self.entry(token, Row::new(turn, is_paid));
-        entries.insert(token, entry.clone());
+        entries.insert(name, entry.clone());
         Some(entry)
     }
 
@@ -126,23 +138,59 @@ impl Table {
 
     /// Keeps another gateway's row, if one of its own would get overtime. An earlier copy will do.
     pub fn inherit(&self, token: Token, row: Row) -> bool {
-        let Some(at) = row.overtime(now(), self.rooms[1].usage()).and(row.goes_at()) else {
-            return false;
-        };
-        let Shard { entries, reviews } = &mut *self.shard(token).lock();
-        if entries.get(&token).is_none_or(|it| it.look(Row::is_closed)) {
-            entries.insert(token, self.entry(token, row));
-            reviews.push(Reverse((at, token.0)));
+        let has_room = row.overtime(now(), self.rooms[1].usage()).is_some();
+        has_room.then(|| self.watch(&self.adopt(token, row, |_| false))).is_some()
+    }
+
+    /// Keeps a finished row that has no link, unless an open one is here that it does not `supersede`.
+    /// Returns whichever stays.
+    pub fn adopt(&self, token: Token, row: Row, supersedes: impl Fn(&Row) -> bool) -> Arc<Entry> {
+        let (at, entry) = (row.goes_at().expect("it has no link"), self.entry(token, row));
+        let name = entry.name();
+        let Shard { entries, reviews, .. } = &mut *self.shard(name).lock();
+        let stays = |row: &mut Row| (supersedes(row).then(|| row.close()), !row.is_closed()).1;
+        if let Some(earlier) = entries.get(&name).filter(|it| it.change(stays)) {
+            return earlier.clone();
         }
-        true
+        entries.insert(name, entry.clone());
+        reviews.push(Reverse((at, name)));
+        entry
+    }
+
+    /// Whether paid rows are so far past their memory that none may be read from the disk.
+    pub fn is_cramped(&self) -> bool {
+        self.rooms[1].is_cramped()
+    }
+
+    /// Has a row that has ended come up as [unconfirmed](Self::unconfirmed) in its time.
+    pub fn watch(&self, entry: &Arc<Entry>) {
+        if entry.shared.lock().row.becomes_due() {
+            let due = (now() + HANDOVER_TIME, Arc::downgrade(entry));
+            self.shard(entry.name()).lock().unconfirmed.push_back(due);
+        }
+    }
+
+    /// The rows that are to be parked by `then`. Each is given once.
+    pub fn unconfirmed(&self, then: Instant) -> Vec<Arc<Entry>> {
+        let mut due = Vec::new();
+        for shard in &self.shards {
+            let unconfirmed = &mut shard.lock().unconfirmed;
+            let next = || unconfirmed.pop_front_if(|(at, _)| *at <= then);
+            due.extend(std::iter::from_fn(next).filter_map(|(_, entry)| entry.upgrade()));
+        }
+        // A confirmed one comes up again if it is resumed.
+        let is_due = |row: &mut Row| row.awaits_a_disk() || (row.stored = Stored::No, false).1;
+        due.retain(|entry| is_due(&mut entry.shared.lock().row));
+        due
     }
 
     /// Drops a row that another gateway keeps, unless a request has taken it. It is not closed, since one
     /// that has just found it would then be told that it is gone.
     pub fn give_up(&self, token: Token) {
-        let entries = &mut self.shard(token).lock().entries;
-        if entries.get(&token).is_some_and(|it| it.look(Row::has_no_reader)) {
-            entries.remove(&token);
+        let name = Name::of(token);
+        let entries = &mut self.shard(name).lock().entries;
+        if entries.get(&name).is_some_and(|it| it.look(Row::has_no_reader)) {
+            entries.remove(&name);
         }
     }
 
@@ -155,19 +203,21 @@ impl Table {
     }
 
     pub fn find(&self, token: Token) -> Option<Arc<Entry>> {
-        let entry = self.shard(token).lock().entries.get(&token).cloned()?;
+        let entry = self.named(Name::of(token))?;
         entry.counted(&mut entry.shared.lock().row, Row::unpack);
         Some(entry)
     }
 
     /// As [`Row::hear`]. It leaves a packed row packed.
-    pub fn hear(&self, Leg { token, turn, .. }: Leg, word: Word) {
-        let entry = self.shard(token).lock().entries.get(&token).cloned();
+    pub fn hear(&self, Leg { name, turn, .. }: Leg, word: Word) {
+        // A gateway of link version 2 names a row by its token.
+        let entry = self.named(name).or_else(|| self.named(Name::of(Token(name.0))));
         entry.inspect(|it| it.change(|row| row.hear(turn, word)));
     }
 
     /// As [`Row::leave`], and sees to it that the row goes in time.
-    pub fn leave(&self, entry: &Entry, turn: u32, patience: Duration) {
+    pub fn leave(&self, entry: &Arc<Entry>, turn: u32, patience: Duration) {
+        self.watch(entry);
         let mut shared = entry.shared.lock();
         shared.row.leave(turn, now(), patience);
         // It may have room now.
@@ -176,7 +226,8 @@ impl Table {
         let Some(at) = shared.row.goes_at().filter(is_sooner) else { return };
         shared.review = Some(at);
         drop(shared);
-        self.shard(entry.token).lock().reviews.push(Reverse((at, entry.token.0)));
+        let name = entry.name();
+        self.shard(name).lock().reviews.push(Reverse((at, name)));
     }
 
     /// Closes and drops the rows whose time is up by `then`, but for those that get overtime.
@@ -184,10 +235,10 @@ impl Table {
         let (mut gone, mut later) = (Vec::new(), Vec::new());
         for shard in &self.shards {
             let mut locked = shard.lock();
-            let Shard { entries, reviews } = &mut *locked;
-            while let Some(&Reverse((at, token))) = reviews.peek().filter(|it| it.0.0 <= then) {
+            let Shard { entries, reviews, .. } = &mut *locked;
+            while let Some(&Reverse((at, name))) = reviews.peek().filter(|it| it.0.0 <= then) {
                 reviews.pop();
-                let Some(entry) = entries.get(&Token(token)) else { continue };
+                let Some(entry) = entries.get(&name) else { continue };
                 let mut shared = entry.shared.lock();
                 if shared.review != Some(at) {
                     continue;
@@ -195,11 +246,11 @@ impl Table {
                 let goes_at = entry.review(&mut shared, then);
                 shared.review = goes_at;
                 match goes_at {
-                    Some(at) if at > then => later.push(Reverse((at, token))),
+                    Some(at) if at > then => later.push(Reverse((at, name))),
                     Some(_) => {
                         entry.change_locked(&mut shared, Row::close);
                         drop(shared);
-                        gone.extend(entries.remove(&Token(token)));
+                        gone.extend(entries.remove(&name));
                     }
                     None => {}
                 }
@@ -283,9 +334,10 @@ impl Table {
         }
     }
 
-    /// Closes the rows that have no link.
+    /// Closes the rows that have no link, but for those that are about to be parked.
     pub fn close_lost(&self) {
-        self.each(|entry| _ = entry.close_if_lost());
+        let is_lost = |row: &Row| row.has_no_reader() && !row.awaits_a_disk();
+        self.each(|entry| entry.change(|row| _ = is_lost(row).then(|| row.close())));
     }
 
     /// As [`Row::waive`].
@@ -323,6 +375,10 @@ fn level_for(mut sizes: Vec<usize>, excess: usize) -> usize {
 }
 
 impl Entry {
+    pub fn name(&self) -> Name {
+        Name::of(self.token)
+    }
+
     /// When the row goes, with any overtime, if it has no link.
     fn review(&self, shared: &mut Shared, then: Instant) -> Option<Instant> {
         let doubted = &self.room.doubted;
@@ -339,9 +395,8 @@ impl Entry {
 
     /// What the row's tail may take. Between two searches for room, long ones must not grow unchecked.
     pub fn allowance(&self, row: &Row) -> usize {
-        let Room { used, limit, level, .. } = &*self.room;
-        level.load(Relaxed).min(match row.is_paid {
-            _ if used.load(Relaxed) / 9 * 8 > limit.load(Relaxed) => CRAMPED_TAIL_BYTES,
+        self.room.level.load(Relaxed).min(match row.is_paid {
+            _ if self.room.is_cramped() => CRAMPED_TAIL_BYTES,
             true => TAIL_BYTES,
             false => FREE_TAIL_BYTES,
         })
@@ -708,6 +763,7 @@ mod tests {
             rows[1..]
                 .iter()
                 .for_each(|it| it.write(|row| row.end(Some(Trailers::default()), now())));
+            rows[2].write(|row| row.hear(1, Word::Arrived));
             rows.iter().for_each(|it| table.leave(it, 1, RESUME_TIME));
             table.fit(room, usize::MAX);
             (1..20).for_each(|step| table.expire(now() + step * RESUME_TIME));
@@ -738,9 +794,8 @@ mod tests {
         assert_eq!(table.rooms[1].doubted.load(Relaxed), 0);
     }
 
-    /// A known issue: nginx returns no waybills, so an answer that it has taken looks as if it had arrived.
+    /// It returns no waybills. Here no disk takes the answer either.
     #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "the paid answer is gone")]
     async fn an_answer_that_only_nginx_has_taken_outlasts_a_minutes_outage_at_a_busy_gateway() {
         for (word, failure) in
             [(Word::Promised, "so is a relay's"), (Word::None, "the paid answer is gone")]

@@ -1,8 +1,10 @@
 //! What is heard of an answer after it has left, and the waybills by which relays name answers (A9).
 
+use quietmeter_protocol::GatewayName;
 use quietmeter_protocol::waybill::Waybill;
-use quietmeter_protocol::{GatewayName, Token};
 use serde::{Deserialize, Serialize};
+
+use super::parking::Name;
 
 /// The start of a waybill is a keyed hash of what it says. The rest is that, encrypted under the hash.
 const CHECK_BYTES: usize = 16;
@@ -12,16 +14,16 @@ const CHECK_BYTES: usize = 16;
 pub struct Leg {
     /// The gateway that has the row.
     pub owner: GatewayName,
-    pub token: Token,
+    /// Not its token. A gateway's secrets and a relay's recording would give that away, and it opens a parked answer.
+    pub name: Name,
     pub turn: u32,
 }
 
 /// What is known of the far end of a link.
 #[derive(Clone, Copy, Debug, PartialEq, PartialOrd, Serialize, Deserialize)]
 pub enum Word {
-    /// Nobody will say.
     None,
-    /// It will say when it has the whole answer.
+    /// The same, but a gateway of link version 2 takes only this for doubt.
     Promised,
     /// It has closed the link itself, or cannot say. Either way it is not known to be cut off.
     Left,
@@ -72,7 +74,7 @@ mod tests {
     #[test]
     fn only_an_unaltered_waybill_of_this_deployment_names_an_answer() {
         let [own, other] = [1, 2].map(|seed| Waybills::new(&[seed; 32]));
-        let leg = Leg { owner: GatewayName::of("a"), token: Token([7; 16]), turn: u32::MAX };
+        let leg = Leg { owner: GatewayName::of("a"), name: Name([7; 16]), turn: u32::MAX };
         let waybill = own.write(Some(leg));
         assert!(own.read(waybill) == Some(leg) && other.read(waybill).is_none());
         assert!(!waybill.0.windows(8).any(|it| it == [7; 8]));

@@ -16,6 +16,7 @@ mod multiplexed;
 mod notes;
 mod outcomes;
 mod pages;
+mod parked;
 mod pools;
 mod readiness;
 mod replies;

@@ -25,11 +25,11 @@ use crate::script::{STREAM_HEAD, Stage, ending, ok, token};
 use crate::sealed::{Link, open, seal, whole};
 
 /// The requests about one call.
-struct Turns(Resume);
+pub struct Turns(pub Resume);
 
 impl Turns {
     /// Pays for `call`, which is to run at `gateway`.
-    fn of(rig: &Rig, gateway: &Node, call: Call) -> (Call, Self) {
+    pub fn of(rig: &Rig, gateway: &Node, call: Call) -> (Call, Self) {
         let (token, gateway) = (Token(rand::random()), Some(GatewayName::of(&name_of(gateway))));
         let mut turns = Self(Resume { token, turn: 0, offset: 0, gateway });
         (turns.nameless(rig.pay(call)), turns)
@@ -40,19 +40,19 @@ impl Turns {
         call.with(RESUME_HEADER, &Resume { gateway: None, ..self.0 }.to_header())
     }
 
-    fn next(&mut self, path: &str, offset: usize) -> Call {
+    pub fn next(&mut self, path: &str, offset: usize) -> Call {
         self.0.turn += 1;
         let header = Resume { offset: offset as u64, ..self.0 }.to_header();
         Call::post(path, "").with(RESUME_HEADER, &header).with("te", "trailers")
     }
 }
 
-fn name_of(gateway: &Node) -> String {
+pub fn name_of(gateway: &Node) -> String {
     format!("gateway-{}", gateway.address.rsplit(':').next().unwrap())
 }
 
 /// Starts a gateway that has a link to `owner`. Only `owner` is listed, as after adding a gateway.
-async fn beside(rig: &Rig, owner: &Node) -> Node {
+pub async fn beside(rig: &Rig, owner: &Node) -> Node {
     rig.gateways.send_replace(vec![Peer { name: name_of(owner), address: owner.address.clone() }]);
     let (other, (_, mut unknown)) = (rig.gateway().await, Turns::of(rig, owner, Call::chat("")));
     let ask = unknown.next(RESUME_PATH, 0);
@@ -94,7 +94,7 @@ async fn first_sealed(
     (body, String::from_utf8(got).unwrap())
 }
 
-fn usage(output: usize) -> serde_json::Value {
+pub fn usage(output: usize) -> serde_json::Value {
     json!({"prompt_tokens": 3, "completion_tokens": output})
 }
 
@@ -390,8 +390,8 @@ async fn only_a_gateway_may_ask_another_about_its_rows() {
     let (heartbeat, max_message, max_queued) = (Duration::from_secs(9), 999, 999);
     let rows = Protocol {
         name: "rows",
-        version: 1,
-        oldest_version: 1,
+        version: 2,
+        oldest_version: 2,
         max_message,
         max_queued,
         heartbeat,
@@ -403,6 +403,8 @@ async fn only_a_gateway_may_ask_another_about_its_rows() {
         let credentials = rig.authority.credentials("asker", role).unwrap();
         let mut link =
             quietmeter_transport::connect_over(&credentials, socket, &peer, rows).await.unwrap();
+        // Each end names its process.
+        _ = (soon(link.receiver.receive::<u64>()).await, link.sender.send(&7u64));
         // The first kind of message, with zeros for its number, its wish, its token and the rest.
         _ = link.sender.send(&[0u8; 22]);
         let answer = soon(link.receiver.receive::<[u8; 3]>()).await.ok();

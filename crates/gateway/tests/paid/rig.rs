@@ -123,7 +123,7 @@ pub struct Rig {
     next_port: AtomicU16,
     pub authority: Authority,
     pub peers: Vec<Peer>,
-    _files: tempfile::TempDir,
+    pub files: tempfile::TempDir,
 }
 
 impl Rig {
@@ -228,7 +228,7 @@ impl Rig {
             gateways: watch::Sender::default(),
             ledger_node: Some(ledger_node),
             next_port: 7100.into(),
-            _files: files,
+            files,
             deployment,
             forger,
             checker,
@@ -273,6 +273,7 @@ impl Rig {
             listen: listen.clone(),
             threads: 3,
             memory: quietmeter_gateway::DEFAULT_MEMORY,
+            data_dir: Some(self.files.path().join(format!("gateway-{port}"))),
             deployment: self.deployment.clone(),
             generations: self.generations.subscribe(),
             prices: self.prices.subscribe(),

@@ -22,7 +22,7 @@ pub struct Args {
     /// The node's directory from `provision`
     #[arg(long, value_name = "DIR")]
     bundle: PathBuf,
-    /// Where a store or ledger node keeps its data
+    /// Where a store or ledger node keeps its data, and a gateway parks answers
     #[arg(long, value_name = "DIR")]
     data: Option<PathBuf>,
     /// Write the process id here, and hold a lock on the file while running

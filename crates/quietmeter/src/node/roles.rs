@@ -27,7 +27,9 @@ pub async fn run(
     let role = bundle.settings.node.role;
     let data = data.with_context(|| format!("a {role} node needs --data DIR"));
     match role {
-        NodeRole::Gateway => quietmeter_gateway::run(gateway(bundle)?, ready, stop).await,
+        NodeRole::Gateway => {
+            quietmeter_gateway::run(gateway(bundle, data.ok())?, ready, stop).await
+        }
         NodeRole::Store => quietmeter_store::run(store(&bundle, data?)?, ready, stop).await,
         NodeRole::Ledger => quietmeter_ledger::run(ledger(&bundle, data?)?, ready, stop).await,
         NodeRole::Relay => quietmeter_relay::run(relay::of_bundle(&bundle)?, ready, stop).await,
@@ -37,7 +39,10 @@ pub async fn run(
     }
 }
 
-fn gateway(bundle: Bundle) -> Result<quietmeter_gateway::Config> {
+fn gateway(bundle: Bundle, data_dir: Option<PathBuf>) -> Result<quietmeter_gateway::Config> {
+    if data_dir.is_none() {
+        tracing::warn!("without --data, only other gateways can park this one's answers");
+    }
     let node = &bundle.settings.node;
     let credentials = credentials(&bundle)?;
     let (new_prices, prices) = watch::channel(Arc::new(bundle.prices()?));
@@ -66,6 +71,7 @@ fn gateway(bundle: Bundle) -> Result<quietmeter_gateway::Config> {
         peers,
         backends: pools.iter().cloned().map(|it| pool(&bundle, it)).collect::<Result<_>>()?,
         memory: node.memory.map_or(quietmeter_gateway::DEFAULT_MEMORY, Memory::bytes),
+        data_dir,
         ledger,
         credentials,
     };

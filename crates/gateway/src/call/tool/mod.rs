@@ -13,11 +13,13 @@ use futures_util::future::OptionFuture;
 use quietmeter_meter::dialect::mcp;
 use quietmeter_meter::{Charge, Tariff};
 use quietmeter_protocol::api::Code;
-use quietmeter_protocol::{Generation, STALL_TIME};
+use quietmeter_protocol::{Epoch, STALL_TIME};
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
 use self::reply::{Borrower, Shared};
+use super::deadline::switched;
+use super::finality::{Event, Failure};
 use super::forward::{Expected, Forward};
 use super::settle::{Order, Payment};
 use crate::exchange::{Caller, Refusal};
@@ -53,12 +55,12 @@ impl Stream<'_> {
         id: u32,
         accepted: Charge,
         tariff: Tariff,
-        own: Option<Generation>,
+        floor: Option<Epoch>,
     ) -> Charge {
         let deadline = async {
             tokio::select! {
                 () = self.gateway.stopping.cancelled() => {}
-                () = outlived(self.gateway, own) => {}
+                () = outlived(self.gateway, floor) => {}
                 () = sleep(STALL_TIME) => {}
             }
         };
@@ -108,7 +110,7 @@ impl<C: Caller> Forward<'_, C> {
             let Some(word) = stream.ask_briefly(Note::Expect(id, ending.into())).await else {
                 let cause = "the gateway with this MCP session's stream is out of reach";
                 let refusal = Refusal::new(Code::BackendFailed, cause).worth_a_new_call();
-                return self.refuse(refusal, payment.tariff.undelivered(), payment).await;
+                return self.refuse(refusal, Event::Failed(Failure::Undelivered), payment).await;
             };
             awaited.take_if(|_| word != Some(1));
         }
@@ -133,27 +135,30 @@ async fn keep(
     awaited: Option<(Stream<'_>, u32)>,
     shared: &Shared<'_, impl Caller>,
 ) {
-    let Some(Order::Keep(payment)) = orders.recv().await else { return shared.settled(None) };
-    let tariff = payment.tariff;
-    let own = payment.claimed.as_ref().map(|it| gateway.refunds.generation_of(it.claim().floor));
+    let Some(Order::Keep(mut payment)) = orders.recv().await else { return shared.settled(None) };
+    let (tariff, floor) = (payment.tariff, payment.floor());
+    payment.note(Event::Answering(Some(tariff.abandoned())));
     let due = async {
         let Order::Settle(charge) = orders.recv().await? else { return None };
         let awaited = awaited.filter(|_| charge == tariff.abandoned());
-        let later = awaited.map(|(stream, id)| stream.charge(id, charge, tariff, own));
+        let later = awaited.map(|(stream, id)| stream.charge(id, charge, tariff, floor));
         Some(OptionFuture::from(later).await.unwrap_or(charge))
     };
     let is_wanted_early = async {
         tokio::select! {
-            () = outlived(gateway, own) => {}
+            () = outlived(gateway, floor) => {}
             () = released => {}
         }
         shared.between_lines().await
     };
     tokio::select! {
         biased;
-        charge = due => shared.settled(payment.settle(charge.unwrap_or(tariff.undelivered())).await),
+        charge = due => {
+            let event = charge.map_or(Event::Failed(Failure::Undelivered), Event::Reported);
+            shared.settled(payment.note(event).ticket().await)
+        }
         mut reply = is_wanted_early => {
-            let ticket = payment.settle_now(tariff.abandoned()).await;
+            let ticket = payment.note(Event::Overdue).ticket().await;
             shared.settled(ticket.clone());
             OptionFuture::from(ticket.map(|it| reply.interject(it))).await;
         }
@@ -183,8 +188,8 @@ async fn released(mut mail: Mail, watched: Option<Stream<'_>>) {
     }
 }
 
-/// Resolves a little after the generation `own` has ended.
-async fn outlived(gateway: &Gateway, own: Option<Generation>) {
-    let has_ended = gateway.window.clone().wait_for(|it| Some(it.generation()) > own).await.is_ok();
-    if has_ended { sleep(SWITCH_GRACE).await } else { pending().await }
+/// Resolves a little after the generation of a spend with this `floor` has ended.
+async fn outlived(gateway: &Gateway, floor: Option<Epoch>) {
+    switched(gateway, floor).await;
+    sleep(SWITCH_GRACE).await
 }

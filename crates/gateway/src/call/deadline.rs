@@ -1,0 +1,44 @@
+//! When a call may hold its wallet's money no longer, though its answer has not ended (A8).
+
+use std::future::pending;
+
+use futures_util::future::OptionFuture;
+use quietmeter_protocol::{Epoch, STALL_TIME};
+
+use super::settle::Payment;
+use crate::Gateway;
+use crate::rows::FirstLink;
+
+/// Resolves when [`Event::Overdue`](super::finality::Event::Overdue) is to settle an answer at one price. A feed
+/// may have no end, and an open call holds up its wallet's repeat and its crossing.
+pub fn overdue<'a>(
+    gateway: &'a Gateway,
+    row: Option<FirstLink>,
+    payment: &Payment,
+) -> impl Future<Output = ()> + use<'a> {
+    let floor = payment.floor().filter(|_| payment.finality().has_a_price());
+    async move {
+        if floor.is_none() {
+            return pending().await;
+        }
+        tokio::select! {
+            () = tokio::time::sleep(STALL_TIME) => {}
+            Some(()) = desertion(&row) => {}
+            () = switched(gateway, floor) => {}
+        }
+    }
+}
+
+/// Resolves once the generation of a spend with this `floor` has ended. All early settling at a switch starts here.
+pub async fn switched(gateway: &Gateway, floor: Option<Epoch>) {
+    let (own, mut window) =
+        (floor.map(|it| gateway.refunds.generation_of(it)), gateway.window.clone());
+    if own.is_none() || window.wait_for(|it| Some(it.generation()) > own).await.is_err() {
+        pending().await
+    }
+}
+
+/// Resolves once the caller has closed its link, and stayed away (A6). `None` for a call that has no row.
+pub fn desertion(row: &Option<FirstLink>) -> impl Future<Output = Option<()>> {
+    OptionFuture::from(row.as_ref().map(FirstLink::until_deserted))
+}

@@ -1,0 +1,137 @@
+//! Every order of a call's events, on the production rules. The promises are restated here from the events alone.
+
+use quietmeter_meter::{Basis, PriceTable};
+use quietmeter_protocol::Money;
+
+use super::Event::*;
+use super::*;
+
+const DEPTH: usize = 6;
+type Rules = fn(&mut Finality, &Tariff, Event) -> Step;
+
+fn tariff() -> Tariff {
+    let prices =
+        "base_fee = \"$0.01\"\n[[routes]]\npath = \"/job\"\napi = \"per-call\"\nprice = \"$2\"\n";
+    PriceTable::from_toml(prices).unwrap().quote("POST", "/job", b"{}").unwrap().tariff
+}
+
+/// Each charge differs from every other, so a settlement shows where it came from.
+fn events() -> [Event; 16] {
+    let [price, prepaid, ended, reported] =
+        [11, 12, 13, 14].map(|it| Charge::new(Money::from_nanos(it).unwrap(), Basis::Fixed));
+    [
+        Sending,
+        Sent,
+        Answering(None),
+        Answering(Some(price)),
+        Failed(Failure::Undelivered),
+        Failed(Failure::Misconfigured),
+        Failed(Failure::Backend),
+        Stopped,
+        Prepaid(prepaid),
+        Ended(ended),
+        Reported(reported),
+        HandedOver,
+        Unheard,
+        Parked,
+        Overdue,
+        Waived,
+    ]
+}
+
+/// The step that the last of `events` must bring, for a call that none before it has settled.
+fn promised(tariff: &Tariff, events: &[Event]) -> Step {
+    let (last, before) = events.split_last().unwrap();
+    let first = |wanted: fn(&Event) -> bool| before.iter().position(wanted);
+    let settle = |charge, urgency| match before.contains(&Waived) {
+        true => Step::Settle(tariff.undelivered(), urgency),
+        false => Step::Settle(charge, urgency),
+    };
+    // Once an answer has ended, nothing changes its charge, and only a second machine or a disk lets it be charged.
+    if let Some(at) = first(|it| matches!(it, Ended(_))) {
+        let Ended(charge) = before[at] else { unreachable!() };
+        return match (before[at..].contains(&Unheard), last) {
+            (false, HandedOver) | (true, Parked) => settle(charge, Urgency::Unhurried),
+            (false, Unheard) => Step::Park,
+            _ => Step::Wait,
+        };
+    }
+    let answer = first(|it| matches!(it, Answering(_))).map(|at| before[at]);
+    let progress = before.iter().rfind(|it| matches!(it, Sending | Sent));
+    match (*last, answer, progress) {
+        (Ended(_), ..) => Step::HandOver,
+        (Stopped, None, None) => settle(tariff.unrun(), Urgency::Unhurried),
+        (Stopped, None, Some(Sending)) => settle(tariff.failed(), Urgency::Unhurried),
+        (Stopped, None, Some(_)) => settle(tariff.abandoned(), Urgency::Unhurried),
+        (Failed(Failure::Backend), ..) => settle(tariff.failed(), Urgency::Now),
+        (Failed(Failure::Undelivered), ..) => settle(tariff.undelivered(), Urgency::Now),
+        (Failed(Failure::Misconfigured), ..) => settle(tariff.misconfigured(), Urgency::Now),
+        (Prepaid(charge), ..) | (Overdue, Some(Answering(Some(charge))), _) => {
+            settle(charge, Urgency::Now)
+        }
+        (Reported(charge), ..) => settle(charge, Urgency::Unhurried),
+        _ => Step::Wait,
+    }
+}
+
+/// How many orders go on from `before`, or the first that breaks a promise.
+fn search(
+    rules: Rules,
+    tariff: &Tariff,
+    call: Finality,
+    before: &mut Vec<Event>,
+) -> Result<usize, Vec<Event>> {
+    let mut orders = 0;
+    for event in events() {
+        let mut call = call;
+        let step = rules(&mut call, tariff, event);
+        before.push(event);
+        // Settling consumes the claim, so it must be the last step. And no silence may put it off for good.
+        let steps = |mut call, events: &[Event]| {
+            Vec::from_iter(events.iter().map(|it| rules(&mut call, tariff, *it)))
+        };
+        let holds = step == promised(tariff, before)
+            && match step {
+                Step::Settle(..) => call.is_settled() && steps(call, &events()) == [Step::Wait; 16],
+                _ => steps(call, &[events()[9], Unheard, Parked])
+                    .iter()
+                    .any(|it| matches!(it, Step::Settle(..))),
+            };
+        if !holds {
+            return Err(before.clone());
+        }
+        let goes_on = before.len() < DEPTH && !call.is_settled();
+        orders += if goes_on { search(rules, tariff, call, before)? } else { 1 };
+        before.pop();
+    }
+    Ok(orders)
+}
+
+#[test]
+fn in_every_order_a_call_is_settled_once_and_an_answer_only_when_it_is_safe() {
+    let orders = search(Finality::step, &tariff(), Finality::default(), &mut Vec::new()).unwrap();
+    println!("{orders} orders");
+    assert!(orders > 1_000_000);
+}
+
+#[test]
+fn the_search_catches_planted_mistakes() {
+    let mistakes: [Rules; 5] = [
+        // Silence passes for a hand-over.
+        |call, tariff, event| call.step(tariff, if event == Unheard { HandedOver } else { event }),
+        // The charge waits for an acknowledgement.
+        |call, tariff, event| if event == Unheard { Step::Wait } else { call.step(tariff, event) },
+        // A deadline settles an answer that is being parked.
+        |call, tariff, event| call.step(tariff, if event == Overdue { Parked } else { event }),
+        // A request that was half sent counts as run.
+        |call, tariff, event| call.step(tariff, if event == Sending { Sent } else { event }),
+        // Progress forgets a waiver.
+        |call, tariff, event| (call.is_waived &= event != Sent, call.step(tariff, event)).1,
+    ];
+    for (number, rules) in mistakes.into_iter().enumerate() {
+        assert!(
+            search(rules, &tariff(), Finality::default(), &mut Vec::new()).is_err(),
+            "{number}"
+        );
+    }
+}

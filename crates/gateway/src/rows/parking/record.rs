@@ -1,0 +1,158 @@
+//! A parked answer as it lies on a disk. Only its token opens it, and no server stores that (P1).
+//!
+//! ```text
+//! name (16) ‖ length of the whole record (4, little-endian) ‖ salt (16) ‖ ciphertext ‖ tag (16)
+//! ```
+//!
+//! The text is one zstd frame and then zeros. The frame has a [`Deed`] in postcard, and then the body.
+
+use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
+use quietmeter_protocol::Token;
+use serde::{Deserialize, Serialize};
+use zeroize::Zeroizing;
+
+use crate::limits::{LEAST_RECORD_BYTES, PARKED_BYTES, RECORD_STEP_BYTES};
+use crate::rows::bequest::Deed;
+
+/// What a record begins with, which is all that can be read of it without its token.
+pub const LABEL_BYTES: usize = 20;
+const CLEAR_BYTES: usize = LABEL_BYTES + 16;
+const TAG_BYTES: usize = 16;
+/// A head and what zstd adds take far less than a step.
+pub const MOST_BYTES: usize = PARKED_BYTES + RECORD_STEP_BYTES;
+
+/// What a row is known by wherever its token must not go. It opens nothing.
+#[derive(Clone, Copy, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Name(pub [u8; 16]);
+
+impl Name {
+    pub fn of(token: Token) -> Self {
+        let hash = blake3::derive_key("quietmeter parked answer 1: name", &token.0);
+        Self(*hash.first_chunk().expect("a hash is longer"))
+    }
+}
+
+/// The name and the length of the record that begins with `bytes`, if one can.
+pub fn label(bytes: &[u8]) -> Option<(Name, usize)> {
+    let (name, rest) = bytes.split_first_chunk()?;
+    let length = u32::from_le_bytes(*rest.first_chunk()?) as usize;
+    (length <= MOST_BYTES && padded(length) == length).then_some((Name(*name), length))
+}
+
+/// Nearly every chat then has the least size.
+fn padded(bytes: usize) -> usize {
+    bytes
+        .max(LEAST_RECORD_BYTES)
+        .next_power_of_two()
+        .min(bytes.max(1).next_multiple_of(RECORD_STEP_BYTES))
+}
+
+/// A row may be parked twice, and a caller may use a token again. So each record has a salt and a key of its
+/// own, and one nonce will do.
+fn cipher(token: Token, salt: &[u8]) -> (LessSafeKey, Nonce) {
+    let mut hasher = blake3::Hasher::new_derive_key("quietmeter parked answer 1: key");
+    let key = Zeroizing::new(*hasher.update(&token.0).update(salt).finalize().as_bytes());
+    let key = UnboundKey::new(&AES_256_GCM, &*key).expect("it has 32 bytes");
+    (LessSafeKey::new(key), Nonce::assume_unique_for_key([0; NONCE_LEN]))
+}
+
+pub fn seal(token: Token, deed: &Deed, body: &[u8]) -> Vec<u8> {
+    assert!(body.len() <= PARKED_BYTES, "a longer record would end its segment for a reader");
+    let deed = Zeroizing::new(postcard::to_stdvec(deed).expect("it is plain data"));
+    let text = Zeroizing::new([&deed, body].concat());
+    let frame = Zeroizing::new(zstd::bulk::compress(&text, 1).expect("it makes room"));
+    let (length, salt) =
+        (padded(CLEAR_BYTES + frame.len() + TAG_BYTES), rand::random::<[u8; 16]>());
+    let mut record = Vec::with_capacity(length);
+    for part in [&Name::of(token).0[..], &(length as u32).to_le_bytes(), &salt, &frame] {
+        record.extend_from_slice(part);
+    }
+    record.resize(length - TAG_BYTES, 0);
+    let ((clear, text), (key, nonce)) = (record.split_at_mut(CLEAR_BYTES), cipher(token, &salt));
+    let tag = key.seal_in_place_separate_tag(nonce, Aad::from(clear), text).expect("it is short");
+    record.extend_from_slice(tag.as_ref());
+    record
+}
+
+/// `None` if it is damaged, or another token's.
+pub fn open(token: Token, record: Vec<u8>) -> Option<(Deed, Zeroizing<Vec<u8>>)> {
+    let mut record = Zeroizing::new(record);
+    let (clear, text) = record.split_at_mut_checked(CLEAR_BYTES)?;
+    let (key, nonce) = cipher(token, &clear[LABEL_BYTES..]);
+    let text = key.open_in_place(nonce, Aad::from(clear), text).ok()?;
+    let frame = &text[..zstd::zstd_safe::find_frame_compressed_size(text).ok()?];
+    let length = zstd::zstd_safe::get_frame_content_size(frame).ok()??.min(MOST_BYTES as u64);
+    let mut text = Zeroizing::new(zstd::bulk::decompress(frame, length as usize).ok()?);
+    let (deed, body) = postcard::take_from_bytes(&text).ok()?;
+    let before_the_body = text.len() - body.len();
+    text.drain(..before_the_body);
+    Some((deed, text))
+}
+
+#[cfg(test)]
+pub mod tests {
+    use std::time::Duration;
+
+    use super::*;
+    use crate::exchange::Ending;
+    use crate::http::header;
+    use crate::rows::Word;
+    use crate::rows::row::{End, Head};
+
+    pub fn record(token: u8, body: &[u8]) -> Vec<u8> {
+        let headers = vec![header("content-type", "text/plain")];
+        let deed = Deed {
+            turn: 3,
+            word: (3, Word::None),
+            head: Head { status: 200, headers, ticket: None, ending: Ending::Ticket },
+            start: 5,
+            sent: 5 + body.len() as u64,
+            end: End::Whole(Default::default()),
+            ticket: None,
+            time_left: Duration::ZERO,
+        };
+        seal(Token([token; 16]), &deed, body)
+    }
+
+    pub fn noise(bytes: usize) -> Vec<u8> {
+        let mut noise = vec![0; bytes];
+        blake3::Hasher::new().finalize_xof().fill(&mut noise);
+        noise
+    }
+
+    #[test]
+    fn only_its_token_opens_a_record_and_only_as_it_was_written() {
+        let (token, body) = (Token([7; 16]), noise(999));
+        let sealed = record(7, &body);
+        assert!(*open(token, sealed.clone()).unwrap().1 == body);
+        assert!(label(&sealed) == Some((Name::of(token), sealed.len())));
+        for stranger in [Token([8; 16]), Token(Name::of(token).0)] {
+            assert!(open(stranger, sealed.clone()).is_none());
+        }
+        for at in 0..sealed.len() {
+            let mut altered = sealed.clone();
+            altered[at] ^= 1;
+            assert!(open(token, altered).is_none() && open(token, sealed[..at].into()).is_none());
+        }
+        assert!(!sealed.windows(8).any(|it| it == [7; 8] || it == &body[..8] || it == [0; 8]));
+        let again = record(7, &body);
+        assert!(
+            sealed[LABEL_BYTES..]
+                .chunks(8)
+                .zip(again[LABEL_BYTES..].chunks(8))
+                .filter(|it| it.0.len() == 8)
+                .all(|(a, b)| a != b)
+        );
+    }
+
+    #[test]
+    fn records_come_in_few_sizes_up_to_the_longest() {
+        let sizes = [0, 3000, 5000, 8000, 600_000, 1 << 20, PARKED_BYTES].map(|bytes| {
+            let sealed = record(7, &noise(bytes));
+            assert!(label(&sealed).is_some());
+            assert!(*open(Token([7; 16]), sealed.clone()).unwrap().1 == noise(bytes));
+            sealed.len()
+        });
+        assert_eq!(sizes, [4 << 10, 4 << 10, 8 << 10, 8 << 10, 1 << 20, 2 << 20, MOST_BYTES]);
+    }
+}
