@@ -18,13 +18,20 @@ pub struct ReplyWriter {
     /// The head, which leaves with the first piece.
     text: Vec<u8>,
     pieces: Pieces,
+    has_ended_its_body: bool,
 }
 
 impl ReplyWriter {
     pub(crate) fn new(secret: &ReplySecret) -> Self {
         let nonce = rand::random();
         let (text, pieces) = Default::default();
-        Self { cipher: secret.cipher(&nonce), nonce: Some(nonce), text, pieces }
+        Self {
+            cipher: secret.cipher(&nonce),
+            nonce: Some(nonce),
+            text,
+            pieces,
+            has_ended_its_body: false,
+        }
     }
 
     pub fn head<'a>(
@@ -47,6 +54,7 @@ impl ReplyWriter {
 
     /// As [`Self::piece`], appended to `sealed`. `padded` is room to work in, and is left empty.
     pub fn piece_into(&mut self, piece: &[u8], padded: &mut Vec<u8>, sealed: &mut Vec<u8>) {
+        assert!(piece.is_empty() || !self.has_ended_its_body, "it would be read as trailers");
         if let Some(nonce) = self.nonce.take() {
             sealed.extend_from_slice(&nonce);
             *padded = std::mem::take(&mut self.text);
@@ -54,6 +62,15 @@ impl ReplyWriter {
         self.pieces.put(piece, padded);
         chunks::put(&mut self.cipher, padded, sealed);
         padded.clear();
+    }
+
+    /// Says that the body is whole, while its trailers are still to come.
+    pub fn end_body(&mut self) -> Vec<u8> {
+        let mut sealed = self.piece(&[]);
+        if !std::mem::replace(&mut self.has_ended_its_body, true) {
+            chunks::put(&mut self.cipher, &[0], &mut sealed);
+        }
+        sealed
     }
 
     /// The last part of the body, which may be all of it, and the trailers.
@@ -65,9 +82,10 @@ impl ReplyWriter {
         let mut sealed = self.beginning();
         self.text.reserve(reply_size(piece.len()));
         if !piece.is_empty() {
+            assert!(!self.has_ended_its_body, "it would be read as trailers");
             put_string(&mut self.text, piece);
         }
-        self.text.push(0);
+        self.text.extend((!self.has_ended_its_body).then_some(0));
         put_fields(&mut self.text, trailers);
         self.text.resize(reply_size(self.text.len()), 0);
         chunks::put_last(self.cipher, &self.text, &mut sealed);
@@ -142,6 +160,11 @@ impl ReplyReader {
             return Err(Error::Malformed("a chunk or a head is too long"));
         }
         Ok(parts)
+    }
+
+    /// Whether all of the body has been given, whatever becomes of the trailers.
+    pub fn has_the_body(&self) -> bool {
+        matches!(self.next, Next::Trailers | Next::Padding(_))
     }
 
     /// Call it when the message has ended. The last chunk, which for a short reply is all of it, can
@@ -220,6 +243,20 @@ impl Next {
 mod tests {
     use super::*;
     use crate::hpke::{Schedule, TAG_BYTES};
+
+    #[test]
+    fn a_body_is_known_to_be_whole_before_its_trailers_and_not_before_its_end() {
+        let secret = || Schedule::new(1).derive(&[3; 32].into(), &[4]).1;
+        let (mut writer, mut reader) = (ReplyWriter::new(&secret()), ReplyReader::new(secret()));
+        writer.head(200, []);
+        let parts = reader.feed(&writer.piece(b"all")).unwrap();
+        assert!(parts[1] == Part::Body(b"all".into()) && !reader.has_the_body());
+        assert!(reader.feed(&writer.end_body()).unwrap().is_empty() && reader.has_the_body());
+        reader.feed(&writer.end(&[], [("a", &b"b"[..])])).unwrap();
+        assert!(
+            reader.finish().unwrap() == [Part::End { trailers: vec![("a".into(), b"b".into())] }]
+        );
+    }
 
     #[test]
     fn an_empty_chunk_before_the_last_is_refused() {

@@ -265,6 +265,10 @@ impl<C: Caller> Forward<'_, C> {
         }
         let is_sent = marks.is_empty() || self.caller.send(marks.as_bytes()).await.is_ok();
         (!is_sent).then(|| self.caller_has_left());
+        // Nothing else would show its end, if this gateway died between its settlement and its ticket.
+        if is_sent && length.is_none() && !shape.is_events {
+            self.caller.end_body().await;
+        }
         self.conclude(&mut payment, charge, is_sent).await;
         if is_sent {
             self.caller.end(&[], Trailers { ticket: payment.ticket().await, is_estimate }).await;

@@ -154,6 +154,11 @@ pub trait Caller: Send {
     /// Waits while the caller is behind, and fails once it has left or stopped reading.
     fn send(&mut self, piece: &[u8]) -> impl Future<Output = Result<(), Fault>> + Send;
 
+    /// Says that only trailers are to follow, if this caller can be told so. An error shows again at the next write.
+    fn end_body(&mut self) -> impl Future<Output = ()> + Send {
+        std::future::ready(())
+    }
+
     /// Resolves once all that has been sent would arrive even if this machine died. It fails if that is not known.
     fn hand_over(&mut self) -> impl Future<Output = Result<(), Fault>> + Send {
         std::future::ready(Ok(()))

@@ -400,7 +400,10 @@ async fn pass_on(
                         caller.holder().turn_to_move(piece.len()).await;
                     }
                 }
-                (Part::HandOver, _) => {
+                (part @ (Part::HandOver | Part::LastHandOver), _) => {
+                    if let Part::LastHandOver = part {
+                        caller.end_body().await;
+                    }
                     if let Ok(handed) = timeout(limits::HANDOVER_TIME, caller.hand_over()).await {
                         handed.ok()?;
                         question.has_handed_over();

@@ -692,10 +692,14 @@ impl Session {
             // Room first, so that a stalled reader's bytes stay in the row, where they are counted.
             let room = window.acquire_many(limits::RESUMED_PIECE_BYTES as u32).await;
             let (mut room, part) = (room.expect("it is never closed"), entry.read_on(tap).await?);
-            let part =
-                if let Part::HandOver = part { Part::Body(Default::default()) } else { part };
-            let Part::Body(piece) = &part else { break self.answer(number, part).await };
-            room.split(piece.len()).expect("no piece is longer").forget();
+            let part = match part {
+                Part::HandOver | Part::LastHandOver if !self.parks => Part::Body(Bytes::new()),
+                Part::HandOver | Part::LastHandOver => part,
+                Part::Body(ref piece) => {
+                    (room.split(piece.len()).expect("no piece is longer").forget(), part).1
+                }
+                last => break self.answer(number, last).await,
+            };
             self.answer(number, part).await;
         }
         Ok(())

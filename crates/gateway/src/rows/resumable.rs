@@ -307,6 +307,15 @@ impl<C: Caller> Caller for Resumable<'_, C> {
         }
     }
 
+    async fn end_body(&mut self) {
+        let Some(first) = &self.first else { return self.caller.end_body().await };
+        if first.entry.write(|row| (row.has_its_body = true, row.is_held_by(first.turn)).1) {
+            let ended =
+                first.attend(self.holder, std::pin::pin!(self.caller.end_body().map(Ok))).await;
+            ended.unwrap_or_else(|patience| self.unlink(patience));
+        }
+    }
+
     async fn hand_over(&mut self) -> Result<(), Fault> {
         let handing = async {
             let Some(first) = self.first.clone() else { return self.caller.hand_over().await };

@@ -64,9 +64,10 @@ pub enum Part {
     Broken,
     /// What a session answers to a letter.
     Count(u64),
-    /// The call waits to hear that all before this has left. Between gateways it is an empty body,
-    /// which older ones ignore.
+    /// The call waits to hear that all before this has left. Link version 2 has an empty body for it.
     HandOver,
+    /// The same, when only trailers are to follow. From link version 3 on.
+    LastHandOver,
 }
 
 /// The connection that an answer goes out on.
@@ -134,6 +135,8 @@ pub struct Row {
     /// How much of the body the present or the last link has been given.
     sent: u64,
     pub handover: Handover,
+    /// Only trailers are to follow.
+    pub has_its_body: bool,
     pub stored: Stored,
     /// With its time.
     end: Option<(End, Instant)>,
@@ -167,6 +170,7 @@ impl Row {
             packed: None,
             is_sought: false,
             handover: Handover::Done,
+            has_its_body: false,
             stored: Stored::No,
             sent,
             end,
@@ -546,7 +550,7 @@ impl Row {
             return Some(Part::Body(piece.into()));
         } else if self.handover == Handover::Due {
             self.handover = Handover::Asked;
-            return Some(Part::HandOver);
+            return Some(if self.has_its_body { Part::LastHandOver } else { Part::HandOver });
         }
         self.end.as_ref().map(|(end, _)| match end {
             End::Whole(trailers) => Part::End(trailers.clone()),

@@ -211,3 +211,32 @@ async fn a_sealed_answer_that_its_backend_breaks_off_ends_with_no_reset_and_no_l
     check(first).await;
     check(link.begin(&key, &turns.next(RESUME_PATH, 0)).await).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_sealed_body_with_no_length_shows_its_end_before_it_is_settled() {
+    let mut stage = Stage::start("").await;
+    let link = Link::to(&stage.gateway).await;
+    let key = link.key(&stage.rig).await;
+    let mut calls = Vec::new();
+    for is_resumed in [false, true] {
+        let (call, mut turns) = Turns::of(&stage.rig, &stage.gateway, job());
+        let (mut reply, backend) = tokio::join!(link.begin(&key, &call), async {
+            let (mut backend, _) = stage.request().await;
+            backend.write_all(ok("text/csv", "a,b\n").as_bytes()).await.unwrap();
+            backend
+        });
+        if is_resumed {
+            reply = link.begin(&key, &turns.next(RESUME_PATH, 0)).await;
+        }
+        calls.push((reply, backend));
+    }
+    // No ticket can come now.
+    futures_util::future::join_all(stage.rig.stores.drain(..).map(Node::stop)).await;
+    for ((mut body, mut reader), backend) in calls {
+        drop(backend);
+        while !reader.has_the_body() {
+            let sealed = soon(body.data()).await.expect("only the last chunk has its end");
+            reader.feed(&sealed.unwrap()).unwrap();
+        }
+    }
+}

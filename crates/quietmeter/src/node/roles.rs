@@ -40,10 +40,9 @@ pub async fn run(
 }
 
 fn gateway(bundle: Bundle, data_dir: Option<PathBuf>) -> Result<quietmeter_gateway::Config> {
-    if data_dir.is_none() {
-        tracing::warn!("without --data, only other gateways can park this one's answers");
-    }
-    let node = &bundle.settings.node;
+    let (node, deployment) = (&bundle.settings.node, bundle.deployment()?);
+    let usual = |home: PathBuf| home.join(format!("quietmeter/{}/{}", deployment.id(), node.name));
+    let data_dir = data_dir.or_else(|| state_home().map(usual));
     let credentials = credentials(&bundle)?;
     let (new_prices, prices) = watch::channel(Arc::new(bundle.prices()?));
     let (new_relays, relays) = watch::channel(bundle.relays()?.map(Into::into));
@@ -64,7 +63,7 @@ fn gateway(bundle: Bundle, data_dir: Option<PathBuf>) -> Result<quietmeter_gatew
         listen: listen(&bundle),
         tls: node.tls.as_ref().map(|tls| public_tls(&bundle, tls)).transpose()?,
         threads: threads(&bundle, process::cores()),
-        deployment: bundle.deployment()?,
+        deployment,
         generations: generations(&bundle)?,
         prices,
         relays,
@@ -86,6 +85,12 @@ fn gateway(bundle: Bundle, data_dir: Option<PathBuf>) -> Result<quietmeter_gatew
         Ok(())
     });
     Ok(config)
+}
+
+/// Where the user's programs keep their state, by the XDG base directory rules.
+fn state_home() -> Option<PathBuf> {
+    let given = std::env::var_os("XDG_STATE_HOME").map(PathBuf::from).filter(|it| it.is_absolute());
+    given.or_else(|| Some(std::env::home_dir()?.join(".local/state")))
 }
 
 fn generations(bundle: &Bundle) -> Result<watch::Receiver<Arc<Generations>>> {

@@ -157,8 +157,13 @@ impl Opener {
 
     /// An empty piece shows that part of a sealed one has come, which on a slow line takes long.
     pub async fn frame(&mut self) -> Result<Option<Frame<Bytes>>, String> {
-        if self.is_waiting() {
-            self.read_more().await?;
+        let has_the_body = self.reader.as_ref().is_some_and(ReplyReader::has_the_body);
+        if self.is_waiting()
+            && let Err(cause) = self.read_more().await
+        {
+            // Only the refund ticket is then missing, and that can be looked up.
+            self.reader.take_if(|_| has_the_body);
+            return if has_the_body { Ok(None) } else { Err(cause) };
         }
         Ok(match self.parts.pop_front() {
             Some(Part::Body(piece)) => Some(Frame::data(piece.into())),

@@ -228,6 +228,14 @@ impl<C: Caller> Caller for Borrower<'_, '_, C> {
         reply.caller.send(&piece).await
     }
 
+    async fn end_body(&mut self) {
+        let mut reply = self.shared.reply.lock().await;
+        // Any other form may yet get a comment, or the end of its event.
+        if reply.form == Form::Other {
+            reply.caller.end_body().await
+        }
+    }
+
     async fn hand_over(&mut self) -> Result<(), Fault> {
         self.shared.reply.lock().await.caller.hand_over().await
     }

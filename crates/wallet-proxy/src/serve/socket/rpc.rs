@@ -4,12 +4,13 @@
 //! A socket is open, finishing or closed. While it finishes it refuses new calls, answers those that are
 //! running, and then has its subscriptions bring their last notifications.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::pin::pin;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use futures_util::{FutureExt, SinkExt, Stream, StreamExt};
+use parking_lot::Mutex;
 use quietmeter_confine::confined_task;
 use quietmeter_meter::socket::SUBSCRIBE;
 use quietmeter_wallet::hosting::{Desk, Stay};
@@ -48,15 +49,55 @@ pub(super) async fn talk(
         calls_are_over: CancellationToken::new(),
         cause: None,
     };
+    let unheard = Mutex::new(Unheard::default());
     let down = async {
         while let Some((text, owed)) = outgoing.recv().await {
-            to_app.send(Message::text(text)).await.map_err(drop)?;
-            owed.into_iter().for_each(Owed::has_left);
+            to_app.feed(Message::text(text)).await.map_err(drop)?;
+            if let Some(ping) = owed.map(|it| unheard.lock().add(it)) {
+                to_app.feed(ping).await.map_err(drop)?;
+            }
+            to_app.flush().await.map_err(drop)?;
         }
         Ok(())
     };
+    let from_app = from_app.inspect(|message| {
+        if let Ok(Message::Pong(number)) = message {
+            unheard.lock().hear(number);
+        }
+    });
     let serving = async { socket.serve(from_app, stop).await.ok_or(()) };
-    tokio::try_join!(serving, down).ok().map(|(cause, ())| cause)
+    let (cause, ()) = tokio::try_join!(serving, down).ok()?;
+    // The close waits until the app has taken them.
+    unheard.into_inner().replies.into_iter().for_each(|(_, owed)| owed.has_arrived());
+    Some(cause)
+}
+
+/// The replies that have been written, and whose pings the app has yet to answer. What only the kernel has is
+/// wiped out if the proxy is killed and the app then sends anything.
+#[derive(Default)]
+struct Unheard {
+    pings: u64,
+    replies: VecDeque<(u64, Owed)>,
+}
+
+impl Unheard {
+    /// Returns the ping to send behind that reply.
+    fn add(&mut self, owed: Owed) -> Message {
+        self.pings += 1;
+        self.replies.push_back((self.pings, owed));
+        // An app that answers no ping would fill the wallet's state.
+        let is_full = self.replies.len() > limits::CONNECTIONS;
+        self.replies.pop_front_if(|_| is_full).into_iter().for_each(|(_, it)| it.has_arrived());
+        Message::Ping(self.pings.to_be_bytes().to_vec().into())
+    }
+
+    /// An app may answer only the last of several pings.
+    fn hear(&mut self, pong: &[u8]) {
+        let number = pong.try_into().map_or(0, u64::from_be_bytes);
+        while let Some((_, owed)) = self.replies.pop_front_if(|(ping, _)| *ping <= number) {
+            owed.has_arrived();
+        }
+    }
 }
 
 /// The way to the provider, and back to the app.
@@ -69,11 +110,11 @@ struct Way {
     stop: CancellationToken,
 }
 
-/// Keeps a call's app on the roll until its reply has left (U2). One that is given up at a stop stays there.
+/// Keeps a call's app on the roll until it has its reply (U2). One that is given up at a stop stays there.
 struct Owed(Option<Stay>, CancellationToken);
 
 impl Owed {
-    fn has_left(mut self) {
+    fn has_arrived(mut self) {
         self.0 = None;
     }
 }
@@ -208,7 +249,7 @@ impl Way {
             Err(cause) => errors(&call, &own_error(FINAL, &self.wallet.explain(&cause))),
         };
         match reply.is_empty() {
-            true => owed.has_left(),
+            true => owed.has_arrived(),
             false => _ = self.out.send((reply, Some(owed))).await,
         }
     }
