@@ -178,6 +178,8 @@ Each was written at the time, so its figures are of that day's build. The [manua
 - [A panic ends one call](confined-panics.md), and not its gateway.
 - [Settling after delivery](settling-after-delivery.md), so that a lost answer is not charged.
 - [Waybills](waybills.md), by which a gateway knows which answers to keep.
+- [One machine](finality.md) that decides when a charge is final.
+- [Parking answers on disks](parking.md), so that they outlive their gateways.
 - [An expected failure must fail for its reason](expected-failures.md).
 - [Old and new money](old-and-new-money.md). What a wallet holds back after a restore has lost a deposit.
 - [How a socket ends](finishing.md). It finishes the work that it has charged for.

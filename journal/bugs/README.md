@@ -29,6 +29,10 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A stalled log reader hung calls](blocked-stderr-hangs-calls.md)
 - [`balance` and `history` listed money twice, or blamed a copy](books-by-amounts.md)
 - [A busy gateway forgot answers that were in flight](busy-gateway-forgets-answer.md)
+- [A backend that died during a long download was paid in full](backend-death-charges-long-download.md)
+- [A power cut lost an answer that only the gateway's kernel had](power-cut-charges-answer-in-kernel.md)
+- [Behind nginx, answers were forgotten or cut short](nginx-hides-lost-answers.md)
+- [A killed proxy destroyed a socket's reply](killed-proxy-destroys-socket-reply.md)
 - [A busy backend or a slow caller was cut off long before the stated limit](busy-http2-backend.md)
 - [A backend that said it was busy was paid for the prompt](busy-notice-charged-for-prompt.md)
 - [Beside six streams, a call that never left waited as if it had](busy-package-hangs-at-stopping-relay.md)
