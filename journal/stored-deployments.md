@@ -24,6 +24,9 @@ Generation 1 is always announced with the first scheme, and `rotate --now` passe
 
 One guess was wrong: a wallet's key file is not the gateway's bytes. It has a header with its owner, so the fixture keeps that.
 
+The tests pass with the date set six years ahead, and that of Groth16 a year back too. Leaving one voucher unvoided fails them, with the wallet's name and the $0.40 that it lacks.
+Together they take about 155 s of CPU. Each wallet fetches and checks the later generations' keys by itself.
+
 ## What is not recorded
 
 - A wallet that is upgraded in place. Any checkout gives `state` a new inode, so each fixture takes itself for a copy and catches up.
@@ -38,12 +41,15 @@ can still prove one ticket twice. Of about 160 tests, two needed a change beyond
 The thieves' tests had twins for notes already, which lacked some checks: a record of an unseen epoch, the refusal during a rotation, the seed that a revoked gateway must not get, and the expected failure.
 `likeness` for notes looked for 2 planted leaks, and now for 18.
 
+`damage` now harms every file of a wallet of notes too. Its first run showed 28 base fees too few. The test had kept the wallet open, and purses go on with their upkeep in the background.
+With commands alone the balance is exact.
+
 These still run only on Groth16. The first group has no twin for notes, and needs one or a reason before it goes.
 
 | Where | What |
 |---|---|
 | `privacy/likeness.rs`, `privacy/sealed.rs` | The comparison of look-ups, built-in calls and roots, and in `likeness` of tiles. With notes, built-in calls and roots differ by design (N14, N16) |
-| `wallet/damage.rs` | All three. Two are about credit that is out of reach, which the importer must still report |
+| `wallet/damage.rs` | The two about credit that is out of reach, which the importer must still report |
 | `gateway/tests/paid/cheats.rs` | A nullifier's second spelling, and the refusal of spends of version 1 |
 | `gateway/tests/paid/generations.rs` | One gate under both statements at once, since a crossing of notes cannot be forged |
 

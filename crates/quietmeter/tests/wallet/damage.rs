@@ -97,12 +97,24 @@ async fn as_advised(cli: &Cli, command: &[&str], backup: Option<&[u8]>) -> Resul
 #[tokio::test]
 #[ignore = "tests/run runs it apart from the others"]
 async fn whatever_befalls_one_file_the_advice_leads_back_to_the_right_balance() -> Result<()> {
+    harm_every_file(Scheme::Groth16).await
+}
+
+#[tokio::test]
+#[ignore = "tests/run runs it apart from the others"]
+async fn so_it_does_with_notes() -> Result<()> {
+    harm_every_file(Scheme::Notes).await
+}
+
+async fn harm_every_file(scheme: Scheme) -> Result<()> {
     use Harm::*;
-    let testbed = short_lived_credit(Scheme::Groth16).await;
+    let testbed = short_lived_credit(scheme).await;
     used_wallet(&testbed, "another", "7").await?;
-    let (mut wallet, cli) = (used_wallet(&testbed, "w", "1").await?, Cli(testbed.scratch("w")));
+    let (wallet, cli) = (used_wallet(&testbed, "w", "1").await?, Cli(testbed.scratch("w")));
     copy_all(&cli.0, &testbed.scratch("older"))?;
     age(&testbed, &wallet).await?;
+    // Purses go on with their upkeep while a wallet is open, and its fees would change the right balance.
+    let mut wallet = Some(wallet).filter(|_| scheme == Scheme::Groth16);
 
     let seed = std::env::var("WALLET_SEED").map_or(Ok(1), |seed| seed.parse())?;
     let (mut rng, names) = (StdRng::seed_from_u64(seed), files_in(&cli.0)?);
@@ -114,8 +126,17 @@ async fn whatever_befalls_one_file_the_advice_leads_back_to_the_right_balance() 
     let secret = &text.split(r#""secret":""#).nth(1).unwrap().as_bytes()[..64];
     for (name, harm) in names.iter().flat_map(|name| harms.map(|harm| (name, harm))) {
         // The call renews the lane, so that none of the money expires during the test.
-        pay(&wallet, "between").await?;
-        let (right, path) = (wallet.balance().await?.balance, cli.0.join(name));
+        let right = match &wallet {
+            Some(wallet) => {
+                pay(wallet, "between").await?;
+                wallet.balance().await?.balance
+            }
+            None => {
+                cli.run(&["renew"]).await?;
+                cli.balance().await?.0
+            }
+        };
+        let path = cli.0.join(name);
         let mut bytes = fs::read(&path).unwrap_or_else(|_| vec![0]);
         let (at, length) = (rng.random_range(0..bytes.len().max(1)), bytes.len());
         let sibling = names.iter().cycle().skip_while(|it| *it != name).nth(1).unwrap();
@@ -151,7 +172,7 @@ async fn whatever_befalls_one_file_the_advice_leads_back_to_the_right_balance() 
         for kept in files_in(&cli.0)?.iter().filter(|it| !names.contains(it)) {
             fs::remove_file(cli.0.join(kept))?;
         }
-        wallet = Wallet::open(&cli.0)?;
+        wallet = wallet.map(|_| Wallet::open(&cli.0)).transpose()?;
     }
     Ok(())
 }
