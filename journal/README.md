@@ -53,6 +53,8 @@ Each was written at the time, so its figures are of that day's build. The [manua
 - [Selling by the unit](selling.md). Prices for images, audio and any unit that a backend reports.
 - [What the wallet may change in a request](wallet-requests.md). Unknown fields are refused by name, and never dropped in silence.
 - [Real SDKs and a real model server](real-clients.md). What broke when other people's software first called.
+- [Billing what a report names](named-counts.md). Each count has a class, and an event is no token.
+- [A backend gets what the app said](unchanged-requests.md). One setting names the server, and the line is a last resort.
 - [Letting the operator declare what a meter cannot find out](declared-billing.md). Two kinds of backend send the same bytes.
 
 ## The wallet

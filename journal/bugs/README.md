@@ -458,6 +458,15 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A large paste left the web wallet's button at Stop](large-paste-jams-page.md)
 - [The package never got the last bytes of a reply that broke off](package-hangs-on-broken-reply.md)
 - [After `reopen`, a redeemed payout is not shown as withdrawn](reopen-forgets-a-payouts-draw.md)
+- [Input that a report named was billed as output](input-billed-as-output.md)
+- [A stream of single letters was cut within its cap](stream-cut-within-its-cap.md)
+- [An MCP tool that could never answer was charged](tool-that-cannot-answer-is-charged.md)
+- [An update of the tools was refused, with advice that let any tool through](tool-update-opened-a-hole.md)
+- [A tag stayed on an id, and came off a number that was none](tag-stays-on-other-routes.md)
+- [The cache's line changed answers and broke conversations](line-breaks-conversations.md)
+- [The default cap ended Codex sessions](default-cap-ends-sessions.md)
+- [Keys in a query, and ids below the top level, reached the provider](keys-in-queries.md)
+- [Pings made an HTTP/2 server close a slow call](pings-end-slow-calls.md)
 - [A call on a socket was paid for twice after a kill](socket-call-is-paid-twice.md)
 - [`gather` called a voided payout's refund ticket altered](voided-payouts-ticket-called-altered.md)
 - [After `reopen`, the words found no page](words-miss-a-forgotten-first-page.md)

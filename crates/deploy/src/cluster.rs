@@ -64,12 +64,15 @@ impl Cluster {
             .map_err(|cause| with_spare(cause, &directory.join(SECRETS).join(TOPOLOGY)))
     }
 
-    /// Fails if the price file leaves open what only the operator can say. Any other fault in the files
-    /// is for [`Self::provision`] to name.
-    pub fn check_declarations(directory: &Path) -> Result<()> {
-        let Ok(Topology { prices, .. }) = Self::read_topology(directory) else { return Ok(()) };
-        let Ok(table) = crate::bundle::read_prices(&prices) else { return Ok(()) };
-        table.check_declarations().with_context(|| format!("{} lacks a setting", prices.display()))
+    /// Fails if the price file leaves open what only the operator can say, and returns the questions that
+    /// can wait. Any other fault in the files is for [`Self::provision`] to name.
+    pub fn check_declarations(directory: &Path) -> Result<Vec<String>> {
+        let Ok(Topology { prices, .. }) = Self::read_topology(directory) else { return Ok(vec![]) };
+        let Ok(table) = crate::bundle::read_prices(&prices) else { return Ok(vec![]) };
+        table
+            .check_declarations()
+            .with_context(|| format!("{} lacks a setting", prices.display()))?;
+        Ok(table.open_questions())
     }
 
     /// Makes the keys if the directory shows no trace of any, and puts back lost copies of them. It

@@ -158,6 +158,8 @@ pub(crate) struct CallMeter {
     pub walker: Walker,
     answers: Vec<Answer>,
     owes_every_answer: bool,
+    /// An event has had an id, without which no client can resume its stream.
+    is_resumable: bool,
     /// It has something that only a message of JSON-RPC would excuse, and whether it has one of those.
     is_foreign: bool,
     has_a_message: bool,
@@ -184,6 +186,7 @@ impl CallMeter {
             walker: Walker::default(),
             answers: Vec::new(),
             owes_every_answer: false,
+            is_resumable: false,
             is_foreign: false,
             has_a_message: false,
         }
@@ -191,17 +194,16 @@ impl CallMeter {
 
     pub fn feed(&mut self, bytes: &[u8]) {
         let Self { walker, answers, calls, is_stream, is_foreign, has_a_message, .. } = self;
+        let is_resumable = &mut self.is_resumable;
         walker.feed(bytes, |_, at, value| {
             let inside = within_a_message(at);
             *is_foreign |= match (at, value) {
                 (LINE, Value::Scalar(line)) => is_markup(line) || (*is_stream && is_text(line)),
                 _ => *is_stream && at.is_empty(),
             };
-            // An event's id is how a server says that the result can be fetched later.
-            *has_a_message |= matches!(
-                (inside, value),
-                (b"/jsonrpc" | b"/method", _) | (LINE, Value::Scalar([b'i', b'd', b':', ..]))
-            );
+            *has_a_message |= matches!(inside, b"/jsonrpc" | b"/method");
+            let is_an_id = matches!((at, value), (LINE, Value::Scalar([b'i', b'd', b':', _, ..])));
+            *is_resumable |= is_an_id && calls.is_mcp && *is_stream;
             if inside.is_empty() {
                 // What began before and had no member of an answer was a list, or is of no concern.
                 answers.pop_if(|it| !it.is_one());
@@ -237,9 +239,8 @@ impl CallMeter {
     /// server may end a stream early, and give the result when that is resumed. What speaks no MCP will give none.
     pub fn end(&mut self) {
         (!self.walker.is_inside()).then(|| self.feed(b"\n"));
-        let Calls { is_mcp, is_answered_here, .. } = self.calls;
-        self.owes_every_answer = (is_answered_here && !(is_mcp && self.is_stream))
-            || (self.is_foreign && !self.has_a_message);
+        let is_no_mcp = self.is_foreign && !self.has_a_message;
+        self.owes_every_answer = !self.is_resumable && (self.calls.is_answered_here || is_no_mcp);
     }
 
     /// The charge if the backend has broken off here. A tool that gave no result has not been served.

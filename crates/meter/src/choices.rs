@@ -56,7 +56,7 @@ impl Choices {
             return count;
         };
         self.are_miscounted |= match terms.choice_counts {
-            ChoiceCounts::Each => count > terms.output_bound / terms.choices + limits::SPARE_EVENTS,
+            ChoiceCounts::Each => count > terms.output_bound / terms.choices + limits::SPARE_TOKENS,
             ChoiceCounts::Total => falls,
         };
         let highest = slot(&mut self.counts, choice);

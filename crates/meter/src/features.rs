@@ -115,7 +115,7 @@ impl<'a> Features<'a> {
         for tool in scan::items(list).chain(alone) {
             self.tools += 1;
             if self.tools > limits::TOOLS || depth == limits::TOOL_DEPTH {
-                let expected = "a list of at most 4096, nested at most 4 deep";
+                let expected = "a list of at most 4096, nested at most 6 deep";
                 return Err(QuoteError::Field { name: "tools", expected });
             }
             self.check_tool(&Object::parse(tool)?, depth)?;
@@ -124,22 +124,35 @@ impl<'a> Features<'a> {
     }
 
     fn check_tool(&mut self, tool: &Object, depth: usize) -> Result<(), QuoteError> {
-        let kind = match tool.text("type")? {
-            Some(kind) => kind,
-            None if tool.raw("name")?.or(tool.raw("function")?).is_some() => "function".into(),
-            // Gemini's tools have no type, and are named by their only key.
-            None => tool.members().next().map_or("function", |(key, _)| key).to_owned().into(),
-        };
-        match dialect::tool(&kind, tool)? {
-            Tool::Client => {}
-            Tool::Predefined => self.predefined += 1,
-            Tool::Search if !self.route.allows(&kind) => self.searches = true,
-            Tool::Search | Tool::Server => {
-                self.unless_allowed(&kind)?;
-                (self.adds_input, self.acts) = (true, true);
+        match tool.text("type")? {
+            Some(kind) => self.check_kind(&kind, tool)?,
+            None if tool.raw("name")?.or(tool.raw("function")?).is_some() => {}
+            None => {
+                for (key, value) in tool.members().filter(|(_, value)| !is_off(value)) {
+                    match key {
+                        // An update in mid-conversation. A reference names a tool that was defined before.
+                        "add" | "replace" | "definition" => self.check_tools(value, depth + 1)?,
+                        "remove" | "reference" => {}
+                        // Gemini's tools have no type, and each key is one.
+                        _ => self.check_kind(key, tool)?,
+                    }
+                }
             }
         }
         tool.raw("tools")?.map_or(Ok(()), |inner| self.check_tools(inner, depth + 1))
+    }
+
+    fn check_kind(&mut self, kind: &str, tool: &Object) -> Result<(), QuoteError> {
+        match dialect::tool(kind, tool)? {
+            Tool::Client => {}
+            Tool::Predefined => self.predefined += 1,
+            Tool::Search if !self.route.allows(kind) => self.searches = true,
+            Tool::Search | Tool::Server => {
+                self.unless_allowed(kind)?;
+                (self.adds_input, self.acts) = (true, true);
+            }
+        }
+        Ok(())
     }
 }
 

@@ -83,7 +83,7 @@ pub(crate) fn reply_tokens(json: &[u8]) -> u64 {
 }
 
 /// The bytes of a JSON string, where an escape is one byte: a line feed, a quote or one beyond ASCII.
-fn unescaped(mut text: &[u8]) -> impl Iterator<Item = u8> {
+pub(crate) fn unescaped(mut text: &[u8]) -> impl Iterator<Item = u8> {
     std::iter::from_fn(move || {
         let byte;
         (byte, text) = match text {

@@ -6,7 +6,7 @@ use std::ops::Range;
 
 use memchr::memchr;
 
-use crate::dialect::mcp;
+use crate::dialect::{mcp, rpc};
 use crate::form::Form;
 use crate::table::Route;
 use crate::walk::{Value, Walker};
@@ -50,6 +50,18 @@ const OF_MCP: [&str; 10] = [
     "/result/taskId",
     "/result/tasks/*/taskId",
 ];
+/// Where Anthropic's API, and the proxies that put it into chats, have what a model has signed.
+const OF_THINKING: [&str; 9] = [
+    "/choices/*/delta/reasoning_details/*/signature",
+    "/choices/*/delta/thinking_blocks/*/signature",
+    "/choices/*/message/reasoning_details/*/signature",
+    "/choices/*/message/thinking_blocks/*/signature",
+    "/content/*/data",
+    "/content/*/signature",
+    "/content_block/data",
+    "/content_block/signature",
+    "/delta/signature",
+];
 /// In the vendors' APIs, the keys of what a user writes. An id there is only text, and stays as it is.
 const OF_TEXTS: [&[u8]; 8] =
     [b"arguments", b"content", b"input", b"instructions", b"output", b"prompt", b"system", b"text"];
@@ -63,6 +75,10 @@ const NESTING: usize = 1024;
 pub enum Ids {
     /// Its requests may name ids from elsewhere, and its replies make none.
     Borrowed,
+    /// The same on a route that is no model's, where any value may be one.
+    Foreign,
+    /// Those of a model's signed thinking, which holds only under the prompt's first line.
+    Signed,
     /// Those of the vendors' responses, files, batches and the like.
     Stored,
     /// The same in its requests, and none in its replies, which are a user's own data.
@@ -75,7 +91,38 @@ pub enum Ids {
         places: Vec<String>,
         /// The paths of all routes, since a URL with a tag must still lead to one.
         sold: Vec<String>,
+        numbered: Numbered,
     },
+}
+
+/// The fields of a request in which a number may be a tagged id. Its check is too short to tell it from any other number.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Numbered {
+    /// The route's `id_fields`.
+    Declared(Vec<String>),
+    /// Those that are named after one of these things, as `job`, `jobs` and `jobId` are after `job`.
+    After(Vec<Vec<u8>>),
+}
+
+impl Numbered {
+    fn of(route: &Route, all: &[Route]) -> Self {
+        let things = || {
+            let places =
+                all.iter().filter_map(|it| Some(it.ids.as_ref()?.iter().chain([&it.path])));
+            let steps = places.flatten().flat_map(|it| it.split('/'));
+            Self::After(steps.map(|it| thing_in(it.as_bytes())).collect())
+        };
+        route.id_fields.clone().map_or_else(things, Self::Declared)
+    }
+}
+
+/// A name less its case, its marks, and an ending such as `s` or `_ids`.
+fn thing_in(name: &[u8]) -> Vec<u8> {
+    let letters = Vec::from_iter(
+        name.iter().filter(|it| it.is_ascii_alphanumeric()).map(u8::to_ascii_lowercase),
+    );
+    let one = letters.strip_suffix(b"s").unwrap_or(&letters);
+    one.strip_suffix(b"id").unwrap_or(one).into()
 }
 
 /// What a request needs of an id that it names. A later one decides over an earlier.
@@ -103,7 +150,7 @@ pub enum Thing {
 }
 
 impl Ids {
-    pub(crate) fn of(route: &Route, path: &str, all: &[Route]) -> Option<Self> {
+    pub(crate) fn of(route: &Route, path: &str, all: &[Route]) -> Self {
         let is_stored = path.split_once("/v1/").is_some_and(|(_, rest)| {
             let is_in = |name| {
                 rest.strip_prefix(name).is_some_and(|it| it.is_empty() || it.starts_with('/'))
@@ -111,23 +158,29 @@ impl Ids {
             COLLECTIONS.into_iter().any(is_in)
         });
         match &route.ids {
-            Some(listed) => Some(Self::Listed {
+            Some(listed) => Self::Listed {
                 places: listed.clone(),
                 sold: all.iter().map(|it| it.path.clone()).collect(),
-            }),
-            None if route.reply_headers.iter().any(|name| name == mcp::SESSION) => Some(Self::Mcp),
-            None if route.api == Api::JsonRpc => None,
-            None if is_stored && DOWNLOADS.iter().any(|it| path.ends_with(it)) => {
-                Some(Self::Download)
+                numbered: Numbered::of(route, all),
+            },
+            None if route.reply_headers.iter().any(|name| name == mcp::SESSION) => Self::Mcp,
+            None if route.api == Api::JsonRpc => Self::Foreign,
+            None if is_stored && DOWNLOADS.iter().any(|it| path.ends_with(it)) => Self::Download,
+            None if is_stored || route.api == Api::OpenaiResponses => Self::Stored,
+            None => {
+                if route.api.is_for_models() {
+                    Self::Borrowed
+                } else {
+                    Self::Foreign
+                }
             }
-            None if is_stored || route.api == Api::OpenaiResponses => Some(Self::Stored),
-            None => route.api.is_for_models().then_some(Self::Borrowed),
         }
     }
 
     /// Whether what it names is kept by one server. `ids = []` says that all share it.
     pub fn are_kept_apart(&self) -> bool {
-        !matches!(self, Self::Listed { places, .. } if places.is_empty()) && *self != Self::Borrowed
+        !matches!(self, Self::Listed { places, .. } if places.is_empty())
+            && !matches!(self, Self::Borrowed | Self::Foreign)
     }
 
     /// Whether this reply header holds one.
@@ -142,6 +195,16 @@ impl Ids {
     /// Whether they may be numbers, and stand under any key of a request.
     pub fn are_listed(&self) -> bool {
         matches!(self, Self::Listed { .. })
+    }
+
+    /// Whether a number under this key of a request's JSON, form or query may be one.
+    pub fn may_be_numbered(&self, key: &[u8]) -> bool {
+        let Self::Listed { numbered, .. } = self else { return false };
+        let key = key.strip_suffix(b"=").unwrap_or(key);
+        match numbered {
+            Numbered::Declared(names) => names.iter().any(|it| it.as_bytes() == key),
+            Numbered::After(things) => things.contains(&thing_in(key)),
+        }
     }
 
     /// The part of a reply's `url` that gets the tag: the last step of its path if that then still has a route,
@@ -173,11 +236,12 @@ impl Ids {
             Self::Stored if is_among(&OF_RESPONSES) => Some(Thing::Subject),
             Self::Stored if is_among(&OF_ITEMS) => Some(Thing::Item),
             Self::Stored => is_among(&OF_OTHERS).then_some(Thing::Other),
+            Self::Signed => is_among(&OF_THINKING).then_some(Thing::Subject),
             Self::Mcp => is_among(&OF_MCP).then_some(Thing::Other),
             Self::Listed { places, .. } => {
                 places.iter().any(|it| fits(it, pointer)).then_some(Thing::Other)
             }
-            Self::Borrowed | Self::Download => None,
+            Self::Borrowed | Self::Foreign | Self::Download => None,
         }
     }
 
@@ -194,6 +258,11 @@ impl Ids {
             let values = if has_tags { values_of_form(body) } else { Vec::new() };
             let values = values.into_iter().filter(|(key, it)| counts(key, place_of(it, body)));
             return values.map(|(_, it)| (place_of(it, body), Need::Uses)).collect();
+        }
+        // Each filter of a batch has a server of its own, so those tags come off later.
+        let is_called = |method: &&str| memchr::memmem::find(body, method.as_bytes()).is_some();
+        if has_tags && *self == Self::Foreign && rpc::NAME_FILTERS.iter().any(is_called) {
+            return Vec::new();
         }
         let mut found = Vec::new();
         let mut add = |key: Option<&'a [u8]>, value: &[u8], need| {
@@ -228,8 +297,14 @@ impl Ids {
                 (Self::Mcp, Some(b"requestState" | b"taskId" | b"taskIds")) => {
                     add(key, value, Need::Uses)
                 }
-                (Self::Mcp, _) | (_, None) => {}
-                (_, Some(b"id" | b"item_id")) => add(key, value, Need::Mentions),
+                (Self::Mcp, _) => add(key, value, Need::Mentions),
+                (Self::Foreign, key) if !matches!(key, Some(b"signature" | b"data")) => {
+                    add(key, value, Need::Uses)
+                }
+                (_, None) => {}
+                (_, Some(b"id" | b"item_id" | b"signature" | b"data")) => {
+                    add(key, value, Need::Mentions)
+                }
                 (_, Some(key)) if OF_TEXTS.contains(&key) => {}
                 _ => add(key, value, Need::Uses),
             }
@@ -414,7 +489,7 @@ mod tests {
     fn listed() -> Ids {
         let [places, sold] =
             [["/id", "/jobs/*"], ["/jobs/*", "/status"]].map(|it| it.map(Into::into).into());
-        Ids::Listed { places, sold }
+        Ids::Listed { places, sold, numbered: Numbered::Declared(Vec::new()) }
     }
 
     #[test]

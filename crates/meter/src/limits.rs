@@ -14,16 +14,16 @@ pub const NAMED_IDS: usize = 16384;
 pub const EVENT_BYTES: usize = 16 << 20;
 /// Choices in one reply, whatever a model's `max_choices` says.
 pub const CHOICES: u32 = 1024;
-/// Events of each choice beyond its cap that do not yet cut a stream off.
-pub const SPARE_EVENTS: u64 = 16;
+/// Tokens of each choice beyond its cap that do not yet cut a stream off.
+pub const SPARE_TOKENS: u64 = 16;
 /// One key of a request's top-level object.
 pub const KEY_BYTES: usize = 64;
 /// A string that decides the price, such as the name of a model, a method or a type of tool.
 pub const NAME_BYTES: usize = 1024;
 /// Tools on offer in one request.
 pub const TOOLS: usize = 4096;
-/// Lists of tools inside one another, as a `namespace` holds one.
-pub const TOOL_DEPTH: usize = 4;
+/// Lists of tools inside one another, as a `namespace` holds one, and an update two.
+pub const TOOL_DEPTH: usize = 6;
 /// A model's sets of rates for long prompts.
 pub const LONG_CONTEXT_TIERS: usize = 3;
 /// A JSON-RPC id that an error of the gateway's own repeats.

@@ -3,6 +3,7 @@
 use quietmeter_protocol::api::{BRIDGE_PATH, BUILT_IN_PATH, Code, PAGES_PATH};
 use quietmeter_protocol::{DecodeError, Filing, Money};
 
+use crate::cap::Raise;
 use crate::dialect::rpc;
 use crate::form::Form;
 use crate::request;
@@ -134,6 +135,8 @@ pub struct Quote {
     pub only_answers: bool,
     /// The output cap that the gateway sets, if the request named none or a higher one.
     pub added_cap: Option<u64>,
+    /// For [`Self::raise_cap`].
+    pub raise: Option<Raise>,
     /// The calls of a JSON-RPC batch that `edited_body` leaves out, for the gateway to answer.
     pub unlisted_calls: Option<UnlistedCalls>,
     /// The calls of a JSON-RPC request that the backend is sent.
@@ -153,7 +156,7 @@ impl Quote {
     /// What the backend gets for the `body` that was quoted. [`Isolation::under`] must have come first.
     pub fn take_body(&mut self, body: Vec<u8>) -> Vec<u8> {
         let places = std::mem::take(&mut self.places);
-        self.isolation.apply(&places, self.edited_body.take().unwrap_or(body))
+        self.isolation.apply(places, self.edited_body.take().unwrap_or(body))
     }
 
     fn new(kind: Kind, tariff: Option<Tariff>) -> Result<Self, QuoteError> {
@@ -169,6 +172,7 @@ impl Quote {
             places: Places::default(),
             only_answers: matches!(kind, Kind::Paid(api) if api.is_for_models()),
             added_cap: None,
+            raise: None,
             unlisted_calls: None,
             calls: None,
             body_type: BodyType::AsSent,
@@ -298,6 +302,7 @@ impl PriceTable {
                     places,
                     only_answers,
                     added_cap,
+                    raise,
                 } = request::price(self, route, dialect, body)?;
                 let quote =
                     Quote::new(kind, fixed.and_then(|fixed| fixed.with_tokens(terms, most)))?;
@@ -309,6 +314,7 @@ impl PriceTable {
                     places,
                     only_answers,
                     added_cap,
+                    raise,
                     body_type: BodyType::Json,
                     ..quote
                 })

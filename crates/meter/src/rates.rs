@@ -47,6 +47,10 @@ impl Rates {
         Self([input, input, input, input, input, output, output])
     }
 
+    pub fn output(self) -> Money {
+        self.0[5]
+    }
+
     /// The higher of two rates, for each kind.
     pub fn or_dearer(self, other: Self) -> Self {
         Self(std::array::from_fn(|kind| self.0[kind].max(other.0[kind])))

@@ -4,11 +4,12 @@ use quietmeter_protocol::Money;
 use serde::de::IgnoredAny;
 use serde_json::value::RawValue;
 
+use crate::cap::{Output, Raise};
 use crate::content::Survey;
-use crate::dialect::{CAPS, CHOICES, Cap, Dialect};
+use crate::dialect::{CAPS, CHOICES, Dialect};
 use crate::features::Features;
 use crate::json::Object;
-use crate::table::{Model, Route, StreamUsage};
+use crate::table::{Model, Route, Server, StreamUsage};
 use crate::tariff::{Added, Terms};
 use crate::{Isolation, Places, PriceTable, QuoteError, Usage, guess};
 
@@ -31,6 +32,7 @@ pub(crate) struct Priced {
     pub places: Places,
     pub only_answers: bool,
     pub added_cap: Option<u64>,
+    pub raise: Option<Raise>,
 }
 
 /// The tokens that a request's prompts come to at most.
@@ -58,24 +60,17 @@ pub(crate) fn price(
     survey.tools.iter().try_for_each(|tools| features.check_tools(tools, 0))?;
 
     let prompts = prompts(&request, dialect)?;
-    let method = model.prompt_cache.unwrap_or_default();
-    let isolation = Isolation::of(&request, route.api, method)?;
+    let isolation = Isolation::of(&request, route.api, model)?;
     let bytes = isolation.prompt_bytes(body.len()) as u64;
     let input = input(bytes, prompts, &survey, &features, model, dialect);
     let mut edits = Vec::new();
-    let (choices, output, added_cap) = match &dialect.cap {
-        None => (0, Output::default(), None),
+    let (choices, output) = match &dialect.cap {
+        None => (0, Output::default()),
         Some(cap) => {
-            let asked = asked_cap(&request, cap)?;
-            let output = output(asked, input.longest, model, cap);
+            let output = Output::of(&request, input.longest, (route, model, cap))?;
             let field = route.cap_field.as_deref().unwrap_or(cap.field);
             edits.extend(output.cap.map(|tokens| (field, tokens.to_string())));
-            let expected = asked.or(cap.default.map(u64::from));
-            (
-                choices(&request, model, prompts)?,
-                output,
-                output.cap.filter(|_| output.cap != expected),
-            )
+            (choices(&request, model, prompts)?, output)
         }
     };
     let caps = request.members().filter(|(key, _)| CAPS.contains(key));
@@ -84,11 +79,11 @@ pub(crate) fn price(
             .map(|(key, cap)| (key, cap.get()))
             .eq(edits.iter().map(|(key, cap)| (*key, &**cap)));
     let added = match streams && dialect.has_stream_options {
-        true => ask_for_counts(&request, model.stream_usage, &mut edits)?,
+        true => ask_for_counts(&request, model.stream_usage.unwrap_or_default(), &mut edits)?,
         false => Added::default(),
     };
     edits.reverse();
-    let is_edited = !has_right_cap || added != Added::default();
+    let is_edited = !has_right_cap || output.is_added || added != Added::default();
 
     let schedule = model.schedule();
     let may_hear = survey.has_audio || survey.is_unbounded;
@@ -101,6 +96,8 @@ pub(crate) fn price(
         // Only the context bounds the output, so the shorter the prompt, the longer the answer.
         most = most.max(cost(0, output.bound * choices)?);
     }
+    let is_a_vendors = model.server.is_some_and(Server::is_a_vendor);
+    let shows_all_output = model.server.is_some() && !is_a_vendors;
     let terms = Terms {
         api: route.api,
         rates: schedule,
@@ -114,10 +111,13 @@ pub(crate) fn price(
         choice_counts: model.choice_counts.unwrap_or_default(),
         streams,
         // Running counts are of one prompt each, so those of a batch tell too little.
-        hides_work: (dialect.asks_for_hidden_work)(&request)
+        hides_work: ((dialect.asks_for_hidden_work)(&request) && !shows_all_output)
             || features.adds_input
             || features.searches
             || prompts > 1,
+        shows_all_output,
+        is_only_text: !survey.is_mixed && !survey.is_unbounded,
+        has_no_cache: isolation.is_off(),
         may_call_tools: features.has_tools() || request.members().any(|(it, _)| it == "functions"),
         added,
     };
@@ -127,11 +127,14 @@ pub(crate) fn price(
         terms,
         most,
         for_output: most.saturating_sub(cost(input.bound, 0)?),
-        places: Places::of(edited_body.as_deref().unwrap_or(body), route.api, method)?,
+        places: isolation.places(edited_body.as_deref().unwrap_or(body))?,
+        // Stored content and files take an unknown part of the context, and only the vendors take a cap past it.
+        raise: (edited_body.as_deref().filter(|_| input.bound <= input.longest || is_a_vendors))
+            .and_then(|edited| Raise::of(output, rates.output(), edited)),
         only_answers: !features.acts,
         edited_body,
         isolation,
-        added_cap,
+        added_cap: output.cap.filter(|_| output.is_added),
     })
 }
 
@@ -185,57 +188,6 @@ fn choices(request: &Object, model: &Model, prompts: u64) -> Result<u64, QuoteEr
     }
     let within = |total: &u64| *total <= u64::from(model.max_choices);
     each.checked_mul(prompts).filter(within).ok_or(QuoteError::Choices(model.max_choices))
-}
-
-/// The lowest cap that the request names.
-fn asked_cap(request: &Object, cap: &Cap) -> Result<Option<u64>, QuoteError> {
-    let expected = match cap.may_be_zero {
-        true => "a whole number, or -1 for the default",
-        false => "a whole number above 0, or -1 for the default",
-    };
-    let mut lowest = None;
-    for name in CAPS {
-        match request.get::<i64>(name, expected)? {
-            None | Some(-1) => {}
-            Some(tokens) if tokens >= i64::from(!cap.may_be_zero) => {
-                lowest = Some(tokens.unsigned_abs().min(lowest.unwrap_or(u64::MAX)));
-            }
-            Some(_) => return Err(QuoteError::Field { name, expected }),
-        }
-    }
-    Ok(lowest)
-}
-
-/// The output of each choice.
-#[derive(Clone, Copy, Default)]
-struct Output {
-    /// What the backend is told.
-    cap: Option<u64>,
-    bound: u64,
-    /// What is reserved for beside the longest input.
-    beside_input: u64,
-}
-
-/// A backend such as vLLM refuses a cap that does not fit its context beside the prompt. So the
-/// gateway adds only one that is sure to fit, and otherwise lets the context be the cap.
-fn output(asked: Option<u64>, prompt: u64, model: &Model, cap: &Cap) -> Output {
-    let context = u64::from(model.context_tokens);
-    let most = model.max_output_tokens.map_or(context, u64::from);
-    let capped = |tokens: u64| Output { cap: Some(tokens), bound: tokens, beside_input: tokens };
-    if let Some(tokens) = asked.or(cap.default.map(u64::from)) {
-        return capped(tokens.min(most));
-    }
-    let (usual, room) =
-        (most.min(model.default_output_tokens.into()), context.saturating_sub(prompt));
-    // An operator's limit must hold.
-    let needs_cap = cap.is_required || most < context;
-    if room >= usual.min(context.div_ceil(2)) {
-        capped(usual.min(room))
-    } else if needs_cap {
-        capped(usual.min(room.max(context.div_ceil(4))))
-    } else {
-        Output { cap: None, bound: context, beside_input: usual.min(context) }
-    }
 }
 
 /// Adds to `edits` what makes this model's backend count the tokens of a stream.

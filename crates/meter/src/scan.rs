@@ -55,7 +55,7 @@ fn take<'a>(rest: &mut &'a [u8]) -> Option<&'a [u8]> {
 }
 
 /// The items of a list. Anything else has none.
-pub(crate) fn items(json: &[u8]) -> impl Iterator<Item = &[u8]> {
+pub fn items(json: &[u8]) -> impl Iterator<Item = &[u8]> {
     let mut rest = json.trim_ascii_start().strip_prefix(b"[").unwrap_or_default();
     std::iter::from_fn(move || take(&mut rest))
 }

@@ -8,6 +8,7 @@ use crate::dialect::{End, Meaning, chat};
 use crate::events::{Event, Splitter, without_mark};
 use crate::guess::Span;
 use crate::notice::{NOTICE_BYTES, is_only_a_notice, is_page};
+use crate::pieces::Pieces;
 use crate::tariff::{Terms, is_one_object};
 use crate::usage::{Carrier, Report};
 use crate::{Basis, Charge, HangUp, Tariff, limits, scan};
@@ -56,6 +57,7 @@ struct Tally {
     is_fresh: bool,
     /// Events that carried output.
     events: u64,
+    pieces: Pieces,
     /// The tokens in those that came after the backend's last count.
     uncounted: Span,
     /// The stream has shown signs of work that its text does not show.
@@ -232,14 +234,15 @@ impl StreamMeter {
             return self.tariff.reported(report).is_some() || ending.is_some();
         }
         // Until its first text a model may be reasoning in silence, whatever it has counted so far.
-        if events == 0 || report.input.is_none() || hides_work {
+        let knows_input = report.input.is_some() || (terms.shows_all_output && terms.is_only_text);
+        if events == 0 || !knows_input || hides_work {
             return false;
         }
         if terms.may_call_tools && !self.tally.is_fresh {
             return false;
         }
         let keeps_count = report.output.is_some() && uncounted.least == 0;
-        if !keeps_count && !terms.dialect().shows_hidden_output {
+        if !keeps_count && !terms.shows_all_output && !terms.dialect().shows_hidden_output {
             return false;
         }
         let (least, _) = self.tariff.range(report, uncounted.least);
@@ -305,7 +308,7 @@ impl Tally {
     fn take(&mut self, terms: &Terms, event: &Event, relay: &mut Vec<u8>) -> ControlFlow<Flow> {
         let dialect = terms.dialect();
         let meaning = (dialect.event)(event);
-        self.hides_work |= meaning.hides_work;
+        self.hides_work |= meaning.hides_work && !terms.shows_all_output;
         self.is_fresh |= meaning.output.is_some() || meaning.has_counts;
         if event.is_stray
             && self.all_events == 0
@@ -333,10 +336,16 @@ impl Tally {
         }
         if let Some(tokens) = meaning.output {
             self.events += 1;
-            self.uncounted.least += tokens.least;
-            self.uncounted.most += tokens.most;
-            let slack = terms.output_bound / 8 + terms.choices * limits::SPARE_EVENTS;
-            if self.events > terms.output_bound + slack {
+            let goes_on = self.pieces.take(meaning.text) && self.uncounted.least > 0;
+            // Such a server sends each token as it comes.
+            let Span { least, most } = match terms.shows_all_output {
+                true => Span { most: tokens.least, ..tokens },
+                false => Span { least: tokens.least - u64::from(goes_on), ..tokens },
+            };
+            self.uncounted.least += least;
+            self.uncounted.most += most;
+            let slack = terms.output_bound / 8 + terms.choices * limits::SPARE_TOKENS;
+            if self.pieces.fewest().min(self.events) > terms.output_bound + slack {
                 self.ending = Some(Ending::Overrun);
                 return ControlFlow::Break(Flow::Overrun);
             }

@@ -159,6 +159,11 @@ pub(crate) struct Terms {
     pub streams: bool,
     /// The request asks for work that a stream's text does not show, such as thinking.
     pub hides_work: bool,
+    /// Its server streams every token, reasoning too.
+    pub shows_all_output: bool,
+    /// The prompt has no attachment or stored content, which an estimate would leave out.
+    pub is_only_text: bool,
+    pub has_no_cache: bool,
     /// A server that parses a tool call sends nothing while the model writes it.
     pub may_call_tools: bool,
     pub added: Added,
@@ -233,6 +238,13 @@ impl Tariff {
 
     pub(crate) fn terms(&self) -> Option<&Terms> {
         match &self.metering {
+            Metering::Tokens(terms) => Some(terms),
+            _ => None,
+        }
+    }
+
+    pub(crate) fn terms_mut(&mut self) -> Option<&mut Terms> {
+        match &mut self.metering {
             Metering::Tokens(terms) => Some(terms),
             _ => None,
         }
@@ -375,7 +387,7 @@ impl Tariff {
         let is_zero = |terms: &&Terms| terms.output_bound == 0 && terms.choices > 0;
         self.terms().filter(is_zero).is_some_and(|terms| {
             let json = without_mark(body);
-            let spare = terms.choices * limits::SPARE_EVENTS;
+            let spare = terms.choices * limits::SPARE_TOKENS;
             // The text may repeat the prompt.
             Carrier::read(json, terms.dialect().usage).report.output > Some(spare)
                 || guess::reply_tokens(json) > terms.input_bound * terms.choices + spare
@@ -395,9 +407,7 @@ impl Tariff {
     pub(crate) fn estimate(&self, report: Report, uncounted: u64) -> Charge {
         match self.terms() {
             None => Charge::new(self.price, Basis::Fixed),
-            Some(_) => {
-                Charge::new(self.range(report, uncounted).0.min(self.price), Basis::Estimated)
-            }
+            Some(_) => Charge::new(self.range(report, uncounted).0, Basis::Estimated),
         }
     }
 
@@ -417,10 +427,14 @@ impl Tariff {
         let Some(terms) = self.terms() else { return (self.price, self.price) };
         let output = report.output.unwrap_or(0).saturating_add(uncounted).min(terms.output_bound);
         let input = report.input.or(report.total.map(|total| total.saturating_sub(output)));
-        let input = input.unwrap_or(terms.input_guess);
+        let input = input.unwrap_or(if terms.shows_all_output {
+            terms.likely_input
+        } else {
+            terms.input_guess
+        });
         let cost = |report: Report| self.for_report(report, input, output);
         let plain = cost(report);
-        if report.tells_of_cache() {
+        if report.tells_of_cache() || terms.has_no_cache {
             return (plain, plain);
         }
         // Whatever the cache held has been counted as input so far.

@@ -1,6 +1,10 @@
 //! Token counts: what a backend reports, and the kinds that are billed.
 
+use crate::dialect::counts;
 use crate::scan::{count, items, member, members};
+
+/// The member of a stream's last event in which Bedrock has all its counts.
+pub(crate) const BEDROCKS_COUNTS: &[u8] = b"amazon-bedrock-invocationMetrics";
 
 /// Tokens by the rate that they are billed at. `input` and `output` leave out every other kind.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -10,7 +14,7 @@ pub struct Usage {
     pub cached_input: u64,
     /// Written to that cache for its usual time.
     pub cache_write: u64,
-    /// Written to that cache for an hour.
+    /// Written to that cache for an hour or more.
     pub long_cache_write: u64,
     pub audio_input: u64,
     pub output: u64,
@@ -76,6 +80,7 @@ impl Carrier {
                 // Anthropic's first event, the last of the responses API, and Groq's last chunk.
                 b"message" | b"response" | b"x_groq" => elsewhere = elsewhere.then(inside(value)),
                 b"usageMetadata" | b"usage_metadata" => elsewhere = elsewhere.then(reader(value)),
+                BEDROCKS_COUNTS => elsewhere = elsewhere.then(counts::with_cache_apart(value)),
                 b"timings" => elsewhere = timings(value).then(elsewhere),
                 b"choices" => {
                     let Some(first) = items(value).next() else { continue };

@@ -535,6 +535,33 @@ fn a_patient_client_keeps_its_streams_through_a_long_silence_and_no_longer() {
     });
 }
 
+#[test]
+fn nor_does_it_keep_pinging_a_server_that_works_in_silence() {
+    paused(async {
+        let (near, far) = duplex(1 << 16);
+        let (client, (mut heard, mut said)) = (client(near), tokio::io::split(far));
+        client.keep_streams_through(10 * SETTINGS.silence);
+        let mut asking = client.request(POST, true).unwrap();
+        said.write_all(&frame(4, 0, 0, &[])).await.unwrap();
+        let mut pings = 0;
+        let answer_pings = async {
+            let mut bytes = [0; 4096];
+            loop {
+                let length = heard.read(&mut bytes).await.unwrap();
+                if bytes[..length].ends_with(&frame(6, 0, 0, &[0; 8])) {
+                    pings += 1;
+                    said.write_all(&frame(6, 1, 0, &[0; 8])).await.unwrap();
+                }
+            }
+        };
+        tokio::select! {
+            _ = asking.closed() => panic!("the call was lost"),
+            _ = timeout(12 * SETTINGS.silence, answer_pings) => {}
+        }
+        assert_eq!(pings, 2);
+    });
+}
+
 struct Patient;
 
 impl Room for Patient {

@@ -103,8 +103,9 @@ pub async fn run(args: Args, program: Program) -> Result<()> {
     if !Cluster::open(&directory).is_ok_and(|it| it.is_founded()) {
         files::write(&first_start, "")?;
     }
-    if let Err(lack) = Cluster::check_declarations(&directory) {
-        note(format_args!("{lack:#}. Until then the cheaper one holds"));
+    match Cluster::check_declarations(&directory) {
+        Ok(questions) => questions.iter().for_each(|it| note(format_args!("{it}"))),
+        Err(lack) => note(format_args!("{lack:#}. Until then the cheaper one holds")),
     }
     let mut cluster = LocalCluster::launch(&directory, program)?;
     if let Some(started) = stop.run_until_cancelled(cluster.until_serving()).await {

@@ -212,7 +212,8 @@ fn gather_text(value: &Value, prompt: &mut String) {
 
 /// The first tool on offer, unless the conversation ends with a tool's result.
 fn tool_to_call(request: &Value) -> Option<String> {
-    let tool = request["tools"].get(0)?;
+    let is_the_gateways = |tool: &&Value| tool.to_string().contains(r#""name":"ref_"#);
+    let tool = request["tools"].as_array()?.iter().find(|it| !is_the_gateways(it))?;
     let turns = request["messages"].as_array().or(request["input"].as_array());
     let answered = turns.and_then(|turns| turns.last()).is_some_and(|last| {
         last["role"] == "tool"

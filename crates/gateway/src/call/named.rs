@@ -2,7 +2,6 @@
 //!
 //! Tags come off before the request is priced, so what a backend gets is what was priced.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use quietmeter_meter::dialect::mcp;
@@ -13,10 +12,9 @@ use crate::exchange::Request;
 use crate::http::RequestHead;
 use crate::upstream::{Name, Opened, Pool, Pools, Tag, Tagging, Tags, Wanted};
 
-/// A caller's own long numbers end the search for tagged ones: under a key after so many of its members, and
-/// anywhere after so many keys.
-const OWN_MEMBERS: u8 = 4;
-const OWN_KEYS: usize = 64;
+/// So many values of a request are searched for an id inside them, as a URL has one. None has a space, or is longer.
+const SEARCHED_VALUES: usize = 64;
+const SEARCHED_BYTES: usize = 2048;
 
 /// What a request's ids say.
 #[derive(Default)]
@@ -48,28 +46,35 @@ fn take_off(text: &mut Vec<u8>, found: Vec<Opened>) {
     text.drain(kept..done);
 }
 
-/// The values of `body` that may be ids. A number has room for only a weak check, which some of a caller's own
-/// would pass. So the long numbers of one member count only if all of them do.
-fn values(tags: &Tags, servers: &[Name], ids: &Ids, body: &[u8]) -> Vec<(Range<usize>, Need)> {
-    let (mut misses, mut own) = (BTreeMap::new(), BTreeSet::new());
-    // By the place of its key: the numbers of a member that have passed, until one fails.
-    let mut members = BTreeMap::new();
-    let mut values = ids.in_body(body, ids.are_listed() || Tags::may_be_in(body), |key, place| {
-        if !Tags::may_be_a_number(&body[place.clone()]) {
-            return Tags::may_be_in(&body[place]);
-        } else if misses.len() == OWN_KEYS || misses.get(key) == Some(&OWN_MEMBERS) {
-            return false;
-        }
-        let passed = members.entry(key.as_ptr().addr()).or_insert(Some(Vec::new()));
-        let fails = |_: &mut Vec<usize>| tags.open_value(body, place.clone(), servers).is_none();
-        if let Some(earlier) = passed.take_if(fails) {
-            own.extend(earlier);
-            *misses.entry(key).or_insert(0) += 1;
-        }
-        passed.as_mut().map(|it| it.push(place.start)).is_some()
+/// The values of `body` that may be ids.
+fn values(ids: &Ids, body: &[u8]) -> Vec<(Range<usize>, Need)> {
+    ids.in_body(body, ids.are_listed() || Tags::may_be_in(body), |key, place| {
+        let value = &body[place];
+        Tags::may_be_in(value) || (Tags::may_be_a_number(value) && ids.may_be_numbered(key))
+    })
+}
+
+/// The tags inside the value at `place`, unless that is prose.
+fn inside(tags: &Tags, body: &[u8], place: Range<usize>) -> Vec<Opened> {
+    let value = &body[place.clone()];
+    let is_a_name = value.len() <= SEARCHED_BYTES && !value.contains(&b' ');
+    let mut found = if is_a_name { tags.open_all(value, &[]) } else { Vec::new() };
+    found
+        .iter_mut()
+        .for_each(|it| it.place = place.start + it.place.start..place.start + it.place.end);
+    found
+}
+
+/// The tags in a request's path and query.
+fn in_target(tags: &Tags, servers: &[Name], ids: &Ids, target: &str) -> Vec<Opened> {
+    let mut found = tags.open_all(target.as_bytes(), servers);
+    found.retain(|Opened { place, bare, .. }| {
+        let pair =
+            target[..place.start].split_once('?').and_then(|(_, query)| query.rsplit('&').next());
+        let name = pair.and_then(|it| it.split_once('=')).map(|(name, _)| name.as_bytes());
+        bare.is_empty() || name.is_none_or(|name| ids.may_be_numbered(name))
     });
-    values.retain(|(place, _)| !own.contains(&place.start));
-    values
+    found
 }
 
 impl Named {
@@ -83,15 +88,21 @@ impl Named {
         let mut named = Self::default();
         let Some(ids) = ids else { return named };
         let servers = if ids.are_listed() { servers } else { &[] };
-        let mut found = Vec::new();
-        for (place, need) in values(tags, servers, &ids, body) {
+        let (mut found, mut searches) = (Vec::new(), 0..SEARCHED_VALUES);
+        for (place, need) in values(&ids, body) {
             let opened = tags.open_value(body, place.clone(), servers);
             if need == Need::Converses {
                 let end = opened.as_ref().map_or(place.end, |it| it.place.start.max(place.start));
                 named.salt = named.salt.max(Some((need, tags.salt_of(&body[place.start..end]))));
             }
             named.has_bare |= opened.is_none() && need > Need::Uses;
-            found.extend(opened.inspect(|it| named.note(need, it.tag)));
+            let opened = match opened {
+                None if need <= Need::Uses && searches.next().is_some() => {
+                    inside(tags, body, place)
+                }
+                whole => Vec::from_iter(whole),
+            };
+            found.extend(opened.into_iter().inspect(|it| named.note(need, it.tag)));
         }
         take_off(body, found);
         for (name, value) in &mut head.listed {
@@ -102,7 +113,7 @@ impl Named {
         }
         // MCP's older transport names its session in the query.
         named.has_bare |= ids == Ids::Mcp && head.target.contains('?');
-        let found = tags.open_all(head.target.as_bytes(), servers);
+        let found = in_target(tags, servers, &ids, &head.target);
         // Only a `POST` makes something new.
         named.has_bare |= found.is_empty() && head.method != "POST";
         for Opened { place, tag, .. } in &found {
@@ -155,7 +166,11 @@ impl Named {
             Kind::Paid(Api::OpenaiResponses) => quote.isolation.salt_to_carry(),
             _ => salt,
         };
-        let ids = ids.filter(|_| !is_alone || salt.is_some());
+        let may_sign = matches!(quote.kind, Kind::Paid(Api::AnthropicMessages | Api::OpenaiChat));
+        let (ids, salt) = match (ids, quote.isolation.salt_of_line()) {
+            (None, Some(line)) if may_sign => (Some(Ids::Signed), Some(line)),
+            (ids, _) => (ids.filter(|_| !is_alone || salt.is_some()), salt),
+        };
         let tagging = ids.map(|ids| {
             Box::new(Tagging { tags: pools.tags, ids, salt, servers: pools.names.clone() })
         });
@@ -165,26 +180,35 @@ impl Named {
 
 #[cfg(test)]
 mod tests {
+    use quietmeter_meter::PriceTable;
+
     use super::*;
 
-    /// How many ids are found in `body`, where `N` is a number that passes the check.
-    fn found_in(body: &str) -> usize {
+    /// How many ids are found in a request with this query and body, where `N` is a number that passes the check.
+    fn found_in(setting: &str, query: &str, body: &str) -> usize {
         let tags = Tags::new(&[1; 32]);
         let servers = [tags.name(("a:1", ""))];
-        let body = body.replace('N', &tags.tag_number(b"7", servers[0], &servers));
-        let ids = Ids::Listed { places: vec!["/job".into()], sold: Vec::new() };
-        values(&tags, &servers, &ids, body.as_bytes()).len()
+        let number = tags.tag_number(b"7", servers[0], &servers);
+        let route = "path = '/renders'\napi = 'per-call'\nprice = 1\nids = ['/job']";
+        let prices =
+            PriceTable::from_toml(&format!("base_fee = 1\n[[routes]]\n{route}\n{setting}"));
+        let ids = prices.unwrap().ids("POST", "/renders").unwrap();
+        let [target, body] =
+            [&format!("/renders?{query}"), body].map(|it| it.replace('N', &number));
+        values(&ids, body.as_bytes()).len() + in_target(&tags, &servers, &ids, &target).len()
     }
 
     #[test]
-    fn a_number_that_passes_by_chance_among_a_callers_own_is_no_id() {
-        let own = 1u64 << 52;
-        assert_eq!(found_in(&format!(r#"{{"hashes":[N,{own},N],"jobs":[N,5,[N]]}}"#)), 2);
+    fn a_number_is_an_id_only_in_a_field_that_is_named_after_one() {
+        let body = r#"{"hashes":[N,N],"jobs":[N,5,[N]],"renderId":N,"after":{"id":N}}"#;
+        assert_eq!(found_in("", "job_id=N", body), 5);
+        assert_eq!(found_in("id_fields = ['hashes']", "job_id=N&hashes=N", body), 3);
     }
 
     #[test]
-    #[should_panic(expected = "taken for an id")]
     fn nor_is_one_that_stands_alone() {
-        assert!(found_in(r#"{"seed":N}"#) == 0, "a seed was taken for an id");
+        for body in [r#"{"seed":N}"#, r#"{"user_id":"N"}"#, "seed=N"] {
+            assert_eq!(found_in("", "seed=N", body), 0, "a seed was taken for an id");
+        }
     }
 }

@@ -227,6 +227,9 @@ impl Backend {
     async fn dial(&self, protocols: &[&[u8]]) -> std::io::Result<(Socket, bool)> {
         let socket = quietmeter_dial::connect(&self.address).await?;
         socket.set_nodelay(true)?;
+        // A balancer forgets a connection on which a slow call is silent.
+        let probes = socket2::TcpKeepalive::new().with_time(limits::WRITE_TIME / 2);
+        socket2::SockRef::from(&socket).set_tcp_keepalive(&probes)?;
         let Some((tls, name)) = &self.tls else { return Ok((Socket::Left(socket), self.is_h2c)) };
         let tls = tls.with_alpn(protocols.iter().map(|it| it.to_vec()).collect());
         let tls = tls.connect(name.clone(), Records::new(socket)).await?;

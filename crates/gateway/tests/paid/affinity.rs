@@ -25,6 +25,7 @@ const ROUTES: &str = r#"routes = [
     { path = "/v1/files", api = "per-call", price = "$0" },
     { path = "/v1/files/*", api = "per-call", price = "$0", method = "GET" },
     { path = "/v1/batches", api = "per-call", price = "$0" },
+    { path = "/v1/fine_tuning/jobs", api = "per-call", price = "$0" },
     { path = "/v1/uploads", api = "per-call", price = "$0", ids = [] },
     { path = "/jobs", api = "per-call", price = "$0", ids = ["/id", "location"], reply_headers = ["location"] },
     { path = "/jobs/*", api = "per-call", price = "$0", method = "GET", ids = ["/id"] },
@@ -362,4 +363,66 @@ async fn a_long_batch_goes_to_one_server_in_parts_and_only_what_ran_is_charged()
     site.kill(1).await;
     let unsent = site.post(&gateway, "/rpc", batch(350, &[])).await;
     assert_eq!((unsent.status, site.rig.charge(&unsent)), (502, 0));
+}
+
+#[tokio::test]
+async fn a_tag_comes_off_an_id_on_any_route_and_inside_a_url() {
+    let site = Site::start().await;
+    let gateway = site.gateway(&[0, 1, 2, 3, 4]).await;
+    for _ in 0..5 {
+        let file = site.post(&gateway, "/v1/files", json!({})).await.json();
+        let id = text(&file["id"]);
+        let named = |id| json!({"training_file": id, "input": [format!("files://{id}/content")]});
+        let job = site.post(&gateway, "/v1/fine_tuning/jobs", named(id)).await.json();
+        assert_eq!(
+            (&job["by"], &job["got"]),
+            (&file["by"], &named(id.split("_qm").next().unwrap()))
+        );
+    }
+}
+
+#[tokio::test]
+async fn signed_thinking_keeps_its_line_whatever_salt_a_later_turn_has() {
+    use crate::script::{Stage, event, ok};
+    let stage = Stage::start("[models.m]\ninput = 1\noutput = 1\ncontext_tokens = 9000").await;
+    let turn = async |salt: &str, signature: &Value, reply: &str| {
+        let thought = json!({"role": "assistant", "content": [{"signature": signature}]});
+        let body =
+            json!({"model": "m", "max_tokens": 9, "cache_salt": salt, "messages": [thought]});
+        let (reply, sent) = stage.exchange(Call::post("/v1/messages", body), reply).await;
+        (reply.body, sent.parse::<Value>().unwrap())
+    };
+    let whole = ok("application/json", json!({"content": [{"signature": "Eo+o/A=="}]}));
+    let delta = json!({"type": "content_block_delta", "delta": {"signature": "Eo+o/A=="}});
+    let stream = ok("text/event-stream", event(delta) + &event(json!({"type": "message_stop"})));
+    for reply in [&whole, &stream] {
+        let (got, first) = turn("one", &Value::Null, reply).await;
+        let signature = json!(got[got.find("Eo+").unwrap()..].split('"').next());
+        let later = turn("another", &signature, &whole).await.1;
+        assert_eq!(later["system"], first["system"]);
+        assert_eq!(later["messages"][0]["content"][0]["signature"], "Eo+o/A==");
+        assert_ne!(turn("another", &Value::Null, &whole).await.1["system"], first["system"]);
+    }
+}
+
+#[tokio::test]
+async fn a_call_with_no_cap_gets_the_one_that_its_reserve_buys() {
+    let stage = crate::script::Stage::start("").await;
+    let reply = crate::script::ok(
+        "application/json",
+        r#"{"usage":{"prompt_tokens":1,"completion_tokens":1}}"#,
+    );
+    let call = Call::post(CHAT, json!({"model": "sim"}));
+    let claim = quietmeter_protocol::Claim {
+        reserve: 100_000_000.try_into().unwrap(),
+        ..stage.rig.claim()
+    };
+    let call = call.clone().spending(&stage.rig.prove(&call, claim));
+    let backend = async {
+        let (mut socket, body) = stage.request().await;
+        socket.write_all(reply.as_bytes()).await.unwrap();
+        body.parse::<Value>().unwrap()
+    };
+    let (_, sent) = tokio::join!(call.to(&stage.gateway), backend);
+    assert_eq!(sent["max_tokens"], 24_995);
 }

@@ -2,11 +2,11 @@
 
 use serde_json::value::RawValue;
 
-use super::{Cap, Dialect, End, Feature, Meaning, Tool, chat, event_name, is_one_of, unnamed};
+use super::{Cap, Dialect, End, Feature, Meaning, Tool, counts, event_name, is_one_of, unnamed};
 use crate::events::Event;
 use crate::guess::Span;
 use crate::json::Object;
-use crate::scan::{self, count, items, member, members};
+use crate::scan::{self, items, member};
 use crate::usage::Report;
 
 pub(super) const DIALECT: Dialect = Dialect {
@@ -78,18 +78,12 @@ fn usage(json: &[u8]) -> Report {
     add(answers.then(top), others)
 }
 
-/// The cache counts come on top of the input count.
 fn one_pass(json: &[u8]) -> Report {
-    let mut report = Report { cache_is_apart: true, ..Report::default() };
-    for (key, value) in members(json) {
-        match key {
-            b"input_tokens" => report.input = count(value),
-            b"output_tokens" => report.output = count(value),
-            _ => chat::detail(&mut report, key, value),
-        }
-    }
     // Some proxies pass on the usage of the chat API behind them.
-    if (report.input, report.output) == (None, None) { chat::usage(json) } else { report }
+    match member(json, "input_tokens").or(member(json, "output_tokens")) {
+        Some(_) => counts::with_cache_apart(json),
+        None => counts::usage(json),
+    }
 }
 
 fn add(one: Report, other: Report) -> Report {
@@ -116,8 +110,13 @@ fn event<'a>(event: &'a Event) -> Meaning<'a> {
                 .find(|member| matches!(member.key, b"text" | b"partial_json" | b"thinking"))
                 .filter(scan::Mention::has_text);
             let hides_work = text.is_some_and(|text| text.key != b"text");
-            let output = text.and_then(|text| scan::text(text.onward)).map(Span::of);
-            Meaning { output, hides_work, ..nothing }
+            let text = text.and_then(|text| scan::text(text.onward));
+            Meaning {
+                output: text.map(Span::of),
+                text: text.unwrap_or_default(),
+                hides_work,
+                ..nothing
+            }
         }
         b"content_block_start" => {
             // A tool's arguments are held back until each is whole.

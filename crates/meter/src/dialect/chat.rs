@@ -4,13 +4,14 @@ use std::sync::LazyLock;
 
 use memchr::memmem::Finder;
 
+use super::counts::usage;
 use super::{Cap, Dialect, End, Feature, Meaning, is_one_of};
 use crate::Api;
 use crate::events::Event;
 use crate::guess::Span;
-use crate::scan::{self, count, member, members};
+use crate::scan::{self, member, members};
 use crate::tariff::{Added, Terms};
-use crate::usage::{Carrier, Report};
+use crate::usage::{BEDROCKS_COUNTS, Carrier};
 
 pub(super) const DIALECT: Dialect = Dialect {
     batch: None,
@@ -71,101 +72,6 @@ const ENVELOPE: [&[u8]; 10] = [
     b"usage",
 ];
 
-/// Reads a usage object whose input count includes the cached tokens.
-pub(super) fn usage(json: &[u8]) -> Report {
-    let mut report = Report::default();
-    let (mut total, mut reasoning, mut anthropic_style) = (None, 0, false);
-    let mut cached_inside = 0;
-    for (key, value) in members(json) {
-        let number = || count(value);
-        match key {
-            b"prompt_tokens"
-            | b"promptTokens"
-            | b"input_tokens"
-            | b"inputTokens"
-            | b"promptTokenCount"
-            | b"prompt_token_count" => {
-                report.input = report.input.max(number());
-            }
-            b"completion_tokens"
-            | b"completionTokens"
-            | b"output_tokens"
-            | b"outputTokens"
-            | b"candidatesTokenCount"
-            | b"candidates_token_count" => report.output = report.output.max(number()),
-            b"total_tokens" | b"totalTokens" | b"totalTokenCount" | b"total_token_count" => {
-                total = number()
-            }
-            b"reasoning_tokens" => reasoning = number().unwrap_or(0),
-            b"prompt_tokens_details" | b"prompt_token_details" | b"input_tokens_details" => {
-                members(value).for_each(|(key, value)| detail(&mut report, key, value));
-                cached_inside = member(value, "cached_tokens").and_then(count).unwrap_or(0);
-            }
-            b"completion_tokens_details" | b"output_tokens_details" => {
-                let part = |name| member(value, name).and_then(count).unwrap_or(0);
-                (reasoning, report.audio_output) = (part("reasoning_tokens"), part("audio_tokens"));
-            }
-            _ => {
-                anthropic_style |= key.starts_with(b"cache_") && key.ends_with(b"_input_tokens");
-                detail(&mut report, key, value);
-            }
-        }
-    }
-    report.total = total.filter(|total| *total > 0);
-    let Some(mut prompt) = report.input.filter(|input| *input > 0 || anthropic_style) else {
-        return report;
-    };
-    // Proxies of Anthropic's API differ in whether they add its cache counts to the prompt's.
-    let cache = report.cached.unwrap_or(0).saturating_add(report.written);
-    let sum = prompt.saturating_add(cache).saturating_add(report.output.unwrap_or(0));
-    let is_apart = anthropic_style && cache > 0 && (cache > prompt || report.total == Some(sum));
-    let has_writes_in_total = report.total == Some(sum - report.cached.unwrap_or(0).min(sum));
-    if anthropic_style
-        && (is_apart || has_writes_in_total)
-        && (1..=prompt).contains(&cached_inside)
-        && report.total != Some(sum)
-    {
-        // Some releases of LiteLLM add the reads and leave out the writes.
-        let whole = prompt.saturating_add(report.written);
-        report.input = Some(whole);
-        prompt = if has_writes_in_total { whole } else { prompt };
-    } else if is_apart {
-        report.cache_is_apart = true;
-        prompt = if report.total >= Some(sum) { prompt.saturating_add(cache) } else { prompt };
-    }
-    // xAI and Gemini leave reasoning out of the completion, and have it only in the total.
-    report.output = match report.total {
-        Some(total) => report.output.max(total.checked_sub(prompt)),
-        None => report.output.map(|n| if reasoning > n { n.saturating_add(reasoning) } else { n }),
-    };
-    report
-}
-
-/// Takes in a count of one kind of input, in any vendor's spelling.
-pub(super) fn detail(report: &mut Report, key: &[u8], value: &[u8]) {
-    match key {
-        b"cached_tokens"
-        | b"num_cached_tokens"
-        | b"prompt_cache_hit_tokens"
-        | b"cached_prompt_tokens"
-        | b"cache_read_tokens"
-        | b"cache_read_input_tokens"
-        | b"cachedContentTokenCount"
-        | b"cached_content_token_count" => report.cached = report.cached.max(count(value)),
-        b"cache_write_tokens" | b"cache_creation_tokens" | b"cache_creation_input_tokens" => {
-            report.written = report.written.max(count(value).unwrap_or(0));
-        }
-        b"cache_creation" | b"cache_creation_token_details" => {
-            let part = |name| member(value, name).and_then(count).unwrap_or(0);
-            report.written_for_long = part("ephemeral_1h_input_tokens");
-            let all = report.written_for_long.saturating_add(part("ephemeral_5m_input_tokens"));
-            report.written = report.written.max(all);
-        }
-        b"audio_tokens" => report.audio_input = count(value).unwrap_or(0),
-        _ => {}
-    }
-}
-
 /// Whether a string under this key, in an answer of any API, is text that the model wrote.
 pub(crate) fn is_output_key(key: &[u8]) -> bool {
     matches!(
@@ -199,12 +105,11 @@ fn plain_text(json: &[u8]) -> Option<Meaning<'_>> {
             .map(Finder::new)
     });
     let [text, timings, finish, usage] = &*FINDERS;
-    if json.get(text.find(json)? + text.needle().len())? == &b'"'
-        || timings.find(json).or_else(|| finish.find(json)).is_some()
-    {
+    let text = scan::text(&json[text.find(json)? + text.needle().len() - 1..])?;
+    if text.is_empty() || timings.find(json).or_else(|| finish.find(json)).is_some() {
         return None;
     }
-    let mut meaning = Meaning { output: Some(Span::ONE), ..Meaning::default() };
+    let mut meaning = Meaning { output: Some(Span::ONE), text, ..Meaning::default() };
     if let Some(at) = usage.find(json) {
         let first = scan::mentions_from(json, at).next()?;
         let is_only_null = first.key == b"usage"
@@ -238,11 +143,13 @@ fn any_chunk<'a>(event: &'a Event) -> Meaning<'a> {
                     || (has_choices && (key == b"data" || is_output_key(key)))) =>
             {
                 meaning.output = Some(Span::ONE);
+                meaning.text = scan::text(member.onward).unwrap_or_default();
             }
             _ => {}
         }
-        meaning.has_counts |=
-            is_object && (member.key.starts_with(b"usage") || member.key == b"timings");
+        meaning.has_counts |= is_object
+            && (member.key.starts_with(b"usage")
+                || matches!(member.key, b"timings" | BEDROCKS_COUNTS));
     }
     meaning.is_foreign = !has_choices;
     // Only the chunk's own error counts, and not one in a filter's results or a tool's arguments.

@@ -1,6 +1,6 @@
 //! OpenAI's embeddings, which have only input.
 
-use super::{Dialect, chat};
+use super::{Dialect, chat, counts};
 use crate::usage::Report;
 
 pub(super) const DIALECT: Dialect =
@@ -8,6 +8,6 @@ pub(super) const DIALECT: Dialect =
 
 /// Voyage and Jina give only a total.
 fn usage(json: &[u8]) -> Report {
-    let report = chat::usage(json);
+    let report = counts::usage(json);
     Report { input: report.input.filter(|n| *n > 0).or(report.total), output: None, ..report }
 }

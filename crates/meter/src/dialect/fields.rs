@@ -1,7 +1,9 @@
-//! Which top-level fields of a model request could tell one sender from another.
+//! Which fields of a model request could tell one sender from another.
 //!
 //! Servers that copy a vendor's API borrow fields from all the others, so one list serves every
 //! dialect. What a field may cost is another question, which the quote answers.
+
+use crate::scan::{self, member};
 
 /// What a wallet knows about a field, from its name alone.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -17,15 +19,85 @@ pub enum Field {
 impl Field {
     /// The class of the field with exactly this name.
     pub fn named(name: &str) -> Self {
-        let is_in = |list: &str| list.split(' ').any(|listed| listed == name);
-        if is_in(IDENTIFYING) {
+        if is_in(IDENTIFYING, name) {
             Self::Identifying
-        } else if HARMLESS.into_iter().any(is_in) {
+        } else if HARMLESS.into_iter().any(|list| is_in(list, name)) {
             Self::Harmless
         } else {
             Self::Unknown
         }
     }
+}
+
+/// How the members of an object inside a request are judged.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Inside {
+    /// By the vendors' names for settings and for the parts of a prompt.
+    Settings,
+    /// The same, in a list of messages or items, of which the model has written some.
+    Transcript,
+    /// A list of parts. Any other value in such a place is a tool's result.
+    Parts,
+    /// A server or a model chooses the names, so only those that are known to identify are removed.
+    Open,
+}
+
+impl Inside {
+    /// For the value of a top-level field. `None` if it is the app's own data, such as a schema.
+    pub fn of_field(name: &str) -> Option<Self> {
+        match name {
+            "messages" | "input" => Some(Self::Transcript),
+            _ if is_in(WITH_SETTINGS, name) => Some(Self::Settings),
+            _ => is_in(WITH_OPEN_NAMES, name).then_some(Self::Open),
+        }
+    }
+
+    /// For an `item` of a list that is judged in this way.
+    pub fn of_item(self, item: &[u8]) -> Option<Self> {
+        let text = |name| member(item, name).and_then(scan::text);
+        let is_the_apps = |kind: &[u8]| {
+            kind.ends_with(b"_output")
+                || matches!(kind, b"message" | b"configuration_update" | b"additional_tools")
+        };
+        match self {
+            Self::Transcript
+                if text("role").map_or(text("type").is_some_and(|it| !is_the_apps(it)), |it| {
+                    it == b"assistant"
+                }) =>
+            {
+                Some(Self::Open)
+            }
+            Self::Parts => text("type").map(|_| Self::Settings),
+            Self::Transcript | Self::Settings => Some(Self::Settings),
+            Self::Open => Some(Self::Open),
+        }
+    }
+
+    /// For the `value` of a member that has passed.
+    pub fn of_member(self, name: &str, value: &[u8]) -> Option<Self> {
+        match name {
+            _ if self == Self::Open || is_in(OWN_DATA, name) => None,
+            "content" | "output" => value.starts_with(b"[").then_some(Self::Parts),
+            _ => Some(Self::Settings),
+        }
+    }
+
+    /// The class of a member with exactly this name.
+    pub fn class(self, name: &str) -> Field {
+        match name {
+            // Most members are these.
+            "content" | "role" | "text" | "type" => Field::Harmless,
+            _ if is_in(NESTED, name) || is_in(OWN_DATA, name) => Field::Harmless,
+            _ => match Field::named(name) {
+                Field::Unknown if self == Self::Open => Field::Harmless,
+                class => class,
+            },
+        }
+    }
+}
+
+fn is_in(list: &str, name: &str) -> bool {
+    list.split(' ').any(|listed| listed == name)
 }
 
 /// Whether a request is one with which the vendors' SDKs ask a model, whatever a price table says of it.
@@ -71,9 +143,52 @@ const HARMLESS: [&str; 8] =
     [OPENAI, OPENAI_MEDIA, ANTHROPIC, OTHER_VENDORS, OTHER_MEDIA, VLLM, SGLANG, LLAMA_CPP];
 
 const IDENTIFYING: &str = "\
-    cache_salt client_metadata diagnostics litellm_metadata litellm_session_id litellm_trace_id \
-    metadata prompt_cache_key request_id rid safety_identifier session_id trace user user_id \
-    user_profile_id";
+    api_key cache_salt client_metadata comparison_response_id diagnostics \
+    internal_chat_message_metadata_passthrough litellm_metadata litellm_session_id \
+    litellm_trace_id metadata previous_message_id prompt_cache_key request_id rid routing_key \
+    safety_identifier session_id trace user user_id user_profile_id workspace_id";
+
+/// The top-level fields that hold objects of the vendors' own, and those in which a server chooses the names.
+const WITH_SETTINGS: &str = "\
+    audio background_options cache_control compaction container context_management conversation \
+    function_call functions instructions mcp_servers output_config output_format prediction prompt \
+    prompt_cache_options reasoning response_format resumption stream_options system text thinking \
+    thread tool_choice tools web_search_options";
+const WITH_OPEN_NAMES: &str = "\
+    chat_template_kwargs fallbacks moderation multi_agent plugins provider sampling_params \
+    search_parameters usage";
+
+/// Below the top level: the members that hold what an app has written for the model or a tool.
+const OWN_DATA: &str = "\
+    annotations arguments attributes configs data env filters functionDeclarations \
+    function_declarations headers input input_examples input_schema json json_schema output_schema \
+    parameters properties required schema trigger variables";
+
+/// The other members of the vendors' settings and parts, beside the names that also stand at the top.
+const NESTED: &str = "\
+    acknowledged_safety_checks action add allowed_callers allowed_domains allowed_tools always \
+    approval_request_id approve approximate async audio_url authorization authorization_token \
+    bill_to block_binding blocked_domains budget_tokens caching call_id caller caller_id citations \
+    city clear_at clear_at_least clear_tool_inputs code compact_threshold compression connector_id \
+    container_id content context context_compression continuation_id continuous_usage_stats \
+    country custom deadline default_config defer_loading definition description detail \
+    disable_parallel_tool_use display display_height display_height_px display_number \
+    display_width display_width_px document_url domain domain_secrets download_id \
+    eager_input_streaming edits effort embedding_weight enable_zoom enabled encrypted_content \
+    environment error evict_on_complete exclude exclude_tools execution exit_code experimental \
+    external_web_access file_data file_id file_ids file_url filename format fps function \
+    generate_summary hybrid_search id image_embeds image_url include_obfuscation include_usage \
+    index input_audio input_image_mask is_error keep max_characters max_content_tokens \
+    max_num_results max_output_length max_results max_uses media_type memory_limit message \
+    mime_type mode name namespace network_policy never outcome output oversized_image partial path \
+    pause_after_compaction persistent phase prefix prefix_mismatch_behavior prewarm \
+    prompt_cache_breakpoint ranker ranking_options read_only reason reasoning_content reference \
+    region remaining remove replace require_approval response_inclusion role scope score_threshold \
+    search_content_types search_context_size server_description server_label server_name \
+    server_url size_bytes skill_id skills source state_changes status stderr stdout strict summary \
+    syntax tab_id tabs task_budget text_weight timezone title tool tool_call_id tool_name \
+    tool_names tool_use_id toolset_name total transformations ttl tunnel_id type url url_sources \
+    use_cache user_location uuid value vector_store_ids version video video_url";
 
 const OPENAI: &str = "\
     audio background background_options best_of context_management conversation dimensions echo \
@@ -141,7 +256,7 @@ mod tests {
 
     #[test]
     fn no_name_is_listed_twice() {
-        let lists = HARMLESS.iter().chain([&IDENTIFYING]);
+        let lists = HARMLESS.iter().chain([&IDENTIFYING, &NESTED]);
         let mut names: Vec<_> = lists.flat_map(|list| list.split(' ')).collect();
         names.sort();
         assert_eq!(names.windows(2).find(|pair| pair[0] == pair[1] || pair[0].is_empty()), None);

@@ -86,7 +86,7 @@ pub fn is_judged_by_value(name: &str) -> bool {
 
 /// Whether a value has no room for an app's own name for its user: a few known words, and a small
 /// number, version or date.
-fn is_plain(value: &[u8]) -> bool {
+pub fn is_plain(value: &[u8]) -> bool {
     let text = String::from_utf8_lossy(value).to_ascii_lowercase();
     let parts =
         text.split([' ', ',', ';', '=', '/', '+', '-', '_', '.']).filter(|it| !it.is_empty());

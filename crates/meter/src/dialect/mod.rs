@@ -3,6 +3,7 @@
 mod anthropic;
 pub(crate) mod chat;
 mod completions;
+pub(crate) mod counts;
 mod embeddings;
 pub mod fields;
 pub mod headers;
@@ -178,6 +179,8 @@ fn is_one_of(value: &RawValue, names: &[&str]) -> bool {
 pub(crate) struct Meaning<'a> {
     /// The tokens that it carries, if any.
     pub output: Option<Span>,
+    /// Their text, still escaped.
+    pub text: &'a [u8],
     /// It is worth reading for its counts.
     pub has_counts: bool,
     /// Its count of output is a placeholder, for an answer that has not begun.

@@ -1,10 +1,10 @@
 //! OpenAI's responses API.
 
 use super::{Cap, Dialect, End, Feature, Meaning, Tool, chat, event_name, unnamed};
-use crate::QuoteError;
 use crate::events::Event;
 use crate::guess::Span;
 use crate::json::Object;
+use crate::{QuoteError, scan};
 
 pub(super) const DIALECT: Dialect = Dialect {
     // Its `prompt` names a stored template.
@@ -47,7 +47,8 @@ fn event<'a>(event: &'a Event) -> Meaning<'a> {
     let ending = |end| Meaning { end: Some(end), has_counts: true, ..Meaning::default() };
     match event_name(event) {
         name if name.ends_with(b".delta") => {
-            Meaning { output: Some(Span::ONE), ..Meaning::default() }
+            let text = scan::member(&event.data, "delta").and_then(scan::text).unwrap_or_default();
+            Meaning { output: Some(Span::ONE), text, ..Meaning::default() }
         }
         b"response.completed" | b"response.incomplete" | b"response.done" => ending(End::Last),
         b"response.failed" | b"response.cancelled" => ending(End::LastAndError),

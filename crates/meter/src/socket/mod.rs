@@ -58,7 +58,7 @@ pub struct Terms {
     pub(crate) model: Option<(Box<str>, Schedule)>,
     /// The model has a price for audio in its answers.
     speaks: bool,
-    /// All callers of the model share one prompt cache.
+    /// All callers of the model share one prompt cache, or it has none.
     is_shared: bool,
 }
 
@@ -82,7 +82,7 @@ impl Terms {
                     worst.ok_or(QuoteError::TooDear)?,
                     Some((name.into(), model.schedule())),
                     model.audio_output.is_some(),
-                    model.prompt_cache == Some(PromptCache::Shared),
+                    matches!(model.prompt_cache, Some(PromptCache::Shared | PromptCache::None)),
                 )
             }
             _ => (route.notification_price.unwrap_or_default(), None, false, false),

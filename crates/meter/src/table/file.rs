@@ -63,6 +63,21 @@ impl PriceTable {
         Ok(())
     }
 
+    /// What its operator has yet to choose. Until then each takes the way that harms no caller.
+    pub fn open_questions(&self) -> Vec<String> {
+        let meets_a_cache = |it: &Route| it.api.dialect().is_some_and(|it| it.cap.is_some());
+        let has_prompts = self.table.routes.iter().any(meets_a_cache);
+        let models = self.table.models.iter();
+        let models = models.filter(|(_, it)| has_prompts && it.prompt_cache.is_none());
+        let of_model = |(name, _)| {
+            format!(
+                "model {name}: how are callers kept apart in its prompt cache? Name its `server`, or choose \
+                 its `prompt_cache` (docs/sell/pricing.md). Until then a line is put before each prompt"
+            )
+        };
+        models.map(of_model).collect()
+    }
+
     /// What would be a sound table, but is not what its author meant.
     fn check_slips(&self) -> Result<(), TableError> {
         let routes = self.table.routes.iter().flat_map(Route::names);

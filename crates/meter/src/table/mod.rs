@@ -5,6 +5,7 @@ mod file;
 mod model;
 mod published;
 mod route;
+mod server;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -14,6 +15,7 @@ use serde::{Deserialize, Serialize};
 pub use self::charged::Line;
 pub(crate) use self::model::{ChoiceCounts, Model, OnHangUp, StreamUsage, Unreported};
 pub(crate) use self::route::{Route, UnreportedStream};
+pub(crate) use self::server::Server;
 use crate::ids::Ids;
 use crate::{Api, QuoteError};
 
@@ -64,6 +66,7 @@ struct Table<A> {
 impl PriceTable {
     fn checked(mut table: Table<Money>) -> Result<Self, TableError> {
         table.routes.iter_mut().for_each(Route::tidy);
+        table.models.values_mut().for_each(Model::follow_server);
         for (index, route) in table.routes.iter().enumerate() {
             route
                 .check(&table.routes[..index], !table.models.is_empty())
@@ -117,7 +120,7 @@ impl PriceTable {
 
     /// Which ids this request and its reply may hold.
     pub fn ids(&self, method: &str, target: &str) -> Option<Ids> {
-        Ids::of(self.route(method, path_of(target))?, path_of(target), &self.table.routes)
+        Some(Ids::of(self.route(method, path_of(target))?, path_of(target), &self.table.routes))
     }
 
     /// Whether a request may name this model.

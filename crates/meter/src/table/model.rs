@@ -3,6 +3,7 @@
 use quietmeter_protocol::Money;
 use serde::{Deserialize, Serialize};
 
+use super::Server;
 use crate::cache::PromptCache;
 use crate::limits;
 use crate::rates::{NAMES, Rates, Schedule};
@@ -42,9 +43,14 @@ pub(crate) struct Model<A = Money> {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub choice_counts: Option<ChoiceCounts>,
     #[serde(skip_serializing_if = "Option::is_none")]
+    pub server: Option<Server>,
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub prompt_cache: Option<PromptCache>,
-    #[serde(default)]
-    pub stream_usage: StreamUsage,
+    /// The shortest prefix that the backend caches.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub least_cached_tokens: Option<u32>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub stream_usage: Option<StreamUsage>,
     #[serde(default)]
     pub on_hang_up: OnHangUp,
     #[serde(default)]
@@ -89,8 +95,8 @@ pub(crate) enum StreamUsage {
     #[default]
     AtEnd,
     // This and the next let a stopped call be cancelled at once, where it otherwise runs on and is
-    // billed in full. Off because other backends may refuse the option. Turn them on for these
-    // servers. journal/stopped-calls.md has the trials.
+    // billed in full. Off because other backends may refuse the option. A model's `server` turns
+    // them on. journal/stopped-calls.md has the trials.
     /// In every chunk, as vLLM and SGLang can.
     Continuous,
     /// In every chunk's `timings`, as llama.cpp can.
@@ -144,6 +150,16 @@ macro_rules! stated {
 }
 
 impl Model {
+    /// Fills in what its `server` implies, so that a wallet need not know that kind.
+    pub(super) fn follow_server(&mut self) {
+        let Some(server) = self.server else { return };
+        self.prompt_cache = self.prompt_cache.or(server.prompt_cache());
+        self.stream_usage = self.stream_usage.or(Some(server.stream_usage()));
+        if matches!(server, Server::Vllm | Server::Sglang) {
+            self.choice_counts.get_or_insert(ChoiceCounts::Each);
+        }
+    }
+
     pub fn schedule(&self) -> Schedule {
         let tier = |tier: &Tier<Money>| (tier.above_tokens, Rates::filled(stated!(tier)));
         let long = std::array::from_fn(|index| self.long_context.get(index).map(tier));
@@ -168,6 +184,13 @@ impl Model {
             || self.max_output_tokens == Some(0)
         {
             Err("its context, image and output limits are at least 1 token")
+        } else if self.prompt_cache == Some(PromptCache::Off)
+            && matches!(self.server, None | Some(Server::Vllm | Server::Sglang))
+        {
+            Err(
+                "a gateway can turn off the cache only if `server` is llama.cpp, openai or anthropic. \
+                 If you have turned it off at the server, write `prompt_cache = \"none\"`",
+            )
         } else if !(1..=limits::CHOICES).contains(&self.max_choices) {
             Err("`max_choices` is from 1 to 1024")
         } else if tiers.len() > limits::LONG_CONTEXT_TIERS

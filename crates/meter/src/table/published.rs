@@ -3,7 +3,7 @@
 use serde::de::DeserializeOwned;
 use serde_json::Value;
 
-use super::{OnHangUp, PriceTable, StreamUsage, TableError};
+use super::{OnHangUp, PriceTable, Server, StreamUsage, TableError};
 use crate::Api;
 use crate::cache::PromptCache;
 
@@ -24,13 +24,16 @@ impl PriceTable {
         }
         let models = table.get_mut("models").and_then(Value::as_object_mut);
         for model in models.into_iter().flatten().filter_map(|(_, model)| model.as_object_mut()) {
-            if let Some(method) =
-                model.get_mut("prompt_cache").filter(|it| !is_known::<PromptCache>(it))
-            {
-                *method = "shared".into();
+            let knows_server = model.get("server").is_none_or(is_known::<Server>);
+            match model.get_mut("prompt_cache") {
+                Some(method) if !is_known::<PromptCache>(method) => *method = "shared".into(),
+                // Only the gateway has to know how.
+                Some(method) if method == "off" && !knows_server => *method = "none".into(),
+                _ => {}
             }
             model.retain(|setting, value| match setting.as_str() {
                 "stream_usage" => is_known::<StreamUsage>(value),
+                "server" => knows_server,
                 "on_hang_up" => is_known::<OnHangUp>(value),
                 _ => true,
             });

@@ -73,6 +73,9 @@ pub(crate) struct Route<A = Money> {
     /// Where replies hold ids that only their own server knows: JSON pointers, and names of headers.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub ids: Option<Vec<String>>,
+    /// The fields of its requests in which a number is such an id.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub id_fields: Option<Vec<String>>,
     /// Headers to let through beyond those of every route: in lower case and sorted, once checked.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub request_headers: Vec<String>,
@@ -190,7 +193,8 @@ impl Route {
         let steps = pointers.chain([&self.path]).flat_map(|pointer| pointer.split('/'));
         let settings = self.variants.iter().flat_map(|it| &it.when).flat_map(<[_; 2]>::from);
         let lists = [&self.query, &self.allow, &self.refused_methods].into_iter();
-        let listed = lists.chain(&self.stateful_methods).chain(&self.ids).flatten();
+        let listed =
+            lists.chain(&self.stateful_methods).chain(&self.ids).chain(&self.id_fields).flatten();
         listed
             .chain(self.methods.keys())
             .chain(self.tools.keys())
@@ -308,6 +312,10 @@ impl Route {
                     !it.starts_with('/') && !self.reply_headers.contains(&it.to_ascii_lowercase())
                 }),
                 "`ids` has JSON pointers, such as /job/id, and names from `reply_headers`",
+            ),
+            (
+                self.id_fields.is_some() && self.ids.is_none(),
+                "`id_fields` is only for a route with `ids`",
             ),
             (
                 self.cap_field.as_deref().is_some_and(|field| !CAPS.contains(&field)),

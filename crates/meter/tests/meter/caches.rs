@@ -26,7 +26,8 @@ fn sent(
 }
 
 #[test]
-fn by_default_each_salt_begins_the_prompt_with_its_own_line_and_no_vendor_sees_the_field() {
+fn with_nothing_declared_each_salt_begins_the_prompt_with_its_own_line_and_no_vendor_sees_the_field()
+ {
     let part = json!({"type": "text", "text": "hi"});
     let messages = |content: Value| json!({"messages": [{"role": "user", "content": content}, {"content": "more"}]});
     let line = json!({"type": "text", "text": "LINE"});
@@ -87,10 +88,12 @@ fn the_line_is_reserved_for_and_a_salt_is_not_and_a_shared_cache_is_published() 
     );
 }
 
-/// What the backend gets by default for a request with these members, with `@` for each line.
+/// What a vendor gets for a request with these members, with `@` for each line.
 fn lined(path: &str, members: &str) -> Option<Value> {
-    let table =
-        PriceTable::from_toml(&SAMPLE_PRICES.replace("prompt_cache = \"salt\"", "")).unwrap();
+    let table = PriceTable::from_toml(
+        &SAMPLE_PRICES.replace("prompt_cache = \"salt\"", "server = 'openai'"),
+    )
+    .unwrap();
     let body = format!(r#"{{ {members} , "model":"sim"}}"#).into_bytes();
     let mut quote = table.quote("POST", path, &body).ok()?;
     quote.isolation = quote.isolation.under(None, 7);
@@ -180,4 +183,105 @@ fn a_request_that_can_act_does_not_only_answer() {
         let quote = table.quote("POST", "/v1/responses", body.as_bytes()).unwrap();
         assert_eq!(quote.only_answers, only_answers, "{members}");
     }
+}
+
+#[test]
+fn the_line_stays_behind_claude_codes_attribution_and_behind_nothing_else() {
+    let block = "x-anthropic-billing-header: cc_version=9.9.abc; cc_entrypoint=cli;";
+    for (first, place) in [
+        (json!({"type": "text", "text": block}), 1),
+        (json!({"type": "text", "text": format!("{block}[ref 0a")}), 0),
+        (json!({"type": "text", "text": block, "Text": "[ref 0a"}), 0),
+    ] {
+        let system = json!([first, {"type": "text", "text": "Be brief."}]);
+        let sent = lined("/v1/messages", &format!(r#""system":{system}"#)).unwrap();
+        assert!(
+            sent["system"][place]["text"] == "@" && sent["system"][1 - place] == first,
+            "{sent}"
+        );
+    }
+}
+
+#[test]
+fn a_named_server_gets_the_text_as_it_was_and_its_own_way_of_keeping_callers_apart() {
+    let fresh = format!("{:032x}", 7);
+    for (setting, added) in [
+        ("server = 'vllm'", json!({"cache_salt": fresh})),
+        ("server = 'sglang'", json!({"cache_salt": fresh})),
+        ("server = 'llama.cpp'", json!({"cache_prompt": false})),
+        ("server = 'anthropic'", json!({"cache_prompt": true})),
+        (
+            "server = 'openai'\nprompt_cache = 'off'",
+            json!({"prompt_cache_options": {"mode": "explicit"}}),
+        ),
+        ("prompt_cache = 'none'", json!({})),
+    ] {
+        let tools = json!([{"type": "function", "function": {"name": "look"}}]);
+        let mut request = json!({"model": "sim", "max_tokens": 5, "cache_prompt": true, "tools": tools, "messages": [{"content": "hi"}]});
+        let (quote, got) = sent(setting, CHAT, request.clone(), Some(""), 7);
+        request.as_object_mut().unwrap().extend(added.as_object().unwrap().clone());
+        assert_eq!(got, request, "{setting}");
+        assert!(!quote.isolation.is_shared());
+    }
+}
+
+#[test]
+fn a_server_that_drops_those_fields_on_one_api_shares_no_cache_there() {
+    for server in ["server = 'llama.cpp'", "server = 'sglang'"] {
+        let system = |more| {
+            sent(&format!("{server}\n{more}"), "/v1/messages", json!({"system": "hi"}), None, 7).1["system"].take()
+        };
+        assert!(system("").as_str().unwrap().starts_with("[ref "));
+        assert_eq!(system("prompt_cache = 'none'"), "hi");
+    }
+}
+
+#[test]
+fn a_vendors_cache_is_turned_off_wherever_a_request_can_ask_for_it() {
+    for (setting, path, name) in [
+        ("server = 'anthropic'", "/v1/messages", "cache_control"),
+        ("server = 'openai'\nprompt_cache = 'off'", "/v1/responses", "prompt_cache_breakpoint"),
+    ] {
+        let table =
+            PriceTable::from_toml(&SAMPLE_PRICES.replace("prompt_cache = \"salt\"", setting))
+                .unwrap();
+        let own = json!({name: 1});
+        let body = format!(
+            r#"{{ ^"cache_salt":"a", "model":"sim","max_tokens":5,"system":[{{^"text":"a"}}],
+            "tools":[{{"name":"a"$,"input_schema":{own}}}],"prompt_cache_options":{{"mode":"%"}},
+            "messages":[{{"content":[{{"input":{own}$}},{{"content":[{{"text":"b"$ }}]}}]}}]}}"#
+        );
+        let mark = format!(r#""{name}" : {{"type":"ephemeral"}}"#);
+        let asked = body
+            .replace('^', &format!("{mark}, "))
+            .replace('$', &format!(" ,{mark}"))
+            .replace('%', "implicit");
+        let mode = if path == "/v1/responses" { "explicit" } else { "implicit" };
+        let expected =
+            body.replace(['^', '$'], "").replace(r#""cache_salt":"a","#, "").replace('%', mode);
+        let mut quote = table.quote("POST", path, asked.as_bytes()).unwrap();
+        let mut got: Value = serde_json::from_slice(&quote.take_body(asked.into())).unwrap();
+        let fields = got.as_object_mut().unwrap();
+        if let Some(cap) = fields.remove("max_output_tokens") {
+            fields.insert("max_tokens".into(), cap);
+        }
+        assert_eq!(got, expected.parse::<Value>().unwrap());
+    }
+}
+
+#[test]
+fn an_operator_is_asked_until_the_way_is_chosen() {
+    let asks = |setting| {
+        let table =
+            PriceTable::from_toml(&SAMPLE_PRICES.replace("prompt_cache = \"salt\"", setting));
+        table.map(|it| it.open_questions().len()).ok()
+    };
+    let settings = [
+        "",
+        "server = 'openai'",
+        "server = 'vllm'",
+        "prompt_cache = 'first-line'",
+        "prompt_cache = 'off'",
+    ];
+    assert_eq!(settings.map(asks), [Some(1), Some(1), Some(0), Some(0), None]);
 }

@@ -185,9 +185,43 @@ fn the_responses_api_reports_in_whichever_event_ends_it() {
 
 #[test]
 fn a_backend_that_ignores_the_cap_is_cut_off() {
-    let (sent, flow, charge) = relay(tariff(CHAT, PLAIN), DELTA.repeat(1000).as_bytes(), &[4096]);
-    assert_eq!((sent.len() / DELTA.len(), flow), (100 + 12 + 16, Flow::Overrun));
-    assert_eq!(charge, cost(Basis::Overrun, 0, 4, 0, 100));
+    for (text, events) in
+        [("a word ", 100 + 12 + 16), ("語語語語", 4 * 129 - 1), ("--", 64 * 129 - 1)]
+    {
+        let event = chunk(json!({"content": text}), json!({}));
+        let (sent, flow, charge) =
+            relay(tariff(CHAT, PLAIN), event.repeat(9000).as_bytes(), &[4096]);
+        assert_eq!((sent.len() / event.len(), flow), (events, Flow::Overrun));
+        assert_eq!(charge, cost(Basis::Overrun, 0, 4, 0, 100));
+    }
+}
+
+/// The stream of `text` on each API, with a letter in each event.
+fn letter_by_letter(text: &str) -> [(&'static str, String); 3] {
+    let each = |event: fn(char) -> String| text.chars().map(event).collect();
+    [
+        (CHAT, each(|it| chunk(json!({"content": it}), json!({})))),
+        (RESPONSES, each(|it| named(json!({"type": "response.output_text.delta", "delta": it})))),
+        (MESSAGES, each(|it| named(json!({"type": "content_block_delta", "delta": {"text": it}})))),
+    ]
+}
+
+#[test]
+fn a_stream_within_its_cap_is_whole_however_small_its_events() {
+    for token in [" sleeps", " собака", "123", "天気", &" ".repeat(64), &"=".repeat(64)] {
+        for (path, stream) in letter_by_letter(&token.repeat(100)) {
+            let (sent, flow, _) = relay(tariff(path, PLAIN), stream.as_bytes(), &[4096]);
+            assert_eq!((sent.len(), flow), (stream.len(), Flow::More), "{path} {token}");
+        }
+    }
+}
+
+#[test]
+fn nor_is_each_letter_estimated_as_a_token() {
+    for (path, stream) in letter_by_letter("The old dog спит beside the warm stove.") {
+        let (_, _, charge) = relay(tariff(path, PLAIN), stream.as_bytes(), &[4096]);
+        assert_eq!(charge, cost(Basis::Estimated, 0, 4, 0, 9), "{path}");
+    }
 }
 
 #[test]

@@ -109,3 +109,32 @@ fn a_variant_that_searches_does_not_get_the_price_of_any_model() {
     let table = sample_with(ANY_MODEL_PRICES);
     assert_eq!(["llama:8b", "llama:online"].map(|name| table.sells(name)), [true, false]);
 }
+
+#[test]
+fn an_update_of_the_tools_is_judged_by_each_tool_in_it_whatever_else_is_allowed() {
+    let route = "api = \"openai-responses\"";
+    let advised = format!("{route}\nallow = ['add', 'replace', 'definition', 'url_context']");
+    let table = PriceTable::from_toml(&SAMPLE_PRICES.replace(route, &advised)).unwrap();
+    for (tool, passes) in [
+        (json!({"type": "namespace", "tools": [{"type": "function", "name": "look"}]}), true),
+        (json!({"type": "web_search"}), false),
+        (json!({"url_context": {}, "google_search": {}}), false),
+    ] {
+        let entries =
+            json!([{"reference": {"type": "function", "name": "a"}}, {"definition": tool}]);
+        for tools in [
+            json!({"remove": [{"type": "web_search"}], "add": entries}),
+            json!({"replace": entries}),
+        ] {
+            let body =
+                with(&format!(r#""input":[{{"type":"configuration_update","tools":{tools}}}]"#));
+            for table in [&table, &sample_with("")] {
+                assert_eq!(
+                    table.quote("POST", RESPONSES, body.as_bytes()).is_ok(),
+                    passes,
+                    "{body}"
+                );
+            }
+        }
+    }
+}

@@ -112,7 +112,15 @@ fn a_reply_that_speaks_no_mcp_costs_the_base_fee_under_any_status_or_label() {
         (200, Label::Stream, "data: Back soon\n\n", false),
         (200, Label::Stream, "data: {\"message\":\"Back soon\"}\n\n", false),
         (200, Label::Stream, ": ping\n\nevent: message\nid: 7\nretry: 9\ndata: \n\n", true),
-        (200, Label::Stream, "", true),
+        // No client can resume these.
+        (200, Label::Stream, "", false),
+        (
+            200,
+            Label::Stream,
+            "data: {\"jsonrpc\":\"2.0\",\"method\":\"notifications/message\"}\n\n",
+            false,
+        ),
+        (200, Label::Stream, "id:\ndata:\n\n", false),
     ] {
         let quote =
             table(TOOLS).unwrap().quote("POST", "/mcp", calling("dear").as_bytes()).unwrap();

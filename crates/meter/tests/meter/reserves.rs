@@ -117,3 +117,40 @@ fn a_cap_of_the_gateways_own_fits_the_context_and_is_named() {
         }
     }
 }
+
+/// The cap that the backend gets for a chat with these members, if `more` tokens of output are reserved beyond the least.
+fn cap_with(settings: &str, members: &str, more: u64) -> u64 {
+    let model = format!("[models.m]\ninput = 1\noutput = 4\ncontext_tokens = 100_000\n{settings}");
+    let body = format!(r#"{{"model":"m","stream":true,"cache_salt":"a"{members}}}"#);
+    let mut quote = quote_under(&model, CHAT, &body).unwrap();
+    quote.raise_cap((quote.price.nanos() + more * 4000 + 3999).try_into().unwrap());
+    let sent: Value = serde_json::from_slice(&quote.take_body(body.into())).unwrap();
+    let cap = sent["max_tokens"].as_u64().unwrap();
+    assert!(quote.added_cap.is_none_or(|it| it == cap));
+    let words = chunk(json!({"content": " a"}), json!({})).repeat(cap as usize);
+    assert_eq!(played(quote.tariff, &words).1.amount.nanos(), BASE_FEE + cap * 4000);
+    cap
+}
+
+#[test]
+fn a_request_with_no_cap_gets_the_largest_that_its_reserve_buys_up_to_the_models_own() {
+    for server in ["", "server = 'vllm'", "server = 'llama.cpp'"] {
+        assert_eq!(cap_with(server, "", 9000), 4096 + 9000);
+    }
+    assert_eq!(cap_with("max_output_tokens = 32_000", "", 90_000), 32_000);
+    assert_eq!(cap_with("", "", 90_000), 16_384);
+    assert!((98_900..99_000).contains(&cap_with("server = 'vllm'", "", 200_000)));
+    assert_eq!(cap_with("", r#","max_tokens":50"#, 9000), 50);
+}
+
+#[test]
+fn no_cap_of_the_gateways_stops_a_compaction() {
+    let items = json!([{"role": "user", "content": "Tidy up."}, {"type": "compaction_trigger"}]);
+    assert_eq!(
+        quote_in(400_000, RESPONSES, json!({"input": items})).1["max_output_tokens"],
+        20_000
+    );
+    let route = "[[routes]]\npath = '/v1/responses/compact'\napi = 'openai-responses'";
+    let quote = quote_under(route, "/v1/responses/compact", &with(r#""input":"a""#)).unwrap();
+    assert_eq!((quote.edited_body, quote.output_price.nanos()), (None, 1_000_000 * 4000 - 27_000));
+}

@@ -48,8 +48,8 @@ fn an_answer_in_an_unknown_shape_costs_the_estimate() {
         assert_eq!(tariff(EMBEDDINGS, &request).whole(reply), estimated(0), "{reply:?}");
     }
     for (event, output) in [
-        (data(json!({"response": "a"})), 3),
-        (chunk(json!({"audio": {"data": "a"}}), json!({})), 3),
+        (data(json!({"response": " a"})), 3),
+        (chunk(json!({"audio": {"data": "AAAA"}}), json!({})), 3),
         (data(json!({"words": ["a"]})), 0),
     ] {
         assert_eq!(played(tariff(CHAT, &request), &(event.repeat(3) + DONE)).1, estimated(output));

@@ -207,6 +207,33 @@ fn a_call_whose_work_is_known_is_cancelled_at_once() {
 }
 
 #[test]
+fn a_stop_frees_a_server_that_shows_all_its_tokens_on_every_api() {
+    let thinking = named(
+        json!({"type": "message_start", "message": {"usage": {"input_tokens": 20, "cache_read_input_tokens": 0}}}),
+    ) + &named(
+        json!({"type": "content_block_start", "content_block": {"type": "thinking"}}),
+    ) + &named(json!({"type": "content_block_delta", "delta": {"thinking": " hm"}}))
+        .repeat(50);
+    let reasoning =
+        named(json!({"type": "response.reasoning_text.delta", "delta": " hm"})).repeat(50);
+    let prompt = json!({"text": "word ".repeat(20)});
+    for (path, stream) in [(MESSAGES, thinking), (RESPONSES, reasoning)] {
+        let stopped = |server: &str, part: &Value| {
+            let body = json!({"model": "sim", "stream": true, "thinking": {"type": "adaptive"}, "input": [part]});
+            let tariff = quote_under(server, path, &body.to_string()).unwrap().tariff;
+            let mut meter = StreamMeter::new(tariff).unwrap();
+            meter.feed(stream.as_bytes(), &mut Vec::new());
+            (meter.on_hang_up() == HangUp::Cancel).then(|| meter.charge())
+        };
+        for server in ["server = 'vllm'", "server = 'sglang'", "server = 'llama.cpp'"] {
+            assert_eq!(stopped(server, &prompt), Some(cost(Basis::Estimated, 20, 0, 0, 50)));
+            assert_eq!(stopped(server, &photo(30_000)).is_some(), path == MESSAGES);
+        }
+        assert_eq!([stopped("", &prompt), stopped("server = 'anthropic'", &prompt)], [None; 2]);
+    }
+}
+
+#[test]
 fn an_operator_may_cancel_and_take_the_loss() {
     let call = Call { attachment: photo(1_000_000), ..Call::plain(Server::Zeros, 1100, 600) };
     let stopped = stop_after(&call, "on_hang_up = 'cancel'", 500);

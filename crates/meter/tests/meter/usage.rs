@@ -151,3 +151,56 @@ fn what_vendors_sell_dearer_has_rates_of_its_own() {
     bills(&long, MESSAGES, &usage(100), 1000 + 100_000 + 90_000 + 4000);
     bills(&long, MESSAGES, &usage(101), 1000 + 202_000 + 180_000 + 6000);
 }
+
+#[test]
+fn input_that_a_report_names_is_never_billed_as_output() {
+    let (fresh, read, written) = (9_381_000, 1_281_000, 11_631_000);
+    for (named, nanos) in [
+        (r#""cache_write_input_tokens":9000"#, written),
+        (r#""cacheWriteInputTokens":9000"#, written),
+        (r#""cache_write_tokens":9000"#, written),
+        (r#""prompt_tokens_details":{"cache_write_tokens":9000}"#, written),
+        (r#""cacheReadInputTokens":9000"#, read),
+        (r#""cache_read_tokens":9000"#, read),
+        (r#""toolUsePromptTokenCount":9000"#, fresh),
+        (r#""connector_tokens":9000"#, fresh),
+    ] {
+        let plain = format!(
+            r#"{{"prompt_tokens":300,"completion_tokens":20,"total_tokens":9320,{named}}}"#
+        );
+        bills("", CHAT, &plain, nanos);
+        // Its reasoning is named too, and is only in the total.
+        bills("", CHAT, &plain.replace(":20,", r#":5,"thoughtsTokenCount":15,"#), nanos);
+    }
+    let unnamed =
+        r#"{"prompt_tokens":300,"completion_tokens":5,"reasoning_tokens":15,"total_tokens":9320}"#;
+    bills("", CHAT, unnamed, fresh);
+    let audio = r#"{"promptTokenCount":30,"candidatesTokenCount":1,"promptTokensDetails":[{"modality":"AUDIO","tokenCount":20}]}"#;
+    bills("audio_input = 32", CHAT, audio, 5000 + 650_000);
+}
+
+#[test]
+fn a_cache_write_of_an_hour_or_more_is_a_long_one_in_every_spelling() {
+    for writes in [
+        r#""input_tokens":301,"input_tokens_details":{"cache_write_tokens":300,"cache_write_tokens_details":{"ttl_30m_tokens":100,"ttl_12h_tokens":200}}"#,
+        r#""input_tokens":301,"input_tokens_details":{"cache_write_tokens_details":{"ttl_5m_tokens":100,"ttl_1d_tokens":150,"ttl_60m_tokens":50}}"#,
+        r#""inputTokens":1,"totalTokens":302,"cacheWriteInputTokens":300,"cacheDetails":[{"ttl":"1h","inputTokens":200},{"ttl":"5m","inputTokens":100}]"#,
+    ] {
+        let usage = format!(r#"{{"output_tokens":1,{writes}}}"#);
+        bills("long_cache_write = 2", RESPONSES, &usage, 6000 + 125_000 + 400_000);
+    }
+}
+
+#[test]
+fn bedrocks_own_counts_on_the_last_event_are_billed() {
+    let counts = json!({"inputTokenCount": 300, "outputTokenCount": 20, "cacheReadInputTokenCount": 7, "cacheWriteInputTokenCount": 90});
+    let metrics = json!({"amazon-bedrock-invocationMetrics": counts});
+    let messages =
+        named(json!({"type": "message_start", "message": {"usage": {"input_tokens": 300}}}))
+            + &named(json!({"type": "message_stop", "amazon-bedrock-invocationMetrics": counts}));
+    for (path, stream) in
+        [(MESSAGES, messages), (CHAT, chunk(json!({}), metrics) + &data("[DONE]"))]
+    {
+        assert_eq!(played(tariff(path, REQUEST), &stream).1, cost(Basis::Reported, 300, 7, 90, 20));
+    }
+}

@@ -20,23 +20,27 @@ const USUAL_CONTEXT_TOKENS: u64 = 128_000;
 /// What the price file has to say of a backend.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Server {
-    /// It may refuse a request for running counts.
+    /// It does not say what it is.
     #[default]
     Other,
-    /// The same, and it refuses or ignores `cache_salt`, as OpenAI and Ollama do.
+    /// It counts as vLLM does.
+    Simulated,
+    /// It refuses or ignores `cache_salt`, as Ollama and most vendors do.
     Vendor,
-    /// It keeps running counts, which this `stream_usage` asks for.
-    Counting { stream_usage: &'static str, context_tokens: Option<u64> },
+    /// The price file's `server` has this `name` for it.
+    Known { name: &'static str, context_tokens: Option<u64> },
 }
 
 impl Server {
-    /// The simulated backend counts as vLLM does.
-    pub const SIMULATED: Self = Self::Counting { stream_usage: "continuous", context_tokens: None };
-
     /// Asks the server at `url` what it is. One that does not say is [`Self::Other`].
     pub async fn at(url: &str, key: Option<&str>) -> Self {
-        if url.starts_with("https://") {
-            return Self::Vendor;
+        let known = |name| Self::Known { name, context_tokens: None };
+        if let Some(rest) = url.strip_prefix("https://") {
+            return match rest.split(['/', ':']).next() {
+                Some("api.openai.com") => known("openai"),
+                Some("api.anthropic.com") => known("anthropic"),
+                _ => Self::Vendor,
+            };
         }
         let list = tokio::time::timeout(PATIENCE, list_models(url, key)).await;
         list.ok().and_then(Result::ok).map(|list| Self::of(&list)).unwrap_or_default()
@@ -56,15 +60,18 @@ impl Server {
     fn beside(self, other: Self) -> Self {
         match (self, other) {
             (
-                Self::Counting { stream_usage, context_tokens },
-                Self::Counting { stream_usage: others, context_tokens: more },
-            ) if stream_usage == others => {
-                let context_tokens = context_tokens.into_iter().chain(more).min();
-                Self::Counting { stream_usage, context_tokens }
+                Self::Known { name, context_tokens },
+                Self::Known { name: other, context_tokens: more },
+            ) if name == other => {
+                Self::Known { name, context_tokens: context_tokens.into_iter().chain(more).min() }
             }
-            (Self::Vendor, _) | (_, Self::Vendor) => Self::Vendor,
-            _ => Self::Other,
+            _ if self.may_heed_salts() && other.may_heed_salts() => Self::Other,
+            _ => Self::Vendor,
         }
+    }
+
+    fn may_heed_salts(self) -> bool {
+        matches!(self, Self::Other | Self::Simulated | Self::Known { name: "vllm", .. })
     }
 
     fn of(list: &http::Response<Bytes>) -> Self {
@@ -72,47 +79,46 @@ impl Server {
         let model = &body["data"][0];
         // llama.cpp lists nothing while it loads a model.
         let server = list.headers().get(SERVER).and_then(|name| name.to_str().ok());
-        let stream_usage = match model["owned_by"].as_str().or(server) {
-            Some("llamacpp" | "llama.cpp") => "timings",
-            Some("vllm" | "sglang") => "continuous",
-            Some("openai" | "system" | "library") => return Self::Vendor,
+        let name = match model["owned_by"].as_str().or(server) {
+            Some("llamacpp" | "llama.cpp") => "llama.cpp",
+            Some("vllm") => "vllm",
+            Some("sglang") => "sglang",
+            Some("openai" | "system") => "openai",
+            Some("library") => return Self::Vendor,
             _ => return Self::Other,
         };
         let context = model["max_model_len"].as_u64().or(model["meta"]["n_ctx"].as_u64());
-        Self::Counting { stream_usage, context_tokens: context.filter(|tokens| *tokens > 0) }
+        Self::Known { name, context_tokens: context.filter(|tokens| *tokens > 0) }
     }
 
     /// The sample prices for this server. With `any_model`, every name is priced like `sim`.
     pub(super) fn price_file(self, any_model: bool) -> String {
-        let (stream_usage, context) = match self {
-            Self::Other | Self::Vendor => ("at-end", None),
-            Self::Counting { stream_usage, context_tokens } => (stream_usage, context_tokens),
-        };
-        let counts = format!("stream_usage = \"{stream_usage}\"\n");
-        let context = context.unwrap_or(USUAL_CONTEXT_TOKENS);
         let salt = SAMPLE_PRICES.split_inclusive('\n').find(|it| it.starts_with("prompt_cache"));
         let salt = salt.expect("the sample has this setting");
-        let others = format!(
-            "\n[models.\"*\"]\ninput = \"$1\"\noutput = \"$4\"\ncontext_tokens = {context}\n{salt}{counts}"
-        );
-        let file = match any_model {
-            // llama.cpp answers to the name `sim` too, and counts only one choice of several.
-            true if stream_usage == "timings" => {
-                SAMPLE_PRICES.replace("max_choices = 128\n", "") + &counts + &others
+        let (settings, context) = match self {
+            Self::Other => (format!("{salt}stream_usage = \"at-end\"\n"), None),
+            Self::Simulated => (format!("{salt}stream_usage = \"continuous\"\n"), None),
+            Self::Vendor => (String::new(), None),
+            Self::Known { name, context_tokens } => {
+                (format!("server = \"{name}\"\n"), context_tokens)
             }
-            // vLLM and SGLang count each choice apart. Of any other, the cheaper reading is taken.
-            true if stream_usage == "at-end" => {
-                SAMPLE_PRICES.replace("counts = \"each\"", "counts = \"total\"") + &counts + &others
-            }
-            true => [SAMPLE_PRICES, &counts, &others].concat(),
-            // The simulated backend reports the seconds of every transcription.
-            false => SAMPLE_PRICES.replace("# allow = ", "allow = ") + &counts,
         };
-        if self == Self::Vendor || stream_usage == "timings" {
-            file.replace(salt, "")
-        } else {
-            file
+        let sample = SAMPLE_PRICES.replace(salt, &settings);
+        if !any_model {
+            // The simulated backend reports the seconds of every transcription.
+            return sample.replace("# allow = ", "allow = ");
         }
+        let sample = match self {
+            // llama.cpp answers to the name `sim` too, and counts only one choice of several.
+            Self::Known { name: "llama.cpp", .. } => sample.replace("max_choices = 128\n", ""),
+            // These count each choice apart. Of any other, the cheaper reading is taken.
+            Self::Simulated | Self::Known { name: "vllm" | "sglang", .. } => sample,
+            _ => sample.replace("counts = \"each\"", "counts = \"total\""),
+        };
+        let context = context.unwrap_or(USUAL_CONTEXT_TOKENS);
+        format!(
+            "{sample}\n[models.\"*\"]\ninput = \"$1\"\noutput = \"$4\"\ncontext_tokens = {context}\n{settings}"
+        )
     }
 }
 
@@ -120,7 +126,7 @@ impl Server {
 /// price file is gone or still the simulated backend's.
 pub async fn reprice(topology: &Topology) -> Result<bool> {
     let (path, backend) = (&topology.prices, &topology.backend);
-    if path.exists() && files::read_text(path)? != Server::SIMULATED.price_file(false) {
+    if path.exists() && files::read_text(path)? != Server::Simulated.price_file(false) {
         return Ok(false);
     }
     let server = Server::of_pool(&backend.url.0, backend.key_file.as_deref()).await;
@@ -148,7 +154,7 @@ mod tests {
             let prices = PriceTable::from_toml(&server.price_file(true)).unwrap();
             prices.quote("POST", crate::local::CHAT, br#"{"model":"sim","n":2}"#).is_ok()
         };
-        let llama = Server::Counting { stream_usage: "timings", context_tokens: None };
+        let llama = Server::Known { name: "llama.cpp", context_tokens: None };
         assert!(sells_two(Server::Other) && !sells_two(llama));
     }
 
@@ -160,8 +166,7 @@ mod tests {
                 "",
                 r#"{"data":[{"owned_by":"llamacpp","meta":{"n_ctx":4096}}]}"#,
                 "timings_per_token",
-                // Its prompts begin with a line of salt.
-                3045 - 31,
+                3045,
             ),
             (
                 "uvicorn",

@@ -68,7 +68,7 @@ impl Default for Shape {
             backends: 1,
             memory: None,
             backend_key_file: None,
-            server: Server::SIMULATED,
+            server: Server::Simulated,
             simulate: None,
             simulate_http2: false,
             tls: None,

@@ -222,7 +222,8 @@ impl Command {
                 audit.check()
             }
             Self::Provision { at, renew } => {
-                Cluster::check_declarations(&at.cluster)?;
+                let questions = Cluster::check_declarations(&at.cluster)?;
+                questions.iter().for_each(|it| note(format_args!("{it}")));
                 let cluster = if renew {
                     Cluster::renew(&at.cluster)?
                 } else if let Some(repriced) = Cluster::reprice_without_secrets(&at.cluster)? {

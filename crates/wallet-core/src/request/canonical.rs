@@ -14,10 +14,14 @@ const PLAIN_NUMBERS_BELOW: f64 = 1e15;
 
 pub(crate) type Object<'a> = BTreeMap<String, &'a RawValue>;
 
-pub(crate) fn body(fields: Object) -> String {
-    object(fields, |name, value| match name {
-        "messages" | "input" | "system" => with_sorted_keys(compact(value), LISTS_DEEP),
-        _ => setting(compact(value)),
+/// `sifted` may give another value for a field.
+pub(crate) fn body(fields: Object, mut sifted: impl FnMut(&str, &str) -> Option<String>) -> String {
+    object(fields, |name, value| {
+        let value = compact(sifted(name, value).as_deref().unwrap_or(value));
+        match name {
+            "messages" | "input" | "system" => with_sorted_keys(value, LISTS_DEEP),
+            _ => setting(value),
+        }
     })
 }
 
@@ -83,7 +87,7 @@ mod tests {
     use super::*;
 
     fn spell(json: &str) -> String {
-        body(serde_json::from_str(json).unwrap())
+        body(serde_json::from_str(json).unwrap(), |_, _| None)
     }
 
     #[test]

@@ -203,7 +203,7 @@ mod tests {
     /// A `reply` that is a list stands for a stream's events.
     fn salt(all: &Conversations, request: Value, reply: &Value, now: Millis) -> u128 {
         let request = Request::post("/", request.to_string()).unwrap();
-        let request = request.without_identifying_fields(&Default::default(), |_| false).unwrap().0;
+        let request = request.scrubbed(&Default::default()).unwrap().0;
         let (salt, mut listener) = all.turn(&request, now);
         let event = |data| format!("event: e\r\ndata: {data}\r\n\r\n");
         let text =

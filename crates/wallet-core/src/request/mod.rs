@@ -6,9 +6,11 @@ pub mod form;
 mod ids;
 mod marks;
 mod mcp;
+mod query;
 mod recent;
 mod replies;
 pub mod rpc;
+mod sieve;
 
 use std::borrow::Cow;
 use std::collections::BTreeSet;
@@ -32,8 +34,10 @@ use quietmeter_protocol::{
     DeploymentId, Element, FORWARDED_HEADERS, Spend, quoted, request_digest_with,
 };
 
+use self::query::Keys;
 pub use self::replies::ReplyFilter;
 use self::rpc::Ids;
+use self::sieve::Sieve;
 use crate::error::{Error, Result};
 use crate::limits;
 use crate::options::Options;
@@ -254,20 +258,23 @@ impl Request {
                 "the MCP server keeps sessions, so the provider can link the calls of each".into(),
             );
         }
-        let (request, dropped) = if is_mcp && !self.body.is_empty() {
+        let (keys, mut sieve) = (Keys::of(&self.others), Sieve::new(options));
+        let is_a_models = !is_mcp && self.has_its_fields_checked(kind);
+        request.target = query::anonymous(&self.target, is_a_models, &keys, &mut sieve);
+        if is_mcp && !self.body.is_empty() {
             let (body, dropped) = mcp::anonymous(&self.body, &options.allow_fields)?;
-            (request.with_body(JSON, body), dropped.iter().map(|it| format!("{it:?}")).collect())
-        } else if self.has_its_fields_checked(kind) {
+            dropped.iter().for_each(|name| _ = sieve.passes(name, Field::Identifying));
+            request = request.with_body(JSON, body);
+        } else if is_a_models {
             let is_sold = |field: &str| table.allows(self.method.as_str(), &self.target, field);
-            request.without_identifying_fields(options, is_sold)?
-        } else {
-            return Ok(request);
-        };
-        for field in dropped {
+            request = request.sifted(&mut sieve, is_sold)?;
+        }
+        for field in sieve.finish()? {
             note(format!(
                 "not sending the field {field}, which could identify you (--allow-field sends it)"
             ));
         }
+        keys.check(request.path(), &request.body)?;
         Ok(request)
     }
 
@@ -347,46 +354,30 @@ impl Request {
         Ok(())
     }
 
-    /// A request to a model without the fields that identify, and the names of those. `is_sold`
-    /// says whether the route lists a field. The rest is spelled in one way, since spelling tells
-    /// one SDK from another.
-    fn without_identifying_fields(
-        &self,
-        options: &Options,
-        is_sold: impl Fn(&str) -> bool,
-    ) -> Result<(Self, Vec<String>)> {
-        let (mut dropped, mut unknown) = (BTreeSet::new(), BTreeSet::new());
+    /// A request to a model with the fields that pass the `sieve`. `is_sold` says whether the route lists a
+    /// field. They are spelled in one way, since spelling tells one SDK from another.
+    fn sifted(&self, sieve: &mut Sieve, is_sold: impl Fn(&str) -> bool) -> Result<Self> {
         let mut stays = |name: &str, value: &[u8]| {
             // A switch has no room for a name, and dropping it could change the answer.
             let is_a_switch = matches!(value, b"true" | b"false" | b"null");
-            let list = match Field::named(name) {
-                _ if options.allow_fields.iter().any(|allowed| allowed == name) => return true,
-                Field::Harmless => return true,
-                Field::Unknown if is_a_switch || is_sold(name) => return true,
-                Field::Unknown if !options.drop_unknown_fields => &mut unknown,
-                Field::Unknown | Field::Identifying => &mut dropped,
-            };
-            list.insert(format!("{name:?}"));
-            false
+            match Field::named(name) {
+                Field::Unknown if is_a_switch || is_sold(name) => true,
+                class => sieve.passes(name, class),
+            }
         };
-        let request = if Form::is_one(&self.body) {
+        if Form::is_one(&self.body) {
             let mut parts = Form::parse(&self.body)?.parts;
             parts.retain(|part| stays(part.field(), part.content));
             let (content_type, body) = form::respelled(parts);
-            self.with_body(content_type, body)
-        } else {
-            let mut fields: canonical::Object = serde_json::from_slice(&self.body)
-                .map_err(|cause| Error::Input(format!("the body is not a JSON object: {cause}")))?;
-            let key = fields.get("prompt_cache_key").filter(|it| it.get().starts_with('"'));
-            let cache_key = key.map(|it| blake3::hash(it.get().as_bytes()));
-            fields.retain(|name, value| stays(name, value.get().as_bytes()));
-            Self { cache_key, ..self.with_body(JSON, canonical::body(fields)) }
-        };
-        match &Vec::from_iter(unknown)[..] {
-            [] => Ok((request, dropped.into_iter().collect())),
-            [one] => Err(Error::UnknownFields(format!("the field {one}"))),
-            many => Err(Error::UnknownFields(format!("the fields {}", many.join(", ")))),
+            return Ok(self.with_body(content_type, body));
         }
+        let mut fields: canonical::Object = serde_json::from_slice(&self.body)
+            .map_err(|cause| Error::Input(format!("the body is not a JSON object: {cause}")))?;
+        let key = fields.get("prompt_cache_key").filter(|it| it.get().starts_with('"'));
+        let cache_key = key.map(|it| blake3::hash(it.get().as_bytes()));
+        fields.retain(|name, value| stays(name, value.get().as_bytes()));
+        let body = canonical::body(fields, |name, value| sieve.inside(name, value));
+        Ok(Self { cache_key, ..self.with_body(JSON, body) })
     }
 
     pub fn mentions_json_rpc(&self) -> bool {
@@ -493,6 +484,85 @@ fn decoded(headers: &HeaderMap, mut body: Bytes) -> Result<Bytes> {
 mod tests {
     use super::*;
 
+    impl Request {
+        pub(super) fn scrubbed(&self, options: &Options) -> Result<(Self, Vec<String>)> {
+            let mut sieve = Sieve::new(options);
+            Ok((self.sifted(&mut sieve, |_| false)?, sieve.finish()?))
+        }
+    }
+
+    /// What is sent for a request to this target that an app has made with its key.
+    fn sent(target: &str, body: &str) -> Result<(String, String)> {
+        let routes = "[[routes]]\npath = '/v1beta/*'\napi = 'per-call'\nprice = 1";
+        let table =
+            PriceTable::from_toml(&format!("{}\n{routes}", quietmeter_meter::SAMPLE_PRICES));
+        let key =
+            HeaderMap::from_iter([(AUTHORIZATION, "Bearer the-proxys-own-token".parse().unwrap())]);
+        let request =
+            Request::new(Method::POST, target, &key, Bytes::copy_from_slice(body.as_bytes()))?;
+        let sent = request.anonymous(
+            &table.unwrap(),
+            Kind::Paid(Api::PerCall),
+            &Options::default(),
+            drop,
+        )?;
+        Ok((sent.target, String::from_utf8(sent.body.into()).unwrap()))
+    }
+
+    #[test]
+    fn no_key_leaves_in_a_query_a_path_or_a_value() {
+        for (target, expected) in [
+            ("/v1beta/models/g:generateContent?key=k&alt=sse&user=ann", Some("?alt=sse")),
+            ("/v1beta/models/g:generateContent?who=ann", None),
+            ("/v1beta/files?%6Bey=k", Some("")),
+            (
+                "/v1/chat/completions?api-version=2024-10-01&API_KEY=k",
+                Some("?api-version=2024-10-01"),
+            ),
+            (
+                "/echo?q=ann&user=bob&key=cats&access_token=k&&a",
+                Some("?q=ann&user=bob&key=cats&&a"),
+            ),
+            ("/echo?t=the-proxys-own%2Dtoken&token=next-page", Some("?token=next-page")),
+            ("/echo?key=a-long-key-or-the-name-of-a-thing", None),
+            ("/v1beta/the-proxys-own-token", None),
+        ] {
+            let expected =
+                expected.map(|query| [target.split('?').next().unwrap(), query].concat());
+            assert_eq!(sent(target, r#"{"model":"m"}"#).ok().map(|it| it.0), expected);
+        }
+        assert!(sent("/echo", r#"{"a":[{"b":"the-proxys-own-token"}]}"#).is_err());
+        assert!(sent("/echo", r#"{"a":"KEY=the-proxys-own-token"}"#).is_ok());
+    }
+
+    #[test]
+    fn what_names_a_sender_is_removed_at_every_depth_and_its_own_data_stays() {
+        // What is removed stands between `<` and `>`.
+        for members in [
+            r#""prompt_cache_options":{<"comparison_response_id":"r",>"ttl":"12h"}"#,
+            r#""input":[{"content":[{"text":"a","type":"text"<,"user\u005fid":"ann">}]<,"metadata":{}>}]"#,
+            r#""input":[{"new":"thing","role":"assistant"<,"user":"ann">}]"#,
+            r#""input":[{"action":{"user":"root"},"type":"local_shell_call"}]"#,
+            r#""input":[{"output":{"user":"ann"},"type":"a_output"},{"content":[{"user":"ann"}],"role":"tool"}]"#,
+            r#""tools":[{"function":{"parameters":{"user":{},"new":"thing"}<,"session_id":7>},"new":[2.5]}]"#,
+            r#""provider":{"order":["a"]<,"user":"ann">}"#,
+        ] {
+            let kept = String::from_iter(members.split(['<', '>']).step_by(2));
+            let body = |members: &str| format!(r#"{{"model":"m",{members}}}"#);
+            let got = sent("/v1/responses", &body(&members.replace(['<', '>'], ""))).unwrap().1;
+            assert_eq!(
+                got.parse::<serde_json::Value>().unwrap(),
+                body(&kept).parse::<serde_json::Value>().unwrap()
+            );
+        }
+        for members in
+            [r#""reasoning":{"for":"ann"}"#, r#""input":[{"role":"user","sent_at":1799556875}]"#]
+        {
+            let refusal = sent("/v1/responses", &format!(r#"{{"model":"m",{members}}}"#));
+            assert!(matches!(refusal, Err(Error::UnknownFields(_))), "{members}");
+        }
+    }
+
     #[test]
     fn two_sdks_send_the_same_bytes() {
         let scrub = |body: &'static str, headers: &[(&'static str, &'static str)]| {
@@ -506,12 +576,11 @@ mod tests {
                 body.into(),
             );
             let options = Options { allow_fields: vec!["mine".into()], ..Options::default() };
-            let (request, dropped) =
-                request.unwrap().without_identifying_fields(&options, |_| false).unwrap();
+            let (request, dropped) = request.unwrap().scrubbed(&options).unwrap();
             (request.to_http(None).headers().clone(), request.body, dropped)
         };
         let one = scrub(
-            r#"{"model": "m", "user": "ann", "mine": 1.10, "tools": [{"z": "a  b", "a": 1}], "metadata": {}}"#,
+            r#"{"model": "m", "user": "ann", "mine": 1.10, "tools": [{"name": "a  b", "a": 1}], "metadata": {}}"#,
             &[
                 ("content-type", "application/json; charset=utf-8"),
                 ("user-agent", "x"),
@@ -520,12 +589,12 @@ mod tests {
             ],
         );
         let other = scrub(
-            r#"{"tools":[{"z":"a  b","a":1}],"mine":1.10,"model":"m"}"#,
+            r#"{"tools":[{"name":"a  b","a":1}],"mine":1.10,"model":"m"}"#,
             &[("anthropic-version", "1"), ("cookie", "c")],
         );
         assert_eq!((&one.0, &one.1), (&other.0, &other.1));
         assert_eq!(one.0.keys().collect::<Vec<_>>(), ["content-type", "anthropic-version"]);
-        assert_eq!(one.1, r#"{"mine":1.1,"model":"m","tools":[{"z":"a  b","a":1}]}"#);
+        assert_eq!(one.1, r#"{"mine":1.1,"model":"m","tools":[{"name":"a  b","a":1}]}"#);
         assert_eq!(one.2, [r#""metadata""#, r#""user""#]);
     }
 
@@ -537,7 +606,7 @@ mod tests {
             let body = parts.iter().map(part).collect::<String>() + &format!("--{boundary}--");
             let request = Request::post("/v1/audio/transcriptions", body).unwrap();
             assert!(request.is_for_a_model());
-            request.without_identifying_fields(&Options::default(), |_| false)
+            request.scrubbed(&Options::default())
         };
         let (one, dropped) = scrub(
             "f00d",
