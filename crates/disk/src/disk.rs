@@ -157,20 +157,6 @@ impl Disk {
         self.upkeep.has_room_for_pages(&self.journal)
     }
 
-    /// Whether a release that knows no tills has run on this disk, and may still run on its peers.
-    /// That lasts across restarts, until [`end_upgrade`](Self::end_upgrade).
-    pub fn is_being_upgraded(&self) -> bool {
-        self.journal.state().is_being_upgraded
-    }
-
-    /// It is free if there is none.
-    pub fn end_upgrade(&mut self) {
-        if self.is_being_upgraded() {
-            self.journal.record(Change::Upgraded);
-            self.journal.commit();
-        }
-    }
-
     /// What starting, merging or scrubbing has found since the last call. Ask after each poll.
     pub fn take_damage(&mut self) -> Vec<Damaged> {
         std::mem::take(&mut self.upkeep.unreported)

@@ -8,9 +8,6 @@ pub(crate) const BLOCK_FORMAT: u8 = 1;
 /// The version of the logs that this build writes. It reads every earlier one too.
 pub(crate) const LOG_FORMAT: u8 = 5;
 
-/// The releases that wrote earlier logs know no tills (S27).
-pub(crate) const TILLS_SINCE: u8 = 5;
-
 /// The level of the one table of an epoch that each flush rewrites (O2).
 pub(crate) const OPEN_LEVEL: u8 = u8::MAX;
 

@@ -17,7 +17,6 @@ use serde::{Deserialize, Serialize};
 use crate::blocks::Label;
 use crate::epoch_records::EpochRecords;
 use crate::files::FileName;
-use crate::limits::TILLS_SINCE;
 use crate::past::{Catalogue, Difference, Past, Pasts};
 use crate::sealed::Sealed;
 use crate::table::Section;
@@ -50,7 +49,7 @@ pub(crate) enum Change {
     PutNote(Topic, Option<Vec<u8>>),
     /// Only in stored logs, and ignored: it had tables keep the order of arrival.
     KeepOrder(bool),
-    /// Clears [`State::is_being_upgraded`].
+    /// Only in stored logs, and ignored: it ended an upgrade from a release without tills.
     Upgraded,
 }
 
@@ -123,9 +122,6 @@ pub(crate) struct State {
     pub shards: BTreeMap<ShardId, Shard>,
     #[serde(skip)]
     pub notes: Notes,
-    /// See [`Disk::is_being_upgraded`](crate::Disk::is_being_upgraded).
-    #[serde(skip)]
-    pub is_being_upgraded: bool,
     /// The one that the next snapshot names.
     #[serde(skip)]
     pub catalogue: Catalogue,
@@ -143,18 +139,19 @@ impl State {
     pub fn snapshot(&self) -> Vec<u8> {
         let differences = self.catalogue.differences(&self.pasts());
         let appendix = Appendix { catalogue: self.catalogue.name, differences };
-        postcard::to_stdvec(&(self, &self.notes, self.is_being_upgraded, appendix))
+        // The flag told of an upgrade from a release without tills, and is no longer read.
+        postcard::to_stdvec(&(self, &self.notes, false, appendix))
             .expect("every field has a known length")
     }
 
     /// The state is of no use until it has been [completed](Self::complete).
     pub fn from_snapshot(format: u8, snapshot: &[u8]) -> postcard::Result<(Self, Appendix)> {
         let (state, rest) = postcard::take_from_bytes(snapshot)?;
-        let ((notes, flag), rest) =
+        let ((notes, _), rest): ((Notes, bool), _) =
             if format == 1 { Default::default() } else { postcard::take_from_bytes(rest)? };
         let appendix =
             if rest.is_empty() { Appendix::default() } else { postcard::from_bytes(rest)? };
-        Ok((Self { notes, is_being_upgraded: flag || format < TILLS_SINCE, ..state }, appendix))
+        Ok((Self { notes, ..state }, appendix))
     }
 
     /// `catalogue` is the one that `appendix` names.
@@ -336,8 +333,7 @@ impl State {
                 let past = &mut self.shard_mut(sealed.label.shard).past;
                 Arc::make_mut(past).set(sealed.label.epoch, Some(sealed));
             }
-            Change::KeepOrder(_) => {}
-            Change::Upgraded => self.is_being_upgraded = false,
+            Change::KeepOrder(_) | Change::Upgraded => {}
         }
     }
 

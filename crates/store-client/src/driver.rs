@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use metrics::{Counter, Gauge, counter, gauge};
 use quietmeter_protocol::{Annex, Claim, Epoch, Home, Money, Record};
-use quietmeter_shardmap::{NodeId, ShardId, ShardMap, Version};
+use quietmeter_shardmap::{ShardId, ShardMap, Version};
 use quietmeter_store_core::{
-    Coordinator, Effect, HomeKey, Homed, Job, Kind, Outcome, Permit, ReplicaAnswer, Reply, Request,
-    ShardAudit, Slot, TILLS_SINCE, Terms, Tick, Turn, Unavailable,
+    Coordinator, Effect, HomeKey, Homed, Job, Kind, Outcome, Permit, Reply, ShardAudit, Slot,
+    Terms, Tick, Turn, Unavailable,
 };
 use quietmeter_store_link::{Clock, Mesh, MeshEvent};
 use quietmeter_transport::{Load, Rest};
@@ -105,8 +105,6 @@ pub struct Driver {
     links_down: Gauge,
     turns: [Counter; Turn::ALL.len()],
     map_version: Version,
-    /// Whether any store node knows no tills. It may be given a seat of any shard, and could not copy one (S27).
-    has_old_node: bool,
     /// The ledger's word, until the map that it is about has come.
     confirmed: Option<(Version, Instant)>,
 }
@@ -140,7 +138,6 @@ impl Driver {
                 counter!("quietmeter_gateway_home_spends_total", "turn" => turn)
             }),
             map_version: 0,
-            has_old_node: false,
             confirmed: None,
         };
         driver.on_map(map);
@@ -196,7 +193,6 @@ impl Driver {
     fn on_map(&mut self, map: Arc<ShardMap>) {
         let seats = map.all_shards().flat_map(|(_, shard)| &shard.seats);
         self.mesh.follow(&map, &seats.map(|seat| seat.member.node).collect());
-        self.follow_versions();
         self.map_version = map.version();
         self.coordinator.on_map(map);
     }
@@ -206,15 +202,9 @@ impl Driver {
         let tick = self.clock.tick_at(now);
         while let Some(event) = self.mesh.next_event(now) {
             match event {
-                MeshEvent::Message(node, mut reply) => {
-                    if reply.answer == ReplicaAnswer::Yes && self.has_old_node {
-                        reply.answer = ReplicaAnswer::YesWithoutTills;
-                    }
-                    self.coordinator.on_reply(tick, node, reply);
-                }
+                MeshEvent::Message(node, reply) => self.coordinator.on_reply(tick, node, reply),
                 MeshEvent::Distance(node, distance) => {
                     self.coordinator.on_link(tick, node, distance);
-                    self.follow_versions();
                     self.links_down.set(self.mesh.links_down() as f64);
                 }
             }
@@ -238,12 +228,6 @@ impl Driver {
         while !effects.is_empty() {
             for effect in effects.drain(..) {
                 match effect {
-                    Effect::Send { to, request, .. } if self.cannot_read(to, &request) => {
-                        if let Request::Ask { tag, .. } = request {
-                            let refusal = Reply { tag, view: 0, answer: ReplicaAnswer::Busy };
-                            self.coordinator.on_reply(tick, to, refusal);
-                        }
-                    }
                     Effect::Send { to, request, within } => {
                         self.mesh.send(now, to, &request, Duration::from_millis(within));
                         sent += 1;
@@ -267,20 +251,6 @@ impl Driver {
         let next_flush = self.mesh.flush(now);
         let next_tick = self.coordinator.next_tick().map(|tick| self.clock.instant_of(tick));
         next_tick.map_or(next_flush, |next_tick| next_tick.min(next_flush))
-    }
-
-    /// Such a request would end the link, and every call on it.
-    fn cannot_read(&self, node: NodeId, request: &Request) -> bool {
-        request.needs_tills() && self.is_before_tills(node)
-    }
-
-    fn follow_versions(&mut self) {
-        let has_old_node = self.mesh.versions().any(|(node, _)| self.is_before_tills(node));
-        self.has_old_node = has_old_node;
-    }
-
-    fn is_before_tills(&self, node: NodeId) -> bool {
-        self.mesh.version(node).is_some_and(|it| it < TILLS_SINCE)
     }
 
     fn on_command(&mut self, tick: Tick, command: Command) {

@@ -27,8 +27,7 @@ pub use encoding::{pack_amount, unpack_amount};
 pub use key::{HomeKey, Key, Locator, PageLocator, Slot};
 pub use message::{
     Fetch, Fetched, LeftOut, OLDEST_PROTOCOL_VERSION, Order, PROTOCOL_VERSION, PeerMessage,
-    Question, ReplicaAnswer, Reply, Request, Retired, Scope, ShardAudit, Summary, TILLS_SINCE, Tag,
-    Trust,
+    Question, ReplicaAnswer, Reply, Request, Retired, Scope, ShardAudit, Summary, Tag, Trust,
 };
 pub use node::{Barrier, Caller, Node, Output, Tenancy, noted_mark, noted_milestone, subtotals_of};
 pub use poll::{Poll, Vote};

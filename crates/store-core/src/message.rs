@@ -16,10 +16,7 @@ use crate::{
 /// Raised whenever a message changes its meaning or encoding.
 pub const PROTOCOL_VERSION: u16 = 5;
 /// That of the last release, so that a cluster can be upgraded node by node.
-pub const OLDEST_PROTOCOL_VERSION: u16 = 4;
-/// A node that speaks only an earlier version ends its link at any mention of an open till (S27),
-/// or of a mark (S28).
-pub const TILLS_SINCE: u16 = 5;
+pub const OLDEST_PROTOCOL_VERSION: u16 = 5;
 
 /// Drawn at random for one question, so that no answer meant for another can be counted for it.
 pub type Tag = u64;
@@ -59,15 +56,6 @@ impl Request {
     /// Operators may send only these, and nobody else needs to.
     pub fn is_audit(&self) -> bool {
         matches!(self, Self::Audit { .. } | Self::Inspect { .. })
-    }
-
-    /// Whether it needs a node that speaks [`TILLS_SINCE`].
-    pub fn needs_tills(&self) -> bool {
-        match self {
-            Self::Ask { question: Question::Accept { accepted, .. }, .. } => accepted.is_posted(),
-            Self::Decided { settlement, .. } => settlement.posting.is_some(),
-            _ => false,
-        }
     }
 }
 
@@ -134,31 +122,8 @@ pub enum ReplicaAnswer {
     Audited(Box<ShardAudit>),
     Inspected(Box<Inspection>),
     InspectedOutdated(Box<Inspection>),
-    /// The claim is granted and synced, in a shard with a node that may not know tills (S27).
+    /// Means [`Yes`](Self::Yes). A node of protocol 5 says it until it has met all its peers upgraded.
     YesWithoutTills,
-}
-
-impl Reply {
-    /// What to send in its place to an asker from before [`TILLS_SINCE`]. One that saw an accept without
-    /// its posting would decide the spend and lose the charge, so it is made to ask until the mark has come.
-    pub fn before_tills(self) -> Self {
-        let answer = match self.answer {
-            ReplicaAnswer::YesWithoutTills => ReplicaAnswer::Yes,
-            answer if answer.needs_tills() => ReplicaAnswer::NotVoting,
-            answer => answer,
-        };
-        Self { answer, ..self }
-    }
-}
-
-impl ReplicaAnswer {
-    fn needs_tills(&self) -> bool {
-        match self {
-            Self::Promised(Some(accepted)) => accepted.is_posted(),
-            Self::Open { record, .. } => record.is_posted(),
-            answer => *answer == Self::YesWithoutTills,
-        }
-    }
 }
 
 /// Counts each spend of one shard once. It includes every spend that was settled before the audit
@@ -203,24 +168,6 @@ pub enum PeerMessage {
         shard: ShardId,
         view: ViewNumber,
     },
-}
-
-impl PeerMessage {
-    /// Whether it needs a node that speaks [`TILLS_SINCE`].
-    pub fn needs_tills(&self) -> bool {
-        match self {
-            Self::Request(request) => request.needs_tills(),
-            Self::Reply(reply) => reply.answer.needs_tills(),
-            Self::Fetch { fetch, .. } => {
-                matches!(fetch, Fetch::Summary { scope: Scope::AllFrom(_), .. })
-            }
-            Self::Fetched { fetched: Fetched::Open { records, .. }, .. } => {
-                records.iter().any(|(_, record)| record.is_posted())
-            }
-            Self::Fetched { fetched, .. } => matches!(fetched, Fetched::SummaryWithTills(..)),
-            Self::Copied { .. } | Self::Waive { .. } | Self::Waived { .. } => false,
-        }
-    }
 }
 
 /// What a summary is to list.

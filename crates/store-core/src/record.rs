@@ -219,10 +219,6 @@ impl Record {
         }
     }
 
-    pub(crate) fn is_posted(&self) -> bool {
-        self.accepted.as_ref().is_some_and(Accepted::is_posted)
-    }
-
     /// What it adds to a message, beyond a paid call's record.
     pub(crate) fn annex_bytes(&self) -> usize {
         let accepted = self.accepted.as_ref().map_or(0, |it| it.settlement.state.annex().len());
@@ -278,10 +274,6 @@ impl Record {
 }
 
 impl Accepted {
-    pub(crate) fn is_posted(&self) -> bool {
-        self.settlement.posting.is_some()
-    }
-
     /// The one with the higher ballot.
     pub fn latest(a: Option<Self>, b: Option<Self>) -> Option<Self> {
         a.into_iter().chain(b).max_by_key(|accepted| accepted.ballot)

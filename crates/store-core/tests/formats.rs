@@ -12,8 +12,7 @@ use quietmeter_store_core::limits::{
 };
 use quietmeter_store_core::{
     Accepted, Ballot, Filed, Hold, Key, Kind, Line, Locator, PageLocator, PeerMessage, Portion,
-    Pruned, Record, ReplicaAnswer, Reply, Request, Scope, Slot, State, Subtotal, Terms, Till,
-    Totals, rules,
+    Pruned, Record, Reply, Request, Slot, State, Subtotal, Terms, Till, Totals, rules,
 };
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -139,7 +138,7 @@ fn only_a_payout_has_other_bytes_than_in_format_1_where_those_bytes_meant_nothin
 }
 
 #[test]
-fn the_last_release_is_never_shown_an_accept_without_its_posting() {
+fn a_settlement_is_sent_with_its_posting() {
     let terms = Terms {
         kind: Kind::Call,
         reserve: Money::MAX,
@@ -149,22 +148,6 @@ fn the_last_release_is_never_shown_an_accept_without_its_posting() {
     assert_eq!(
         postcard::from_bytes(&postcard::to_stdvec(&settlement).unwrap()),
         Ok(settlement.clone())
-    );
-    let accepted = Accepted { ballot: Ballot::default(), settlement };
-    let record = Record::accept(None, terms, accepted.clone()).unwrap().into();
-    for (answer, shown) in [
-        (ReplicaAnswer::Open { record, running: false }, ReplicaAnswer::NotVoting),
-        (ReplicaAnswer::Promised(Some(accepted)), ReplicaAnswer::NotVoting),
-        (ReplicaAnswer::YesWithoutTills, ReplicaAnswer::Yes),
-    ] {
-        let reply = Reply { tag: 1, view: 2, answer };
-        assert!(PeerMessage::Reply(reply.clone()).needs_tills());
-        assert_eq!(reply.before_tills().answer, shown);
-    }
-    // It asks for a summary with a flag.
-    assert_eq!(
-        postcard::to_stdvec(&[Scope::Live, Scope::All]),
-        postcard::to_stdvec(&[false, true])
     );
 }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use quietmeter_shardmap::{DiskMark, Incarnation, NodeId, ShardMap};
-use quietmeter_store_core::{TILLS_SINCE, Tick};
+use quietmeter_store_core::Tick;
 use quietmeter_transport::{Credentials, Endpoint, Role, Sender};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -134,11 +134,6 @@ impl<M: DeserializeOwned + Send + 'static> Mesh<M> {
         self.peers.get(node.0 as usize)?.as_ref()?.version
     }
 
-    /// The same for each node that it keeps a link to.
-    pub fn versions(&self) -> impl Iterator<Item = (NodeId, Option<u16>)> {
-        (0..).zip(&self.peers).filter_map(|(id, peer)| Some((NodeId(id), peer.as_ref()?.version)))
-    }
-
     pub fn links_down(&self) -> usize {
         self.peers.iter().flatten().filter(|peer| peer.open.is_none()).count()
     }
@@ -224,7 +219,7 @@ impl<M: DeserializeOwned + Send + 'static> Mesh<M> {
             News::Frame(Frame::Ping) => {}
             News::Frame(Frame::Mark(mark)) => peer.mark = peer.mark.max(Some(mark)),
             News::Up { sender, handshake, version } => {
-                if let Some(mark) = peer.mark.filter(|_| version >= TILLS_SINCE) {
+                if let Some(mark) = peer.mark {
                     let _ = sender.send(&Frame::<()>::Mark(mark));
                 }
                 peer.version = Some(version);

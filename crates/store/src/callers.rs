@@ -6,7 +6,7 @@ use std::sync::Arc;
 use quietmeter_protocol::Epoch;
 use quietmeter_shardmap::{DiskMark, NodeId, ShardId, ShardMap};
 use quietmeter_store_core::limits::PORTIONS_UNDER_WAY;
-use quietmeter_store_core::{Caller, PeerMessage, ReplicaAnswer, Reply, Request, TILLS_SINCE, Tag};
+use quietmeter_store_core::{Caller, PeerMessage, ReplicaAnswer, Reply, Request, Tag};
 use quietmeter_store_link::wire::{Frame, PROTOCOL};
 use quietmeter_store_link::{Inbox, Post};
 use quietmeter_transport::{Credentials, Link, Role, Sender, serve};
@@ -48,8 +48,6 @@ impl Latest {
 /// The way back to a caller.
 struct Way {
     sender: Sender,
-    /// To send it what it cannot read would end the link, and all else that is under way on it.
-    knows_tills: bool,
     /// Whether it is a gateway that keeps marks, and the last that it was sent.
     is_witness: bool,
     mark: Option<DiskMark>,
@@ -135,7 +133,6 @@ impl Callers {
             let Ok(()) = way.sender.queue(&Frame::<()>::Mark(news)) else { return };
             way.mark = mark;
         }
-        let reply = if way.knows_tills { reply } else { reply.before_tills() };
         let _ = way.sender.send(&Frame::Message(reply));
     }
 
@@ -191,7 +188,6 @@ impl Callers {
 
     pub fn send_to_peer(&self, node: NodeId, message: PeerMessage) {
         let link = self.link_of(node).and_then(|caller| self.senders.get(&caller));
-        let link = link.filter(|way| way.knows_tills || !message.needs_tills());
         link.map(|way| way.sender.send(&Frame::Message(message)));
     }
 }
@@ -206,9 +202,8 @@ async fn attend(
 ) {
     let role = link.peer.role;
     let node = node.filter(|_| role == Role::Store);
-    let knows_tills = link.version >= TILLS_SINCE;
-    let is_witness = knows_tills && role == Role::Gateway;
-    let way = Way { sender: link.sender.clone(), knows_tills, is_witness, mark: None };
+    let is_witness = role == Role::Gateway;
+    let way = Way { sender: link.sender.clone(), is_witness, mark: None };
     inbox.send(News::Opened(caller, node, way)).await;
     match (role, node) {
         (Role::Gateway | Role::Operator | Role::Observer, _) => {

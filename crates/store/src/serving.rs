@@ -1,15 +1,13 @@
 //! The loop that feeds a node and carries out what it decides.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
 use quietmeter_disk::{Disk, Fatal, Room};
 use quietmeter_protocol::Epoch;
 use quietmeter_shardmap::{NodeId, ShardMap};
-use quietmeter_store_core::{
-    Node, Output, PeerMessage, Question, Request, TILLS_SINCE, Tenancy, Tick,
-};
+use quietmeter_store_core::{Node, Output, PeerMessage, Question, Request, Tenancy, Tick};
 use quietmeter_store_link::{Clock, Mesh, MeshEvent};
 use quietmeter_transport::{Credentials, Rest};
 use tokio::net::TcpListener;
@@ -236,20 +234,6 @@ impl Serving {
         let seats = shards.flat_map(|shard| &shard.seats);
         let others = seats.map(|seat| seat.member.node).filter(|&node| node != self.id);
         self.peers.follow(map, &others.collect());
-        self.follow_versions();
-    }
-
-    /// S27: a peer that has not been reached counts as too old for tills, until all have once been new.
-    fn follow_versions(&mut self) {
-        let is_being_upgraded = self.node.storage().is_being_upgraded();
-        let is_old =
-            |version: Option<u16>| version.map_or(is_being_upgraded, |it| it < TILLS_SINCE);
-        let old = self.peers.versions().filter(|(_, version)| is_old(*version));
-        let old: BTreeSet<NodeId> = old.map(|(peer, _)| peer).collect();
-        if old.is_empty() && self.peers.versions().next().is_some() {
-            self.node.storage().end_upgrade();
-        }
-        self.node.set_peers_without_tills(old);
     }
 
     fn on_epoch(&mut self) {
@@ -346,7 +330,6 @@ impl Serving {
                 MeshEvent::Message(node, message) => self.from_peers.push_back((node, message)),
                 MeshEvent::Distance(node, distance) => {
                     self.node.on_link(tick, node, distance);
-                    self.follow_versions();
                     self.metrics.peers_down.set(self.peers.links_down() as f64);
                 }
             }
@@ -419,11 +402,8 @@ impl Serving {
                 }
                 Output::Peer(node, message) if self.callers.send_portion(now, node, &message) => {}
                 Output::Peer(node, message) => {
-                    let is_old = self.peers.version(node).is_some_and(|it| it < TILLS_SINCE);
                     // A peer with a newer map may be one that this node does not dial yet.
-                    if is_old && message.needs_tills()
-                        || !self.peers.send(now, node, &message, Duration::ZERO)
-                    {
+                    if !self.peers.send(now, node, &message, Duration::ZERO) {
                         self.callers.send_to_peer(node, message);
                     }
                 }

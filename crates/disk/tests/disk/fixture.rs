@@ -122,19 +122,14 @@ fn a_node_that_version_0_3_0_ran_opens_whole_with_its_views_and_its_clean_stop()
 }
 
 #[test]
-fn a_node_that_version_0_3_1_ran_opens_whole_and_is_being_upgraded_until_it_is_told() {
-    opens_whole("0.3.1", (20, 1_274_000), |disk| assert!(disk.is_being_upgraded()));
-    let memory = copy_of("0.3.1");
-    open(&memory).disk.end_upgrade();
-    assert!(!open(&memory).disk.is_being_upgraded());
+fn a_node_that_version_0_3_1_ran_opens_whole() {
+    opens_whole("0.3.1", (20, 1_274_000), |disk| assert!(disk.notes().contains_key(&Topic::Stop)));
 }
 
 /// Its wallet paid by notes, so it holds pages too.
 #[test]
 fn a_node_that_version_0_4_0_ran_opens_whole() {
-    opens_whole("0.4.0", (15, 644_250), |disk| {
-        assert!(disk.notes().contains_key(&Topic::Stop) && disk.is_being_upgraded())
-    });
+    opens_whole("0.4.0", (15, 644_250), |disk| assert!(disk.notes().contains_key(&Topic::Stop)));
 }
 
 #[test]

@@ -163,17 +163,6 @@ fn more_subtotals_than_fit_one_summary_are_all_copied_and_become_one_when_their_
 }
 
 #[test]
-fn beside_a_node_that_may_not_know_tills_the_record_keeps_its_charge() {
-    let mut stage = Stage::new(3, 0);
-    let mut gateway = stage.coordinator();
-    for pid in [X, Y] {
-        stage.node(pid).set_peers_without_tills([NodeId(2)].into());
-    }
-    assert_eq!(stage.pay(&mut gateway, 1, 5, money(CHARGE)).charge, money(CHARGE));
-    assert_eq!((stage.audit(&ALL), stage.subtotals(X)), ((1, CHARGE), 0));
-}
-
-#[test]
 fn a_reopened_shard_keeps_no_later_charge_singly_and_counts_no_forgotten_one() {
     for hears_the_ledger in [true, false] {
         let mut stage = Stage::new(3, 0);

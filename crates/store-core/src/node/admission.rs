@@ -1,10 +1,8 @@
 //! What a node refuses when it has too much to do, or too little room.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use quietmeter_rate::Rate;
-use quietmeter_shardmap::NodeId;
 
 use super::Node;
 use super::io::Io;
@@ -22,7 +20,6 @@ pub(super) struct Admission {
     pub open_records: usize,
     own_reads: OwnReads,
     has_room_for_pages: bool,
-    peers_without_tills: BTreeSet<NodeId>,
     /// As last counted, and all that has been admitted since.
     open_page_bytes: u64,
     /// Both in bytes.
@@ -35,12 +32,6 @@ impl<S: Storage> Node<S> {
     pub fn set_room_for_pages(&mut self, has_room: bool) {
         self.admission.has_room_for_pages = has_room;
     }
-
-    /// S27: gateways are told to post no charge in a shard where one of these has a seat, since it may run a
-    /// release that could not copy the shard afterwards.
-    pub fn set_peers_without_tills(&mut self, peers: BTreeSet<NodeId>) {
-        self.admission.peers_without_tills = peers;
-    }
 }
 
 impl Admission {
@@ -50,7 +41,6 @@ impl Admission {
             open_records: 0,
             own_reads: OwnReads::new(),
             has_room_for_pages: true,
-            peers_without_tills: BTreeSet::new(),
             open_page_bytes: 0,
             filed: Rate::per_second(PAGE_BYTES_FILED_PER_SECOND),
             read: Rate::per_second(PAGE_BYTES_READ_PER_SECOND),
@@ -86,10 +76,6 @@ impl Admission {
         };
         let files = || replica.wide_reads(&io.storage, key, question);
         !is_full && self.own_reads.admit(io.now, tag, question, files())
-    }
-
-    pub fn takes_postings(&self, replica: &Replica) -> bool {
-        self.peers_without_tills.iter().all(|peer| replica.view.seat_of(*peer).is_none())
     }
 
     fn takes_claims<S: Storage>(&self, io: &Io<S>) -> bool {

@@ -324,19 +324,11 @@ impl<S: Storage> Node<S> {
                     ReplicaAnswer::Busy
                 };
                 self.admission.note_answer(io.now, question, &answer);
-                let is_grant =
-                    answer == ReplicaAnswer::Yes && matches!(question, Question::Claim(_));
-                match is_grant && !self.admission.takes_postings(replica) {
-                    true => (replica.view.view_number, ReplicaAnswer::YesWithoutTills),
-                    false => (replica.view.view_number, answer),
-                }
+                (replica.view.view_number, answer)
             }
             _ => (0, ReplicaAnswer::NotVoting),
         };
-        let is_vote = matches!(
-            answer,
-            ReplicaAnswer::Yes | ReplicaAnswer::YesWithoutTills | ReplicaAnswer::Promised(_)
-        );
+        let is_vote = matches!(answer, ReplicaAnswer::Yes | ReplicaAnswer::Promised(_));
         let output = asker.reply(Reply { tag, view, answer });
         if is_vote {
             io.send_when_synced(output);

@@ -14,4 +14,3 @@ mod rollback;
 mod searches;
 mod support;
 mod thin;
-mod tills;

@@ -312,14 +312,8 @@ impl Coordinator {
         }
         if starts {
             let (slot, terms, early) = (it.slot, it.terms.clone(), Some(it.id));
-            let permit = Permit {
-                slot,
-                terms,
-                involved: [false; _],
-                distance: home.distance,
-                early,
-                may_post: false,
-            };
+            let permit =
+                Permit { slot, terms, involved: [false; _], distance: home.distance, early };
             self.wire.done(it.id, Outcome::Won(permit));
         }
         it.home = Some(home);
