@@ -109,6 +109,7 @@ Each was written at the time, so its figures are of that day's build. The [manua
 - [The shard map](shard-map.md). Founding a shard, placing seats and moving them.
 - [From three nodes to a thousand](growth.md). A thousand shards on a small node, heirs, and placing by room.
 - [Homes in the map](homes-in-the-map.md). How a home is named, listed, tended and closed.
+- [Getting each call to every seat](backlog.md). Gateways keep a backlog, so that `reopen` can lose nothing, and say so.
 - [A rejoin that costs what was missed](catching-up.md). Cursors that totals can prove.
 - [Restarting beside a dead node](benching.md). A dead node's peers cover for it, so another can restart.
 - [A replica that is slow, not dead](slow-replicas.md). Gateways time their own questions, and ask the next replica early.

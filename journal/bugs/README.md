@@ -435,7 +435,9 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [The proxy's refusal of a bare quotation mark did not show the character](refusal-names-no-character.md)
 - [A restore undid the changes of maintenance since its backup](restore-revives-ended-maintenance.md)
 - [A download that breaks off after a rotation stays charged](rotation-charges-broken-download.md)
-- [Three seeds of 20,000](three-seeds-of-twenty-thousand.md)
+- [Rare seeds of the simulator](three-seeds-of-twenty-thousand.md)
+- [An audit amid calls counted a call without its charge](audit-counts-a-call-without-its-charge.md)
+- [A store node would not start on a volume that root owns](store-refuses-a-group-writable-volume.md)
 - [Each `balance` asks for the same page](balance-is-a-pseudonym.md)
 - [After `reopen`, a half-forgotten merge lost its money](reopen-forgets-half-a-merge.md)
 - [`gather` blamed a running call for an unsent spend](unsent-sign-holds-up-gather.md)

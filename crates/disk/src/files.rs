@@ -1,6 +1,6 @@
 //! The few file operations that the engine uses, as traits so that tests can cut the power.
 
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{fmt, fs, io};
@@ -160,7 +160,10 @@ impl Directory for LockedDirectory {
     }
 
     fn create(&self, name: FileName) -> io::Result<Arc<dyn File>> {
-        Ok(Arc::new(fs::File::create_new(self.path_of(name))?))
+        let mut options = fs::File::options();
+        // The directory may be a volume that its group can list.
+        options.read(true).write(true).create_new(true).mode(0o600);
+        Ok(Arc::new(options.open(self.path_of(name))?))
     }
 
     fn open(&self, name: FileName) -> io::Result<Arc<dyn File>> {

@@ -27,6 +27,9 @@ pub struct Ticket {
     pub signed: bool,
     /// When a gateway first did.
     pub ended: Option<Tick>,
+    /// The gateways' processes that have signed it, and the one that won its claim.
+    pub signers: Vec<usize>,
+    pub winner: Option<usize>,
     pub orphaned: Option<Tick>,
     /// Claims of it that have yet to end, and whether one was lost with its gateway.
     pub claiming: usize,
@@ -87,6 +90,8 @@ impl Checker {
             settlement: None,
             signed: false,
             ended: None,
+            signers: Vec::new(),
+            winner: None,
             orphaned: None,
             claiming: 0,
             interrupted: false,

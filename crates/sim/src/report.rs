@@ -41,6 +41,9 @@ pub struct Counts {
     pub reopened: u64,
     /// Calls that had ended before a reopening's window, and were seen to be kept.
     pub remembered: u64,
+    /// Reopenings that were said to lose nothing, and signed tickets that the others forgot.
+    pub lossless: u64,
+    pub forgotten: u64,
     /// Times that the ledger went back, and that it was halted for that.
     pub rollbacks: u64,
     pub halts: u64,
@@ -123,6 +126,8 @@ impl Report {
         sum.files += more.files;
         sum.reopened += more.reopened;
         sum.remembered += more.remembered;
+        sum.lossless += more.lossless;
+        sum.forgotten += more.forgotten;
         sum.planned_moves += more.planned_moves;
         sum.waivers += more.waivers;
         sum.rollbacks += more.rollbacks;

@@ -29,6 +29,8 @@ pub struct Audit {
     /// Pruned epochs too.
     pub epochs: BTreeMap<Epoch, Totals>,
     pub open_claims: u64,
+    /// Some shard's count may differ from its charges by calls that ended meanwhile.
+    pub is_torn: bool,
 }
 
 impl Audit {
@@ -39,6 +41,7 @@ impl Audit {
 
     fn add(&mut self, shard: ShardAudit) {
         self.open_claims += shard.open_claims;
+        self.is_torn |= shard.is_torn;
         for (epoch, totals) in shard.epochs {
             let sum = self.epochs.entry(epoch).or_default();
             sum.calls += totals.count;

@@ -280,7 +280,7 @@ impl StoreClient {
         self.submit(|_, responder| Command::Audit(shard, responder))
     }
 
-    /// Waits until every call is settled or dropped, and the last messages have been written.
+    /// Waits until every call is settled or dropped, and the nodes within reach have confirmed the backlog.
     pub async fn drain(&self) {
         let (responder, drained) = oneshot::channel();
         let _ = self.commands.send(vec![Command::Drain(responder)]);

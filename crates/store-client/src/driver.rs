@@ -8,11 +8,11 @@ use metrics::{Counter, Gauge, counter, gauge};
 use quietmeter_protocol::{Annex, Claim, Epoch, Home, Money, Record};
 use quietmeter_shardmap::{ShardId, ShardMap, Version};
 use quietmeter_store_core::{
-    Coordinator, Effect, HomeKey, Homed, Job, Kind, Outcome, Permit, Reply, ShardAudit, Slot,
-    Terms, Tick, Turn, Unavailable,
+    BACKLOGS_SINCE, Coordinator, Effect, HomeKey, Homed, Job, Kind, Noted, Outcome, Permit,
+    ReplicaAnswer, Reply, Request, ShardAudit, Slot, Terms, Tick, Turn, Unavailable,
 };
 use quietmeter_store_link::{Clock, Mesh, MeshEvent};
-use quietmeter_transport::{Load, Rest};
+use quietmeter_transport::{Load, Rest, Role};
 use rustc_hash::FxHashMap;
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep_until};
@@ -20,7 +20,8 @@ use tokio::time::{Instant, sleep_until};
 use crate::client::Untaken;
 use crate::homes::SilentHomes;
 use crate::limits::{
-    CROWD, FIRST_CONTACT, FULL_RATE, HOMES_GAP, POLL_GAP, SETTLE_SLACK, URGENT_POLL_GAP,
+    CROWD, FIRST_CONTACT, FULL_RATE, HOMES_GAP, LAST_CONFIRMATIONS, POLL_GAP, SETTLE_SLACK,
+    URGENT_POLL_GAP,
 };
 use crate::mask::Masked;
 use crate::{AtHome, ClaimOutcome, Claimed, Config, LookUp, Named, Urgency};
@@ -98,11 +99,13 @@ pub struct Driver {
     can_wait: usize,
     effects: Vec<Effect>,
     draining: Vec<oneshot::Sender<()>>,
+    drained_by: Option<Instant>,
     commands: mpsc::WeakUnboundedSender<Vec<Command>>,
     rest: Rest,
     load: Load,
     requests_sent: Counter,
     links_down: Gauge,
+    backlog_bytes: Gauge,
     turns: [Counter; Turn::ALL.len()],
     map_version: Version,
     /// The ledger's word, until the map that it is about has come.
@@ -119,8 +122,12 @@ impl Driver {
     ) {
         let Config { credentials, mut maps, .. } = config;
         let map = maps.borrow_and_update().clone();
+        let mut coordinator = Coordinator::new(rand::random(), map.clone());
+        if credentials.identity().role == Role::Gateway {
+            coordinator.seek_assurance();
+        }
         let mut driver = Self {
-            coordinator: Coordinator::new(rand::random(), map.clone()),
+            coordinator,
             mesh: Mesh::new(credentials),
             clock: Clock::start(),
             last_job: 0,
@@ -128,11 +135,13 @@ impl Driver {
             can_wait: 0,
             effects: Vec::new(),
             draining: Vec::new(),
+            drained_by: None,
             commands,
             rest,
             load: Load::new(FULL_RATE),
             requests_sent: counter!("quietmeter_gateway_store_requests_total"),
             links_down: gauge!("quietmeter_gateway_store_links_down"),
+            backlog_bytes: gauge!("quietmeter_gateway_store_backlog_bytes"),
             turns: Turn::ALL.map(|turn| {
                 let turn = format!("{turn:?}").to_lowercase();
                 counter!("quietmeter_gateway_home_spends_total", "turn" => turn)
@@ -228,8 +237,19 @@ impl Driver {
         while !effects.is_empty() {
             for effect in effects.drain(..) {
                 match effect {
+                    // It would end the link. Such a node reads what it lacks from its peers.
+                    Effect::Send { to, request: Request::Notices { tag, .. }, .. }
+                        if self.mesh.version(to).is_some_and(|it| it < BACKLOGS_SINCE) =>
+                    {
+                        let answer = ReplicaAnswer::Noted(Noted::PassedOver);
+                        self.coordinator.on_reply(tick, to, Reply { tag, view: 0, answer });
+                    }
                     Effect::Send { to, request, within } => {
-                        self.mesh.send(now, to, &request, Duration::from_millis(within));
+                        let mut within = Duration::from_millis(within);
+                        if matches!(request, Request::Notices { .. }) {
+                            within = self.load.scale(within);
+                        }
+                        self.mesh.send(now, to, &request, within);
                         sent += 1;
                     }
                     Effect::Done { job, outcome } => self.finish(tick, job, outcome),
@@ -242,15 +262,29 @@ impl Driver {
         self.requests_sent.increment(sent);
         let turns = self.turns.iter().zip(self.coordinator.take_turns());
         turns.filter(|(_, taken)| *taken > 0).for_each(|(counter, taken)| counter.increment(taken));
-        if !self.draining.is_empty() && self.coordinator.is_idle() {
-            self.mesh.flush_all();
-            // A task spawned now runs after the writers that were just woken.
-            let draining = std::mem::take(&mut self.draining);
-            tokio::spawn(async move { drop(draining) });
-        }
+        self.backlog_bytes.set(self.coordinator.backlog_bytes() as f64);
+        let drained_by = self.finish_drain(now);
         let next_flush = self.mesh.flush(now);
+        let next_flush = drained_by.map_or(next_flush, |by| by.min(next_flush));
         let next_tick = self.coordinator.next_tick().map(|tick| self.clock.instant_of(tick));
         next_tick.map_or(next_flush, |next_tick| next_tick.min(next_flush))
+    }
+
+    /// Ends a drain once the backlog is confirmed too. Otherwise it says when it will wait for that no longer.
+    fn finish_drain(&mut self, now: Instant) -> Option<Instant> {
+        if self.draining.is_empty() || !self.coordinator.is_idle() {
+            return None;
+        }
+        self.mesh.flush_all();
+        let by = *self.drained_by.get_or_insert(now + LAST_CONFIRMATIONS);
+        if now < by && self.coordinator.awaits_confirmation() {
+            return Some(by);
+        }
+        // A task spawned now runs after the writers that were just woken.
+        let draining = std::mem::take(&mut self.draining);
+        tokio::spawn(async move { drop(draining) });
+        self.drained_by = None;
+        None
     }
 
     fn on_command(&mut self, tick: Tick, command: Command) {

@@ -18,5 +18,5 @@ pub use client::{
     Urgency,
 };
 pub use homes::SilentHomes;
-pub use inspect::inspect;
+pub use inspect::{call_roll, inspect};
 pub use quietmeter_store_core::{Payout, Unavailable, Work, wide};

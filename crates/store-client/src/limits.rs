@@ -27,5 +27,11 @@ pub const SETTLE_SLACK: Duration = Duration::from_millis(25);
 
 /// A start waits this long for nodes that neither answer nor refuse.
 pub const FIRST_CONTACT: Duration = Duration::from_secs(3);
+/// A gateway that stops waits this long for nodes to confirm its backlog (S29).
+pub const LAST_CONFIRMATIONS: Duration = Duration::from_secs(1);
+/// An operator's roll call is repeated this often, for gateways that have only just dialled again.
+pub const ROLL_CALL_GAP: Duration = Duration::from_secs(1);
+/// And waits this long for a gateway that does not answer.
+pub const ROLL_CALL_TIME: Duration = Duration::from_secs(10);
 /// How often the client looks which homes are silent.
 pub const HOMES_GAP: Duration = Duration::from_millis(100);

@@ -4,7 +4,9 @@
 
 use quietmeter_protocol::Epoch;
 
-use crate::{Accepted, Fetched, PeerMessage, Question, Record, ReplicaAnswer, Request, Terms};
+use crate::{
+    Accepted, Fetched, Notice, PeerMessage, Question, Record, ReplicaAnswer, Request, Terms,
+};
 
 fn of_claim(terms: &Terms, accepted: Option<&Accepted>) -> Epoch {
     terms.epoch.max(terms.floor).max(accepted.map_or(0, |accepted| accepted.settlement.epoch))
@@ -26,9 +28,17 @@ impl Request {
         match self {
             Self::Ask { question, .. } => question.latest_epoch(),
             Self::Decided { settlement, .. } => settlement.epoch,
+            Self::Notices { notices, .. } => {
+                let epochs = notices.iter().map(|(_, notice)| match notice {
+                    Notice::Claimed(terms) => of_claim(terms, None),
+                    Notice::Decided(settlement) | Notice::Found(settlement) => settlement.epoch,
+                });
+                epochs.max().unwrap_or(0)
+            }
             Self::Release { .. } | Self::Running(_) | Self::Audit { .. } | Self::Inspect { .. } => {
                 0
             }
+            Self::RollCall | Self::Present { .. } => 0,
         }
     }
 }

@@ -26,10 +26,13 @@ pub use coordinator::{Coordinator, Effect, Homed, Job, Outcome, Permit, Turn, Un
 pub use encoding::{pack_amount, unpack_amount};
 pub use key::{HomeKey, Key, Locator, PageLocator, Slot};
 pub use message::{
-    Fetch, Fetched, LeftOut, OLDEST_PROTOCOL_VERSION, Order, PROTOCOL_VERSION, PeerMessage,
-    Question, ReplicaAnswer, Reply, Request, Retired, Scope, ShardAudit, Summary, Tag, Trust,
+    BACKLOGS_SINCE, Fetch, Fetched, LeftOut, Noted, Notice, OLDEST_PROTOCOL_VERSION, Order,
+    PROTOCOL_VERSION, PeerMessage, Question, ReplicaAnswer, Reply, Request, Retired, Scope,
+    ShardAudit, Summary, Tag, Trust,
 };
-pub use node::{Barrier, Caller, Node, Output, Tenancy, noted_mark, noted_milestone, subtotals_of};
+pub use node::{
+    Barrier, Caller, Node, Output, Tenancy, last_rejoin, noted_mark, noted_milestone, subtotals_of,
+};
 pub use poll::{Poll, Vote};
 pub use record::{Accepted, Attempt, Ballot, Hold, Payout, Record, Settlement, Terms};
 pub use state::{Kind, State};

@@ -35,6 +35,21 @@ pub const REASK: Tick = 25;
 /// How often an attempt that tied with a rival tries afresh.
 pub const MAX_TIES: u32 = 4;
 
+/// What one gateway keeps for seats that have yet to confirm it (S29). Beyond it, the oldest goes.
+pub const MAX_BACKLOG_BYTES: usize = 32 << 20;
+/// What a notice counts as, besides its annex.
+pub const NOTICE_BYTES: usize = 256;
+/// A batch of notices is full at this size.
+pub const BATCH_BYTES: usize = 128 << 10;
+/// Batches that one node has been sent and has not confirmed.
+pub const BATCHES_UNDER_WAY: usize = 8;
+/// Between two batches for one node, unless the second is full.
+pub const BATCH_GAP: Tick = 50;
+/// A gateway that is not yet sure of a node sends it a batch this often, if need be an empty one.
+pub const ASSURANCE_GAP: Tick = 2_000;
+/// How long a batch may wait for company.
+pub const BATCH_SLACK: Tick = 25;
+
 /// A home's share of a claim's [`DEADLINE`]. The spread shard has the rest.
 pub const HOME_DEADLINE: Tick = 2_000;
 /// A call starts on its home's grant only this soon after the ledger confirmed the map (H4).
@@ -173,6 +188,11 @@ pub const MAX_AUDITS_PER_SHARD: usize = 16;
 pub const AUDIT_DEADLINE: Tick = 20_000;
 /// Before an audit is also asked of the next replica.
 pub const AUDIT_HEDGE: Tick = 2_000;
+/// An audit that must read its peers again takes their summaries in this late. By then the gateways have
+/// told it all that is in them.
+pub const AUDIT_LAG: Tick = 2 * MARK_SLACK;
+/// For this long it reads again until nothing new comes of it. Every other replica has then been asked too.
+pub const AUDIT_PATIENCE: Tick = 10_000;
 
 /// Between repeats of a report that the map does not show yet.
 pub const REPORT_INTERVAL: Tick = 1_000;
@@ -217,6 +237,9 @@ const _: () = {
     assert!(last_sweep + DEADLINE < SWEPT_WITHIN, "a reopening's window covers a sweep (S16)");
     assert!(2 * PULL_BUSY < PULL_RELAYED, "one late round does not end the relaying of cursors");
     assert!(AUDIT_HEDGE * (MAX_REPLICAS as Tick) < AUDIT_DEADLINE, "every replica can be asked");
+    assert!(
+        AUDIT_HEDGE * (MAX_REPLICAS as Tick) <= AUDIT_PATIENCE && AUDIT_PATIENCE < AUDIT_DEADLINE
+    );
     assert!(REPORT_DELAY < REPORT_INTERVAL && MAX_SWEEPS < MAX_OPERATIONS);
     assert!(MAX_LIFETIME as u64 <= CLAIM_SEARCHES.files / 2, "the widest renewal fits its queue");
     assert!(LOOK_UP_SEARCHES.percent <= 100 * LOOK_UP_SEARCHES.threads as u64);

@@ -7,16 +7,19 @@ use quietmeter_protocol::Epoch;
 use quietmeter_shardmap::{NodeId, Shard, ShardId, ViewNumber};
 use serde::{Deserialize, Serialize};
 
+use crate::limits::NOTICE_BYTES;
 use crate::reopening::Inspection;
 use crate::{
     Accepted, Attempt, Ballot, Batches, Filed, Key, Line, Portion, Pruned, Record, Settlement,
-    Slot, Subtotals, Terms, Totals,
+    Slot, Subtotals, Terms, Tick, Totals,
 };
 
 /// Raised whenever a message changes its meaning or encoding.
-pub const PROTOCOL_VERSION: u16 = 5;
+pub const PROTOCOL_VERSION: u16 = 6;
 /// That of the last release, so that a cluster can be upgraded node by node.
 pub const OLDEST_PROTOCOL_VERSION: u16 = 5;
+/// A process that speaks only an earlier version ends its link at any mention of a backlog (S29).
+pub const BACKLOGS_SINCE: u16 = 6;
 
 /// Drawn at random for one question, so that no answer meant for another can be counted for it.
 pub type Tag = u64;
@@ -50,12 +53,55 @@ pub enum Request {
         tag: Tag,
         shard: ShardId,
     },
+    /// S29: a batch of a gateway's backlog.
+    Notices {
+        tag: Tag,
+        notices: Vec<(Slot, Notice)>,
+    },
+    /// S16: the node has each gateway hand over its backlog, and passes on what they then say.
+    RollCall,
+    /// A gateway's answer to a roll call, once the node has confirmed all that it had for it.
+    Present {
+        tag: Tag,
+        /// Whether the node now holds all that any process of this gateway has run or signed.
+        is_sure: bool,
+    },
+}
+
+/// What a gateway has acted on.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Notice {
+    /// A majority has granted it, so it is never released.
+    Claimed(Terms),
+    /// As a majority accepted it, with any posting.
+    Decided(Settlement),
+    /// As a replica had filed it, and so with no posting.
+    Found(Settlement),
+}
+
+impl Notice {
+    /// About how much memory it holds, which is more than it takes on a link.
+    pub(crate) fn bytes(&self) -> usize {
+        let (Self::Claimed(Terms { state, .. })
+        | Self::Decided(Settlement { state, .. })
+        | Self::Found(Settlement { state, .. })) = self;
+        NOTICE_BYTES + state.annex().len()
+    }
+}
+
+/// What a node has done with a batch of notices.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Noted {
+    /// In all its shards, it has also copied every call that ended over `window` ago (S16).
+    Synced { window: Option<Tick> },
+    /// It has left some to its rejoin.
+    PassedOver,
 }
 
 impl Request {
     /// Operators may send only these, and nobody else needs to.
     pub fn is_audit(&self) -> bool {
-        matches!(self, Self::Audit { .. } | Self::Inspect { .. })
+        matches!(self, Self::Audit { .. } | Self::Inspect { .. } | Self::RollCall)
     }
 }
 
@@ -124,6 +170,15 @@ pub enum ReplicaAnswer {
     InspectedOutdated(Box<Inspection>),
     /// Means [`Yes`](Self::Yes). A node of protocol 5 says it until it has met all its peers upgraded.
     YesWithoutTills,
+    Noted(Noted),
+    /// To a gateway, unasked. In place of a view it has the version of the node's map.
+    RollCall,
+    /// To an operator, for each process of a gateway that has answered the roll call.
+    Present {
+        gateway: String,
+        is_sure: bool,
+    },
+    AuditedTorn(Box<ShardAudit>),
 }
 
 /// Counts each spend of one shard once. It includes every spend that was settled before the audit
@@ -133,6 +188,25 @@ pub struct ShardAudit {
     /// Pruned epochs too.
     pub epochs: BTreeMap<Epoch, Totals>,
     pub open_claims: u64,
+    /// A spend that was settled meanwhile may be in the count and not the charges, or the other way. The
+    /// kind of answer says so, which leaves these bytes as protocol 5 has them.
+    #[serde(skip)]
+    pub is_torn: bool,
+}
+
+impl ShardAudit {
+    pub fn into_answer(self) -> ReplicaAnswer {
+        let answer = if self.is_torn { ReplicaAnswer::AuditedTorn } else { ReplicaAnswer::Audited };
+        answer(Box::new(self))
+    }
+
+    pub fn from_answer(answer: ReplicaAnswer) -> Option<Self> {
+        match answer {
+            ReplicaAnswer::Audited(audit) => Some(*audit),
+            ReplicaAnswer::AuditedTorn(audit) => Some(Self { is_torn: true, ..*audit }),
+            _ => None,
+        }
+    }
 }
 
 /// Between store nodes. An answer goes to the node that asked, over any connection.

@@ -68,9 +68,11 @@ impl Poll {
     /// Whether a majority said yes in one view. Across views, a seat could say yes, forget it, and be
     /// repaired from peers that had yet to hear the question.
     pub fn is_carried(&self) -> bool {
-        self.seats().iter().any(|&(_, vote)| {
-            matches!(vote, Vote::Yes(_)) && self.count(|other| other == vote) >= self.majority()
-        })
+        self.seats().iter().any(|&(_, vote)| self.is_carried_by(vote))
+    }
+
+    pub fn is_carried_by(&self, vote: Vote) -> bool {
+        matches!(vote, Vote::Yes(_)) && self.count(|other| other == vote) >= self.majority()
     }
 
     /// Whether the seats that cast `vote` leave too few for a majority.

@@ -175,6 +175,11 @@ impl Record {
         held.unwrap_or(Self::new(terms, Hold::Granted(attempt)))
     }
 
+    /// S29: that of a claim which a majority has granted.
+    pub fn won(terms: Terms) -> Self {
+        Self::new(terms, Hold::Pinned)
+    }
+
     /// Whether `attempt` may count this record as a grant (S1), or release it (S2).
     pub fn is_granted_to(&self, attempt: Attempt) -> bool {
         self.hold == Hold::Granted(attempt)

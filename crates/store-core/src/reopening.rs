@@ -48,6 +48,8 @@ pub enum Prospect {
     Gone,
     Reopens {
         command: Command,
+        /// The whole disks, which gateways are to hand their backlogs to first (S29).
+        survivors: Vec<NodeId>,
         /// Every call that ended longer ago than this is remembered. `None` if there is no bound.
         window: Option<Tick>,
     },
@@ -81,7 +83,7 @@ pub fn prospect<'a>(
         // Nothing is erased, so what the other copies hold is taken in as they rejoin.
         lost.remove(at);
         let command = Command::Reopen { shard: id, view: shard.view_number, lost };
-        return Prospect::Reopens { command, window: None };
+        return Prospect::Reopens { command, survivors: Vec::new(), window: None };
     }
     // A seat that was covered has nothing that the others lacked, and its cover may be long ago.
     let voted = |node: &&NodeId| shard.seat_of(**node).is_some_and(|it| it.bench != Bench::Covered);
@@ -91,6 +93,7 @@ pub fn prospect<'a>(
     };
     // The survivors do not copy each other first, so the one that is furthest behind counts.
     let window = whole.into_iter().try_fold(0, |worst: Tick, said| Some(worst.max(window(said)?)));
+    let survivors = shard.nodes().filter(|node| !lost.contains(node)).collect();
     let command = Command::Reopen { shard: id, view: shard.view_number, lost };
-    Prospect::Reopens { command, window: window.map(|ago| ago + SWEPT_WITHIN) }
+    Prospect::Reopens { command, survivors, window: window.map(|ago| ago + SWEPT_WITHIN) }
 }

@@ -6,10 +6,12 @@ use std::sync::Arc;
 use quietmeter_protocol::Epoch;
 use quietmeter_shardmap::{DiskMark, NodeId, ShardId, ShardMap};
 use quietmeter_store_core::limits::PORTIONS_UNDER_WAY;
-use quietmeter_store_core::{Caller, PeerMessage, ReplicaAnswer, Reply, Request, Tag};
+use quietmeter_store_core::{
+    BACKLOGS_SINCE, Caller, PeerMessage, ReplicaAnswer, Reply, Request, Tag,
+};
 use quietmeter_store_link::wire::{Frame, PROTOCOL};
 use quietmeter_store_link::{Inbox, Post};
-use quietmeter_transport::{Credentials, Link, Role, Sender, serve};
+use quietmeter_transport::{Credentials, Identity, Link, Role, Sender, serve};
 use serde::de::DeserializeOwned;
 use tokio::net::TcpListener;
 use tokio::sync::watch;
@@ -48,8 +50,10 @@ impl Latest {
 /// The way back to a caller.
 struct Way {
     sender: Sender,
-    /// Whether it is a gateway that keeps marks, and the last that it was sent.
-    is_witness: bool,
+    peer: Identity,
+    /// Of the protocol.
+    version: u16,
+    /// The last that it was sent. Only gateways are sent any.
     mark: Option<DiskMark>,
 }
 
@@ -58,6 +62,7 @@ type Fetch = (Tag, Option<Instant>);
 /// Dropping it ends every link.
 pub struct Callers {
     inbox: Inbox<News>,
+    maps: watch::Receiver<Arc<ShardMap>>,
     full_since: Option<Instant>,
     senders: HashMap<Caller, Way>,
     /// Each store node's links, newest last. Of dials that overlap, it may keep one that opened here earlier.
@@ -75,14 +80,15 @@ impl Callers {
         latest: Latest,
     ) -> Self {
         let (news, inbox) = Inbox::open();
-        let mut last_caller = 0;
+        let (mut last_caller, names) = (0, maps.clone());
         let accepting = tokio::spawn(serve(listener, credentials, PROTOCOL, move |link| {
             last_caller += 1;
-            let node = maps.borrow().node_named(&link.peer.name);
+            let node = names.borrow().node_named(&link.peer.name);
             attend(link, last_caller, node, news.clone(), latest.clone())
         }));
         Self {
             inbox,
+            maps,
             full_since: None,
             senders: HashMap::new(),
             peers: HashMap::new(),
@@ -105,6 +111,12 @@ impl Callers {
     pub fn next_heard(&mut self) -> Option<Heard> {
         loop {
             match self.inbox.take()? {
+                News::Heard(Heard::Request(operator, Request::RollCall)) => {
+                    self.call_roll(operator)
+                }
+                News::Heard(Heard::Request(gateway, Request::Present { tag, is_sure })) => {
+                    self.tell_present(tag, gateway, is_sure)
+                }
                 News::Heard(heard) => return Some(heard),
                 News::Opened(caller, node, way) => {
                     self.senders.insert(caller, way);
@@ -126,14 +138,41 @@ impl Callers {
         }
     }
 
+    /// S29. The tag names the operator, so the node has nothing to remember.
+    fn call_roll(&self, operator: Caller) {
+        let view = self.maps.borrow().version();
+        let call = Frame::Message(Reply { tag: operator, view, answer: ReplicaAnswer::RollCall });
+        for way in self.senders.values() {
+            if way.peer.role == Role::Gateway && way.version >= BACKLOGS_SINCE {
+                let _ = way.sender.send(&call);
+            }
+        }
+    }
+
+    fn tell_present(&self, operator: Caller, gateway: Caller, is_sure: bool) {
+        if let (Some(to), Some(from)) = (self.senders.get(&operator), self.senders.get(&gateway))
+            && to.peer.role == Role::Operator
+            && to.version >= BACKLOGS_SINCE
+        {
+            let answer = ReplicaAnswer::Present { gateway: from.peer.name.clone(), is_sure };
+            let _ = to.sender.send(&Frame::Message(Reply { tag: 0, view: 0, answer }));
+        }
+    }
+
     /// Like any message, the reply is lost if the link is closed or full. `mark` is the disk's, as synced.
     pub fn reply(&mut self, caller: Caller, reply: Reply, mark: Option<DiskMark>) {
         let Some(way) = self.senders.get_mut(&caller) else { return };
-        if let Some(news) = mark.filter(|_| way.is_witness && mark > way.mark) {
+        if let Some(news) = mark.filter(|_| way.peer.role == Role::Gateway && mark > way.mark) {
             let Ok(()) = way.sender.queue(&Frame::<()>::Mark(news)) else { return };
             way.mark = mark;
         }
-        let _ = way.sender.send(&Frame::Message(reply));
+        let answer = match reply.answer {
+            ReplicaAnswer::AuditedTorn(audit) if way.version < BACKLOGS_SINCE => {
+                ReplicaAnswer::Audited(audit)
+            }
+            answer => answer,
+        };
+        let _ = way.sender.send(&Frame::Message(Reply { answer, ..reply }));
     }
 
     /// Notes a fetch that came over the peer's own link. Returns false if it asks again for a portion
@@ -202,8 +241,8 @@ async fn attend(
 ) {
     let role = link.peer.role;
     let node = node.filter(|_| role == Role::Store);
-    let is_witness = role == Role::Gateway;
-    let way = Way { sender: link.sender.clone(), is_witness, mark: None };
+    let (peer, version) = (link.peer.clone(), link.version);
+    let way = Way { sender: link.sender.clone(), peer, version, mark: None };
     inbox.send(News::Opened(caller, node, way)).await;
     match (role, node) {
         (Role::Gateway | Role::Operator | Role::Observer, _) => {

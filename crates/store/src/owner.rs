@@ -4,6 +4,7 @@
 //! the wrong directory it would destroy another node's replicas, or spread a stranger's charges.
 
 use std::fs;
+use std::io::ErrorKind;
 use std::path::Path;
 
 use anyhow::{Result, bail};
@@ -25,7 +26,11 @@ pub struct Foreign {
 pub fn take_or_confirm(data_dir: &Path, name: &str, deployment: DeploymentId) -> Result<()> {
     let ours = format!("{name}.{deployment}");
     quietmeter_files::make_private_dir(data_dir)?;
-    quietmeter_files::restrict(data_dir)?;
+    match quietmeter_files::restrict(data_dir) {
+        // A volume that another user owns, as Kubernetes mounts one. Each file in it is private.
+        Err(cause) if cause.kind() == ErrorKind::PermissionDenied => {}
+        restricted => restricted?,
+    }
     match read(data_dir)? {
         Some((node, theirs)) if format!("{node}.{theirs}") == ours => return Ok(()),
         Some((node, deployment)) => bail!(Foreign { node, deployment, name: name.into() }),

@@ -2,6 +2,7 @@
 //! ask again and peers serve a rejoin (S9).
 
 use std::fs;
+use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -26,7 +27,8 @@ impl Restarts {
     pub fn begin(&mut self) -> Duration {
         let doublings = self.count.checked_sub(FREE_STARTS);
         self.count = self.count.saturating_add(1);
-        let _ = fs::write(&self.path, format!("{}\n", self.count));
+        let _ = quietmeter_files::open_private(&self.path)
+            .and_then(|mut file| file.set_len(0).and_then(|()| writeln!(file, "{}", self.count)));
         doublings.map_or(Duration::ZERO, |doublings| {
             LAST_START_PAUSE.min(FIRST_START_PAUSE.saturating_mul(2u32.saturating_pow(doublings)))
         })

@@ -28,6 +28,8 @@ pub struct Audit {
     pub deposits: u64,
     /// Settled spends.
     pub spends: u64,
+    /// False if calls that ended during the audit may be in only one of `spends` and `charged`.
+    pub spends_match_charges: bool,
     pub epochs: BTreeMap<Epoch, EpochTotals>,
 }
 
@@ -101,6 +103,7 @@ impl Operator {
             open_claims: store.open_claims,
             deposits: ledger.deposits,
             spends: epochs.values().map(|totals| totals.spends).sum(),
+            spends_match_charges: !store.is_torn,
             epochs,
         };
         Ok((audit, voided == current(&voids_before.amounts)))
@@ -131,6 +134,12 @@ impl fmt::Display for Audit {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(f, "deposited    {} (deposits: {})", Dollars(self.deposited), self.deposits)?;
         writeln!(f, "charged      {} (spends: {})", Dollars(self.charged), self.spends)?;
+        if !self.spends_match_charges {
+            writeln!(
+                f,
+                "             calls that ended just now may be in only one of those two figures"
+            )?;
+        }
         let [paid_out, redeemed] = [self.paid_out, self.redeemed].map(Dollars);
         writeln!(f, "paid out     {paid_out} (redeemed: {redeemed})")?;
         write!(f, "open claims  {}", self.open_claims)?;

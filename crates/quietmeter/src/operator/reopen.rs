@@ -6,7 +6,9 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
+use quietmeter_deploy::NodeRole;
 use quietmeter_shardmap::{Command, NodeId, ShardId, ShardMap};
+use quietmeter_store_client::{call_roll, inspect};
 use quietmeter_store_core::reopening::{Prospect, prospect};
 
 use super::Operator;
@@ -14,6 +16,27 @@ use crate::output::print;
 
 /// Commands that are out together share the ledger's syncs.
 const AT_ONCE: usize = 128;
+
+/// `since` is the start of the window, if it has one.
+fn what_is_lost(doubts: &[String], since: Option<SystemTime>) -> String {
+    if doubts.is_empty() {
+        return "Reopening them is lossless: every gateway has handed its calls to the disks that are left."
+            .into();
+    }
+    let forgotten = match since {
+        Some(since) => format!(
+            "They remember every call that ended before {}. Any later or unfinished one may be forgotten",
+            humantime::format_rfc3339_seconds(since)
+        ),
+        None => "There is no bound on which calls they have forgotten".into(),
+    };
+    format!(
+        "Reopening them may lose calls: {}.\n{forgotten}.\n\
+         Once they reopen, a forgotten spend can run again and get a second refund ticket, which can \
+         double its lane's balance. The audit may count it once, twice or not at all. You bear that loss.",
+        doubts.join("; ")
+    )
+}
 
 impl Operator {
     /// Prints what reopening gives up, and does it only if the operator `accepts_loss`.
@@ -23,14 +46,15 @@ impl Operator {
             return self.reopen_unwitnessed(&map, accepts_loss).await;
         }
         let asked = SystemTime::now();
-        let inspect = async |(id, node): (NodeId, &quietmeter_shardmap::Node)| {
+        let ask = async |(id, node): (NodeId, &quietmeter_shardmap::Node)| {
             let shards: Vec<ShardId> = map.shards_of(id).map(|(shard, _)| shard).collect();
-            (id, quietmeter_store_client::inspect(&self.credentials, &node.spec, &shards).await)
+            (id, inspect(&self.credentials, &node.spec, &shards).await)
         };
-        let said: BTreeMap<_, _> = join_all(map.nodes().map(inspect)).await.into_iter().collect();
+        let said: BTreeMap<_, _> = join_all(map.nodes().map(ask)).await.into_iter().collect();
 
         let (mut commands, mut window): (Vec<Command>, _) = (Vec::new(), Some(0));
         let (mut silent, mut gone) = (BTreeSet::new(), 0);
+        let (mut survivors, mut has_only_copies) = (BTreeSet::new(), false);
         for (id, shard) in map.shards() {
             match prospect(id, shard, |node| said.get(&node)?.get(&id)) {
                 Prospect::Recovers => {}
@@ -38,7 +62,9 @@ impl Operator {
                 Prospect::Unknown(nodes) => {
                     silent.extend(nodes.iter().filter_map(|id| Some(&*map.node(*id)?.spec.name)));
                 }
-                Prospect::Reopens { command, window: own } => {
+                Prospect::Reopens { command, survivors: whole, window: own } => {
+                    has_only_copies |= whole.is_empty();
+                    survivors.extend(whole);
                     commands.push(command);
                     window = window.zip(own).map(|(widest, own)| own.max(widest));
                 }
@@ -53,19 +79,13 @@ impl Operator {
 
         let (count, all) = (commands.len(), map.shard_count());
         if count > 0 {
-            let forgotten = match window.map(|ago| asked - Duration::from_millis(ago)) {
-                Some(since) => format!(
-                    "They remember every call that ended before {}. Any later or unfinished one may \
-                     be forgotten",
-                    humantime::format_rfc3339_seconds(since)
-                ),
-                None => "There is no bound on which calls they have forgotten".into(),
-            };
-            print(format!(
-                "{count} of {all} shards have lost too many disks. {forgotten}.\n\
-                 Once they reopen, a forgotten spend can run again and get a second refund ticket, \
-                 which can double its lane's balance. The audit may count it once, twice or not at all. You bear that loss."
-            ))?;
+            let mut doubts = self.drain_backlogs(&map, &survivors).await;
+            doubts.extend(
+                has_only_copies.then(|| "only earlier copies of their disks are left".into()),
+            );
+            let since = window.map(|ago| asked - Duration::from_millis(ago));
+            let outlook = what_is_lost(&doubts, since);
+            print(format!("{count} of {all} shards have lost too many disks. {outlook}"))?;
             ensure!(accepts_loss, "nothing changed: run this with --accept-loss to reopen them");
             self.reopen_all(commands).await?;
             print(format!("reopened {count} shards; `quietmeter status` follows their copying"))?;
@@ -75,6 +95,28 @@ impl Operator {
             (0, _) => Ok(()),
             _ => bail!("{gone} of {all} shards have no disk left, and stay shut until one returns"),
         }
+    }
+
+    /// S29: has every gateway hand its backlog to these nodes. Returns why they may still lack something.
+    async fn drain_backlogs(&self, map: &ShardMap, survivors: &BTreeSet<NodeId>) -> Vec<String> {
+        let gateways = self.cluster.topology.with_role(NodeRole::Gateway);
+        let gateways = Vec::from_iter(gateways.map(|gateway| &*gateway.name));
+        let survivors = survivors.iter().filter_map(|id| map.node(*id));
+        let rolls = survivors.map(|node| call_roll(&self.credentials, &node.spec, &gateways));
+        let (mut absent, mut unsure) = (BTreeSet::new(), BTreeSet::new());
+        for present in join_all(rolls).await {
+            let missing = gateways.iter().filter(|name| !present.contains_key(**name));
+            absent.extend(missing.map(|name| name.to_string()));
+            unsure.extend(present.into_iter().filter(|(_, is_sure)| !is_sure).map(|it| it.0));
+        }
+        let causes = [
+            (absent, "did not answer, and may hold calls that no disk has"),
+            (unsure, "started or gave up some of a backlog too shortly before the loss"),
+        ];
+        let causes = causes.into_iter().filter(|(names, _)| !names.is_empty());
+        causes
+            .map(|(names, cause)| format!("{} {cause}", Vec::from_iter(names).join(", ")))
+            .collect()
     }
 
     /// A restored ledger seats a shard only once most of its unbenched disks have shown a view (S15).

@@ -8,8 +8,10 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use anyhow::{Result, ensure};
 use futures_util::future::{join_all, try_join_all};
 use quietmeter::local::{self, Program, Shape};
+use quietmeter_deploy::NodeRole;
 use quietmeter_lab::{CHAT, Testbed, chat, eventually};
 use quietmeter_protocol::Scheme;
+use quietmeter_store_client::call_roll;
 use quietmeter_wallet::{Request, Wallet};
 use serde_json::json;
 
@@ -102,7 +104,8 @@ async fn wallets_keep_their_money_and_copied_spends_stay_spent(scheme: Scheme) -
         })
         .await?;
         assert!(!succeeded && said.contains("12 of 12 shards have lost"), "{said}");
-        assert!(said.contains("every call that ended before 2") && said.contains("--accept-loss"));
+        let has_bound = said.contains("every call that ended before 2");
+        assert!((has_bound || said.contains("is lossless")) && said.contains("--accept-loss"));
         assert!(testbed.operator.status().await.to_string().contains("quietmeter reopen"));
         assert!(reopen(&testbed, &["--accept-loss"]).await?.0);
         testbed.until_healthy().await?;
@@ -132,3 +135,62 @@ common::under_each_scheme!(
     wallets_keep_their_money_and_copied_spends_stay_spent,
     flavor = "multi_thread"
 );
+
+/// The survivor is down while the calls are made, and starts again only after the loss.
+#[tokio::test(flavor = "multi_thread")]
+async fn gateways_hand_over_what_no_disk_has_and_reopen_says_whether_all_have() -> Result<()> {
+    let mut testbed = common::start(Shape::default()).await;
+    let (gateways, body, mut paid) = (testbed.gateways(), chat("[sim mark=unseen]"), vec![]);
+    let lanes = testbed.lanes(24).await?;
+    let survivor = testbed.operator.ledger.status().await?.map;
+    let (_, survivor) = survivor.nodes().find(|(_, it)| it.spec.name == "store-2").expect("it is");
+    let names = testbed.operator.cluster.topology.with_role(NodeRole::Gateway);
+    let names = Vec::from_iter(names.map(|it| it.name.to_string()));
+    eventually("every gateway is sure of the survivor", async || {
+        let names = Vec::from_iter(names.iter().map(String::as_str));
+        let present = call_roll(&testbed.operator.credentials, &survivor.spec, &names).await;
+        Ok((present.values().filter(|is_sure| **is_sure).count() == names.len()).then_some(()))
+    })
+    .await?;
+
+    testbed.process("store-2").kill();
+    for (mut lane, gateway) in lanes.into_iter().zip(gateways.iter().cycle()) {
+        let spend = testbed.spend(&mut lane, &body).await?;
+        paid.push((testbed.settle(gateway, &spend, &body).await?, spend));
+    }
+    let before = testbed.operator.audit().await?;
+    let lost = ["store-0", "store-1"];
+    lost.iter().for_each(|name| testbed.process(name).kill());
+    for name in lost {
+        fs::remove_dir_all(&testbed.process(name).data_dir)?;
+        testbed.process(name).start()?;
+    }
+    testbed.process("store-2").start()?;
+    let said = eventually("all have answered", async || {
+        let (_, said) = reopen(&testbed, &[]).await?;
+        Ok(Some(said).filter(|it| it.contains("12 of 12 shards") && !it.contains("not answer")))
+    });
+    let said = said.await?;
+    assert!(said.contains("is lossless") && !said.contains("forgotten"), "{said}");
+
+    // It has handed its calls over, but its next process cannot know that.
+    testbed.process(&names[0]).kill();
+    let (_, said) = reopen(&testbed, &[]).await?;
+    assert!(said.contains(&format!("may lose calls: {} did not answer", names[0])), "{said}");
+    testbed.process(&names[0]).start()?;
+    eventually("the new process owns up", async || {
+        let (_, said) = reopen(&testbed, &[]).await?;
+        Ok(said.contains(&format!("may lose calls: {} started", names[0])).then_some(()))
+    })
+    .await?;
+
+    assert!(reopen(&testbed, &["--accept-loss"]).await?.0);
+    testbed.until_healthy().await?;
+    for (ticket, spend) in &paid {
+        assert_eq!(testbed.settle(&gateways[0], spend, &body).await?, *ticket);
+    }
+    assert_eq!(testbed.runs("unseen").await? as usize, paid.len());
+    let after = testbed.operator.audit().await?;
+    assert_eq!((after.spends, after.charged), (before.spends, before.charged));
+    Ok(())
+}

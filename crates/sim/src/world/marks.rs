@@ -1,7 +1,7 @@
 //! The ledger's and the gateways' parts in telling a node's latest disk from an earlier copy (S18, S28).
 
-use quietmeter_shardmap::{MarkReport, NodeId};
-use quietmeter_store_core::{Tick, noted_mark};
+use quietmeter_shardmap::{DiskMark, MarkReport, NodeId};
+use quietmeter_store_core::{Tick, last_rejoin, noted_mark};
 
 use super::World;
 use super::process::{Core, Input, Pid};
@@ -41,6 +41,9 @@ impl World {
     /// have one that the copy lacks.
     pub(super) fn is_outdated(&mut self, node: NodeId, copied_at: Tick, copy: &SimDisk) -> bool {
         let machine = self.machine(node);
-        copied_at < machine.marked_at[1] || noted_mark(copy) < machine.gateways_mark
+        // A process makes no mark until it has caught up in every seat, so its copy can lack one and be later.
+        let is_later = |mark: &DiskMark| last_rejoin(copy) > Some(mark.incarnation);
+        let held = machine.gateways_mark.filter(|mark| !is_later(mark));
+        copied_at < machine.marked_at[1] || noted_mark(copy) < held
     }
 }

@@ -119,6 +119,8 @@ pub struct World {
     zombies: BTreeSet<Pid>,
     /// The shards in which a seat has waived a cover that the ledger has yet to end.
     waived: BTreeSet<ShardId>,
+    /// Whether each gateway that has answered a node's roll call is sure of it (S29).
+    present: BTreeMap<(Pid, NodeId), bool>,
     errands: BTreeMap<Job, (Pid, Errand)>,
     calls: BTreeMap<(usize, u64), Pid>,
     checker: Checker,
@@ -183,6 +185,7 @@ impl World {
             gateways: Vec::new(),
             zombies: BTreeSet::new(),
             waived: BTreeSet::new(),
+            present: BTreeMap::new(),
             errands: BTreeMap::new(),
             calls: BTreeMap::new(),
             checker: Checker::default(),

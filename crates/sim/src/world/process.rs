@@ -135,7 +135,11 @@ impl World {
     }
 
     pub(super) fn start_gateway(&mut self) -> Pid {
-        self.spawn(|_, seed, map| Core::Gateway(Box::new(Coordinator::new(seed, map))))
+        self.spawn(|_, seed, map| {
+            let mut gateway = Coordinator::new(seed, map);
+            gateway.seek_assurance();
+            Core::Gateway(Box::new(gateway))
+        })
     }
 
     pub(super) fn start_store(&mut self, node: NodeId) -> Verdict {
@@ -326,6 +330,9 @@ impl World {
                     match effect {
                         Effect::Send { request: Request::Decided { settlement, .. }, .. }
                             if is_of_till(&settlement) && !self.profile.closes_tills => {}
+                        Effect::Send { to, request: Request::Present { is_sure, .. }, .. } => {
+                            self.present.insert((pid, to), is_sure);
+                        }
                         Effect::Send { to, request, .. } => {
                             self.on_request_sent(&request)?;
                             self.send_to_node(pid, to, Input::Request(pid, request));

@@ -246,6 +246,7 @@ impl World {
             (Errand::AtHome(offer), outcome) => self.on_offer(gateway, offer, outcome)?,
             (Errand::Claim { ticket, terms, signed }, Outcome::Won(permit)) => {
                 self.checker.ran(ticket, terms, signed)?;
+                self.checker.tickets[ticket].winner = Some(gateway);
                 self.start_call(gateway, ticket, permit);
             }
             (
@@ -255,6 +256,7 @@ impl World {
                 Outcome::Settled(settlement),
             ) => {
                 self.sign(ticket, &settlement)?;
+                self.checker.tickets[ticket].signers.push(gateway);
                 let ran = self.checker.tickets[ticket].ran.as_ref();
                 let due = ran.map_or(charge(ticket), |terms| due(ticket, terms));
                 let robbed = matches!(errand, Errand::Settle { .. })
@@ -279,8 +281,12 @@ impl World {
             }
             (Errand::Audit { shard, decided, accepted }, Outcome::Audited(audit)) => {
                 self.counts.audits += 1;
+                let is_torn = audit.is_torn;
+                self.counts.torn_audits += u64::from(is_torn);
                 let is_exact = self.checker.audited(shard, audit, decided, accepted)?;
-                self.counts.torn_audits += u64::from(!is_exact);
+                ensure(is_exact || is_torn, || {
+                    "an audit's count and charges are of different spends".into()
+                })?;
             }
             (_, Outcome::Unavailable(cause)) => {
                 self.counts.refused += 1;

@@ -294,7 +294,7 @@ fn a_reopening_keeps_what_the_survivor_copied_and_voids_the_lost_nodes_votes() {
     let now = stage.now;
     let said = [x, y, Z].map(|pid| stage.node(pid).inspect(now, SHARD).unwrap());
     let shard = stage.map.shard(SHARD).unwrap();
-    let Prospect::Reopens { command, window: Some(window) } =
+    let Prospect::Reopens { command, window: Some(window), .. } =
         prospect(SHARD, shard, |node| said.get(node.0 as usize))
     else {
         panic!("{said:?}");

@@ -3,9 +3,11 @@
 use quietmeter_protocol::Money;
 use quietmeter_shardmap::NodeId;
 use quietmeter_store_core::limits::{COVER_LEASE, HEARTBEAT, LEASE};
-use quietmeter_store_core::{Ballot, Effect, Outcome, Question, ReplicaAnswer, Request};
+use quietmeter_store_core::{
+    Ballot, Effect, Outcome, Question, ReplicaAnswer, Reply, Request, Unavailable,
+};
 
-use crate::stage::{A, B, Pid, Stage, accept, charged, prepare, proof, slot, terms};
+use crate::stage::{A, B, Pid, SHARD, Stage, accept, charged, prepare, proof, slot, terms};
 
 const X: Pid = 0;
 const Y: Pid = 1;
@@ -88,7 +90,7 @@ fn a_gateway_names_its_calls_as_soon_as_a_link_is_back() {
     gateway.on_link(stage.now, NodeId(1), None);
     gateway.on_link(stage.now + 4_000, NodeId(1), Some(80));
     let effects: Vec<Effect> = gateway.effects().collect();
-    let [Effect::Send { to: NodeId(1), request, within: 0 }] = &effects[..] else {
+    let [Effect::Send { to: NodeId(1), request, within: 0 }, ..] = &effects[..] else {
         panic!("{effects:?}");
     };
     assert_eq!(*request, Request::Running(vec![slot(0)]));
@@ -159,4 +161,52 @@ fn an_orphan_that_a_later_proof_recovers_is_refunded_on_its_own_terms() {
         let refund = proof(A).charged(Money::ZERO);
         assert!(matches!(outcome, Outcome::Settled(ref it) if *it == refund), "{outcome:?}");
     }
+}
+
+/// The repeat stands fast against the orphan's grant, and its own would keep the sweep out meanwhile.
+#[test]
+fn a_repeat_beside_a_dead_replica_delays_no_refund() {
+    let mut stage = Stage::new(3, 0);
+    assert!(stage.grants(X, A));
+    stage.name_call(Z);
+    stage.talk(&[X, Z], 500);
+    stage.name_call(X);
+    let orphaned = stage.now + LEASE;
+    stage.talk(&[X, Z], LEASE - 1_000);
+    let mut gateway = stage.coordinator();
+    gateway.on_link(stage.now, NodeId(1), None);
+    gateway.claim(stage.now, 0, slot(0), proof(B));
+    assert!(!matches!(stage.serve(&mut gateway, &[X, Z]), Outcome::Won(_)));
+    assert!(stage.now < orphaned + 200, "it held on for {} ms", stage.now - orphaned);
+    assert!(stage.refund(&[X, Z]).is_some());
+}
+
+#[test]
+fn a_recovery_that_the_horizon_overtakes_says_so_at_once() {
+    let mut stage = Stage::new(3, 0);
+    assert!(stage.grants(X, A));
+    let ReplicaAnswer::Open { record, .. } = stage.ask(X, B, Question::Claim(proof(B))).answer
+    else {
+        panic!("A holds it")
+    };
+    let (mut gateway, began) = (stage.coordinator(), stage.now);
+    gateway.look_up(began, 0, slot(0), 4..=5);
+    let outcome = 'asking: loop {
+        for effect in Vec::from_iter(gateway.effects()) {
+            match effect {
+                Effect::Send { to, request: Request::Ask { tag, question, .. }, .. } => {
+                    let orphan = ReplicaAnswer::Open { record: record.clone(), running: false };
+                    let answer = question.terms().map_or(orphan, |_| ReplicaAnswer::Expired);
+                    let view = stage.map.shard(SHARD).unwrap().view_number;
+                    gateway.on_reply(stage.now, to, Reply { tag, view, answer });
+                }
+                Effect::Send { .. } => {}
+                Effect::Done { outcome, .. } => break 'asking outcome,
+            }
+        }
+        stage.now += 1;
+        gateway.tick(stage.now);
+    };
+    assert!(matches!(outcome, Outcome::Unavailable(Unavailable::Expired)), "{outcome:?}");
+    assert!(stage.now < began + 100);
 }

@@ -1,5 +1,6 @@
 //! The production cores under schedules that are written out step by step.
 
+mod backlog;
 mod benching;
 mod costs;
 mod homes;

@@ -151,7 +151,7 @@ fn a_shard_with_nothing_but_earlier_copies_can_be_reopened_with_all_that_they_ho
     let now = stage.now;
     let said = pids.map(|pid| stage.node(pid).inspect(now, SHARD).unwrap());
     let found = prospect(SHARD, stage.map.shard(SHARD).unwrap(), |node| said.get(node.0 as usize));
-    let Prospect::Reopens { command, window: None } = found else { panic!("{found:?}") };
+    let Prospect::Reopens { command, window: None, .. } = found else { panic!("{found:?}") };
     stage.map.apply(&command).unwrap();
     stage.talk(&pids, 20_000);
     for pid in pids {

@@ -246,8 +246,8 @@ impl Stage {
                             let latest = self.marks.of(&self.map, report.member.node);
                             self.node(pid).on_mark(now, report.member, latest);
                         }
-                        Output::Reply(_, Reply { answer: ReplicaAnswer::Audited(it), .. }) => {
-                            self.audits.push(*it)
+                        Output::Reply(_, reply) => {
+                            self.audits.extend(ShardAudit::from_answer(reply.answer))
                         }
                         Output::Superseded => self.superseded.push(pid),
                         _ => {}

@@ -2,9 +2,12 @@
 
 use quietmeter_protocol::Money;
 use quietmeter_shardmap::{Command, NodeId};
-use quietmeter_store_core::limits::{PORTION_SUBTOTALS, SETTLE_DEADLINE, TILL_CLOSING_INTERVAL};
+use quietmeter_store_core::limits::{
+    AUDIT_LAG, PORTION_SUBTOTALS, SETTLE_DEADLINE, TILL_CLOSING_INTERVAL,
+};
 use quietmeter_store_core::{
-    Coordinator, Effect, Line, Outcome, Request, Settlement, Slot, Terms, Till, subtotals_of,
+    Coordinator, Effect, Line, Outcome, Request, Settlement, ShardAudit, Slot, Terms, Till, Totals,
+    subtotals_of,
 };
 
 use crate::stage::{A, Pid, SHARD, Stage, accept, charged, proof, slot, terms};
@@ -55,9 +58,9 @@ impl Stage {
     }
 
     /// The spends and charges that the first of `pids` finds.
-    fn audit(&mut self, pids: &[Pid]) -> (u64, u128) {
+    pub fn audit(&mut self, pids: &[Pid]) -> (u64, u128) {
         self.tell(pids[0], Request::Audit { tag: 9, shard: SHARD });
-        self.talk(pids, 500);
+        self.talk(pids, 500 + 2 * AUDIT_LAG);
         let epochs = self.audits.pop().unwrap().epochs.into_values();
         epochs.fold((0, 0), |(spends, sum), it| (spends + it.count, sum + it.charged))
     }
@@ -190,4 +193,38 @@ fn a_reopened_shard_keeps_no_later_charge_singly_and_counts_no_forgotten_one() {
         stage.stop_gateway(gateway);
         assert_eq!(stage.audit(&ALL), (9, 9 * CHARGE));
     }
+}
+
+impl Stage {
+    /// Audits while a call is settled every 25 ms. X hears of each 100 ms after the others. One node gets
+    /// each first from a gateway that only found it, and so has no posting.
+    fn audit_amid_calls(&mut self, hears_halves: Pid) -> ShardAudit {
+        for number in 0..1_000 {
+            [Y, Z].into_iter().for_each(|pid| self.mark(pid, number));
+            number.checked_sub(4).into_iter().for_each(|late| self.mark(X, late));
+            let settlement = charged(proof(number + 1)).posted(TILL, number + 1).filed();
+            self.tell(hears_halves, Request::Decided { slot: slot(number + 1), settlement });
+            if number == 20 {
+                self.tell(X, Request::Audit { tag: 9, shard: SHARD });
+            }
+            self.talk(&ALL, 25);
+            if let Some(audit) = self.audits.pop() {
+                return audit;
+            }
+        }
+        panic!("calls that go on hold the audit up");
+    }
+}
+
+#[test]
+fn an_audit_amid_calls_charges_exactly_the_spends_that_it_counts() {
+    let audit = Stage::new(3, 0).audit_amid_calls(Y);
+    let Totals { count, charged, .. } = audit.epochs[&5];
+    assert!(count > 20 && !audit.is_torn, "{audit:?}");
+    assert_eq!(charged, u128::from(count) * CHARGE);
+}
+
+#[test]
+fn a_replica_that_keeps_getting_halves_still_audits_and_says_that_it_may_be_torn() {
+    assert!(Stage::new(3, 0).audit_amid_calls(X).is_torn);
 }

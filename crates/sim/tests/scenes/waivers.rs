@@ -83,6 +83,32 @@ fn a_newcomer_that_dies_after_its_waiver_is_covered_anew() {
     assert!(stage.votes(x) && !stage.grants(x, B));
 }
 
+#[test]
+fn an_old_waiver_ends_no_later_cover() {
+    let mut stage = spent_without_the_ledger();
+    let vacate = |from, to| Command::Vacate { shard: SHARD, from: NodeId(from), to: NodeId(to) };
+    stage.map.apply(&vacate(3, 2)).unwrap();
+    stage.talk(&[X, Y, OLD], 8_000);
+    stage.bench(OLD);
+    stage.talk(&[X, Y], 500);
+    stage.map.apply(&vacate(2, 3)).unwrap();
+    stage.talk(&[NEW], 1_500);
+    let x = stage.wipe(X);
+    stage.talk(&[x, Y, NEW], 3_000);
+    assert!(stage.votes(x) && stage.votes(NEW) && !stage.grants(x, B));
+}
+
+/// X cannot know that the dead node gave no waiver, so the newcomer may have voted.
+#[test]
+#[should_panic(expected = "the shard is shut")]
+fn a_seat_that_moves_on_after_one_waiver_is_filled_beside_a_dead_node() {
+    let mut stage = moved();
+    stage.talk_without_ledger(&[], &[X, NEW], A_WHILE);
+    stage.map.apply(&Command::Vacate { shard: SHARD, from: NodeId(3), to: NodeId(2) }).unwrap();
+    stage.talk(&[X, OLD, NEW], 20_000);
+    assert!(stage.votes(OLD), "the shard is shut");
+}
+
 /// The ledger may have given the seat away unheard, and spends would then rest on a node without one.
 #[test]
 #[should_panic(expected = "only two seats vote")]

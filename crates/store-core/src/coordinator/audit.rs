@@ -4,7 +4,7 @@ use quietmeter_shardmap::{NodeId, ShardId};
 
 use super::wire::Wire;
 use crate::limits::{AUDIT_DEADLINE, AUDIT_HEDGE, RESEND};
-use crate::{Job, Outcome, ReplicaAnswer, Request, Tag, Tick, Unavailable};
+use crate::{Job, Outcome, ReplicaAnswer, Request, ShardAudit, Tag, Tick, Unavailable};
 
 pub(super) struct Audit {
     job: Job,
@@ -36,11 +36,11 @@ impl Audit {
     }
 
     pub fn on_answer(&mut self, now: Tick, wire: &mut Wire, answer: ReplicaAnswer) -> bool {
-        let ReplicaAnswer::Audited(audit) = answer else {
+        let Some(audit) = ShardAudit::from_answer(answer) else {
             self.due = self.due.min(now + RESEND / 4);
             return true;
         };
-        wire.done(self.job, Outcome::Audited(*audit));
+        wire.done(self.job, Outcome::Audited(audit));
         false
     }
 }

@@ -18,7 +18,8 @@ pub(super) struct Evidence {
     pub highest: Ballot,
     pub running: bool,
     pub busy: bool,
-    holds: Vec<(NodeId, Hold)>,
+    /// What each replica last showed in the way, and whether that call was thought to run.
+    holds: Vec<(NodeId, Hold, bool)>,
 }
 
 impl Evidence {
@@ -28,10 +29,10 @@ impl Evidence {
                 self.claims.retain(|(node, _)| *node != Some(from));
                 self.note_record(Some(from), record);
                 self.running |= running;
-                self.holds.retain(|(node, _)| *node != from);
-                self.holds.push((from, record.hold));
+                self.holds.retain(|(node, ..)| *node != from);
+                self.holds.push((from, record.hold, *running));
             }
-            ReplicaAnswer::Yes => self.holds.retain(|(node, _)| *node != from),
+            ReplicaAnswer::Yes => self.holds.retain(|(node, ..)| *node != from),
             ReplicaAnswer::Promised(accepted) => {
                 self.accepted = Accepted::latest(self.accepted.take(), accepted.clone())
             }
@@ -75,7 +76,7 @@ impl Evidence {
     }
 
     pub fn highest_rival(&self) -> Option<Attempt> {
-        let rivals = self.holds.iter().filter_map(|(_, hold)| match hold {
+        let rivals = self.holds.iter().filter_map(|(_, hold, _)| match hold {
             Hold::Granted(attempt) => Some(*attempt),
             Hold::Pinned => None,
         });
@@ -85,8 +86,10 @@ impl Evidence {
     /// Whether only live rivals are in the way, none of which is known to have won. They may all be
     /// giving up too.
     pub fn is_tie(&self, majority: usize) -> bool {
-        let seats = |hold| self.holds.iter().filter(|(_, other)| *other == hold).count();
-        let undecided = |&(_, hold): &(_, Hold)| hold != Hold::Pinned && seats(hold) < majority;
-        self.running && self.holds.iter().all(undecided)
+        let seats = |hold| self.holds.iter().filter(|(_, other, _)| *other == hold).count();
+        let undecided =
+            |&(_, hold, _): &(_, Hold, _)| hold != Hold::Pinned && seats(hold) < majority;
+        let are_dead = !self.holds.is_empty() && self.holds.iter().all(|(.., running)| !running);
+        self.running && !are_dead && self.holds.iter().all(undecided)
     }
 }

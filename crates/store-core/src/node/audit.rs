@@ -1,10 +1,13 @@
 //! A replica's part in an audit: it reads a majority, and then counts what it holds itself.
+//!
+//! A gateway brings a spend and its charge together, but a peer lists them apart (S27). A reading completes
+//! all that was decided before it began. So the count fits the charges once one has brought no further half.
 
 use std::collections::BTreeMap;
 
 use super::io::{Asker, Io};
 use super::replica::Replica;
-use crate::limits::{AUDIT_DEADLINE, DEADLINE, MAX_AUDITS_PER_SHARD};
+use crate::limits::{AUDIT_DEADLINE, AUDIT_PATIENCE, DEADLINE, MAX_AUDITS_PER_SHARD};
 use crate::{
     Coordinator, Damaged, Key, Kind, Record, ReplicaAnswer, Reply, ShardAudit, Storage, Tag, Tick,
 };
@@ -13,10 +16,19 @@ pub(super) struct Audit {
     asker: Asker,
     tag: Tag,
     demand: u64,
-    deadline: Tick,
+    begun: Tick,
+    /// [`Replica::halves`] when the present reading was demanded, and whether it is not the first.
+    halves: u64,
+    is_repeating: bool,
     /// Once a majority has been read: the records that it left undecided.
     undecided: Option<BTreeMap<Key, Record>>,
     swept: Tick,
+}
+
+impl Audit {
+    pub fn is_repeating(&self) -> bool {
+        self.is_repeating
+    }
 }
 
 impl Replica {
@@ -28,8 +40,17 @@ impl Replica {
         if let Some(audit) = self.audits.iter_mut().find(|audit| audit.tag == tag) {
             audit.asker = asker;
         } else if self.audits.len() < MAX_AUDITS_PER_SHARD {
-            let (demand, deadline) = (self.raise_demand(now), now + AUDIT_DEADLINE);
-            self.audits.push(Audit { asker, tag, demand, deadline, undecided: None, swept: now });
+            let (demand, halves) = (self.raise_demand(now), self.halves);
+            self.audits.push(Audit {
+                asker,
+                tag,
+                demand,
+                begun: now,
+                halves,
+                is_repeating: false,
+                undecided: None,
+                swept: now,
+            });
         } else {
             return Some(ReplicaAnswer::Busy);
         }
@@ -42,7 +63,7 @@ impl Replica {
         coordinator: &mut Coordinator,
     ) -> Result<(), Damaged> {
         for mut audit in std::mem::take(&mut self.audits) {
-            if io.now < audit.deadline
+            if io.now < audit.begun + AUDIT_DEADLINE
                 && self.votes()
                 && !self.advance_audit(io, coordinator, &mut audit)?
             {
@@ -54,7 +75,7 @@ impl Replica {
 
     /// Returns whether it has been answered.
     fn advance_audit<S: Storage>(
-        &self,
+        &mut self,
         io: &mut Io<S>,
         coordinator: &mut Coordinator,
         audit: &mut Audit,
@@ -79,13 +100,20 @@ impl Replica {
             }
             return Ok(false);
         }
+        let (is_torn, open_claims) = (self.halves != audit.halves, undecided.len() as u64);
+        // Audits find minted credit, so no gateway that keeps missing this replica may hold one up for good.
+        if is_torn && io.now < audit.begun + AUDIT_PATIENCE {
+            (audit.demand, audit.halves) = (self.raise_demand(io.now), self.halves);
+            (audit.is_repeating, audit.undecided) = (true, None);
+            return Ok(false);
+        }
         let mut epochs = self.pruned.totals.clone();
         epochs.extend(self.spends(io).into_iter().map(|(epoch, filed)| (epoch, filed.all)));
         // Earlier releases kept pages in the totals of pruned epochs.
         epochs.values_mut().for_each(|totals| *totals = totals.of_spends());
         epochs.retain(|_, totals| totals.count > 0 || totals.charged > 0);
-        let counted = ShardAudit { epochs, open_claims: undecided.len() as u64 };
-        let (view, answer) = (self.view.view_number, ReplicaAnswer::Audited(Box::new(counted)));
+        let (view, answer) =
+            (self.view.view_number, ShardAudit { epochs, open_claims, is_torn }.into_answer());
         io.send(audit.asker.reply(Reply { tag: audit.tag, view, answer }));
         Ok(true)
     }

@@ -76,6 +76,11 @@ impl<S: Storage> Io<S> {
         &mut self.storage
     }
 
+    /// Rises with each write.
+    pub fn written(&self) -> Barrier {
+        self.written
+    }
+
     pub fn send(&mut self, output: Output) {
         match output {
             Output::Peer(to, message) if to == self.me => self.loopback.push_back(message),

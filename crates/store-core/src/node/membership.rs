@@ -8,7 +8,7 @@ use std::sync::Arc;
 use quietmeter_shardmap::{Command, Duty, Member, Outlook, ShardMap, Standing};
 
 pub(super) use self::notes::Stop;
-pub use self::notes::{noted_mark, noted_milestone, subtotals_of};
+pub use self::notes::{last_rejoin, noted_mark, noted_milestone, subtotals_of};
 use super::marking::Marking;
 use super::replica::{Replica, Role};
 use super::tenancy::Right;

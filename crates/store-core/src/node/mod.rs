@@ -11,6 +11,7 @@ mod leases;
 mod leaving;
 mod marking;
 mod membership;
+mod notices;
 mod peers;
 mod pull;
 mod repair;
@@ -33,7 +34,7 @@ use self::admission::Admission;
 use self::io::{Asker, Io};
 use self::marking::Marking;
 use self::membership::{Identity, Stop};
-pub use self::membership::{noted_mark, noted_milestone, subtotals_of};
+pub use self::membership::{last_rejoin, noted_mark, noted_milestone, subtotals_of};
 use self::replica::{Replica, Role};
 pub use self::tenancy::Tenancy;
 use self::witnesses::Witnesses;
@@ -101,6 +102,8 @@ pub struct Node<S> {
     attended: u64,
     /// [`Self::open_records`] as of the last.
     open_lately: usize,
+    /// [`Self::oldest_copy`] as of the last.
+    copied_at: Option<Tick>,
     /// In all replicas.
     named_calls: usize,
     reported: Vec<Command>,
@@ -149,6 +152,7 @@ impl<S: Storage> Node<S> {
             swept: now,
             attended: 0,
             open_lately: 0,
+            copied_at: None,
             named_calls: 0,
             reported: Vec::new(),
             reported_at: now,
@@ -288,6 +292,9 @@ impl<S: Storage> Node<S> {
                 }
             }
             Request::Running(slots) => self.on_heartbeat(slots),
+            Request::Notices { tag, notices } => self.on_notices(asker, tag, notices)?,
+            // Whoever has the links passes these on.
+            Request::RollCall | Request::Present { .. } => {}
             Request::Inspect { tag, shard } => {
                 let said = self.inspect(now, shard);
                 let answer = said.map_or(ReplicaAnswer::NotVoting, Inspection::into_answer);
@@ -332,9 +339,7 @@ impl<S: Storage> Node<S> {
         let output = asker.reply(Reply { tag, view, answer });
         if is_vote {
             io.send_when_synced(output);
-            self.due = self.due.min(io.now + SWEEP_INTERVAL);
-            self.note_promise();
-            self.witnesses.has_unmarked_vote = true;
+            self.note_vote();
         } else {
             io.send(output);
         }
@@ -502,6 +507,7 @@ impl<S: Storage> Node<S> {
                 replica.hasten(now + PULL_BUSY);
             }
             replica.tidy(&mut self.io, self.schedule.as_ref());
+            replica.take_held(&mut self.io)?;
             replica.advance_audits(&mut self.io, &mut self.coordinator)?;
             if !replica.audits.is_empty() {
                 due = due.min(now + REASK);
@@ -519,6 +525,7 @@ impl<S: Storage> Node<S> {
         }
         self.open_lately = self.open_records();
         self.admission.open_records = self.open_lately;
+        self.copied_at = self.oldest_copy();
         self.named_calls = self.replicas.values().map(|replica| replica.named.len()).sum();
         self.due = due
             .min(self.report())

@@ -10,10 +10,13 @@
 use quietmeter_protocol::Epoch;
 use quietmeter_shardmap::{NodeId, ViewNumber};
 
+use super::audit::Audit;
 use super::io::Io;
 use super::replica::{Replica, Role};
 use super::round::{Round, Step};
-use crate::limits::{PULL_BUSY, PULL_DIRECT, PULL_IDLE, PULL_RELAYED, PULL_RETRY, PULL_THOROUGH};
+use crate::limits::{
+    AUDIT_LAG, PULL_BUSY, PULL_DIRECT, PULL_IDLE, PULL_RELAYED, PULL_RETRY, PULL_THOROUGH,
+};
 use crate::{
     Damaged, Fetched, Key, Output, PeerMessage, Record, Storage, Tag, Tick, Totals, Trust,
 };
@@ -46,6 +49,8 @@ pub(super) struct Copied {
 #[derive(Default)]
 pub(super) struct Pull {
     round: Option<Round>,
+    /// The round's summary, while it waits for the notices that are on their way to overtake it.
+    held: Option<(Tag, Fetched)>,
     reading: Option<Reading>,
     pub copied: Copied,
     /// When the next round begins, or the one under way repeats its fetch.
@@ -184,6 +189,33 @@ impl Replica {
     }
 
     pub fn on_fetched<S: Storage>(
+        &mut self,
+        io: &mut Io<S>,
+        from: NodeId,
+        tag: Tag,
+        fetched: Fetched,
+    ) -> Result<(), Damaged> {
+        if fetched.summary().is_some()
+            && self.audits.iter().any(Audit::is_repeating)
+            && let Some(pull) = self.pulls.get_mut(&from)
+            && pull.round.as_ref().is_some_and(|round| round.awaits(tag))
+        {
+            if pull.held.replace((tag, fetched)).is_none() {
+                pull.due = io.now + AUDIT_LAG;
+            }
+            return Ok(());
+        }
+        self.take_fetched(io, from, tag, fetched)
+    }
+
+    /// Comes before [`pull`](Self::pull).
+    pub fn take_held<S: Storage>(&mut self, io: &mut Io<S>) -> Result<(), Damaged> {
+        let due = self.pulls.iter_mut().filter(|(_, pull)| pull.due <= io.now);
+        let held = Vec::from_iter(due.filter_map(|(node, pull)| Some((*node, pull.held.take()?))));
+        held.into_iter().try_for_each(|(from, (tag, it))| self.take_fetched(io, from, tag, it))
+    }
+
+    fn take_fetched<S: Storage>(
         &mut self,
         io: &mut Io<S>,
         from: NodeId,

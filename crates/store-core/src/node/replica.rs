@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::collections::hash_map::Entry;
 
-use quietmeter_protocol::{Epoch, Home};
+use quietmeter_protocol::{Epoch, Home, Money};
 use quietmeter_shardmap::{Member, NodeId, Seat, Shard, ShardId, Standing};
 use rustc_hash::FxHashMap;
 
@@ -15,11 +15,11 @@ use super::leases::Open;
 use super::leaving::Leaving;
 use super::pull::Pull;
 use super::waiver::Debut;
-use crate::limits::LEASE;
+use crate::limits::{COVER_LEASE, LEASE};
 use crate::rules::{self, Undecided};
 use crate::{
     Attempt, Damaged, Key, Kind, Progress, Pruned, Question, Record, ReplicaAnswer, Saved,
-    Settlement, Slot, Storage, Tag, Tick, Till, Totals, Trust,
+    Settlement, Slot, Storage, Tag, Terms, Tick, Till, Totals, Trust,
 };
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -61,6 +61,8 @@ pub(super) struct Replica {
     /// The horizon behind which this process has cleared away everything.
     pub tidied: Epoch,
     pub audits: Vec<Audit>,
+    /// Rises whenever a spend may have come here without its charge, or a charge without its spend (S27).
+    pub halves: u64,
     pub benching: Benching,
     pub debut: Debut,
     pub leaving: Option<Leaving>,
@@ -91,6 +93,7 @@ impl Replica {
             closing: None,
             tidied: 0,
             audits: Vec::new(),
+            halves: 0,
             benching: Benching::default(),
             debut: Debut::default(),
             leaving: None,
@@ -262,10 +265,18 @@ impl Replica {
         decided: &Settlement,
     ) -> Result<bool, Damaged> {
         let (slot, epoch, settlement) = (self.slot(key), decided.epoch, &decided.filed());
-        match (decided.subtotal(), self.open.get(&key)) {
-            (Some(posted), _) => self.enter(io, posted)?,
-            (None, Some(open)) => self.enter_accepted(io, &open.record, settlement)?,
-            (None, None) => {}
+        // If it was decided with no posting, an accept shows that too.
+        let accepted = self.open.get(&key).and_then(|open| open.record.accepted.as_ref());
+        let accepted = accepted.map(|it| &it.settlement).filter(|it| it.filed() == *settlement);
+        let is_half = match settlement.kind {
+            Kind::Call => {
+                settlement.charge == Money::ZERO && decided.posting.is_none() && accepted.is_none()
+            }
+            Kind::Page => settlement.charge > Money::ZERO,
+            Kind::Payout => false,
+        };
+        if let Some(posted) = decided.subtotal().or_else(|| accepted?.subtotal()) {
+            self.enter(io, posted)?;
         }
         self.named.remove(&key);
         // Where a key can recur, an open record does not show that this has yet to be filed (S23, H2).
@@ -279,6 +290,7 @@ impl Replica {
             if self.open.get(&key).is_some_and(|open| open.record.is_ended_by(settlement)) {
                 self.remove(io, key);
             }
+            self.halves += u64::from(news && is_half);
             return Ok(news);
         }
         debug_assert!(
@@ -292,6 +304,7 @@ impl Replica {
         if news {
             io.write().settle(slot, settlement);
         }
+        self.halves += u64::from(news && is_half);
         Ok(news)
     }
 
@@ -312,6 +325,22 @@ impl Replica {
         let record = rule(held.cloned(), source);
         if held != Some(&record) && (held.is_some() || !self.is_settled(io, key, source)?) {
             self.put(io, key, Open::leased(record, io.now + lease));
+        }
+        Ok(())
+    }
+
+    /// S29: takes in a claim that other seats have granted. They guard it until a heartbeat names it here.
+    pub fn take_won_claim<S: Storage>(
+        &mut self,
+        io: &mut Io<S>,
+        key: Key,
+        terms: Terms,
+    ) -> Result<(), Damaged> {
+        let is_new = !self.open.contains_key(&key);
+        self.merge(io, key, &Record::won(terms), Record::copy, COVER_LEASE)?;
+        // It says no less than having no record did, so it spoils no peer's complete copy (S16).
+        if let Some(open) = self.open.get_mut(&key).filter(|_| is_new) {
+            open.heard = Some(io.now);
         }
         Ok(())
     }

@@ -201,7 +201,10 @@ impl Round {
             }
             (Stage::Summary(_), Fetched::SummaryWithTills(summary, order, left_out, subtotals)) => {
                 self.on_summary(replica, io, *order, *summary, left_out);
-                subtotals.listed.iter().try_for_each(|news| replica.enter(io, *news))?;
+                let before = io.written();
+                let entered = subtotals.listed.iter().try_for_each(|news| replica.enter(io, *news));
+                replica.halves += u64::from(io.written() > before);
+                entered?;
                 if let Some(next) = subtotals.next {
                     self.stage = Stage::Summary(Scope::AllFrom(next));
                     return Ok(Step::Continue);
@@ -220,6 +223,7 @@ impl Round {
                 if epoch >= replica.pruned.below
                     && io.write().finish_import(replica.id, epoch, theirs.sealed)
                 {
+                    replica.halves += 1;
                     replica.drop_included(io, epoch..=epoch)?;
                     replica.drop_settled(io)?;
                 }

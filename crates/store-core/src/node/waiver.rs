@@ -31,9 +31,11 @@ impl Waiver {
             .then_some(Self { view: view.view_number, seat: seat as u8 })
     }
 
-    /// Whoever has the seat by now.
-    pub fn is_covered_in(self, view: &Shard) -> bool {
+    /// Whether `view` still shows the cover that `holder` has waived, whoever has that seat by now. A node
+    /// that has been seated anew since counts as empty, like any other newcomer, and has waived nothing.
+    pub fn is_covered_in(self, view: &Shard, holder: NodeId) -> bool {
         view.seats.get(usize::from(self.seat)).is_some_and(|seat| seat.bench == Bench::Covered)
+            && view.seat_of(holder).is_some_and(|own| own.seated <= self.view)
     }
 }
 
@@ -108,9 +110,8 @@ impl<S: Storage> Node<S> {
         let member = self.member()?;
         let seats = self.replicas.keys().filter_map(|&id| {
             let (waiver, listed) = (self.io.waiver(id)?, self.map.shard(id)?);
-            let is_due = listed.view_number >= waiver.view
-                && waiver.is_covered_in(listed)
-                && listed.seat_of(member.node).is_some();
+            let is_due =
+                listed.view_number >= waiver.view && waiver.is_covered_in(listed, member.node);
             is_due.then_some((id, listed.view_number, waiver.seat))
         });
         let seats: Vec<_> = seats.collect();

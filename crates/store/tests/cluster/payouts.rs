@@ -42,7 +42,7 @@ async fn a_caller_from_before_the_last_release_is_told_to_upgrade() {
     let endpoint = Endpoint { name: "store-0".into(), role: Role::Store, address };
     let credentials = cluster.credentials("gateway", Role::Gateway);
     let speaking = |version| Protocol { version, oldest_version: 1, ..PROTOCOL };
-    let refusal = connect(&credentials, &endpoint, speaking(3)).await.err().unwrap().to_string();
+    let refusal = connect(&credentials, &endpoint, speaking(4)).await.err().unwrap().to_string();
     assert!(refusal.contains("upgrade the older one"), "{refusal}");
-    assert_eq!(connect(&credentials, &endpoint, speaking(4)).await.unwrap().version, 4);
+    assert_eq!(connect(&credentials, &endpoint, speaking(5)).await.unwrap().version, 5);
 }

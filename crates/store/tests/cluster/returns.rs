@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use quietmeter_shardmap::{Command, MarkReport, Member, Node, NodeId, NodeSpec, Shard, ShardId};
-use quietmeter_store_client::{StoreClient, inspect};
+use quietmeter_store_client::{ClaimOutcome, StoreClient, call_roll, inspect};
 use quietmeter_testkit::{copy_dir, free_address, until};
 use quietmeter_transport::Role;
 
@@ -107,6 +107,17 @@ async fn assert_refuses_for_a_while(gateway: &StoreClient) {
     .await;
 }
 
+/// Each replay is refused, or gets its ticket from a node that has been handed it since (S29).
+async fn assert_none_runs_again(gateway: &StoreClient, history: &History) {
+    let replays = gateway.claim_all(history.settled.iter().map(|(claim, _)| *claim));
+    for (replay, (_, ticket)) in replays.into_iter().zip(&history.settled) {
+        match replay.await {
+            Ok(ClaimOutcome::Settled(found)) => assert_eq!(found, *ticket),
+            other => assert!(other.is_err(), "a spend runs twice: {other:?}"),
+        }
+    }
+}
+
 /// The third node was away for every spend, and none may run again.
 async fn lose_two_disks(third_crashed: bool) -> Cluster {
     let mut cluster = Cluster::start(Plan::default()).await;
@@ -122,9 +133,7 @@ async fn lose_two_disks(third_crashed: bool) -> Cluster {
     }
     let gateway = start_all(&mut cluster).await;
     assert_refuses_for_a_while(&gateway).await;
-    for replay in gateway.claim_all(history.settled.iter().map(|(claim, _)| *claim)) {
-        assert!(replay.await.is_err());
-    }
+    assert_none_runs_again(&gateway, &history).await;
     cluster
 }
 
@@ -161,9 +170,7 @@ async fn two_earlier_copies_make_the_shard_refuse_and_say_what_they_are() {
 
     let gateway = start_all(&mut cluster).await;
     assert_refuses_for_a_while(&gateway).await;
-    for replay in gateway.claim_all(history.settled.iter().map(|(claim, _)| *claim)) {
-        assert!(replay.await.is_err());
-    }
+    assert_none_runs_again(&gateway, &history).await;
     let (operator, spec) =
         (cluster.credentials("operator", Role::Operator), &cluster.stores[0].spec);
     until("the node calls its disk outdated", async || {
@@ -191,6 +198,14 @@ async fn so_do_they_on_machines_that_were_reset_while_that_gateway_was_idle() {
 async fn put_back_behind_the_ledger(plan: Plan, idle: Duration) {
     let mut cluster = Cluster::start(plan).await;
     let (witness, dirs) = (cluster.gateway().await, [0, 1].map(|index| cluster.data_dir(index)));
+    let operator = cluster.credentials("operator", Role::Operator);
+    // Until then its links are never idle for long.
+    for store in cluster.stores.iter().filter(|_| !idle.is_zero()) {
+        until("the gateway is sure of the node", async || {
+            call_roll(&operator, &store.spec, &["gateway"]).await.get("gateway") == Some(&true)
+        })
+        .await;
+    }
     cluster.stop_ledger().await;
     cluster.stop_store(2).await;
     for dir in &dirs {
@@ -204,11 +219,8 @@ async fn put_back_behind_the_ledger(plan: Plan, idle: Duration) {
 
     cluster.start_ledger();
     let other = start_all(&mut cluster).await;
-    let operator = cluster.credentials("operator", Role::Operator);
     until("the node calls its disk outdated", async || {
-        for replay in other.claim_all(history.settled.iter().map(|(claim, _)| *claim)) {
-            assert!(replay.await.is_err(), "a spend runs twice");
-        }
+        assert_none_runs_again(&other, &history).await;
         let said = inspect(&operator, &cluster.stores[0].spec, &[ShardId(0)]).await;
         said.values().any(|said| said.is_outdated)
     })

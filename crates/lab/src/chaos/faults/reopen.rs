@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use quietmeter_deploy::NodeRole::Store;
+use quietmeter_deploy::NodeRole::{Gateway, Store};
 use rand::seq::{IndexedRandom, IteratorRandom};
 use tokio::time::{Instant, sleep};
 
@@ -72,13 +72,16 @@ impl Faults {
         let seated: Vec<_> = shard.nodes().filter_map(|id| map.node(id)).collect();
         let lost = seated.sample(&mut self.random, shard.majority());
         let lost: Vec<_> = lost.map(|node| node.spec.name.clone()).collect();
-        record(history, Kind::Reopen, &lost);
+        // The others hand over their backlogs (S29), so only this one's calls can be forgotten.
+        let gateway = self.names(&[Gateway]).remove(0);
+        let struck = [&lost[..], std::slice::from_ref(&gateway)].concat();
+        record(history, Kind::Reopen, &struck);
         // Gateways might ask a survivor about every spend, and then nothing would be forgotten.
         let survivors =
             seated.iter().map(|node| node.spec.name.clone()).filter(|it| !lost.contains(it));
         self.network.closed.send_modify(|closed| closed.extend(survivors));
         sleep(UNSEEN).await;
-        lost.iter().for_each(|name| self.kill(name));
+        struck.iter().for_each(|name| self.kill(name));
         let lost_at = history.now();
         self.network.closed.send_modify(HashSet::clear);
         self.wait(0.0, 3.0).await;
@@ -86,6 +89,7 @@ impl Faults {
             disk::empty(&self.cluster.process(name).data_dir)?;
             self.revive(name)?;
         }
+        self.revive(&gateway)?;
 
         // It changes nothing until the empty nodes answer.
         let said = eventually("the shards are reopened", async || {

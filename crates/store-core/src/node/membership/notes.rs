@@ -59,6 +59,12 @@ pub fn noted_mark(storage: &impl Storage) -> Option<DiskMark> {
     read(storage, Topic::Mark)
 }
 
+/// S18: the last process that finished a rejoin of any shard on this disk.
+pub fn last_rejoin(storage: &impl Storage) -> Option<Incarnation> {
+    let rejoins = storage.notes().iter().filter(|(topic, _)| matches!(topic, Topic::Rejoined(_)));
+    rejoins.filter_map(|(_, note)| decode(note)).max()
+}
+
 /// S27: the subtotals on this disk that begin at one of these lines, in order.
 pub fn subtotals_of(
     storage: &impl Storage,
@@ -174,7 +180,8 @@ impl<S: Storage> Io<S> {
     /// Either way the ledger will bring what is lacking.
     pub fn may_enter(&self, shard: ShardId, me: Option<Member>, view: &Shard) -> bool {
         let is_named = view.seats.iter().any(|seat| Some(seat.member) == me);
-        let is_void = |waiver: Waiver| view.view_number > waiver.view && waiver.is_covered_in(view);
+        let is_void =
+            |waiver: Waiver| view.view_number > waiver.view && waiver.is_covered_in(view, self.me);
         let is_known = || view.nodes().all(|node| self.roster.has(node));
         !is_named || is_known() && !self.waiver(shard).is_some_and(is_void)
     }
