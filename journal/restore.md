@@ -49,6 +49,8 @@ while down. Taking the latest-seated looked tempting, and is wrong: a node can b
 
 ## The deposits
 
+[The keepers now hold them](keepers-hold-deposits.md). Until then:
+
 Tiles give each deposit's place, and billing's records its payment id. Records alone still work if they have indexes or are in order. All is checked against
 every signed head, oldest first, so a refusal names the first root that fails. It used to name the end of the list, whichever deposit was left out.
 

@@ -1,7 +1,6 @@
 """Sells Quietmeter credit for card payments through Stripe. docs/sell/billing.md is the manual."""
 
 import argparse
-import json
 import logging
 import os
 import sys
@@ -138,7 +137,7 @@ def secret(name: str) -> str:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("command", choices=["serve", "reconcile", "export"])
+    parser.add_argument("command", choices=["serve", "reconcile"])
     parser.add_argument("--cluster", type=Path, help="a directory with topology.toml and billing/")
     parser.add_argument("--orders", type=Path, default=Path("orders.db"), help="default: %(default)s")
     parser.add_argument("--listen", default="127.0.0.1:4242", help="default: %(default)s")
@@ -150,8 +149,6 @@ def main() -> None:
     # A mistyped path must not pass for a shop that has sold nothing.
     if options.command != "serve" and not options.orders.exists():
         parser.error(f"there is no {options.orders}: name the database with --orders")
-    if options.command == "export":
-        return print(json.dumps(Orders(options.orders).for_restore()))
     try:
         ledger = Ledger(options.cluster or parser.error("name the cluster's directory with --cluster"))
     except (OSError, ValueError) as error:

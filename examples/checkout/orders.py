@@ -135,12 +135,3 @@ class Orders:
             "SELECT * FROM orders WHERE state = 'returning' AND kept_cents > 0"
             " OR state = 'funded' AND kept_cents > cents"
         )
-
-    def for_restore(self) -> dict[str, Any]:
-        """The file for `quietmeter restore --deposits`: every deposit that was sent, answered or not."""
-        sent = self.run(
-            "SELECT * FROM orders WHERE state = 'funded' AND position NOT NULL OR state = 'sending'"
-            " AND code NOT IN (SELECT code FROM orders WHERE state = 'funded')"
-        )
-        deposits = [it.deposit() | ({} if it.position is None else {"index": it.position}) for it in sent]
-        return {"deposits": deposits}

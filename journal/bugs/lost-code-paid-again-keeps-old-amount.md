@@ -19,3 +19,5 @@ It does so once the store nodes and keepers have told it the lost ledger's epoch
 **Cost.** Such a restore shortens all credit by up to one epoch, as `rotate --now` does, and customers with an unpaid code need a new one. The web wallet now shows a new code in each epoch, so that it never repeats a refused one.
 
 **Left.** Billing that takes a second payment with no check, and has no record of the first, still funds such a code. `a_lost_code_that_is_paid_again_with_no_check_brings_the_new_amount` is expected to fail.
+
+**Later** the cause went, with this fix and its tests: [the keepers hold the deposits](../keepers-hold-deposits.md).

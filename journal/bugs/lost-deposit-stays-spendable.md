@@ -22,3 +22,5 @@
 
 **Left.** It binds only honest wallets, and calls that begin together are each checked against the same balance. A copy that needs no `repair` holds nothing back, so `a_wallet_that_is_recovered_from_its_words_holds_a_lost_deposit_back` is expected to fail.
 A device that had not heard of another's spending can hold back too much, until the deposit is repeated or the wallet is recovered. That was read, and not run.
+
+**Later** the cause went, with this fix and its tests: [the keepers hold the deposits](../keepers-hold-deposits.md).

@@ -18,3 +18,5 @@ Each time `restore` exited 0 and `status` was healthy, and then wallets halted o
 each root needs a new deposit, and a wallet may hold any height up to their number.
 
 **Cost.** One more public route. With saved heads, gateways cannot start and deposits wait until the store nodes have shown. A gateway of 0.3.0 still keeps such a head back. Saved heads that are too old go unnoticed if billing has no index beyond them.
+
+**Later** the cause went, with this fix and its tests: [the keepers hold the deposits](../keepers-hold-deposits.md).

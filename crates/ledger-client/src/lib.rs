@@ -19,7 +19,7 @@ mod witness;
 
 pub use client::{Error, LedgerClient, Peer};
 pub use homes::SignedHomes;
-pub use keeper::{KeeperAnswer, KeeperConfig, KeeperQuestion, News};
+pub use keeper::{KeeperAnswer, KeeperConfig, KeeperQuestion, News, Shown};
 pub use payouts::{
     Closure, IfExpired, PayoutAnswer, PayoutQuestion, PayoutStatus, Redemptions, verdict_as_json,
 };

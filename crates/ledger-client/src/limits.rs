@@ -41,8 +41,11 @@ pub const PRESENCE_EVERY: Duration = Duration::from_secs(1);
 pub const KEEPER_ATTEMPT: Duration = Duration::from_secs(20);
 /// Between a keeper's tries at a ledger node that fails it.
 pub const KEEPER_RETRY: Duration = Duration::from_millis(200);
-/// Of the list that a keeper copies.
+/// Of a list that a keeper copies.
 pub const STUBS_PER_MESSAGE: u64 = 16_384;
+pub const ROWS_PER_MESSAGE: u64 = 16_384;
+/// Of the deposits that come with a record, which must not wait long for them, or that a keeper hands back.
+pub const ROWS_PER_PAGE: u64 = 4096;
 
 /// How long a leader with no sealing keys waits for a gateway to hand them back.
 pub const KEYS_RETURNED_WITHIN: Duration = Duration::from_secs(5);

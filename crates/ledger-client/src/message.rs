@@ -96,7 +96,8 @@ impl Request {
     pub fn format(&self) -> Format {
         match self {
             Self::Change(command) => command.format(),
-            Self::Keeper(_) | Self::FollowMap(..) | Self::BackupSteps(_) => 4,
+            Self::Keeper(question) => question.format(),
+            Self::FollowMap(..) | Self::BackupSteps(_) => 4,
             Self::Present(..) | Self::Presences | Self::WatchHomes(_) => 4,
             Self::Payouts(PayoutQuestion::Return(..) | PayoutQuestion::ToldBefore(_)) => 4,
             Self::Payouts(PayoutQuestion::ReturnOf(..) | PayoutQuestion::Confirm(_)) => 5,

@@ -17,7 +17,7 @@ use crate::limits::{ATTEMPT, LAST_RETRY, PROBE, WATCH_ATTEMPT};
 use crate::message::{Request, Success};
 use crate::{Error, LedgerClient, notices};
 
-/// Where a gateway serves its whole [`Window`] to `quietmeter restore`, in the form of the heads that
+/// Where a gateway serves its whole [`Window`], which it judges spends by, in the form of the heads that
 /// wallets get. Those lack any head whose tiles the gateway has yet to fetch.
 pub const HELD_HEADS_PATH: &str = "/quietmeter/v1/held-heads";
 

@@ -1,5 +1,6 @@
 //! Deposits, what becomes of them (C10), and the payment ids that tell a repeat from a second payment.
 
+use quietmeter_credit::tree::Leaf;
 use quietmeter_protocol::{Commitment, DepositCode, Epoch, Money};
 use serde::{Deserialize, Serialize};
 
@@ -80,7 +81,7 @@ pub mod as_text {
     }
 }
 
-/// Deposits in JSON: a request of billing's, or its records for a restore.
+/// Deposits in JSON: a request of billing's.
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Deposits {
@@ -94,8 +95,6 @@ pub struct Item {
     /// Named for its unit: an amount meant as dollars would otherwise use up the code for nothing.
     nano_dollars: Money,
     payment: Option<String>,
-    /// Only in records: where the lost ledger put it.
-    pub index: Option<u64>,
 }
 
 impl Item {
@@ -121,11 +120,25 @@ impl From<Deposit> for Order {
     }
 }
 
+/// All that the ledger keeps of a deposit.
+pub type Funded = (Leaf, Option<Payment>);
+
 /// All that the ledger keeps of a payment id.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Payment([u8; 16]);
+pub struct Payment([u8; Self::BYTES]);
 
 impl Payment {
+    pub(crate) const BYTES: usize = 16;
+
+    /// Zeros, which nobody can find an id for, stand for none.
+    pub(crate) fn to_bytes(payment: Option<Self>) -> [u8; Self::BYTES] {
+        payment.map(|it| it.0).unwrap_or_default()
+    }
+
+    pub(crate) fn from_bytes(bytes: [u8; Self::BYTES]) -> Option<Self> {
+        (bytes != Self::to_bytes(None)).then_some(Self(bytes))
+    }
+
     /// The code goes into the hash, so one payment for two codes leaves no link between them.
     pub fn new(code: &Commitment, id: &str) -> Self {
         let mut hasher = blake3::Hasher::new_derive_key("quietmeter ledger payment 1");

@@ -7,6 +7,7 @@ use quietmeter_protocol::{Commitment, Deployment, HeadKey, Money, Root, VoucherI
 use quietmeter_shardmap::{NodeSpec, ShardMap, Topology};
 
 use crate::deposit::{Payment, PaymentsHash};
+use crate::keeping::Cipher;
 use crate::payouts::{AppendStubs, Stub, Stubs, Tally};
 use crate::state::{AppendLeaves, Leaves, State};
 
@@ -22,6 +23,11 @@ pub fn deployment() -> Deployment {
         lookbacks: vec![1],
         epoch_ms: 1000,
     }
+}
+
+/// That of the same deployment.
+pub fn cipher() -> Cipher {
+    Cipher::new(&HeadKey::from_seed(&[7; 32]))
 }
 
 /// A new ledger of that deployment, with one shard of three seats. Its store nodes are named `a`, `b` and so on.

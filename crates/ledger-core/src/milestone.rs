@@ -7,7 +7,7 @@ use quietmeter_protocol::{Deployment, DeploymentId, Document, Extent, Head, Head
 use quietmeter_shardmap::Version;
 use serde::{Deserialize, Serialize};
 
-use crate::keeping::{KEPT_SINCE, Rank};
+use crate::keeping::{KEPT_SINCE, Rank, first_head};
 use crate::limits::YOUNG_RESTORE_MS;
 use crate::payouts::{Pause, Stub, Stubs, Tally};
 use crate::state::{Leaves, State};
@@ -50,11 +50,13 @@ struct Keepsake {
 impl Milestone {
     /// Without its [last stub](Self::ending_in).
     pub fn of(state: &State) -> Self {
-        let (keeping, deposits) = (&state.added.keeping, state.frontier.size());
+        // A restore may yet put the keepers' lists, heads and notices in place of its own.
+        let (keeping, is_settled) = (&state.added.keeping, !state.is_recovering());
+        let head = if is_settled { state.head() } else { first_head(1) };
         let keepsake = || Keepsake {
-            rank: (!state.is_recovering()).then_some((keeping.began, keeping.facts)),
-            deposits,
-            root: state.root_if_known(deposits).expect("the frontier gives it"),
+            rank: is_settled.then_some((keeping.began, keeping.facts)),
+            deposits: if is_settled { state.frontier.size() } else { 0 },
+            root: if is_settled { state.root() } else { head.root },
             step: state.added.whole_trail.last,
         };
         Self {
@@ -62,15 +64,10 @@ impl Milestone {
             forebears: state.added.forebears.clone(),
             first_version: state.first_version,
             is_restoring: state.map.is_restoring(),
-            head: state.head(),
-            // A restore may yet put the keepers' list and notices in place of its own.
-            tally: if state.is_recovering() { Tally::default() } else { state.added.payouts.tally },
+            head,
+            tally: if is_settled { state.added.payouts.tally } else { Tally::default() },
             settings: state.added.payout_settings,
-            notices: if state.is_recovering() {
-                Extent::default()
-            } else {
-                state.added.chain.extent()
-            },
+            notices: if is_settled { state.added.chain.extent() } else { Extent::default() },
             map: state.map.version(),
             step: state.added.trail.last(),
             last_stub: None,
@@ -107,6 +104,16 @@ impl Milestone {
         self.keepsake.as_ref().map(|it| it.deposits)
     }
 
+    /// Their number and their root.
+    pub(crate) fn tree(&self) -> Option<(u64, Root)> {
+        self.keepsake.as_ref().map(|it| (it.deposits, it.root))
+    }
+
+    /// Whether it is of a restored ledger that has yet to take the keepers' lists, and so has revealed nothing.
+    pub fn is_recovering(&self) -> bool {
+        self.keepsake.is_some() && self.rank().is_none()
+    }
+
     /// What `other` had that a ledger at this milestone should have too, and has not. Nothing of an
     /// earlier history counts, since a restore accounts for what it loses.
     pub fn lacks(&self, other: &Self) -> Option<&'static str> {
@@ -137,7 +144,7 @@ impl Milestone {
                     self.deposits() > Some(0) && other.deposits() == Some(0)
                 }
                 (Some((ours, _)), Some((theirs, _))) if ours != theirs => ours > theirs,
-                (_, None) if other.keepsake.is_some() => false,
+                _ if other.is_recovering() => false,
                 _ => !self.is_restoring && !other.is_restoring && self.first_version > other.map,
             }
     }
@@ -201,13 +208,8 @@ impl State {
         (is_young || self.added.payouts.pause == Some(Pause::Restored))
             && self.first_version < other.first_version
             && u128::from(other.first_version) <= date.as_micros()
+            && !other.is_recovering()
             && self.lacks_deposits_of(other)
-    }
-
-    /// Whether `other` is of a restore that this one knows nothing of, and has deposits that this lacks.
-    pub(crate) fn is_outdone_by(&self, other: &Milestone) -> bool {
-        let is_kin = other.history == self.history || self.added.forebears.contains(&other.history);
-        !is_kin && self.lacks_deposits_of(other)
     }
 
     fn lacks_deposits_of(&self, other: &Milestone) -> bool {
@@ -263,7 +265,7 @@ mod tests {
      {
         let (backup, now) = (founded(3), Duration::from_micros(3000));
         let restoration = Restoration { version: 1000, ..Default::default() };
-        let mut ours = backup.clone().restored(1, &restoration, &[backup.head()]).unwrap();
+        let mut ours = backup.clone().restored(1, &restoration).unwrap();
         let funded = |first| {
             let mut other = history(2, &[0], first, first + 9);
             (other.head.height, other.head.root) = (1, Root(Element::from(7u64)));

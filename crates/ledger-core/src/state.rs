@@ -126,7 +126,7 @@ impl Change {
                 FIRST_FORMAT
             }
             Self::Upgrade(format) => *format,
-            Self::Keeping(_) => KEPT_SINCE,
+            Self::Keeping(entry) => entry.format(),
             Self::Announce => NOTES_SINCE,
             Self::Reissued(..) => 5,
             Self::Step(_) => 6,
@@ -223,9 +223,9 @@ pub struct Added {
     /// That of generation 0, which has no notice.
     #[serde(skip_serializing_if = "Scheme::is_default")]
     pub first_scheme: Scheme,
-    /// A restore may have forgotten deposits to the codes of this epoch and earlier ones (D10).
+    /// The last generation in which a restore has lost deposits (D11).
     #[serde(skip_serializing_if = "Option::is_none")]
-    doubted_codes: Option<Epoch>,
+    pub(crate) lost_in: Option<Generation>,
     /// For each revoked name that has called since, when its newest certificate was issued.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub reissued: BTreeMap<String, u64>,
@@ -273,7 +273,7 @@ pub struct State {
     /// The newest head of each of the last 64 roots.
     pub(crate) heads: VecDeque<Head>,
     pub frontier: Frontier,
-    deposited: u128,
+    pub(crate) deposited: u128,
     pub map: Arc<ShardMap>,
     /// The newest format of any entry so far.
     #[serde(skip, default = "first_format")]
@@ -288,9 +288,6 @@ fn first_format() -> Format {
 
 impl State {
     pub fn found(deployment: &Deployment, map: ShardMap, history: u64) -> Self {
-        let frontier = Frontier::default();
-        let head =
-            Head { height: 0, root: frontier.root(), size: 0, epoch: 1, checkpoint: 0, ahead: 0 };
         let mut added = Added { first_scheme: deployment.scheme(), ..Added::default() };
         added.payouts.record_tellings_from(0);
         let mut founded = Self {
@@ -301,8 +298,8 @@ impl State {
             lifetime: deployment.lifetime(),
             code_lifetime: deployment.code_lifetime(),
             time: 0,
-            heads: [head].into(),
-            frontier,
+            heads: [keeping::first_head(1)].into(),
+            frontier: Frontier::default(),
             deposited: 0,
             map: Arc::new(map),
             format: FORMAT,
@@ -312,16 +309,10 @@ impl State {
         founded
     }
 
-    /// A new history that goes on from this one and from `heads`, which are in order and end with this
-    /// one's head or a later.
-    pub fn restored(
-        mut self,
-        history: u64,
-        restoration: &Restoration,
-        heads: &[Head],
-    ) -> Result<Self, Refusal> {
+    /// A new history that goes on from this one. It has yet to hear the store nodes and the keepers.
+    pub fn restored(mut self, history: u64, restoration: &Restoration) -> Result<Self, Refusal> {
         self.added.payouts.pause(Pause::Restored);
-        self.added.keeping.restore(self.added.keeping.to_recover(false));
+        self.added.keeping.restore(self.shown_heads().back().copied());
         self.added.forebears.push(self.history);
         // They have long been replaced.
         self.added.sealing_keys = None;
@@ -329,17 +320,18 @@ impl State {
             // The lost ledger may have stood still since, or have cut epochs short.
             self.added.dates.insert(self.head().epoch + 1, Calendar::UNKNOWN);
         }
-        self.heads.clear();
-        heads.iter().for_each(|head| self.admit(*head));
-        // Wallets may have seen this root with a later checkpoint than any of these heads has.
-        self.admit(checkpoints::at_newest(self.head()));
-        self.skip_to(self.head().epoch);
         let map = Arc::new(Arc::unwrap_or_clone(self.map).restored(restoration)?);
         Ok(Self { history, first_version: restoration.version, map, ..self })
     }
 
     pub fn head(&self) -> Head {
         *self.heads.back().expect("the window is never empty")
+    }
+
+    /// That of all deposits, whether or not a head holds them yet.
+    pub(crate) fn root(&self) -> Root {
+        let head = self.head();
+        if head.size == self.frontier.size() { head.root } else { self.frontier.root() }
     }
 
     /// That of the present epoch. A switch that is still to come does not count.
@@ -488,37 +480,6 @@ impl State {
         })
     }
 
-    /// What billing is told before it takes a payment. A code whose deposit was forgotten may have been spent from,
-    /// and then brings no other amount. So it is not sold again, though billing can still repeat that deposit (D10).
-    pub fn check_code(
-        &self,
-        commitment: &Commitment,
-        opened: Epoch,
-        leaves: &impl Leaves,
-    ) -> io::Result<CodeState> {
-        Ok(match self.code_state(commitment, opened, leaves)? {
-            CodeState::Usable { .. } if Some(opened) <= self.added.doubted_codes => {
-                CodeState::Unusable(DepositRefusal::Expired { opened })
-            }
-            state => state,
-        })
-    }
-
-    /// For a restore that may lack deposits. It learns only later which epoch the lost ledger had reached.
-    pub fn doubt_codes(&mut self) {
-        self.added.doubted_codes = Some(Epoch::MAX);
-    }
-
-    /// Once it has, it begins the next, since only their epochs tell new codes from those in doubt.
-    pub(crate) fn leave_doubted_codes_behind(&mut self) {
-        if self.added.doubted_codes == Some(Epoch::MAX) {
-            let last = self.head().epoch;
-            self.added.doubted_codes = Some(last);
-            self.skip_to(last + 1);
-            self.reach(last + 1);
-        }
-    }
-
     pub fn apply(
         &mut self,
         change: &Change,
@@ -615,7 +576,7 @@ impl State {
             Change::SealingKeys(digest) => {
                 self.added.sealing_keys = Some((*digest, self.now().time))
             }
-            Change::Keeping(entry) => self.keep(entry, &mut stubs)?,
+            Change::Keeping(entry) => self.keep(entry, leaves, &mut stubs)?,
             Change::Step(epoch) => self.step(*epoch),
             Change::Tick(_) if self.stands_still() || self.added.is_stepped => {}
             Change::Tick(time) if *time == self.next_tick() => self.tick(*time),
@@ -643,13 +604,21 @@ impl State {
             CodeState::Unusable(refusal) => Err(refusal),
             CodeState::Usable { .. } if leaf.amount == Money::ZERO => Err(DepositRefusal::Zero),
             CodeState::Usable { .. } => {
-                self.deposited += u128::from(leaf.amount.nanos());
-                let index =
-                    leaves.append(&mut self.frontier, &mut self.added.payments, leaf, payment)?;
-                assert_eq!(index + 1, self.frontier.size(), "a deposit takes the next index");
-                Ok(Receipt { index, repeated: false })
+                Ok(Receipt { index: self.append(leaf, payment, leaves)?, repeated: false })
             }
         })
+    }
+
+    pub(crate) fn append(
+        &mut self,
+        leaf: &Leaf,
+        payment: Option<Payment>,
+        leaves: &mut impl AppendLeaves,
+    ) -> io::Result<u64> {
+        self.deposited += u128::from(leaf.amount.nanos());
+        let index = leaves.append(&mut self.frontier, &mut self.added.payments, leaf, payment)?;
+        assert_eq!(index + 1, self.frontier.size(), "a deposit takes the next index");
+        Ok(index)
     }
 
     /// A node whose own tree does not lead to `root` passes it by, and so never signs it or serves
@@ -745,7 +714,7 @@ impl State {
     }
 
     /// A head with no new root takes its predecessor's place, so that the window's roots stay distinct.
-    fn admit(&mut self, head: Head) {
+    pub(crate) fn admit(&mut self, head: Head) {
         self.heads.retain(|known| known.height != head.height);
         self.heads.push_back(head);
         if self.heads.len() > ROOT_WINDOW {

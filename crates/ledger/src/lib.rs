@@ -17,5 +17,5 @@ mod run;
 mod serve;
 
 pub use config::Config;
-pub use restore::{Restored, SinceBackup, backup, restore};
+pub use restore::{backup, restore};
 pub use run::run;

@@ -1,8 +1,8 @@
 //! Lets the ledger's nodes be upgraded one at a time.
 //!
 //! The replicated state has a [`Format`]. The leader raises it, by an entry of the log, once every
-//! member, and a majority of the keepers,
-//! runs a build that reads the new one. Until then it commits no entry of a newer format, and
+//! member and every store node in touch runs a build that reads the new one, and the keepers have the deposits.
+//! Until then it commits no entry of a newer format, and
 //! the state is encoded as the oldest member expects. Afterwards no older build is made a member.
 //!
 //! To add something, append a variant to [`Change`] or to a request and give it its `format`. Keep
@@ -89,7 +89,8 @@ impl Replica {
         }
         if !self.keepers.can_keep(&self.applied().state) {
             return Err(unavailable(
-                "this needs most of shard 0's store nodes running the new release: upgrade them",
+                "this needs the store nodes running the new release, and the keepers' copies of the \
+                 deposits: upgrade the store nodes, and wait",
             ));
         }
         self.check_wait().await?;

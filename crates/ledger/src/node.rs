@@ -1,15 +1,17 @@
 //! A ledger node from its start. It has a [`Replica`] once it has rejoined.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use parking_lot::Mutex;
 use quietmeter_ledger_client::message::Failure;
 use quietmeter_ledger_client::{Peer, Phase};
+use quietmeter_ledger_core::keeping::Cipher;
 use tokio::sync::SetOnce;
 
 use crate::Config;
-use crate::disk::{Applied, Disk};
+use crate::disk::{Applied, Disk, Reading};
 use crate::duties::controller::Heard;
 use crate::duties::pace::Pace;
 use crate::duties::sealing::Keys;
@@ -28,6 +30,7 @@ pub struct Node {
     pub heard: Heard,
     pub attendance: Attendance,
     pub keys: Keys,
+    pub cipher: Arc<Cipher>,
     /// For this process only: the next start distrusts the disk again.
     pub vouched: AtomicBool,
     /// Held while a founding or a rejoin decides what to write.
@@ -45,6 +48,7 @@ impl Node {
         Self {
             id: member_id(&me.name),
             peers: Peers::new(&config, me, pace).into(),
+            cipher: Cipher::new(&config.head_key).into(),
             config,
             disk,
             heard: Heard::default(),
@@ -72,6 +76,17 @@ impl Node {
 
     pub fn replica(&self) -> Result<&Replica, Failure> {
         self.replica.get().ok_or_else(|| unavailable(self.phase()))
+    }
+
+    /// The deposits at these indexes, as keepers hold them. The caller has checked that the state has that many.
+    pub async fn rows(&self, indexes: Range<u64>) -> Result<Vec<u8>, Failure> {
+        if indexes.is_empty() {
+            return Ok(Vec::new());
+        }
+        let cipher = self.cipher.clone();
+        let read =
+            move |disk: &Reading| Ok(cipher.rows(indexes.start, &disk.tree()?.deposits(indexes)?));
+        self.disk.read(read).await.map_err(unavailable)
     }
 
     /// Fetches from `source` the deposits that `applied` covers.

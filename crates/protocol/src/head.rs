@@ -129,6 +129,11 @@ impl HeadKey {
         self.0.verifying_key().to_bytes()
     }
 
+    /// A secret key for another use, which `context` names. It tells nothing of this one.
+    pub fn derive(&self, context: &str) -> zeroize::Zeroizing<[u8; 32]> {
+        blake3::derive_key(context, self.0.as_bytes()).into()
+    }
+
     /// Signs a head of generation 0.
     pub fn sign(&self, deployment: &DeploymentId, head: Head) -> SignedHead {
         self.sign_in(deployment, head, 0)

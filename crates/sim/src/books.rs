@@ -1,9 +1,8 @@
-//! What the ledger has told anybody. No rollback and no restore may take that back (D1, D2, D6).
+//! What the ledger has told anybody. No rollback and no restore may take that back (D1, D2, D6, D10).
 
 use std::collections::BTreeMap;
 
-use quietmeter_credit::tree::Leaf;
-use quietmeter_ledger_core::deposit::Payment;
+use quietmeter_ledger_core::deposit::Funded;
 use quietmeter_ledger_core::payouts::Stub;
 use quietmeter_ledger_core::state::State;
 use quietmeter_protocol::{Head, Height, Money};
@@ -12,7 +11,7 @@ use crate::world::LedgerDisk;
 
 #[derive(Default)]
 pub struct Books {
-    pub deposits: Vec<(Leaf, Option<Payment>)>,
+    deposits: Vec<Funded>,
     stubs: Vec<Stub>,
     /// Each setting of payouts has a lower one than the last.
     daily_limit: Option<Money>,
@@ -42,6 +41,14 @@ impl Books {
             return (self.deposits, self.stubs, self.daily_limit) = Default::default();
         }
         assert_eq!(self.forgotten_by(disk), None, "the ledger has forgotten what it confirmed");
+        let is_held = |shown: &Head| {
+            disk.state.heads().any(|own| own.root == shown.root && own.height == shown.height)
+        };
+        assert!(self.heads.values().all(is_held), "the ledger has forgotten a root");
+        assert!(
+            disk.state.wait_for_rotation().is_none() || self.may_have_lost_lists,
+            "it has lost no deposit"
+        );
         let epoch = self.heads.values().map(|head| head.epoch).max();
         assert!(epoch <= Some(disk.state.head().epoch), "the ledger has forgotten an epoch");
     }
@@ -55,23 +62,8 @@ impl Books {
         }
     }
 
-    /// Whether `restore` would take this file, whose deposits must lead to the signed roots.
-    pub fn fits(&self, file: &LedgerDisk) -> bool {
-        let is_rival =
-            |own: Head| self.heads.get(&own.height).is_some_and(|it| it.root != own.root);
-        let agrees = self.deposits.iter().zip(&file.leaves).all(|(told, own)| told == own);
-        self.may_have_lost_lists || agrees && !file.state.heads().any(is_rival)
-    }
-
-    /// The heads of a file, joined with the gateways'.
-    pub fn heads_after(&self, file: &State) -> Vec<Head> {
-        let is_later =
-            |it: &Head| it.order() > file.head().order() && it.size <= file.frontier.size();
-        file.heads().chain(self.heads.values().copied().filter(is_later)).collect()
-    }
-
     fn take(&mut self, LedgerDisk { state, leaves, stubs, .. }: &LedgerDisk) {
-        self.deposits.clone_from(leaves);
+        self.deposits = leaves[..state.frontier.size() as usize].to_vec();
         self.stubs = stubs[..state.added.payouts.tally.count as usize].to_vec();
         self.daily_limit = state.added.payouts.daily_limit;
     }
@@ -84,7 +76,9 @@ impl Books {
         let is_older = |told| payouts.daily_limit.is_none_or(|own| own > told);
         Some(match () {
             _ if !stubs[..payouts.tally.count as usize].starts_with(&self.stubs) => "a redemption",
-            _ if !leaves.starts_with(&self.deposits) => "a deposit",
+            _ if !leaves[..state.frontier.size() as usize].starts_with(&self.deposits) => {
+                "a deposit"
+            }
             _ if self.daily_limit.is_some_and(is_older) => "a setting of payouts",
             _ => return None,
         })

@@ -225,10 +225,6 @@ class Payments(Shop):
         self.assertEqual(self.order_of(lost).position, self.ledger.check(lost)["index"])
         self.assertIn(f"order {self.order_of(lost).id} was missing from the ledger", report)
         self.assertIn(f"order {self.order_of(taken).id} is missing from the ledger", report)
-        # A restore refuses an index that the ledger never gave.
-        self.assertEqual(
-            [code in self.tool("export") for code in (lost, taken, unpaid)], [True, False, False]
-        )
         self.stripe.refund(intents[1], 500)
         self.assertNotIn("missing", self.tool("reconcile"))
 
@@ -440,8 +436,6 @@ class Faults(Shop):
         self.kill(self.ledgers[0])
         until(lambda: self.deliver(first) == 204)
         self.assertEqual(self.funded(codes[0]), 5 * DOLLAR)
-        # A restore takes its heads from the gateways, and refuses if none has heard of that root.
-        until(lambda: self.stack.ask(*self.wallet, "balance")["balance"] == 5 * DOLLAR)
 
         for node in self.ledgers[1:]:
             self.kill(node)
@@ -452,25 +446,20 @@ class Faults(Shop):
         self.service.kill()
         self.start_service()
 
-        later = self.directory / "later.json"
-        later.write_text(self.tool("export"))
-        deposits = json.loads(later.read_text())["deposits"]
-        self.assertEqual(
-            [(it["code"], it.pop("index", None)) for it in deposits], [(codes[0], 0), (codes[1], None)]
-        )
         for node in self.ledgers:
             shutil.rmtree(node["data_dir"])
         node = self.ledgers[0]
         where = ["--bundle", str(self.cluster / "nodes" / node["name"]), "--data", node["data_dir"]]
         topology = ["--topology", str(self.cluster / "topology.toml")]
-        self.stack.run("restore", *where, str(backup), *topology, "--deposits", str(later))
+        self.stack.run("restore", *where, str(backup), *topology)
         for node in self.stores:
             self.kill(node)
         for node in self.ledgers + self.stores:
             self.start(node)
 
-        # Only the export could tell the restored ledger which payment funded the code.
-        stranger = until(lambda: self.answer(deposits[0] | {"payment": "another"}))
+        # The keepers have told the restored ledger which payment funded the code.
+        repeat = {"code": codes[0], "nano_dollars": 5 * DOLLAR, "payment": "another"}
+        stranger = until(lambda: self.answer(repeat))
         self.assertEqual(stranger.get("reason"), "other_payment")
         until(lambda: self.deliver(second) == 204)
         self.assertEqual([self.funded(code) for code in codes], [5 * DOLLAR] * 2)

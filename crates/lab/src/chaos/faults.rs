@@ -131,7 +131,7 @@ impl Faults {
                 self.random.random_ratio(4, 5).then(|| self.damaging.deal(&mut self.random));
             let (mut drained, mut revoked) = (None, None);
             match damage {
-                Some(Kind::Restore) => drained = Some(self.restore(history, watch).await?),
+                Some(Kind::Restore) => drained = Some(self.restore(history).await?),
                 Some(Kind::Revoke(role)) => revoked = Some(self.revoke(role, history).await?),
                 Some(kind) => drained = self.damage(kind, history).await?,
                 None => {}

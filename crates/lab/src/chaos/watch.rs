@@ -165,14 +165,6 @@ impl Watch {
     }
 
     /// The newest that the ledger or a gateway has shown.
-    pub fn newest(&self) -> Head {
-        self.client.newest()
-    }
-
-    pub fn generation_of(&self, head: &Head) -> Generation {
-        self.client.mint.schedule().of(head.epoch)
-    }
-
     pub fn deposits(&self) -> Vec<Deposit> {
         self.deposits.lock().clone()
     }

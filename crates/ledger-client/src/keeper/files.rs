@@ -1,4 +1,4 @@
-//! A keeper's files: two slots for its record, and the list and the notices that the record leads to.
+//! A keeper's files: two slots for its record, and the lists and the notices that the record leads to.
 //!
 //! Records go to the slots in turn and in place, since a rename for each deposit would hold up the store's
 //! syncs. A list only grows. One that must be copied anew goes beside the old, until both slots name it.
@@ -15,6 +15,8 @@ use quietmeter_ledger_core::keeping::{Keeper, Record, Standing};
 use quietmeter_ledger_core::payouts::{Stub, Tally};
 use quietmeter_protocol::{Chain, Deployment, DeploymentId};
 use serde::{Deserialize, Serialize};
+
+use super::deposits::Deposits;
 
 /// The room of each stub in a list. Its encoding is shorter.
 const STUB_BYTES: usize = 64;
@@ -37,17 +39,34 @@ pub struct Files {
     id: DeploymentId,
     slot: Option<Slot>,
     keeper: Keeper,
+    /// It begins with all that the record of a keeper which is not empty counts on.
+    pub deposits: Deposits,
 }
 
-/// A record whose list is being written.
+/// A record whose lists are being written.
 pub struct Copy {
     slot: Slot,
     record: Record,
     file: File,
     tally: Tally,
+    pub deposits: Deposits,
+    is_anew: bool,
 }
 
 impl Copy {
+    /// The deposits that it lacks. It first goes on from those that the keeper has, which even a restore
+    /// leaves as they were, and begins anew if they do not lead to the record.
+    pub fn lacking_deposits(&mut self) -> io::Result<Range<u64>> {
+        let Some(rows) = self.record.rows() else { return Ok(0..0) };
+        if self.deposits.tally.count >= rows.count && self.deposits.tally != rows {
+            if std::mem::replace(&mut self.is_anew, true) {
+                return Err(io::Error::other("the ledger's deposits do not lead to its record"));
+            }
+            self.deposits = self.deposits.other();
+        }
+        Ok(self.deposits.tally.count..rows.count)
+    }
+
     pub fn lacking(&self) -> Range<u64> {
         self.tally.count..self.record.milestone.tally.count
     }
@@ -65,7 +84,8 @@ impl Copy {
 impl Files {
     /// It shows nothing until the first [`Self::check`].
     pub fn at(directory: PathBuf, deployment: Deployment) -> Self {
-        Self { directory, id: deployment.id(), deployment, slot: None, keeper: Keeper::default() }
+        let (id, deposits) = (deployment.id(), Deposits::empty(directory.clone()));
+        Self { directory, id, deployment, slot: None, keeper: Keeper::default(), deposits }
     }
 
     pub fn shown(&self) -> (Option<Bytes>, Standing) {
@@ -79,8 +99,14 @@ impl Files {
         let (slot, record) =
             slots.into_iter().flatten().max_by_key(|(slot, _)| slot.number).unzip();
         let is_first = std::mem::replace(&mut self.slot, slot).is_none();
+        let deposits = match record.as_ref().and_then(Record::rows) {
+            Some(rows) => Deposits::find(self.directory.clone(), rows),
+            None => Some(Deposits::resumed(self.directory.clone())),
+        };
+        let has_deposits = deposits.is_some();
+        self.deposits = deposits.unwrap_or(Deposits::empty(self.directory.clone()));
         let found = match &record {
-            Some(it) if !self.leads_to(it).unwrap_or(false) => {
+            Some(it) if !(has_deposits && self.leads_to(it).unwrap_or(false)) => {
                 Keeper { record, ..Keeper::default() }
             }
             _ => Keeper::start(record, is_damaged, 0),
@@ -112,15 +138,20 @@ impl Files {
         {
             return Err(io::Error::other("its files have been cut short"));
         }
-        Ok(Copy { slot: Slot { number, list, record: signed }, record, file, tally })
+        let (slot, deposits) = (Slot { number, list, record: signed }, self.deposits.clone());
+        Ok(Copy { slot, record, file, tally, deposits, is_anew: false })
     }
 
     /// Syncs the list and the notices, and then the record that counts on them.
     pub fn finish(
         &mut self,
-        Copy { mut slot, record, file, tally }: Copy,
+        Copy { mut slot, record, file, tally, deposits, is_anew }: Copy,
         chain: Option<Chain>,
     ) -> io::Result<()> {
+        assert!(
+            record.rows().is_none_or(|rows| rows == deposits.tally),
+            "it counts only with every deposit"
+        );
         if tally != record.milestone.tally {
             return Err(io::Error::other("the ledger's list does not go on from this node's"));
         }
@@ -134,17 +165,17 @@ impl Files {
             replace(&self.path("notices", slot.list), serde_json::to_vec(&chain)?)?;
         }
         self.write_slot(&slot)?;
-        if is_new || standing < Standing::Whole {
+        if is_new || is_anew || standing < Standing::Whole {
             slot.number += 1;
             self.write_slot(&slot)?;
             sync_parent(&self.path("record", 0))?;
             let unused = ["list", "notices"].map(|kind| self.path(kind, slot.list ^ 1));
             unused
                 .into_iter()
-                .chain([self.directory.join(RECAPS)])
+                .chain([deposits.other().path(), self.directory.join(RECAPS)])
                 .for_each(|it| drop(fs::remove_file(it)));
         }
-        (self.slot, self.keeper.standing) = (Some(slot), standing);
+        (self.slot, self.keeper.standing, self.deposits) = (Some(slot), standing, deposits);
         self.keeper.synced(record);
         Ok(())
     }
@@ -164,6 +195,13 @@ impl Files {
             self.stubs(from..end)?.collect::<io::Result<_>>()?,
             chain,
         ))
+    }
+
+    /// The record, and at `most` so many of its deposits.
+    pub fn rows(&self, from: u64, most: u64) -> io::Result<(Bytes, Vec<u8>)> {
+        let count = self.keeper.listed().and_then(Record::rows).map_or(0, |rows| rows.count);
+        let rows = self.deposits.read(from..count.min(from.saturating_add(most)))?;
+        Ok((self.newest()?.record.clone(), rows))
     }
 
     fn leads_to(&self, Record { milestone, .. }: &Record) -> io::Result<bool> {
@@ -236,24 +274,33 @@ fn offset_of(position: u64) -> u64 {
 
 #[cfg(test)]
 mod tests {
-    use quietmeter_ledger_core::memory::{deployment, founded};
+    use quietmeter_credit::tree::Leaf;
+    use quietmeter_ledger_core::memory::{cipher, deployment, founded};
     use quietmeter_ledger_core::milestone::Milestone;
-    use quietmeter_protocol::{Generation, HeadKey, Money, Nullifier, VoucherKey};
+    use quietmeter_protocol::{Commitment, Generation, HeadKey, Money, Nullifier, VoucherKey};
 
     use super::*;
 
-    /// Has `files` sync the record of a history whose list has the stubs with these numbers.
+    /// Has `files` sync the record of a history whose lists have the stubs and deposits with these numbers.
     fn sync(files: &mut Files, history: u64, numbers: Range<u64>) -> io::Result<()> {
         let (mut state, key) = (founded(3), VoucherKey::new(Generation::MAX, [1; 32]));
         let voucher =
             |it: u64| key.sign(&files.id, Nullifier(it.into()), Money::MAX, "a".parse().unwrap());
-        let stubs: Vec<Stub> = numbers.map(|it| Stub::from(&voucher(it))).collect();
+        let stubs: Vec<Stub> = numbers.clone().map(|it| Stub::from(&voucher(it))).collect();
         stubs.iter().for_each(|stub| state.added.payouts.tally.add(stub));
         (state.history, state.added.keeping.facts) = (history, stubs.len() as u64);
+        let leaf = |it: u64| (Leaf { commitment: Commitment(it.into()), amount: Money::MAX }, None);
+        let (deposits, mut rows) = (Vec::from_iter(numbers.map(leaf)), Tally::default());
+        deposits.iter().for_each(|(leaf, _)| _ = state.frontier.append(leaf, |_, _| ()).unwrap());
+        rows.add_rows(&cipher().rows(0, &deposits));
         let record = Record::of(&state, Milestone::of(&state))
+            .with_deposits(&state, rows, &cipher())
             .sign(&HeadKey::from_seed(&[7; 32]), &files.id);
         let mut copy = files.begin(record.into(), files.keeper.facts_in(history).is_some())?;
         copy.append(&stubs[copy.lacking().start as usize..])?;
+        while let Some(from) = copy.lacking_deposits()?.next() {
+            copy.deposits.append(&cipher().rows(from, &deposits[from as usize..][..1]))?;
+        }
         files.finish(copy, Some(Chain::default()))
     }
 
@@ -270,6 +317,7 @@ mod tests {
             ("keeper-record-0", (Standing::Damaged, Some(2))),
             ("keeper-record-1", (Standing::Damaged, Some(3))),
             ("keeper-list-0", (Standing::Empty, Some(3))),
+            ("keeper-deposits-0", (Standing::Empty, Some(3))),
             ("keeper-notices-0", (Standing::Empty, Some(3))),
         ] {
             let directory = tempfile::tempdir().unwrap();
@@ -301,6 +349,6 @@ mod tests {
         assert_eq!(restarted(&files).1, (Standing::Whole, Some(3)));
         sync(&mut files, 2, 7..9).unwrap();
         assert_eq!(restarted(&files).1, (Standing::Whole, Some(2)));
-        assert_eq!(fs::read_dir(&directory).unwrap().count(), 4);
+        assert_eq!(fs::read_dir(&directory).unwrap().count(), 5);
     }
 }

@@ -1,8 +1,9 @@
-//! A keeper: a store node that syncs the ledger's facts before the ledger reveals them (D1 to D8).
+//! A keeper: a store node that syncs the ledger's facts before the ledger reveals them (D1 to D10).
 //!
 //! Every store node runs this, and the ledger gives work only to those of shard 0 and a few spares. It needs neither a map
 //! nor a start, since the ledger gives those only after it has heard its keepers.
 
+mod deposits;
 mod files;
 
 use std::io;
@@ -13,7 +14,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::select_all;
-use quietmeter_ledger_core::keeping::{Standing, Vouching, Wait};
+use quietmeter_ledger_core::keeping::{DEPOSITS_SINCE, KEPT_SINCE, Standing, Vouching, Wait};
 use quietmeter_ledger_core::payouts::{Stub, Tally};
 use quietmeter_protocol::{Chain, Deployment};
 use serde::{Deserialize, Serialize};
@@ -21,27 +22,20 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use self::files::Files;
-use crate::client::attempt;
-use crate::limits::{BATCH, KEEPER_ATTEMPT, KEEPER_RETRY, LAST_RETRY, STUBS_PER_MESSAGE};
+use crate::limits::{
+    BATCH, KEEPER_ATTEMPT, KEEPER_RETRY, LAST_RETRY, ROWS_PER_MESSAGE, ROWS_PER_PAGE,
+    STUBS_PER_MESSAGE,
+};
 use crate::members::Connection;
-use crate::message::{Request, Success};
+use crate::message::{Format, Request, Success};
 use crate::{Error, LedgerClient};
 
 /// Variants are only ever added, at the end.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum KeeperQuestion {
-    /// A store node shows the signed record that it has synced, and waits a moment for work.
-    Show {
-        record: Option<Bytes>,
-        standing: Standing,
-        address: String,
-        /// Tells this process from any other of its node (D8).
-        process: u64,
-        stopped: Option<u64>,
-        /// The signed milestone of its views (M2).
-        map: Option<Bytes>,
-    },
-    /// The part of the list at these positions.
+    /// As `ShowAll`, from a store node or to a ledger node of format 5, which know of no list of deposits.
+    Show(Shown),
+    /// The part of the list of stubs at these positions.
     Stubs(Range<u64>),
     /// For a restored ledger: a part of the list of `record`. The last part brings the notices.
     HandBack {
@@ -53,6 +47,40 @@ pub enum KeeperQuestion {
     /// The operator asks whom the ledger waits for.
     Wait,
     Vouch(Vouching),
+    /// A store node shows what it has synced, with so many deposits, and waits a moment for work.
+    ShowAll(Shown, u64),
+    /// The rows of the deposits at these indexes.
+    Rows(Range<u64>),
+    /// For a restored ledger: the rows of `record` from the index `from` on.
+    HandBackRows {
+        record: Bytes,
+        from: u64,
+        rows: Bytes,
+    },
+}
+
+impl KeeperQuestion {
+    /// The first format that has this question.
+    pub fn format(&self) -> Format {
+        match self {
+            Self::ShowAll(..) | Self::Rows(_) | Self::HandBackRows { .. } => DEPOSITS_SINCE,
+            _ => KEPT_SINCE,
+        }
+    }
+}
+
+/// What one process of a store node says of itself.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Shown {
+    /// The signed record that it has synced.
+    pub record: Option<Bytes>,
+    pub standing: Standing,
+    pub address: String,
+    /// Tells this process from any other of its node (D8).
+    pub process: u64,
+    pub stopped: Option<u64>,
+    /// The signed milestone of its views (M2).
+    pub map: Option<Bytes>,
 }
 
 /// Variants are only ever added, at the end.
@@ -63,6 +91,11 @@ pub enum KeeperAnswer {
     HandBack(Tally),
     Stubs(Vec<Stub>),
     Wait(Option<Wait>),
+    /// As `Sync` if there is news, after some of the rows that follow those which the keeper has shown.
+    SyncAll(Option<News>, Bytes),
+    Rows(Bytes),
+    /// A restored ledger wants the keeper's deposits, from this index on.
+    HandBackRows(u64),
 }
 
 /// A signed record that takes the place of the one that a keeper has shown.
@@ -143,12 +176,21 @@ impl LedgerClient {
                 let scrub = Instant::now() + scrub_interval.max(KEEPER_ATTEMPT);
                 disk.run(Files::check).await?;
                 loop {
-                    let (record, standing) = disk.run(|files| Ok(files.shown())).await?;
+                    let ((record, standing), deposits) =
+                        disk.run(|files| Ok((files.shown(), files.deposits.tally.count))).await?;
                     let (address, map) = (address.clone(), map_milestone.borrow().clone());
-                    let show =
-                        KeeperQuestion::Show { record, standing, address, process, stopped, map };
-                    match timeout_at(scrub, self.next_work(&Request::Keeper(show))).await {
+                    let shown = Shown { record, standing, address, process, stopped, map };
+                    match timeout_at(scrub, self.next_work(shown, deposits)).await {
                         Ok(Some(KeeperAnswer::Sync(news))) => self.sync(&disk, news).await?,
+                        Ok(Some(KeeperAnswer::SyncAll(news, rows))) => {
+                            disk.run(move |files| files.deposits.append(&rows)).await?;
+                            if let Some(news) = news {
+                                self.sync(&disk, news).await?;
+                            }
+                        }
+                        Ok(Some(KeeperAnswer::HandBackRows(from))) => {
+                            self.hand_back_rows(&disk, from).await?
+                        }
                         Ok(Some(KeeperAnswer::HandBack(from))) => {
                             self.hand_back(&disk, from).await?
                         }
@@ -167,8 +209,11 @@ impl LedgerClient {
         }
     }
 
-    /// Every ledger node must hear `show`, and the first that has work gives it. `None` if the members change.
-    async fn next_work(&self, show: &Request) -> Option<KeeperAnswer> {
+    /// Every ledger node must hear what is `shown`, and the first that has work gives it. `None` if the members change.
+    async fn next_work(&self, shown: Shown, deposits: u64) -> Option<KeeperAnswer> {
+        let [all, older] =
+            &[KeeperQuestion::ShowAll(shown.clone(), deposits), KeeperQuestion::Show(shown)]
+                .map(Request::Keeper);
         let nodes = self.members.connections();
         let are_the_same = || {
             let now = self.members.connections();
@@ -176,10 +221,14 @@ impl LedgerClient {
         };
         let ask = |node: Connection| async move {
             while are_the_same() {
-                match attempt(&node, show, KEEPER_ATTEMPT).await {
-                    Ok(Success::Keeper(work)) => return Some(work),
-                    Ok(_) => {}
-                    Err(_) => sleep(KEEPER_RETRY).await,
+                let answer = match node.call_since(all.format(), all, KEEPER_ATTEMPT).await {
+                    Ok(None) => node.call_since(older.format(), older, KEEPER_ATTEMPT).await,
+                    answer => answer,
+                };
+                match answer {
+                    Ok(Some(Ok(Success::Keeper(work)))) => return Some(work),
+                    Ok(Some(Ok(_))) => {}
+                    _ => sleep(KEEPER_RETRY).await,
                 }
             }
             None
@@ -194,6 +243,15 @@ impl LedgerClient {
         News { record, extends, mut stubs, chain }: News,
     ) -> io::Result<()> {
         let mut copy = disk.run(move |files| files.begin(record, extends)).await?;
+        while let Range { start, end } = copy.lacking_deposits()?
+            && start < end
+        {
+            let more = KeeperQuestion::Rows(start..end.min(start + ROWS_PER_MESSAGE));
+            let KeeperAnswer::Rows(rows) = self.fetch(more).await? else {
+                return Err(io::Error::other(Error::Mismatch));
+            };
+            copy = disk.run(move |_| copy.deposits.append(&rows).map(|()| copy)).await?;
+        }
         loop {
             copy = disk.run(move |_| copy.append(&stubs).map(|()| copy)).await?;
             let Range { start, end } = copy.lacking();
@@ -201,11 +259,26 @@ impl LedgerClient {
                 return disk.run(move |files| files.finish(copy, chain)).await;
             }
             let more = KeeperQuestion::Stubs(start..end.min(start + STUBS_PER_MESSAGE));
-            stubs = match self.call(&Request::Keeper(more)).await.map_err(io::Error::other)? {
-                Success::Keeper(KeeperAnswer::Stubs(stubs)) => stubs,
+            stubs = match self.fetch(more).await? {
+                KeeperAnswer::Stubs(stubs) => stubs,
                 _ => return Err(io::Error::other(Error::Mismatch)),
             };
         }
+    }
+
+    async fn fetch(&self, question: KeeperQuestion) -> io::Result<KeeperAnswer> {
+        match self.call_within(&Request::Keeper(question), KEEPER_ATTEMPT).await {
+            Ok(Success::Keeper(answer)) => Ok(answer),
+            other => Err(io::Error::other(other.err().unwrap_or(Error::Mismatch))),
+        }
+    }
+
+    /// One page. The ledger then says what it still lacks.
+    async fn hand_back_rows(&self, disk: &Disk, from: u64) -> io::Result<()> {
+        let (record, rows) = disk.run(move |files| files.rows(from, ROWS_PER_PAGE)).await?;
+        let page =
+            Request::Keeper(KeeperQuestion::HandBackRows { record, from, rows: rows.into() });
+        self.call_within(&page, KEEPER_ATTEMPT).await.map(drop).map_err(io::Error::other)
     }
 
     async fn hand_back(&self, disk: &Disk, theirs: Tally) -> io::Result<()> {

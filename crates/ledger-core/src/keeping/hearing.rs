@@ -2,16 +2,20 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use quietmeter_protocol::{Chain, Deployment, DeploymentId, Document, HeadKey, HomeList, Schedule};
+use quietmeter_protocol::{Deployment, DeploymentId, Document, Epoch, HeadKey, HomeList, Notices};
 use quietmeter_shardmap::{Command, Duty, Holds, Version, majority};
 use serde::{Deserialize, Serialize};
 
-use super::{Adoption, Entry, KEPT_SINCE, Processes, Rank, Roll, Seats, as_json};
+use super::deposits::Listing;
+use super::{
+    Adoption, Cipher, DEPOSITS_SINCE, Ending, Entry, KEPT_SINCE, Processes, Rank, Roll, Seats,
+    as_json,
+};
 use crate::milestone::Milestone;
 use crate::payouts::Payouts;
 use crate::state::State;
 
-/// What a keeper syncs, together with the list and the notices that it leads to.
+/// What a keeper syncs, together with the lists and the notices that it leads to.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Record {
     pub milestone: Milestone,
@@ -21,8 +25,9 @@ pub struct Record {
     seats: Seats,
     roll: Option<Roll>,
     homes: HomeList,
-    /// Last, where 0.4.0 passes it by.
+    /// Fields are only ever added here at the end, where earlier releases pass them by.
     holds: Option<Holds>,
+    pub(super) listing: Option<Listing>,
 }
 
 impl Record {
@@ -37,6 +42,7 @@ impl Record {
             roll: state.added.keeping.roll.clone(),
             homes: state.map.home_list_to_keep(),
             holds: state.holds_to_keep(),
+            listing: None,
         }
     }
 
@@ -48,8 +54,8 @@ impl Record {
     /// `None` unless the ledger of `deployment` has signed it.
     pub fn verify(signed: &[u8], id: &DeploymentId, deployment: &Deployment) -> Option<Self> {
         let content = Document::Record.verify(signed, id, &deployment.head_key).ok()?;
-        // One of 0.4.0 ends before the holds, and a zero there says that it has none.
-        postcard::from_bytes(&[content, &[0]].concat()).ok()
+        // An earlier one ends before its last fields, and a zero there says that it has none.
+        postcard::from_bytes(&[content, &[0, 0]].concat()).ok()
     }
 
     /// What a restored ledger commits before it adopts this record, to hold back the same moves (D6).
@@ -62,31 +68,25 @@ impl Record {
         self.milestone.rank().unwrap_or_default()
     }
 
-    /// The entry by which a restored ledger goes on from this record, whose notices are `chain`.
-    pub fn adoption(&self, chain: Chain, schedule: Schedule, are_lists_lost: bool) -> Entry {
-        let (began, epoch, payouts) =
-            (self.rank().0, self.milestone.head.epoch, self.payouts.clone());
-        Entry::Adopt(Some(
-            Adoption {
-                began,
-                epoch,
-                payouts,
-                audit_failed: self.audit_failed,
-                chain,
-                schedule,
-                roll: self.roll.clone(),
-                homes: self.homes.clone(),
-                are_lists_lost,
-            }
-            .into(),
-        ))
+    fn adoption(&self, notices: &Notices, are_lists_lost: bool) -> Adoption {
+        Adoption {
+            began: self.rank().0,
+            epoch: self.milestone.head.epoch,
+            payouts: self.payouts.clone(),
+            audit_failed: self.audit_failed,
+            chain: notices.chain().clone(),
+            schedule: notices.schedule().clone(),
+            roll: self.roll.clone(),
+            homes: self.homes.clone(),
+            are_lists_lost,
+        }
     }
 }
 
 /// How far a keeper's disk can be trusted, from least to most (D4).
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Standing {
-    /// It has no record, or lacks the list or the notices of the one that it has.
+    /// It has no record, or lacks the lists or the notices of the one that it has.
     #[default]
     Empty,
     /// It has all of its record, and may have lost a later one.
@@ -191,12 +191,12 @@ pub enum Ruling<'a> {
     Vouched {
         are_lists_lost: bool,
     },
-    /// It has this record's list handed back, commits its [adoption](Record::adoption), and then ends its wait.
+    /// It has this record's lists handed back, commits its [adoption](Hearing::adoption), and then ends its wait.
     Adopts {
         record: &'a Record,
         are_lists_lost: bool,
     },
-    /// The same with its own list, since no keeper has a better.
+    /// The same with [its own lists](Hearing::own_adoption), since no keeper has better.
     AdoptsOwn,
 }
 
@@ -209,14 +209,21 @@ pub struct Wait {
 }
 
 impl Wait {
-    /// No date can say which of two restores was given up, so the operator must (D6).
-    pub fn for_another_restore() -> Self {
+    fn for_unlisted_deposits(count: u64) -> Self {
         Self {
-            problem: "the restored ledger lacks deposits that another restore went on to take".into(),
-            advice: "If its disks were put back to a restore that was given up, restore again. If you have \
-                     just restored without those deposits, run `quietmeter keepers vouch --accept-loss`, \
-                     and have billing send them again."
+            problem: format!(
+                "the restored file lacks {count} deposits, which an earlier release had not given to the keepers"
+            ),
+            advice: "Restore a newer file, or restore with that release, which takes them from the gateways. \
+                     Failing that, run `quietmeter keepers vouch --accept-loss`."
                 .into(),
+        }
+    }
+
+    fn for_an_earlier_restore() -> Self {
+        Self {
+            problem: "an earlier release has begun this restore".into(),
+            advice: "Finish it on that release, or restore again with this one.".into(),
         }
     }
 }
@@ -229,6 +236,8 @@ pub struct Hearing {
     acknowledged: BTreeMap<String, u64>,
     /// The most that any process on a roll has.
     acknowledged_by_roll: u64,
+    /// The newest that a witness holds. Witnesses are given only what is kept.
+    witnessed: Option<Milestone>,
     vouching: Option<Vouching>,
     has_ended: bool,
 }
@@ -263,6 +272,51 @@ impl Hearing {
             }
         }
         self.heard.insert(name.to_owned(), keeper.clone()) != Some(keeper)
+    }
+
+    /// For a restored ledger: a gateway or a store node holds `shown`. Returns whether this is news.
+    pub fn witness(&mut self, shown: &Milestone) -> bool {
+        let is_news = shown.rank() > self.witnessed.as_ref().and_then(Milestone::rank);
+        if is_news {
+            self.witnessed = Some(shown.clone());
+        }
+        is_news
+    }
+
+    /// The latest epoch that any record or milestone shows the ledger to have reached.
+    pub fn signed_epoch(&self) -> Epoch {
+        let records = self.heard.values().filter_map(|it| Some(&it.record.as_ref()?.milestone));
+        records.chain(&self.witnessed).map(|it| it.head.epoch).max().unwrap_or_default()
+    }
+
+    /// The entry by which a restored ledger goes on from `record`, once it has that one's lists (D6).
+    pub fn adoption(
+        &self,
+        record: &Record,
+        notices: &Notices,
+        are_lists_lost: bool,
+        cipher: &Cipher,
+    ) -> Entry {
+        let summary = record.summary(cipher);
+        let unlisted = summary.is_none().then(|| record.milestone.clone());
+        // Otherwise any later record is of facts that were never kept.
+        let later = self.seen_after(Some(record.rank())).filter(|_| are_lists_lost);
+        let seen = unlisted.into_iter().chain(later).collect();
+        let adoption = Some(record.adoption(notices, are_lists_lost));
+        Entry::Recover(Ending { adoption, summary, seen }.into())
+    }
+
+    /// The same with the lists of `restored` itself.
+    pub fn own_adoption(&self, restored: &State) -> Entry {
+        let seen = self.seen_after(restored.added.keeping.recovery.and_then(|it| it.own));
+        Entry::Recover(Ending { adoption: None, summary: None, seen: Vec::from_iter(seen) }.into())
+    }
+
+    /// Keepers that have lost their lists may still have their records.
+    fn seen_after(&self, rank: Option<Rank>) -> Option<Milestone> {
+        let records = self.heard.values().filter_map(|it| Some(&it.record.as_ref()?.milestone));
+        let newest = records.chain(&self.witnessed).max_by_key(|it| it.rank());
+        newest.filter(|it| it.rank() > rank).cloned()
     }
 
     /// Whether it has heard this store node, and not forgotten it since.
@@ -343,9 +397,17 @@ impl Hearing {
         let suffices = |seats: &Seats| {
             self.has_majority(seats, Standing::Whole) && (are_all_heard(seats) || word.is_some())
         };
-        let have_gone_back = keeping.recovery.is_some_and(|it| best.map(Record::rank) < it.floor);
+        // Before keepers held the deposits, witnesses were also given what was not yet kept.
+        let witnessed =
+            self.witnessed.as_ref().filter(|_| best.is_none_or(|it| it.rows().is_some()));
+        let floor =
+            keeping.recovery.and_then(|it| it.floor.max(witnessed.and_then(Milestone::rank)));
+        let have_gone_back = best.map(Record::rank) < floor;
+        let unlisted = best.filter(|it| it.rows().is_none()).and_then(|it| it.milestone.deposits());
+        let unlisted = unlisted.unwrap_or(0).saturating_sub(state.frontier.size());
         let are_whole = (self.has_heard_a_roll() || sets.iter().all(suffices)) && !have_gone_back;
-        let has_nothing_to_lose = !keeping.was_ever_kept() && sets.iter().all(are_all_heard);
+        let has_nothing_to_lose =
+            !keeping.was_ever_kept() && !have_gone_back && sets.iter().all(are_all_heard);
         let unheard = self.wait_for_every_node(state);
         let accepts_loss = word == Some(Vouch::Loss) && unheard.is_none();
         let wait = || {
@@ -359,18 +421,15 @@ impl Hearing {
             (None, _) if are_whole || has_nothing_to_lose => Ruling::Ends,
             (None, _) if accepts_loss => Ruling::Vouched { are_lists_lost: true },
             (None, _) => wait(),
+            _ if state.format < DEPOSITS_SINCE => Ruling::Waits(Wait::for_an_earlier_restore()),
             _ if state.map.awaits_nodes() => Ruling::Waits(Wait {
                 problem:
                     "the restored ledger waits for the store nodes to show who its keepers are"
                         .into(),
                 advice: "Restart every store node.".into(),
             }),
-            (_, Some(record))
-                if are_whole
-                    && word != Some(Vouch::Loss)
-                    && state.is_outdone_by(&record.milestone) =>
-            {
-                Ruling::Waits(Wait::for_another_restore())
+            _ if are_whole && unlisted > 0 && word != Some(Vouch::Loss) => {
+                Ruling::Waits(Wait::for_unlisted_deposits(unlisted))
             }
             (_, Some(record)) if are_whole => Ruling::Adopts { record, are_lists_lost: false },
             (Some(recovery), Some(record))
@@ -468,7 +527,9 @@ impl Hearing {
                 && (have_gone_back || self.standing(name, seated) < Standing::Whole)
         });
         let mut problem = String::from(match state.is_recovering() {
-            true => "the restored ledger waits for its keepers to hand back the list of payouts",
+            true => {
+                "the restored ledger waits for its keepers to hand back the deposits and payouts"
+            }
             false => {
                 "the ledger has restarted, and waits for its keepers to show that its disks have not gone back"
             }

@@ -1,4 +1,4 @@
-//! The ledger reveals only what shard 0's nodes, its *keepers*, have synced (D1 to D9 in `docs/spec/ledger.md`).
+//! The ledger reveals only what shard 0's nodes, its *keepers*, have synced (D1 to D11 in `docs/spec/ledger.md`).
 //!
 //! Raft cannot notice that all of its disks have gone back, and a backup lacks whatever came after it. So
 //! each *fact* also goes to disks that are not the ledger's, and is *kept* once a majority of them has it.
@@ -6,6 +6,8 @@
 //! This file has the part that is replicated. A [`Keeper`] is what one store node knows, and a [`Hearing`] is
 //! what one ledger node has heard from them.
 
+mod cipher;
+mod deposits;
 mod hearing;
 mod roll;
 #[cfg(test)]
@@ -19,11 +21,16 @@ use quietmeter_protocol::{Chain, Epoch, Head, HomeList, Schedule};
 use quietmeter_shardmap::{Command, Duty, Holds, ShardId, Version};
 use serde::{Deserialize, Serialize};
 
+pub use self::cipher::{Cipher, ROW_BYTES};
+pub(crate) use self::deposits::first_head;
+pub use self::deposits::{Digest, Summary};
 pub use self::hearing::{Hearing, Keeper, Record, Ruling, Standing, Vouch, Vouching, Wait};
 pub use self::roll::{Processes, Roll};
 use crate::Format;
+use crate::deposit::Funded;
+use crate::milestone::Milestone;
 use crate::payouts::{AppendStubs, Pause, Payouts, Stub, Tally};
-use crate::state::State;
+use crate::state::{AppendLeaves, State};
 
 /// The shard whose nodes are the keepers.
 pub const KEEPERS: ShardId = ShardId(0);
@@ -33,6 +40,8 @@ const SPARES: usize = 3;
 pub const KEPT_SINCE: Format = 4;
 /// From this format on, maintenance and the pause of moves are facts too.
 const HOLDS_SINCE: Format = 5;
+/// From this format on, a fact is kept only by keepers that hold the deposits themselves (D10).
+pub const DEPOSITS_SINCE: Format = 6;
 
 /// Keepers by name, each with the map's version when it took its seat.
 pub type Seats = Vec<(String, Version)>;
@@ -54,6 +63,8 @@ pub struct Keeping {
     pub(crate) began_at: u64,
     /// How often a restore has begun the list of stubs anew. Otherwise that only grows.
     pub rewrites: u64,
+    /// The same for the deposits.
+    pub replantings: u64,
     /// Keepers from before a move, each set with the fact that must be kept to release it (D3).
     former: Vec<(Seats, u64)>,
     /// While a keeper is down (D8).
@@ -81,6 +92,12 @@ pub struct Recovery {
     floor: Option<Rank>,
     /// The list that is being taken in.
     source: Option<Tally>,
+    /// Whether its deposits are partly another's, and so of no use until they have led to that one's root.
+    #[serde(default)]
+    is_mixed: bool,
+    /// The newest head that its file had shown. Keepers that went back with the ledger may have gone on without it.
+    #[serde(default)]
+    shown: Option<Head>,
 }
 
 /// An entry of the log. Variants are only ever added, at the end.
@@ -92,12 +109,37 @@ pub enum Entry {
     Vouched { are_lists_lost: bool },
     /// For a restored ledger: the stubs after `from`, of a list that ends at `source`.
     Take { source: Tally, from: Tally, stubs: Vec<Stub> },
-    /// Ends a restored ledger's recovery. Without a keeper's record, it goes on with its own list, in doubt.
+    /// As `Recover`, for a ledger that `restore` had given its deposits and heads. Only stored logs have it.
     Adopt(Option<Box<Adoption>>),
     /// Opens a [`Roll`] of these, unless there is one.
     OpenRoll(Processes),
     /// Closes the roll, which goes once that is kept.
     CloseRoll,
+    /// For a restored ledger: the deposits from the index `from` on, of those that `source` stands for.
+    TakeDeposits { source: Digest, from: u64, deposits: Vec<Funded> },
+    /// Ends a restored ledger's recovery, if it has all the lists that this counts on.
+    Recover(Box<Ending>),
+}
+
+impl Entry {
+    /// The first format that has this entry.
+    pub fn format(&self) -> Format {
+        match self {
+            Self::TakeDeposits { .. } | Self::Recover(_) => DEPOSITS_SINCE,
+            _ => KEPT_SINCE,
+        }
+    }
+}
+
+/// What a restored ledger goes on from.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ending {
+    /// Without it the ledger goes on with its own list of stubs, in doubt.
+    adoption: Option<Adoption>,
+    /// Without it the ledger goes on with its own deposits.
+    summary: Option<Summary>,
+    /// Those that may show more deposits than it then has.
+    seen: Vec<Milestone>,
 }
 
 /// What a restored ledger takes from a keeper's [`Record`], once it has all of that one's list.
@@ -119,6 +161,7 @@ pub struct Adoption {
 #[derive(PartialEq)]
 pub(crate) struct Facts {
     is_keeping: bool,
+    lists_deposits: bool,
     deposits: u64,
     heads: VecDeque<Head>,
     chain: Arc<Chain>,
@@ -137,7 +180,9 @@ impl Keeping {
     }
 
     /// For a ledger that is being restored. It shows nothing until it has recovered, and that is kept.
-    pub(crate) fn restore(&mut self, recovery: Recovery) {
+    pub(crate) fn restore(&mut self, shown: Option<Head>) {
+        let recovery = self.to_recover(false);
+        let recovery = Recovery { shown: recovery.shown.or(shown), ..recovery };
         (self.former, self.roll) = Default::default();
         self.withheld = Some(Withheld { until: u64::MAX, ..Withheld::default() });
         (self.kept, self.recovery) = (0, Some(recovery));
@@ -155,6 +200,8 @@ impl Keeping {
             own: Some((self.began, self.facts)),
             floor,
             source: None,
+            is_mixed: false,
+            shown: None,
         })
     }
 
@@ -256,6 +303,7 @@ impl State {
     pub(crate) fn facts(&self) -> Facts {
         Facts {
             is_keeping: self.format >= KEPT_SINCE && !self.is_recovering(),
+            lists_deposits: self.format >= DEPOSITS_SINCE,
             deposits: self.frontier.size(),
             heads: self.heads.clone(),
             chain: self.added.chain.clone(),
@@ -295,7 +343,12 @@ impl State {
         }
     }
 
-    pub(crate) fn keep(&mut self, entry: &Entry, stubs: &mut impl AppendStubs) -> io::Result<()> {
+    pub(crate) fn keep(
+        &mut self,
+        entry: &Entry,
+        leaves: &mut impl AppendLeaves,
+        stubs: &mut impl AppendStubs,
+    ) -> io::Result<()> {
         match (entry, self.added.keeping.recovery) {
             (Entry::Kept(facts), None) => self.record_kept(*facts),
             (Entry::Vouched { are_lists_lost }, None) => {
@@ -332,9 +385,28 @@ impl State {
                     keeping.recovery = Some(Recovery { own: None, source: None, ..recovery });
                 }
             }
-            (Entry::Adopt(None), Some(recovery)) if recovery.own.is_some() => self.end_recovery(0),
-            (Entry::Adopt(Some(it)), Some(_)) if it.payouts.tally == self.added.payouts.tally => {
-                self.adopt(it)
+            (Entry::TakeDeposits { source, from, deposits }, Some(recovery)) => {
+                if self.take_deposits(source, *from, deposits, leaves)? {
+                    self.added.keeping.recovery =
+                        Some(Recovery { own: None, is_mixed: true, ..recovery });
+                }
+            }
+            (Entry::Adopt(it), Some(recovery)) if self.has_stubs_for(it.as_deref(), recovery) => {
+                self.go_on_from(it.as_deref())
+            }
+            (Entry::Recover(ending), Some(recovery)) => {
+                let Ending { adoption, summary, seen } = &**ending;
+                let has_deposits = summary
+                    .as_ref()
+                    .map_or(!recovery.is_mixed, |it| self.wants_deposits(&it.digest).is_none());
+                if has_deposits && self.has_stubs_for(adoption.as_ref(), recovery) {
+                    let has_lost =
+                        self.take_heads(summary.as_ref(), seen, recovery.shown, leaves)?;
+                    self.go_on_from(adoption.as_ref());
+                    if has_lost {
+                        self.added.lost_in = Some(self.generation());
+                    }
+                }
             }
             _ => {}
         }
@@ -355,9 +427,18 @@ impl State {
         self.keep_map(facts);
     }
 
+    fn has_stubs_for(&self, adoption: Option<&Adoption>, recovery: Recovery) -> bool {
+        adoption.map_or(recovery.own.is_some(), |it| it.payouts.tally == self.added.payouts.tally)
+    }
+
+    fn go_on_from(&mut self, adoption: Option<&Adoption>) {
+        adoption.inspect(|it| self.adopt(it));
+        self.end_recovery(adoption.map_or(0, |it| it.began));
+    }
+
     fn adopt(&mut self, adoption: &Adoption) {
         let Adoption {
-            began,
+            began: _,
             epoch,
             payouts,
             audit_failed,
@@ -384,7 +465,6 @@ impl State {
             let until = Some(self.added.keeping.facts + 1);
             self.added.keeping.roll = Some(Roll { until, ..roll.clone() });
         }
-        self.end_recovery(*began);
     }
 
     /// The list has all that was closed before `epoch`, and may lack anything since.
@@ -398,7 +478,6 @@ impl State {
     /// The map's version is above any that the store nodes have shown, so also above the beginning of any
     /// history that a silent keeper holds.
     fn end_recovery(&mut self, after: Version) {
-        self.leave_doubted_codes_behind();
         let keeping = &mut self.added.keeping;
         keeping.began = self.map.version().max(keeping.began.max(after) + 1);
         (keeping.began_at, keeping.recovery) = (self.time, None);

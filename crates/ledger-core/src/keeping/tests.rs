@@ -1,18 +1,19 @@
 //! The rules one by one. The simulator runs them together, with seats that move.
 
 use quietmeter_credit::tree::Leaf;
-use quietmeter_protocol::{Commitment, DeploymentId, Money, Nullifier, PAYOUT_UNIT, VoucherKey};
+use quietmeter_protocol::{
+    Commitment, DeploymentId, Money, Notices, Nullifier, PAYOUT_UNIT, VoucherKey,
+};
 use quietmeter_shardmap::{Command, NodeId, Restoration};
 
 use super::*;
 use crate::deposit::Payment;
-use crate::memory::founded;
-use crate::milestone::Milestone;
+use crate::memory::{cipher, founded};
 use crate::payouts::{self, PayoutSetting, Redemption, Verdict, VoucherRefusal};
 use crate::state::{Change, Offer, Outcome};
 
 #[derive(Clone)]
-struct Ledger(State, Vec<(Leaf, Option<Payment>)>, Vec<Stub>);
+struct Ledger(State, Vec<Funded>, Vec<Stub>);
 
 impl Ledger {
     /// With payouts on, which is kept. One store node has no seat.
@@ -48,7 +49,30 @@ impl Ledger {
 
     fn deposit(&mut self, number: u64) {
         let leaf = Leaf { commitment: Commitment(number.into()), amount: PAYOUT_UNIT };
-        self.apply(Change::Deposit(vec![Offer { leaf, opened: 1 }]));
+        let payment = number.is_multiple_of(2).then(|| Payment::new(&leaf.commitment, "order"));
+        self.apply(Change::deposit(vec![(Offer { leaf, opened: 1 }, payment)]));
+    }
+
+    fn publish(&mut self) {
+        let (after, tree) = (self.0.head().height, &self.0.frontier);
+        self.apply(Change::Publish { after, size: tree.size(), root: tree.root() });
+    }
+
+    /// With these deposits, each under a root of its own, and all of it kept.
+    fn with(&self, numbers: &[u64]) -> Self {
+        let mut ledger = self.clone();
+        for number in numbers {
+            ledger.deposit(*number);
+            ledger.publish();
+            ledger.keep_all();
+        }
+        ledger
+    }
+
+    fn record(&self) -> Record {
+        let mut rows = Tally::default();
+        rows.add_rows(&cipher().rows(0, &self.1));
+        Record::of(&self.0, Milestone::of(&self.0)).with_deposits(&self.0, rows, &cipher())
     }
 
     /// Gives the first keeper's seat to the node without one, and returns their names.
@@ -66,12 +90,7 @@ impl Ledger {
     }
 
     fn keeper(&self, standing: Standing) -> Keeper {
-        Keeper {
-            record: Some(Record::of(&self.0, Milestone::of(&self.0))),
-            standing,
-            process: 7,
-            stopped: None,
-        }
+        Keeper { record: Some(self.record()), standing, process: 7, stopped: None }
     }
 
     /// A process that has heard these from the present keepers, in order.
@@ -99,7 +118,7 @@ impl Ledger {
     /// Restored from this one as a backup, with no store node left to wait for.
     fn restored(&self, history: u64) -> Self {
         let restoration = Restoration { version: 1000 * history, ..Default::default() };
-        let state = self.0.clone().restored(history, &restoration, &[self.0.head()]).unwrap();
+        let state = self.0.clone().restored(history, &restoration).unwrap();
         let mut restored = Self(state, self.1.clone(), self.2.clone());
         (0..4).for_each(|id| drop(restored.apply(Change::Map(Command::WriteOff(NodeId(id))))));
         restored
@@ -107,13 +126,25 @@ impl Ledger {
 
     fn adopt(&mut self, lost: &Self, are_lists_lost: bool) {
         let (source, from) = (lost.0.added.payouts.tally, Tally::default());
-        let record = lost.keeper(Standing::Whole).record.unwrap();
         self.apply(Change::Keeping(Entry::Take { source, from, stubs: lost.2.clone() }));
-        self.apply(Change::Keeping(record.adoption(
-            Chain::default(),
-            Schedule::default(),
-            are_lists_lost,
-        )));
+        self.take_deposits(&lost.record(), &lost.1);
+        self.end(&Hearing::default(), &lost.record(), are_lists_lost);
+    }
+
+    /// A keeper hands `list` back as that of `record`, one deposit at a time and each twice, for a while.
+    fn take_deposits(&mut self, record: &Record, list: &[Funded]) {
+        let source = record.summary(&cipher()).unwrap().digest;
+        for _ in 0..20 {
+            let Some(from) = self.0.wants_deposits(&source) else { return };
+            let deposits = Vec::from_iter(list.get(from as usize).copied());
+            let page = Change::Keeping(Entry::TakeDeposits { source, from, deposits });
+            (0..2).for_each(|_| drop(self.apply(page.clone())));
+        }
+    }
+
+    fn end(&mut self, hearing: &Hearing, record: &Record, are_lists_lost: bool) {
+        let entry = hearing.adoption(record, &Notices::default(), are_lists_lost, &cipher());
+        self.apply(Change::Keeping(entry));
     }
 }
 
@@ -313,7 +344,7 @@ fn a_false_list_is_not_adopted_and_gives_way_to_the_true_one() {
     lost.redeem(1).unwrap();
     liar.redeem(2).unwrap();
     restored.adopt(&Ledger(lost.0.clone(), Vec::new(), liar.2), false);
-    restored.apply(Change::Keeping(Entry::Adopt(None)));
+    restored.apply(Change::Keeping(Hearing::default().own_adoption(&restored.0)));
     assert!(restored.0.is_recovering());
     (0..2).for_each(|_| restored.adopt(&lost, false));
     assert_eq!(restored.redeem(1), Ok(Redemption::AlreadyRedeemed));
@@ -329,4 +360,91 @@ fn a_step_ends_the_ticks_and_begins_only_the_next_epoch_once_this_one_is_kept() 
     ledger.keep_all();
     ledger.apply(Change::Step(3));
     assert_eq!((ledger.0.head().epoch, ledger.0.time), (3, 2000));
+}
+
+fn roots(state: &State) -> Vec<(u64, quietmeter_protocol::Root)> {
+    state.heads().map(|head| (head.height, head.root)).collect()
+}
+
+#[test]
+fn a_restore_has_just_the_keepers_deposits_and_heads_whatever_its_file_had() {
+    let first = Ledger::paying();
+    let mut lost = first.with(&[1, 2, 3]);
+    lost.deposit(4);
+    for own in [&[][..], &[1, 2], &[1, 2, 3, 4], &[1, 2, 3, 4, 5], &[1, 4], &[2, 1, 3, 4]] {
+        let mut restored = first.clone();
+        own.iter().for_each(|number| restored.deposit(*number));
+        restored.publish();
+        let mut restored = restored.restored(2);
+        let meanwhile = Milestone::of(&restored.0);
+        restored.adopt(&lost, false);
+        assert_eq!((&restored.1, restored.0.totals()), (&lost.1, lost.0.totals()), "{own:?}");
+        assert_eq!(roots(&restored.0), roots(&lost.0), "{own:?}");
+        assert_eq!((restored.0.is_recovering(), restored.0.wait_for_rotation()), (false, None));
+        assert_eq!(restored.0.lacks(&meanwhile), None);
+    }
+    let mut restored = lost.restored(2);
+    restored.adopt(&first, false);
+    assert_eq!((restored.0.is_recovering(), restored.0.totals()), (false, first.0.totals()));
+    assert!(restored.0.wait_for_rotation().is_some(), "its file had shown those deposits");
+}
+
+#[test]
+fn deposits_that_do_not_lead_to_the_signed_record_are_never_gone_on_from() {
+    let first = Ledger::paying();
+    let (lost, hearing) = (first.with(&[1, 2]), Hearing::default());
+    let unpaid = vec![lost.1[0], (lost.1[1].0, None)];
+    for list in [first.with(&[1, 3]).1, first.with(&[2, 1]).1, first.with(&[1]).1, unpaid] {
+        let mut restored = first.restored(2);
+        restored.take_deposits(&lost.record(), &list);
+        restored.end(&hearing, &lost.record(), false);
+        restored.end(&hearing, &Record::of(&lost.0, Milestone::of(&lost.0)), true);
+        restored.apply(Change::Keeping(hearing.own_adoption(&restored.0)));
+        assert!(restored.0.is_recovering());
+        restored.adopt(&lost, false);
+        assert_eq!((restored.0.is_recovering(), &restored.1), (false, &lost.1));
+    }
+}
+
+#[test]
+fn keepers_that_show_less_than_a_witness_are_not_believed_and_a_lost_deposit_calls_for_a_rotation()
+{
+    let backup = Ledger::paying().with(&[1]);
+    let mut unpublished = backup.clone();
+    unpublished.deposit(2);
+    let lost = backup.with(&[2]);
+    for (kept, has_lost) in [(&backup, true), (&unpublished, false)] {
+        let (mut restored, old) = (backup.restored(2), kept.keeper(Standing::Whole));
+        let mut hearing = restored.hearing(&[&old, &old, &old]);
+        assert!(!restored.waits(&hearing));
+        hearing.witness(&Milestone::of(&lost.0));
+        assert!(hearing.vouch(Vouch::Disks, &restored.0).is_err());
+        restored.take_deposits(&kept.record(), &kept.1);
+        restored.end(&hearing, &kept.record(), true);
+        assert_eq!(restored.0.wait_for_rotation().is_some(), has_lost);
+        assert_eq!(roots(&restored.0) != roots(&lost.0), has_lost);
+
+        // One more restore is no way round it.
+        let mut again = backup.restored(3);
+        again.adopt(&restored, false);
+        assert_eq!(again.0.wait_for_rotation().is_some(), has_lost);
+    }
+}
+
+#[test]
+fn a_record_without_deposits_serves_a_file_that_has_them_and_no_older_one() {
+    let old = Ledger::paying().with(&[1]);
+    let (mut new, lost) = (old.clone(), old.with(&[2]));
+    new.deposit(2);
+    let record = Record::of(&lost.0, Milestone::of(&lost.0));
+    let keeper = Keeper { record: Some(record.clone()), ..lost.keeper(Standing::Whole) };
+    for (file, has_all) in [(old, false), (new, true)] {
+        let mut restored = file.restored(2);
+        let mut hearing = restored.hearing(&[&keeper, &keeper, &keeper]);
+        assert_eq!(hearing.vouch(Vouch::Disks, &restored.0).is_ok(), has_all);
+        hearing.vouch(restored.loss(), &restored.0).unwrap();
+        restored.end(&hearing, &record, false);
+        assert_eq!(restored.0.wait_for_rotation().is_none(), has_all);
+        assert_eq!(roots(&restored.0) == roots(&lost.0), has_all);
+    }
 }

@@ -20,6 +20,7 @@ pub use self::returns::{Asked, Return, Tellings};
 pub use self::terms::{
     Fate, IfOpen, Pause, PayoutSetting, Redemption, Unpaid, Verdict, Voids, VoucherRefusal,
 };
+use crate::keeping::ROW_BYTES;
 use crate::{Format, GAPS_SINCE, NOTES_SINCE};
 
 const HOUR_MS: u64 = 3_600_000;
@@ -100,7 +101,7 @@ pub struct Ended {
     redeemed: u128,
 }
 
-/// The number and the hash of the first so many redemptions and voids. A copy is checked against it.
+/// The number and the hash of the first so many entries of a list. A copy is checked against it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tally {
     pub count: u64,
@@ -114,8 +115,17 @@ impl Tally {
     }
 
     pub fn add(&mut self, stub: &Stub) {
-        let bytes = postcard::to_stdvec(&(self.hash, stub)).expect("a stub always encodes");
-        *self = Self { count: self.count + 1, hash: blake3::hash(&bytes).into() };
+        self.add_bytes(&postcard::to_stdvec(stub).expect("a stub always encodes"));
+    }
+
+    /// For the keepers' list of deposits, whose `rows` come end to end.
+    pub fn add_rows(&mut self, rows: &[u8]) {
+        rows.chunks(ROW_BYTES).for_each(|row| self.add_bytes(row));
+    }
+
+    fn add_bytes(&mut self, entry: &[u8]) {
+        let hash = blake3::Hasher::new().update(&self.hash).update(entry).finalize();
+        *self = Self { count: self.count + 1, hash: hash.into() };
     }
 }
 

@@ -1,7 +1,8 @@
 //! The deposits: their tiles, an index from commitment to position, and their payments.
 //!
 //! All only grow, and a position never changes its leaf. So they may run ahead of the state, as they
-//! do while a snapshot is being fetched, and a snapshot need not contain them.
+//! do while a snapshot is being fetched, and a snapshot need not contain them. Only a restore that takes the
+//! keepers' deposits in place of its own begins them anew.
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
@@ -9,7 +10,7 @@ use std::io;
 use std::ops::Range;
 
 use quietmeter_credit::tree::{Frontier, Leaf, TILE_WIDTH, TileId};
-use quietmeter_ledger_core::deposit::{Payment, PaymentsHash};
+use quietmeter_ledger_core::deposit::{Funded, Payment, PaymentsHash};
 use quietmeter_ledger_core::state::{AppendLeaves, Leaves};
 use quietmeter_protocol::{Commitment, Money, Root};
 use redb::{ReadOnlyTable, ReadableTable, Table, TableDefinition};
@@ -121,6 +122,16 @@ where
 }
 
 impl ReadTree {
+    /// The caller has checked that the state has that many.
+    pub fn deposits(&self, range: Range<u64>) -> io::Result<Vec<Funded>> {
+        let (leaves, payments) = (self.leaves(range.clone())?, self.payments(range.clone())?);
+        let deposit = |(index, bytes)| {
+            let leaf = Leaf::from_bytes(bytes).ok_or_else(|| wrong("a deposit is malformed"))?;
+            Ok((leaf, payments.get(&index).copied()))
+        };
+        range.zip(leaves.as_chunks().0).map(deposit).collect()
+    }
+
     /// The payments that the deposits in `range` named, by index.
     pub fn payments(&self, range: Range<u64>) -> io::Result<BTreeMap<u64, Payment>> {
         let rows = self.payments.range(range).map_err(fault)?;

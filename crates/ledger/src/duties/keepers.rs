@@ -9,8 +9,9 @@ use std::time::{Duration, Instant};
 use futures_util::StreamExt;
 use metrics::gauge;
 use parking_lot::Mutex;
+use quietmeter_ledger_client::limits::ROWS_PER_PAGE;
 use quietmeter_ledger_client::message::Failure;
-use quietmeter_ledger_core::keeping::{Entry, Hearing, Keeper, Ruling, Wait};
+use quietmeter_ledger_core::keeping::{DEPOSITS_SINCE, Entry, Hearing, Keeper, Ruling, Wait};
 use quietmeter_ledger_core::map::MapGate;
 use quietmeter_ledger_core::state::{Change, State};
 use quietmeter_shardmap::majority;
@@ -28,8 +29,8 @@ use crate::raft::replica::Replica;
 pub struct Keepers {
     pub hearing: watch::Sender<Hearing>,
     pub map_gate: Mutex<MapGate>,
-    /// When each store node was last heard, and whether its release can keep.
-    callers: Mutex<BTreeMap<String, (Instant, bool)>>,
+    /// When each store node was last heard, and how many deposits it holds, if its release holds any.
+    callers: Mutex<BTreeMap<String, (Instant, Option<u64>)>>,
 }
 
 impl Keepers {
@@ -41,19 +42,25 @@ impl Keepers {
         }
     }
 
-    /// Call it once the ledger is known to have all that the store node shows. One of 0.3.1 is no `keeper`.
-    pub fn hear(&self, name: &str, keeper: Option<Keeper>, state: &State) {
+    /// Call it once the ledger is known to have all that the store node shows.
+    pub fn hear(&self, name: &str, keeper: Keeper, deposits: Option<u64>, state: &State) {
         if state.map.node_named(name).is_some() {
-            self.callers.lock().insert(name.to_owned(), (Instant::now(), keeper.is_some()));
-            self.hearing.send_if_modified(|it| it.hear(name, keeper.unwrap_or_default(), state));
+            self.callers.lock().insert(name.to_owned(), (Instant::now(), deposits));
+            self.hearing.send_if_modified(|it| it.hear(name, keeper, state));
         }
     }
 
-    /// Whether enough keepers run this release for the ledger to depend on them.
+    /// Whether the ledger can depend on keepers that hold the deposits, with no pause for their copies (D10).
+    /// Any store node that runs may be given a keeper's seat.
     pub fn can_keep(&self, state: &State) -> bool {
         let (callers, seats) = (self.callers.lock(), state.seats());
-        let able = seats.iter().filter(|(name, _)| callers.get(name).is_some_and(|(_, can)| *can));
-        able.count() >= majority(seats.len())
+        let has_copied = |name: &String| {
+            let held = callers.get(name).and_then(|(_, deposits)| *deposits);
+            held.is_some_and(|held| held.saturating_add(ROWS_PER_PAGE) >= state.frontier.size())
+        };
+        callers.values().all(|(_, deposits)| deposits.is_some())
+            && seats.iter().filter(|(name, _)| has_copied(name)).count() >= majority(seats.len())
+            && seats.iter().all(|(name, _)| has_copied(name) || !callers.contains_key(name))
     }
 
     pub fn are_awaited(&self) -> bool {
@@ -63,7 +70,9 @@ impl Keepers {
     fn next_roll(&self, state: &State) -> Option<Entry> {
         let callers = self.callers.lock();
         let is_in_touch = |name: &str| {
-            callers.get(name).is_some_and(|(at, can)| *can && at.elapsed() < ROLL_AFTER)
+            callers.get(name).is_some_and(|(at, deposits)| {
+                at.elapsed() < ROLL_AFTER && (deposits.is_some() || state.format < DEPOSITS_SINCE)
+            })
         };
         self.hearing.borrow().next_roll(state, is_in_touch)
     }
@@ -145,7 +154,7 @@ impl Replica {
         if let Some(entry) = entry {
             self.forward(Change::Keeping(entry)).await?;
             if self.current().await?.state.is_recovering() {
-                return Err(unavailable("the restored ledger does not have all of that list"));
+                return Err(unavailable("the restored ledger does not have all of those lists"));
             }
         }
         for change in resumption {
@@ -162,13 +171,19 @@ impl Replica {
     }
 
     async fn follow_the_ruling(&self) -> Result<(), Failure> {
+        if self.applied().state.is_recovering() {
+            self.hold_for_witnesses().await?;
+        }
         let state = &self.current().await?.state;
-        let entry = match self.keepers.hearing.borrow().ruling(state) {
-            Ruling::Ends => None,
-            Ruling::Vouched { are_lists_lost } => Some(Entry::Vouched { are_lists_lost }),
-            Ruling::AdoptsOwn => Some(Entry::Adopt(None)),
-            // The keeper is asked for its list when it next calls.
-            Ruling::Waits(_) | Ruling::Adopts { .. } => return Ok(()),
+        let entry = {
+            let hearing = self.keepers.hearing.borrow();
+            match hearing.ruling(state) {
+                Ruling::Ends => None,
+                Ruling::Vouched { are_lists_lost } => Some(Entry::Vouched { are_lists_lost }),
+                Ruling::AdoptsOwn => Some(hearing.own_adoption(state)),
+                // The keeper is asked for its lists when it next calls.
+                Ruling::Waits(_) | Ruling::Adopts { .. } => return Ok(()),
+            }
         };
         self.end_wait(entry).await
     }

@@ -27,10 +27,10 @@ pub async fn scrub(node: &Node, replica: &Replica) {
         let _ = tokio::time::timeout(wait, replica.agreement.doubt.notified()).await;
         wait = node.config.scrub_interval;
         let pass = async {
-            check_deposits(&node.disk, || replica.applied()).await?;
-            // Until then the keepers' list may take the place of this one.
+            // Until then the keepers' lists may take the place of these.
             let state = &replica.applied().state;
             if !state.is_recovering() {
+                check_deposits(&node.disk, || replica.applied()).await?;
                 check_redemptions(&node.disk, state.added.payouts.tally).await?;
             }
             check_blocks(&node.disk).await

@@ -1,6 +1,6 @@
 //! Noticing that every disk has gone back to an earlier state, which no node can see in its peers.
 //!
-//! Gateways and store nodes each keep the newest [`Milestone`] that the ledger has signed, and keep
+//! Gateways and store nodes each hold the newest [`Milestone`] that is kept, and go on
 //! showing it. A stolen one can hide its own, and cannot make one up.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -10,12 +10,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::StreamExt;
 use parking_lot::Mutex;
-use quietmeter_ledger_client::limits::WATCH_HOLD;
-use quietmeter_ledger_client::message::{Failure, Format, Response, Success};
-use quietmeter_ledger_core::keeping::{KEPT_SINCE, Record};
+use quietmeter_ledger_client::limits::{ROWS_PER_MESSAGE, WATCH_HOLD};
+use quietmeter_ledger_client::message::{Failure, Response, Success};
+use quietmeter_ledger_core::keeping::{DEPOSITS_SINCE, Record};
 use quietmeter_ledger_core::map::MapMilestone;
 use quietmeter_ledger_core::milestone::Milestone;
-use quietmeter_transport::{Identity, Role};
+use quietmeter_ledger_core::payouts::Tally;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
@@ -134,12 +134,7 @@ async fn check_shown(node: &Node, witness: &str, shown: &Shown) -> Result<(), Fa
 const GONE_BACK: &str = "a witness has shown what the ledger no longer has";
 
 /// Answers with a newer milestone than the one that `witness` shows, if one comes soon.
-pub async fn answer(
-    node: &Node,
-    witness: &Identity,
-    format: Format,
-    shown: Option<Bytes>,
-) -> Response {
+pub async fn answer(node: &Node, witness: &str, shown: Option<Bytes>) -> Response {
     let replica = node.replica()?;
     let newest = replica.witnesses.newest.borrow().clone();
     let shown = match newest.filter(|own| Some(&own.bytes) == shown.as_ref()) {
@@ -148,10 +143,10 @@ pub async fn answer(
     };
     // Higher numbers may be a fork's, and the witness would give up the proof of that for them.
     if let Some(shown) = &shown {
-        check(node, &witness.name, shown).await?;
-    }
-    if witness.role == Role::Store && format < KEPT_SINCE {
-        replica.keepers.hear(&witness.name, None, &replica.applied().state);
+        check(node, witness, shown).await?;
+        if replica.applied().state.is_recovering() {
+            replica.keepers.hearing.send_if_modified(|hearing| hearing.witness(shown));
+        }
     }
     let is_news = |newest: &Arc<Signed>| {
         shown.as_ref().is_none_or(|theirs| {
@@ -159,11 +154,18 @@ pub async fn answer(
             // A node that is left over from before a restore must not take the witness back.
             let may_speak =
                 ours.history == theirs.history || replica.was_current_within(TOUCH_LASTS);
-            ours != theirs && ours.lacks(theirs).is_none() && may_speak
+            // A restore learns from what was kept before it whether the keepers have it all (D11).
+            let is_needed = ours.is_recovering() && theirs.rank().is_some();
+            ours != theirs && ours.lacks(theirs).is_none() && may_speak && !is_needed
         })
     };
-    let news = replica.witnesses.newest_when(WATCH_HOLD, is_news).await;
-    Ok(news.map_or(Success::Done, |news| Success::Milestone(news.bytes.clone())))
+    let Some(news) = replica.witnesses.newest_when(WATCH_HOLD, is_news).await else {
+        return Ok(Success::Done);
+    };
+    match news.milestone.rank() {
+        Some((_, facts)) if replica.until_kept(facts).await.is_err() => Ok(Success::Done),
+        _ => Ok(Success::Milestone(news.bytes.clone())),
+    }
 }
 
 /// Halts the node if a majority lacks what a witness has shown.
@@ -194,12 +196,12 @@ pub async fn judge(node: &Node, replica: &Replica) {
 
 /// Signs each milestone that the ledger reaches.
 pub async fn sign_milestones(node: &Node, replica: &Replica) {
-    let mut last = None;
+    let (mut last, mut rows) = (None, Tally::default());
     loop {
         let applied = replica.applied();
         let reached = Some(Milestone::of(&applied.state));
         if reached != last {
-            let Ok(signed) = sign(node, applied.clone()).await else {
+            let Ok(signed) = sign(node, applied.clone(), &mut rows).await else {
                 sleep(RETRY).await;
                 continue;
             };
@@ -210,16 +212,25 @@ pub async fn sign_milestones(node: &Node, replica: &Replica) {
     }
 }
 
-/// It must not wait for the keepers, who wait for it.
-async fn sign(node: &Node, applied: Arc<Applied>) -> Result<Signed, Failure> {
+/// It must not wait for the keepers, who wait for it. It moves `rows` on to the deposits of `applied`, which
+/// only grow once it has a record.
+async fn sign(node: &Node, applied: Arc<Applied>, rows: &mut Tally) -> Result<Signed, Failure> {
     let (replica, state) = (node.replica()?, &applied.state);
     // One node that has gone wrong could otherwise halt the others.
     replica.agree(applied.index()).await?;
     let bare = Milestone::of(state);
     let milestone = node.disk.read(move |disk| bare.ending_in(disk)).await.map_err(unavailable)?;
     let (key, id) = (&node.config.head_key, &state.deployment);
-    let record =
-        milestone.rank().map(|_| Record::of(state, milestone.clone()).sign(key, id).into());
+    let mut record = milestone.rank().map(|_| Record::of(state, milestone.clone()));
+    // Also in an earlier format, so that the upgrade finds the work done.
+    while record.is_some() && rows.count < state.frontier.size() {
+        let end = state.frontier.size().min(rows.count + ROWS_PER_MESSAGE);
+        rows.add_rows(&node.rows(rows.count..end).await?);
+    }
+    if state.format >= DEPOSITS_SINCE {
+        record = record.map(|it| it.with_deposits(state, *rows, &node.cipher));
+    }
+    let record = record.map(|it| it.sign(key, id).into());
     replica.witnesses.note_passed(milestone.clone());
     Ok(Signed { bytes: milestone.sign(key, id).into(), record, milestone, applied })
 }

@@ -50,13 +50,16 @@ impl From<Part> for PeerRequest {
 /// What a run of deposits from the first on hashes to.
 #[derive(Clone, Default, PartialEq)]
 struct Hashed {
+    /// How often a restore has begun the deposits anew.
+    replantings: u64,
     frontier: Frontier,
     payments: PaymentsHash,
 }
 
 impl Hashed {
     fn of(state: &State) -> Self {
-        Self { frontier: state.frontier.clone(), payments: state.added.payments }
+        let (replantings, payments) = (state.added.keeping.replantings, state.added.payments);
+        Self { replantings, frontier: state.frontier.clone(), payments }
     }
 
     fn size(&self) -> u64 {
@@ -81,10 +84,14 @@ impl Copier {
         let (mut copied, head, target) = (self.0.lock().await, target.head(), Hashed::of(target));
         let own = disk.read(Reading::get::<Applied>).await.map_err(unavailable)?;
         let own = own.map(|own| Hashed::of(&own.state)).unwrap_or_default();
-        if own.size() > target.size() {
+        if (own.replantings, own.size()) > (target.replantings, target.size()) {
             return Ok(());
         }
-        if !(own.size() + 1..=target.size()).contains(&copied.size()) {
+        let none = Hashed { replantings: target.replantings, ..Hashed::default() };
+        let own = if own.replantings == target.replantings { own } else { none };
+        if copied.replantings != target.replantings
+            || !(own.size() + 1..=target.size()).contains(&copied.size())
+        {
             *copied = own.clone();
         }
         let malformed = || unavailable("the copied deposits are malformed");

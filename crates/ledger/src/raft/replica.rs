@@ -210,6 +210,12 @@ impl Replica {
         if moves_money {
             self.account_for_shown().await?;
         }
+        if let Change::Deposit(_) | Change::PaidDeposit(_) | Change::Payouts(Entry::Redeem(_)) =
+            change
+            && let Some(wait) = self.applied().state.wait_for_rotation()
+        {
+            return Err(unavailable(wait));
+        }
         // Retries would push out of the log the entries by which a returning node can settle it.
         if moves_money && self.agreement.is_disputed() {
             return Err(unavailable(DISPUTED));

@@ -244,9 +244,6 @@ async fn deposit(node: &Node, request: Deposits) -> Result<String, Rejection> {
     if request.deposits.len() > BILLING_DEPOSITS {
         return Err(too_large(BILLING_DEPOSITS, "deposits"));
     }
-    if request.deposits.iter().any(|item| item.index.is_some()) {
-        return Err(invalid("the ledger chooses each deposit's `index`: leave that field out"));
-    }
     let (mut results, mut size) = (Vec::new(), 0);
     for items in request.deposits.chunks(BATCH) {
         let parse = |item: &Item| Ok(item.order(code(&item.code)?));

@@ -153,7 +153,7 @@ pub async fn answer(
             map::change(&node, &caller, command).await.map(Success::Changed)
         }
         Request::WatchHeads(known) => watch_heads(&node, known).await,
-        Request::Witness(shown) => witness::answer(&node, &caller, format, shown).await,
+        Request::Witness(shown) => witness::answer(&node, &caller.name, shown).await,
         Request::Keeper(question) => keepers::answer(&node, &caller.name, question).await,
         Request::WatchNotices(known) => watch_notices(&node, known).await,
         Request::OfferNotices(chain) => {

@@ -101,11 +101,12 @@ async fn screen(node: &Node, orders: &[Order]) -> Result<Vec<Option<DepositRefus
 pub async fn check_code(node: &Node, code: DepositCode) -> Result<CodeState, Failure> {
     let current = node.replica()?.agreed().await?;
     knows_epoch(&current.state)?;
+    current.state.wait_for_rotation().map_or(Ok(()), |wait| Err(unavailable(wait)))?;
     if !code.is_for(&current.state.deployment) {
         return Ok(CodeState::Unusable(DepositRefusal::OtherDeployment));
     }
     let read = move |disk: &Reading| {
-        current.state.check_code(&code.commitment, code.opened, &disk.tree()?)
+        current.state.code_state(&code.commitment, code.opened, &disk.tree()?)
     };
     node.disk.read(read).await.map_err(unavailable)
 }

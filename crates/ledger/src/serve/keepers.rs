@@ -1,13 +1,18 @@
 //! Calls from the keepers, and the operator's about them.
 
 use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
-use quietmeter_ledger_client::limits::{BATCH, STUBS_PER_MESSAGE, WATCH_HOLD};
+use quietmeter_ledger_client::limits::{
+    BATCH, ROWS_PER_MESSAGE, ROWS_PER_PAGE, STUBS_PER_MESSAGE, WATCH_HOLD,
+};
 use quietmeter_ledger_client::message::{Failure, Response, Success};
-use quietmeter_ledger_client::{KeeperAnswer, KeeperQuestion, News};
+use quietmeter_ledger_client::{KeeperAnswer, KeeperQuestion, News, Shown};
 use quietmeter_ledger_core::keeping::{
-    Entry, Hearing, KEPT_SINCE, Keeper, Record, Ruling, Standing, Vouching,
+    DEPOSITS_SINCE, Digest, Entry, Hearing, KEPT_SINCE, Keeper, ROW_BYTES, Record, Ruling,
+    Standing, Vouching,
 };
 use quietmeter_ledger_core::payouts::{Stub, Tally};
 use quietmeter_ledger_core::state::{Change, State};
@@ -15,7 +20,7 @@ use quietmeter_protocol::Chain;
 use quietmeter_transport::Role;
 use tokio::time::sleep;
 
-use crate::disk::Reading;
+use crate::disk::{Applied, Reading};
 use crate::duties::witness;
 use crate::limits::{HEARING, PEER_CALL};
 use crate::node::Node;
@@ -23,7 +28,10 @@ use crate::raft::peers::{refused, unavailable};
 
 pub fn is_allowed(role: Role, question: &KeeperQuestion) -> bool {
     match question {
-        KeeperQuestion::Show { .. }
+        KeeperQuestion::Show(_)
+        | KeeperQuestion::ShowAll(..)
+        | KeeperQuestion::Rows(_)
+        | KeeperQuestion::HandBackRows { .. }
         | KeeperQuestion::Stubs(_)
         | KeeperQuestion::HandBack { .. } => role == Role::Store,
         KeeperQuestion::Wait | KeeperQuestion::Vouch(_) => role == Role::Operator,
@@ -33,12 +41,14 @@ pub fn is_allowed(role: Role, question: &KeeperQuestion) -> bool {
 pub async fn answer(node: &Node, name: &str, question: KeeperQuestion) -> Response {
     let replica = node.replica()?;
     let answer = match question {
-        KeeperQuestion::Show { record, standing, address, process, stopped, map } => {
-            let record = record.map(|signed| verified(node, &signed)).transpose()?;
-            if let Some(signed) = map.filter(|_| replica.keepers.are_awaited()) {
-                witness::check_map(node, name, &signed).await?;
-            }
-            show(node, name, Keeper { record, standing, process, stopped }, &address).await?
+        KeeperQuestion::Show(shown) => show(node, name, shown, None).await?,
+        KeeperQuestion::ShowAll(shown, deposits) => show(node, name, shown, Some(deposits)).await?,
+        KeeperQuestion::Rows(indexes) => {
+            replica.check_wait().await?;
+            Some(KeeperAnswer::Rows(rows(node, indexes).await?))
+        }
+        KeeperQuestion::HandBackRows { record, from, rows } => {
+            take_rows(node, &verified(node, &record)?, from, &rows).await.map(|()| None)?
         }
         KeeperQuestion::Stubs(positions) => {
             replica.check_wait().await?;
@@ -51,7 +61,8 @@ pub async fn answer(node: &Node, name: &str, question: KeeperQuestion) -> Respon
             let facts = replica.current().await?.state.added.keeping.facts;
             let is_kept = |it: &Hearing, state: &State| !it.is_waiting() && it.kept(state) >= facts;
             let is_kept = replica.when(replica.paced(HEARING), is_kept).await;
-            Some(KeeperAnswer::Wait((!is_kept).then(|| replica.wait())))
+            let wait = (!is_kept).then(|| replica.wait());
+            Some(KeeperAnswer::Wait(wait.or_else(|| replica.applied().state.wait_for_rotation())))
         }
         KeeperQuestion::Vouch(vouching) => vouch(node, vouching).await.map(|()| None)?,
     };
@@ -64,14 +75,19 @@ fn verified(node: &Node, signed: &Bytes) -> Result<Record, Failure> {
         .ok_or_else(|| refused("this ledger has signed no such record"))
 }
 
-/// Hears a store node, and gives it work if any comes soon.
+/// Hears a store node, and gives it work if any comes soon. It holds so many `deposits`, if its release holds any.
 async fn show(
     node: &Node,
     name: &str,
-    keeper: Keeper,
-    address: &str,
+    Shown { record, standing, address, process, stopped, map }: Shown,
+    deposits: Option<u64>,
 ) -> Result<Option<KeeperAnswer>, Failure> {
     let replica = node.replica()?;
+    let record = record.map(|signed| verified(node, &signed)).transpose()?;
+    if let Some(signed) = map.filter(|_| replica.keepers.are_awaited()) {
+        witness::check_map(node, name, &signed).await?;
+    }
+    let keeper = Keeper { record, standing, process, stopped };
     if let Some(record) = &keeper.record {
         witness::check(node, name, &record.milestone).await?;
     }
@@ -81,10 +97,11 @@ async fn show(
     let counts =
         keeper.standing > Standing::Empty || listed.is_some_and(|it| it.spec.address == address);
     if counts {
-        replica.keepers.hear(name, Some(keeper.clone()), state);
+        replica.keepers.hear(name, keeper.clone(), deposits, state);
     }
     if !counts
         || state.format < KEPT_SINCE
+        || deposits.is_none() && state.format >= DEPOSITS_SINCE
         || !(state.is_recovering() || state.is_given_the_record(name))
     {
         sleep(WATCH_HOLD).await;
@@ -97,20 +114,45 @@ async fn show(
         return Ok(None);
     }
     let state = &replica.applied().state;
-    match replica.keepers.are_awaited() {
-        true => Ok(Some(KeeperAnswer::HandBack(state.added.payouts.tally))),
-        false if state.is_given_the_record(name) => {
-            Ok(news(node, &keeper).await?.map(KeeperAnswer::Sync))
-        }
-        false => Ok(None),
+    if replica.keepers.are_awaited() {
+        let wanted = keeper.listed().and_then(|record| wanted_deposits(node, state, record));
+        return Ok(Some(match wanted {
+            Some((_, from)) => KeeperAnswer::HandBackRows(from),
+            None => KeeperAnswer::HandBack(state.added.payouts.tally),
+        }));
+    } else if !state.is_given_the_record(name) {
+        return Ok(None);
     }
+    // Until its record counts on them, a keeper copies the deposits a page at a time, between the facts.
+    let size = state.frontier.size();
+    let is_behind = state.format < DEPOSITS_SINCE && deposits.is_some_and(|held| held < size);
+    let news = news(node, &keeper, if is_behind { Duration::ZERO } else { WATCH_HOLD }).await?;
+    let page =
+        |from: u64, size: u64| rows(node, from..size.min(from.saturating_add(ROWS_PER_PAGE)));
+    Ok(match (news, deposits) {
+        (Some((news, applied)), Some(held)) => Some(KeeperAnswer::SyncAll(
+            Some(news),
+            page(held, applied.state.frontier.size()).await?,
+        )),
+        (None, Some(held)) if is_behind => {
+            Some(KeeperAnswer::SyncAll(None, page(held, size).await?))
+        }
+        // It would acknowledge deposits that it does not hold.
+        (Some((_, applied)), None) if applied.state.format >= DEPOSITS_SINCE => None,
+        (news, _) => news.map(|(news, _)| KeeperAnswer::Sync(news)),
+    })
 }
 
-async fn news(node: &Node, keeper: &Keeper) -> Result<Option<News>, Failure> {
+/// A newer record than the keeper's, with its state, if one comes within `hold`.
+async fn news(
+    node: &Node,
+    keeper: &Keeper,
+    hold: Duration,
+) -> Result<Option<(News, Arc<Applied>)>, Failure> {
     let replica = node.replica()?;
     let history = replica.applied().state.history;
     let (least, limit) = match keeper.facts_in(history) {
-        Some(held) if !keeper.needs_current(history) => (held + 1, WATCH_HOLD),
+        Some(held) if !keeper.needs_current(history) => (held + 1, hold),
         _ => (replica.current().await?.state.added.keeping.facts, replica.paced(PEER_CALL)),
     };
     let Some((record, signed)) = replica.witnesses.record_with(least, limit).await else {
@@ -120,12 +162,22 @@ async fn news(node: &Node, keeper: &Keeper) -> Result<Option<News>, Failure> {
     let held = keeper.listed().map(|it| &it.milestone).filter(|it| it.history == history);
     let (added, from) = (&signed.state.added, held.map_or(0, |it| it.tally.count));
     let lacks_notices = held.is_none_or(|it| it.notices != added.chain.extent());
-    Ok(Some(News {
+    let news = News {
         record,
         extends: held.is_some(),
         stubs: stubs(node, from..added.payouts.tally.count.min(from + BATCH as u64)).await?,
         chain: lacks_notices.then(|| Chain::clone(&added.chain)),
-    }))
+    };
+    Ok(Some((news, signed)))
+}
+
+async fn rows(node: &Node, indexes: Range<u64>) -> Result<Bytes, Failure> {
+    if indexes.end.saturating_sub(indexes.start) > ROWS_PER_MESSAGE {
+        return Err(refused(format!("ask for at most {ROWS_PER_MESSAGE} at a time")));
+    } else if indexes.end > node.replica()?.applied().state.frontier.size() {
+        return Err(unavailable("this node lacks those deposits"));
+    }
+    node.rows(indexes).await.map(Bytes::from)
 }
 
 async fn stubs(node: &Node, positions: Range<u64>) -> Result<Vec<Stub>, Failure> {
@@ -149,6 +201,38 @@ fn adopts(hearing: &Hearing, state: &State, record: &Record) -> Option<bool> {
     }
 }
 
+/// What stands for the deposits of `record`, and the index from which a restored ledger needs them, if it does.
+fn wanted_deposits(node: &Node, state: &State, record: &Record) -> Option<(Digest, u64)> {
+    let source = record.summary(&node.cipher)?.digest;
+    Some((source, state.wants_deposits(&source)?))
+}
+
+/// The ledger goes on only from deposits that lead to the signed record, so a keeper cannot mint (D10).
+async fn take_rows(node: &Node, record: &Record, from: u64, rows: &[u8]) -> Result<(), Failure> {
+    if rows.len() > ROWS_PER_PAGE as usize * ROW_BYTES {
+        return Err(refused(format!("one message holds at most {ROWS_PER_PAGE} deposits")));
+    }
+    let deposits = node.cipher.deposits(from, rows);
+    let deposits = deposits.ok_or_else(|| refused("this ledger has made no such rows"))?;
+    let (replica, mut pages) = (node.replica()?, deposits.chunks(BATCH));
+    // Even no deposits can be news, to a ledger that has some.
+    let first = pages.next().unwrap_or_default();
+    for (from, page) in (from..).step_by(BATCH).zip([first].into_iter().chain(pages)) {
+        let state = &replica.current().await?.state;
+        if !state.is_recovering() {
+            break;
+        } else if adopts(&replica.keepers.hearing.borrow(), state, record).is_none() {
+            return Err(unavailable("this node has not asked for that list"));
+        }
+        // Another keeper may have been quicker.
+        if let Some((source, _)) = wanted_deposits(node, state, record).filter(|it| it.1 == from) {
+            let entry = Entry::TakeDeposits { source, from, deposits: page.to_vec() };
+            replica.forward(Change::Keeping(entry)).await?;
+        }
+    }
+    Ok(())
+}
+
 /// The record is signed and gives the hash of its list, so a keeper can hold a restore up and no more (D6).
 async fn take_back(
     node: &Node,
@@ -161,6 +245,7 @@ async fn take_back(
         return Err(refused(format!("one message holds at most {BATCH} stubs")));
     }
     let replica = node.replica()?;
+    replica.hold_for_witnesses().await?;
     let state = &replica.current().await?.state;
     if !state.is_recovering() {
         return Ok(());
@@ -173,27 +258,22 @@ async fn take_back(
         replica.forward(Change::Keeping(Entry::Take { source, from, stubs })).await?;
     }
     let Some(chain) = chain else { return Ok(()) };
-    let schedule = chain.verify(&node.config.deployment).map_err(refused)?.schedule().clone();
+    let notices = chain.verify(&node.config.deployment).map_err(refused)?;
     if record.milestone.notices.exceeds(chain.extent()) {
         return Err(refused("those are not all the notices of that record"));
     }
     for command in record.holds_for(state) {
         replica.forward(Change::Map(command)).await?;
     }
-    replica.end_wait(Some(record.adoption(chain, schedule, are_lists_lost))).await?;
+    let entry =
+        replica.keepers.hearing.borrow().adoption(record, &notices, are_lists_lost, &node.cipher);
+    replica.end_wait(Some(entry)).await?;
     tracing::info!(
+        deposits = state.frontier.size(),
         payouts = source.count,
         are_lists_lost,
-        "the restored ledger has its keepers' list"
+        "the restored ledger has its keepers' lists"
     );
-    if let missing @ 1.. =
-        record.milestone.deposits().unwrap_or(0).saturating_sub(state.frontier.size())
-    {
-        tracing::warn!(
-            missing,
-            "the lost ledger had more deposits: have billing send its last ones again"
-        );
-    }
     Ok(())
 }
 

@@ -156,7 +156,7 @@ async fn screen(replica: &Replica, showing: &Showing) -> Result<(), Failure> {
     if !state.map.is_restoring() {
         return Err(refused("only a ledger that is being restored is shown a store node's disk"));
     }
-    let latest = state.latest_showable();
+    let latest = state.latest_showable().max(replica.keepers.hearing.borrow().signed_epoch());
     let horizon = showing.holdings.iter().map(|held| held.horizon).max().unwrap_or_default();
     if showing.epoch > latest || horizon > state.horizon_in(latest) {
         let cause = format!(

@@ -3,30 +3,20 @@
 use std::fs;
 use std::path::Path;
 
-use quietmeter_ledger::{Config, Restored, SinceBackup, backup};
+use quietmeter_ledger::{backup, restore};
 use quietmeter_shardmap::NodeId;
 use quietmeter_testkit::eventually;
 use quietmeter_transport::Role;
 
 use crate::harness::{Cluster, DAY_MS};
 use crate::map::start_store;
-use crate::restore::{list, signed};
 
 /// The file of `ledger-0`, alone, after 300 deposits and one start of `store-0`. Never write it again:
 /// a new format gets a new file beside it.
 const FORMAT_1: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/format-1.redb");
 
-/// With no gateway to ask for tiles.
-pub async fn restore(
-    config: &Config,
-    file: &Path,
-    since: &SinceBackup,
-) -> anyhow::Result<Restored> {
-    quietmeter_ledger::restore(config, file, since, async |_| None).await
-}
-
-pub async fn refusal(cluster: &Cluster, file: &Path, since: SinceBackup) -> String {
-    format!("{:#}", restore(&cluster.config(1), file, &since).await.unwrap_err())
+async fn refusal(cluster: &Cluster, file: &Path) -> String {
+    format!("{:#}", restore(&cluster.config(1), file, None).await.unwrap_err())
 }
 
 #[tokio::test]
@@ -44,19 +34,13 @@ async fn a_restore_keeps_every_head_and_reuses_no_view() {
     let (mut windows, mut maps) =
         (gateway.watch_heads(&cluster.deployment).await, gateway.watch_map().await);
     let seen = windows.borrow().clone();
-    let since = |deposits| SinceBackup { heads: signed(&seen), deposits, ..Default::default() };
 
     // Twice from one backup, which must not give the same views twice.
     for _ in 0..2 {
         cluster.stop_all().await;
-        assert!(refusal(&cluster, &file, since(vec![])).await.contains("exists"));
+        assert!(refusal(&cluster, &file).await.contains("exists"));
         (0..3).for_each(|node| cluster.wipe(node));
-        let short = refusal(&cluster, &file, since(vec![])).await;
-        assert!(short.contains("10 deposits are missing, the first at index 400"), "{short}");
-        let reversed = since(list(&cluster, (400..410).rev()));
-        assert!(refusal(&cluster, &file, reversed).await.contains("is out of order"));
-
-        restore(&cluster.config(1), &file, &since(list(&cluster, 390..410))).await.unwrap();
+        restore(&cluster.config(1), &file, None).await.unwrap();
         cluster.start_restored().await;
         cluster.check(0, 410).await;
         let next = start_store(&store, NodeId(0)).await;
@@ -84,7 +68,7 @@ async fn a_restored_node_does_not_mix_with_the_old_history() {
     assert!(start.await.unwrap_err().to_string().contains("is a backup"));
 
     cluster.wipe(1);
-    restore(&cluster.config(1), &file, &SinceBackup::default()).await.unwrap();
+    restore(&cluster.config(1), &file, None).await.unwrap();
     cluster.start(1);
     cluster.waits_because(1, "ledger-1 was founded or restored apart").await;
     cluster.check(0, 5).await;
@@ -103,7 +87,7 @@ async fn nodes_left_over_from_before_a_restore_cannot_overwrite_it() {
     cluster.fund(0..5).await;
 
     let old = cluster.peers.split_off(1);
-    restore(&cluster.config(0), &file, &SinceBackup::default()).await.unwrap();
+    restore(&cluster.config(0), &file, None).await.unwrap();
     cluster.start(0);
     cluster.peers.extend(old);
     let refusal = format!("at={:?} is_append=true", cluster.peers[0].address);
@@ -124,8 +108,8 @@ async fn a_file_that_is_no_backup_is_refused_and_left_alone() {
     assert_eq!(fs::read(&file).unwrap(), b"not a ledger");
 
     let other = Cluster::new(3, DAY_MS + 1);
-    assert!(refusal(&other, &file, SinceBackup::default()).await.contains("notes.txt"));
-    let foreign = refusal(&other, FORMAT_1.as_ref(), SinceBackup::default()).await;
+    assert!(refusal(&other, &file).await.contains("notes.txt"));
+    let foreign = refusal(&other, FORMAT_1.as_ref()).await;
     assert!(foreign.contains("another deployment's"), "{foreign}");
     assert_eq!(fs::read_dir(other.config(1).data_dir).unwrap().count(), 0);
 }

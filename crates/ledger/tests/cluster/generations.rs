@@ -3,19 +3,17 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use quietmeter_ledger::{SinceBackup, backup};
+use quietmeter_ledger::{backup, restore};
 use quietmeter_ledger_client::{Error, LedgerClient};
 use quietmeter_protocol::{Chain, HeadKey, Keys, Notices, Scheme, Setup};
 use quietmeter_shardmap::{Command, NodeId, Showing};
 use quietmeter_testkit::eventually;
 use quietmeter_transport::Role;
 
-use crate::backup::{refusal, restore};
 use crate::harness::{Cluster, head_key};
-use crate::restore::signed;
 
 /// A chain that announces one generation for each mark.
-fn announced(cluster: &Cluster, marks: &[u8]) -> Notices {
+pub fn announced(cluster: &Cluster, marks: &[u8]) -> Notices {
     let (deployment, key) = (&cluster.deployment, HeadKey::from_seed(&[8; 32]));
     let first = Notices::begin(deployment, &head_key(), key.public(), [0; 32]).unwrap();
     marks.iter().fold(first, |chain, mark| {
@@ -74,7 +72,7 @@ async fn a_switch_in_an_epoch_that_has_begun_is_refused() {
 }
 
 /// Backs up, switches, and loses every disk. A store node has kept the chain in the file `notices`.
-async fn lost_after_a_switch(epoch_ms: u64) -> (Cluster, PathBuf, Vec<u8>, Notices) {
+async fn lost_after_a_switch(epoch_ms: u64) -> (Cluster, PathBuf, Notices) {
     let mut cluster = Cluster::new(3, epoch_ms);
     cluster.found(3).await;
     let (file, operator) = (cluster.directory.path().join("backup"), cluster.operator());
@@ -84,12 +82,11 @@ async fn lost_after_a_switch(epoch_ms: u64) -> (Cluster, PathBuf, Vec<u8>, Notic
     let keeper =
         tokio::spawn(cluster.client("store-0", Role::Store).keep_notices(kept.clone(), |_| ()));
     let notices = operator.switch(1, true).await.unwrap().verify(&cluster.deployment).unwrap();
-    let heads = signed(&operator.watch_heads(&cluster.deployment).await.borrow());
     eventually("the copy", async || kept.exists().then_some(())).await;
     keeper.abort();
     cluster.stop_all().await;
     (0..3).for_each(|node| cluster.wipe(node));
-    (cluster, file, heads, notices)
+    (cluster, file, notices)
 }
 
 async fn chain_of(client: &LedgerClient) -> Chain {
@@ -97,21 +94,18 @@ async fn chain_of(client: &LedgerClient) -> Chain {
 }
 
 #[tokio::test]
-async fn a_restore_needs_the_notices_that_its_heads_call_for() {
-    let (mut cluster, file, heads, notices) = lost_after_a_switch(crate::harness::DAY_MS).await;
-    let mut since = SinceBackup { heads, ..Default::default() };
-    assert!(refusal(&cluster, &file, since.clone()).await.contains("--notices"));
-    since.notices.push(notices.to_bytes());
-    restore(&cluster.config(0), &file, &since).await.unwrap();
+async fn a_restore_takes_the_notices_that_the_keepers_heads_call_for() {
+    let (mut cluster, file, notices) = lost_after_a_switch(crate::harness::DAY_MS).await;
+    restore(&cluster.config(0), &file, None).await.unwrap();
     cluster.start_restored().await;
-    assert_eq!(chain_of(&cluster.operator()).await, *notices.chain());
     assert_eq!(cluster.operator().watch_heads(&cluster.deployment).await.borrow().generation(), 1);
+    assert_eq!(chain_of(&cluster.operator()).await, *notices.chain());
 }
 
 #[tokio::test]
 async fn with_no_gateway_left_the_epoch_stands_still_and_one_store_node_brings_the_switch_back() {
-    let (mut cluster, file, _, notices) = lost_after_a_switch(20).await;
-    restore(&cluster.config(0), &file, &SinceBackup::default()).await.unwrap();
+    let (mut cluster, file, notices) = lost_after_a_switch(20).await;
+    restore(&cluster.config(0), &file, None).await.unwrap();
     cluster.start_all();
     cluster.all_ready().await;
     let (operator, first) = (cluster.operator(), notices.schedule().first_epoch(1).unwrap());

@@ -20,11 +20,11 @@ use crate::rollback::{
 };
 
 /// It asks one node, for long enough to hear why that waits.
-fn hasty(cluster: &Cluster) -> LedgerClient {
+pub fn hasty(cluster: &Cluster) -> LedgerClient {
     cluster.operator_at(0).with_patience(Duration::from_secs(4))
 }
 
-fn is_held_back<T>(answer: Result<T, Error>) -> bool {
+pub fn is_held_back<T>(answer: Result<T, Error>) -> bool {
     matches!(answer, Err(Error::Unavailable(_)))
 }
 

@@ -1,16 +1,15 @@
 //! Redeeming vouchers: once, by billing alone, on every node, and through a restore (W3).
 
-use quietmeter_ledger::{SinceBackup, backup};
+use quietmeter_ledger::{backup, restore};
 use quietmeter_ledger_client::{Error, Fate, PayoutSetting, Redemption, Vouch, VoucherRefusal};
 use quietmeter_protocol::{
     Generation, HeadKey, Keys, Money, Notices, Nullifier, PAYOUT_UNIT, Scheme, Setup, Voucher,
     VoucherKey,
 };
+use quietmeter_shardmap::Showing;
 use quietmeter_transport::Role;
 
-use crate::backup::restore;
 use crate::harness::{Cluster, head_key};
-use crate::restore::signed;
 
 fn key(generation: Generation) -> VoucherKey {
     VoucherKey::new(generation, [generation as u8; 32])
@@ -120,16 +119,18 @@ async fn a_restored_ledger_without_lists_pays_nothing_twice_and_lapses_only_what
     operator.switch(1, true).await.unwrap();
     operator.redeem(current.clone()).await.unwrap().unwrap();
     let window = operator.watch_heads(&cluster.deployment).await.borrow().clone();
-    let (heads, notices) = (signed(&window), vec![window.notices().to_bytes()]);
     cluster.stop_all().await;
     (0..3).for_each(|node| cluster.wipe(node));
     cluster.keepers.fill_with(Default::default);
-    let since = SinceBackup { heads, notices, ..Default::default() };
-    restore(&cluster.config(0), &file, &since).await.unwrap();
+    restore(&cluster.config(0), &file, None).await.unwrap();
     cluster.start_all();
     let refusal = async |vouch| operator.vouch_for_keepers(vouch).await.unwrap_err().to_string();
     assert!(refusal(Vouch::Loss).await.contains("Restart every store node"));
-    cluster.muster().await;
+    gateway.offer_notices(window.notices().chain()).await.unwrap();
+    for number in 0..3 {
+        let showing = Showing { epoch: window.newest().epoch, ..Default::default() };
+        crate::showing::show(&cluster, number, showing).await.unwrap();
+    }
     assert!(refusal(Vouch::Disks).await.contains("--accept-loss"));
     operator.vouch_for_keepers(Vouch::Loss).await.unwrap();
 

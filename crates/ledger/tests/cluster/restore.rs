@@ -1,181 +1,182 @@
-//! What a restore makes of billing's records, the gateways' tiles and the store nodes' epoch.
+//! A restore takes the deposits and heads from the keepers, and the epoch from the store nodes (D10, D11).
 
+use std::fs;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use quietmeter_credit::tree::{Leaf, TileId};
-use quietmeter_ledger::{SinceBackup, backup};
-use quietmeter_ledger_client::{CodeState, Deposit, Error, Window};
-use quietmeter_protocol::{Money, SignedHead};
+use quietmeter_ledger_client::limits::ROWS_PER_MESSAGE;
+use quietmeter_ledger_client::message::Request;
+use quietmeter_ledger_client::{CodeState, Deposit, Error, KeeperQuestion, Vouch};
+use quietmeter_ledger_core::keeping::{Cipher, ROW_BYTES};
+use quietmeter_protocol::{Height, Root};
 use quietmeter_shardmap::Showing;
-use serde_json::{Value, json};
+use quietmeter_testkit::{eventually, free_address, until};
+use quietmeter_transport::Role;
 
-use crate::backup::{refusal, restore};
-use crate::harness::{Cluster, DAY_MS};
+use crate::generations::announced;
+use crate::harness::{Cluster, DAY_MS, Keeper};
+use crate::keepers::{hasty, is_held_back, waits_because};
+use crate::rollback::{back_up, lose_and_restore, newest};
 use crate::showing::show;
+use crate::upgrade::deposit_with_payment;
 
-pub fn signed(window: &Window) -> Vec<u8> {
-    window.heads().iter().flat_map(SignedHead::to_bytes).collect()
+/// Backs up an empty ledger, loses every disk, and restores it. No node runs.
+pub async fn restored_with_epochs_of(epoch_ms: u64) -> Cluster {
+    let (mut cluster, file) = backed_up(epoch_ms).await;
+    lose_and_restore(&mut cluster, &file).await;
+    cluster
 }
 
-fn record(cluster: &Cluster, number: u64) -> Value {
-    let Deposit { code, amount } = cluster.deposit(number);
-    json!({ "code": code.to_string(), "nano_dollars": amount })
-}
-
-fn indexed(cluster: &Cluster, number: u64) -> Value {
-    let mut record = record(cluster, number);
-    record["index"] = number.into();
-    record
-}
-
-fn body(records: impl IntoIterator<Item = Value>) -> Vec<u8> {
-    json!({ "deposits": Vec::from_iter(records) }).to_string().into()
-}
-
-pub fn list(cluster: &Cluster, numbers: impl IntoIterator<Item = u64>) -> Vec<Vec<u8>> {
-    vec![body(numbers.into_iter().map(|number| record(cluster, number)))]
-}
-
-/// Backs up an empty ledger, makes a root at each of these sizes, and loses every disk.
-pub async fn lost(sizes: &[u64]) -> (Cluster, PathBuf, SinceBackup) {
-    lost_with_epochs_of(DAY_MS, sizes).await
-}
-
-async fn lost_with_epochs_of(epoch_ms: u64, sizes: &[u64]) -> (Cluster, PathBuf, SinceBackup) {
+async fn backed_up(epoch_ms: u64) -> (Cluster, PathBuf) {
     let mut cluster = Cluster::new(3, epoch_ms);
+    cluster.billing = Some(free_address());
     cluster.found(3).await;
     cluster.dated(1).await;
-    let file = cluster.directory.path().join("backup");
-    backup(&cluster.operator(), &file).await.unwrap();
-    for (from, until) in [0].iter().chain(sizes).zip(sizes) {
-        cluster.fund(*from..*until).await;
+    let file = back_up(&cluster).await;
+    (cluster, file)
+}
+
+async fn roots(cluster: &Cluster) -> Vec<(Height, Root)> {
+    let window = cluster.operator().watch_heads(&cluster.deployment).await.borrow().clone();
+    window.heads().iter().map(|it| (it.head().height, it.head().root)).collect()
+}
+
+pub fn rows_of(keeper: &Keeper) -> Vec<u8> {
+    let read = |at| fs::read(keeper.disk.path().join(format!("keeper-deposits-{at}"))).ok();
+    read(0).or(read(1)).unwrap_or_default()
+}
+
+#[tokio::test]
+async fn a_backup_of_any_age_gets_every_deposit_payment_and_root_back() {
+    let (mut cluster, file) = backed_up(DAY_MS).await;
+    for number in 0..70 {
+        cluster.fund(number..number + 1).await;
     }
-    let heads = signed(&cluster.operator().watch_heads(&cluster.deployment).await.borrow());
-    cluster.stop_all().await;
-    (0..3).for_each(|node| cluster.wipe(node));
-    (cluster, file, SinceBackup { heads, ..Default::default() })
-}
-
-#[tokio::test]
-async fn a_deposit_that_was_left_out_is_named() {
-    let (cluster, file, since) = lost(&[1, 2, 3, 6]).await;
-    let said =
-        async |deposits| refusal(&cluster, &file, SinceBackup { deposits, ..since.clone() }).await;
-    for (deposits, expected) in [
-        (list(&cluster, [0, 2, 3, 4, 5]), "one deposit is missing, at index 1:"),
-        (list(&cluster, [0, 1, 2, 3, 5]), "one deposit is missing, between indexes 3 and 5:"),
-        (
-            vec![body([5, 0, 3].map(|n| indexed(&cluster, n)))],
-            "3 deposits are missing, the first at index 1:",
-        ),
-        (list(&cluster, [0, 1, 2, 4, 3, 5]), "one between indexes 3 and 5 is out of order"),
-        (vec![b"{\"deposits\": [".into()], "malformed"),
-    ] {
-        let said = said(deposits).await;
-        assert!(said.contains(expected), "{said}");
-    }
-}
-
-#[tokio::test]
-async fn records_with_indexes_may_come_in_any_order_and_in_several_files() {
-    let (mut cluster, file, mut since) = lost(&[6]).await;
-    let some = |numbers: [u64; 3]| body(numbers.map(|number| indexed(&cluster, number)));
-    since.forgets_later_heads = true;
-    let joined = ["\u{feff}".into(), some([5, 1, 7]), "\r\n".into(), some([6, 0, 1])].concat();
-    since.deposits = vec![joined, body([record(&cluster, 3)]), some([4, 2, 2])];
-    let restored = restore(&cluster.config(0), &file, &since).await.unwrap();
-    assert_eq!((restored.head.size, restored.unrecorded, restored.unpublished), (6, 0, 2));
-    cluster.start_restored().await;
-    cluster.fund(0..8).await;
-    cluster.check(2, 8).await;
-}
-
-#[tokio::test]
-async fn tiles_give_the_order_and_what_billing_lacks() {
-    let (mut cluster, file, mut since) = lost(&[300, 600]).await;
-    since.deposits = list(&cluster, (5..600).rev());
-    let leaf = |Deposit { code, amount }| Leaf { commitment: code.commitment, amount }.to_bytes();
-    let leaves: Vec<u8> = (0..600).flat_map(|number| leaf(cluster.deposit(number))).collect();
-    let tile = async |tile: TileId| {
-        let range = tile.byte_range();
-        Some(leaves[range.start as usize..range.end as usize].to_vec().into())
-    };
-    let restored = quietmeter_ledger::restore(&cluster.config(0), &file, &since, tile).await;
-    assert_eq!(restored.unwrap().unrecorded, 5);
-    cluster.start_restored().await;
-    cluster.check(1, 600).await;
-}
-
-#[tokio::test]
-async fn without_a_running_gateways_heads_nothing_is_served_until_the_store_nodes_tell_the_epoch() {
-    for has_saved_heads in [false, true] {
-        // So short that the date allows for nine.
-        let (mut cluster, file, since) = lost_with_epochs_of(400_000, &[]).await;
-        let saved = SinceBackup { heads_are_saved: true, ..since };
-        let since = if has_saved_heads { saved } else { SinceBackup::default() };
-        restore(&cluster.config(0), &file, &since).await.unwrap();
-        cluster.start_all();
-        cluster.all_ready().await;
-        let later = Deposit { code: cluster.code(0, 9), ..cluster.deposit(0) };
-        for (number, epoch) in [(0, 8), (1, 9), (2, 0)] {
-            let hasty = cluster.operator().with_patience(Duration::from_millis(200));
-            assert!(matches!(hasty.head().await, Err(Error::Unavailable(_))));
-            assert!(matches!(hasty.deposit(later).await, Err(Error::Unavailable(_))));
-            show(&cluster, number, Showing { epoch, ..Default::default() }).await.unwrap();
+    assert!(deposit_with_payment(&cluster, 70, "first").await.contains(r#""status":"funded""#));
+    let mut count = ROWS_PER_MESSAGE + 100;
+    cluster.fund(71..count).await;
+    // The second time, the keeper that was empty has had to copy the whole list.
+    for (wiped, down) in [(0, 2), (2, 1)] {
+        let before = roots(&cluster).await;
+        lose_and_restore(&mut cluster, &file).await;
+        cluster.keepers[wiped] = Keeper::default();
+        cluster.start_restored().await;
+        for node in 0..3 {
+            cluster.check(node, count).await;
         }
-        assert_eq!(cluster.operator().head().await.unwrap().epoch, 9);
-        assert_eq!(cluster.operator().deposit(later).await.unwrap().index, 0);
-        assert_eq!(cluster.operator().status().await.unwrap().map.announced_horizon(), 3);
+        assert_eq!((roots(&cluster).await, before.len()), (before, 64));
+        assert!(deposit_with_payment(&cluster, 70, "first").await.contains("already_funded"));
+        assert!(deposit_with_payment(&cluster, 70, "second").await.contains("other_payment"));
+        cluster.keepers[down].running = None;
+        cluster.fund(count..count + 1).await;
+        count += 1;
     }
 }
 
 #[tokio::test]
-async fn a_record_with_no_index_and_under_no_head_is_listed_and_not_funded() {
-    let (mut cluster, file, mut since) = lost(&[2]).await;
-    // The first was refused for its amount, and then sent again with the right one.
-    let mut slip = record(&cluster, 1);
-    slip["nano_dollars"] = 200_000.into();
-    let records = [record(&cluster, 0), slip, indexed(&cluster, 1)];
-    since.deposits = [vec![body(records)], list(&cluster, [7, 7])].concat();
-    let restored = restore(&cluster.config(0), &file, &since).await.unwrap();
-    let slip = Deposit { amount: Money::from_nanos(200_000).unwrap(), ..cluster.deposit(1) };
-    assert_eq!((restored.unpublished, restored.unfunded), (0, vec![slip, cluster.deposit(7)]));
+async fn a_nodes_file_gives_up_a_deposit_that_was_never_kept() {
+    let mut cluster = Cluster::founded(3).await;
+    cluster.fund(0..2).await;
+    cluster.stop_keepers();
+    assert!(is_held_back(hasty(&cluster).deposit(cluster.deposit(7)).await));
+    cluster.stop_all().await;
+    let file = cluster.directory.path().join("survivor");
+    fs::copy(cluster.file(0), &file).unwrap();
+    cluster.has_a_store = true;
+    // Its own are too many, then as many, and then fewer but others.
+    for count in 2..5 {
+        lose_and_restore(&mut cluster, &file).await;
+        cluster.start_restored().await;
+        let state = cluster.operator().check_code(cluster.deposit(7).code).await.unwrap();
+        assert!(matches!(state, CodeState::Usable { .. }), "{state:?}");
+        cluster.fund(0..count + 1).await;
+        for node in 0..3 {
+            cluster.check(node, count + 1).await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_keeper_with_damaged_deposits_is_not_whole_and_a_store_node_cannot_add_any() {
+    let (mut cluster, file) = backed_up(DAY_MS).await;
+    cluster.fund(0..3).await;
+    let has_all = |keeper: &Keeper| rows_of(keeper).len() == 3 * ROW_BYTES;
+    until("every copy", async || cluster.keepers.iter().all(has_all)).await;
+    lose_and_restore(&mut cluster, &file).await;
+    cluster.stop_keepers();
+    let paths = [0, 1].map(|at| cluster.keepers[at].disk.path().join("keeper-deposits-0"));
+    let rows = rows_of(&cluster.keepers[0]);
+    assert!(Cipher::new(&cluster.head_key).deposits(0, &rows).is_some());
+    fs::write(&paths[0], [&rows[ROW_BYTES..], &rows[..ROW_BYTES]].concat()).unwrap();
+    fs::write(&paths[1], &rows[..rows.len() - 1]).unwrap();
+    cluster.has_a_store = true;
     cluster.start_restored().await;
-    cluster.check(0, 2).await;
-    let state = cluster.operator().check_code(cluster.deposit(7).code).await.unwrap();
-    assert!(matches!(state, CodeState::Usable { .. }), "{state:?}");
+    waits_because(&cluster, "damaged or outdated disk: store-0, store-1").await;
+
+    let slot = fs::read(cluster.keepers[2].disk.path().join("keeper-record-0")).unwrap();
+    let (_, _, record): (u64, u64, bytes::Bytes) = postcard::from_bytes(&slot).unwrap();
+    let page =
+        KeeperQuestion::HandBackRows { record, from: 0, rows: rows[ROW_BYTES..].to_vec().into() };
+    let answer = cluster.client("store-2", Role::Store).call(&Request::Keeper(page)).await;
+    assert!(matches!(answer, Err(Error::Refused(it)) if it.contains("no such rows")));
+
+    cluster.keepers[1].running = None;
+    fs::write(&paths[1], &rows).unwrap();
+    cluster.start_keeper(1);
+    cluster.check(0, 3).await;
+    until("the mended copy", async || rows_of(&cluster.keepers[0]) == rows).await;
 }
 
 #[tokio::test]
-async fn an_index_that_no_head_accounts_for_is_refused() {
-    let (cluster, file, since) = lost(&[2]).await;
-    let mut misplaced = record(&cluster, 7);
-    misplaced["index"] = 0.into();
-    for (extra, expected) in
-        [(indexed(&cluster, 2), "there were later heads"), (misplaced, "cannot have been made")]
-    {
-        let deposits = vec![body([indexed(&cluster, 0), indexed(&cluster, 1), extra])];
-        let said = refusal(&cluster, &file, SinceBackup { deposits, ..since.clone() }).await;
-        assert!(said.contains(expected), "{said}");
+async fn once_every_copy_of_a_deposit_is_lost_the_ledger_takes_none_until_a_rotation() {
+    let mut cluster = Cluster::founded(3).await;
+    cluster.operator().offer_notices(announced(&cluster, &[2]).chain()).await.unwrap();
+    let file = back_up(&cluster).await;
+    cluster.fund(0..1).await;
+    let shown = Request::Witness(Some(newest(&cluster, None).await));
+    lose_and_restore(&mut cluster, &file).await;
+    cluster.keepers.fill_with(Keeper::default);
+    cluster.start_restored().await;
+    for node in 0..3 {
+        crate::rollback::gateway_at(&cluster, node).call(&shown).await.unwrap();
     }
+    let operator = cluster.operator();
+    until("the vouching", async || operator.vouch_for_keepers(Vouch::Loss).await.is_ok()).await;
+    waits_because(&cluster, "has lost deposits").await;
+    let (lost, hasty) = (cluster.deposit(0), hasty(&cluster));
+    let (deposit, check) = tokio::join!(hasty.deposit(lost), hasty.check_code(lost.code));
+    assert!(is_held_back(deposit) && is_held_back(check));
+
+    operator.switch(1, true).await.unwrap();
+    eventually("no wait", async || operator.wait_for_keepers().await.ok().filter(Option::is_none))
+        .await;
+    cluster.fund(0..1).await;
+}
+
+#[tokio::test]
+async fn nothing_is_served_until_the_store_nodes_tell_the_epoch() {
+    // So short that the date allows for nine.
+    let mut cluster = restored_with_epochs_of(400_000).await;
+    cluster.start_all();
+    cluster.all_ready().await;
+    let later = Deposit { code: cluster.code(0, 9), ..cluster.deposit(0) };
+    for (number, epoch) in [(0, 8), (1, 9), (2, 0)] {
+        let hasty = cluster.operator().with_patience(Duration::from_millis(200));
+        assert!(matches!(hasty.head().await, Err(Error::Unavailable(_))));
+        assert!(matches!(hasty.deposit(later).await, Err(Error::Unavailable(_))));
+        show(&cluster, number, Showing { epoch, ..Default::default() }).await.unwrap();
+    }
+    assert_eq!(cluster.operator().head().await.unwrap().epoch, 9);
+    assert_eq!(cluster.operator().deposit(later).await.unwrap().index, 0);
+    assert_eq!(cluster.operator().status().await.unwrap().map.announced_horizon(), 3);
 }
 
 #[tokio::test]
 async fn a_restored_head_follows_any_checkpoint_that_its_root_may_have_had() {
-    let (cluster, file, since) = lost(&[1]).await;
-    let since = SinceBackup { deposits: list(&cluster, [0]), ..since };
-    let head = restore(&cluster.config(0), &file, &since).await.unwrap().head;
+    let (mut cluster, file) = backed_up(DAY_MS).await;
+    cluster.fund(0..1).await;
+    lose_and_restore(&mut cluster, &file).await;
+    cluster.start_restored().await;
+    let head = cluster.operator().head().await.unwrap();
     assert_eq!((head.height, head.checkpoint), (1, 1));
-}
-
-#[tokio::test]
-async fn the_tile_of_an_earlier_head_serves_where_no_gateway_has_the_newest_one() {
-    let (cluster, file, since) = lost(&[3, 4]).await;
-    let since = SinceBackup { deposits: list(&cluster, [3]), ..since };
-    let leaf = |Deposit { code, amount }| Leaf { commitment: code.commitment, amount }.to_bytes();
-    let leaves: Vec<u8> = (0..3).flat_map(|number| leaf(cluster.deposit(number))).collect();
-    let tile = async |tile: TileId| (tile.min_size() == 3).then(|| leaves.clone().into());
-    let restored = quietmeter_ledger::restore(&cluster.config(0), &file, &since, tile).await;
-    assert_eq!(restored.unwrap().head.size, 4);
 }

@@ -9,8 +9,8 @@ use quietmeter_seal::KeyRing;
 use quietmeter_testkit::eventually;
 use quietmeter_transport::Role;
 
-use crate::backup::restore;
 use crate::harness::{Cluster, DAY_MS, head_key};
+use quietmeter_ledger::restore;
 
 /// The keys after a restart of the ledger, through which a gateway keeps offering `held`.
 async fn after_a_restart(cluster: &mut Cluster, held: &KeyRing) -> KeyRing {
@@ -72,7 +72,7 @@ async fn a_restored_ledger_takes_back_true_keys_once_it_knows_who_is_revoked() {
         backup(&cluster.operator(), &file).await.unwrap();
         cluster.stop_all().await;
         cluster.wipe(0);
-        restore(&cluster.config(0), &file, &Default::default()).await.unwrap();
+        restore(&cluster.config(0), &file, None).await.unwrap();
         cluster.stop_keepers();
         let store = cluster.client("store-0", Role::Store);
         let calls = hears_a_store.then(|| tokio::spawn(async move { store.watch_map().await }));

@@ -2,17 +2,17 @@
 
 use std::time::Duration;
 
-use quietmeter_ledger::{SinceBackup, backup};
+use quietmeter_ledger::backup;
 use quietmeter_ledger_client::{Error, PayoutSetting, VoucherRefusal};
 use quietmeter_protocol::PAYOUT_UNIT;
 use quietmeter_shardmap::{Command, Holding, NodeId, Roster, ShardId, Showing, Version};
 use quietmeter_testkit::eventually;
 use quietmeter_transport::Role;
 
-use crate::backup::restore;
-use crate::harness::Cluster;
+use crate::harness::{Cluster, DAY_MS};
 use crate::payouts::{paying, voucher};
-use crate::restore::{lost, signed};
+use crate::restore::restored_with_epochs_of;
+use crate::rollback::lose_and_restore;
 
 /// Starts a new process of a store node, which shows this. It asks until the ledger has an opinion.
 pub async fn show(cluster: &Cluster, number: u32, showing: Showing) -> Result<Version, Error> {
@@ -56,8 +56,7 @@ async fn a_ledger_that_is_not_being_restored_is_shown_nothing() {
 
 #[tokio::test]
 async fn a_restored_ledger_believes_only_what_the_date_allows_and_the_map_takes() {
-    let (mut cluster, file, since) = lost(&[]).await;
-    restore(&cluster.config(0), &file, &since).await.unwrap();
+    let mut cluster = restored_with_epochs_of(DAY_MS).await;
     cluster.start_all();
     assert_no_lie_is_taken(&cluster).await;
 
@@ -71,23 +70,17 @@ async fn a_restored_ledger_believes_only_what_the_date_allows_and_the_map_takes(
 
 /// Redeems a day's limit, backs up, cuts the epoch short and restores. The store nodes are then shown
 /// to have been one epoch further.
-async fn restored_from_before_a_hurried_switch(has_heads: bool) -> Cluster {
+async fn restored_from_before_a_hurried_switch() -> Cluster {
     let mut cluster = paying().await;
     let (operator, file) = (cluster.operator(), cluster.directory.path().join("backup"));
     operator.set_payouts(PayoutSetting::On { daily_limit: PAYOUT_UNIT }).await.unwrap();
     operator.redeem(voucher(&cluster, 0, 1, "a")).await.unwrap().unwrap();
     cluster.dated(1).await;
     backup(&operator, &file).await.unwrap();
-    operator.switch(1, true).await.unwrap();
-    let window = operator.watch_heads(&cluster.deployment).await.borrow().clone();
-    cluster.stop_all().await;
-    (0..3).for_each(|node| cluster.wipe(node));
-
-    let heads = if has_heads { signed(&window) } else { Vec::new() };
-    let notices = vec![window.notices().to_bytes()];
-    let since = SinceBackup { heads, notices, ..Default::default() };
-    restore(&cluster.config(0), &file, &since).await.unwrap();
+    let chain = operator.switch(1, true).await.unwrap();
+    lose_and_restore(&mut cluster, &file).await;
     cluster.start_all();
+    cluster.client("store-0", Role::Store).offer_notices(&chain).await.unwrap();
     for number in 0..3 {
         show(&cluster, number, Showing { epoch: 3, ..Default::default() }).await.unwrap();
     }
@@ -96,14 +89,12 @@ async fn restored_from_before_a_hurried_switch(has_heads: bool) -> Cluster {
 
 #[tokio::test]
 async fn epochs_that_a_restore_skips_bring_no_new_daily_limit_and_get_no_date() {
-    for has_heads in [true, false] {
-        let cluster = restored_from_before_a_hurried_switch(has_heads).await;
-        let operator = cluster.operator();
-        operator.set_payouts(PayoutSetting::Resume { redemptions: Some(1) }).await.unwrap();
-        let verdict = operator.redeem(voucher(&cluster, 1, 2, "a")).await.unwrap();
-        assert_eq!(verdict, Err(VoucherRefusal::DailyLimit));
+    let cluster = restored_from_before_a_hurried_switch().await;
+    let operator = cluster.operator();
+    operator.set_payouts(PayoutSetting::Resume { redemptions: Some(1) }).await.unwrap();
+    let verdict = operator.redeem(voucher(&cluster, 1, 2, "a")).await.unwrap();
+    assert_eq!(verdict, Err(VoucherRefusal::DailyLimit));
 
-        let calendar = operator.calendar().await.unwrap();
-        assert_eq!([1, 2, 3].map(|epoch| calendar.start_ms(epoch).is_some()), [true, false, false]);
-    }
+    let calendar = operator.calendar().await.unwrap();
+    assert_eq!([1, 2, 3].map(|epoch| calendar.start_ms(epoch).is_some()), [true, false, false]);
 }

@@ -5,7 +5,7 @@ use std::fs;
 use std::path::Path;
 use std::time::Duration;
 
-use quietmeter_ledger::{SinceBackup, backup};
+use quietmeter_ledger::backup;
 use quietmeter_ledger_client::message::{OLDEST_SPOKEN, PROTOCOL, Request, Response, Success};
 use quietmeter_ledger_client::{Deposit, Error, Peer, Redemption, VoucherRefusal};
 use quietmeter_protocol::{HeadKey, Money};
@@ -17,10 +17,9 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio_rustls::TlsConnector;
 
-use crate::backup::restore;
 use crate::harness::{Cluster, DAY_MS};
 use crate::payouts::voucher;
-use crate::restore::signed;
+use crate::restore::rows_of;
 use crate::rollback::{halted, lose_and_restore};
 use crate::showing::show;
 
@@ -69,7 +68,7 @@ async fn beside_an_old_member(cluster: &mut Cluster) -> Peer {
 }
 
 /// The whole HTTP response.
-async fn deposit_with_payment(cluster: &Cluster, number: u64, payment: &str) -> String {
+pub async fn deposit_with_payment(cluster: &Cluster, number: u64, payment: &str) -> String {
     let credentials = cluster.authority.credentials("billing", Role::Billing).unwrap();
     let socket = TcpStream::connect(cluster.billing.as_ref().unwrap()).await.unwrap();
     let name = "ledger-0.ledger.quietmeter.internal".try_into().unwrap();
@@ -152,17 +151,13 @@ async fn a_backup_of_0_3_0_is_restored_whole_and_can_be_brought_up_to_date() {
     let file = cluster.directory.path().join("backup");
     fs::copy(format!("{FIXTURES}/0.3.0/ledger.backup"), &file).unwrap();
     cluster.start_all();
-    let window = cluster.operator().watch_heads(&cluster.deployment).await.borrow().clone();
     let updated = cluster.directory.path().join("updated");
     fs::copy(&file, &updated).unwrap();
     until("the upgrade", async || !can_be_read_by_0_3_1(&cluster).await).await;
     assert_eq!(backup(&cluster.operator(), &updated).await.unwrap(), 300);
 
     for file in [file, updated] {
-        cluster.stop_all().await;
-        (0..3).for_each(|node| cluster.wipe(node));
-        let since = SinceBackup { heads: signed(&window), ..Default::default() };
-        restore(&cluster.config(0), &file, &since).await.unwrap();
+        lose_and_restore(&mut cluster, &file).await;
         cluster.start_restored().await;
         check_0_3_0(&cluster).await;
     }
@@ -182,15 +177,20 @@ async fn beside_a_member_of_0_3_1_the_ledger_does_all_that_it_did_and_keeps_its_
     until("the upgrade", async || !can_be_read_by_0_3_1(&cluster).await).await;
 }
 
-/// Starts the ledger of a `dev` cluster, with whatever its keepers had. It had two deposits, and of its three
-/// vouchers the first was redeemed and the second voided. Also returns its map, from before any store node called.
-async fn resumed(release: &str) -> (Cluster, ShardMap) {
+/// The ledger of a real cluster. It had two deposits, and of its three vouchers the first was redeemed and the
+/// second voided.
+fn of_a_cluster(release: &str) -> Cluster {
     let fixture = Path::new(FIXTURES).join(release);
     let (mut cluster, read) = (released(release), |name| fs::read(fixture.join(name)).unwrap());
     cluster.deployment = serde_json::from_slice(&read("deployment.json")).unwrap();
     cluster.head_key = HeadKey::from_seed(&read("head-seed").try_into().unwrap());
     cluster.stop_keepers();
-    cluster.start_all();
+    cluster
+}
+
+/// Starts the store nodes' keepers, with whatever they had. Returns the map from before they called.
+async fn start_keepers(cluster: &mut Cluster, release: &str) -> ShardMap {
+    let fixture = Path::new(FIXTURES).join(release);
     let map = cluster.operator().status().await.unwrap().map;
     cluster.keepers.resize_with(map.nodes().count(), Default::default);
     for (number, (_, node)) in map.nodes().enumerate() {
@@ -201,6 +201,14 @@ async fn resumed(release: &str) -> (Cluster, ShardMap) {
         keeper.address = Some(node.spec.address.clone());
         cluster.start_keeper(number);
     }
+    map
+}
+
+async fn resumed(release: &str) -> (Cluster, ShardMap) {
+    let mut cluster = of_a_cluster(release);
+    let read = |name| fs::read(Path::new(FIXTURES).join(release).join(name)).unwrap();
+    cluster.start_all();
+    let map = start_keepers(&mut cluster, release).await;
     until("the upgrade", async || !can_be_read_by_0_3_1(&cluster).await).await;
     // The milestone is a store node's.
     let shown = Request::Witness(Some(postcard::from_bytes(&read("milestone")).unwrap()));
@@ -249,4 +257,32 @@ async fn all_that_0_4_0_stored_opens_whole() {
     let homes = BTreeSet::from_iter(homes.map(|(_, site)| (&*site.region, site.shards().count())));
     assert_eq!(homes, [("r0", 12), ("r1", 12), ("r2", 12)].into());
     check_with_its_backup(&mut cluster, "0.4.0").await;
+}
+
+#[tokio::test]
+async fn all_that_1e89b94a_stored_opens_whole_and_its_oldest_backup_then_loses_no_deposit() {
+    let (mut cluster, _) = resumed("1e89b94a").await;
+    until("the copies", async || cluster.keepers.iter().all(|it| !rows_of(it).is_empty())).await;
+    check_with_its_backup(&mut cluster, "1e89b94a").await;
+    cluster.operator().totals().await.unwrap();
+    lose_and_restore(&mut cluster, &Path::new(FIXTURES).join("1e89b94a/early.backup")).await;
+    cluster.start_restored().await;
+    assert_eq!(cluster.operator().totals().await.unwrap().deposited, 25_000_000_000);
+}
+
+#[tokio::test]
+async fn beside_the_keepers_records_of_1e89b94a_only_a_backup_with_every_deposit_is_gone_on_from() {
+    for (file, has_all) in [("ledger.backup", true), ("early.backup", false)] {
+        let mut cluster = of_a_cluster("1e89b94a");
+        lose_and_restore(&mut cluster, &Path::new(FIXTURES).join("1e89b94a").join(file)).await;
+        cluster.start_all();
+        start_keepers(&mut cluster, "1e89b94a").await;
+        cluster.muster().await;
+        if has_all {
+            assert_eq!(cluster.operator().head().await.unwrap().size, 2);
+            assert_eq!(cluster.operator().payouts().await.unwrap().pause, None);
+        } else {
+            crate::keepers::waits_because(&cluster, "lacks 1 deposits").await;
+        }
+    }
 }

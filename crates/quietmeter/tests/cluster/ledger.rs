@@ -228,13 +228,10 @@ async fn after_a_restore_wallets_go_on_and_nothing_is_spent_twice() -> Result<()
         testbed.process(name).kill();
         fs::remove_dir_all(&testbed.process(name).data_dir)?;
     }
-    fs::write(&heads, fetch::get(&format!("{gateway}{HEADS_PATH}")).await?.body())?;
-    fs::write(&later, Billing::body(&[top_up]))?;
     let mut restore = quietmeter();
     restore.args(["restore", "--bundle"]).arg(testbed.operator.cluster.bundle_path("ledger-1"));
     restore.arg("--data").arg(&testbed.process("ledger-1").data_dir).arg(&file);
-    assert!(!restore.output()?.status.success(), "it must ask for the heads");
-    assert!(restore.arg("--heads").arg(heads).arg("--deposits").arg(later).status()?.success());
+    assert!(restore.status()?.success());
     let stores = ["store-0", "store-1", "store-2"];
     stores.iter().for_each(|name| testbed.process(name).kill());
     NODES.iter().chain(&stores).try_for_each(|name| testbed.process(name).start())?;

@@ -17,7 +17,6 @@ mod ledger;
 mod ledger_disks;
 mod ledger_members;
 mod ledger_outage;
-mod lost_deposits;
 mod operator;
 mod pools;
 mod private_ports;

@@ -8,19 +8,18 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use quietmeter::fetch;
 use quietmeter::local::{Program, Shape};
 use quietmeter_deploy::{Cluster, Credit, NodeRole, Store};
 use quietmeter_lab::{Billing, CHAT, Testbed, chat, eventually};
 use quietmeter_ledger_client::{CodeState, Deposit, Vouch};
-use quietmeter_protocol::api::HEADS_PATH;
 use quietmeter_protocol::{
-    Commitment, DepositCode, Element, ROOT_WINDOW, RefundTicket, SignedHead, Spend,
+    Commitment, DepositCode, Element, ROOT_WINDOW, RefundTicket, Scheme, Spend,
 };
 use quietmeter_testkit::copy_dir;
 use quietmeter_wallet::{Error, Request, Setup, Wallet};
 use serde_json::{Value, json};
 
+const DOLLAR: u64 = 1_000_000_000;
 const LEDGERS: [&str; 3] = ["ledger-0", "ledger-1", "ledger-2"];
 
 pub fn quick() -> Shape {
@@ -90,21 +89,6 @@ pub fn restore(
     Ok(said)
 }
 
-/// Waits until a gateway shows a root with every deposit so far, and saves its heads.
-async fn save_heads(testbed: &Testbed) -> Result<PathBuf> {
-    let (size, file) = (testbed.operator.ledger.totals().await?.deposits, testbed.scratch("heads"));
-    let deployment = &testbed.operator.cluster.deployment;
-    let has_all = async || {
-        let heads =
-            fetch::get(&format!("{}{HEADS_PATH}", testbed.gateways()[0])).await?.into_body();
-        let newest = heads.rchunks(SignedHead::BYTES).next().unwrap_or_default();
-        let newest = SignedHead::verify(newest, &deployment.id(), &deployment.head_key)?;
-        Ok((newest.head().size == size).then_some(heads))
-    };
-    fs::write(&file, eventually("a gateway has the newest root", has_all).await?)?;
-    Ok(file)
-}
-
 async fn grow(testbed: &mut Testbed) -> Result<()> {
     let name = testbed.grow(NodeRole::Store)?;
     node(testbed, "add", &name).map(drop)
@@ -162,9 +146,8 @@ async fn old_nodes_that_lost_their_seats_since_the_backup_let_no_spend_run_twice
 
     // The second restore is of the same backup, and finds the views that the first one gave.
     for _ in 0..2 {
-        let heads = save_heads(&testbed).await?;
         lose_ledger(&mut testbed)?;
-        restore(&mut testbed, &file, &[&"--heads", &heads], &["store-4"])?;
+        restore(&mut testbed, &file, &[], &["store-4"])?;
         until_status_says(&testbed, "until store-4 have shown the restored ledger").await?;
         testbed.process("store-4").start()?;
         testbed.until_healthy().await?;
@@ -223,20 +206,11 @@ async fn two_requests_that_were_funded_interleaved_come_back_with_their_payments
     for batch in [0..300, 1000..1300, 300..600, 1300..1600] {
         assert_eq!(billing.post("/v1/deposits", request(&mut { batch }, "a")).await?.0, 200);
     }
-    let (one, other) = (testbed.scratch("one.json"), testbed.scratch("other.json"));
-    fs::write(&one, request(&mut (0..600), "a"))?;
-    fs::write(&other, request(&mut (1000..1600), "a"))?;
     let repeats = ["a", "b"].map(|payment| request(&mut (1000..1001), payment));
-    let (heads, before) = (save_heads(&testbed).await?, testbed.head().await?);
+    let before = testbed.head().await?;
 
     lose_ledger(&mut testbed)?;
-    let with = |testbed: &mut Testbed, flag: &str, value: &dyn AsRef<OsStr>| {
-        restore(testbed, &file, &[&flag, value, &"--deposits", &other, &"--deposits", &one], &[])
-    };
-    let refusal = with(&mut testbed, "--heads", &heads).unwrap_err().to_string();
-    assert!(refusal.contains("out of order") && refusal.contains("--gateway"), "{refusal}");
-    let gateway = testbed.gateways().remove(0);
-    assert!(with(&mut testbed, "--gateway", &gateway)?.contains("with 1200 deposits"));
+    restore(&mut testbed, &file, &[], &[])?;
     testbed.until_healthy().await?;
     assert_eq!(testbed.head().await?.root, before.root);
 
@@ -267,7 +241,7 @@ async fn a_killed_nodes_file_holds_every_deposit_that_it_confirmed() -> Result<(
     let file = testbed.scratch("survivor.redb");
     fs::rename(testbed.process(&leader).data_dir.join("ledger.redb"), &file)?;
     lose_ledger(&mut testbed)?;
-    restore(&mut testbed, &file, &[&"--forget-later-heads"], &[])?;
+    restore(&mut testbed, &file, &[], &[])?;
     testbed.until_healthy().await?;
     for (index, Deposit { code, amount }) in (0..).zip(deposits) {
         let state = testbed.operator.ledger.check_code(code).await?;
@@ -277,7 +251,7 @@ async fn a_killed_nodes_file_holds_every_deposit_that_it_confirmed() -> Result<(
 }
 
 #[tokio::test]
-async fn forgetting_later_heads_does_not_set_the_epoch_back() -> Result<()> {
+async fn a_restore_does_not_set_the_epoch_back() -> Result<()> {
     let credit = Credit { epoch: Duration::from_secs(2), lifetime: 300, ..quick().credit };
     let mut testbed = common::start(Shape { credit, ..Shape::default() }).await;
     let wallet = testbed.wallet("wallet", "1").await?;
@@ -289,7 +263,7 @@ async fn forgetting_later_heads_does_not_set_the_epoch_back() -> Result<()> {
     assert!(call().await?.status.is_success());
 
     lose_ledger(&mut testbed)?;
-    restore(&mut testbed, &file, &[&"--forget-later-heads"], &[])?;
+    restore(&mut testbed, &file, &[], &[])?;
     let first =
         testbed.operator.ledger.clone().with_patience(Duration::from_secs(120)).head().await?;
     assert!(first.epoch >= later, "{first:?} came after epoch {later}");
@@ -313,26 +287,85 @@ async fn a_restore_keeps_the_changes_of_maintenance_and_the_pause_since_its_back
     let ledger = &testbed.operator.ledger;
     let is_kept = async || Ok(ledger.wait_for_keepers().await?.is_none().then_some(()));
     eventually("the keepers have it", is_kept).await?;
-    let (holds, gateway) = (ledger.status().await?.map.holds(), testbed.gateways().remove(0));
+    let holds = ledger.status().await?.map.holds();
 
     lose_ledger(&mut testbed)?;
-    restore(&mut testbed, &file, &[&"--gateway", &gateway], &[])?;
+    restore(&mut testbed, &file, &[], &[])?;
     testbed.until_healthy().await?;
     assert_eq!(testbed.operator.ledger.status().await?.map.holds(), holds);
     assert!(format!("{holds:?}").contains("store-2"));
     Ok(())
 }
 
-pub async fn forget_later_heads(testbed: &mut Testbed, file: &Path) -> Result<()> {
+/// Restores the ledger after every copy of its later deposits is lost too, and rotates as `status` then demands.
+async fn lose_later_deposits(testbed: &mut Testbed, file: &Path) -> Result<()> {
     lose_ledger(testbed)?;
-    restore(testbed, file, &[&"--forget-later-heads"], &[])?;
+    lose_keepers_files(testbed)?;
+    restore(testbed, file, &[], &[])?;
+    let vouch = async || Ok(testbed.operator.ledger.vouch_for_keepers(Vouch::Loss).await.ok());
+    eventually("the ledger takes the vouching", vouch).await?;
+    until_status_says(testbed, "has lost deposits").await?;
     for process in &mut testbed.processes {
         if matches!(process.node.role, NodeRole::Gateway | NodeRole::Relay) {
             process.kill();
             process.start()?;
         }
     }
+    let rotate =
+        async || Ok(quietmeter(&[&"rotate", &"--cluster", &testbed.directory(), &"--now"]).ok());
+    eventually("the rotation", rotate).await?;
     testbed.until_healthy().await.map(drop)
+}
+
+fn lose_keepers_files(testbed: &mut Testbed) -> Result<()> {
+    for store in testbed.processes.iter_mut().filter(|it| it.node.role == NodeRole::Store) {
+        store.kill();
+        for file in fs::read_dir(&store.data_dir)? {
+            let file = file?;
+            if file.file_name().to_string_lossy().starts_with("keeper-") {
+                fs::remove_file(file.path())?;
+            }
+        }
+    }
+    Ok(())
+}
+
+common::under_each_scheme!(
+    with_every_gateway_stopped_a_restore_loses_no_deposit_and_halts_no_wallet
+);
+async fn with_every_gateway_stopped_a_restore_loses_no_deposit_and_halts_no_wallet(
+    scheme: Scheme,
+) -> Result<()> {
+    let mut testbed = common::start(quick().with(scheme)).await;
+    let (wallet, file) = (testbed.wallet("w", "2").await?, back_up(&testbed)?);
+    let code = wallet.deposit_code().await?;
+    testbed.operator.deposit(code, "20".parse()?).await?;
+    common::until_gateways_are_current(&testbed).await?;
+    pay(&wallet).await?;
+    let before = wallet.balance().await?.balance;
+    assert_eq!(before / DOLLAR, 21);
+
+    testbed.processes.iter_mut().for_each(|process| process.kill());
+    lose_ledger(&mut testbed)?;
+    restore(&mut testbed, &file, &[], &[])?;
+    let is_in_front = |role| matches!(role, NodeRole::Gateway | NodeRole::Relay);
+    testbed
+        .processes
+        .iter_mut()
+        .filter(|it| is_in_front(it.node.role))
+        .try_for_each(|it| it.start())?;
+    testbed.until_healthy().await?;
+    assert_eq!(wallet.balance().await?.balance, before);
+    assert!(testbed.operator.deposit(code, "30".parse()?).await.is_err());
+    pay(&wallet).await?;
+    quietmeter(&[&"audit", &"--cluster", &testbed.directory()]).map(drop)
+}
+
+async fn pay(wallet: &Wallet) -> Result<()> {
+    let mut answer = wallet.call(&Request::post(CHAT, chat("hello"))?).await?;
+    assert!(answer.status.is_success());
+    answer.bytes().await?;
+    Ok(answer.receipt().await.map(drop)?)
 }
 
 #[tokio::test]
@@ -349,7 +382,7 @@ async fn the_secret_alone_finds_its_deposit_in_a_tree_smaller_than_the_one_it_wa
     let code = Wallet::init(&dir, setup).await?.deposit_code().await?;
     ["state", "state.spare"].into_iter().try_for_each(|name| fs::remove_file(dir.join(name)))?;
 
-    forget_later_heads(&mut testbed, &file).await?;
+    lose_later_deposits(&mut testbed, &file).await?;
     testbed.operator.deposit(code, "20".parse()?).await?;
     common::until_gateways_are_current(&testbed).await?;
     Wallet::repair(&dir, <_>::default()).await?;
@@ -360,13 +393,12 @@ async fn the_secret_alone_finds_its_deposit_in_a_tree_smaller_than_the_one_it_wa
 #[tokio::test]
 async fn wallets_that_saw_lost_roots_halt_and_then_pay_from_the_deposits_that_are_left()
 -> Result<()> {
-    const DOLLAR: u64 = 1_000_000_000;
     let mut testbed = common::start(quick()).await;
     let older = testbed.wallet("older", "100").await?;
     let file = back_up(&testbed)?;
     let top_up = older.deposit_code().await?;
     testbed.operator.deposit(top_up, "5".parse()?).await?;
-    save_heads(&testbed).await?;
+    common::until_gateways_are_current(&testbed).await?;
     let has = async |wallet: &Wallet, balance: u64| {
         let has_it =
             async || Ok((wallet.balance().await?.balance / DOLLAR == balance).then_some(()));
@@ -380,29 +412,23 @@ async fn wallets_that_saw_lost_roots_halt_and_then_pay_from_the_deposits_that_ar
     fs::create_dir(testbed.scratch("bare"))?;
     fs::copy(testbed.scratch("newer/wallet"), testbed.scratch("bare/wallet"))?;
 
-    forget_later_heads(&mut testbed, &file).await?;
+    lose_later_deposits(&mut testbed, &file).await?;
     // It comes to lie in the tree that its wallet was made at. The heads of the roots that were lost
     // then leave the window, so that only the trees contradict each other.
     testbed.operator.deposit(code, "20".parse()?).await?;
     for number in 0..u64::try_from(ROOT_WINDOW)? + 3 {
         testbed.operator.ledger.deposit(deposit(&testbed, number)).await?;
-        save_heads(&testbed).await?;
+        common::until_gateways_are_current(&testbed).await?;
     }
     common::until_gateways_are_current(&testbed).await?;
 
-    let pays = async |wallet: &Wallet| {
-        let mut answer = wallet.call(&Request::post(CHAT, chat("hello"))?).await?;
-        assert!(answer.status.is_success());
-        answer.bytes().await?;
-        anyhow::Ok(answer.receipt().await.map(drop)?)
-    };
     for wallet in [&older, &newer] {
         assert!(matches!(wallet.balance().await, Err(Error::Fork(..))));
     }
     for (name, left, unfunded) in [("older", 99, 5), ("newer", 19, 0), ("bare", 19, 0)] {
         Wallet::repair(&testbed.scratch(name), <_>::default()).await?;
         let wallet = Wallet::open(&testbed.scratch(name))?;
-        pays(&wallet).await?;
+        pay(&wallet).await?;
         let balance = wallet.balance().await?;
         assert_eq!(
             (balance.balance / DOLLAR, balance.unfunded),
@@ -412,7 +438,7 @@ async fn wallets_that_saw_lost_roots_halt_and_then_pay_from_the_deposits_that_ar
     }
     testbed.operator.deposit(top_up, "5".parse()?).await?;
     has(&older, 104).await?;
-    pays(&older).await
+    pay(&older).await
 }
 
 #[tokio::test]
@@ -423,11 +449,10 @@ async fn a_restore_beside_a_covered_seat_and_an_empty_disk_goes_on_after_reopen(
     until_status_says(&testbed, "12 of 12 shards lack a replica, with store-0 benched and").await?;
     let paid = Paid::make(&testbed, &mut lanes, "covered").await?;
 
-    let heads = save_heads(&testbed).await?;
     lose_ledger(&mut testbed)?;
     testbed.process("store-1").kill();
     fs::remove_dir_all(&testbed.process("store-1").data_dir)?;
-    restore(&mut testbed, &file, &[&"--heads", &heads], &[])?;
+    restore(&mut testbed, &file, &[], &[])?;
     until_status_says(&testbed, "if those disks are lost, see `quietmeter reopen`").await?;
     let said = quietmeter(&[&"reopen", &"--cluster", &testbed.directory()]).unwrap_err();
     assert!(said.to_string().contains("12 of 12 shards have too few disks"), "{said}");
@@ -441,8 +466,7 @@ async fn restore_writes_nothing_into_a_store_nodes_directory() -> Result<()> {
     let mut testbed = common::start(quick()).await;
     let (file, bundle) = (back_up(&testbed)?, testbed.operator.cluster.bundle_path("ledger-1"));
     let data = testbed.process("store-0").data_dir.clone();
-    let forget = "--forget-later-heads";
-    let said = quietmeter(&[&"restore", &"--bundle", &bundle, &"--data", &data, &file, &forget]);
+    let said = quietmeter(&[&"restore", &"--bundle", &bundle, &"--data", &data, &file]);
     let said = said.unwrap_err().to_string();
     assert!(said.contains("belongs to the store node store-0"), "{said}");
     assert!(!data.join("ledger.redb").exists());
@@ -455,7 +479,7 @@ async fn a_ledger_whose_disks_all_go_back_halts_and_is_restored_from_one_of_them
     copy_disks(&mut testbed, false)?;
     let lost = deposit(&testbed, 1);
     testbed.operator.ledger.deposit(lost).await?;
-    save_heads(&testbed).await?;
+    common::until_gateways_are_current(&testbed).await?;
     copy_disks(&mut testbed, true)?;
     // It is at the door when the ledger opens, and would take the lost deposit's index.
     let (ledger, next) = (testbed.operator.ledger.clone(), deposit(&testbed, 2));
@@ -472,8 +496,8 @@ async fn a_ledger_whose_disks_all_go_back_halts_and_is_restored_from_one_of_them
     LEDGERS.iter().for_each(|name| testbed.process(name).kill());
     copy_dir(&testbed.process("ledger-0").data_dir.clone(), &testbed.scratch("ledger-0"))?;
     lose_ledger(&mut testbed)?;
-    let (file, gateway) = (testbed.scratch("ledger-0/ledger.redb"), testbed.gateways()[0].clone());
-    restore(&mut testbed, &file, &[&"--gateway", &gateway], &[])?;
+    let file = testbed.scratch("ledger-0/ledger.redb");
+    restore(&mut testbed, &file, &[], &[])?;
     let asks = async || Ok(testbed.operator.ledger.check_code(lost.code).await.ok());
     let state = eventually("the restored ledger answers", asks).await?;
     assert!(matches!(state, CodeState::Funded { .. }), "{state:?}");
@@ -487,7 +511,7 @@ async fn one_store_nodes_disk_halts_a_ledger_that_went_back_while_everything_was
     copy_disks(&mut testbed, false)?;
     let backup = back_up(&testbed)?;
     testbed.operator.ledger.deposit(deposit(&testbed, 1)).await?;
-    save_heads(&testbed).await?;
+    common::until_gateways_are_current(&testbed).await?;
     let file = |testbed: &mut Testbed, name| testbed.process(name).data_dir.join("milestone");
     let (kept, damaged) = (file(&mut testbed, "store-0"), file(&mut testbed, "store-1"));
     let has_head = async |file: &Path| {
@@ -515,9 +539,13 @@ async fn one_store_nodes_disk_halts_a_ledger_that_went_back_while_everything_was
 
     // What they keep does not halt a restored ledger, and a damaged file is replaced.
     lose_ledger(&mut testbed)?;
-    restore(&mut testbed, &backup, &[&"--forget-later-heads"], &[])?;
+    restore(&mut testbed, &backup, &[], &[])?;
     let vouch = async || Ok(testbed.operator.ledger.vouch_for_keepers(Vouch::Loss).await.ok());
     eventually("the ledger takes the vouching", vouch).await?;
+    until_status_says(&testbed, "has lost deposits").await?;
+    let rotate =
+        async || Ok(quietmeter(&[&"rotate", &"--cluster", &testbed.directory(), &"--now"]).ok());
+    eventually("the rotation", rotate).await?;
     let funds = async || Ok(testbed.operator.ledger.deposit(deposit(&testbed, 2)).await.ok());
     eventually("the restored ledger takes a deposit", funds).await?;
     eventually("it is replaced", async || Ok((fs::read(&damaged)? != spoilt).then_some(()))).await

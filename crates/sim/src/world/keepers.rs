@@ -1,14 +1,20 @@
-//! The keepers' processes, the callers who give the ledger facts to keep, and its operator (D1 to D8).
+//! The keepers' processes, the callers who give the ledger facts to keep, and its operator (D1 to D11).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use quietmeter_credit::tree::Leaf;
-use quietmeter_ledger_core::keeping::{Entry, Keeper, Rank, Record, Ruling, Vouch, Vouching, Wait};
+use quietmeter_ledger_core::deposit::Payment;
+use quietmeter_ledger_core::keeping::{
+    Digest, Entry, Keeper, ROW_BYTES, Rank, Record, Ruling, Vouch, Vouching,
+};
+use quietmeter_ledger_core::memory::cipher;
 use quietmeter_ledger_core::milestone::Milestone;
 use quietmeter_ledger_core::payouts::{self, PayoutSetting, Stub, Tally};
 use quietmeter_ledger_core::state::{Change, Offer};
-use quietmeter_protocol::{Commitment, DeploymentId, Money, Nullifier, PAYOUT_UNIT, VoucherKey};
+use quietmeter_protocol::{
+    Commitment, DeploymentId, Money, Notices, Nullifier, PAYOUT_UNIT, VoucherKey,
+};
 use quietmeter_shardmap::NodeId;
 use quietmeter_store_core::{Tick, noted_milestone};
 
@@ -18,10 +24,10 @@ use super::{Event, World, restores};
 use crate::checker::Verdict;
 
 /// Each takes milliseconds to hash.
-const MAX_DEPOSITS: usize = 3;
+const MAX_DEPOSITS: u64 = 3;
 
-/// A record and its list, as a keeper syncs them.
-pub type Kept = (Record, Vec<Stub>);
+/// A record, its stubs and its rows of deposits, as a keeper syncs them.
+pub type Kept = (Record, Vec<Stub>, Vec<u8>);
 
 /// A number that no two keepers' processes share.
 pub(super) type Kid = u64;
@@ -62,6 +68,10 @@ pub(super) struct Keepers {
     owed: BTreeMap<NodeId, Rank>,
     /// The keepers of the last ledger that ended its wait.
     sets: Vec<Vec<NodeId>>,
+}
+
+fn digest_of(record: &Record) -> Digest {
+    record.summary(&cipher()).expect("every record here has deposits").digest
 }
 
 impl World {
@@ -155,21 +165,37 @@ impl World {
         hearing.hear(&name, keeper.clone(), &disk.state);
         if hearing.is_waiting()
             && let Ruling::Adopts { record: best, are_lists_lost } = hearing.ruling(&disk.state)
-            && let Some((record, stubs)) = held.map(|held| *held).filter(|held| held.0 == *best)
+            && let Some((record, stubs, rows)) =
+                held.map(|held| *held).filter(|held| held.0 == *best)
         {
             let (source, from) = (record.milestone.tally, Tally::default());
             if disk.state.added.payouts.tally != source {
                 self.commit(&Change::Keeping(Entry::Take { source, from, stubs }));
             }
-            self.counts.adoptions += 1;
-            self.end_wait(Some(record.adoption(
-                Default::default(),
-                Default::default(),
-                are_lists_lost,
-            )));
+            self.hand_deposits_back(&record, &rows);
+            // The ledger may be lost again with part of the list.
+            if self.ledger().disk.state.wants_deposits(&digest_of(&record)).is_none() {
+                let (hearing, notices) = (&self.ledger().hearing, Notices::default());
+                let entry = hearing.adoption(&record, &notices, are_lists_lost, &cipher());
+                self.counts.adoptions += 1;
+                self.end_wait(Some(entry));
+            } else {
+                self.show_keeper(kid);
+            }
         }
         self.keepers.waiting.insert(kid, keeper);
         self.run_ledger();
+    }
+
+    /// One page of one or two deposits.
+    fn hand_deposits_back(&mut self, record: &Record, rows: &[u8]) {
+        let (source, most) = (digest_of(record), 1 + self.dice.below(2));
+        if let Some(from) = self.ledger().disk.state.wants_deposits(&source) {
+            let page = rows[from as usize * ROW_BYTES..].chunks(most * ROW_BYTES).next();
+            let deposits =
+                cipher().deposits(from, page.unwrap_or_default()).expect("they are true");
+            self.commit(&Change::Keeping(Entry::TakeDeposits { source, from, deposits }));
+        }
     }
 
     /// A ledger node that lags signs old records. So a keeper gets the oldest that the rules allow.
@@ -199,13 +225,17 @@ impl World {
                 false if lags => news.next(),
                 false => news.next_back(),
             };
-            let Some(LedgerDisk { state, stubs, .. }) = news.map(|it| &**it) else {
+            let Some(LedgerDisk { state, leaves, stubs, .. }) = news.map(|it| &**it) else {
                 self.keepers.waiting.insert(kid, keeper);
                 continue;
             };
             let milestone = Milestone::of(state).ending_in(stubs).expect("memory does not fail");
             let list = stubs[..milestone.tally.count as usize].to_vec();
-            let kept = (Record::of(state, milestone), list);
+            let rows = cipher().rows(0, &leaves[..state.frontier.size() as usize]);
+            let mut tally = Tally::default();
+            tally.add_rows(&rows);
+            let kept =
+                (Record::of(state, milestone).with_deposits(state, tally, &cipher()), list, rows);
             self.send_about(kid, &KeeperEvent::Sync(keeper.into(), kept.into()));
         }
     }
@@ -278,9 +308,10 @@ impl World {
             1 | 2 if size > head.size => {
                 Change::Publish { after: head.height, size, root: state.frontier.root() }
             }
-            1 if disk.leaves.len() < MAX_DEPOSITS => {
+            1 if size < MAX_DEPOSITS => {
                 let leaf = Leaf { commitment: Commitment(number.into()), amount: PAYOUT_UNIT };
-                Change::Deposit(vec![Offer { leaf, opened: head.epoch }])
+                let payment = number.is_multiple_of(2).then(|| Payment::new(&leaf.commitment, "a"));
+                Change::deposit(vec![(Offer { leaf, opened: head.epoch }, payment)])
             }
             3 if head.epoch < 10 => Change::Tick(state.next_tick()),
             4 => return self.answer_when_kept(true),
@@ -310,14 +341,8 @@ impl World {
         let (version, waits) = (self.map.version(), self.healing && self.map.awaits_nodes());
         let is_outdated =
             waits && self.pids().into_iter().any(|it| self.process(it).map.version() > version);
-        let Ledger { hearing, disk, was_put_back, .. } = self.ledger();
-        let is_outdone = hearing.is_waiting()
-            && hearing.ruling(&disk.state) == Ruling::Waits(Wait::for_another_restore());
-        let is_given_up = is_outdone && *was_put_back;
-        if acts && (is_halted || is_refused || is_outdated || is_given_up) {
+        if acts && (is_halted || is_refused || is_outdated) {
             self.restore_now();
-        } else if acts && is_outdone {
-            self.vouch_for_keepers(Vouch::Loss);
         } else if acts
             && self.keepers.sets.iter().flatten().all(|it| self.keepers.sound.contains(it))
         {

@@ -1,5 +1,5 @@
 //! The whole ledger on its production rules, for the runs in which it restarts, goes back and is restored
-//! (D1 to D8, M1 to M5).
+//! (D1 to D11, M1 to M5).
 //!
 //! It is one process on one disk. Raft, signatures and the wire are left to the ledger's own tests. No
 //! process bears witness but by its map or as a keeper, so less halts this ledger than a real one.
@@ -8,13 +8,12 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use quietmeter_credit::tree::Leaf;
-use quietmeter_ledger_core::deposit::Payment;
+use quietmeter_ledger_core::deposit::Funded;
 use quietmeter_ledger_core::keeping::{Entry, Hearing, Ruling};
 use quietmeter_ledger_core::map::{MapGate, MapMilestone};
 use quietmeter_ledger_core::memory::deployment;
 use quietmeter_ledger_core::payouts::Stub;
-use quietmeter_ledger_core::state::{Change, Offer, State};
+use quietmeter_ledger_core::state::{Change, State};
 use quietmeter_shardmap::{Command, Marks, Restoration, ShardMap, Version};
 
 use super::World;
@@ -30,7 +29,7 @@ const OLD: usize = 3;
 #[derive(Clone)]
 pub struct LedgerDisk {
     pub state: State,
-    pub leaves: Vec<(Leaf, Option<Payment>)>,
+    pub leaves: Vec<Funded>,
     pub stubs: Vec<Stub>,
     pub steps: Vec<u128>,
     marks: Marks,
@@ -45,8 +44,6 @@ pub(super) struct Ledger {
     pub is_halted: bool,
     /// A store node has told the operator that it takes no map from this ledger.
     pub is_refused: bool,
-    /// Since it was last restored, as the operator knows.
-    pub was_put_back: bool,
     /// The last map that it gave out.
     pub served: Arc<ShardMap>,
     /// The states of which callers wait to be told, and whether each is for a backup.
@@ -94,7 +91,6 @@ impl Ledger {
             gate: MapGate::default(),
             is_halted: false,
             is_refused: false,
-            was_put_back: false,
             served: disk.attested_map(),
             unanswered: Vec::new(),
             recent: [disk.clone()].into(),
@@ -190,7 +186,10 @@ impl World {
             Some(Ruling::Vouched { are_lists_lost }) => {
                 self.end_wait(Some(Entry::Vouched { are_lists_lost }))
             }
-            Some(Ruling::AdoptsOwn) => self.end_wait(Some(Entry::Adopt(None))),
+            Some(Ruling::AdoptsOwn) => {
+                let entry = hearing.own_adoption(&disk.state);
+                self.end_wait(Some(entry))
+            }
             _ => {}
         }
 
@@ -221,6 +220,7 @@ impl World {
         // The store's epochs are not this ledger's here, so it must be told of them again.
         self.commit(&Change::Map(Command::AnnounceHorizon(self.epoch - self.profile.lifetime)));
         let Ledger { hearing, disk, books, .. } = self.ledger();
+        assert!(!disk.state.is_recovering(), "an honest keeper's lists lead to its record");
         hearing.end();
         books.go_on_from(disk);
     }
@@ -310,28 +310,20 @@ impl World {
             self.restores.first_since = self.processes.len();
         }
         self.restart_ledger(snapshot);
-        self.ledger().was_put_back = true;
     }
 
-    /// As `restore` does, with the deposits and heads that billing and the gateways have been told of.
+    /// As `restore` does. Any backup will do, and so will a file of a fork or with facts that were never kept.
     pub(super) fn restore_whole_ledger(&mut self, restoration: &Restoration) {
         let (pick, takes_own_file) = (self.dice.below(OLD), self.dice.percent(25));
         let Ledger { disk: own, backups, books, is_refused, highest, .. } = self.ledger();
-        let is_backup = !(takes_own_file && books.fits(own) && !books.may_have_lost_lists);
-        let fitting = Vec::from_iter(backups.values().filter(|backup| books.fits(backup)));
-        let mut disk =
-            LedgerDisk::clone(if is_backup { fitting[pick % fitting.len()] } else { own });
-        let recovery = disk.state.added.keeping.to_recover(is_backup);
-        let opened = disk.state.head().epoch;
-        let later = books.deposits.iter().skip(disk.leaves.len());
-        disk.apply(&Change::Deposit(later.map(|&(leaf, _)| Offer { leaf, opened }).collect()));
-        disk.state.added.keeping.recovery = Some(recovery);
-        let heads = books.heads_after(&disk.state);
-        let restored = disk.state.restored(restoration.version, restoration, &heads);
+        let is_backup = !takes_own_file || books.may_have_lost_lists;
+        let backup = backups.values().nth(pick % backups.len()).expect("it is there");
+        let mut disk = LedgerDisk::clone(if is_backup { backup } else { own });
+        disk.state.added.keeping.recovery = Some(disk.state.added.keeping.to_recover(is_backup));
+        let restored = disk.state.restored(restoration.version, restoration);
         disk.state = restored.expect("the topology is valid");
         (*is_refused, *highest) = (false, restoration.version);
         self.restart_ledger(disk.into());
-        self.ledger().was_put_back = false;
         self.run_ledger();
     }
 }

@@ -277,8 +277,7 @@ fn a_fork_with_more_changes_does_not_descend_from_a_map_that_it_has_lost() {
 fn a_ledger_that_is_put_back_during_a_restore_notices_a_watcher_of_that_restore() {
     let (put_back, mut backup) = (Walk::new(3, 0).state().clone(), Walk::new(3, 0).log[0].clone());
     backup.history = 1;
-    let (restoration, head) =
-        (Restoration { version: 1 << 20, ..Default::default() }, backup.head());
-    let shown = MapMilestone::of(&backup.restored(2, &restoration, &[head]).unwrap()).unwrap();
+    let restoration = Restoration { version: 1 << 20, ..Default::default() };
+    let shown = MapMilestone::of(&backup.restored(2, &restoration).unwrap()).unwrap();
     assert!(put_back.lacks_map(&shown, &Vec::new()).unwrap().is_some(), "known issue");
 }

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use quietmeter_ledger::{SinceBackup, backup, restore};
+use quietmeter_ledger::{backup, restore};
 use quietmeter_ledger_client::Phase;
 use quietmeter_shardmap::{Command, NodeId};
 use quietmeter_testkit::until;
@@ -58,9 +58,7 @@ async fn a_ledger_that_has_gone_back_starts_no_node_and_its_restore_has_every_sp
     cluster.stop_ledger().await;
     hidden.iter().for_each(|(own, away)| fs::rename(away, own).unwrap());
     (0..3).for_each(|node| fs::remove_dir_all(cluster.ledger_config(node).data_dir).unwrap());
-    restore(&cluster.ledger_config(0), &file, &SinceBackup::default(), async |_| None)
-        .await
-        .unwrap();
+    restore(&cluster.ledger_config(0), &file, None).await.unwrap();
     cluster.start_ledger();
     ALL.into_iter().for_each(|node| cluster.start_store(node));
     cluster.maps = cluster.ledger.watch_map().await;

@@ -5,8 +5,8 @@ use std::path::PathBuf;
 use std::process::Command;
 
 use anyhow::{Context, Result};
+use quietmeter_deploy::Cluster;
 use quietmeter_deploy::NodeRole::{Ledger, Store};
-use quietmeter_deploy::{Bundle, Cluster};
 use rand::RngExt;
 use rand::seq::{IndexedRandom, SliceRandom};
 use tokio::time::sleep;
@@ -14,12 +14,7 @@ use tokio::time::sleep;
 use super::super::disk;
 use super::super::history::Recorder;
 use super::super::kinds::Kind;
-use super::super::watch::Watch;
 use super::{Faults, TAKES_EFFECT, record, run};
-use crate::Billing;
-
-/// Billing lists this many of its last deposits in order. No gateway may have their tiles yet.
-const IN_ORDER: usize = 8;
 
 impl Faults {
     /// Adds a backup to those that a restore picks from. The first is from before any fault.
@@ -33,7 +28,7 @@ impl Faults {
     }
 
     /// Leaves the store nodes just started, for an episode to strike. Returns the one that it drained.
-    pub(super) async fn restore(&mut self, history: &Recorder, watch: &Watch) -> Result<String> {
+    pub(super) async fn restore(&mut self, history: &Recorder) -> Result<String> {
         if self.random.random() {
             self.back_up_ledger().await?;
         }
@@ -55,7 +50,7 @@ impl Faults {
             disk::empty(&self.cluster.process(name).data_dir)?;
         }
         let first = ledgers.choose(&mut self.random).expect("there is a ledger");
-        run(self.restore_command(first, file, watch)?).await?;
+        run(self.restore_command(first, file)).await?;
 
         for name in &ledgers {
             // A disk of the lost history is never put back.
@@ -85,35 +80,15 @@ impl Faults {
         Ok(file)
     }
 
-    fn restore_command(&mut self, node: &str, file: PathBuf, watch: &Watch) -> Result<Command> {
+    fn restore_command(&mut self, node: &str, file: PathBuf) -> Command {
         let cluster = self.cluster.operator.cluster.clone();
-        let [records, heads] = ["billing.json", "heads"].map(|name| cluster.directory.join(name));
-        let mut deposits = watch.deposits();
-        let shuffled = deposits.len().saturating_sub(IN_ORDER);
-        deposits[..shuffled].shuffle(&mut self.random);
-        fs::write(&records, Billing::body(&deposits))?;
-        // The checker reads heads from the ledger itself, so it may have seen one before any gateway.
-        let (bundle, id, head) =
-            (cluster.bundle_path(node), cluster.deployment.id(), watch.newest());
-        fs::write(
-            &heads,
-            Bundle::open(&bundle)?
-                .head_key()?
-                .sign_in(&id, head, watch.generation_of(&head))
-                .to_bytes(),
-        )?;
-
+        let bundle = cluster.bundle_path(node);
         let mut restore = self.quietmeter("restore");
         restore.arg("--bundle").arg(bundle).arg("--data").arg(&self.cluster.process(node).data_dir);
-        let certificate = cluster.topology.nodes.iter().find_map(|node| node.tls.as_ref());
-        restore.envs(certificate.map(|tls| ("SSL_CERT_FILE", &tls.chain)));
-        restore.arg(file).arg("--deposits").arg(records).arg("--heads").arg(heads);
+        restore.arg(file);
         if self.random.random() {
             restore.arg("--topology").arg(Cluster::topology_path(&cluster.directory));
-        } else {
-            let gateways = self.cluster.urls(quietmeter_deploy::NodeRole::Gateway);
-            restore.args(gateways.iter().flat_map(|url| ["--gateway", url]));
         }
-        Ok(restore)
+        restore
     }
 }

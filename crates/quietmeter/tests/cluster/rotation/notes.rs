@@ -109,7 +109,7 @@ async fn after_the_lists_are_lost_a_payout_returns_in_its_own_epoch_once_no_gate
             std::fs::remove_file(store.data_dir.join(format!("keeper-record-{slot}"))).ok();
         }
     }
-    restore(&mut testbed, &backup, &[&"--forget-later-heads"], &[])?;
+    restore(&mut testbed, &backup, &[], &[])?;
     let vouch = async || Ok(operator.ledger.vouch_for_keepers(Vouch::Loss).await.ok());
     eventually("the ledger takes the vouching", vouch).await?;
     for name in ["gateway-0", "gateway-1"] {

@@ -119,17 +119,14 @@ async fn a_restore_from_before_a_switch_gets_it_back_from_the_store_nodes_alone(
         fs::write(&bundle.generation_paths()[0], chain.to_string())?;
     }
     let mut restore = Command::new(env!("CARGO_BIN_EXE_quietmeter"));
-    restore
-        .args(["restore", "--forget-later-heads", "--bundle"])
-        .arg(cluster.bundle_path("ledger-0"));
+    restore.args(["restore", "--bundle"]).arg(cluster.bundle_path("ledger-0"));
     let output = restore.arg("--data").arg(data("ledger-0")).arg(&backup).output()?;
     ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
     everyone().try_for_each(|name| testbed.process(name).start())?;
     testbed.until_healthy().await?;
 
     let status = testbed.operator.status().await;
-    // The switch began epoch 2, and the restore the next (D10).
-    assert_eq!((status.generation, status.epoch), (Some(1), Some(3)));
+    assert_eq!((status.generation, status.epoch), (Some(1), Some(2)));
     let (gateway, key) = (testbed.gateways().remove(0), (1, Statement::Spend));
     let ticket = spender.deposit_everywhere(&testbed, 3, "1").await?;
     if scheme == Scheme::Notes {

@@ -1,0 +1,155 @@
+//! D10: the keepers hold the deposits and the heads, and a restored ledger takes theirs in place of its own.
+//!
+//! A keeper's list is of encrypted rows. Its signed record has their hash, by which the keeper checks its disk,
+//! and the root and the hash of payments, by which a restored ledger checks what it has taken in.
+
+use std::collections::VecDeque;
+use std::io;
+
+use quietmeter_credit::tree::Frontier;
+use quietmeter_protocol::{Epoch, Generation, Head, Root};
+use serde::{Deserialize, Serialize};
+
+use super::cipher::{Cipher, Text};
+use super::{Record, Wait};
+use crate::checkpoints;
+use crate::deposit::{Funded, PaymentsHash};
+use crate::milestone::Milestone;
+use crate::payouts::Tally;
+use crate::state::{AppendLeaves, Leaves, State};
+
+/// Stands for the first so many deposits, with their payments.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Digest {
+    pub size: u64,
+    root: Root,
+    payments: PaymentsHash,
+}
+
+/// What a [`Record`] says of the deposits, to the ledger alone.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Summary {
+    pub digest: Digest,
+    heads: VecDeque<Head>,
+    lost_in: Option<Generation>,
+}
+
+/// The same as a keeper has it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Listing {
+    rows: Tally,
+    /// Encrypted.
+    summary: Vec<u8>,
+}
+
+impl Record {
+    /// Adds the deposits of `state`, whose record this is. `rows` is the tally of their rows.
+    pub fn with_deposits(mut self, state: &State, rows: Tally, cipher: &Cipher) -> Self {
+        let digest = state.digest();
+        assert_eq!(rows.count, digest.size, "the list has every deposit");
+        let summary = Summary { digest, heads: state.heads.clone(), lost_in: state.added.lost_in };
+        let text = postcard::to_stdvec(&summary).expect("it is plain data");
+        let summary = cipher.encrypt(Text::Summary, self.rank().1, &text);
+        self.listing = Some(Listing { rows, summary });
+        self
+    }
+
+    /// The tally of the rows that a keeper must have synced before it. `None` in a record of format 5 or earlier.
+    pub fn rows(&self) -> Option<Tally> {
+        self.listing.as_ref().map(|it| it.rows)
+    }
+
+    /// `None` likewise. The record must be this ledger's own.
+    pub fn summary(&self, cipher: &Cipher) -> Option<Summary> {
+        let text = cipher.decrypt(Text::Summary, self.rank().1, &self.listing.as_ref()?.summary);
+        let text = text.expect("the key that signs a record has encrypted it");
+        Some(postcard::from_bytes(&text).expect("no earlier release reads a later one's record"))
+    }
+}
+
+impl State {
+    fn digest(&self) -> Digest {
+        let size = self.frontier.size();
+        Digest { size, root: self.root(), payments: self.added.payments }
+    }
+
+    /// The index from which a restored ledger needs the deposits of `source`, unless it has just those. It
+    /// first tries to go on from its own, and begins again if they do not lead there.
+    pub fn wants_deposits(&self, source: &Digest) -> Option<u64> {
+        match self.frontier.size() {
+            size if size < source.size => Some(size),
+            _ => (self.digest() != *source).then_some(0),
+        }
+    }
+
+    /// Why the ledger takes no deposit and redeems no voucher, if a restore has lost deposits. What was
+    /// drawn from those is credit like any other until a rotation, which caps each wallet at its deposits.
+    pub fn wait_for_rotation(&self) -> Option<Wait> {
+        (self.added.lost_in == Some(self.generation())).then(|| Wait {
+            problem: "the restored ledger has lost deposits, whose credit can be spent until the refund key is \
+                      replaced, and it takes no deposit and redeems no voucher until then"
+                .into(),
+            advice: "Restart the gateways, run `quietmeter rotate --now`, and have billing send again every \
+                     deposit since the backup."
+                .into(),
+        })
+    }
+
+    /// Returns whether the page was wanted. Nobody is told of it until all of `source` has come.
+    pub(super) fn take_deposits(
+        &mut self,
+        source: &Digest,
+        from: u64,
+        page: &[Funded],
+        leaves: &mut impl AppendLeaves,
+    ) -> io::Result<bool> {
+        if self.wants_deposits(source) != Some(from) {
+            return Ok(false);
+        }
+        if from < self.frontier.size() {
+            (self.frontier, self.deposited, self.added.payments) = Default::default();
+            self.heads = [first_head(self.head().epoch)].into();
+            self.added.keeping.replantings += 1;
+        }
+        for (leaf, payment) in page.iter().take((source.size - from) as usize) {
+            self.append(leaf, *payment, leaves)?;
+        }
+        Ok(true)
+    }
+
+    /// Takes the heads of `summary`, whose deposits it has, and of any milestone that was `seen` and that its
+    /// tree leads to. Returns whether it misses one of those, or the head that its own file had `shown`.
+    pub(super) fn take_heads(
+        &mut self,
+        summary: Option<&Summary>,
+        seen: &[Milestone],
+        shown: Option<Head>,
+        leaves: &impl Leaves,
+    ) -> io::Result<bool> {
+        // An epoch comes only with its notices (K4).
+        let (epoch, own) = (self.head().epoch, self.frontier.size());
+        let holds = |(size, root)| io::Result::Ok(size <= own && leaves.root_at(size)? == root);
+        let mut has_lost = !shown.map_or(Ok(true), |head| holds((head.size, head.root)))?;
+        if let Some(Summary { digest, heads, lost_in }) = summary {
+            assert_eq!(*digest, self.digest(), "it would mint to take any other deposits");
+            (self.heads, self.added.lost_in) = (heads.clone(), *lost_in);
+        }
+        for milestone in seen {
+            let head = milestone.head;
+            let has_head = holds((head.size, head.root))?;
+            has_lost |= !(has_head && milestone.tree().map_or(Ok(true), holds)?);
+            if has_head && head.height >= self.head().height {
+                self.heads.retain(|own| own.size < head.size);
+                self.admit(head);
+            }
+        }
+        // Wallets may have seen this root with a later checkpoint than any of these heads has.
+        self.admit(checkpoints::at_newest(Head { epoch, ..self.head() }));
+        Ok(has_lost)
+    }
+}
+
+/// That of an empty tree.
+pub(crate) fn first_head(epoch: Epoch) -> Head {
+    Head { height: 0, root: Frontier::default().root(), size: 0, epoch, checkpoint: 0, ahead: 0 }
+}
