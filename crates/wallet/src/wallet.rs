@@ -46,7 +46,7 @@ use crate::pay::answer::Answer;
 use crate::pay::once::{Caller, Guest};
 use crate::pay::proofs::Proofs;
 use crate::pay::tabs::Cap;
-use crate::pay::{background, call, caps, free, jobs, money, unfunded};
+use crate::pay::{background, call, caps, free, jobs, money};
 use crate::platform::{sleep, timeout};
 use crate::prices::Prices;
 use crate::setup::Origin;
@@ -544,9 +544,7 @@ impl Wallet {
             expired: totals.expired,
             unresolved: totals.unresolved,
             out_of_reach: totals.out_of_reach,
-            unfunded: state.lanes.unfunded()
-                + purses.unfunded
-                + unfunded::held_back(&self.home, &state)?,
+            unfunded: state.lanes.unfunded() + purses.unfunded,
             lanes: totals.lanes,
             last_epoch,
             expires_at: last_epoch.map(&date),

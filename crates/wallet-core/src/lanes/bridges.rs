@@ -129,7 +129,7 @@ mod tests {
     fn so_does_one_that_a_restore_lost_and_billing_sent_again() {
         let (mut state, ticket) = (State::new(&Mark::default()), TicketId::first(5, 7));
         state.lanes.deposit(ticket, Money::from_nanos(CENT).unwrap(), 0);
-        state.lanes.fit_to(&[], &[ticket]);
+        state.lanes.unfunded.extend(std::mem::take(&mut state.lanes.lanes).into_values());
         assert_eq!(state.lanes.unfunded(), CENT);
 
         let head =

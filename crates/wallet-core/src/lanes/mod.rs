@@ -23,7 +23,6 @@ mod stored;
 mod strays;
 #[cfg(test)]
 mod tests;
-mod unfunded;
 mod unmarked;
 mod upkeep;
 
@@ -62,6 +61,7 @@ pub fn lane_of(ticket: TicketId) -> LaneId {
 #[serde(from = "stored::Lanes", into = "stored::Lanes")]
 pub struct Lanes {
     lanes: BTreeMap<LaneId, Lane>,
+    /// Those that an earlier release set aside, since a restored ledger had lost their deposits.
     unfunded: Vec<Lane>,
     /// The gates that have been sent money, by any copy of the wallet. More would be lost.
     used_gates: BTreeSet<TicketId>,
@@ -479,8 +479,7 @@ impl Lanes {
     /// Makes every lane wait for a look-up, because another copy may have used any of them.
     pub fn fall_behind(&mut self) {
         (self.pass.has_news, self.pass.is_routine) = (false, false);
-        self.lanes.extend(self.unfunded.drain(..).map(|lane| (lane.id(), lane)));
-        for lane in self.lanes.values_mut() {
+        for lane in self.lanes.values_mut().chain(&mut self.unfunded) {
             lane.unchecked = true;
             lane.look = None;
         }
@@ -528,6 +527,16 @@ impl Lanes {
                 *time = carry(*time).min(now);
             }
         }
+    }
+
+    /// What the lanes that are set aside hold, in nano-dollars.
+    pub fn unfunded(&self) -> u64 {
+        self.unfunded.iter().map(Lane::value).sum()
+    }
+
+    /// For when the tree has every deposit again.
+    pub(crate) fn take_back_unfunded(&mut self) {
+        self.lanes.extend(self.unfunded.drain(..).map(|lane| (lane.id(), lane)));
     }
 
     /// All that has not been spent or written off, in nano-dollars.

@@ -108,7 +108,7 @@ pub fn enter(state: &mut State, news: &[News], saved: Option<Saved>, now: &Readi
 }
 
 fn enter_one(state: &mut State, news: &News, totals: &Totals, now: &Reading) {
-    let State { slots, history, once, backing, .. } = state;
+    let State { slots, history, once, .. } = state;
     match *news {
         News::Spent { ticket, ref own, remarks, is_unrun } => {
             let ran = Some((own.salt, own.charge)).filter(|_| !is_unrun);
@@ -132,7 +132,6 @@ fn enter_one(state: &mut State, news: &News, totals: &Totals, now: &Reading) {
         News::AllowanceLapsed(lapse) => enter_lapse(state, lapse, now),
         News::PagesLapsed => *lapsing(state, totals) = state.slots.books.held,
         News::Granting(begun) => {
-            backing.begin_a_grant();
             slots.books.finish_grant(begun.amount, begun.to);
             // An owner who gives an allowance another amount has moved on from the last order.
             slots.books.grants.retain(|it| it.key != begun.key);
@@ -152,7 +151,6 @@ fn enter_one(state: &mut State, news: &News, totals: &Totals, now: &Reading) {
 fn post(state: &mut State, event: Event, amount: u64, now: &Reading) -> u64 {
     if amount > 0 {
         state.slots.books.held += if event.is_credit() { amount as i64 } else { -(amount as i64) };
-        state.backing.enter(&event, amount);
         state.history.record(event, amount, now);
     }
     amount

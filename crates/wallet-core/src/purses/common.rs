@@ -154,17 +154,6 @@ impl Purses {
         lane.tip.funds.leaf().is_some_and(|it| self.common.live.lost.contains(&it))
     }
 
-    /// The deposits whose money no longer needs their leaves, with their amounts.
-    pub fn entered(&self) -> impl Iterator<Item = (TicketId, Money)> {
-        let entries = self.lanes.iter().filter_map(|(_, lane)| match lane.tip.funds {
-            Funds::Deposit { ticket: deposit, .. } | Funds::Bridge { deposit, .. } => Some(deposit),
-            Funds::Note(_) | Funds::Gate { .. } => None,
-        });
-        let waiting = BTreeSet::from_iter(entries);
-        let all = self.leaves().chain(self.arrivals());
-        all.filter(move |(it, _)| it.index() == 0 && !waiting.contains(it))
-    }
-
     /// Whether a page has listed this deposit.
     pub fn lists(&self, deposit: TicketId) -> bool {
         let listing = &self.common.listing;

@@ -31,8 +31,6 @@ pub struct Totals {
     pub undropped: u64,
     /// What cannot be spent because a restored ledger lacks its deposit.
     pub unfunded: u64,
-    /// The part of that which is at such deposits' gates.
-    pub stranded: u64,
     /// Every payout that has not come back.
     pub withdrawn: u64,
     /// The part of that which may have lapsed or been voided, and which nobody can be asked about.
@@ -174,8 +172,6 @@ impl Totals {
     fn add(&mut self, lane: &Lane, view: &Purses) {
         let scene = &view.scene;
         if view.is_unfunded(lane) {
-            let is_unspent = matches!(lane.tip.funds, Funds::Deposit { .. });
-            self.stranded += if is_unspent { 0 } else { lane.value() };
             return self.unfunded += lane.value();
         }
         let pending = lane.pending();

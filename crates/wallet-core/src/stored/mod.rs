@@ -1,6 +1,5 @@
 //! What a wallet keeps, and how the formats of earlier releases are read.
 
-pub mod backing;
 pub mod copies;
 pub mod envelope;
 pub mod history;
@@ -16,7 +15,6 @@ use quietmeter_credit::TicketId;
 use quietmeter_protocol::{Counterfoil, Epoch, Generation, HomeList, Money, Payee, Schedule};
 use serde::{Deserialize, Serialize};
 
-use self::backing::Backing;
 use self::history::{Event, History};
 use self::old_calls::OldCalls;
 use self::reading::Reading;
@@ -37,8 +35,6 @@ pub struct State {
     #[serde(default, skip_serializing_if = "Slots::is_blank")]
     pub slots: Slots,
     pub deposits: Deposits,
-    #[serde(default, skip_serializing_if = "Backing::is_empty")]
-    pub backing: Backing,
     pub history: History,
     /// How often it has been saved, which orders two copies of one epoch.
     #[serde(default)]
@@ -81,7 +77,6 @@ impl State {
             slots: Slots::default(),
             notes_since: None,
             deposits: Deposits::new(created),
-            backing: Backing::default(),
             history: History::default(),
             saves: 0,
             head: None,
@@ -158,13 +153,11 @@ impl State {
         self.lanes.is_behind() || self.deposits.needs_rescan()
     }
 
-    /// Fits the lanes to the tree, and enters in the history what another copy has spent, once all of
+    /// Takes back the lanes whose deposits have returned, and enters in the history what another copy has spent, once all of
     /// that is known.
     pub fn reconcile(&mut self, now: &Reading) {
-        if self.deposits.head.is_some() {
-            let leaves = self.deposits.leaves();
-            self.lanes.fit_to(&leaves, &self.deposits.lost());
-            self.backing.fit_to(&leaves);
+        if self.deposits.head.is_some() && self.deposits.lost().is_empty() {
+            self.lanes.take_back_unfunded();
         }
         self.slots.books.held += self.lanes.hand_over(self.notes_since) as i64;
         if !self.is_behind() {

@@ -99,7 +99,6 @@ pub fn between(before: &State, after: &State, clock: Reading) -> Option<Vec<u8>>
         saves,
         lanes,
         deposits,
-        backing,
         head,
         fork,
         schedule,
@@ -111,7 +110,7 @@ pub fn between(before: &State, after: &State, clock: Reading) -> Option<Vec<u8>>
     } = after;
     let is_the_rest_alike = (lanes, deposits, head, fork, instead_of)
         == (&before.lanes, &before.deposits, &before.head, &before.fork, &before.instead_of)
-        && (unanswered, backing) == (&before.unanswered, &before.backing)
+        && *unanswered == before.unanswered
         && (schedule, notes_since, rival_notices, homes)
             == (&before.schedule, &before.notes_since, &before.rival_notices, &before.homes);
     // Earlier steps would keep the hashes of requests that are no longer guarded.

@@ -19,7 +19,6 @@ use crate::home::{Home, blocking, saving};
 use crate::ledger::Ledger;
 use crate::limits;
 use crate::net::introduce::checked_proving_key;
-use crate::pay::unfunded;
 use crate::platform::fs;
 
 /// Replaces the proving key of generation 0, and returns it.
@@ -62,9 +61,8 @@ pub(crate) async fn repair(dir: &Path, options: Options) -> Result<Vec<String>> 
     if halted.check_not_halted().is_err()
         || Ledger::new(home.clone()).holds_a_head_from_the_future().await
     {
-        let (created, own) = (identity.created.clone(), home.clone());
+        let created = identity.created.clone();
         let forget = move |state: &mut State| {
-            unfunded::doubt_all(&own, state)?;
             let (fork, _) = (state.fork.take(), state.head.take());
             if state.rival_notices.take().is_some() {
                 state.schedule = Schedule::default();

@@ -12,7 +12,6 @@ use super::goals;
 use crate::disk::holding::{Allowance, Holding};
 use crate::limits;
 use crate::net::route::Via;
-use crate::pay::unfunded;
 use crate::platform::fs::File;
 use crate::platform::{sleep, timeout};
 use crate::wallet::Wallet;
@@ -84,9 +83,6 @@ impl Wallet {
     async fn grant(&self, amount: Money, to: Option<u32>) -> Result<(u32, File)> {
         let turn =
             timeout(limits::QUEUE_TIME, self.turn_to_grant()).await.map_err(|_| Error::Busy)??;
-        if self.home.state.snapshot().await?.slots.books.begun_grant(amount, to).is_none() {
-            unfunded::check_leaves_it(self, Some(amount)).await?;
-        }
         let outcome = self.order(AllowanceOrder::Allow(amount, to)).await;
         let is_begun =
             self.home.state.snapshot().await?.slots.books.begun_grant(amount, to).is_some();

@@ -18,5 +18,4 @@ mod pursuit;
 pub mod settlement;
 pub mod tabs;
 mod takeover;
-pub mod unfunded;
 pub mod withdraw;

@@ -27,7 +27,7 @@ use super::lanes::{self, Drafted, Queuing};
 use super::once::Guest;
 use super::patience::Patience;
 use super::tabs::Room;
-use super::{caps, jobs, settlement, unfunded};
+use super::{caps, jobs, settlement};
 use crate::clock::now;
 use crate::disk::leases::Lease;
 use crate::home::Home;
@@ -158,15 +158,6 @@ impl Search {
         patience: &mut Patience,
     ) -> Result<Found> {
         let state = wallet.home.state.snapshot().await?;
-        if let Some(rest) = unfunded::rest(wallet, &state).await?
-            && rest.balance < need.price.nanos()
-        {
-            // Running calls may leave enough, but nothing here collects the refunds of others.
-            let may_come = rest.balance + rest.pending >= need.price.nanos()
-                && self.began.elapsed() < limits::SETTLE_TIME;
-            sleep(limits::POLL).await;
-            return Ok(if may_come { Found::NotYet } else { Found::Short });
-        }
         if !state.pays_by_notes() {
             return Box::pin(by_groth16(lanes::search(wallet, self, need, patience))).await;
         }
@@ -394,14 +385,8 @@ pub(crate) fn is_next(home: &Home, state: &State, ticket: TicketId) -> Result<bo
     Ok(state.lanes.is_next(ticket) || goals::is_next(home, state, ticket)?)
 }
 
-/// All of the wallet's money that is funded.
+/// All of the wallet's money that can be proved.
 pub(crate) fn totals(home: &Home, state: &State) -> Result<Totals> {
-    let all = provable(home, state)?;
-    Ok(Totals { balance: all.balance - unfunded::held_back(home, state)?, ..all })
-}
-
-/// The same, with what is [held back](unfunded).
-pub(super) fn provable(home: &Home, state: &State) -> Result<Totals> {
     let lanes = state.lanes.totals(state.deposits.epoch(), home.identity.deployment.lifetime());
     let (purses, books) = (goals::totals(home, state)?, &state.slots.books);
     Ok(Totals {

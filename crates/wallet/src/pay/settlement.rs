@@ -155,7 +155,6 @@ pub(crate) fn record(wallet: &Wallet, state: &mut State, spent: TicketId, news: 
             (Event::Lapsed { payee }, amount)
         }
     };
-    state.backing.enter(&event, amount);
     state.history.record(event, amount, &reading());
 }
 

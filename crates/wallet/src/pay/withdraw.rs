@@ -26,7 +26,7 @@ use serde::de::DeserializeOwned;
 use super::answer::{Answer, Reply};
 use super::deliver::{IfRunning, Outcome, offer};
 use super::jobs::{self, Next};
-use super::{free, lanes, money, settlement, unfunded};
+use super::{free, lanes, money, settlement};
 use crate::clock::now;
 use crate::disk::leases::Lease;
 use crate::limits;
@@ -366,7 +366,6 @@ impl Wallet {
     /// The largest new payout for `order`. A reference that looks like another is refused only here, since an
     /// earlier release may have made a payout for it.
     pub(crate) async fn offer_for(&self, order: &Order) -> Result<Money> {
-        unfunded::check_leaves_it(self, order.amount).await?;
         if let Some(spelt) = order.payee.unmasked() {
             return Err(Error::Input(format!(
                 "nothing was withdrawn, since the reference has characters that do not show as what they \
