@@ -136,7 +136,7 @@ pub async fn run(
         (keys::Keys::default(), ledger.clone().with_patience(limits::KEY_POLL));
     let join = async {
         let (window, maps) = tokio::join!(ledger.watch_heads(&deployment), ledger.watch_map());
-        let homes = ledger.watch_homes(maps.clone()).await;
+        let homes = ledger.watch_homes().await;
         let config = quietmeter_store_client::Config { credentials, maps, store_key };
         let store = StoreClient::start(config)?;
         store.ready().await;

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use quietmeter_shardmap::ShardMap;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
@@ -21,18 +20,11 @@ pub struct SignedHomes {
 
 impl LedgerClient {
     /// Waits for the current list. A task then keeps it current until every receiver has been dropped.
-    ///
-    /// A ledger whose `maps` have no milestone is in the format of 0.3.1. It has no list, and is not asked.
-    pub async fn watch_homes(
-        &self,
-        mut maps: watch::Receiver<Arc<ShardMap>>,
-    ) -> watch::Receiver<Arc<SignedHomes>> {
-        let has_list = maps.borrow().milestone().is_some();
-        let first = if has_list { self.next_homes(None).await } else { Arc::default() };
+    pub async fn watch_homes(&self) -> watch::Receiver<Arc<SignedHomes>> {
+        let first = self.next_homes(None).await;
         let ((sender, receiver), client) = (watch::channel(first), self.clone());
         tokio::spawn(async move {
             let follow = async {
-                _ = maps.wait_for(|map| map.milestone().is_some()).await;
                 loop {
                     let known = sender.borrow().clone();
                     sender.send_replace(client.next_homes(Some(&known)).await);

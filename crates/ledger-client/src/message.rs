@@ -10,7 +10,7 @@ pub use quietmeter_ledger_core::{FORMAT, Format, OLDEST_SPOKEN};
 use quietmeter_protocol::{Chain, DepositCode, Extent, Generation, Head, Home};
 use quietmeter_seal::{RingRequest, WrappedRing};
 use quietmeter_shardmap::{
-    Command, Delta, DiskMark, Heirs, Lineage, MarkReport, ShardMap, SpreadDelta, Topology, Version,
+    Command, Delta, DiskMark, Heirs, Lineage, MarkReport, ShardMap, Topology, Version,
 };
 use quietmeter_transport::Protocol;
 use serde::{Deserialize, Serialize};
@@ -97,17 +97,15 @@ impl Request {
         match self {
             Self::Change(command) => command.format(),
             Self::Keeper(question) => question.format(),
-            Self::FollowMap(..) | Self::BackupSteps(_) => 4,
-            Self::Present(..) | Self::Presences | Self::WatchHomes(_) => 4,
-            Self::Payouts(PayoutQuestion::Return(..) | PayoutQuestion::ToldBefore(_)) => 4,
-            Self::Payouts(PayoutQuestion::ReturnOf(..) | PayoutQuestion::Confirm(_)) => 5,
-            Self::Unreached(..) => 5,
-            Self::Reissued => 5,
             Self::Step(_) => 6,
             _ => OLDEST_SPOKEN,
         }
     }
 }
+
+/// In a variant that no release which this one speaks to sends.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Retired {}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Success {
@@ -124,8 +122,9 @@ pub enum Success {
         newest: Head,
         signed: Bytes,
     },
-    Map(Box<ShardMap>),
-    MapDelta(SpreadDelta),
+    /// These two only hold their places.
+    Map(Retired),
+    MapDelta(Retired),
     Tile(Option<Bytes>),
     Backup(Bytes),
     SealingKeys(Option<WrappedRing>),
@@ -139,7 +138,7 @@ pub enum Success {
     /// Signed, and of no meaning to the caller. It takes the place of the one that was shown.
     Milestone(Bytes),
     Keeper(KeeperAnswer),
-    /// These two are `Map` and `MapDelta`, with the map's lineage and its signed milestone.
+    /// A whole map or what has changed, with the map's lineage and its signed milestone.
     AttestedMap(Box<ShardMap>, Lineage, Heirs, Bytes),
     AttestedDelta(Delta, Lineage, Heirs, Bytes),
     Presences(Presences),

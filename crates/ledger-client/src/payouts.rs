@@ -11,7 +11,7 @@ use quietmeter_protocol::{Epoch, Generation, Money, PaidTo, Voucher, VoucherId};
 use serde::{Deserialize, Serialize};
 
 use crate::limits::{BATCH, BETWEEN_COPIES, COPIED_REDEMPTIONS};
-use crate::message::{Request, Success};
+use crate::message::{Request, Retired, Success};
 use crate::{Error, LedgerClient};
 
 /// Variants are only ever added, at the end.
@@ -30,12 +30,10 @@ pub enum PayoutQuestion {
     Close(Unpaid),
     ReplayVoids(Vec<Voucher>),
     Voids,
-    /// Only 0.3.1 sends this, and it changes nothing.
-    Remind(Vec<Bytes>),
+    Remind(Retired),
     /// The page of redemptions that ends before this position.
     RedeemedBefore(u64),
-    /// As `Remind`.
-    Recall(Bytes),
+    Recall(Retired),
     /// As `Close`, for a payout that is too old for a refund of its own epoch (W8).
     Renew(Unpaid),
     /// A gateway's one question about a payout of a generation of notes (W12).
@@ -57,10 +55,9 @@ pub enum PayoutAnswer {
     /// With whether some of the current generation's may be missing.
     Voids(Voids, bool),
     Closed(Option<Closure>),
-    /// With the position before which there may be more. The bytes are empty, and only 0.3.1 reads them.
+    /// With the position before which there may be more. The bytes are empty, and format 5 has them.
     Redeemed(Vec<VoucherId>, Bytes, u64),
-    /// Always true, so that 0.3.1 sends no more.
-    Recalled(bool),
+    Recalled(Retired),
     /// With the position before which there may be more.
     Told(Tellings, u64),
     /// To `Return`: ask `ReturnOf`.
@@ -113,7 +110,7 @@ pub struct Closure {
     pub paid_to: Option<PaidTo>,
     /// The epoch that its refund ticket must name, if that is later than the payout's own (W8, W12).
     pub renewed_in: Option<Epoch>,
-    /// Empty, and only 0.3.1 reads it.
+    /// Empty, and format 5 has it.
     pub reminder: Bytes,
 }
 

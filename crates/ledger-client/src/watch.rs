@@ -167,8 +167,6 @@ impl LedgerClient {
         let update = |known: Option<&ShardMap>, answer| {
             let patched = |delta| known.and_then(|old| old.patched(delta)).ok_or(Error::Mismatch);
             match answer {
-                Success::Map(map) => Ok(*map),
-                Success::MapDelta(delta) => patched(delta.into()),
                 Success::AttestedMap(map, lineage, heirs, signed) => {
                     Ok(map.with_heirs(heirs).attested(lineage, (*signed).into()))
                 }

@@ -26,8 +26,9 @@ pub type Format = u16;
 
 /// The oldest whose files and log entries this build reads.
 pub const FIRST_FORMAT: Format = 1;
-/// The oldest that it writes and speaks, which is that of 0.3.1.
-pub const OLDEST_SPOKEN: Format = 3;
+/// The oldest that it writes and speaks, which is that of the release before. A ledger that starts on older
+/// files comes to this one with its first entry.
+pub const OLDEST_SPOKEN: Format = 5;
 /// The newest that it reads. It rises once in each release that adds anything.
 pub const FORMAT: Format = 6;
 /// The first in which a generation can be one of notes.

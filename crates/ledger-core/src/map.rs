@@ -116,7 +116,7 @@ impl State {
         } else if self.is_recovering() {
             Err("no home is founded until the restore has finished")
         } else if !self.map.unfit_for_homes(liveness).is_empty() {
-            Err("a store node may be too old to hold a home: `quietmeter status` names it")
+            Err("a store node has yet to report its disk: `quietmeter status` names it")
         } else {
             Ok(())
         }
@@ -125,7 +125,6 @@ impl State {
     /// What a node commits when it has heard its keepers, after `entry` and before it ends its wait (M3).
     pub fn resumption(&self, entry: Option<&Entry>, date: Duration) -> Vec<Change> {
         let commands = match entry {
-            _ if self.format < KEPT_SINCE => vec![],
             // Any number of changes may be lost, so only the date is sure to be beyond them.
             Some(Entry::Vouched { are_lists_lost }) => {
                 let unkept = are_lists_lost.then_some(Command::Keep(Version::MAX));

@@ -707,7 +707,7 @@ impl State {
     pub(crate) fn announce_horizon(&mut self) {
         let epoch = self.head().epoch;
         self.change_own_map(Command::AnnounceHorizon(self.horizon_in(epoch)));
-        // Members that run 0.3.1 must work out the same map.
+        // Logs of format 3 must replay to the same map.
         if self.map.homes().next().is_some() {
             self.change_own_map(Command::AnnounceHomeHorizon(home_horizon(epoch)));
         }

@@ -64,12 +64,6 @@ impl ShardMap {
         self.milestone.as_deref()
     }
 
-    /// The map as 0.3.1 reads it.
-    pub fn without_lineage(self) -> Self {
-        let (lineage, announcements, moves, homes) = Default::default();
-        Self { lineage, announcements, moves, homes, ..self }
-    }
-
     /// Whether no rollback can undo the change that made `version` and go unnoticed.
     pub fn is_kept(&self, version: Version) -> bool {
         self.lineage.kept.is_none_or(|kept| version <= kept)

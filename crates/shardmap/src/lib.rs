@@ -32,7 +32,7 @@ pub use homes::{
 };
 pub use keeping::Lineage;
 pub use liveness::Liveness;
-pub use map::{Delta, Duty, Node, NodeId, ShardMap, SpreadDelta};
+pub use map::{Delta, Duty, Node, NodeId, ShardMap};
 pub use marks::{DiskMark, MarkReport, Marks};
 pub use moves::{Heir, Heirs, Holds, Move, Room, Step};
 pub use muster::Restoration;

@@ -77,20 +77,13 @@ pub(crate) struct Header {
 /// The entries that changed after some version.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Delta {
-    /// All that 0.3.1 reads.
-    pub spread: SpreadDelta,
+    spread: SpreadDelta,
     homes: HomesDelta,
-}
-
-impl From<SpreadDelta> for Delta {
-    fn from(spread: SpreadDelta) -> Self {
-        Self { spread, homes: HomesDelta::default() }
-    }
 }
 
 /// A [`Delta`] without the homes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct SpreadDelta {
+struct SpreadDelta {
     since: Version,
     version: Version,
     announced: Epoch,

@@ -53,7 +53,7 @@ pub struct Move {
 }
 
 impl Move {
-    /// By itself. A step that 0.3.1 had comes as the command that it had.
+    /// By itself, and with no date.
     pub fn command(self) -> Command {
         let Self { step, shard, from, to } = self;
         match step {
@@ -207,7 +207,7 @@ impl ShardMap {
         if heirs.get(&shard).is_some_and(|heir| heir.from == from || heir.to == to) {
             heirs.remove(&shard);
         }
-        // Members that run 0.3.1 must work out the same map.
+        // Logs of format 3 must replay to the same map.
         run.moved = run.moved.saturating_add((run.latest > 0).into());
     }
 }

@@ -258,8 +258,9 @@ impl ShardMap {
 
     /// The map as gateways and store nodes get it.
     pub fn for_watchers(&self) -> Self {
-        let homes = self.homes.for_watchers();
-        Self { muster: None, milestone: None, homes, ..self.clone().without_lineage() }
+        let (homes, (lineage, announcements, moves)) =
+            (self.homes.for_watchers(), Default::default());
+        Self { muster: None, milestone: None, homes, lineage, announcements, moves, ..self.clone() }
     }
 
     /// Why each shard without a view has none. A watcher's copy does not say.

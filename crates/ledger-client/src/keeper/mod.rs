@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::select_all;
-use quietmeter_ledger_core::keeping::{DEPOSITS_SINCE, KEPT_SINCE, Standing, Vouching, Wait};
+use quietmeter_ledger_core::keeping::{DEPOSITS_SINCE, Standing, Vouching, Wait};
 use quietmeter_ledger_core::payouts::{Stub, Tally};
 use quietmeter_protocol::{Chain, Deployment};
 use serde::{Deserialize, Serialize};
@@ -27,7 +27,7 @@ use crate::limits::{
     STUBS_PER_MESSAGE,
 };
 use crate::members::Connection;
-use crate::message::{Format, Request, Success};
+use crate::message::{Format, OLDEST_SPOKEN, Request, Success};
 use crate::{Error, LedgerClient};
 
 /// Variants are only ever added, at the end.
@@ -64,7 +64,7 @@ impl KeeperQuestion {
     pub fn format(&self) -> Format {
         match self {
             Self::ShowAll(..) | Self::Rows(_) | Self::HandBackRows { .. } => DEPOSITS_SINCE,
-            _ => KEPT_SINCE,
+            _ => OLDEST_SPOKEN,
         }
     }
 }

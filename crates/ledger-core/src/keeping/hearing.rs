@@ -416,7 +416,6 @@ impl Hearing {
             )
         };
         match (keeping.recovery, best) {
-            (None, _) if state.format < KEPT_SINCE && word.is_some() => Ruling::Ends,
             (None, _) if are_whole && word.is_some() => Ruling::Vouched { are_lists_lost: false },
             (None, _) if are_whole || has_nothing_to_lose => Ruling::Ends,
             (None, _) if accepts_loss => Ruling::Vouched { are_lists_lost: true },
@@ -544,7 +543,7 @@ impl Hearing {
             advice += "If a keeper's own disk still exists, start it on that. ";
         }
         let is_enough = sets.iter().all(|seats| self.has_majority(seats, Standing::Whole));
-        advice += match is_enough && !have_gone_back || state.format < KEPT_SINCE {
+        advice += match is_enough && !have_gone_back {
             true => {
                 "Or, if no other keeper's disk was put back or copied and none runs twice, run `quietmeter keepers vouch`."
             }

@@ -4,10 +4,8 @@ use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
 use futures_util::StreamExt;
-use futures_util::future::join_all;
 use metrics::{counter, gauge};
 use parking_lot::Mutex;
-use quietmeter_ledger_core::keeping::KEPT_SINCE;
 use quietmeter_ledger_core::state::Change;
 use quietmeter_shardmap::limits::{MAX_NODES, SILENCE};
 use quietmeter_shardmap::{Command, Liveness, Move, Mover, Severity, ShardMap, concerns};
@@ -106,11 +104,8 @@ pub async fn control(node: &Node, replica: &Replica) {
 }
 
 async fn take(replica: &Replica, before: &ShardMap, moves: Vec<Move>) {
-    let commands = match replica.applied().state.format < KEPT_SINCE {
-        true => moves.iter().map(|step| step.command()).collect(),
-        false => vec![Command::Move { moves: moves.clone(), date: date().as_secs() }],
-    };
-    join_all(commands.into_iter().map(|command| replica.commit(Change::Map(command)))).await;
+    let command = Command::Move { moves: moves.clone(), date: date().as_secs() };
+    let _ = replica.commit(Change::Map(command)).await;
     // They are only announced at first (M4).
     let are_made = |it: &Applied| moves.iter().all(|step| !it.state.map.is_announced(step.shard));
     replica.applied_when(CONTROL_EVERY, are_made).await;

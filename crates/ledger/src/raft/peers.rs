@@ -83,8 +83,6 @@ impl PeerRequest {
             }
             Self::Snapshot { applied, .. } => applied.state.format,
             Self::Propose(change) => change.format(),
-            Self::Steps(_) => 4,
-            Self::Date => 5,
             _ => OLDEST_SPOKEN,
         }
     }
@@ -114,7 +112,7 @@ pub enum PeerAnswer {
     Mark(Option<Mark>),
     Seconded(bool),
     Noted,
-    /// As `Conflict`, from a node that the operator has vouched for. Format 4 has added it.
+    /// As `Conflict`, from a node that the operator has vouched for.
     VouchedConflict {
         log_id: LogId,
         hint: Option<Vec<LogId>>,

@@ -11,7 +11,6 @@ use quietmeter_ledger_client::message::{Failure, Format, Request, Response, Succ
 use quietmeter_ledger_client::{KeeperQuestion, PayoutQuestion};
 use quietmeter_ledger_client::{Phase, Status};
 use quietmeter_ledger_core::deposit::Order;
-use quietmeter_ledger_core::keeping::KEPT_SINCE;
 use quietmeter_ledger_core::state::{Change, State};
 use quietmeter_protocol::Chain;
 use quietmeter_protocol::{Extent, Head};
@@ -148,7 +147,7 @@ pub async fn answer(
         }
         Request::CheckCode(code) => check_code(&node, code).await.map(Success::Code),
         Request::Totals => Ok(Success::Totals(node.replica()?.agreed().await?.state.totals())),
-        Request::Status => status(&node, format).await.map(|status| Success::Status(status.into())),
+        Request::Status => status(&node).await.map(|status| Success::Status(status.into())),
         Request::Change(command) => {
             map::change(&node, &caller, command).await.map(Success::Changed)
         }
@@ -164,10 +163,10 @@ pub async fn answer(
         }
         Request::Step(epoch) => super::step::step(&node, epoch).await.map(done),
         Request::WatchHomes(known) => homes::watch(&node, known).await,
-        Request::WatchMap(known) => map::watch(&node, format, known, None).await,
+        Request::WatchMap(known) => map::watch(&node, known, None).await,
         Request::FollowMap(known, shown) => {
             let shown = witness::check_map(&node, &caller.name, &shown).await?;
-            map::watch(&node, format, known, Some(shown)).await
+            map::watch(&node, known, Some(shown)).await
         }
         Request::DiskMark(report) => {
             node.replica()?.check_map_is_open().await?;
@@ -175,7 +174,7 @@ pub async fn answer(
         }
         Request::SealingKeys(asked) => sealing::for_gateway(&node, asked).map(Success::SealingKeys),
         Request::ReturnSealingKeys(ring) => sealing::take_back(&node, ring).await,
-        Request::Payouts(question) => payouts::answer(&node, question, caller.role, format).await,
+        Request::Payouts(question) => payouts::answer(&node, question).await,
         Request::Calendar => {
             Ok(Success::Calendar(node.replica()?.current().await?.state.calendar()))
         }
@@ -211,15 +210,14 @@ pub async fn answer(
     }
 }
 
-async fn status(node: &Node, format: Format) -> Result<Status, Failure> {
+async fn status(node: &Node) -> Result<Status, Failure> {
     let replica = node.replica()?;
     let state = &replica.current().await?.state;
-    let map = (*state.map).clone();
     Ok(Status {
         head: state.shown_heads().back().copied().unwrap_or(state.head()),
         totals: state.totals(),
         members: replica.members(),
-        map: if format < KEPT_SINCE { map.without_lineage() } else { map },
+        map: (*state.map).clone(),
         liveness: liveness(node, replica, &state.map, Duration::MAX).await,
     })
 }

@@ -11,8 +11,7 @@ use quietmeter_ledger_client::limits::{
 use quietmeter_ledger_client::message::{Failure, Response, Success};
 use quietmeter_ledger_client::{KeeperAnswer, KeeperQuestion, News, Shown};
 use quietmeter_ledger_core::keeping::{
-    DEPOSITS_SINCE, Digest, Entry, Hearing, KEPT_SINCE, Keeper, ROW_BYTES, Record, Ruling,
-    Standing, Vouching,
+    DEPOSITS_SINCE, Digest, Entry, Hearing, Keeper, ROW_BYTES, Record, Ruling, Standing, Vouching,
 };
 use quietmeter_ledger_core::payouts::{Stub, Tally};
 use quietmeter_ledger_core::state::{Change, State};
@@ -100,7 +99,6 @@ async fn show(
         replica.keepers.hear(name, keeper.clone(), deposits, state);
     }
     if !counts
-        || state.format < KEPT_SINCE
         || deposits.is_none() && state.format >= DEPOSITS_SINCE
         || !(state.is_recovering() || state.is_given_the_record(name))
     {

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use quietmeter_ledger_client::limits::WATCH_HOLD;
-use quietmeter_ledger_client::message::{Failure, Format, Response, Success};
-use quietmeter_ledger_core::keeping::{Hearing, KEPT_SINCE};
+use quietmeter_ledger_client::message::{Failure, Response, Success};
+use quietmeter_ledger_core::keeping::Hearing;
 use quietmeter_ledger_core::map::MapMilestone;
 use quietmeter_ledger_core::state::{Change, Outcome, State};
 use quietmeter_shardmap::limits::MAX_SHARDS;
@@ -59,10 +59,6 @@ pub async fn change(node: &Node, caller: &Identity, command: Command) -> Result<
     if let Command::Show { showing, .. } = &command {
         screen(replica, showing).await?;
     }
-    // Disks are reported unasked, so that must not try to raise the format.
-    if matches!(command, Command::Measured { .. }) && replica.applied().state.format < KEPT_SINCE {
-        return Err(refused("the ledger takes reports of disks once it is upgraded"));
-    }
     if !command.only_describes() {
         replica.check_map_is_open().await?;
     }
@@ -109,13 +105,8 @@ async fn until_made(
     }
 }
 
-/// The ledger has all of what was `shown`. `format` is the newest that the caller reads.
-pub async fn watch(
-    node: &Node,
-    format: Format,
-    known: Option<Version>,
-    shown: Option<MapMilestone>,
-) -> Response {
+/// The ledger has all of what was `shown`.
+pub async fn watch(node: &Node, known: Option<Version>, shown: Option<MapMilestone>) -> Response {
     let replica = node.replica()?;
     replica.check_map_is_open().await?;
     let has_news = |state: &State| Some(state.map.version()) > known && !state.map.is_resuming();
@@ -130,18 +121,17 @@ pub async fn watch(
     let is_own = |known: &Version| {
         *known >= state.first_version && shown.is_none_or(|it| it.history == state.history)
     };
-    let milestone = MapMilestone::of(state).filter(|_| format >= KEPT_SINCE);
-    let signed = milestone.map(|it| it.sign(&node.config.head_key, &state.deployment).into());
+    let milestone =
+        MapMilestone::of(state).ok_or_else(|| unavailable("the ledger is being upgraded"))?;
+    let signed = milestone.sign(&node.config.head_key, &state.deployment).into();
     let (map, lineage) = (&state.map, state.map.lineage().clone());
-    Ok(match (known.filter(is_own), signed) {
-        (Some(known), Some(signed)) => {
+    Ok(match known.filter(is_own) {
+        Some(known) => {
             Success::AttestedDelta(map.delta_since(known), lineage, map.heirs().clone(), signed)
         }
-        (None, Some(signed)) => {
+        None => {
             Success::AttestedMap(map.for_watchers().into(), lineage, map.heirs().clone(), signed)
         }
-        (Some(known), None) => Success::MapDelta(map.delta_since(known).spread),
-        (None, None) => Success::Map(map.for_watchers().without_lineage().into()),
     })
 }
 

@@ -30,7 +30,7 @@ pub async fn link(node: Arc<Node>, link: Link) {
     let (caller, format) = (Arc::new(link.peer.clone()), link.version);
     let _noting = reissued::note(&node, &link);
     let ended = if caller.role == Role::Ledger {
-        answer_calls(link, |request| peer::answer(node.clone(), format, request)).await
+        answer_calls(link, |request| peer::answer(node.clone(), request)).await
     } else {
         let sender = link.sender.clone();
         let answer = |request| {

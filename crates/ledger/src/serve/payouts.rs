@@ -11,7 +11,6 @@ use quietmeter_ledger_core::payouts::{
     Asked, Entry, Payouts, Return, Stub, UNFINISHED_RESTORE, Voider,
 };
 use quietmeter_ledger_core::state::{Change, Outcome, State};
-use quietmeter_ledger_core::{Format, GAPS_SINCE};
 use quietmeter_protocol::{Epoch, Generation, Money, PaidTo, Voucher, VoucherId};
 use quietmeter_transport::Role;
 
@@ -28,9 +27,9 @@ pub fn is_allowed(role: Role, question: &PayoutQuestion) -> bool {
     use PayoutQuestion::*;
     match question {
         Status => matches!(role, Role::Gateway | Role::Billing | Role::Operator),
-        Fate(..) | Close(_) | Renew(_) | Remind(_) | RedeemedBefore(_) => role == Role::Gateway,
+        Fate(..) | Close(_) | Renew(_) | RedeemedBefore(_) => role == Role::Gateway,
         Return(..) | ReturnOf(..) | ToldBefore(_) => role == Role::Gateway,
-        Recall(_) => matches!(role, Role::Gateway | Role::Store),
+        Remind(never) | Recall(never) => match *never {},
         Check(_) | Redeem(_) | Replay(_) | Confirm(_) | Void(..) | ReplayVoids(_) | Voids => {
             matches!(role, Role::Billing | Role::Operator)
         }
@@ -38,13 +37,8 @@ pub fn is_allowed(role: Role, question: &PayoutQuestion) -> bool {
     }
 }
 
-/// `role` and `format` are the caller's.
-pub async fn answer(node: &Node, question: PayoutQuestion, role: Role, format: Format) -> Response {
+pub async fn answer(node: &Node, question: PayoutQuestion) -> Response {
     Ok(Success::Payouts(match question {
-        // Wallets of 0.3.1 read no slips (W10), and would repeat a payout that an upgraded copy has made.
-        PayoutQuestion::Status if role == Role::Gateway && format < 4 => {
-            PayoutAnswer::Status(PayoutStatus { daily_limit: None, ..status(node).await? })
-        }
         PayoutQuestion::Status => PayoutAnswer::Status(status(node).await?),
         PayoutQuestion::Fate(generation, id) => {
             PayoutAnswer::Fate(fate(node, generation, id).await?)
@@ -56,12 +50,7 @@ pub async fn answer(node: &Node, question: PayoutQuestion, role: Role, format: F
             PayoutAnswer::Closed(close_for_gateway(node, payout, true).await?)
         }
         PayoutQuestion::Return(payout, how) => {
-            match give_back(node, Asked { payout, how, made_in: None }).await? {
-                PayoutAnswer::Undated if format < GAPS_SINCE => {
-                    return Err(refused("the lists of payouts were lost: upgrade this gateway"));
-                }
-                answer => answer,
-            }
+            give_back(node, Asked { payout, how, made_in: None }).await?
         }
         PayoutQuestion::ReturnOf(payout, how, epoch) => {
             give_back(node, Asked { payout, how, made_in: Some(epoch) }).await?
@@ -70,13 +59,12 @@ pub async fn answer(node: &Node, question: PayoutQuestion, role: Role, format: F
             let (payouts, stubs, start) = stubs_before(node, position).await?;
             PayoutAnswer::Told(payouts.tellings(&stubs), start)
         }
-        PayoutQuestion::Remind(_) => PayoutAnswer::Vouchers(Vec::new()),
         PayoutQuestion::RedeemedBefore(position) => {
             let (_, stubs, start) = stubs_before(node, position).await?;
             let redeemed = stubs.iter().filter(|stub| stub.voider().is_none());
             PayoutAnswer::Redeemed(redeemed.map(|stub| stub.id).collect(), Bytes::new(), start)
         }
-        PayoutQuestion::Recall(_) => PayoutAnswer::Recalled(true),
+        PayoutQuestion::Remind(never) | PayoutQuestion::Recall(never) => match never {},
         PayoutQuestion::Void(voucher, if_expired) => {
             PayoutAnswer::Vouchers(vec![void(node, &voucher, if_expired).await?])
         }

@@ -14,7 +14,7 @@ use crate::raft::copy::{Part, serve_part};
 use crate::raft::peers::{PeerAnswer, PeerCall, PeerRequest, PeerResponse, unavailable};
 use crate::raft::rejoin::{Holdings, serve_entries};
 
-pub async fn answer(node: Arc<Node>, format: Format, (history, request): PeerCall) -> PeerResponse {
+pub async fn answer(node: Arc<Node>, (history, request): PeerCall) -> PeerResponse {
     let is_append = matches!(request, PeerRequest::Append(_));
     // A node left over from before a restore has higher terms, and would overwrite the new history.
     let replica = || match node.replica()? {
@@ -53,7 +53,7 @@ pub async fn answer(node: Arc<Node>, format: Format, (history, request): PeerCal
                 Err(AppendError::HigherVote(vote)) => PeerAnswer::HigherVote(vote),
                 Err(AppendError::Conflict { log_id, hint }) => {
                     let hint = hint.map(|hint| hint.log_ids);
-                    match format >= 4 && node.vouched.load(Ordering::SeqCst) {
+                    match node.vouched.load(Ordering::SeqCst) {
                         true => PeerAnswer::VouchedConflict { log_id, hint },
                         false => PeerAnswer::Conflict { log_id, hint },
                     }

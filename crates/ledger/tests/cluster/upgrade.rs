@@ -38,7 +38,7 @@ fn released(release: &str) -> Cluster {
 }
 
 /// Whether the state can still be given to that release.
-async fn can_be_read_by_0_3_1(cluster: &Cluster) -> bool {
+async fn can_be_read_by_the_release_before(cluster: &Cluster) -> bool {
     let credentials = cluster.authority.credentials("operator", Role::Operator).unwrap();
     let (node, old) =
         (cluster.peers[0].clone().into(), Protocol { version: OLDEST_SPOKEN, ..PROTOCOL });
@@ -51,7 +51,7 @@ async fn can_be_read_by_0_3_1(cluster: &Cluster) -> bool {
     }
 }
 
-/// Starts two nodes, and returns the third. That one stands in for 0.3.1: it speaks only that
+/// Starts two nodes, and returns the third. That one stands in for the release before: it speaks only that
 /// format, and answers nothing.
 async fn beside_an_old_member(cluster: &mut Cluster) -> Peer {
     let listener = TcpListener::bind(&cluster.peers[2].address).await.unwrap();
@@ -92,7 +92,7 @@ async fn the_files_of_0_2_0_open_whole_and_are_upgraded() {
     }
     let map = cluster.operator().status().await.unwrap().map;
     assert_eq!((map.node(NodeId(0)).unwrap().incarnation, map.shard_count()), (5, 12));
-    until("the upgrade", async || !can_be_read_by_0_3_1(&cluster).await).await;
+    until("the upgrade", async || !can_be_read_by_the_release_before(&cluster).await).await;
     cluster.fund(0..310).await;
     cluster.stop_all().await;
     cluster.start_all();
@@ -100,14 +100,14 @@ async fn the_files_of_0_2_0_open_whole_and_are_upgraded() {
 }
 
 #[tokio::test]
-async fn a_member_of_0_3_1_holds_the_upgrade_back_and_cannot_return_after_it() {
+async fn a_member_of_the_release_before_holds_the_upgrade_back_and_cannot_return_after_it() {
     let mut cluster = released("0.2.0");
     let old = beside_an_old_member(&mut cluster).await;
     cluster.fund(300..310).await;
-    assert!(can_be_read_by_0_3_1(&cluster).await);
+    assert!(can_be_read_by_the_release_before(&cluster).await);
 
     cluster.operator().remove_member(&old.name).await.unwrap();
-    until("the upgrade", async || !can_be_read_by_0_3_1(&cluster).await).await;
+    until("the upgrade", async || !can_be_read_by_the_release_before(&cluster).await).await;
     assert!(deposit_with_payment(&cluster, 999, "p").await.contains(r#""status":"funded""#));
     let added = cluster.operator().with_patience(Duration::from_secs(3)).add_member(old).await;
     assert!(matches!(added, Err(Error::Unavailable(cause)) if cause.contains("older release")));
@@ -140,7 +140,7 @@ async fn the_files_of_0_3_0_open_whole_and_are_upgraded() {
         check_0_3_0(&cluster).await;
         let map = cluster.operator().status().await.unwrap().map;
         assert_eq!((map.node(NodeId(0)).unwrap().incarnation, map.shard_count()), (5, 12));
-        until("the upgrade", async || !can_be_read_by_0_3_1(&cluster).await).await;
+        until("the upgrade", async || !can_be_read_by_the_release_before(&cluster).await).await;
         cluster.stop_all().await;
     }
 }
@@ -153,7 +153,7 @@ async fn a_backup_of_0_3_0_is_restored_whole_and_can_be_brought_up_to_date() {
     cluster.start_all();
     let updated = cluster.directory.path().join("updated");
     fs::copy(&file, &updated).unwrap();
-    until("the upgrade", async || !can_be_read_by_0_3_1(&cluster).await).await;
+    until("the upgrade", async || !can_be_read_by_the_release_before(&cluster).await).await;
     assert_eq!(backup(&cluster.operator(), &updated).await.unwrap(), 300);
 
     for file in [file, updated] {
@@ -164,17 +164,18 @@ async fn a_backup_of_0_3_0_is_restored_whole_and_can_be_brought_up_to_date() {
 }
 
 #[tokio::test]
-async fn beside_a_member_of_0_3_1_the_ledger_does_all_that_it_did_and_keeps_its_format() {
+async fn beside_a_member_of_the_release_before_the_ledger_does_all_that_it_did_and_keeps_its_format()
+ {
     let mut cluster = released("0.3.0");
     let old = beside_an_old_member(&mut cluster).await;
     check_0_3_0(&cluster).await;
     let (operator, fresh) = (cluster.operator(), voucher(&cluster, 0, 3, "a"));
     assert_eq!(operator.redeem(fresh).await.unwrap(), Ok(Redemption::Redeemed));
     assert!(deposit_with_payment(&cluster, 300, "q").await.contains(r#""status":"funded""#));
-    assert!(can_be_read_by_0_3_1(&cluster).await);
+    assert!(can_be_read_by_the_release_before(&cluster).await);
 
     operator.remove_member(&old.name).await.unwrap();
-    until("the upgrade", async || !can_be_read_by_0_3_1(&cluster).await).await;
+    until("the upgrade", async || !can_be_read_by_the_release_before(&cluster).await).await;
 }
 
 /// The ledger of a real cluster. It had two deposits, and of its three vouchers the first was redeemed and the
@@ -209,7 +210,7 @@ async fn resumed(release: &str) -> (Cluster, ShardMap) {
     let read = |name| fs::read(Path::new(FIXTURES).join(release).join(name)).unwrap();
     cluster.start_all();
     let map = start_keepers(&mut cluster, release).await;
-    until("the upgrade", async || !can_be_read_by_0_3_1(&cluster).await).await;
+    until("the upgrade", async || !can_be_read_by_the_release_before(&cluster).await).await;
     // The milestone is a store node's.
     let shown = Request::Witness(Some(postcard::from_bytes(&read("milestone")).unwrap()));
     let answer = cluster.client("gateway", Role::Gateway).call(&shown).await;

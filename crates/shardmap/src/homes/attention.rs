@@ -10,7 +10,7 @@ use crate::limits::HOME_REGIONS;
 use crate::{Concern, Duty, Liveness, NodeId, Patience, Severity, ShardMap};
 
 impl ShardMap {
-    /// The serving nodes that are up, and may run 0.3.1. No home is founded while there is one.
+    /// The serving nodes that are up, and have yet to report their disks. A home would leave them out, so none is founded.
     pub fn unfit_for_homes(&self, liveness: &Liveness) -> BTreeSet<NodeId> {
         let serving = self.nodes().filter(|(_, it)| it.duty == Duty::Serving && it.incarnation > 0);
         serving
@@ -71,8 +71,9 @@ pub fn home_concerns(map: &ShardMap, liveness: &Liveness, has_notes: bool) -> Ve
         for region in map.homeless().into_iter().filter(|it| map.home_of(it) == Home::NONE) {
             if !unfit.is_empty() {
                 let nodes = list(map, unfit.clone());
-                let problem = format!("{region} gets no home while {nodes} may run an old release");
-                add(Severity::Note, problem, "upgrade or drain those nodes");
+                let problem =
+                    format!("{region} gets no home while {nodes} have yet to report their disks");
+                add(Severity::Note, problem, "wait, or drain those nodes");
             } else if lacks_room(map, region) {
                 let problem = format!("{region} gets no home while its disks are full");
                 add(Severity::Note, problem, "give its store nodes more disk");

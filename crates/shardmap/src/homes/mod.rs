@@ -200,7 +200,7 @@ impl ShardMap {
     pub(crate) fn hosts(&self, region: &str) -> Vec<NodeId> {
         let here = self.nodes().filter(|(_, node)| node.spec.region == region);
         let hosts = here.filter(|(_, node)| node.duty == Duty::Serving && node.incarnation > 0);
-        // One that has not reported its disk, as others have, may run 0.3.1. It would never take its seats.
+        // One that has not reported its disk, as others have, gets no seat. Stored logs replay by this rule.
         let is_fit = |id: &NodeId| self.room(*id).is_some() || self.moves.rooms.is_empty();
         hosts.map(|(id, _)| id).filter(is_fit).collect()
     }

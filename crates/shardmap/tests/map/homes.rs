@@ -180,7 +180,6 @@ fn a_node_that_may_run_the_last_release_is_named_and_gets_no_seat_in_a_home() {
     assert_eq!(cluster.map.unfit_for_homes(&dead([])), [NodeId(9)].into());
     assert!(cluster.map.unfit_for_homes(&dead([9])).is_empty());
     assert!(!cluster.seats(cluster.map.home_of("r0")).concat().contains(&9));
-    assert_eq!(cluster.map.clone().without_lineage().homes().count(), 0);
 }
 
 #[test]
