@@ -150,8 +150,11 @@ impl Keeper {
     }
 
     /// What it holds from an earlier stay says nothing of the time between.
-    fn standing_since(&self, seated: Version) -> Standing {
-        let is_current = self.record.as_ref().is_some_and(|it| it.milestone.map >= seated);
+    fn standing_since(&self, name: &str, seated: Version) -> Standing {
+        let names_it =
+            |it: &Record| it.seats.iter().any(|seat| (&*seat.0, seat.1) == (name, seated));
+        let is_current =
+            self.record.as_ref().is_some_and(|it| it.milestone.map >= seated || names_it(it));
         if is_current { self.standing } else { Standing::Empty }
     }
 }
@@ -292,6 +295,7 @@ impl Hearing {
     /// The entry by which a restored ledger goes on from `record`, once it has that one's lists (D6).
     pub fn adoption(
         &self,
+        restored: &State,
         record: &Record,
         notices: &Notices,
         are_lists_lost: bool,
@@ -303,13 +307,23 @@ impl Hearing {
         let later = self.seen_after(Some(record.rank())).filter(|_| are_lists_lost);
         let seen = unlisted.into_iter().chain(later).collect();
         let adoption = Some(record.adoption(notices, are_lists_lost));
-        Entry::Recover(Ending { adoption, summary, seen }.into())
+        let extras = record.seats.iter().skip(restored.map.replicas()).filter(|_| !are_lists_lost);
+        let extras = extras.map(|(name, _)| name.clone()).collect();
+        Entry::Recover(Ending { adoption, summary, seen, extras }.into())
     }
 
     /// The same with the lists of `restored` itself.
     pub fn own_adoption(&self, restored: &State) -> Entry {
         let seen = self.seen_after(restored.added.keeping.recovery.and_then(|it| it.own));
-        Entry::Recover(Ending { adoption: None, summary: None, seen: Vec::from_iter(seen) }.into())
+        Entry::Recover(
+            Ending {
+                adoption: None,
+                summary: None,
+                seen: Vec::from_iter(seen),
+                extras: BTreeSet::new(),
+            }
+            .into(),
+        )
     }
 
     /// Keepers that have lost their lists may still have their records.
@@ -342,7 +356,9 @@ impl Hearing {
             if roll.named.iter().any(has_stopped) {
                 return u64::MAX;
             }
-            self.held_by(majority(sets[0].len()), roll.named.keys()).max(self.acknowledged_by_roll)
+            // It may be from when there were only three keepers.
+            let count = majority(sets[0].len()).min(roll.named.len());
+            self.held_by(count, roll.named.keys()).max(self.acknowledged_by_roll)
         };
         let heard = sets.iter().map(by_majority).chain(keeping.roll.iter().map(by_roll)).min();
         heard.filter(|_| self.has_ended).unwrap_or(0).clamp(keeping.kept, keeping.facts)
@@ -387,9 +403,11 @@ impl Hearing {
         let keeping = &state.added.keeping;
         let best = self.heard.values().filter_map(Keeper::listed).max_by_key(|it| it.rank());
         let mut sets = state.keepers();
-        // A keeper can have synced a move that no store node's view shows.
+        // A keeper can have synced a move that no store node's view shows, and no view shows the extras.
         let newest = |seats: &Seats| seats.iter().map(|(_, seated)| *seated).max();
-        let moved = best.filter(|it| state.is_recovering() && newest(&it.seats) > newest(&sets[0]));
+        let is_news =
+            |seats: &Seats| newest(seats) > newest(&sets[0]) || seats.len() > sets[0].len();
+        let moved = best.filter(|it| state.is_recovering() && is_news(&it.seats));
         sets.extend(moved.map(|it| it.seats.clone()));
 
         let word = self.vouching.as_ref().map(|it| it.word);
@@ -442,7 +460,7 @@ impl Hearing {
                         "the restored ledger has part of a list, whose keepers have fallen silent"
                             .into(),
                     advice:
-                        "Start the store nodes of shard 0. If their disks are lost, restore again."
+                        "Start the keepers' store nodes. If their disks are lost, restore again."
                             .into(),
                 })
             }
@@ -511,7 +529,7 @@ impl Hearing {
     }
 
     fn standing(&self, name: &str, seated: Version) -> Standing {
-        self.heard.get(name).map_or(Standing::Empty, |keeper| keeper.standing_since(seated))
+        self.heard.get(name).map_or(Standing::Empty, |keeper| keeper.standing_since(name, seated))
     }
 
     fn has_majority(&self, seats: &Seats, least: Standing) -> bool {

@@ -1,4 +1,4 @@
-//! The ledger reveals only what shard 0's nodes, its *keepers*, have synced (D1 to D11 in `docs/spec/ledger.md`).
+//! The ledger reveals only what shard 0's nodes, its *keepers*, have synced (D1 to D12 in `docs/spec/ledger.md`).
 //!
 //! Raft cannot notice that all of its disks have gone back, and a backup lacks whatever came after it. So
 //! each *fact* also goes to disks that are not the ledger's, and is *kept* once a majority of them has it.
@@ -8,12 +8,13 @@
 
 mod cipher;
 mod deposits;
+mod extras;
 mod hearing;
 mod roll;
 #[cfg(test)]
 mod tests;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::io;
 use std::sync::Arc;
 
@@ -65,6 +66,10 @@ pub struct Keeping {
     pub rewrites: u64,
     /// The same for the deposits.
     pub replantings: u64,
+    /// The keepers beside those of shard 0, in the order of their names (D12).
+    extras: Seats,
+    /// No extra has had a higher number.
+    last_seated: Version,
     /// Keepers from before a move, each set with the fact that must be kept to release it (D3).
     former: Vec<(Seats, u64)>,
     /// While a keeper is down (D8).
@@ -119,13 +124,15 @@ pub enum Entry {
     TakeDeposits { source: Digest, from: u64, deposits: Vec<Funded> },
     /// Ends a restored ledger's recovery, if it has all the lists that this counts on.
     Recover(Box<Ending>),
+    /// Makes these store nodes the keepers beside those of shard 0, unless a keeper's move is under way.
+    Seat(BTreeSet<String>),
 }
 
 impl Entry {
     /// The first format that has this entry.
     pub fn format(&self) -> Format {
         match self {
-            Self::TakeDeposits { .. } | Self::Recover(_) => DEPOSITS_SINCE,
+            Self::TakeDeposits { .. } | Self::Recover(_) | Self::Seat(_) => DEPOSITS_SINCE,
             _ => KEPT_SINCE,
         }
     }
@@ -140,6 +147,8 @@ pub struct Ending {
     summary: Option<Summary>,
     /// Those that may show more deposits than it then has.
     seen: Vec<Milestone>,
+    /// Those of the lost ledger, so that it would meet this one's record in any majority of its keepers.
+    extras: BTreeSet<String>,
 }
 
 /// What a restored ledger takes from a keeper's [`Record`], once it has all of that one's list.
@@ -183,7 +192,7 @@ impl Keeping {
     pub(crate) fn restore(&mut self, shown: Option<Head>) {
         let recovery = self.to_recover(false);
         let recovery = Recovery { shown: recovery.shown.or(shown), ..recovery };
-        (self.former, self.roll) = Default::default();
+        (self.former, self.roll, self.extras) = Default::default();
         self.withheld = Some(Withheld { until: u64::MAX, ..Withheld::default() });
         (self.kept, self.recovery) = (0, Some(recovery));
     }
@@ -231,7 +240,9 @@ impl State {
     pub fn seats(&self) -> Seats {
         let seats = self.map.shard(KEEPERS).expect("a map has a shard").seats.iter();
         let name = |id| self.map.node(id).expect("a seat's node is in the map").spec.name.clone();
-        seats.map(|seat| (name(seat.member.node), seat.seated)).collect()
+        let seats = Seats::from_iter(seats.map(|seat| (name(seat.member.node), seat.seated)));
+        let is_apart = |(name, _): &&(String, _)| seats.iter().all(|(other, _)| other != name);
+        seats.iter().chain(self.added.keeping.extras.iter().filter(is_apart)).cloned().collect()
     }
 
     /// A fact needs a majority of each of these (D3).
@@ -361,6 +372,9 @@ impl State {
             (Entry::OpenRoll(named), None) if self.may_open_roll(named) => {
                 self.added.keeping.roll = Some(Roll { named: named.clone(), since: 0, until: None })
             }
+            (Entry::Seat(names), None) if !self.added.keeping.is_moving() => {
+                self.seat_extras(names)
+            }
             (Entry::CloseRoll, None) => {
                 if let Some(roll) = &mut self.added.keeping.roll {
                     roll.until.get_or_insert(u64::MAX);
@@ -395,7 +409,7 @@ impl State {
                 self.go_on_from(it.as_deref())
             }
             (Entry::Recover(ending), Some(recovery)) => {
-                let Ending { adoption, summary, seen } = &**ending;
+                let Ending { adoption, summary, seen, extras } = &**ending;
                 let has_deposits = summary
                     .as_ref()
                     .map_or(!recovery.is_mixed, |it| self.wants_deposits(&it.digest).is_none());
@@ -403,6 +417,7 @@ impl State {
                     let has_lost =
                         self.take_heads(summary.as_ref(), seen, recovery.shown, leaves)?;
                     self.go_on_from(adoption.as_ref());
+                    self.seat_extras(extras);
                     if has_lost {
                         self.added.lost_in = Some(self.generation());
                     }

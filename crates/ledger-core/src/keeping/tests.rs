@@ -4,7 +4,7 @@ use quietmeter_credit::tree::Leaf;
 use quietmeter_protocol::{
     Commitment, DeploymentId, Money, Notices, Nullifier, PAYOUT_UNIT, VoucherKey,
 };
-use quietmeter_shardmap::{Command, NodeId, Restoration};
+use quietmeter_shardmap::{Command, Liveness, NodeId, Restoration};
 
 use super::*;
 use crate::deposit::Payment;
@@ -18,7 +18,12 @@ struct Ledger(State, Vec<Funded>, Vec<Stub>);
 impl Ledger {
     /// With payouts on, which is kept. One store node has no seat.
     fn paying() -> Self {
-        let mut ledger = Self(founded(4), Vec::new(), Vec::new());
+        Self::paying_beside(4)
+    }
+
+    /// Each store node has a region of its own.
+    fn paying_beside(stores: usize) -> Self {
+        let mut ledger = Self(founded(stores), Vec::new(), Vec::new());
         let on = PayoutSetting::On { daily_limit: Money::MAX };
         ledger.apply(Change::Payouts(payouts::Entry::Set(on)));
         ledger.keep_all();
@@ -120,7 +125,8 @@ impl Ledger {
         let restoration = Restoration { version: 1000 * history, ..Default::default() };
         let state = self.0.clone().restored(history, &restoration).unwrap();
         let mut restored = Self(state, self.1.clone(), self.2.clone());
-        (0..4).for_each(|id| drop(restored.apply(Change::Map(Command::WriteOff(NodeId(id))))));
+        (0..self.0.map.nodes().count() as u32)
+            .for_each(|id| drop(restored.apply(Change::Map(Command::WriteOff(NodeId(id))))));
         restored
     }
 
@@ -143,7 +149,8 @@ impl Ledger {
     }
 
     fn end(&mut self, hearing: &Hearing, record: &Record, are_lists_lost: bool) {
-        let entry = hearing.adoption(record, &Notices::default(), are_lists_lost, &cipher());
+        let entry =
+            hearing.adoption(&self.0, record, &Notices::default(), are_lists_lost, &cipher());
         self.apply(Change::Keeping(entry));
     }
 }
@@ -447,4 +454,66 @@ fn a_record_without_deposits_serves_a_file_that_has_them_and_no_older_one() {
         assert_eq!(restored.0.wait_for_rotation().is_none(), has_all);
         assert_eq!(roots(&restored.0) == roots(&lost.0), has_all);
     }
+}
+
+impl Ledger {
+    /// Beside these dead nodes. Returns the extras that it then has.
+    fn tend_extras(&mut self, dead: &[&String]) -> Vec<String> {
+        let silent = dead
+            .iter()
+            .map(|name| (self.0.map.node_named(name).unwrap(), std::time::Duration::MAX));
+        let liveness = Liveness { silent: silent.collect(), ..Liveness::default() };
+        self.0
+            .next_extras(&liveness)
+            .into_iter()
+            .for_each(|it| drop(self.apply(Change::Keeping(it))));
+        self.keep_all();
+        assert!(self.0.next_extras(&liveness).is_none());
+        self.0.seats().into_iter().skip(3).map(|(name, _)| name).collect()
+    }
+}
+
+#[test]
+fn five_regions_have_five_keepers_and_a_dead_extra_stays_until_another_can_take_its_place() {
+    assert!(Ledger::paying_beside(4).tend_extras(&[]).is_empty());
+    let mut ledger = Ledger::paying_beside(6);
+    let first = ledger.tend_extras(&[]);
+    let second = ledger.tend_extras(&[&first[0]]);
+    assert!(second.len() == 2 && second.contains(&first[1]) && !second.contains(&first[0]));
+    assert_eq!(ledger.tend_extras(&[&first[0], &first[1]]), second);
+
+    for (name, left) in [(&first[0], 2), (&first[1], 0)] {
+        ledger.apply(Change::Map(Command::Drain(ledger.0.map.node_named(name).unwrap())));
+        assert_eq!(ledger.tend_extras(&[]).len(), left);
+    }
+}
+
+#[test]
+fn any_three_of_five_keepers_keep_a_fact_and_a_restore_hears_all_five() {
+    let mut ledger = Ledger::paying_beside(5);
+    let (backup, as_a_spare) = (ledger.clone(), ledger.keeper(Standing::Whole));
+    ledger.tend_extras(&[]);
+    let old = ledger.keeper(Standing::InStep);
+    ledger.deposit(1);
+    let (new, empty) = (ledger.keeper(Standing::InStep), Keeper::default());
+    for (keepers, is_kept) in
+        [([&old, &old, &new, &new, &new], true), ([&new, &new, &old, &old, &old], false)]
+    {
+        let mut hearing = ledger.hearing(&keepers);
+        hearing.end();
+        assert_eq!(hearing.kept(&ledger.0) == ledger.facts(), is_kept);
+    }
+    assert!(ledger.waits(&ledger.hearing(&[&old, &old, &empty, &as_a_spare, &empty])));
+    assert!(!ledger.waits(&ledger.hearing(&[&old, &old, &empty, &old, &empty])));
+
+    let mut restored = backup.restored(2);
+    let mut hearing = restored.hearing(&[&old, &old, &empty]);
+    for (name, _) in &ledger.0.seats()[3..] {
+        assert!(restored.waits(&hearing));
+        hearing.hear(name, new.clone(), &restored.0);
+    }
+    let record = new.listed().unwrap();
+    assert_eq!(hearing.ruling(&restored.0), Ruling::Adopts { record, are_lists_lost: false });
+    restored.adopt(&ledger, false);
+    assert_eq!(Vec::from_iter(restored.0.keepers().iter().map(Vec::len)), [5, 3]);
 }

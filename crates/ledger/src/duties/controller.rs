@@ -85,6 +85,10 @@ pub async fn control(node: &Node, replica: &Replica) {
         } else if listening_since.elapsed() > SILENCE {
             let map = replica.applied().state.map.clone();
             let liveness = liveness(node, replica, &map, listening_since.elapsed()).await;
+            let extras = replica.applied().state.next_extras(&liveness);
+            if let Some(entry) = extras.filter(|_| !replica.keepers.are_awaited()) {
+                let _ = replica.commit(Change::Keeping(entry)).await;
+            }
             let state = |(id, _)| (liveness.is_up(id), liveness.is_dead(id));
             let facts = Some((map.version(), map.nodes().map(state).collect::<Vec<_>>()));
             if facts != at_rest_with {

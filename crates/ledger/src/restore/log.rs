@@ -26,7 +26,7 @@ pub fn safe_to_apply(log: Vec<Change>, mut held: Generation) -> Vec<Change> {
         Change::Payouts(_) => false,
         // The new restore hears the keepers for itself.
         Change::Keeping(entry) => {
-            matches!(entry, Entry::Kept(_) | Entry::OpenRoll(_) | Entry::CloseRoll)
+            matches!(entry, Entry::Kept(_) | Entry::OpenRoll(_) | Entry::CloseRoll | Entry::Seat(_))
         }
         // Tickets that were spent after its epoch could be spent again (K4). The store nodes know the others.
         Change::Notices(_, schedule) if !is_committed(schedule) => {

@@ -263,8 +263,13 @@ async fn take_back(
     for command in record.holds_for(state) {
         replica.forward(Change::Map(command)).await?;
     }
-    let entry =
-        replica.keepers.hearing.borrow().adoption(record, &notices, are_lists_lost, &node.cipher);
+    let entry = replica.keepers.hearing.borrow().adoption(
+        state,
+        record,
+        &notices,
+        are_lists_lost,
+        &node.cipher,
+    );
     replica.end_wait(Some(entry)).await?;
     tracing::info!(
         deposits = state.frontier.size(),

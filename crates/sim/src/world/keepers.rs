@@ -1,4 +1,4 @@
-//! The keepers' processes, the callers who give the ledger facts to keep, and its operator (D1 to D11).
+//! The keepers' processes, the callers who give the ledger facts to keep, and its operator (D1 to D12).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -15,7 +15,7 @@ use quietmeter_ledger_core::state::{Change, Offer};
 use quietmeter_protocol::{
     Commitment, DeploymentId, Money, Notices, Nullifier, PAYOUT_UNIT, VoucherKey,
 };
-use quietmeter_shardmap::NodeId;
+use quietmeter_shardmap::{Liveness, NodeId};
 use quietmeter_store_core::{Tick, noted_milestone};
 
 use super::healing::QUIET;
@@ -175,8 +175,9 @@ impl World {
             self.hand_deposits_back(&record, &rows);
             // The ledger may be lost again with part of the list.
             if self.ledger().disk.state.wants_deposits(&digest_of(&record)).is_none() {
-                let (hearing, notices) = (&self.ledger().hearing, Notices::default());
-                let entry = hearing.adoption(&record, &notices, are_lists_lost, &cipher());
+                let (Ledger { hearing, disk, .. }, notices) = (self.ledger(), Notices::default());
+                let entry =
+                    hearing.adoption(&disk.state, &record, &notices, are_lists_lost, &cipher());
                 self.counts.adoptions += 1;
                 self.end_wait(Some(entry));
             } else {
@@ -206,7 +207,9 @@ impl World {
         }
         let current = current.clone();
         let node = |(name, _): (String, _)| current.state.map.node_named(&name);
-        let sets = current.state.keepers().into_iter();
+        // A restore starts from those of shard 0.
+        let own = current.state.seats()[..self.profile.replicas].to_vec();
+        let sets = current.state.keepers().into_iter().chain([own]);
         self.keepers.sets =
             sets.map(|seats| seats.into_iter().filter_map(node).collect()).collect();
         self.keepers.sound.retain(|node| self.keepers.sets.iter().any(|set| set.contains(node)));
@@ -273,7 +276,7 @@ impl World {
     pub(super) fn keepers_can_spare(&self, node: NodeId) -> bool {
         self.keepers.sets.iter().filter(|set| set.contains(&node)).all(|set| {
             let damaged = set.iter().filter(|it| **it != node && !self.keepers.sound.contains(it));
-            damaged.count() < self.profile.budget()
+            damaged.count() < (set.len() - 1) / 2
         })
     }
 
@@ -331,6 +334,7 @@ impl World {
         let Self { keepers, dice, healing, .. } = self;
         keepers.running.retain(|_, it| it.old.is_none() || !*healing && dice.percent(95));
         self.tend_roll();
+        self.tend_extras();
         Vec::from_iter(self.keepers.running.keys().copied())
             .into_iter()
             .for_each(|kid| self.show_keeper(kid));
@@ -356,6 +360,24 @@ impl World {
         let (is_up, Ledger { hearing, disk, .. }) = (self.ledger_is_up(), self.ledger());
         let entry = hearing.next_roll(&disk.state, |name| in_touch.contains(name));
         if let Some(entry) = entry.filter(|_| is_up && !hearing.is_waiting()) {
+            self.commit(&Change::Keeping(entry));
+        }
+    }
+
+    /// A keeper that is out of touch is taken for dead at once. A newcomer counts as damaged, like a moved seat.
+    fn tend_extras(&mut self) {
+        let Keepers { running, sets, sound, .. } = &self.keepers;
+        let is_in_touch =
+            |node| running.values().any(|it| it.node == node && !self.is_keeper_cut(it));
+        let silent = self.map.nodes().filter(|(id, _)| !is_in_touch(*id));
+        let liveness = Liveness {
+            silent: silent.map(|(id, _)| (id, Duration::MAX)).collect(),
+            ..Liveness::default()
+        };
+        let is_sound = sets.iter().flatten().all(|it| sound.contains(it));
+        let (is_up, Ledger { hearing, disk, .. }) = (self.ledger_is_up(), self.ledger());
+        let entry = disk.state.next_extras(&liveness);
+        if let Some(entry) = entry.filter(|_| is_up && is_sound && !hearing.is_waiting()) {
             self.commit(&Change::Keeping(entry));
         }
     }

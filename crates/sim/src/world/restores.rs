@@ -67,12 +67,10 @@ impl Restores {
 }
 
 pub(super) fn spec(profile: &Profile, number: usize) -> NodeSpec {
+    let regions = if profile.has_homes() { REGIONS } else { profile.replicas };
     NodeSpec {
         name: format!("store-{number}"),
-        region: format!(
-            "r{}",
-            number % if profile.has_homes() { REGIONS } else { profile.replicas }
-        ),
+        region: format!("r{}", if profile.is_scattered { number } else { number % regions }),
         address: "simulated".into(),
     }
 }
