@@ -25,6 +25,7 @@ use crate::limits::{
 };
 use crate::raft::peers::{PeerRequest, unavailable};
 use crate::raft::replica::Replica;
+use crate::serve::exit;
 
 pub struct Keepers {
     pub hearing: watch::Sender<Hearing>,
@@ -98,6 +99,7 @@ impl Replica {
             !hearing.is_waiting() && state.may_reveal(facts, hearing.kept(state))
         })
         .await
+        .map(|()| exit::note_wait())
     }
 
     /// Likewise, and the log says so, by which watchers have the heads and notices among them (D2).

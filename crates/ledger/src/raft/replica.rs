@@ -27,6 +27,7 @@ use crate::limits::{
 use crate::node::Node;
 use crate::raft::peers::{PeerAnswer, PeerRequest, Peers, mismatch, unavailable};
 use crate::raft::{self, Machine, Raft};
+use crate::serve::exit;
 use crate::serve::marks::MarkQueue;
 
 pub struct Replica {
@@ -177,11 +178,15 @@ impl Replica {
     /// Commits `change` by way of the leader, whether or not this node has heard its keepers.
     pub async fn forward(&self, change: Change) -> Result<Outcome, Failure> {
         let Some(leader) = self.leader()? else { return self.commit(change).await };
-        let limit = self.write_limit()
-            + if change.moves_money() { KEPT_WITHIN / 4 } else { Duration::ZERO };
+        let moves_money = change.moves_money();
+        let limit = self.write_limit() + if moves_money { KEPT_WITHIN / 4 } else { Duration::ZERO };
         let answer = self.peers.call(&leader, PeerRequest::Propose(change), limit).await;
         match answer.inspect_err(|_| self.doubts.note_failed_write())? {
-            PeerAnswer::Outcome(outcome) => Ok(outcome),
+            PeerAnswer::Outcome(outcome) => {
+                // The leader has.
+                moves_money.then(exit::note_wait);
+                Ok(outcome)
+            }
             _ => Err(mismatch()),
         }
     }

@@ -34,6 +34,7 @@ use crate::limits::{
 use crate::node::Node;
 use crate::raft::peers::unavailable;
 use crate::serve;
+use crate::serve::exit::{self, Tells};
 use crate::serve::payouts::{self, Closed};
 
 /// To call this a repeat would lose a customer's second payment without a word.
@@ -116,7 +117,8 @@ async fn handshake(socket: TcpStream, node: Arc<Node>) -> Option<TlsStream<TcpSt
 async fn connection(stream: TlsStream<TcpStream>, node: &Node, requests: &Semaphore) -> Option<()> {
     let caller = &Certificate::read(stream.get_ref().1.peer_certificates()?.first()?)?;
     let service = hyper::service::service_fn(|request| async move {
-        Ok::<_, Infallible>(respond(route(node, caller, requests, request).await))
+        let answer = exit::pass(node, route(node, caller, requests, request), |_| Tells::Perhaps);
+        Ok::<_, Infallible>(respond(answer.await))
     });
     let revoked = node.config.credentials.revoked();
     let is_welcome = !revoked.refuses(caller);

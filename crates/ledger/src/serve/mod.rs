@@ -4,6 +4,7 @@ pub mod billing;
 mod client;
 mod complaints;
 mod deposit;
+pub mod exit;
 mod homes;
 mod keepers;
 mod map;
@@ -43,7 +44,10 @@ pub async fn link(node: Arc<Node>, link: Link) {
                 }
                 match sender.is_closed() {
                     true => Err(unavailable("the link has ended")),
-                    false => client::answer(node, caller, format, request).await,
+                    false => {
+                        let answer = client::answer(node.clone(), caller, format, request);
+                        exit::pass(&node, answer, exit::Tells::of).await
+                    }
                 }
             }
         };

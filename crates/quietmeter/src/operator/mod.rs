@@ -14,6 +14,7 @@ mod reopen;
 mod revoke;
 mod rotate;
 mod status;
+mod unmasked;
 mod upkeep;
 
 use std::path::Path;

@@ -13,7 +13,7 @@ use serde::Serialize;
 
 use super::page::Page;
 use super::revoke::Unaware;
-use super::{HomeStatus, Operator, gateways, lag, members, upkeep};
+use super::{HomeStatus, Operator, gateways, lag, members, unmasked, upkeep};
 use crate::fetch;
 
 pub(super) const PATIENCE: Duration = Duration::from_secs(3);
@@ -165,6 +165,17 @@ impl Operator {
                 .scheme(&self.cluster.deployment, notices.schedule().of(reported.head.epoch));
             attention.extend(self.home_concerns(reported, scheme == Some(Scheme::Notes)));
         }
+        let horizon = map.and_then(|map| map.shards().map(|(_, shard)| shard.horizon).min());
+        let deployment = &self.cluster.deployment;
+        if let Some(since) = notices.as_ref().and_then(|it| unmasked::notes_since(deployment, it)) {
+            let calendar = ledger.calendar().await.unwrap_or_default();
+            attention.extend(unmasked::concern(
+                since,
+                deployment.lifetime(),
+                horizon.unwrap_or(0),
+                &calendar,
+            ));
+        }
         attention.sort_by_key(|concern| concern.severity);
 
         let is_whole = reported.as_ref().is_some_and(|reported| reported.store_is_healthy());
@@ -182,7 +193,7 @@ impl Operator {
             shards: map.map(|map| Shards {
                 count: map.shard_count(),
                 replicas: map.replicas(),
-                horizon: map.shards().map(|(_, shard)| shard.horizon).min().unwrap_or(0),
+                horizon: horizon.unwrap_or(0),
             }),
             homes: map.map(HomeStatus::all_in).unwrap_or_default(),
             attention,
