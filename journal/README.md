@@ -143,6 +143,7 @@ Each was written at the time, so its figures are of that day's build. The [manua
 - [A second deposit that names no payment is in doubt](unnamed-payments.md). Billing is told, and nothing is dropped in silence.
 - [The shard map after a rollback](map-after-a-rollback.md). What of the map waits for the keepers, and what the simulator found.
 - [The keepers hold the deposits](keepers-hold-deposits.md), so that a restore loses none.
+- [Five keepers in five regions](five-keepers.md), whatever `replicas` is.
 - [Why a clean stop needs every keeper](keepers-after-a-clean-stop.md).
 
 ## Testing and measuring

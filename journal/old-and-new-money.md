@@ -1,5 +1,7 @@
 # Which money a wallet holds back after a restore
 
+This rule went when [the keepers came to hold the deposits](keepers-hold-deposits.md).
+
 **Problem.** [The first fix](bugs/lost-deposit-stays-spendable.md) held back what the tree lacks, up to one cap. Three patches to that cap each broke something, and a tester (a model) then found five more cases in one sitting. No rule had been written down.
 
 **The rule.** A repair divides the money into old and new. As much of the old money is unfunded as the tree lacks, wherever that money was at the repair. New money never is. Where the two cannot be told apart, money counts as new.

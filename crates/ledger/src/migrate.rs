@@ -87,13 +87,13 @@ impl Replica {
                 ))
             })?;
         }
+        self.check_wait().await?;
         if !self.keepers.can_keep(&self.applied().state) {
             return Err(unavailable(
                 "this needs the store nodes running the new release, and the keepers' copies of the \
                  deposits: upgrade the store nodes, and wait",
             ));
         }
-        self.check_wait().await?;
         self.write(Change::Upgrade(FORMAT)).await?;
         tracing::info!(
             "every ledger node runs the new release: the ledger is now in format {FORMAT}"

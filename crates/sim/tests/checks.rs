@@ -2,7 +2,9 @@
 
 use std::path::Path;
 
-use quietmeter_sim::{Fault, HOME_SEEDS, ROLLBACK_SEEDS, model, planted, run, run_both_ways};
+use quietmeter_sim::{
+    Fault, HOME_SEEDS, REGION_SEEDS, ROLLBACK_SEEDS, model, planted, run, run_both_ways,
+};
 
 #[test]
 fn a_slice_of_seeds_meets_every_fault_and_breaks_no_promise() {
@@ -31,6 +33,13 @@ fn a_ledger_that_goes_back_or_is_restored_loses_nothing_that_was_confirmed() {
     let reached = [counts.halts, counts.forks, counts.adoptions, counts.faults[&Fault::MoveShard]];
     assert!(counts.waits_ended_by_roll >= 10, "{counts:?}");
     assert!(reached.iter().all(|count| *count >= 30) && counts.vouchings > 0, "{counts:?}");
+}
+
+#[test]
+fn nor_does_one_whose_two_extra_keepers_come_and_go() {
+    let report = run(REGION_SEEDS..REGION_SEEDS + 200);
+    assert_eq!(report.violations, []);
+    assert!(report.counts.halts >= 20 && report.counts.adoptions >= 20, "{:?}", report.counts);
 }
 
 #[test]

@@ -13,7 +13,7 @@ use quietmeter_deploy::NodeRole;
 use quietmeter_ledger_client::message::{Request, Success};
 use quietmeter_ledger_client::{CodeState, Deposit, DepositRefusal, Error, Receipt};
 use quietmeter_protocol::api::HEADS_PATH;
-use quietmeter_protocol::{DepositCode, Generation, Head, Money, SignedHead};
+use quietmeter_protocol::{DepositCode, Money, SignedHead};
 use rand::seq::IndexedRandom;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;

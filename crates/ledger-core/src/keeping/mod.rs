@@ -400,10 +400,9 @@ impl State {
                 }
             }
             (Entry::TakeDeposits { source, from, deposits }, Some(recovery)) => {
-                if self.take_deposits(source, *from, deposits, leaves)? {
-                    self.added.keeping.recovery =
-                        Some(Recovery { own: None, is_mixed: true, ..recovery });
-                }
+                let is_taken = self.take_deposits(source, *from, deposits, leaves)?;
+                let mixed = Recovery { own: None, is_mixed: true, ..recovery };
+                self.added.keeping.recovery = Some(if is_taken { mixed } else { recovery });
             }
             (Entry::Adopt(it), Some(recovery)) if self.has_stubs_for(it.as_deref(), recovery) => {
                 self.go_on_from(it.as_deref())

@@ -5,7 +5,6 @@ use std::sync::atomic::Ordering;
 use std::time::Instant;
 
 use openraft::raft::AppendError;
-use quietmeter_ledger_core::Format;
 
 use crate::duties::calendar::date;
 use crate::duties::witness;

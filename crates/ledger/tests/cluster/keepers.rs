@@ -263,3 +263,33 @@ async fn a_second_founding_halts_and_leaves_the_keepers_their_lists() {
     tokio::spawn(async move { operator.found(topology(3)).await });
     halted(&cluster, "a restore").await;
 }
+
+#[tokio::test]
+async fn in_five_regions_deposits_outlast_two_of_shard_0s_nodes_and_a_restore_has_them() {
+    let (mut cluster, mut regions) = (Cluster::new(3, crate::harness::DAY_MS), topology(5));
+    regions.nodes.iter_mut().for_each(|node| node.region.clone_from(&node.name));
+    cluster.keepers.resize_with(5, Keeper::default);
+    cluster.start_all();
+    cluster.operator().found(regions).await.unwrap();
+    let names_five = |keeper: &Keeper| {
+        let slot = |at| std::fs::read(keeper.disk.path().join(format!("keeper-record-{at}")));
+        let mut slots = [0, 1].map(slot).into_iter().flatten();
+        slots.any(|it| it.windows(6).filter(|it| it == b"store-").count() >= 5)
+    };
+    until("five keepers", async || cluster.keepers.iter().all(names_five)).await;
+    let file = back_up(&cluster).await;
+    // Its root is shown only once the log says that the seating is kept.
+    cluster.fund(0..1).await;
+
+    let map = cluster.operator().status().await.unwrap().map;
+    for node in map.shard(KEEPERS).unwrap().nodes().take(2) {
+        cluster.keepers[node.0 as usize].running = None;
+    }
+    cluster.fund(1..3).await;
+    lose_and_restore(&mut cluster, &file).await;
+    cluster.start_restored().await;
+    for number in 3..5 {
+        crate::showing::show(&cluster, number, Default::default()).await.unwrap();
+    }
+    cluster.check(0, 3).await;
+}

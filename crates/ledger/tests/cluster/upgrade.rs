@@ -6,8 +6,12 @@ use std::path::Path;
 use std::time::Duration;
 
 use quietmeter_ledger::backup;
+use quietmeter_ledger_client::limits::ROWS_PER_PAGE;
 use quietmeter_ledger_client::message::{OLDEST_SPOKEN, PROTOCOL, Request, Response, Success};
-use quietmeter_ledger_client::{Deposit, Error, Peer, Redemption, VoucherRefusal};
+use quietmeter_ledger_client::{
+    Deposit, Error, KeeperQuestion, Peer, Redemption, Shown, VoucherRefusal,
+};
+use quietmeter_ledger_core::keeping::ROW_BYTES;
 use quietmeter_protocol::{HeadKey, Money};
 use quietmeter_shardmap::{Layout, NodeId, ShardMap};
 use quietmeter_testkit::{eventually, free_address, until};
@@ -17,7 +21,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio_rustls::TlsConnector;
 
-use crate::harness::{Cluster, DAY_MS};
+use crate::harness::{Cluster, DAY_MS, Keeper};
 use crate::payouts::voucher;
 use crate::restore::rows_of;
 use crate::rollback::{halted, lose_and_restore};
@@ -189,8 +193,8 @@ fn of_a_cluster(release: &str) -> Cluster {
     cluster
 }
 
-/// Starts the store nodes' keepers, with whatever they had. Returns the map from before they called.
-async fn start_keepers(cluster: &mut Cluster, release: &str) -> ShardMap {
+/// Starts at `most` so many store nodes' keepers, with whatever they had. Returns the map from before they called.
+async fn start_keepers(cluster: &mut Cluster, release: &str, most: usize) -> ShardMap {
     let fixture = Path::new(FIXTURES).join(release);
     let map = cluster.operator().status().await.unwrap().map;
     cluster.keepers.resize_with(map.nodes().count(), Default::default);
@@ -200,7 +204,9 @@ async fn start_keepers(cluster: &mut Cluster, release: &str) -> ShardMap {
             fs::copy(file.path(), keeper.disk.path().join(file.file_name())).unwrap();
         }
         keeper.address = Some(node.spec.address.clone());
-        cluster.start_keeper(number);
+        if number < most {
+            cluster.start_keeper(number);
+        }
     }
     map
 }
@@ -209,7 +215,7 @@ async fn resumed(release: &str) -> (Cluster, ShardMap) {
     let mut cluster = of_a_cluster(release);
     let read = |name| fs::read(Path::new(FIXTURES).join(release).join(name)).unwrap();
     cluster.start_all();
-    let map = start_keepers(&mut cluster, release).await;
+    let map = start_keepers(&mut cluster, release, usize::MAX).await;
     until("the upgrade", async || !can_be_read_by_the_release_before(&cluster).await).await;
     // The milestone is a store node's.
     let shown = Request::Witness(Some(postcard::from_bytes(&read("milestone")).unwrap()));
@@ -277,7 +283,7 @@ async fn beside_the_keepers_records_of_1e89b94a_only_a_backup_with_every_deposit
         let mut cluster = of_a_cluster("1e89b94a");
         lose_and_restore(&mut cluster, &Path::new(FIXTURES).join("1e89b94a").join(file)).await;
         cluster.start_all();
-        start_keepers(&mut cluster, "1e89b94a").await;
+        start_keepers(&mut cluster, "1e89b94a", 3).await;
         cluster.muster().await;
         if has_all {
             assert_eq!(cluster.operator().head().await.unwrap().size, 2);
@@ -286,4 +292,54 @@ async fn beside_the_keepers_records_of_1e89b94a_only_a_backup_with_every_deposit
             crate::keepers::waits_because(&cluster, "lacks 1 deposits").await;
         }
     }
+}
+
+#[tokio::test]
+async fn the_format_rises_only_once_no_store_node_is_older_and_the_keepers_have_the_deposits() {
+    let mut cluster = of_a_cluster("1e89b94a");
+    cluster.start_all();
+    let map = cluster.operator().status().await.unwrap().map;
+    let address = map.node(NodeId(2)).unwrap().spec.address.clone();
+    let shown = Shown {
+        record: None,
+        standing: Default::default(),
+        address,
+        process: 1,
+        stopped: None,
+        map: None,
+    };
+    let show = Request::Keeper(KeeperQuestion::Show(shown));
+    let older = (0..3).map(|node| {
+        let credentials = cluster.authority.credentials("store-2", Role::Store).unwrap();
+        let old = Protocol { version: OLDEST_SPOKEN, ..PROTOCOL };
+        let link =
+            Client::<Request, Response>::new(credentials, cluster.peers[node].clone().into(), old);
+        let show = show.clone();
+        async move {
+            let call = async || link.call(&show, Duration::from_secs(5)).await;
+            until("the first showing", async || matches!(call().await, Ok(Ok(_)))).await;
+            loop {
+                let _ = call().await;
+                tokio::time::sleep(Duration::from_millis(200)).await;
+            }
+        }
+    });
+    let older = futures_util::future::join_all(Vec::from_iter(older));
+    let count = 3 * ROWS_PER_PAGE;
+    let beside_it = async {
+        start_keepers(&mut cluster, "1e89b94a", 2).await;
+        let deposits = Vec::from_iter((2..count).map(|number| cluster.deposit(number)));
+        cluster.operator().deposit_all(&deposits).await.unwrap();
+        let has_all = |it: &Keeper| rows_of(it).len() == count as usize * ROW_BYTES;
+        until("the copies", async || cluster.keepers[..2].iter().all(has_all)).await;
+        tokio::time::sleep(Duration::from_secs(3)).await;
+        assert!(can_be_read_by_the_release_before(&cluster).await);
+    };
+    tokio::select! {
+        _ = older => {}
+        () = beside_it => {}
+    }
+    cluster.start_keeper(2);
+    until("the upgrade", async || !can_be_read_by_the_release_before(&cluster).await).await;
+    assert!(rows_of(&cluster.keepers[2]).len() >= (count - ROWS_PER_PAGE) as usize * ROW_BYTES);
 }

@@ -7,13 +7,11 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::Result;
-use quietmeter::fetch;
 use quietmeter::local::{Program, Shape, Signal};
 use quietmeter::operator::Operator;
 use quietmeter_deploy::Credit;
 use quietmeter_lab::{Billing, CHAT, Testbed, chat, eventually};
 use quietmeter_ledger_client::{CodeState, Deposit};
-use quietmeter_protocol::api::HEADS_PATH;
 use quietmeter_protocol::{Commitment, DepositCode, Element, Money};
 use quietmeter_transport::Role;
 use quietmeter_wallet::Request;
@@ -201,7 +199,7 @@ async fn billing_s_slips_use_up_no_code_and_a_second_payment_is_refused() -> Res
 #[tokio::test]
 async fn after_a_restore_wallets_go_on_and_nothing_is_spent_twice() -> Result<()> {
     let mut testbed = start().await;
-    let [file, heads, later] = ["backup", "heads", "later.json"].map(|name| testbed.scratch(name));
+    let file = testbed.scratch("backup");
     let quietmeter = || Program::at(env!("CARGO_BIN_EXE_quietmeter")).command();
     let wallet = testbed.wallet("wallet", "1").await?;
     let mut lane = testbed.lanes(1).await?.remove(0);

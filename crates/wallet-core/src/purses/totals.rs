@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use quietmeter_protocol::{Epoch, void_ages};
 
 use super::lanes::{Lane, Place};
-use super::{Funds, Purses, Scene};
+use super::{Purses, Scene};
 
 /// A wallet's money in nano-dollars. The balance, what is pending and what has lapsed do not overlap.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
