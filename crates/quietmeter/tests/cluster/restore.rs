@@ -348,11 +348,11 @@ async fn with_every_gateway_stopped_a_restore_loses_no_deposit_and_halts_no_wall
     testbed.processes.iter_mut().for_each(|process| process.kill());
     lose_ledger(&mut testbed)?;
     restore(&mut testbed, &file, &[], &[])?;
-    let is_in_front = |role| matches!(role, NodeRole::Gateway | NodeRole::Relay);
+    let is_still_down = |role| !matches!(role, NodeRole::Ledger | NodeRole::Store);
     testbed
         .processes
         .iter_mut()
-        .filter(|it| is_in_front(it.node.role))
+        .filter(|it| is_still_down(it.node.role))
         .try_for_each(|it| it.start())?;
     testbed.until_healthy().await?;
     assert_eq!(wallet.balance().await?.balance, before);

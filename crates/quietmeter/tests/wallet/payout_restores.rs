@@ -96,8 +96,8 @@ async fn the_audit_does_not_count_a_payout_whose_void_a_restore_has_lost() -> Re
 #[tokio::test]
 async fn a_failed_audit_outlasts_a_restore() -> Result<()> {
     let mut testbed = paying().await?;
-    let backup = back_up(&testbed).await?;
     common::mint(&testbed).await?;
+    let backup = back_up(&testbed).await?;
     fails(operator(&testbed, &["audit"]).await, "more was charged");
     start_restored(&mut testbed, &backup, &[NodeRole::Store]).await?;
     let until_it_shows = async |testbed: &Testbed, is_paused: bool| {

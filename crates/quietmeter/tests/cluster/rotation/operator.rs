@@ -128,20 +128,20 @@ async fn a_restore_from_before_a_switch_gets_it_back_from_the_store_nodes_alone(
     let status = testbed.operator.status().await;
     assert_eq!((status.generation, status.epoch), (Some(1), Some(2)));
     let (gateway, key) = (testbed.gateways().remove(0), (1, Statement::Spend));
-    let ticket = spender.deposit_everywhere(&testbed, 3, "1").await?;
+    let ticket = spender.deposit_everywhere(&testbed, 2, "1").await?;
     if scheme == Scheme::Notes {
         let keys = &Keys::fetch(&spender, &gateway, 1).await?;
         let note =
-            spender.enter(keys, ticket, [2, 3, 3])?.served(BUILT_IN_PATH, &gateway).await?.next;
+            spender.enter(keys, ticket, [2, 2, 2])?.served(BUILT_IN_PATH, &gateway).await?.next;
         return spender
-            .show(keys, &note, ticket, [2, 3, 3])?
+            .show(keys, &note, ticket, [2, 2, 2])?
             .served(CHAT, &gateway)
             .await
             .map(drop);
     }
     spender.fetch_key(&gateway, key).await?;
     spender
-        .offer(key, &spender.witness(ticket, ticket, 2, 3), CHAT, 3)?
+        .offer(key, &spender.witness(ticket, ticket, 2, 2), CHAT, 2)?
         .served(&gateway)
         .await
         .map(drop)
