@@ -42,8 +42,8 @@ async fn in_http_1_0(url: &str, path: &str, body: &str) -> std::io::Result<Vec<u
     socket.read_to_end(&mut reply).await.map(|_| reply)
 }
 
-/// Breaks the line after so many further `bytes` of `work`. It then stalls while the gateways restart, so that
-/// none can resume the answer.
+/// Breaks the line after so many further `bytes` of `work`. It then stalls while the gateways restart on empty
+/// disks, so that none can resume the answer.
 async fn losing<T>(
     testbed: &mut Testbed,
     line: &Line,
@@ -54,8 +54,10 @@ async fn losing<T>(
     *line.down.stalls_after.lock().unwrap() = Some(bytes);
     let restart = async {
         eventually("the line breaks", async || Ok(line.is_stalled().then_some(()))).await?;
-        for name in ["gateway-0", "gateway-1"] {
-            testbed.process(name).kill();
+        let names = ["gateway-0", "gateway-1"];
+        names.into_iter().for_each(|name| testbed.process(name).kill());
+        for name in names {
+            std::fs::remove_dir_all(testbed.process(name).data_dir.join("parked"))?;
             testbed.process(name).start()?;
         }
         line.resume();
