@@ -203,24 +203,21 @@ impl Record {
         Ok(Self { accepted: Some(accepted), ..record })
     }
 
-    /// S8: what a rejoining replica stores when a source holds `source`.
+    /// S8 and S12: what a replica stores when a source holds `source`.
     pub fn copy(held: Option<Self>, source: &Self) -> Self {
-        // Pinned even if this replica has a claim of its own: that may be a loser's, brought back
-        // by an old disk, whose release would leave nothing where the winner's grant once was.
-        let mut record = Self::pinned(held, source.terms.clone());
-        record.lowest_floor = record.lowest_floor.min(source.lowest_floor);
-        record.promised = record.promised.max(source.promised);
-        record.accepted = Accepted::latest(record.accepted, source.accepted.clone());
-        record
-    }
-
-    /// S12: what a voter stores when another holds `source`. The claim may be on its way here, and
-    /// would be refused if its own copy barred it.
-    pub fn cover(held: Option<Self>, source: &Self) -> Self {
         let meets_no_rival = held.as_ref().is_none_or(|held| held.hold == source.hold);
         match source.hold {
+            // Its attempt may still be asking, and would be barred by its own copy.
             Hold::Granted(_) if meets_no_rival => source.clone(),
-            _ => Self::copy(held, source),
+            _ => {
+                // A claim of this replica's own may be a loser's, brought back by an old disk, whose
+                // release would leave nothing where the winner's grant once was.
+                let mut record = Self::pinned(held, source.terms.clone());
+                record.lowest_floor = record.lowest_floor.min(source.lowest_floor);
+                record.promised = record.promised.max(source.promised);
+                record.accepted = Accepted::latest(record.accepted, source.accepted.clone());
+                record
+            }
         }
     }
 

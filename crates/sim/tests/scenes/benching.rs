@@ -84,6 +84,16 @@ fn a_claim_that_a_cover_has_copied_can_still_win() {
     assert!(stage.grants(X, A) && stage.grants(Y, A));
 }
 
+/// It could otherwise neither win nor be withdrawn, and its caller would wait out its lease.
+#[test]
+fn so_can_one_that_a_rejoin_has_copied_though_another_replica_then_dies() {
+    let mut stage = Stage::new(3, 0);
+    assert!(stage.grants(X, A) && stage.grants(Y, A));
+    let z = stage.wipe(Z);
+    stage.talk(&[X, Y, z], A_WHILE);
+    assert!(!stage.grants(z, B) && stage.grants(X, A) && stage.grants(z, A));
+}
+
 /// If B could still be released, Y would be left with no trace of the spend that ran.
 #[test]
 fn a_cover_pins_a_grant_that_meets_another_claim() {
@@ -339,7 +349,7 @@ fn a_claim_that_a_majority_grants_in_different_views_is_asked_again_and_wins() {
                 return assert!(has_won, "{effect:?}");
             };
             view += u64::from(stage.now < changes_until);
-            let record = Box::new(Record::copy(None, &Record::claim(None, tag, proof(A))));
+            let record = Box::new(Record::won(proof(A)));
             let copied = ReplicaAnswer::Open { record, running: true };
             let answer = if to == NodeId(0) { copied } else { ReplicaAnswer::Yes };
             gateway.on_reply(stage.now, to, Reply { tag, view, answer });

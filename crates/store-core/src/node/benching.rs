@@ -56,7 +56,7 @@ impl Replica {
         // What lies behind the horizon has been cleared away here, and would not be again.
         match source.terms.floor < self.tidied {
             true => Ok(()),
-            false => self.merge(io, key, source, Record::cover, COVER_LEASE),
+            false => self.merge(io, key, source, COVER_LEASE),
         }
     }
 

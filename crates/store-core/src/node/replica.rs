@@ -308,21 +308,20 @@ impl Replica {
         Ok(news)
     }
 
-    /// Takes in a source's undecided record, by the rule of a rejoin (S8) or of a cover (S12). If it
-    /// is new here, its call counts as running for `lease`.
+    /// Takes in a source's undecided record, for a rejoin (S8) or a cover (S12). If it is new here, its
+    /// call counts as running for `lease`.
     pub fn merge<S: Storage>(
         &mut self,
         io: &mut Io<S>,
         key: Key,
         source: &Record,
-        rule: fn(Option<Record>, &Record) -> Record,
         lease: Tick,
     ) -> Result<(), Damaged> {
         let held = self.open_from(key, source.terms.floor).map(|open| &open.record);
         if held.is_some_and(|held| held.is_page_after(source.epoch())) {
             return Ok(());
         }
-        let record = rule(held.cloned(), source);
+        let record = Record::copy(held.cloned(), source);
         if held != Some(&record) && (held.is_some() || !self.is_settled(io, key, source)?) {
             self.put(io, key, Open::leased(record, io.now + lease));
         }
@@ -337,7 +336,7 @@ impl Replica {
         terms: Terms,
     ) -> Result<(), Damaged> {
         let is_new = !self.open.contains_key(&key);
-        self.merge(io, key, &Record::won(terms), Record::copy, COVER_LEASE)?;
+        self.merge(io, key, &Record::won(terms), COVER_LEASE)?;
         // It says no less than having no record did, so it spoils no peer's complete copy (S16).
         if let Some(open) = self.open.get_mut(&key).filter(|_| is_new) {
             open.heard = Some(io.now);

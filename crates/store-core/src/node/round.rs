@@ -17,7 +17,7 @@ use crate::limits::{LEASE, MAX_FETCH_RESEND, PORTION_SETTLEMENTS, PULL_RETRY, RE
 use crate::rules::{Cursors, Span};
 use crate::{
     Batches, Damaged, Fetch, Fetched, Filed, Key, LeftOut, Order, Output, PeerMessage, Portion,
-    Record, Scope, Storage, Summary, Tag, Tick, Totals, Trust,
+    Scope, Storage, Summary, Tag, Tick, Totals, Trust,
 };
 
 pub(super) enum Step {
@@ -184,7 +184,7 @@ impl Round {
                 self.stage = if more { Stage::Open { after } } else { Stage::Summary(Scope::All) };
                 if replica.role == Role::Rejoining {
                     for (key, record) in &records {
-                        replica.merge(io, *key, record, Record::copy, LEASE)?;
+                        replica.merge(io, *key, record, LEASE)?;
                     }
                 } else if self.reading.covers && trust == Trust::Voting {
                     for (key, record) in &records {

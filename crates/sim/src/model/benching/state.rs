@@ -34,9 +34,11 @@ pub struct Record {
 }
 
 impl Record {
-    /// S8.
+    /// S8: a grant that meets no other claim stays a grant.
     pub fn copy(&mut self, source: Self) {
         self.hold = match (self.hold, source.hold) {
+            (Hold::Free, Hold::Granted(_)) => source.hold,
+            (own @ Hold::Granted(_), theirs) if own == theirs => own,
             (own, Hold::Free) => own,
             (Hold::Decided, _) | (_, Hold::Decided) => Hold::Decided,
             _ => Hold::Pinned,
@@ -45,7 +47,7 @@ impl Record {
         self.accepted = self.accepted.max(source.accepted);
     }
 
-    /// S12: the same, but a grant that meets no other claim stays a grant.
+    /// S12: the same, with any planted mistake.
     pub fn cover(&mut self, setting: &Setting, mut source: Self) {
         match setting.bug {
             Some(Bug::CopySkipsPromises) if source.accepted.is_none() => source.promised = 0,
@@ -56,12 +58,13 @@ impl Record {
         let own = self.hold;
         self.copy(source);
         match (own, source.hold) {
-            _ if setting.has(Bug::CopyPinsEverything) => {}
-            (Hold::Free, Hold::Granted(_)) => self.hold = source.hold,
-            (Hold::Granted(a), Hold::Granted(b))
-                if a == b || setting.has(Bug::CopyKeepsOwnGrant) =>
+            (Hold::Free | Hold::Granted(_), Hold::Granted(_))
+                if setting.has(Bug::CopyPinsEverything) =>
             {
-                self.hold = own;
+                self.hold = Hold::Pinned
+            }
+            (Hold::Granted(_), Hold::Granted(_)) if setting.has(Bug::CopyKeepsOwnGrant) => {
+                self.hold = own
             }
             _ => {}
         }
