@@ -28,4 +28,20 @@ The meter does not switch readings on such a proof, since it would then bill the
 With `reserve`, a crash that a proxy hides is charged in full. That is a price, so it is one of a call's rates: a wallet refuses a change from `base-fee` until its owner accepts, and a gateway refuses a call that names the old rate.
 A stream that ends in `[DONE]` with no report used to cost the reserve, and under an old price file now costs the base fee.
 
-**Left alone.** Words still decide whether a 200 is a failure (`outcome.rs`, `notice.rs`). That doubt goes to the caller, and a report of units overrules it.
+## Then the words went too
+
+**The problem.** Words still decided whether a job with no report had failed, and its first bytes whether it was a log, a file or JSON. That left four known issues. A result with "error" in it was free. A log that ended in
+`[ERROR] …`, or had one control byte, cost its reserve. An open bracket in a log hid a report. Each earlier fix had added a rule, such as one that hashed a job's echo of its own prompt to tell it from work.
+
+| Option | Result |
+|---|---|
+| Four more rules | The same bytes are a log at one backend and a result at another |
+| Read no error events either | A job with fixed units that says `event: error` is charged in full under every older price file |
+| Only a stream's last event can fail it | Servers send `job.done` after an error, and their callers would pay |
+| **The label gives the framing, any error event frees a job, and only a declaration charges the reserve** | Every doubt goes to the caller, and the operator can remove each |
+
+That replaced about 380 lines with 90. A file has a setting of its own, `unreported_file`, because older wallets refuse a table whose `success` has a new form.
+
+**What it costs.** Under an older price file, a job that never reports is now free where it cost its reserve, and so is one in which a part fails. `provision` asks about both. JSON that is labelled as text is no longer read.
+
+**Left alone.** A model's reply with no usage is still told from a notice by its shape, and is withheld if in doubt.

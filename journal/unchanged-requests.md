@@ -50,3 +50,19 @@ What a model wrote is judged only at its top, since vendors add fields there wee
 ## Pings
 
 Tomcat closed a connection at its twelfth ping, 240 s into a job. A connection with calls is now pinged once in five minutes. TCP's own probes keep a balancer from forgetting it.
+
+## With real programs
+
+| Run | Result |
+|---|---|
+| SmolLM2-135M on llama.cpp, ten paid chats at temperature 0 | One answer, the same as without the gateway, for 31 tokens of input and none from the cache |
+| The same with no cap, in a context of 8,192 | A cap of 7,082 |
+| A stream of the responses API, stopped after 10 of 300 tokens | The server was free within 0.2 s, after 11. The estimate left out the template's tokens |
+| Claude Code 2.1.361 and Codex CLI 0.183.0, with the simulated backend and the line | Both finished, the first with a call of a tool. Codex has a turn's id and time on every item, which used to pass and is now removed |
+| 316 recorded exchanges with vendors, before and after | The same status, charge and length of reply for each |
+
+No real vendor was in reach, so signed thinking and compaction were tried only with mocks.
+
+## What it costs
+
+No round trip. A signature grows by 63 bytes, and the tool that goes first has about 130. A chat that gets the line has its reply walked once more, for signatures. The wallet reads a model's request once more at each depth. None of this was timed.

@@ -469,6 +469,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [The default cap ended Codex sessions](default-cap-ends-sessions.md)
 - [Keys in a query, and ids below the top level, reached the provider](keys-in-queries.md)
 - [Pings made an HTTP/2 server close a slow call](pings-end-slow-calls.md)
+- [A job with no report was judged by its words](jobs-judged-by-words.md)
 - [A call on a socket was paid for twice after a kill](socket-call-is-paid-twice.md)
 - [`gather` called a voided payout's refund ticket altered](voided-payouts-ticket-called-altered.md)
 - [After `reopen`, the words found no page](words-miss-a-forgotten-first-page.md)

@@ -1,4 +1,4 @@
-//! The usual forms in which a backend says that it has failed, inside a 200.
+//! The usual forms in which a model's server says that it has failed, inside a 200.
 
 use crate::events::without_mark;
 use crate::scan::{count, items, members, text};
@@ -7,7 +7,7 @@ use crate::usage::{Carrier, Report, is_nothing};
 /// A notice of what went wrong is no longer than this.
 pub(crate) const NOTICE_BYTES: usize = 1024;
 
-pub(crate) fn is_among(names: &str, name: &[u8]) -> bool {
+fn is_among(names: &str, name: &[u8]) -> bool {
     names.split(' ').any(|it| it.as_bytes().eq_ignore_ascii_case(name))
 }
 
@@ -21,7 +21,7 @@ pub(crate) fn is_of_an_error(key: &[u8]) -> bool {
 }
 
 /// Whether a name, a state or a line of a log speaks of a failure.
-pub(crate) fn sounds_bad(text: &[u8]) -> bool {
+fn sounds_bad(text: &[u8]) -> bool {
     const WORDS: &str = "abort busy cancel crash error exception fail overload reject timeout";
     let has =
         |word: &str| text.windows(word.len()).any(|it| it.eq_ignore_ascii_case(word.as_bytes()));
@@ -29,7 +29,7 @@ pub(crate) fn sounds_bad(text: &[u8]) -> bool {
 }
 
 /// Whether a member with this value, less its quotes, gives a failure as the state of the work.
-pub(crate) fn is_bad_state(key: &[u8], value: &[u8]) -> bool {
+fn is_bad_state(key: &[u8], value: &[u8]) -> bool {
     let is_state = is_among("code event object state status status_code statusCode type", key);
     (is_state && (sounds_bad(value) || matches!(count(value), Some(400..600))))
         || (is_among("ok success", key) && value == b"false")
@@ -53,7 +53,7 @@ pub(crate) fn is_markup(bytes: &[u8]) -> bool {
 
 /// Whether the start of a reply has no byte that only a binary file would. A log may have any that
 /// a terminal heeds, from the bell to the carriage return, and escapes.
-pub(crate) fn is_text(start: &[u8]) -> bool {
+fn is_text(start: &[u8]) -> bool {
     str::from_utf8(start).err().is_none_or(|it| it.error_len().is_none())
         && start.iter().all(|it| matches!(it, 0x07..=b'\r' | 0x1b | b' '..))
 }

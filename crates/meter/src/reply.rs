@@ -15,6 +15,8 @@ pub enum Label {
     Stream,
     /// Sound, an image or a film.
     Media,
+    /// Any other text, such as a log or a web page.
+    Text,
     Other,
 }
 
@@ -27,6 +29,7 @@ impl Label {
             (_, "stream+json" | "event-stream") => Self::Stream,
             ("application", name) if name == "json" || name.ends_with("+json") => Self::Json,
             (_, name) if name.contains("ndjson") || name.contains("jsonl") => Self::Stream,
+            ("text", _) => Self::Text,
             _ => Self::Other,
         }
     }
@@ -116,7 +119,7 @@ impl ReplyMeter {
             }
             Reader::Units(meter) => {
                 meter.feed(body);
-                let charge = meter.charge(trailer);
+                let charge = meter.finish(trailer);
                 let cause = "the backend's answer is withheld, since it reported no units that \
                              this request can be charged for";
                 match meter.falls_short(charge) {

@@ -1,4 +1,4 @@
-//! How a route's operator says that a job has succeeded, so that no word of its result need be weighed.
+//! Whether a job has succeeded, by the sign that its route declares and by error events. No word of its result is weighed.
 
 use crate::events::without_mark;
 use crate::walk::TOKEN_BYTES;
@@ -25,31 +25,99 @@ impl Success {
             .then(|| Self::of(place.as_bytes(), value.as_bytes()))
     }
 
-    pub fn of(place: &[u8], value: &[u8]) -> Self {
+    fn of(place: &[u8], value: &[u8]) -> Self {
         let hash =
             blake3::Hasher::new().update(place).update(b":").update(value.trim_ascii()).finalize();
         Self(*hash.as_bytes().first_chunk().expect("it has 32"))
     }
 }
 
-/// The start of a reply's latest line, as it was sent, whether or not it looks like JSON.
+/// Follows one reply.
 #[derive(Default)]
-pub(crate) struct Line(Vec<u8>);
+pub(crate) struct Job {
+    success: Option<Success>,
+    /// The start of the latest line, as it was sent, and whether a CR ended the one before.
+    line: Vec<u8>,
+    is_after_cr: bool,
+    /// The latest event is an error or a ping, so its data is no result.
+    is_aside: bool,
+    /// The number of the latest document that was an error.
+    failed_document: Option<u64>,
+    has_error: bool,
+    /// No result has followed the latest error.
+    is_after_error: bool,
+    has_succeeded: bool,
+}
 
-impl Line {
-    pub fn extend(&mut self, bytes: &[u8]) {
-        self.0.extend(bytes.iter().take(TOKEN_BYTES - self.0.len()));
+/// An event's name or type, by the vendors' convention.
+fn names_an_error(name: &[u8]) -> bool {
+    matches!(name.rsplit(|byte| *byte == b'.').next(), Some(b"error" | b"failed"))
+}
+
+impl Job {
+    pub fn new(success: Option<Success>) -> Self {
+        Self { success, ..Self::default() }
     }
 
-    pub fn clear(&mut self) {
-        self.0.clear();
+    /// Takes the bytes of one line, or of a part of one, after any values in them.
+    pub fn take_bytes(&mut self, bytes: &[u8]) {
+        let is_after_cr = std::mem::replace(&mut self.is_after_cr, bytes.ends_with(b"\r"));
+        self.line.extend(bytes.iter().take(TOKEN_BYTES - self.line.len()));
+        if is_after_cr && bytes == b"\n" {
+            self.line.clear();
+        } else if matches!(bytes, [.., b'\n' | b'\r']) {
+            self.end_line();
+        }
     }
 
-    pub fn is(&self, success: Success) -> bool {
-        let mut parts = without_mark(&self.0).trim_ascii().splitn(2, |byte| *byte == b':');
-        let (Some(place @ (b"event" | b"data")), Some(value)) = (parts.next(), parts.next()) else {
-            return false;
+    /// The last line needs no line end.
+    pub fn end_line(&mut self) {
+        let line = std::mem::take(&mut self.line);
+        let mut parts = without_mark(&line).trim_ascii().splitn(2, |byte| *byte == b':');
+        let (field, value) =
+            (parts.next().unwrap_or_default(), parts.next().map(<[u8]>::trim_ascii));
+        let is_success = |value| {
+            line.len() < TOKEN_BYTES
+                && self.success.is_some_and(|it| it == Success::of(field, value))
         };
-        self.0.len() < TOKEN_BYTES && Success::of(place, value) == success
+        match (field, value) {
+            (b"", None) => self.is_aside = false,
+            // Servers close their failures with such a line too.
+            (b"event" | b"data", Some(value)) if is_success(value) => {
+                (self.has_succeeded, self.is_aside) = (!self.is_after_error, true);
+            }
+            (b"event", Some(name)) if names_an_error(name) => self.fail(),
+            (b"event", Some(b"ping")) => self.is_aside = true,
+            (b"data", Some([_, ..])) => self.is_after_error &= self.is_aside,
+            _ => {}
+        }
+    }
+
+    /// Takes the number or string `at` a pointer.
+    pub fn take(&mut self, document: u64, at: &[u8], text: &[u8]) {
+        let is_of_the_error = at == b"/error" || at.starts_with(b"/error/");
+        let is_a_type = matches!(at, b"/type" | b"/object" | b"/event");
+        if (is_of_the_error && !matches!(text, b"" | b"0" | b"false"))
+            || (is_a_type && names_an_error(text))
+        {
+            self.failed_document = Some(document);
+            self.fail();
+        } else if self.failed_document != Some(document) {
+            self.has_succeeded |= self.success.is_some_and(|it| it == Success::of(at, text));
+        }
+    }
+
+    fn fail(&mut self) {
+        (self.has_error, self.is_after_error, self.is_aside, self.has_succeeded) =
+            (true, true, true, false);
+    }
+
+    pub fn has_succeeded(&self) -> bool {
+        self.has_succeeded
+    }
+
+    /// Only a declared success can show that an error was about one part of the job.
+    pub fn has_failed(&self) -> bool {
+        self.has_error && !self.has_succeeded
     }
 }

@@ -343,7 +343,7 @@ impl Tariff {
             Metering::Units(_) => {
                 let mut meter = UnitMeter::new(*self, None, None).expect("this counts units");
                 meter.feed(body);
-                meter.charge(None)
+                meter.finish(None)
             }
             Metering::Tokens(terms) if is_one_object(json) => self.for_reply(terms, json),
             Metering::Tokens(_) => self.played(body).expect("this tariff counts tokens").charge(),

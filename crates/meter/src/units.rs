@@ -3,13 +3,12 @@
 use quietmeter_protocol::Money;
 
 use crate::dialect::media::Media;
-use crate::notice::{NOTICE_BYTES, is_markup, is_of_an_error, is_only_a_notice, is_page, is_text};
-use crate::outcome::Outcome;
+use crate::notice::{NOTICE_BYTES, is_markup, is_of_an_error, is_only_a_notice};
 use crate::reply::Label;
 use crate::settings::Settings;
-use crate::success::Success;
+use crate::success::{Job, Success};
 use crate::table::{Route, UnreportedStream};
-use crate::walk::{LINE, Value, Walker};
+use crate::walk::{Value, Walker};
 use crate::{Api, Basis, BodyType, Charge, QuoteError, Tariff};
 
 const MILLION: u64 = 1_000_000;
@@ -56,10 +55,10 @@ pub(crate) struct UnitTerms {
     /// What a stream is charged for that ends in good order with no report, unless units are fixed.
     pub if_unreported: Units,
     success: Option<Success>,
+    /// A file with no report is its job's result, by the route's word.
+    charges_files: bool,
     /// They are the items of a list that a backend could take for a number.
     is_doubtful: bool,
-    /// They are the characters of a text, which the reply may repeat.
-    counts_text: bool,
 }
 
 /// A request that is sold by the unit, priced.
@@ -82,7 +81,7 @@ pub(crate) fn price(route: &Route, media: &Media, body: &[u8]) -> Result<Priced,
         },
         success: route.success.as_deref().and_then(Success::parse),
         is_doubtful: false,
-        counts_text: route.request_text.is_some(),
+        charges_files: route.unreported_file == Some(UnreportedStream::Reserve),
     };
     if let Some(unit_price) = route.unit_price.filter(|_| !route.reads_body()) {
         let terms = terms(unit_price, None);
@@ -194,7 +193,7 @@ pub struct UnitMeter {
     label: Label,
     header: Report,
     found: Found,
-    /// Until the reply is known not to be JSON or events.
+    /// Only if its label says that it is JSON, events or JSON lines.
     walker: Option<Walker>,
     /// The first bytes after any white space, up to one more than a notice has.
     start: Vec<u8>,
@@ -208,7 +207,7 @@ struct Found {
     items: Option<u64>,
     /// The document and the index of the last item that was counted.
     last_item: (u64, Vec<u8>),
-    outcome: Outcome,
+    job: Job,
 }
 
 impl Found {
@@ -216,12 +215,8 @@ impl Found {
         let text = match value {
             Value::Scalar(text) => Some(text),
             Value::Compound => None,
-            Value::Rest(bytes) => return self.outcome.take_rest(bytes),
         };
-        if at == LINE {
-            return self.outcome.take_line(text.unwrap_or_default());
-        }
-        self.outcome.take(document, at, text);
+        text.inspect(|text| self.job.take(document, at, text));
         let mut steps = at.split(|byte| *byte == b'/').skip(1);
         let (Some(first), second, third) = (steps.next(), steps.next(), steps.next()) else {
             return;
@@ -274,18 +269,20 @@ impl UnitMeter {
             terms,
             label: Label::Stream,
             header: Report::read(header),
-            found: Found { pointers, outcome: Outcome::new(terms.success), ..Found::default() },
-            // A job's events may be any text, which need not close its brackets.
-            walker: Some(Walker::new(true)),
+            found: Found { pointers, job: Job::new(terms.success), ..Found::default() },
+            walker: Some(Walker::framed()),
             start: Vec::new(),
         })
     }
 
-    /// The bytes of audio, of images and of the caller's own text are the caller's to choose.
-    pub(crate) fn labelled(mut self, label: Label) -> Self {
-        let is_chosen = label == Label::Media || (label == Label::Other && self.terms.counts_text);
-        self.walker.take_if(|_| is_chosen);
-        Self { label, ..self }
+    /// A report is read only in the framing that the `label` names. Any other bytes may be the caller's to choose.
+    pub(crate) fn labelled(self, label: Label) -> Self {
+        let walker = match label {
+            Label::Json => Some(Walker::default()),
+            Label::Stream => Some(Walker::framed()),
+            Label::Media | Label::Text | Label::Other => None,
+        };
+        Self { label, walker, ..self }
     }
 
     /// The charge, if the reply's head has settled it.
@@ -297,13 +294,7 @@ impl UnitMeter {
     /// Whether the body could still report the units.
     pub(crate) fn searches(&self) -> bool {
         self.walker.is_some()
-            && !self.is_text()
             && (self.terms.media().counts_items || !self.found.pointers.is_empty())
-    }
-
-    /// Servers mislabel their JSON and events, but text that only has some in it is neither.
-    fn is_text(&self) -> bool {
-        self.label == Label::Other && self.walker.as_ref().is_some_and(|it| it.has_other_text)
     }
 
     pub(crate) fn is_inside_json(&self) -> bool {
@@ -315,53 +306,51 @@ impl UnitMeter {
         let is_first = self.start.is_empty();
         let start = if is_first { bytes.trim_ascii_start() } else { bytes };
         self.start.extend(start.iter().take(NOTICE_BYTES + 1 - self.start.len()));
-        // An event stream may begin with any field, but speech comes under any label.
-        let may_be_media = self.label == Label::Json || self.terms.media().is_counted_by_request;
-        if let Some(first) = start.first().filter(|_| is_first && may_be_media) {
-            self.walker.take_if(|_| !b"{[:deir\xef".contains(first));
-        }
-        let Self { walker: Some(walker), found, terms, .. } = self else { return };
+        let Self { walker, found, terms, label, .. } = self;
         let counts_items = terms.media().counts_items;
-        let mut walk = |bytes, found: &mut Found| {
-            walker.feed(bytes, |document, at, value| found.take(document, at, value, counts_items));
-        };
-        if terms.success.is_some() {
-            for line in bytes.split_inclusive(|byte| matches!(byte, b'\n' | b'\r')) {
-                walk(line, found);
-                found.outcome.take_bytes(line);
+        let has_lines =
+            *label == Label::Stream || (*label == Label::Text && terms.success.is_some());
+        let is_an_end = |byte: &u8| has_lines && matches!(byte, b'\n' | b'\r');
+        for line in bytes.split_inclusive(is_an_end) {
+            if let Some(walker) = walker {
+                walker.feed(line, |document, at, value| {
+                    found.take(document, at, value, counts_items)
+                });
             }
-        } else {
-            walk(bytes, found);
-        }
-        // Where the other choice is the whole reserve, even a report in such text is of use.
-        if self.is_text() && self.terms.is_fixed {
-            (self.walker, self.found) = (None, Found::default());
+            if has_lines {
+                found.job.take_bytes(line);
+            }
         }
     }
 
     /// The charge if the backend has broken off here. Only the images that came whole are due.
     pub fn broken(mut self) -> Charge {
         self.found.items = self.found.items.or(self.terms.media().counts_items.then_some(0));
-        self.charge(None)
+        self.finish(None)
     }
 
-    /// The charge if the reply ends here. `trailer` is the value of its `Quietmeter-Units` trailer.
+    /// The charge if the reply stops here. `trailer` is the value of its `Quietmeter-Units` trailer.
     pub fn charge(&self, trailer: Option<&[u8]>) -> Charge {
-        match self.is_text() {
-            true => self.charge_by(&Found::default(), trailer),
-            false => self.charge_by(&self.found, trailer),
-        }
-    }
-
-    fn charge_by(&self, found: &Found, trailer: Option<&[u8]>) -> Charge {
-        let in_json = found.pointers.iter().map(|(_, report)| *report);
-        let items = found.items.map(|items| Report::Of(Units::whole(items)));
+        let in_json = self.found.pointers.iter().map(|(_, report)| *report);
+        let items = self.found.items.map(|items| Report::Of(Units::whole(items)));
         let report = [Report::read(trailer)].into_iter().chain(in_json).chain(items);
         match report.fold(self.header, Report::or) {
-            Report::Missing if found.outcome.ends_in_error() || self.is_notice() => {
+            Report::Missing if self.found.job.has_failed() || self.is_notice() => {
                 self.tariff.failed()
             }
             report => self.terms.charge(self.tariff.fixed, report),
+        }
+    }
+
+    /// The same if its backend has no more to say. A stream that lacks its declared success has then failed.
+    pub(crate) fn finish(&mut self, trailer: Option<&[u8]>) -> Charge {
+        self.found.job.end_line();
+        let (charge, terms) = (self.charge(trailer), &self.terms);
+        let lacks_success = terms.success.is_some() && !self.found.job.has_succeeded();
+        match charge.is_estimate() && terms.is_fixed && self.label == Label::Stream && lacks_success
+        {
+            true => self.tariff.failed(),
+            false => charge,
         }
     }
 
@@ -376,7 +365,7 @@ impl UnitMeter {
                 None => false,
                 Some(b'<') => is_markup(&self.start),
                 Some(b'{') => is_notice(),
-                Some(_) => counts_items && !self.found.outcome.has_documents() && is_notice(),
+                Some(_) => counts_items && !self.start.contains(&b'{') && is_notice(),
             }
     }
 
@@ -391,38 +380,15 @@ impl UnitMeter {
     }
 
     /// The charge for a reply that has reached its caller and ended in good order.
-    pub(crate) fn delivered(&self, trailer: Option<&[u8]>) -> Charge {
-        let charge = self.charge(trailer);
-        if !self.falls_short(charge) {
-            return charge;
-        }
-        let (charge, outcome) = (self.charge_by(&self.found, trailer), &self.found.outcome);
-        let has_documents = outcome.has_documents() && !self.is_text();
-        let is_finished = match self.label {
-            Label::Json | Label::Media => !self.start.is_empty(),
-            _ if outcome.has_succeeded() && self.terms.if_unreported > Units::ZERO => true,
-            // A file is the job's result. Text may be its log, which ends alike whatever became of it.
-            Label::Other if !has_documents && !outcome.has_events => {
-                self.start.len() > NOTICE_BYTES
-                    && (!is_text(&self.start) || self.terms.if_unreported > Units::ZERO)
-            }
-            Label::Other | Label::Stream => {
-                self.terms.if_unreported > Units::ZERO
-                    && (outcome.has_documents() || outcome.has_events || self.start.contains(&b'{'))
-            }
-        };
-        let is_stream =
-            self.label == Label::Stream || (self.label == Label::Other && is_text(&self.start));
-        let says_no = if self.start.len() > NOTICE_BYTES { is_page } else { is_markup };
+    pub(crate) fn delivered(&mut self, trailer: Option<&[u8]>) -> Charge {
+        let (charge, job) = (self.finish(trailer), &self.found.job);
+        let is_a_file =
+            !matches!(self.label, Label::Stream | Label::Text) && !self.start.is_empty();
+        let is_done = (job.has_succeeded() && self.terms.if_unreported > Units::ZERO)
+            || (is_a_file && self.terms.charges_files && !job.has_failed());
         match self.falls_short(charge) {
-            true if outcome.may_have_failed(is_stream)
-                || (self.label != Label::Media
-                    && says_no(&self.start)
-                    && !outcome.has_succeeded()) =>
-            {
-                Charge { basis: charge.basis, ..self.tariff.failed() }
-            }
-            true if is_finished => Charge { amount: self.tariff.price, ..charge },
+            true if is_done => Charge { amount: self.tariff.price, ..charge },
+            true if !self.terms.is_fixed => Charge { basis: charge.basis, ..self.tariff.failed() },
             _ => charge,
         }
     }

@@ -9,7 +9,7 @@ use memchr::{memchr2, memchr3};
 pub(crate) const TOKEN_BYTES: usize = 128;
 /// Values that lie deeper are not reported.
 pub(crate) const DEPTH: usize = 16;
-/// In place of a pointer, for the start of a line that holds no JSON. An empty one ends an event.
+/// In place of a pointer, for the start of a line that holds no JSON.
 pub(crate) const LINE: &[u8] = b"line";
 /// How the lines of an event stream begin.
 const FIELDS: [&[u8]; 5] = [b":", b"data:", b"event:", b"id:", b"retry:"];
@@ -21,8 +21,6 @@ pub(crate) enum Value<'a> {
     Compound,
     /// A number, `true` or `false`, or what stands between a string's quotes. Null is left out.
     Scalar(&'a [u8]),
-    /// Follows a scalar that was cut, with the bytes that it lost.
-    Rest(usize),
 }
 
 #[derive(Default)]
@@ -33,20 +31,16 @@ pub(crate) struct Walker {
     /// Objects and lists that are open beyond [`DEPTH`].
     too_deep: usize,
     token: Vec<u8>,
-    /// The bytes for which it had no room.
-    cut: usize,
     place: Place,
     /// How many documents have begun.
     documents: u64,
-    /// Whether a blank line ends an event's open document, and whether any `data:` has come.
-    ends_with_events: bool,
-    has_events: bool,
+    /// A document ends with its event if it is in one, and otherwise with its line.
+    is_framed: bool,
+    is_in_an_event: bool,
     /// A line has ended, and nothing has come since.
     is_after_line: bool,
     /// The last byte was a CR, which ends a line by itself or with an LF.
     is_after_cr: bool,
-    /// Something has come that is neither a document nor a line of an event stream.
-    pub has_other_text: bool,
 }
 
 struct Open {
@@ -68,14 +62,14 @@ enum Place {
 }
 
 impl Walker {
-    pub fn new(ends_with_events: bool) -> Self {
-        Self { ends_with_events, ..Self::default() }
+    /// For events or JSON lines, of which one may be any text and need not close its brackets.
+    pub fn framed() -> Self {
+        Self { is_framed: true, ..Self::default() }
     }
 
     fn abandon_document(&mut self) {
-        let Self { documents, has_events, has_other_text, is_after_cr, .. } = *self;
-        let new = Self::new(self.ends_with_events);
-        *self = Self { documents, has_events, has_other_text, is_after_cr, ..new };
+        let Self { documents, is_framed, is_after_cr, .. } = *self;
+        *self = Self { documents, is_framed, is_after_cr, ..Self::default() };
     }
 
     /// Calls `found` with each value's pointer, and the number of its document, from 1.
@@ -86,14 +80,10 @@ impl Walker {
             match (self.place, if is_cr { b'\n' } else { *byte }) {
                 _ if is_after_cr && *byte == b'\n' => {}
                 // No string holds a line break, so this document is broken and the next may not be.
-                (Place::Text, b'\n') => {
-                    self.has_other_text = true;
-                    self.abandon_document();
-                }
+                (Place::Text, b'\n') => self.abandon_document(),
                 (Place::Skipping, b'\n') => {
-                    self.report(LINE, &mut found);
+                    found(self.documents, LINE, Value::Scalar(&self.token));
                     self.token.clear();
-                    self.cut = 0;
                     (self.place, self.is_after_line) = (Place::Between, true);
                 }
                 (Place::Skipping, _) => {
@@ -134,12 +124,10 @@ impl Walker {
 
     /// Before a document there may be white space, a byte order mark and an event's `data:`.
     fn outside(&mut self, byte: u8, found: &mut impl FnMut(u64, &[u8], Value)) {
-        if byte == b'\n' && self.is_after_line {
-            found(self.documents, LINE, Value::Scalar(b""));
-        }
         self.is_after_line = byte == b'\n';
         match byte {
             b'{' | b'[' if matches!(&*self.token, b"" | b"data:") => {
+                self.is_in_an_event = !self.token.is_empty();
                 self.token.clear();
                 self.documents += 1;
                 self.inside(byte, found);
@@ -148,11 +136,8 @@ impl Walker {
             b' ' | b'\t' | 0xef | 0xbb | 0xbf => {}
             _ => {
                 self.token.push(byte);
-                self.has_events |= self.token == b"data:";
-                let is_field = FIELDS.iter().any(|field| self.token.starts_with(field));
                 if !FIELDS.iter().any(|field| field.starts_with(&self.token)) {
                     self.place = Place::Skipping;
-                    self.has_other_text |= !is_field;
                 }
             }
         }
@@ -160,9 +145,8 @@ impl Walker {
 
     fn inside(&mut self, byte: u8, found: &mut impl FnMut(u64, &[u8], Value)) {
         let was_after_line = std::mem::replace(&mut self.is_after_line, byte == b'\n');
-        if self.ends_with_events && self.has_events && was_after_line && byte == b'\n' {
-            self.abandon_document();
-            return found(self.documents, LINE, Value::Scalar(b""));
+        if self.is_framed && byte == b'\n' && (was_after_line || !self.is_in_an_event) {
+            return self.abandon_document();
         }
         if !b"{}[],:\"".contains(&byte) && !byte.is_ascii_whitespace() {
             return self.keep(&[byte]);
@@ -203,14 +187,6 @@ impl Walker {
     fn keep(&mut self, bytes: &[u8]) {
         let room = TOKEN_BYTES - self.token.len();
         self.token.extend_from_slice(&bytes[..bytes.len().min(room)]);
-        self.cut += bytes.len().saturating_sub(room);
-    }
-
-    fn report(&self, at: &[u8], found: &mut impl FnMut(u64, &[u8], Value)) {
-        found(self.documents, at, Value::Scalar(&self.token));
-        if self.cut > 0 {
-            found(self.documents, at, Value::Rest(self.cut));
-        }
     }
 
     fn end_token(&mut self, found: &mut impl FnMut(u64, &[u8], Value)) {
@@ -224,10 +200,9 @@ impl Walker {
                 }
             }
         } else if self.too_deep == 0 {
-            self.report(&self.pointer, found);
+            found(self.documents, &self.pointer, Value::Scalar(&self.token));
         }
         self.token.clear();
-        self.cut = 0;
         self.place = Place::Between;
     }
 }

@@ -21,6 +21,7 @@ max_units = 100
 units = "/used"
 request_units = "/n"
 "#;
+const DECLARED: &str = "success = 'data: [DONE]'\nunreported_file = 'reserve'";
 
 fn post(path: &str, body: Value) -> Call {
     Call::post(path, body).with("te", "trailers")
@@ -149,11 +150,11 @@ async fn an_answer_that_cannot_be_paid_for_is_withheld() {
 
 #[tokio::test]
 async fn a_finished_reply_that_has_passed_unreported_costs_its_reserve() {
-    let stage = Stage::start(ROUTES).await;
+    let stage = Stage::start(&[ROUTES, DECLARED].concat()).await;
     assert_eq!(stage.charge(post("/work", json!({})), chunked_film()).await, BASE_FEE + 100 * UNIT);
     for (label, rest, units) in [
         (EVENTS, "data: [DONE]\n\n", 100),
-        (EVENTS, "", 100),
+        (EVENTS, "", 0),
         (EVENTS, "event: error\ndata: oom\n\n", 0),
     ] {
         let (_, charge) = stage.in_two(post("/work", json!({})), label, &event("{}"), rest).await;
@@ -188,8 +189,8 @@ async fn only_the_backends_own_error_makes_a_job_free() {
     for (reply, units) in empty.into_iter().chain([
         (ok("text/plain", "{\"error\":1}\nand the text"), 5),
         (ok("text/plain", "{\"used\":0}\nand the text"), 5),
-        (ok("text/plain", "{\"used\":2}\n"), 2),
-        (ok("application/x-ndjson", "{\"error\":1}\n{\"url\":\"b\",\"error\":1}\n"), 5),
+        (ok("text/plain", "{\"used\":2}\n"), 5),
+        (ok("application/x-ndjson", "{\"error\":1}\n{\"used\":2}\n"), 2),
         (ok(EVENTS, piece + &error + &event("[DONE]")), 0),
     ]) {
         let charge = stage.charge(post("/work", json!({"n": 5})), &reply).await;

@@ -3,7 +3,8 @@
 use quietmeter_protocol::Money;
 use serde::{Deserialize, Deserializer, Serialize, de};
 
-use super::{ANY, PriceTable, Route, Table, TableError};
+use super::{ANY, PriceTable, Route, Table, TableError, UnreportedStream};
+use crate::Api;
 
 /// No vendor sells a million tokens for under $0.001, or one token for as much.
 const LEAST_RATE_NANOS: u64 = 1_000_000;
@@ -75,7 +76,20 @@ impl PriceTable {
                  its `prompt_cache` (docs/sell/pricing.md). Until then a line is put before each prompt"
             )
         };
-        models.map(of_model).collect()
+        let of_route = |route: &Route| {
+            let question = match (route.unreported_stream, route.unreported_file) {
+                (Some(UnreportedStream::Reserve), _) if route.success.is_none() => {
+                    "what does only a finished job send? Name that as `success`"
+                }
+                (_, None) if route.api == Api::PerUnit => {
+                    "what does a file cost that has passed with no report of its units? Say so with `unreported_file`"
+                }
+                _ => return None,
+            };
+            let rest = "(docs/sell/other-apis.md). Until then such a job costs the base fee";
+            Some(format!("route {}: {question} {rest}", route.path))
+        };
+        models.map(of_model).chain(self.table.routes.iter().filter_map(of_route)).collect()
     }
 
     /// What would be a sound table, but is not what its author meant.

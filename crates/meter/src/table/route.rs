@@ -62,6 +62,9 @@ pub(crate) struct Route<A = Money> {
     pub request_text: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub unreported_stream: Option<UnreportedStream>,
+    /// The same for a reply that is neither a stream nor text.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub unreported_file: Option<UnreportedStream>,
     /// What only a job that has succeeded sends. See [`Success`].
     #[serde(skip_serializing_if = "Option::is_none")]
     pub success: Option<String>,
@@ -342,8 +345,8 @@ impl Route {
                  by the unit, such as `per-unit`",
             ),
             (
-                !is_by_unit && self.unreported_stream.is_some(),
-                "`unreported_stream` is only for routes that sell by the unit",
+                !is_by_unit && self.unreported_stream.or(self.unreported_file).is_some(),
+                "`unreported_stream` and `unreported_file` are only for routes that sell by the unit",
             ),
             (
                 self.success.is_some() && self.unreported_stream != Some(UnreportedStream::Reserve),

@@ -1,4 +1,4 @@
-//! Work that fails inside a 200 costs the base fee, and a report counts under any label.
+//! Work that fails inside a 200 costs the base fee, and a report counts in the framing that its label names.
 
 use quietmeter_meter::{Head, Label, ReplyMeter};
 
@@ -48,65 +48,25 @@ fn a_job_that_fails_in_its_stream_costs_no_units() {
 }
 
 #[test]
-fn neither_an_errors_text_nor_a_repeated_request_is_work() {
-    let long = "in worker.py, line 7 ".repeat(99);
-    let failed = data(json!({"type": "job.failed", "model": "v1", "status": "failed"}));
-    for first in [
-        data(json!({"type": "error", "message": long})),
-        data(json!({"error": "oom", "message": long})),
-        format!("event: error\ndata: {long}\n\n"),
-        data(json!({"type": "job.created", "prompt": long})),
-        data(json!({"type": "job.created", "job": {"negative_prompt": long}})),
-        data(json!({"type": "job.created", "input": {"text": long}})),
-    ] {
-        assert_eq!(units(r#"{"n":5}"#, EVENTS, &format!("{first}{failed}")), 0, "{first}");
-        assert_eq!(units(r#"{"n":5}"#, EVENTS, &(first.repeat(3) + &failed)), 0, "{first}");
-    }
-    let result = |number| data(json!({"prompt": format!("A picture of {number:03} cats")}));
-    let results: String = (0..99).map(result).collect();
-    assert_eq!(units(r#"{"n":5}"#, EVENTS, &(results + &failed)), 5);
-    let results = data(json!({"output": {"prompt": "A picture of a cat"}})).repeat(99);
-    assert_eq!(units(r#"{"n":5}"#, EVENTS, &(results + &failed)), 5);
-}
-
-#[test]
-fn a_request_that_the_backend_fills_in_is_still_no_work() {
-    let long = "an owl at dusk ".repeat(140);
-    let failed = data(json!({"type": "job.failed", "model": "v1", "status": "failed"}));
-    let many: Vec<_> = (0..99).map(|number| format!("picture {number} of an owl")).collect();
-    for (queued, started) in [
-        (json!({"input": {"prompt": long}}), json!({"input": {"prompt": long, "seed": 7}})),
-        (json!({"prompt": long}), json!({"prompt": long, "negative_prompt": "blurry and dark"})),
-        (json!({"input": {"prompt": long}}), json!({"request": {"mode": "quick", "text": long}})),
-        (json!({"input": {"texts": many}}), json!({"input": {"texts": many, "seed": 7}})),
-        (json!({"input": {"texts": many}}), json!({"input": {"texts": many, "voice": "alto"}})),
-        (json!({"input": {"texts": many}}), json!({"input": {"mode": "quick", "texts": many}})),
-    ] {
-        let reply = data(&queued) + &data(started).repeat(99) + &failed;
-        assert_eq!(units(r#"{"n":5}"#, EVENTS, &reply), 0, "{queued}");
-    }
-    let growing: String = (1..99).map(|count| data(json!({"prompt": many[..count]}))).collect();
-    assert_eq!(units(r#"{"n":5}"#, EVENTS, &(growing + &failed)), 5);
-}
-
-#[test]
-fn an_error_in_one_part_does_not_make_the_rest_of_the_work_free() {
+fn an_error_frees_a_job_whatever_came_before_unless_its_declared_success_follows() {
+    let declared = "unreported_stream = 'reserve'\nsuccess = 'data: [DONE]'";
     let (text, error) = ("The text of one page.", "event: error\r\ndata: unreadable\r\n\r\n");
-    let last = data(json!({"type": "page.failed", "page": 99}));
-    for page in [
-        data(text),
-        data(json!({"message": text})),
-        data(json!({"message": {"content": text}})),
-        data(json!({"words": text})),
-    ] {
+    let failed = data(json!({"type": "job.failed", "model": "v1", "status": "failed"}));
+    for page in
+        [data(text), data(json!({"message": text})), data(json!({"input": {"prompt": text}}))]
+    {
         let pages = page.repeat(99);
-        assert_eq!(units(r#"{"n":5}"#, EVENTS, &format!("{error}{pages}{DONE}")), 5, "{page}");
-        assert_eq!(units(r#"{"n":5}"#, EVENTS, &format!("{pages}{last}{DONE}")), 5, "{page}");
-    }
-    assert_eq!(units(r#"{"n":5}"#, EVENTS, &(error.to_owned() + &data(text.repeat(99)))), 5);
-    for start in ["Page", "1. Page"] {
-        let page = data(json!({"text": start.to_owned() + &text.repeat(99)}));
-        assert_eq!(units(r#"{"n":5}"#, EVENTS, &format!("{page}{last}{DONE}")), 5, "{start}");
+        for (reply, if_declared, otherwise) in [
+            (format!("{pages}{failed}"), 0, 0),
+            (format!("{pages}{failed}event: ping\ndata: {{}}\n\n{DONE}"), 0, 0),
+            (format!("{error}{pages}{DONE}"), 5, 0),
+            (format!("{pages}{DONE}"), 5, 5),
+            (pages, 0, 5),
+        ] {
+            let due =
+                [declared, ""].map(|setting| units_under(setting, r#"{"n":5}"#, EVENTS, &reply));
+            assert_eq!(due, [if_declared, otherwise], "{reply}");
+        }
     }
 }
 
@@ -125,45 +85,38 @@ fn a_notice_in_place_of_images_or_speech_costs_the_base_fee() {
 }
 
 #[test]
-fn only_a_reply_with_no_sign_of_failure_costs_its_reserve() {
-    for failure in [
-        data(json!({"status": "FAILED", "worker": "a"})),
-        data(json!({"job": {"error_message": "oom"}})),
-        data(json!({"error": "oom", "used": -1})),
-        data(json!({"code": 503})),
-        data(json!({"error": "oom"})) + STEP,
-        data("Error: oom"),
-    ] {
-        assert_eq!(units("{}", EVENTS, &format!("{STEP}{failure}{DONE}")), 0, "{failure}");
-    }
+fn no_reply_costs_its_reserve_unless_its_route_declares_that() {
     let long = "words\n".repeat(900);
+    let declared =
+        "unreported_stream = 'reserve'\nsuccess = 'event: done'\nunreported_file = 'reserve'";
     for (label, reply, due) in [
         (EVENTS, String::new(), 0),
-        (EVENTS, ": ping\n\n".into(), 0),
+        (EVENTS, format!("{STEP}{}{DONE}", data(json!({"status": "FAILED"}))), 0),
+        (EVENTS, format!("{STEP}event: done\n"), 100),
         ("text/html", format!("<html>{long}</html>"), 0),
-        ("text/plain", "busy".into(), 0),
+        ("text/plain", long.clone(), 0),
         ("video/mp4", String::new(), 0),
-        ("text/plain", long, 100),
-        (EVENTS, format!("{STEP}{DONE}"), 100),
-        (EVENTS, data(json!({"type": "transcript.text.done", "text": "error"})), 100),
+        ("video/mp4", long.clone(), 100),
+        ("application/zip", long.clone(), 100),
+        ("application/json", json!({"film": long}).to_string(), 100),
+        ("application/json", json!({"error": "oom", "used": -1}).to_string(), 0),
     ] {
-        assert_eq!(units("{}", label, &reply), due, "{label} {reply}");
+        assert_eq!(units_under(declared, "{}", label, &reply), due, "{label} {reply}");
+        assert_eq!(units("{}", label, &reply), 0, "{label} {reply}");
     }
+    let asks = |setting| sample_with(&format!("{WORK}{setting}")).open_questions().len();
+    let half = "unreported_stream = 'reserve'\nunreported_file = 'base-fee'";
+    assert_eq!([declared, half, "unreported_stream = 'base-fee'"].map(asks), [0, 1, 1]);
 }
 
 #[test]
 fn a_stream_with_no_report_costs_what_its_route_declares() {
-    let remark = data(json!({"outcome": "gave up"}));
-    for (setting, due) in
-        [("unreported_stream = 'reserve'", 100), ("unreported_stream = 'base-fee'", 0), ("", 0)]
-    {
+    let reserve = "unreported_stream = 'reserve'\nsuccess = 'data: [DONE]'";
+    for (setting, due) in [(reserve, 100), ("unreported_stream = 'base-fee'", 0), ("", 0)] {
         for label in [EVENTS, "text/plain"] {
-            for reply in
-                [STEP.repeat(900), format!("{STEP}{DONE}"), format!("{STEP}{remark}{DONE}")]
-            {
-                assert_eq!(units_under(setting, "{}", label, &reply), due, "{setting} {reply}");
-                assert_eq!(units_under(setting, r#"{"n":5}"#, label, &reply), 5);
-            }
+            let reply = format!("{STEP}{DONE}");
+            assert_eq!(units_under(setting, "{}", label, &reply), due, "{setting}");
+            assert_eq!(units_under(setting, r#"{"n":5}"#, label, &reply), 5);
         }
         let table = sample_with(&format!("{WORK}{setting}"));
         assert_eq!(table.check_declarations().is_err(), setting.is_empty());
@@ -176,15 +129,22 @@ fn a_stream_with_no_report_costs_what_its_route_declares() {
 }
 
 #[test]
-fn a_report_counts_in_events_that_are_labelled_as_text() {
+fn a_report_counts_only_in_the_framing_that_its_label_names() {
     let after = |first: &str| format!("{first}{STEP}{}{DONE}", data(json!({"used": 3})));
-    for first in [": ping\n\n", "event: step\n", "id: 1\r\n", "retry: 9\n\n", "data: hello\n\n"] {
-        for request in ["{}", r#"{"n":5}"#] {
-            assert_eq!(units(request, "text/plain", &after(first)), 3, "{request} {first}");
+    for first in [
+        ": ping\n\n",
+        "event: step\n",
+        "id: 1\r\n",
+        "retry: 9\n\n",
+        "data: hello\n\n",
+        "Starting\n",
+    ] {
+        for (request, otherwise) in [("{}", 0), (r#"{"n":5}"#, 5)] {
+            let due =
+                [EVENTS, "text/plain", "audio/wav", ""].map(|it| units(request, it, &after(first)));
+            assert_eq!(due, [3, otherwise, otherwise, otherwise], "{request} {first}");
         }
     }
-    assert_eq!(units("{}", "text/plain", &after("Starting\n")), 3);
-    assert_eq!(units(r#"{"n":5}"#, "text/plain", &after("Starting\n")), 5);
 }
 
 #[test]
@@ -274,7 +234,6 @@ fn an_answer_that_begins_with_a_tag_is_sold_as_any_other_text() {
         assert_eq!(fate_of(CHAT, &format!("{start}{long}")), [(true, true); 2], "{start}");
         assert_eq!(fate_of(CHAT, &format!("{start}So\n\n{long}")), [(true, true); 2], "{start}");
         assert_eq!(fate_of(CHAT, &format!("{start}Paris")), [(false, false); 2], "{start}");
-        assert_eq!(units("{}", "text/plain", &format!("{start}{long}")), 100, "{start}");
     }
 }
 
@@ -322,11 +281,10 @@ fn text_that_begins_as_a_page_is_sold_whole_or_withheld() {
     }
 }
 
-/// A known issue: only its bytes tell a log from a file, which needs no success.
 #[test]
-#[should_panic(expected = "a failed job is charged")]
 fn a_log_with_a_byte_that_is_no_text_is_judged_by_its_declared_success() {
-    let setting = "unreported_stream = 'reserve'\nsuccess = 'data: all done'";
+    let setting =
+        "unreported_stream = 'reserve'\nsuccess = 'data: all done'\nunreported_file = 'reserve'";
     let log = "\x1b[m\x0fframe\n".repeat(400);
     assert_eq!(units_under(setting, "{}", "text/plain", &log), 0, "a failed job is charged");
 }
@@ -359,8 +317,6 @@ fn a_log_with_no_report_costs_what_its_route_declares() {
     for label in ["text/plain", "application/octet-stream"] {
         assert_eq!(units_under("unreported_stream = 'base-fee'", "{}", label, &log), 0);
     }
-    let file = "PK\x03\x04".repeat(900);
-    assert_eq!(units_under("unreported_stream = 'base-fee'", "{}", "application/zip", &file), 100);
 }
 
 #[test]
@@ -374,7 +330,9 @@ fn where_success_is_declared_no_other_word_counts() {
         ("/done: true", "{\"done\":true}"),
     ] {
         let setting = format!("unreported_stream = 'reserve'\nsuccess = '{success}'");
-        for label in [EVENTS, "text/plain"] {
+        for label in
+            [EVENTS, if success.starts_with('/') { "application/jsonl" } else { "text/plain" }]
+        {
             assert_eq!(
                 units_under(&setting, "{}", label, &(results.clone() + last)),
                 100,
@@ -442,22 +400,19 @@ fn an_open_bracket_in_one_event_hides_no_later_report_or_error() {
     }
 }
 
-/// A known issue: outside an event stream, such a line looks like the start of a document of many lines.
 #[test]
-#[should_panic(expected = "the report is missed")]
-fn nor_does_one_in_a_line_of_plain_text() {
-    let units_after = |log| units("{}", "text/plain", &format!("{log}\nstep 1\n{{\"used\":5}}\n"));
-    assert_eq!(units_after("[INFO] loading"), 5);
+fn nor_does_one_in_a_line_among_json_lines() {
+    let units_after =
+        |log| units("{}", "application/x-ndjson", &format!("{log}\nstep 1\n{{\"used\":5}}\n"));
     assert_eq!(OPEN_BRACKETS.map(units_after), [5; 6], "the report is missed");
 }
 
-/// A known issue: the line is taken for a list of JSON, whose items are not searched for words.
 #[test]
-#[should_panic(expected = "a failed job is charged")]
 fn an_error_in_brackets_is_heeded_as_any_other() {
-    let units_after = |last| units("{}", EVENTS, &(data("step 1") + &data(last)));
-    assert_eq!(units_after("ERROR out of memory"), 0);
-    assert_eq!(units_after("[ERROR] out of memory"), 0, "a failed job is charged");
+    for last in ["ERROR out of memory", "[ERROR] out of memory"] {
+        let log = data("step 1") + &data(last);
+        assert_eq!([units("{}", EVENTS, &log), units_if("event: done", &log)], [0; 2]);
+    }
 }
 
 #[test]
@@ -495,11 +450,11 @@ fn a_heartbeat_is_heard_while_the_first_event_waits() {
 }
 
 #[test]
-#[should_panic(expected = "trial and error")]
 fn no_word_in_a_result_makes_a_job_free() {
     for result in
         [data("A busy day of trial and error"), data(json!({"error_rate": 0.5, "timeout": 9}))]
     {
-        assert_eq!(units("{}", EVENTS, &result), 100, "{result}");
+        assert_eq!(units_if("data: [DONE]", &(result.clone() + DONE)), 100, "{result}");
+        assert_eq!(units(r#"{"n":5}"#, EVENTS, &result), 5, "{result}");
     }
 }

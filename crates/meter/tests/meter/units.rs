@@ -1,7 +1,7 @@
 //! Routes that sell by the unit: their settings, reserves and charges.
 
 use quietmeter_meter::form::Form;
-use quietmeter_meter::{BodyType, UnitMeter};
+use quietmeter_meter::{BodyType, Head, Label, ReplyMeter, UnitMeter};
 
 use crate::*;
 
@@ -176,7 +176,12 @@ fn each_dialect_finds_its_own_units() {
     assert_eq!(cut.broken().amount.nanos(), BASE_FEE);
 
     let speech = quote("", SPEECH, r#"{"input":"abcd"}"#).unwrap();
-    assert_eq!(charge(&speech, None, "RIFF\n{\"error\":1}", None), (60_000, Basis::Fixed));
+    for label in [Label::Media, Label::Text, Label::Other] {
+        let head = Head { label, is_open_ended: false, units: None };
+        let charge =
+            ReplyMeter::new(speech.tariff, None, None, head).whole(b"RIFF\n{\"error\":1}", None);
+        assert_eq!(charge, Ok(Charge::new((BASE_FEE + 60_000).try_into().unwrap(), Basis::Fixed)));
+    }
 
     let heard = quote("", TRANSCRIPTIONS, &form(&[("file", "")])).unwrap();
     let billed = r#"{"duration":8.47,"usage":{"type":"duration","seconds":9}}"#;

@@ -33,6 +33,7 @@ path = "/work"
 api = "per-unit"
 unit_price = "$0.001"
 max_units = 100
+unreported_file = "reserve"
 
 [[routes]]
 path = "/jobs"

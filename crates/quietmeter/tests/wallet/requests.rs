@@ -221,14 +221,16 @@ async fn an_estimated_charge_and_a_cut_at_the_providers_cap_are_shown() -> Resul
         assert!(said("[sim usage=off]", capped.clone()).await?.contains("(an estimate)"));
         let counted = said("[sim tokens=5000]", capped).await?;
         assert!(!counted.contains("estimate") && !counted.contains("cut off"), "{counted}");
-        let uncapped = said("[sim tokens=5000]", json!({"stream": stream})).await?;
-        assert!(uncapped.contains("cut off at 4096 tokens"), "{uncapped}");
+        // Its reserve of $0.03 buys 7,500 tokens, less those that the base fee and the prompt take.
+        let uncapped = said("[sim tokens=9000]", json!({"stream": stream})).await?;
+        assert!(uncapped.contains("cut off at 74"), "{uncapped}");
     }
     assert_eq!(rig.cli.run(&["history"]).await?.matches("(an estimate)").count(), 2);
     let mut body = chat_with(json!({}));
     body["messages"][0]["content"] = "[sim usage=off]".into();
     let reply = post(&rig.url, &body.to_string(), &[]).await?;
-    assert!(reply.headers()[CHARGE_HEADER] == "estimated" && reply.headers()[CAP_HEADER] == "4096");
+    assert_eq!(reply.headers()[CHARGE_HEADER], "estimated");
+    assert!((7400..7500).contains(&reply.headers()[CAP_HEADER].to_str()?.parse::<u64>()?));
     Ok(())
 }
 

@@ -525,6 +525,7 @@ mod tests {
             ),
             ("/echo?t=the-proxys-own%2Dtoken&token=next-page", Some("?token=next-page")),
             ("/echo?key=a-long-key-or-the-name-of-a-thing", None),
+            ("/echo?token=a-token-that-no-header-has", None),
             ("/v1beta/the-proxys-own-token", None),
         ] {
             let expected =

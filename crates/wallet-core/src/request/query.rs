@@ -68,7 +68,9 @@ pub(super) fn anonymous(target: &str, is_a_models: bool, keys: &Keys, sieve: &mu
             }
             "key" if is_a_models || is_googles => Field::Identifying,
             // It may as well name what is asked for, and then no answer would be right without it.
-            "key" if value.len() >= KEY_BYTES => Field::Unknown,
+            "auth" | "key" | "password" | "secret" | "token" if value.len() >= KEY_BYTES => {
+                Field::Unknown
+            }
             _ if !is_a_models || OF_MODELS.contains(&&*name) => Field::Harmless,
             _ if Field::named(&name) == Field::Identifying => Field::Identifying,
             _ if is_plain(value.as_bytes()) => Field::Harmless,
