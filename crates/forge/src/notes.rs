@@ -13,7 +13,7 @@ use quietmeter_circuit::Trapdoor;
 use quietmeter_notes::group::{ByteTable, Generator, Point, Scalar, encode, encode_doubles, lift};
 use quietmeter_notes::statement::{Of, challenge, equations};
 use quietmeter_notes::{Design, KeyName, SecretKeys, TreeStatement};
-use quietmeter_protocol::notes::{SHOWING_BYTES, Source, Stream, Terms, Word, nullifier};
+use quietmeter_protocol::notes::{SHOWING_BYTES, Source, Stream, Terms, Version, Word, nullifier};
 use quietmeter_protocol::{Claim, Element, Home, Money, NoteProof, ROOT_WINDOW, Root, Spend};
 use quietmeter_scheme::{Forge, Forgery};
 use quietmeter_verifier::{Proof, Showing};
@@ -109,7 +109,7 @@ impl NoteForger {
             let points = points.as_flattened();
             let point = |of| match of {
                 Of::Fixed(generator) => Generator::point(generator),
-                Of::Name => base,
+                Of::Name | Of::Keyed(..) => base,
                 Of::Sent(at) => points[at],
             };
             let claim = Claim {
@@ -120,7 +120,7 @@ impl NoteForger {
                 epoch: 0,
                 floor: 0,
             };
-            let (equations, _) = equations(
+            let equations = equations(
                 &terms(&claim, Default::default(), [0; 32], None),
                 0,
                 &nonces,
@@ -194,7 +194,9 @@ impl NoteForger {
         if let Some(tree) = &self.tree {
             bytes.extend(tree.showing(*root, &self.nonces[OWNER]));
         }
-        let challenge = challenge(public, self.tree.as_ref().map(|_| *root), *digest, &bytes);
+        let proved = (Version::Three, claim.epoch);
+        let challenge =
+            challenge(public, proved, self.tree.as_ref().map(|_| *root), *digest, &bytes);
         if self.tree.is_some() {
             bytes.extend((challenge + Scalar::ONE).to_bytes());
         }
@@ -213,12 +215,14 @@ impl NoteForger {
 fn terms(claim: &Claim, home: Home, name: Word, height: Option<u64>) -> Terms {
     let Claim { salt, epoch, floor, reserve, .. } = *claim;
     Terms {
+        version: Version::Three,
         salt,
         epoch,
         floor,
         name,
         source: Source::Note,
         has_incoming: false,
+        has_room: false,
         home,
         reserve,
         height,

@@ -3,8 +3,8 @@
 //! Each is linear in the secrets and in `one`. With the secrets and 1 it gives the identity. With the
 //! nonces and 0 it gives an announcement, and with the responses and the challenge it gives that again.
 
-use quietmeter_protocol::notes::{DIGITS, Sending, Source, Stream, Terms, Word};
-use quietmeter_protocol::{Element, Root};
+use quietmeter_protocol::notes::{DIGITS, Sending, Source, Stream, Terms, Version, Word};
+use quietmeter_protocol::{Element, Epoch as EpochNumber, Root};
 
 use crate::group::Generator::{self, *};
 use crate::group::{Draw, Scalar};
@@ -12,6 +12,9 @@ use crate::{KeyName, PublicKeys};
 
 /// The width of each of an amount's [`DIGITS`].
 pub const DIGIT_BITS: usize = 16;
+
+/// The multiple of `Y` that marks a state as room (N20). Credit has none, and a gateway adds one to a transfer.
+pub const ROOM: u64 = 2;
 
 /// A point that an equation has a multiple of.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -22,27 +25,27 @@ pub enum Of {
     Name,
     /// One of the spend's points, by its place.
     Sent(usize),
+    /// The same times a key, which only a gateway can work out. No announcement has it.
+    Keyed(usize, KeyName),
 }
 
 /// A sum of multiples, under the name of the part that it belongs to.
 pub type Equation = (&'static str, Vec<(Of, Scalar)>);
 
-/// The point after this place must be the one at it times this key. No response enters that check.
-pub type Product = (&'static str, usize, KeyName);
-
 /// All that a spend with these `terms` must satisfy. `window` is [`PublicKeys::window`], and `values`
 /// are its secrets, nonces or responses.
-pub fn equations(
-    terms: &Terms,
-    window: usize,
-    values: &[Scalar],
-    one: Scalar,
-) -> (Vec<Equation>, Vec<Product>) {
-    let (points, (equations, products)) = (terms.states().., <_>::default());
-    let mut w =
-        Writer { values: values[1..].iter(), points, one, owner: values[0], equations, products };
+pub fn equations(terms: &Terms, window: usize, values: &[Scalar], one: Scalar) -> Vec<Equation> {
+    let mut w = Writer {
+        version: terms.version,
+        values: values[1..].iter(),
+        points: terms.states()..,
+        one,
+        owner: values[0],
+        equations: Vec::new(),
+    };
     let public = |number: u64| one * Scalar::from(number);
     let (mut credit, home) = (w.value(), public(terms.home.into()));
+    let room = terms.has_room.then(|| (Kind, public(ROOM)));
 
     let (key, index) = if terms.source == Source::Note {
         let (key, age, index) = (w.value(), w.value(), w.value());
@@ -50,16 +53,18 @@ pub fn equations(
         w.listed("alive", KeyName::Ages(window), age);
         let born = public(terms.epoch.into()) - age;
         let contents = [(Amount, credit), (Key, key), (Home, home), (Epoch, born), (Index, index)];
-        w.shown("carried", KeyName::Notes, &contents);
+        w.shown("carried", KeyName::Notes, &[&contents, room.as_slice()].concat());
         (key, index)
     } else {
         (one * entry_key(&terms.name), Scalar::ZERO)
     };
 
+    // With room, the amount of the transfer depends on what is sent, so that secret comes first.
+    let early = terms.has_room.then(|| w.value());
     if terms.has_incoming {
-        // At a gate the transfer is the credit, which the tree proof caps.
-        let (signer, amount) = if terms.source == Source::Gate {
-            (KeyName::PreviousNotes, credit)
+        let (signer, amount) = if terms.takes_old_credit() {
+            // It backs all of the credit that does not stay room.
+            (KeyName::PreviousNotes, credit - early.unwrap_or_default())
         } else {
             let amount = w.value();
             credit += amount;
@@ -70,29 +75,33 @@ pub fn equations(
 
     let mut left = credit - public(terms.reserve.nanos());
     if let Some((sending, _)) = terms.sending {
-        let sent = w.value();
+        let sent = early.unwrap_or_else(|| w.value());
         w.ranged("sent in range", sent);
-        (1..terms.states()).for_each(|at| w.holds("sent state", at, sent, Scalar::ZERO));
+        (1..terms.states()).for_each(|at| w.holds("sent state", at, sent, Scalar::ZERO, room));
         left -= match sending {
             Sending::Transfer => sent,
             Sending::Split(count) => sent * Scalar::from(count),
         };
     }
     w.ranged("left in range", left);
-    w.holds("state", 0, left, index + one);
+    w.holds("state", 0, left, index + one, None);
     assert_eq!(w.values.len(), 0, "the terms fix the number of values");
-    (w.equations, w.products)
+    w.equations
 }
 
-/// `challenged` is the spend up to its responses, and `root` that of its tree proof, if it has one.
+/// `challenged` is the spend up to its responses, and `root` that of its tree proof, if it has one. `proved`
+/// is its epoch, or its generation's last if that is earlier (K3).
 pub fn challenge(
     keys: &PublicKeys,
+    (version, proved): (Version, EpochNumber),
     root: Option<Root>,
     digest: Element,
     challenged: &[u8],
 ) -> Scalar {
-    let root = root.map_or(Element::default(), |root| root.0);
-    Stream::of("spend", &[keys.id(), root.as_bytes(), digest.as_bytes(), challenged]).short()
+    let (root, proved) = (root.map_or(Element::default(), |root| root.0), proved.to_le_bytes());
+    let parts = [keys.id(), root.as_bytes(), digest.as_bytes(), challenged, &proved];
+    // In version 3, only the spend's own epoch and the schedule of switches fix it.
+    Stream::of("spend", if version == Version::Three { &parts[..4] } else { &parts }).short()
 }
 
 /// From 2^240 and below 2^252. A response that the tree proof shares is then one integer in both
@@ -107,12 +116,12 @@ pub(crate) fn entry_key(name: &Word) -> Scalar {
 }
 
 struct Writer<'a> {
+    version: Version,
     values: std::slice::Iter<'a, Scalar>,
     points: std::ops::RangeFrom<usize>,
     one: Scalar,
     owner: Scalar,
     equations: Vec<Equation>,
-    products: Vec<Product>,
 }
 
 impl Writer<'_> {
@@ -129,16 +138,18 @@ impl Writer<'_> {
         self.equations.push((name, own.iter().copied().chain(fixed).collect()));
     }
 
-    fn pair(&mut self, name: &'static str, key: KeyName) -> [Of; 2] {
+    fn pair(&mut self, key: KeyName) -> [Of; 2] {
         let at = self.point();
-        self.products.push((name, at, key));
-        [at, self.point()].map(Of::Sent)
+        if self.version.has_unread_points() {
+            self.point();
+        }
+        [Of::Sent(at), Of::Keyed(at, key)]
     }
 
     /// The published showing of BBS: `x A' = r2 R - e A'` and `r3 R = M`. Folded into one, the two
     /// would pass any contents.
     fn shown(&mut self, name: &'static str, key: KeyName, contents: &[(Generator, Scalar)]) {
-        let ([shown, product], message) = (self.pair(name, key), Of::Sent(self.point()));
+        let ([shown, product], message) = (self.pair(key), Of::Sent(self.point()));
         let [e, r2, r3, blind] = [(); 4].map(|()| self.value());
         self.push(name, &[(message, r2), (shown, -e), (product, -self.one)], &[]);
         let common = [(Unit, self.one), (Owner, self.owner), (Blind, blind)];
@@ -147,7 +158,7 @@ impl Writer<'_> {
 
     /// `y D = u G - number D`, where `D` is `u` times the table's entry. `D` is not the identity.
     fn listed(&mut self, name: &'static str, key: KeyName, number: Scalar) {
-        let ([shown, product], u) = (self.pair(name, key), self.value());
+        let ([shown, product], u) = (self.pair(key), self.value());
         self.push(name, &[(shown, -number), (product, -self.one)], &[(Base, u)]);
     }
 
@@ -162,8 +173,15 @@ impl Writer<'_> {
         self.listed(name, KeyName::Digits, lowest);
     }
 
-    /// The point `state` commits to `amount`, `index` and the owner.
-    fn holds(&mut self, name: &'static str, state: usize, amount: Scalar, index: Scalar) {
+    /// The point `state` commits to `amount`, `index` and the owner, and has no kind but `room`.
+    fn holds(
+        &mut self,
+        name: &'static str,
+        state: usize,
+        amount: Scalar,
+        index: Scalar,
+        room: Option<(Generator, Scalar)>,
+    ) {
         let [key, home, blind] = [(); 3].map(|()| self.value());
         let contents = [
             (Amount, amount),
@@ -173,6 +191,6 @@ impl Writer<'_> {
             (Blind, blind),
             (Index, index),
         ];
-        self.push(name, &[(Of::Sent(state), -self.one)], &contents);
+        self.push(name, &[(Of::Sent(state), -self.one)], &[&contents, room.as_slice()].concat());
     }
 }

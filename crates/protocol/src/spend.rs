@@ -72,8 +72,6 @@ impl From<NoteProof> for Spend {
 impl Spend {
     /// The first byte of one with a [`Proof::Groth16`]. Raising it shuts out every earlier wallet.
     pub const VERSION: u8 = 2;
-    /// That of one with a [`Proof::Notes`].
-    pub const NOTES_VERSION: u8 = notes::terms::VERSION;
     /// The length of one with a [`Proof::Groth16`].
     pub const BYTES: usize = 97 + PROOF_BYTES;
 
@@ -91,6 +89,11 @@ impl Spend {
     pub fn is_plain(&self) -> bool {
         self.terms()
             .is_none_or(|it| it.source == Source::Note && !it.has_incoming && it.sending.is_none())
+    }
+
+    /// N20: whether it shows a note of room, and so crosses like a gate's spend.
+    pub fn shows_room(&self) -> bool {
+        self.terms().is_some_and(|it| it.has_room && it.source == Source::Note)
     }
 
     /// Whether it has a proof against the tree. Only a generation's design can excuse it from that.
@@ -129,7 +132,7 @@ impl Spend {
 
     /// Checks every public value (C7). The proof's points are the verifier's to check.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, DecodeError> {
-        if bytes.first() == Some(&Self::NOTES_VERSION) {
+        if notes::Version::of(bytes).is_some() {
             return NoteProof::from_bytes(bytes).map(Self::from);
         }
         let is_refused = bytes.first() == Some(&REFUSED_VERSION);

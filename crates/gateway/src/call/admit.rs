@@ -147,17 +147,23 @@ fn check(
     }
     let missing =
         if *height > newest.height { Unfit::Unseen("root") } else { Unfit::Stale("root") };
-    let statement = if purpose == Purpose::Bridge { Statement::Bridge } else { Statement::Spend };
+    // A room is a note, and its tree proof is a member's.
+    let statement = if purpose == Purpose::Bridge && !spend.shows_room() {
+        Statement::Bridge
+    } else {
+        Statement::Spend
+    };
     let epoch = schedule.named(generation, claim.epoch);
     // The verifier knows whether this generation lets a spend go without one.
     let root = if spend.names_root() { root.ok_or(missing)? } else { Root(Element::default()) };
     Ok(Admitted { root, epoch, generation, statement, is_ended })
 }
 
-/// All paid calls look alike, and so do all payouts.
+/// All paid calls look alike, and so do all payouts. A room lasts only as long as its gate would (N20).
 fn check_shape(spend: &Spend, purpose: Purpose) -> Result<(), Unfit> {
     match (purpose, spend.home() == Home::NONE) {
         (Purpose::Call | Purpose::Payout, _) if !spend.is_plain() => Err(Unfit::Shape),
+        (Purpose::Noop | Purpose::Page, _) if spend.shows_room() => Err(Unfit::Floor),
         (Purpose::Payout, false) => Err(Unfit::Shape),
         _ => Ok(()),
     }

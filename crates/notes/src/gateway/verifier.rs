@@ -32,7 +32,7 @@ pub enum Rejection {
     Malformed,
     /// It is of a source, design or floor that this verifier does not take, or is not its claim's.
     Unwelcome,
-    /// An equation or a product does not hold.
+    /// An equation does not hold.
     False,
     /// They all do, but its tree proof does not.
     FalseAgainstTree,
@@ -54,7 +54,7 @@ struct Candidate<'a> {
 }
 
 impl Verifier {
-    /// For notes and deposits. `tree` makes the verifier of a tree statement's key.
+    /// For notes, rooms and deposits. `tree` makes the verifier of a tree statement's key.
     pub fn of_spends(
         keys: &SecretKeys,
         engine: Engine,
@@ -147,6 +147,7 @@ impl Verifier {
             (*source, tree.is_some()) == (terms.source, terms.height.is_some())
         };
         let is_welcome = self.sources.iter().any(is_taken)
+            && (!terms.takes_old_credit() || self.keys.expose(KeyName::PreviousNotes).is_some())
             && proof.claim() == Claim { epoch: terms.epoch, ..claim }
             && (terms.floor..=terms.epoch).contains(&claim.epoch);
         // A gate shows no note of this generation, and so no age.
@@ -159,7 +160,8 @@ impl Verifier {
         let are_integers =
             |it: &Vec<Scalar>| it[..terms.shared_responses()].iter().all(is_in_both_groups);
         let responses = responses.filter(are_integers).ok_or(Rejection::Malformed)?;
-        let challenge = challenge(keys, terms.height.map(|_| root), digest, proof.challenged());
+        let (proved, named_root) = ((terms.version, claim.epoch), terms.height.map(|_| root));
+        let challenge = challenge(keys, proved, named_root, digest, proof.challenged());
         let shown = match terms.height {
             Some(_) => Some(
                 shown(proof, root, claim.epoch, &responses, &challenge)
@@ -172,7 +174,7 @@ impl Verifier {
     }
 }
 
-/// All of a spend's equations and products as one sum.
+/// All of a spend's equations as one sum.
 fn weighed(
     proof: &NoteProof,
     window: usize,
@@ -180,35 +182,36 @@ fn weighed(
     challenge: Scalar,
     weights: &mut Stream,
 ) -> Sum {
-    let (equations, products) = equations(proof.terms(), window, responses, challenge);
+    let equations = equations(proof.terms(), window, responses, challenge);
     assert_eq!(equations.len(), proof.announcements().len(), "the terms fix both numbers");
     let subtracted = proof.announcements().iter().map(|it| (*it, weights.short())).collect();
     let mut sum = Sum { subtracted, ..Sum::default() };
-    let name = proof.points().len();
-    let mut factors = vec![(Scalar::ZERO, None); name + 1];
+    // Only the challenge covers a point that no equation has.
+    let points = Vec::from_iter(proof.points().iter().chain([&proof.terms().name]));
+    let mut added = Vec::from_iter(points.iter().map(|_| None));
     for ((_, terms), (_, weight)) in equations.iter().zip(&sum.subtracted) {
         for (of, value) in terms {
-            *match *of {
-                Of::Fixed(generator) => &mut sum.fixed[generator as usize],
-                Of::Name => &mut factors[name].0,
-                Of::Sent(at) => &mut factors[at].0,
-            } += value * weight;
+            let (at, key) = match *of {
+                Of::Fixed(generator) => {
+                    sum.fixed[generator as usize] += value * weight;
+                    continue;
+                }
+                Of::Name => (points.len() - 1, None),
+                Of::Sent(at) => (at, None),
+                Of::Keyed(at, key) => (at, Some(key)),
+            };
+            let nothing = Term { point: *points[at], open: Scalar::ZERO, keyed: None };
+            let term = added[at].get_or_insert(nothing);
+            match key {
+                Some(key) => {
+                    let other = term.keyed.replace((key, value * weight));
+                    assert!(other.is_none(), "a point meets one key, in one equation");
+                }
+                None => term.open += value * weight,
+            }
         }
     }
-    // A product's weight is any fresh one plus what the equations have of its second point. That
-    // point is then left with a short factor.
-    let mut is_subtracted = vec![false; name + 1];
-    is_subtracted[name] = proof.terms().source.is_entry();
-    for (_, at, key) in products {
-        let weight = weights.short();
-        factors[at].1 = Some((key, weight + factors[at + 1].0));
-        sum.subtracted.push((proof.points()[at + 1], weight));
-        is_subtracted[at + 1] = true;
-    }
-    let points = proof.points().iter().chain([&proof.terms().name]).zip(factors).zip(is_subtracted);
-    let added = points.filter(|(_, is_subtracted)| !is_subtracted);
-    sum.added =
-        added.map(|((point, (open, keyed)), _)| Term { point: *point, open, keyed }).collect();
+    sum.added = added.into_iter().flatten().collect();
     sum
 }
 

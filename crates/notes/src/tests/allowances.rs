@@ -51,7 +51,13 @@ fn a_returned_lane_with_a_false_number_shares_no_state() {
     lanes[1].address.ticket = lanes[0].ticket();
     let state = |lane| {
         LEAN.prover
-            .draft_with(&owner.account, &world.plan(lane, FEE), None, &mut repeated())
+            .draft_with(
+                world.version,
+                &owner.account,
+                &world.plan(lane, FEE),
+                None,
+                &mut repeated(),
+            )
             .unwrap()
             .claim()
             .state

@@ -12,7 +12,11 @@ pub const TOP_FACTOR: usize = 13;
 const NEXT_KEY: usize = 15;
 
 /// Adds `extra` to one of a draft's states, on the first draft in which the lane's is still an element.
-fn with_extra(draft: impl Fn() -> Draft, at: usize, extra: impl Fn(&mut Draft) -> Point) -> Draft {
+pub fn with_extra(
+    draft: impl Fn() -> Draft,
+    at: usize,
+    extra: impl Fn(&mut Draft) -> Point,
+) -> Draft {
     let change = |mut draft: Draft| {
         let extra = extra(&mut draft);
         draft.points[at] += extra;

@@ -70,6 +70,7 @@ fn repeated_randomness_links_no_two_tickets() {
     let next = world.pay(&user, &world.plan(&note, FEE), Some(&proof), 0).unwrap().next;
     let [a, b] = [note, next].map(|it| {
         let draft = FULL.prover.draft_with(
+            world.version,
             &user.account,
             &world.plan(&it, FEE),
             Some(&proof),
@@ -87,10 +88,18 @@ fn repeated_randomness_with_another_request_or_tree_proof_shows_no_secret() {
     world.deposit(1, 12);
     let new = world.member(&user);
     let nonce = |proof: &TreeProof, digest: Element| {
-        let draft =
-            FULL.prover.draft_with(&user.account, &plan, Some(proof), &mut repeated()).unwrap();
+        let draft = FULL
+            .prover
+            .draft_with(world.version, &user.account, &plan, Some(proof), &mut repeated())
+            .unwrap();
         let spend = NoteProof::from_bytes(&draft.prove(digest, &mut repeated())).unwrap();
-        let challenge = challenge(FULL.public(), Some(proof.root()), digest, spend.challenged());
+        let challenge = challenge(
+            FULL.public(),
+            (world.version, world.epoch),
+            Some(proof.root()),
+            digest,
+            spend.challenged(),
+        );
         decode_scalar(&spend.responses()[0]).unwrap() - challenge * draft.secrets[0]
     };
     assert_eq!(nonce(&old, digest()), nonce(&old, digest()));
@@ -111,6 +120,7 @@ fn a_memo_never_shares_its_pad() {
             lead,
         });
         let draft = LEAN.prover.draft_with(
+            world.version,
             &user.account,
             &Plan { send, ..world.plan(&note, FEE) },
             None,

@@ -22,7 +22,13 @@ fn of_note(note: &Note) -> Value {
 fn spends(world: &World, user: &User) -> Vec<Value> {
     let mut all = Vec::new();
     let mut pay = |plan: Plan, proof: &TreeProof, charge: u64| {
-        let draft = FULL.prover.draft_with(&user.account, &plan, Some(proof), &mut repeated());
+        let draft = FULL.prover.draft_with(
+            world.version,
+            &user.account,
+            &plan,
+            Some(proof),
+            &mut repeated(),
+        );
         let spend = draft.unwrap().finish_with(digest(), &mut repeated());
         world.verify(&spend.to_bytes()).unwrap();
         let refund = Refund::after(&spend.claim, money(charge)).unwrap();

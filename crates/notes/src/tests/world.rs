@@ -9,6 +9,7 @@ pub use quietmeter_credit::TicketId;
 use quietmeter_credit::tree::{Leaf, MemoryTree, Path};
 use quietmeter_credit::{Form, RefundKey, WalletSecret};
 use quietmeter_curve::Engine;
+pub use quietmeter_protocol::notes::Version;
 use quietmeter_protocol::notes::{Source, Stream};
 use quietmeter_protocol::{
     Claim, DeploymentId, Element, Epoch, Home, Money, NoteProof, Nullifier, Record, Refund,
@@ -55,6 +56,8 @@ pub struct World {
     pub epoch: Epoch,
     /// The generation's last, once it has ended.
     pub last_epoch: Epoch,
+    /// That of its spends, unless they need a later one.
+    pub version: Version,
     pub tree: MemoryTree,
     pub roots: Vec<Root>,
     pub store: HashMap<Nullifier, Record>,
@@ -178,7 +181,15 @@ fn agreed<T: PartialEq + std::fmt::Debug>(mut all: impl Iterator<Item = T>) -> T
 impl World {
     pub fn new(generation: &'static Generation) -> Self {
         let (tree, roots, store) = <_>::default();
-        Self { generation, epoch: 12, last_epoch: Epoch::MAX, tree, roots, store }
+        Self {
+            generation,
+            epoch: 12,
+            last_epoch: Epoch::MAX,
+            version: Version::Three,
+            tree,
+            roots,
+            store,
+        }
     }
 
     /// With a depositor of a dollar, and the note that its deposit's first spend gave.
@@ -274,10 +285,23 @@ impl World {
         }
     }
 
+    fn version_of(&self, plan: &Plan) -> Version {
+        if self.version == Version::Four { self.version } else { plan.version() }
+    }
+
     /// Whether or not the plan is true.
     pub fn draft(&self, user: &User, plan: &Plan, tree: Option<&TreeProof>) -> Draft {
         let (keys, file) = (self.generation.public(), self.generation.prover.file());
-        Draft::unchecked(keys, &file.tables, &user.account, plan, tree, &mut fresh()).unwrap()
+        Draft::unchecked(
+            self.version_of(plan),
+            keys,
+            &file.tables,
+            &user.account,
+            plan,
+            tree,
+            &mut fresh(),
+        )
+        .unwrap()
     }
 
     pub fn offer<'a>(&self, proof: &'a NoteProof) -> Offer<'a> {
@@ -300,15 +324,15 @@ impl World {
 
     /// The parts of the statement that the draft's secrets do not satisfy.
     pub fn broken(&self, draft: &Draft) -> Vec<&'static str> {
-        let (all, products) = equations(&draft.terms, draft.window, &draft.secrets, Scalar::ONE);
-        let holds = |terms: &[(Of, Scalar)]| {
-            terms.iter().map(|(of, it)| draft.point(*of) * it).sum::<Point>().is_identity()
+        let all = equations(&draft.terms, draft.window, &draft.secrets, Scalar::ONE);
+        let point = |of| match of {
+            Of::Keyed(at, key) => draft.points[at] * self.generation.keys.expose(key).unwrap(),
+            of => draft.point(of),
         };
-        let is_right = |at: usize, key| {
-            draft.points[at] * self.generation.keys.expose(key).unwrap() == draft.points[at + 1]
+        let holds = |terms: &[(Of, Scalar)]| {
+            terms.iter().map(|(of, it)| point(*of) * it).sum::<Point>().is_identity()
         };
         let mut names: Vec<_> = all.into_iter().filter(|it| !holds(&it.1)).map(|it| it.0).collect();
-        names.extend(products.into_iter().filter(|it| !is_right(it.1, it.2)).map(|it| it.0));
         names.dedup();
         names
     }
@@ -328,7 +352,11 @@ impl World {
         tree: Option<&TreeProof>,
         charge: u64,
     ) -> Result<Record, Rejection> {
-        let draft = self.generation.prover.draft(&user.account, plan, tree).unwrap();
+        let draft = self
+            .generation
+            .prover
+            .draft_with(self.version_of(plan), &user.account, plan, tree, &mut fresh())
+            .unwrap();
         let (claim, spend) = (draft.claim(), draft.finish(digest()));
         assert_eq!(claim, spend.claim);
         let proof = self.verify(&spend.to_bytes())?;

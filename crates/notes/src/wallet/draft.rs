@@ -2,20 +2,20 @@
 
 use curve25519_dalek::traits::MultiscalarMul;
 use quietmeter_circuit::ProveError;
-use quietmeter_protocol::notes::{DIGITS, Source, Stream, Terms, Word, nullifier};
-use quietmeter_protocol::{Claim, Element, Home, NoteProof, Salt, Spend};
+use quietmeter_protocol::notes::{COMMITMENT, DIGITS, Stream, Terms, Version, Word, nullifier};
+use quietmeter_protocol::{Claim, Element, Epoch, Home, NoteProof, Salt, Spend};
 use zeroize::Zeroizing;
 
 use super::account::{Contents, TicketKey, Written};
 use super::memo::Memo;
 use super::note::Signed;
 use super::tree_proof::Blinded;
-use super::{Account, Funds, Plan, Send, TreeProof};
+use super::{Account, Funds, Lead, Plan, Send, TreeProof};
 use crate::PublicKeys;
 use crate::group::{
     Draw, Generator, Point, Scalar, decode, encode, encode_doubles, fresh, short_multiple,
 };
-use crate::statement::{DIGIT_BITS, Of, challenge, equations, is_in_both_groups};
+use crate::statement::{DIGIT_BITS, Of, ROOM, challenge, equations, is_in_both_groups};
 use crate::table::Table;
 
 /// More than any spend has, so that its secrets are never copied to make room.
@@ -25,6 +25,8 @@ const MOST_SECRETS: usize = 64;
 pub struct Draft {
     pub(crate) keys: PublicKeys,
     pub(crate) terms: Terms,
+    /// [`Scene::named`](super::Scene::named).
+    proved: Epoch,
     pub(crate) window: usize,
     /// That of a note, and otherwise the identity.
     pub(crate) name: Point,
@@ -49,6 +51,7 @@ struct States {
 impl Draft {
     /// Checks only the floor. A plan that is false gives a spend that is.
     pub(crate) fn unchecked(
+        version: Version,
         keys: &PublicKeys,
         tables: &[Table],
         account: &Account,
@@ -73,12 +76,14 @@ impl Draft {
 
         let mut pad = key.pad(&own);
         let terms = Terms {
+            version,
             salt: Salt::from_le_bytes(pad.mask(written.salt)),
             epoch: scene.epoch,
             floor: scene.floor,
             name,
             source,
             has_incoming: plan.incoming.is_some(),
+            has_room: plan.room().is_some(),
             home: address.home,
             reserve: plan.reserve,
             height: tree.map(|_| scene.height),
@@ -93,6 +98,7 @@ impl Draft {
         let mut draft = Self {
             keys: keys.clone(),
             terms,
+            proved: scene.named,
             window,
             name: point,
             points,
@@ -114,23 +120,25 @@ impl Draft {
             draft.secrets.extend([*address.key, signed(age), index.into()]);
             draft.list(&tables[1 + window], age, random)?;
             let state = account.commit(&of_address(note.amount.nanos(), index, &note.signed));
-            draft.show(&note.signed, state + Generator::Epoch.times(&note.born.into()), random)?;
+            let added = Generator::Epoch.times(&note.born.into()) + mark_of(plan);
+            draft.show(&note.signed, state + added, random)?;
         }
+        draft.secrets.extend(plan.room().map(|left| Scalar::from(left.nanos())));
         if let Some(transfer) = &plan.incoming {
             let amount = transfer.amount.nanos();
-            draft.secrets.extend((source != Source::Gate).then(|| Scalar::from(amount)));
+            draft.secrets.extend((!terms.takes_old_credit()).then(|| Scalar::from(amount)));
             let state = account.commit(&of_address(amount, 0, &transfer.signed));
             draft.show(&transfer.signed, state + Generator::Kind.point(), random)?;
         }
         if let Some((_, each)) = plan.send.as_ref().map(Send::terms) {
-            draft.secrets.push(each.nanos().into());
+            draft.secrets.extend((!terms.has_room).then(|| Scalar::from(each.nanos())));
             draft.range(&tables[0], each.nanos().into(), random)?;
             contents[1..].iter().for_each(|it| draft.hold(it));
         }
         draft.range(&tables[0], plan.left(), random)?;
         draft.hold(&contents[0]);
         // A reserve that no gateway would read must not reach `finish`, which cannot fail.
-        draft.terms.check().map_err(|_| ProveError::Plan("the reserve is out of range"))?;
+        draft.terms.check().map_err(|_| ProveError::Plan("no spend has its reserve and shape"))?;
         draft.start = draft.encoded();
         Ok(draft)
     }
@@ -167,9 +175,10 @@ impl Draft {
     fn prove_from(&self, start: &[u8], digest: Element, random: &mut Stream) -> Vec<u8> {
         let of = self.tree.as_ref().map(Blinded::of);
         let (root, proof) = (of.map(TreeProof::root), of.map_or(&[0; 32], TreeProof::id));
+        let proved = (self.terms.version, self.proved);
 
         // Two challenges for one nonce would show every secret, and a restored snapshot repeats `random`.
-        let subject = challenge(&self.keys, root, digest, start);
+        let subject = challenge(&self.keys, proved, root, digest, start);
         let secrets = Zeroizing::new(Vec::from_iter(self.secrets.iter().map(Scalar::to_bytes)));
         let seed: Zeroizing<Word> = random.bytes().into();
         let random =
@@ -181,9 +190,13 @@ impl Draft {
             let mut bytes = [start, self.announcements(&nonces).as_flattened()].concat();
             let shown =
                 self.tree.as_ref().map(|tree| (tree, tree.announce(&nonces[..shared], random)));
-            bytes.extend(shown.iter().flat_map(|(_, (showing, _))| showing));
+            if let Some((_, (showing, _))) = &shown {
+                let is_sent =
+                    |at: &usize| self.terms.version.has_unread_points() || !COMMITMENT.contains(at);
+                bytes.extend((0..showing.len()).filter(is_sent).map(|at| showing[at]));
+            }
 
-            let challenge = challenge(&self.keys, root, digest, &bytes);
+            let challenge = challenge(&self.keys, proved, root, digest, &bytes);
             let responses =
                 nonces.iter().zip(self.secrets.iter()).map(|(nonce, it)| nonce + challenge * it);
             let responses = Zeroizing::new(Vec::from_iter(responses));
@@ -207,7 +220,7 @@ impl Draft {
             let halves = Zeroizing::new(Vec::from_iter(used().map(|(_, value)| value.div_by_2())));
             Point::multiscalar_mul(&*halves, Vec::from_iter(used().map(|(of, _)| self.point(*of))))
         };
-        let (equations, _) = equations(&self.terms, self.window, nonces, Scalar::ZERO);
+        let equations = equations(&self.terms, self.window, nonces, Scalar::ZERO);
         encode_doubles(&Vec::from_iter(equations.into_iter().map(half)))
     }
 
@@ -216,6 +229,7 @@ impl Draft {
             Of::Fixed(generator) => generator.point(),
             Of::Name => self.name,
             Of::Sent(at) => self.points[at],
+            Of::Keyed(..) => unreachable!("no announcement has a multiple of a key"),
         }
     }
 
@@ -230,8 +244,8 @@ impl Draft {
         let drawn = Zeroizing::new([random.scalar(), random.scalar()]);
         let [r1, r2] = &*drawn;
         let (shown, message) = (point * (r1 * r2), (contents + Generator::Unit.point()) * r1);
-        let product = Point::multiscalar_mul([*r2, -signed.exponent], [message, shown]);
-        self.points.extend([shown, product, message]);
+        self.pair(shown, || Point::multiscalar_mul([*r2, -signed.exponent], [message, shown]));
+        self.points.push(message);
         self.secrets.extend([signed.exponent, *r2, r1.invert(), *signed.blind]);
         Ok(())
     }
@@ -243,10 +257,15 @@ impl Draft {
         let entry = decode(&entries[number as usize]);
         let shown = entry.ok_or(ProveError::Plan("the key file is damaged"))? * *u;
         let bits = usize::BITS - (entries.len() - 1).leading_zeros();
-        self.points
-            .extend([shown, Generator::Base.times(&u) - short_multiple(&shown, number, bits)]);
+        self.pair(shown, || Generator::Base.times(&u) - short_multiple(&shown, number, bits));
         self.secrets.push(*u);
         Ok(())
+    }
+
+    /// `product` is `shown` times the key that a gateway checks it with.
+    fn pair(&mut self, shown: Point, product: impl FnOnce() -> Point) {
+        self.points.push(shown);
+        self.points.extend(self.terms.version.has_unread_points().then(product));
     }
 
     fn range(
@@ -278,6 +297,7 @@ impl States {
             let (to, lead) = match send {
                 Send::Transfer { to, lead, .. } => (to.ticket, lead),
                 Send::Split { first, lead, .. } => (*first, lead),
+                Send::Room { ticket, .. } => (*ticket, &Lead::ROOM),
             };
             (sending, Memo { sent: sent.nanos(), to, lead: lead.to_bytes() }.to_bytes())
         });
@@ -304,16 +324,22 @@ impl States {
                     to.home
                 }
                 Some(Send::Split { home, .. }) => *home,
-                None => Home::NONE,
+                Some(Send::Room { .. }) | None => Home::NONE,
             };
         }
-        let mut points: Vec<_> = contents.iter().map(|it| account.commit(it)).collect();
+        let mut points: Vec<_> =
+            contents.iter().map(|it| account.commit(it) + mark_of(plan)).collect();
         let left =
             key.left(&written, signed(plan.left()), &Vec::from_iter(points.iter().map(encode)));
         contents.insert(0, Contents { home: plan.next_home, ..left });
         points.insert(0, account.commit(&contents[0]));
         Self { written, own: encode(&points[0]), contents, points }
     }
+}
+
+/// What the note that a plan shows, and the state that it sends, have beyond their contents.
+fn mark_of(plan: &Plan) -> Point {
+    plan.room().map_or_else(Point::default, |_| Generator::Kind.times(&ROOM.into()))
 }
 
 /// Only a false plan has a number that is negative.

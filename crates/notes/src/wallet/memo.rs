@@ -24,6 +24,8 @@ pub enum Use {
     Common,
     /// To the next generation.
     Gate,
+    /// The same, to a gate or room that is to leave room for more. It also marks that room (N20).
+    Room,
 }
 
 /// What a copy of the wallet should know next.
@@ -41,6 +43,9 @@ pub enum Lead {
 }
 
 impl Lead {
+    /// That of a spend which sends room, or sends to a ticket that is to leave some.
+    pub const ROOM: Self = Self::Mark { purpose: Use::Room, label: [0; 15] };
+
     /// A mark ends in 16 zeros, which no nullifier does.
     pub fn to_bytes(&self) -> Word {
         match self {
@@ -54,7 +59,15 @@ impl Lead {
         if bytes[16..] != [0; 16] {
             return Element::from_bytes(*bytes).map(Nullifier).map(Self::Nullifier);
         }
-        let uses = [Use::SamePurse, Use::NewPurse, Use::Grant, Use::Payout, Use::Common, Use::Gate];
+        let uses = [
+            Use::SamePurse,
+            Use::NewPurse,
+            Use::Grant,
+            Use::Payout,
+            Use::Common,
+            Use::Gate,
+            Use::Room,
+        ];
         Some(Self::Mark {
             purpose: *uses.get(usize::from(bytes[0]))?,
             label: take(&mut &bytes[1..]),

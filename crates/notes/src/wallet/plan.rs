@@ -2,7 +2,7 @@
 
 use quietmeter_circuit::ProveError;
 use quietmeter_credit::{TicketId, WalletSecret};
-use quietmeter_protocol::notes::{DIGITS, Sending, Source, nullifier};
+use quietmeter_protocol::notes::{DIGITS, Sending, Source, Version, nullifier};
 use quietmeter_protocol::{Element, Epoch, Height, Home, Money, Nullifier};
 
 use super::{Address, Lead, Note, Transfer};
@@ -54,6 +54,14 @@ pub enum Send {
         /// For copies.
         lead: Lead,
     },
+    /// No money, but what a gate or a room has yet to pass (N20). The plan's funds are then that gate or room, and its
+    /// transfer is of the generation before.
+    Room {
+        /// The credit of the funds, less the transfer.
+        left: Money,
+        /// The first ticket of a new lane.
+        ticket: TicketId,
+    },
 }
 
 /// When a spend is made.
@@ -74,7 +82,7 @@ pub struct Scene {
 pub struct Plan {
     /// The ticket to spend.
     pub funds: Funds,
-    /// What was sent to that ticket. For a gate it is of the generation before, and is the credit.
+    /// What was sent to that ticket. For a gate or a room it is of the generation before, and is all the money.
     pub incoming: Option<Transfer>,
     /// What this spend sends.
     pub send: Option<Send>,
@@ -94,9 +102,10 @@ impl Entry {
         Self { source: Source::Deposit, ticket, name: secret.nullifier(ticket).0, credit: amount }
     }
 
-    /// A gate, to which a spend of notes of the generation before has `sent` a transfer.
-    pub fn gate(secret: &WalletSecret, gate: TicketId, sent: Money) -> Self {
-        Self { source: Source::Gate, ..Self::deposit(secret, gate, sent) }
+    /// A gate, to which a spend of notes of the generation before has sent a transfer. `credit` is that, and any
+    /// room that is to be left.
+    pub fn gate(secret: &WalletSecret, gate: TicketId, credit: Money) -> Self {
+        Self { source: Source::Gate, ..Self::deposit(secret, gate, credit) }
     }
 
     /// The same after a generation of the first scheme.
@@ -165,15 +174,34 @@ impl Send {
         match *self {
             Self::Transfer { amount, .. } => (Sending::Transfer, amount),
             Self::Split { count, each, .. } => (Sending::Split(count), each),
+            Self::Room { left, .. } => (Sending::Split(1), left),
         }
     }
 }
 
 impl Plan {
+    /// The room that it leaves, if it crosses in part.
+    pub(crate) fn room(&self) -> Option<Money> {
+        if let Some(Send::Room { left, .. }) = self.send { Some(left) } else { None }
+    }
+
+    /// Version 3 wherever that will do, so that no spend shows its wallet's release. A transfer that asks for room
+    /// is in version 4, or gateways that know no room would take it, and the rest of the money would have no way.
+    pub(crate) fn version(&self) -> Version {
+        match self.send {
+            Some(Send::Room { .. } | Send::Transfer { lead: Lead::ROOM, .. }) => Version::Four,
+            _ => Version::Three,
+        }
+    }
+
+    fn takes_old_credit(&self) -> bool {
+        self.funds.source() == Source::Gate || self.room().is_some()
+    }
+
     /// What stays in the lane. It is negative if the plan is insolvent.
     pub(crate) fn left(&self) -> i128 {
         let nanos = |money: Money| i128::from(money.nanos());
-        let incoming = self.incoming.as_ref().filter(|_| self.funds.source() != Source::Gate);
+        let incoming = self.incoming.as_ref().filter(|_| !self.takes_old_credit());
         let sent = self.send.as_ref().map(Send::terms);
         nanos(self.funds.credit()) + incoming.map_or(0, |it| nanos(it.amount))
             - nanos(self.reserve)
@@ -192,14 +220,19 @@ impl Plan {
                 return Err(ProveError::NotAlive { born: *born, floor, epoch });
             }
             Funds::Note(_) => {}
-            Funds::Entry(Entry { source, credit, .. }) => {
-                require(ticket.index() == 0, "an entry is its lane's first ticket")?;
-                let incoming = self.incoming.as_ref().map(Transfer::amount);
-                let expected = (*source == Source::Gate).then_some(*credit);
-                if *source != Source::Deposit && incoming != expected {
-                    return Err(ProveError::NotAGate);
-                }
+            Funds::Entry(_) => require(ticket.index() == 0, "an entry is its lane's first ticket")?,
+        }
+        let passes = self.funds.credit().checked_sub(self.room().unwrap_or_default());
+        let incoming = self.incoming.as_ref().map(Transfer::amount);
+        let is_backed = match self.funds.source() {
+            Source::Note | Source::Gate if self.takes_old_credit() => {
+                incoming.is_some() && incoming == passes
             }
+            Source::Bridge if incoming.is_some() => false,
+            _ => self.room().is_none(),
+        };
+        if !is_backed {
+            return Err(ProveError::NotAGate);
         }
         if self.incoming.as_ref().is_some_and(|it| it.to != ticket) {
             return Err(ProveError::MisaddressedTransfer);
@@ -208,12 +241,16 @@ impl Plan {
             Some(Send::Transfer { ref to, .. }) if to.ticket == ticket => {
                 return Err(ProveError::SendsToItself);
             }
-            Some(Send::Split { count, first, .. }) => {
+            Some(Send::Split { count, first, lead, .. }) => {
+                require(lead != Lead::ROOM, "only room is marked as room")?;
                 require(
                     Sending::split(count).is_some(),
                     "a split is into 1, 2, 4, 8, 16, 32 or 64",
                 )?;
                 require(first.index() == 0, "a split opens each lane at its first ticket")?;
+            }
+            Some(Send::Room { ticket, .. }) => {
+                require(ticket.index() == 0, "room is its lane's first ticket")?;
             }
             _ => {}
         }

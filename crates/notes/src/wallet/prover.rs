@@ -4,7 +4,7 @@ use std::sync::OnceLock;
 
 use quietmeter_circuit::ProveError;
 use quietmeter_circuit::tree::{Crossing, Inputs, Standing, TreeProver, TreeStatement};
-use quietmeter_protocol::notes::{Source, Stream};
+use quietmeter_protocol::notes::{Source, Stream, Version};
 
 use super::{Account, Draft, Funds, Plan, TreeProof};
 use crate::files::{SpendFile, crossing_key};
@@ -56,12 +56,13 @@ impl Prover {
         plan: &Plan,
         tree: Option<&TreeProof>,
     ) -> Result<Draft, ProveError> {
-        self.draft_with(account, plan, tree, &mut fresh())
+        self.draft_with(plan.version(), account, plan, tree, &mut fresh())
     }
 
-    /// The same with the caller's randomness, which only test vectors should fix.
+    /// The same in any version, and with the caller's randomness, which only test vectors should fix.
     pub fn draft_with(
         &self,
+        version: Version,
         account: &Account,
         plan: &Plan,
         tree: Option<&TreeProof>,
@@ -75,7 +76,7 @@ impl Prover {
         } else {
             None
         };
-        Draft::unchecked(&self.keys, &self.file().tables, account, plan, tree, random)
+        Draft::unchecked(version, &self.keys, &self.file().tables, account, plan, tree, random)
     }
 
     pub(crate) fn file(&self) -> SpendFile<'_> {

@@ -13,6 +13,7 @@ use super::{Account, Address, Lead, Note, Transfer, number, take};
 use crate::PublicKeys;
 use crate::group::{Generator, Point, Scalar, decode, decode_scalar};
 use crate::message::Message;
+use crate::statement::ROOM;
 
 /// The homes that a state may name. [`Home::NONE`] is always one.
 #[derive(Clone, Default)]
@@ -25,6 +26,8 @@ pub struct Settled {
     pub next: Note,
     /// The first tickets of a split's lanes.
     pub lanes: Vec<Note>,
+    /// What a crossing in part has left of its gate. It is no money, and only a plan that leaves room can show it.
+    pub room: Option<Note>,
     /// What it sent to another ticket.
     pub transfer: Option<Transfer>,
     /// That of a spend which sent money, unless a later release wrote it.
@@ -128,7 +131,7 @@ impl Account {
                 self.open(&key, (refund.salt, refund.state, proved_in), &annex, homes)?;
             let next = note(ticket.next()?, left, &contents, &messages[0], &notes[0])?;
             let mut settled =
-                Settled { next, lanes: Vec::new(), transfer: None, lead: None, payout };
+                Settled { next, lanes: Vec::new(), room: None, transfer: None, lead: None, payout };
             let Some((sending, memo)) = written.memo else { return Some(settled) };
 
             let Memo { sent, to, lead } = Memo::from_bytes(&memo);
@@ -140,8 +143,10 @@ impl Account {
                 settled.transfer = Some(Transfer { to, amount: Money::from_nanos(sent)?, signed });
                 return Some(settled);
             }
+            let is_room = settled.lead == Some(Lead::ROOM);
+            let mark = if is_room { Generator::Kind.times(&ROOM.into()) } else { Point::default() };
             for (contents, state) in states.iter_mut().zip(annex.states()) {
-                contents.home = homes.find(self, &decode(state)?, contents)?;
+                contents.home = homes.find(self, &(decode(state)? - mark), contents)?;
             }
             let lane = |(place, contents): (usize, _)| {
                 let first = TicketId::first(to.opened(), to.lane() + place as u64 - 1);
@@ -149,6 +154,7 @@ impl Account {
             };
             settled.lanes =
                 (1..notes.len()).zip(states.iter().cycle()).map(lane).collect::<Option<_>>()?;
+            settled.room = settled.lanes.pop_if(|_| is_room);
             Some(settled)
         };
         settle().ok_or(Unreadable::Foreign)

@@ -6,13 +6,13 @@ mod annex;
 mod hash;
 mod home;
 mod proof;
-pub(crate) mod terms;
+mod terms;
 
 pub use annex::{Annex, MEMO_BYTES, Sending};
 pub use hash::{Stream, nullifier};
 pub use home::Home;
-pub use proof::{NoteProof, SHOWING_BYTES};
-pub use terms::{Counts, DIGITS, Source, Terms};
+pub use proof::{COMMITMENT, NoteProof, SHOWING_BYTES};
+pub use terms::{Counts, DIGITS, Source, Terms, Version};
 
 /// A point of Ristretto255 or a scalar, encoded.
 pub type Word = [u8; 32];

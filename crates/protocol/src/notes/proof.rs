@@ -1,5 +1,6 @@
 //! A whole spend of notes, cut into its parts.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use super::{Annex, Counts, Terms, Word, nullifier};
@@ -7,6 +8,8 @@ use crate::{Claim, DecodeError, Element, Height};
 
 /// A re-randomized tree proof: `A`, `C`, `T` and `S` in G1, and `B` in G2, all uncompressed.
 pub const SHOWING_BYTES: usize = 576;
+/// Where `S` is in those. Version 4 leaves it out.
+pub const COMMITMENT: Range<usize> = 288..384;
 
 const WORD: usize = size_of::<Word>();
 
@@ -31,7 +34,8 @@ impl NoteProof {
         let Counts { points, announcements, responses } = terms.counts();
         let showing = start + WORD * (points + announcements);
         let (end, own) = match terms.height {
-            Some(_) => (showing + SHOWING_BYTES, 1),
+            Some(_) if terms.version.has_unread_points() => (showing + SHOWING_BYTES, 1),
+            Some(_) => (showing + SHOWING_BYTES - COMMITMENT.len(), 1),
             None => (showing, 0),
         };
         let expected = end + WORD * (own + responses);
@@ -84,8 +88,11 @@ impl NoteProof {
     }
 
     /// The tree proof, and the response for its blind.
-    pub fn showing(&self) -> Option<(&[u8; SHOWING_BYTES], &Word)> {
-        self.part(2).try_into().ok().zip(self.0.bytes[self.0.starts[3]..].first_chunk())
+    pub fn showing(&self) -> Option<(&[u8], &Word)> {
+        self.terms()
+            .height
+            .map(|_| self.part(2))
+            .zip(self.0.bytes[self.0.starts[3]..].first_chunk())
     }
 
     /// One for each secret.

@@ -7,11 +7,30 @@ use crate::{DecodeError, Element, Epoch, Height, Money, Salt};
 /// An amount is shown to be in range as so many digits of 16 bits (N5).
 pub const DIGITS: usize = 3;
 
-pub(crate) const VERSION: u8 = 3;
 /// Those that every spend has, with the version.
 const FIXED_BYTES: usize = 1 + 8 + 4 + 4 + 32 + 2 + Home::BYTES + 8;
 /// The store adds a pad to each reserve, and needs the bits above these for it.
 const RESERVE_BITS: u32 = 54;
+
+/// The first byte of a spend of notes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Version {
+    /// It carries points that gateways work out themselves, and cannot have room.
+    Three = 3,
+    /// Gateways of earlier releases refuse it.
+    Four = 4,
+}
+
+impl Version {
+    pub(crate) fn of(spend: &[u8]) -> Option<Self> {
+        [Self::Three, Self::Four].into_iter().find(|it| spend.first() == Some(&(*it as u8)))
+    }
+
+    /// Whether a spend has each `A"`, each `D"` and `S`. Only its challenge covers them.
+    pub fn has_unread_points(self) -> bool {
+        self == Self::Three
+    }
+}
 
 /// What shows that a ticket exists. All but the first are *entries*, and come with a tree proof.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -36,6 +55,8 @@ impl Source {
 /// All that a spend of notes says in the clear, but for its points and scalars.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Terms {
+    /// How the rest is laid out.
+    pub version: Version,
     /// What is left in the lane, and a nonce, under a pad that only the owner can remove.
     pub salt: Salt,
     /// The one that the spend is filed under.
@@ -48,6 +69,9 @@ pub struct Terms {
     pub source: Source,
     /// Whether it shows a transfer that was sent to its ticket.
     pub has_incoming: bool,
+    /// N20: its gate or note stands for room, its transfer is of the generation before, and it sends the room
+    /// that is left.
+    pub has_room: bool,
     /// That of the ticket spent.
     pub home: Home,
     /// The most that this call may be charged.
@@ -80,14 +104,19 @@ impl Terms {
         usize::from(self.height.is_some()) + usize::from(self.source.is_entry())
     }
 
+    /// Whether its transfer is of the generation before. That then adds nothing to its credit, and only backs it.
+    pub fn takes_old_credit(&self) -> bool {
+        self.source == Source::Gate || self.has_room
+    }
+
     /// What follows these terms.
     pub fn counts(&self) -> Counts {
-        let states = self.states();
+        let (states, pair) = (self.states(), 1 + usize::from(self.version.has_unread_points()));
         let parts = [
-            (true, [states + 2 * DIGITS, states + DIGITS, 1 + 3 * states + 2 * DIGITS]),
-            (self.sending.is_some(), [2 * DIGITS, DIGITS, 2 * DIGITS]),
-            (self.source == Source::Note, [5, 4, 8]),
-            (self.has_incoming, [3, 2, 4 + usize::from(self.source != Source::Gate)]),
+            (true, [states + pair * DIGITS, states + DIGITS, 1 + 3 * states + 2 * DIGITS]),
+            (self.sending.is_some(), [pair * DIGITS, DIGITS, 2 * DIGITS]),
+            (self.source == Source::Note, [2 * pair + 1, 4, 8]),
+            (self.has_incoming, [pair + 1, 2, 4 + usize::from(!self.takes_old_credit())]),
         ];
         let [points, announcements, responses] =
             std::array::from_fn(|i| parts.iter().filter(|it| it.0).map(|it| it.1[i]).sum());
@@ -98,8 +127,9 @@ impl Terms {
     pub fn to_bytes(&self) -> Vec<u8> {
         let shape = self.source as u8
             | u8::from(self.height.is_some()) << 2
-            | u8::from(self.has_incoming) << 3;
-        let mut bytes = vec![VERSION];
+            | u8::from(self.has_incoming) << 3
+            | u8::from(self.has_room) << 4;
+        let mut bytes = vec![self.version as u8];
         bytes.extend(self.salt.to_le_bytes());
         bytes.extend([self.epoch, self.floor].map(Epoch::to_le_bytes).as_flattened());
         // The name stands where the first scheme's nullifier does, so that balancers find the sector.
@@ -116,9 +146,10 @@ impl Terms {
     pub(crate) fn read(spend: &[u8]) -> Result<(Self, usize), DecodeError> {
         let short = |expected| DecodeError::Length { expected, found: spend.len() };
         let fixed = spend.get(..FIXED_BYTES).ok_or(short(FIXED_BYTES))?;
-        let mut reader = Reader::open(fixed, VERSION, FIXED_BYTES)?;
+        let version = Version::of(fixed).ok_or(DecodeError::Version(fixed[0]))?;
+        let mut reader = Reader(&fixed[1..]);
         let (salt, epoch, floor, name) = (reader.u64(), reader.u32(), reader.u32(), reader.bytes());
-        let [shape @ ..16, sending] = reader.bytes() else {
+        let [shape @ ..32, sending] = reader.bytes() else {
             return Err(DecodeError::Range("shape"));
         };
         let (home, reserve) = (Home::from_bytes(reader.bytes()), reader.money("reserve")?);
@@ -128,12 +159,14 @@ impl Terms {
         let mut reader = Reader(spend.get(FIXED_BYTES..length).ok_or(short(length))?);
         let sources = [Source::Note, Source::Deposit, Source::Gate, Source::Bridge];
         let terms = Self {
+            version,
             salt,
             epoch,
             floor,
             name,
             source: sources[usize::from(shape & 3)],
             has_incoming: shape & 8 != 0,
+            has_room: shape & 16 != 0,
             home,
             reserve,
             height: has_height.then(|| reader.u64()),
@@ -150,14 +183,20 @@ impl Terms {
             Source::Gate => self.has_incoming,
             Source::Bridge => !self.has_incoming,
         };
+        // A gateway adds a kind of its own to a transfer, and the refund to the lane's own state.
+        let may_have_room = self.version == Version::Four
+            && matches!(self.source, Source::Note | Source::Gate)
+            && self.has_incoming
+            && matches!(self.sending, Some((Sending::Split(1), _)));
         // An entry's name and that name plus the modulus would be one input, and two nullifiers.
         let has_name =
             if is_entry { Element::from_bytes(self.name).is_some() } else { self.name != [0; 32] };
         let checks = [
             ("floor", self.floor <= self.epoch),
             ("shape", has_shape && (self.height.is_some() || !is_entry)),
+            ("shape", may_have_room || !self.has_room),
             ("name", has_name),
-            ("home", self.home == Home::NONE || !is_entry),
+            ("home", self.home == Home::NONE || !(is_entry || self.has_room)),
             ("reserve", self.reserve.nanos() >> RESERVE_BITS == 0),
         ];
         checks
