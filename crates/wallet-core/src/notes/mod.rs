@@ -47,7 +47,7 @@ impl Funds {
     /// The deposit whose leaf a spend must be proved under, if not any will do.
     pub fn leaf(&self) -> Option<TicketId> {
         match *self {
-            Self::Note(_) => None,
+            Self::Note(_) | Self::Room(_) => None,
             Self::Deposit { ticket, .. } => Some(ticket),
             Self::Gate { deposit, .. } | Self::Bridge { deposit, .. } => Some(deposit),
         }

@@ -16,7 +16,7 @@ use super::pages::{Gate, Listed, Listing, Sheet, TEXT_BYTES, leaf_bytes};
 use super::payouts::Reference;
 use super::search::Subject;
 use super::spend::Filing;
-use super::{Funds, Key, Mark, PageId, Paper, Purpose, PurseId, Purses, Totals, limits};
+use super::{Key, Mark, PageId, Paper, Purpose, PurseId, Purses, Totals, limits};
 
 /// What a common page changes.
 #[derive(Clone, Debug, Default)]
@@ -38,6 +38,9 @@ pub(super) struct Amendment {
     lanes: Vec<(Place, Tip)>,
     /// Gates, each with the lane that gets it.
     gifts: Vec<(TicketId, TicketId)>,
+    /// The one of them that is to leave room.
+    ajar: Option<TicketId>,
+    spare_rooms: Vec<TicketId>,
     binding: Option<([u8; 16], Reference)>,
     allowances: Changes,
     /// The most money that may have to pass the gates of its deposits.
@@ -51,8 +54,8 @@ impl Amendment {
         Self { is_a_renewal: true, ..Self::default() }
     }
 
-    pub fn giving(gifts: Vec<(TicketId, TicketId)>) -> Self {
-        Self { gifts, ..Self::default() }
+    pub fn giving(gifts: Vec<(TicketId, TicketId)>, ajar: Option<TicketId>) -> Self {
+        Self { gifts, ajar, ..Self::default() }
     }
 
     pub fn binding(name: [u8; 16], reference: Reference) -> Self {
@@ -89,7 +92,7 @@ impl Purses {
     pub(super) fn tend_common(&mut self) -> Progress {
         let moving = Progress::of([self.advance_closings(), self.reclaim()]);
         let turning = match self.make_up() {
-            Progress::Done => Progress::of([self.enter(), self.tidy_common(), self.cross()]),
+            Progress::Done => Progress::of([self.enter(), self.tidy_common(), self.cross(moving)]),
             making_up => making_up,
         };
         let moving = moving.max(turning);
@@ -190,7 +193,10 @@ impl Purses {
             let value = self.lanes[key].value();
             if self.lanes[key].is_free(&self.scene) {
                 match (value.div_ceil(MOST) as usize).next_power_of_two() {
-                    1 => self.built_in(key, Purpose::Enter, None),
+                    1 => {
+                        let room = self.room_to_leave(key);
+                        self.built_in(key, Purpose::Enter, room)
+                    }
                     count => {
                         let count = count.min(limits::SPLIT_LANES);
                         let each = ((value - self.scene.cost(count)) / count as u64).min(MOST);
@@ -216,6 +222,8 @@ impl Purses {
         for (gate, lane) in &amendment.gifts {
             listing.gates.entry(*gate).or_insert(Gate::GivenTo(*lane));
         }
+        amendment.ajar.iter().for_each(|gate| _ = listing.rooms.entry(*gate).or_default());
+        amendment.spare_rooms.iter().for_each(|it| listing.forget_room(*it));
         // Its payout may have ended while the page was on its way, and then so has the binding.
         let binding = amendment.binding.filter(|it| {
             listing.payouts.contains_key(&it.1.payout)
@@ -294,14 +302,15 @@ impl Purses {
         let dust = whole.map(|it| self.lanes.sum(Place::Closing(it.0)).value).sum();
         let allowances = self.changes_to_allowances(&deposits);
         amendment.lanes.extend(allowances.freed.iter().map(|it| (Place::Loose, it.clone().into())));
-        Amendment { deposits, closed, going_on, dust, allowances, ..amendment }
+        let spare_rooms = self.spare_rooms();
+        Amendment { deposits, closed, going_on, dust, allowances, spare_rooms, ..amendment }
     }
 
     /// Files the next page, with these gifts of gates or this binding. `None` if no lane can pay for it, or it would
     /// change nothing that it was wanted for.
     pub(super) fn file_common(
         &mut self,
-        Amendment { gifts, binding, is_a_renewal, .. }: Amendment,
+        Amendment { gifts, ajar, binding, is_a_renewal, .. }: Amendment,
     ) -> Option<Progress> {
         if !self.can_go_on() && !self.common.is_behind && !planted!(self, FilesWithoutAFloor) {
             self.fall_behind();
@@ -315,7 +324,7 @@ impl Purses {
             return Some(Progress::Blocked);
         }
         let number = self.common.last.map_or(0, |(_, number)| number + 1);
-        let amendment = Amendment { gifts, binding, ..self.amendment(number) };
+        let amendment = Amendment { gifts, ajar, binding, ..self.amendment(number) };
         if amendment.is_empty()
             && self.common.spends < limits::COMMON_SPENDS
             && !is_a_renewal
@@ -357,6 +366,7 @@ impl Purses {
             Place::Closing(_) | Place::Payout | Place::Loose | Place::Stray => None,
         };
         let able = self.lanes.iter().filter(|(_, it)| it.value() >= cost && self.may_be_listed(it));
+        let able = able.filter(|(_, it)| !self.would_waste_a_gate(it, cost));
         let able = Vec::from_iter(able.filter_map(|(key, it)| Some((rank(it)?, it.value(), key))));
         let free = able.iter().filter(|it| self.lanes[it.2].is_free(&self.scene)).max();
         free.map(|it| it.2)
@@ -446,6 +456,6 @@ impl Purses {
 impl Lane {
     /// Whether its ticket cannot pay for a page: a gate takes another route, and a lane holds only so much.
     fn needs_entering(&self) -> bool {
-        matches!(self.tip.funds, Funds::Gate { .. } | Funds::Bridge { .. }) || self.value() > MOST
+        self.tip.funds.crosses() || self.value() > MOST
     }
 }

@@ -1,8 +1,8 @@
 //! Taking the money into a new generation of notes (K5, K6, F9).
 //!
-//! A gate is used up by whatever passes. So all of the old generation's money is first gathered in one
-//! lane, and a page gives that lane its gates. A lane's spends are in one order for all copies, so each
-//! copy that could send to a gate has seen whether it has been sent to.
+//! A gate is used up by whatever passes. So the old generation's money is first gathered in one lane, and a page gives
+//! that lane its gates. A lane's spends are in one order for all copies, so each copy that could send to a gate has seen
+//! whether it has been sent to. What calls or payouts hold up follows later, by the [room](super::rooms) that was left.
 
 use std::collections::BTreeSet;
 
@@ -14,7 +14,7 @@ use super::lanes::{Lane, Place};
 use super::note::{MOST, Tip, lane_of, money};
 use super::pace::Progress;
 use super::pages::{Gate, Listed};
-use super::{Funds, Key, Lead, Mark, Notes, Purpose, Purses, Send, Transfer, limits};
+use super::{Funds, Key, Mark, Notes, Purpose, Purses, Send, limits};
 use crate::after;
 use crate::lanes::Remainder;
 
@@ -75,7 +75,7 @@ impl Purses {
     /// What has yet to reach the current generation, if anything has.
     pub fn remainder(&self) -> Option<Remainder> {
         let is_a_gate = |it: &Lane| {
-            matches!(it.tip.funds, Funds::Gate { .. })
+            matches!(it.tip.funds, Funds::Gate { .. } | Funds::Room(_))
                 && self.scene.is_worth_moving(&it.tip)
                 && !self.is_unfunded(it)
         };
@@ -97,12 +97,13 @@ impl Purses {
         Some(rest)
     }
 
-    /// The next step for the oldest generation whose money can move.
-    pub(super) fn cross(&mut self) -> Progress {
+    /// The next step for the oldest generation whose money can move. The closings and payouts are `gathering`.
+    pub(super) fn cross(&mut self, gathering: Progress) -> Progress {
         let old =
             Vec::from_iter(self.held.keys().copied().filter(|id| {
                 !self.scene.is_current(id.opened()) && id.opened() <= self.scene.epoch
             }));
+        let gathering = gathering.max(Progress::working_if(!old.is_empty()));
         old.into_iter().for_each(|purse| self.close_own(purse));
         let (generations, current) = (self.old_generations(), self.scene.generation());
         if generations.first().is_none_or(|oldest| *oldest > current) {
@@ -119,16 +120,23 @@ impl Purses {
         let is_new = self.scene.schedule.first_epoch(current) == Some(self.scene.epoch);
         let grace =
             if is_new && self.stays { after(noticed, limits::SWITCH_GRACE) } else { noticed };
+        let mut earlier = Progress::Done;
         for generation in generations.into_iter().filter(|it| *it < current) {
-            let progress = self.cross_from(generation, grace);
-            if progress != Progress::Done {
-                return progress;
+            earlier = earlier.max(self.cross_from(generation, grace, [gathering, earlier]));
+            if earlier == Progress::Working {
+                break;
             }
         }
-        Progress::Done
+        earlier
     }
 
-    fn cross_from(&mut self, generation: Generation, grace: crate::Millis) -> Progress {
+    /// The `earlier` generations' money has yet to pass through this one, unless they are done.
+    fn cross_from(
+        &mut self,
+        generation: Generation,
+        grace: crate::Millis,
+        [gathering, earlier]: [Progress; 2],
+    ) -> Progress {
         let scene = self.scene.clone();
         let is_of_it = |born| scene.schedule.of(born) == generation;
         let others = self.others().filter(|(_, it)| is_of_it(it.born) && self.may_hold_money(it));
@@ -146,30 +154,36 @@ impl Purses {
             || !matches!(self.payer(self.common_page_cost()), Err(None)) || self.waits_in_vain();
         let closings = self.closings.iter().filter(|it| !it.1.is_finished || can_file());
         let is_closing =
-            closings.map(|it| it.0).chain(payouts).any(|purse| is_of_it(purse.opened()));
-        if is_closing && !planted!(self, CrossesBeforeAllIsGathered) {
+            closings.map(|it| it.0).chain(payouts).any(|purse| is_of_it(purse.opened()))
+                && !planted!(self, CrossesBeforeAllIsGathered);
+        let is_allowed = self.common.listing.allowances.births().any(is_of_it)
+            && !planted!(self, CrossesBeforeARecall);
+        let is_whole = !is_closing && !is_allowed && earlier == Progress::Done;
+        // Money that is moments away spares a second crossing.
+        let is_coming = gathering == Progress::Working
+            || self.closings.values().any(|it| it.is_finished) && can_file()
+            || !self.are_recalls_blocked(is_of_it);
+        if !is_whole && is_coming {
             return Progress::Blocked;
         }
-        if self.common.listing.allowances.births().any(is_of_it)
-            && !planted!(self, CrossesBeforeARecall)
-        {
-            return Progress::Blocked;
-        }
+        let held_up = if is_whole { Progress::Done } else { Progress::Blocked };
+        held_up.max(self.send_what_is_gathered(generation, is_whole))
+    }
+
+    /// Unless the money in the common purse `is_whole`, more of that `generation` will follow.
+    fn send_what_is_gathered(&mut self, generation: Generation, is_whole: bool) -> Progress {
+        let scene = self.scene.clone();
+        let is_of_it = |born| scene.schedule.of(born) == generation;
         self.merge_all(Place::Common, |lane| is_of_it(lane.tip.born()));
         // What waits for a lost deposit can follow through that deposit's next gate.
         let lanes = self.lanes.at(Place::Common);
         let lanes = lanes.filter(|it| is_of_it(it.1.tip.born()) && !self.is_unfunded(it.1));
         let progress = Progress::of(lanes.clone().map(|it| self.progress_of(it.1)));
-        let is_entering = |lane: &Lane| lane.tip.is_entry() && scene.is_worth_moving(&lane.tip);
-        if progress != Progress::Done || lanes.clone().any(|it| is_entering(it.1)) {
+        if progress != Progress::Done || lanes.clone().any(|it| self.is_entering(it.1)) {
             return progress.max(Progress::Blocked);
         }
-        let has_a_gate = |lane: &Lane| {
-            let given = Gate::GivenTo(lane_of(lane.ticket()));
-            self.common.listing.gates.values().any(|it| *it == given)
-        };
         let mut lanes = Vec::from_iter(lanes.filter(|it| it.1.is_movable(&scene)));
-        lanes.sort_by_cached_key(|it| (has_a_gate(it.1), it.1.value()));
+        lanes.sort_by_cached_key(|it| (self.has_a_gate(it.1), it.1.value()));
         match lanes[..] {
             // The money is more than one lane holds. Unless each gate is filled, the last of it would find none.
             [(source, _), .., (sender, lane)]
@@ -178,12 +192,12 @@ impl Purses {
                 self.hold(sender, source);
                 Progress::Working
             }
-            [.., (sender, _)] => self.send_to_a_gate(sender, generation + 1),
+            [.., (sender, _)] => self.send_to_a_gate(sender, generation + 1, is_whole),
             [] => Progress::Done,
         }
     }
 
-    fn send_to_a_gate(&mut self, key: Key, generation: Generation) -> Progress {
+    fn send_to_a_gate(&mut self, key: Key, generation: Generation, is_whole: bool) -> Progress {
         // Sending is quicker than entering, and a page must be able to list every gate that has yet to enter.
         let is_crowded = self.lanes.sum(Place::Common).lanes > limits::CROWD;
         if is_crowded && self.progress_at(Place::Common) == Progress::Working {
@@ -193,13 +207,15 @@ impl Purses {
         let (name, amount) = (lane_of(lane.ticket()), lane.value() - scene.cost(1));
         let switch = scene.schedule.first_epoch(generation).expect("it has begun");
         let gates = |state: Option<&Gate>| {
-            let all = listing.leaves.iter().filter_map(|(it, leaf)| {
+            let of_leaves = listing.leaves.iter().filter_map(|(it, leaf)| {
                 Some((
                     !self.common.live.in_the_tree.contains(it),
                     leaf.nanos().min(MOST),
                     gate_of(*it, switch)?,
                 ))
             });
+            let rooms = listing.rooms.values().flatten().filter(|it| it.ticket.opened() == switch);
+            let all = of_leaves.chain(rooms.map(|it| (false, it.amount.nanos(), it.ticket)));
             let worthy =
                 all.filter(|it| it.1 > scene.merge_cost() && listing.gates.get(&it.2) == state);
             let mut gates = Vec::from_iter(worthy);
@@ -208,28 +224,50 @@ impl Purses {
         };
         let mut given = gates(Some(&Gate::GivenTo(name)));
         // So little is worth no page. If it has its gate already, it goes, and only dust stays behind.
-        if amount <= scene.merge_cost() && given.is_empty() {
-            return Progress::Done;
+        let least = if is_whole { scene.merge_cost() } else { self.kept_in_common() };
+        // A gate that is entering may leave the room that this needs.
+        let is_room_coming = listing.rooms.keys().any(|it| {
+            it.opened() == switch
+                && self.lanes.find(*it).is_some_and(|it| self.is_entering(&self.lanes[it]))
+        });
+        if given.is_empty() && (amount <= least || is_room_coming) {
+            return if is_room_coming { Progress::Blocked } else { Progress::Done };
         }
-        let (mut lacking, mut gifts) = (amount, Vec::new());
+        let (mut lacking, mut gifts, mut ajar) = (amount, Vec::new(), None);
         let mut free = if given.is_empty() { gates(None) } else { Vec::new() };
+        // Filling the last room first keeps a page to one for each generation.
+        if !is_whole && free.iter().any(|it| listing.rooms.contains_key(&it.2)) {
+            free.retain(|it| listing.rooms.contains_key(&it.2));
+        }
         while lacking > 0
             && gifts.len() < limits::GIFTS
-            && let Some((room, gate)) = choose(&mut free, lacking)
+            && let Some((width, gate)) = choose(&mut free, lacking)
         {
             gifts.push((gate, name));
-            lacking = lacking.saturating_sub(room);
+            lacking = lacking.saturating_sub(width + if is_whole { 0 } else { scene.cost(1) });
+            // A gate that was given and never sent to would be lost with its lane, so fees must not use up its share.
+            if !is_whole && lacking <= least {
+                (lacking, ajar) = (0, Some(gate));
+            }
         }
         if !gifts.is_empty() {
-            return self.file_common(Amendment::giving(gifts)).unwrap_or(Progress::Done);
+            return self.file_common(Amendment::giving(gifts, ajar)).unwrap_or(Progress::Done);
         }
-        let Some((room, gate)) = choose(&mut given, amount) else { return Progress::Done };
-        self.built_in(
-            key,
-            Purpose::Cross,
-            Some(Send::Gate { gate, amount: money(amount.min(room)) }),
-        );
+        let Some((width, gate)) = choose(&mut given, amount) else { return Progress::Done };
+        let room = listing.room(gate).cloned();
+        let leaves_room = room.is_some() || !is_whole && amount < width;
+        if leaves_room && !listing.rooms.contains_key(&gate) {
+            let amendment = Amendment::giving(vec![(gate, name)], Some(gate));
+            return self.file_common(amendment).unwrap_or(Progress::Done);
+        }
+        let mark = if leaves_room { Mark::Room } else { Mark::Gate };
+        let send = Send::Gate { gate, room, amount: money(amount.min(width)), mark };
+        self.built_in(key, Purpose::Cross, Some(send));
         Progress::Working
+    }
+
+    fn is_entering(&self, lane: &Lane) -> bool {
+        lane.tip.is_entry() && self.scene.is_worth_moving(&lane.tip) && !self.is_unfunded(lane)
     }
 
     fn deposit_of(&self, gate: TicketId) -> Option<TicketId> {
@@ -241,18 +279,29 @@ impl Purses {
             .copied()
     }
 
-    /// False if this sends to the gate of a deposit that only a later page lists.
-    pub(super) fn knows_the_gate_of(&self, notes: &Notes) -> bool {
-        let transfer =
-            notes.transfer.as_ref().filter(|_| notes.lead == Some(Lead::Mark(Mark::Gate)));
-        transfer.is_none_or(|it| self.deposit_of(it.to).is_some())
+    fn funds_at(&self, gate: TicketId) -> Option<Funds> {
+        match self.common.listing.room(gate) {
+            Some(room) => Some(Funds::Room(room.clone())),
+            None => Some(Funds::Gate { ticket: gate, deposit: self.deposit_of(gate)? }),
+        }
     }
 
-    pub(super) fn sent_to_gate(&mut self, transfer: Transfer, is_sure: bool) {
-        let ticket = transfer.to;
-        let Some(deposit) = self.deposit_of(ticket) else { return };
-        self.edit_common().listing.gates.insert(ticket, Gate::Used);
-        let tip = Tip { incoming: Some(transfer), ..Funds::Gate { ticket, deposit }.into() };
-        self.put(Place::Common, tip, is_sure);
+    /// False if this sends to a room, or to the gate of a deposit, that only a later page lists.
+    pub(super) fn knows_the_gate_of(&self, notes: &Notes) -> bool {
+        notes.crossing().is_none_or(|it| self.funds_at(it.to).is_some())
+    }
+
+    /// For the `notes` of each ticket that is followed.
+    pub(super) fn follow_crossing(&mut self, spent: TicketId, notes: &Notes, is_sure: bool) {
+        self.follow_room(spent, notes);
+        let Some(transfer) = notes.crossing() else { return };
+        let Some(funds) = self.funds_at(transfer.to) else { return };
+        let listing = &mut self.edit_common().listing;
+        listing.gates.insert(transfer.to, Gate::Used);
+        match notes.mark() {
+            Some(Mark::Room) => _ = listing.rooms.entry(transfer.to).or_default(),
+            _ => listing.forget_room(transfer.to),
+        }
+        self.put(Place::Common, Tip { incoming: Some(transfer.clone()), ..funds.into() }, is_sure);
     }
 }

@@ -180,7 +180,7 @@ impl Purses {
     pub(super) fn look(&mut self, key: Key) {
         let (lane, now) = (&self.lanes[key], self.scene.epoch);
         let (ticket, born) = (lane.ticket(), lane.tip.born());
-        let nullifier = lane.tip.funds.note().map(|note| note.nullifier);
+        let nullifier = lane.tip.funds.nullifier();
         // Wide searches are rationed. In its own purse a device asks only after its own spends.
         let is_own = matches!(lane.place, Place::Held(_) | Place::Loose)
             && !lane.is_shown
@@ -275,6 +275,8 @@ impl Purses {
         let is_loose = task.lane().is_some_and(|key| self.lanes[key].place == Place::Loose);
         let holds_up_calls = match task {
             Task::Spend(_, spending) if spending.purpose.is_call() => return,
+            // Gateways that know no room refuse it, and the money then crosses whole once its calls have ended.
+            Task::Spend(_, spending) if spending.asks_for_room => false,
             Task::Spend(key, _) if self.lanes[*key].live.call.is_some() => return,
             Task::Spend(_, Spending { filing: Some(filing), .. }) => {
                 matches!(filing.paper.id, PageId::Common { .. })

@@ -46,6 +46,7 @@ mod payouts;
 #[cfg(test)]
 mod released;
 mod renewal;
+mod rooms;
 mod scene;
 mod search;
 mod settle;

@@ -50,6 +50,8 @@ pub enum Mark {
     /// Back to the common purse.
     Common,
     Gate,
+    /// To a gate or a room that is to leave room. It also marks that room.
+    Room,
 }
 
 /// What a spend that sends tells the wallet's other copies.
@@ -66,6 +68,8 @@ pub struct Notes {
     pub next: Note,
     /// The first tickets of a split's lanes.
     pub lanes: Vec<Note>,
+    /// What a crossing in part has left of its gate. It is no money.
+    pub room: Option<Note>,
     pub transfer: Option<Transfer>,
     pub lead: Option<Lead>,
     /// The [label](label_of) of a merge's target. Release 0.4.0 writes none.
@@ -97,12 +101,15 @@ pub enum Funds {
         amount: Money,
         opening: Opening,
     },
+    /// What is left of a gate (N20). It too has no money but the transfer beside it.
+    Room(Note),
 }
 
 impl Funds {
     pub fn ticket(&self) -> TicketId {
         match self {
             Self::Note(Note { ticket, .. })
+            | Self::Room(Note { ticket, .. })
             | Self::Deposit { ticket, .. }
             | Self::Gate { ticket, .. }
             | Self::Bridge { ticket, .. } => *ticket,
@@ -123,12 +130,22 @@ impl Funds {
         if let Self::Note(note) = self { Some(note) } else { None }
     }
 
+    /// `None` if it comes from the secret.
+    pub fn nullifier(&self) -> Option<Nullifier> {
+        if let Self::Note(note) | Self::Room(note) = self { Some(note.nullifier) } else { None }
+    }
+
+    /// Whether its spend brings money into a generation, which takes a route of its own.
+    pub fn crosses(&self) -> bool {
+        matches!(self, Self::Gate { .. } | Self::Bridge { .. } | Self::Room(_))
+    }
+
     fn amount(&self) -> Money {
         match self {
             Self::Note(Note { amount, .. })
             | Self::Deposit { amount, .. }
             | Self::Bridge { amount, .. } => *amount,
-            Self::Gate { .. } => Money::ZERO,
+            Self::Gate { .. } | Self::Room(_) => Money::ZERO,
         }
     }
 }

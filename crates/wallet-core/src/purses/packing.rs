@@ -1,15 +1,26 @@
 //! Version 2 of a page's text, for a common page that is too large for version 1.
 //!
 //! A crossing can use a gate of every deposit, and pages list the used gates for a lifetime. Here each takes one bit.
+//!
+//! Version 3 is the same, followed by what earlier releases must not pass over. It is written only if there is some.
 
 use std::collections::BTreeSet;
 
 use quietmeter_protocol::Epoch;
+use serde::{Deserialize, Serialize};
 
 use super::pages::{Gate, Sheet, TEXT_BYTES, Text};
+use super::rooms::Rooms;
 use super::stored::{Damaged, decode, decode_first, encode};
 
 const PACKED: u8 = 2;
+const EXTENDED: u8 = 3;
+
+/// What version 3 adds.
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+struct Later {
+    rooms: Rooms,
+}
 
 /// For a switch, one bit for each listed deposit, in their order: whether its gate is used.
 type Used = (Epoch, Vec<u8>);
@@ -23,8 +34,9 @@ impl Sheet {
 
     /// Version 1 if that fits, since release 0.4.0 reads no other.
     fn pack(mut self) -> Vec<u8> {
+        let later = Later { rooms: std::mem::take(&mut self.listing.rooms) };
         let plain = encode(&Text::Common(self.clone()));
-        if plain.len() <= TEXT_BYTES {
+        if plain.len() <= TEXT_BYTES && later == Later::default() {
             return plain;
         }
         let (leaves, gates) = (&self.listing.leaves, &mut self.listing.gates);
@@ -45,7 +57,11 @@ impl Sheet {
             }
             used.push((switch, bits));
         }
-        postcard::to_extend(&(self, used), vec![PACKED]).expect("it is plain data")
+        let text = match later == Later::default() {
+            true => postcard::to_extend(&(self, used), vec![PACKED]),
+            false => postcard::to_extend(&(self, used, later), vec![EXTENDED]),
+        };
+        text.expect("it is plain data")
     }
 }
 
@@ -59,10 +75,16 @@ impl Text {
     }
 
     fn unpack(bytes: &[u8]) -> Result<(Self, &[u8]), Damaged> {
-        let Some((&PACKED, rest)) = bytes.split_first() else { return decode_first(bytes) };
-        let ((mut sheet, used), rest): ((Sheet, Vec<Used>), _) =
+        let Some((&version @ (PACKED | EXTENDED), rest)) = bytes.split_first() else {
+            return decode_first(bytes);
+        };
+        let ((mut sheet, used), mut rest): ((Sheet, Vec<Used>), _) =
             postcard::take_from_bytes(rest).map_err(|_| Damaged::Unreadable)?;
         let listing = &mut sheet.listing;
+        if version == EXTENDED {
+            (Later { rooms: listing.rooms }, rest) =
+                postcard::take_from_bytes(rest).map_err(|_| Damaged::Unreadable)?;
+        }
         for (switch, bits) in used {
             let is_set = |at: usize| bits.get(at / 8).is_some_and(|it| it >> (at % 8) & 1 == 1);
             let leaves = listing.leaves.keys().enumerate().filter(|it| is_set(it.0));

@@ -15,6 +15,7 @@ use super::annex::Annex;
 use super::limits::TIP_BYTES;
 use super::note::{Address, Tip};
 use super::payouts::{Payout, RETURNED, Reference};
+use super::rooms::Rooms;
 use super::stored::encode;
 
 const NONCE_BYTES: usize = 12;
@@ -106,6 +107,9 @@ pub(super) struct Listing {
     /// What has been dropped from the common purse or left in closed ones, since it was too small to move.
     pub dust: u64,
     pub allowances: Box<Allowances>,
+    /// Pages and records have these after the rest, in versions of their own.
+    #[serde(skip)]
+    pub rooms: Rooms,
 }
 
 impl Listing {
@@ -115,6 +119,7 @@ impl Listing {
         (rests + 2 * self.payouts.len()) * TIP_BYTES
             + self.allowances.bytes()
             + self.leaves_bytes()
+            + self.rooms_bytes()
             + 24 * self.gates.values().filter(|it| **it != Gate::Used).count()
             + self.gates.len() / 8
             + 44 * self.references.len()

@@ -41,9 +41,12 @@ impl Notes {
 
     /// The transfer of a merge's second half.
     pub(super) fn merged(&self) -> Option<&Transfer> {
-        self.transfer
-            .as_ref()
-            .filter(|it| it.amount > Money::ZERO && self.mark() != Some(Mark::Gate))
+        self.transfer.as_ref().filter(|it| it.amount > Money::ZERO && self.crossing().is_none())
+    }
+
+    /// A transfer to a gate or a room.
+    pub(super) fn crossing(&self) -> Option<&Transfer> {
+        self.transfer.as_ref().filter(|_| matches!(self.mark(), Some(Mark::Gate | Mark::Room)))
     }
 }
 
@@ -293,9 +296,7 @@ impl Purses {
             let is_sure = is_sure || matches!(place, Place::Returning(_));
             notes.lanes.iter().for_each(|note| _ = self.put(place, note.clone().into(), is_sure));
         }
-        if let Some(transfer) = notes.transfer.clone().filter(|_| mark == Some(Mark::Gate)) {
-            self.sent_to_gate(transfer, is_sure);
-        }
+        self.follow_crossing(spent, &notes, is_sure);
         if is_a_merge && place == Place::Common {
             let emptied = Gate::GivenTo(lane_of(spent));
             self.edit_common().listing.gates.retain(|_, gate| *gate != emptied);

@@ -59,8 +59,10 @@ pub enum Send {
     Hold { source: Note },
     /// The second half, with [`Mark::SamePurse`].
     Merge { target: Note, amount: Money },
-    /// A transfer with [`Mark::Gate`].
-    Gate { gate: TicketId, amount: Money },
+    /// A transfer with [`Mark::Gate`] or [`Mark::Room`]. A `gate` that is a room has its note here.
+    Gate { gate: TicketId, room: Option<Note>, amount: Money, mark: Mark },
+    /// What the gate or room that is spent has yet to pass.
+    Room { left: Money, ticket: TicketId },
 }
 
 impl Send {
@@ -72,7 +74,7 @@ impl Send {
     pub fn total(&self) -> u64 {
         match self {
             Self::Split { count, each, .. } => u64::from(*count) * each.nanos(),
-            Self::Hold { .. } => 0,
+            Self::Hold { .. } | Self::Room { .. } => 0,
             Self::Merge { amount, .. } | Self::Gate { amount, .. } => amount.nanos(),
         }
     }
@@ -143,6 +145,8 @@ pub(super) struct Spending {
     pub is_answered: bool,
     /// The source of a hold, which is kept for the second half.
     pub source: Option<Key>,
+    /// It is a transfer with [`Mark::Room`].
+    pub asks_for_room: bool,
     /// The lanes that it opens.
     pub opens: usize,
     /// The need of the calls that it is for, and how many lanes it gives them.
@@ -188,6 +192,7 @@ impl Purses {
             salt: None,
             is_answered: false,
             source: None,
+            asks_for_room: matches!(send, Some(Send::Gate { mark: Mark::Room, .. })),
             opens: if let Some(Send::Split { count, .. }) = send { count.into() } else { 0 },
             yields: (0, 0),
             filing: None,
@@ -246,16 +251,20 @@ impl Purses {
         mark: Mark,
     ) -> &mut Spending {
         assert!(count.is_power_of_two() && each <= MOST, "a split has one shape (N14)");
-        let (chance, lane) = (self.random.random::<u64>(), &self.lanes[key]);
-        // Two runs of one snapshot of a machine have the same randomness, and a ticket whose spend the store has
-        // forgotten is split again. Neither may give a number twice.
-        let hash = blake3::hash(&super::stored::encode(&(lane.ticket(), chance)));
-        let number = u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("it is longer"));
-        let generation = self.scene.schedule.of(lane.tip.born());
-        let first =
-            TicketId::first(self.scene.schedule.named(generation, self.scene.epoch), number << 6);
+        let generation = self.scene.schedule.of(self.lanes[key].tip.born());
+        let opened = self.scene.schedule.named(generation, self.scene.epoch);
+        let first = TicketId::first(opened, self.new_lanes(key));
         let send = Send::Split { count: count as u8, each: money(each), first, home: 0, mark };
         self.built_in(key, purpose, Some(send))
+    }
+
+    /// The first of 64 numbers for the lanes that a spend of this one opens.
+    pub(super) fn new_lanes(&mut self, key: Key) -> u64 {
+        // Two runs of one snapshot of a machine have the same randomness, and a ticket whose spend the store has
+        // forgotten is split again. Neither may give a number twice.
+        let chance = self.random.random::<u64>();
+        let hash = blake3::hash(&super::stored::encode(&(self.lanes[key].ticket(), chance)));
+        u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("it is longer")) << 6
     }
 
     /// Starts the spend that pays for a page.

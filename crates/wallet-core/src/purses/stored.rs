@@ -3,6 +3,8 @@
 //! A record, like the text of a page, is a version byte and then postcard. That form has no names, so any
 //! change to a type in it needs a new version, and a reader for the old one. The common purse's record may be followed
 //! by its annex and strays, with a version byte of their own, which release 0.4.0 takes for padding.
+//!
+//! A record that has a room is of version 2, so that no earlier release drops it. That of the common purse ends with its rooms.
 
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,10 +17,11 @@ use super::common::Common;
 use super::held::Held;
 use super::lanes::{Lane, Place};
 use super::pages::Listed;
-use super::{Key, Purpose, PurseId, Purses, Scene, Setup};
+use super::{Funds, Key, Purpose, PurseId, Purses, Scene, Setup};
 use crate::Millis;
 
 const VERSION: u8 = 1;
+const WITH_ROOM: u8 = 2;
 /// The key of the common purse's record.
 pub(super) const COMMON: Key = 0;
 
@@ -37,6 +40,47 @@ enum Record<'a> {
     Lane(Cow<'a, Lane>),
     Held(PurseId, Cow<'a, Held>),
     Closing(PurseId, Cow<'a, Closure>),
+}
+
+impl Record<'_> {
+    fn to_bytes(&self) -> Vec<u8> {
+        let mut bytes = encode(self);
+        let has_room = match self {
+            Self::Common(common) => {
+                let Common { annex, strays, fragile, listing, .. } = &**common;
+                bytes.extend(encode(&(annex, strays, fragile)));
+                bytes.extend(
+                    Some(&listing.rooms).filter(|it| !it.is_empty()).into_iter().flat_map(encode),
+                );
+                !listing.rooms.is_empty()
+            }
+            Self::Lane(lane) => matches!(lane.tip.funds, Funds::Room(_)),
+            Self::Held(..) | Self::Closing(..) => false,
+        };
+        if has_room {
+            bytes[0] = WITH_ROOM;
+        }
+        bytes
+    }
+
+    fn read(bytes: &[u8]) -> Result<Self, Damaged> {
+        let (mut record, rest) = match bytes.split_first() {
+            Some((&WITH_ROOM, rest)) => {
+                postcard::take_from_bytes(rest).map_err(|_| Damaged::Unreadable)?
+            }
+            _ => decode_first(bytes)?,
+        };
+        if let Self::Common(common) = &mut record
+            && !rest.is_empty()
+        {
+            let (common, (more, rooms)) = (common.to_mut(), decode_first(rest)?);
+            (common.annex, common.strays, common.fragile) = more;
+            if bytes[0] == WITH_ROOM {
+                common.listing.rooms = decode(rooms)?;
+            }
+        }
+        Ok(record)
+    }
 }
 
 pub(super) fn encode(value: &impl Serialize) -> Vec<u8> {
@@ -70,12 +114,7 @@ impl Purses {
         let mut purses = Self::new(setup, scene, now);
         for (key, bytes) in records {
             purses.last_key = purses.last_key.max(key);
-            let (record, rest) = decode_first(&bytes)?;
-            purses.load(key, record)?;
-            if key == COMMON && !rest.is_empty() {
-                let common = &mut purses.common;
-                (common.annex, common.strays, common.fragile) = decode(rest)?;
-            }
+            purses.load(key, Record::read(&bytes)?)?;
         }
         let has_its_purse = |(place, _)| match place {
             Place::Held(purse) => purses.held.contains_key(&purse),
@@ -134,17 +173,15 @@ impl Purses {
 
     fn record(&self, key: Key, purse: Option<PurseId>) -> Option<Vec<u8>> {
         if key == COMMON {
-            let Common { annex, strays, fragile, .. } = &self.common;
-            let record = encode(&Record::Common(Cow::Borrowed(&self.common)));
-            return Some([record, encode(&(annex, strays, fragile))].concat());
+            return Some(Record::Common(Cow::Borrowed(&self.common)).to_bytes());
         }
         let Some(purse) = purse else {
-            return self.lanes.get(key).map(|it| encode(&Record::Lane(Cow::Borrowed(it))));
+            return self.lanes.get(key).map(|it| Record::Lane(Cow::Borrowed(it)).to_bytes());
         };
         let held = self.held.get(&purse).filter(|it| it.key == key);
         let closure = self.closings.get(&purse).filter(|it| it.key == key);
         let held = held.map(|it| Record::Held(purse, Cow::Borrowed(it)));
-        held.or(closure.map(|it| Record::Closing(purse, Cow::Borrowed(it)))).map(|it| encode(&it))
+        held.or(closure.map(|it| Record::Closing(purse, Cow::Borrowed(it)))).map(|it| it.to_bytes())
     }
 
     /// The records to write or delete, since the last call. Write each batch whole or not at all, and
@@ -175,13 +212,13 @@ impl Purses {
     ) -> Result<Vec<(Key, Vec<u8>)>, Damaged> {
         let mut kept = Vec::new();
         for (key, bytes) in records {
-            match decode::<Record>(&bytes)? {
+            match Record::read(&bytes)? {
                 Record::Common(_) => kept.push((key, bytes)),
                 Record::Lane(mut lane) if matches!(lane.place, Place::Common | Place::Payout) => {
                     // Its spends are the other slot's, and so is any purse that they draw.
                     let had_some = !std::mem::take(&mut lane.to_mut().attempts).is_empty();
                     lane.to_mut().is_unchecked |= had_some;
-                    kept.push((key, encode(&Record::Lane(lane))));
+                    kept.push((key, Record::Lane(lane).to_bytes()));
                 }
                 _ => {}
             }
@@ -292,7 +329,7 @@ impl Purses {
     ) -> Result<(), Damaged> {
         self.neighbours.clear();
         for (_, bytes) in records {
-            self.neighbours.extend(match decode(&bytes)? {
+            self.neighbours.extend(match Record::read(&bytes)? {
                 Record::Held(purse, _) => Some(purse),
                 Record::Lane(lane)
                     if lane.attempts.iter().any(|it| it.purpose == Purpose::Draw) =>

@@ -90,7 +90,7 @@ pub(crate) async fn built_in(
             filing.floor = deployment.page_floor(draft.epoch, filing.floor);
             Request::new(Method::POST, PAGES_PATH, &HeaderMap::new(), filing.to_bytes().into())?
         }
-        None => Request::built_in(matches!(draft.funds, Funds::Gate { .. } | Funds::Bridge { .. })),
+        None => Request::built_in(draft.funds.crosses()),
     };
     let prove = async { spends::prove(job, draft, &request).await.map(Some) };
     report_on_purses(&job.device);

@@ -10,7 +10,9 @@ use quietmeter_notes as crypto;
 use quietmeter_notes::{
     Account, Address, Crossing, Entry, Homes, Plan, PublicKeys, Unreadable, Use,
 };
-use quietmeter_protocol::{Epoch, Height, Home, HomeList, Nullifier, RefundTicket, SchnorrTicket};
+use quietmeter_protocol::{
+    Epoch, Height, Home, HomeList, Money, Nullifier, RefundTicket, SchnorrTicket,
+};
 use quietmeter_wallet_core::error::{Error, Result};
 use quietmeter_wallet_core::purses::{
     Draft, Funds, Lead, Mark, Note, Notes, Opening, PageKeys, Purpose, Send, Transfer, label_of,
@@ -25,13 +27,14 @@ const PAYOUT: [u8; 7] = *b"paidout";
 /// What is wrong with a refund ticket that is signed, and does not open.
 pub(super) const FOREIGN: &str = "its state is not this wallet's, or has been altered";
 
-const MARKS: [(Mark, Use); 6] = [
+const MARKS: [(Mark, Use); 7] = [
     (Mark::SamePurse, Use::SamePurse),
     (Mark::NewPurse, Use::NewPurse),
     (Mark::Grant, Use::Grant),
     (Mark::Payout, Use::Payout),
     (Mark::Common, Use::Common),
     (Mark::Gate, Use::Gate),
+    (Mark::Room, Use::Room),
 ];
 
 pub(crate) struct Keys {
@@ -127,9 +130,9 @@ impl Keys {
                 crypto::Funds::Entry(Entry::deposit(secret, ticket, amount))
             }
             Funds::Gate { ticket, .. } => {
-                let sent = draft.incoming.as_ref().ok_or_else(unreadable)?.amount;
-                crypto::Funds::Entry(Entry::gate(secret, ticket, sent))
+                crypto::Funds::Entry(Entry::gate(secret, ticket, credit_at_gate(draft)?))
             }
+            Funds::Room(ref room) => crypto::Funds::Note(opened(room)?),
             Funds::Bridge { ticket, amount, .. } => {
                 crypto::Funds::Entry(Entry::bridge(secret, ticket, amount))
             }
@@ -170,9 +173,14 @@ impl Keys {
                 opened(target)?.address().clone(),
                 marked(Mark::SamePurse, label_of(target.nullifier)),
             ),
-            Send::Gate { gate, amount } => {
-                (amount, Address::of_entry(&self.secret, gate), marked(Mark::Gate, [0; 15]))
+            Send::Gate { gate, ref room, amount, mark } => {
+                let to = match room {
+                    Some(room) => opened(room)?.address().clone(),
+                    None => Address::of_entry(&self.secret, gate),
+                };
+                (amount, to, marked(mark, [0; 15]))
             }
+            Send::Room { left, ticket } => return Ok(crypto::Send::Room { left, ticket }),
         };
         Ok(crypto::Send::Transfer { amount, to, lead })
     }
@@ -189,7 +197,7 @@ impl Keys {
                     serde_json::from_slice(&opening.0).map_err(|_| unreadable())?;
                 (*amount, Some(old))
             }
-            _ => (draft.incoming.as_ref().ok_or_else(unreadable)?.amount, None),
+            _ => (credit_at_gate(draft)?, None),
         };
         let (secret, switch, epoch) = (self.secret.clone(), draft.born, draft.named);
         Ok(Crossing { secret, deposit_ticket, path, switch, epoch, sent, old })
@@ -207,12 +215,13 @@ impl Keys {
             (&self.homes.lock().1.clone(), proved_in.unwrap_or(ticket.refund.epoch));
         let settled =
             self.account.settle_returned(keys, spent, nullifier, ticket, homes, proved_in);
-        let crypto::Settled { next, lanes, transfer, lead, .. } = settled.map_err(|flaw| {
-            Error::BadTicket(match flaw {
-                Unreadable::Forged => "it is for another spend, or its signature is wrong",
-                Unreadable::Foreign => FOREIGN,
-            })
-        })?;
+        let crypto::Settled { next, lanes, room, transfer, lead, .. } =
+            settled.map_err(|flaw| {
+                Error::BadTicket(match flaw {
+                    Unreadable::Forged => "it is for another spend, or its signature is wrong",
+                    Unreadable::Foreign => FOREIGN,
+                })
+            })?;
         let transfer = transfer.map(|it| Transfer {
             to: it.to(),
             amount: it.amount(),
@@ -231,11 +240,18 @@ impl Keys {
         Ok(Notes {
             next: plain(&next),
             lanes: lanes.iter().map(plain).collect(),
+            room: room.as_ref().map(plain),
             transfer,
             lead,
             target,
         })
     }
+}
+
+/// What a gate's tree proof vouches for: its transfer, and the room that it leaves.
+fn credit_at_gate(draft: &Draft) -> Result<Money> {
+    let left = if let Some(Send::Room { left, .. }) = draft.send { left } else { Money::ZERO };
+    draft.incoming.as_ref().and_then(|it| it.amount.checked_add(left)).ok_or_else(unreadable)
 }
 
 fn plain(note: &crypto::Note) -> Note {

@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use quietmeter_protocol::api::{
     ANSWER_HEADER, Code, DETOUR_HEADER, ErrorDetail, PAGES_PATH, SLIPS_PATH, asks_for_relief,
 };
+use quietmeter_protocol::notes::Version;
 use quietmeter_protocol::{Money, RefundTicket, Resume, Spend, quoted};
 use quietmeter_wallet_core::delivery::{Delivery, Heard};
 use quietmeter_wallet_core::error::{Error, Result};
@@ -64,7 +65,8 @@ enum Said {
 fn awaits_an_upgrade(refusal: &ErrorDetail, request: &Request) -> bool {
     match refusal.code {
         Code::InvalidSpend => {
-            refusal.message.contains(&format!("format version {},", Spend::VERSION))
+            let is_refused = |it: &u8| refusal.message.contains(&format!("format version {it},"));
+            [Spend::VERSION, Version::Four as u8].iter().any(is_refused)
         }
         Code::UnknownRoute => [PAGES_PATH, SLIPS_PATH].contains(&request.path()),
         _ => false,

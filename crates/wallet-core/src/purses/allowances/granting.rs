@@ -100,6 +100,9 @@ impl Purses {
             return Progress::Done;
         }
         match self.advance_grant(crossing) {
+            None if self.jobs.count(Purpose::Draw) > 0 && self.calls.waiting() == 0 => {
+                Progress::Working
+            }
             None if crossing == Progress::Blocked || self.calls.waiting() > 0 => Progress::Blocked,
             None => Progress::Working,
             Some(outcome) => {
@@ -153,7 +156,7 @@ impl Purses {
             _ => {}
         }
         let must_wait = moving == Progress::Working
-            || moving == Progress::Blocked && self.has_old_money()
+            || moving == Progress::Blocked && self.awaits_old_money(&grant)
             || self.jobs.count(Purpose::Draw) > 0
             || !book.set_aside.is_empty();
         let is_short = !must_wait && !self.split_for(&mut grant);
@@ -161,9 +164,21 @@ impl Purses {
         is_short.then_some(Err(NotAllowed::Short))
     }
 
+    /// Whether a grant needs more than has crossed, or is for an allowance that has yet to be recalled.
+    fn awaits_old_money(&self, grant: &Grant) -> bool {
+        let born = grant.to.and_then(|number| self.book().open.get(&number)?.born);
+        self.has_old_money()
+            && (self.in_common() < grant.amount.saturating_add(self.kept_beside_a_grant())
+                || born.is_some_and(|it| !self.scene.is_current(it)))
+    }
+
+    fn kept_beside_a_grant(&self) -> u64 {
+        self.scene.cost(1) + 2 * self.kept_in_common()
+    }
+
     /// Takes a step towards the split. False if there is too little money.
     fn split_for(&mut self, grant: &mut Grant) -> bool {
-        let kept = self.scene.cost(1) + 2 * self.kept_in_common();
+        let kept = self.kept_beside_a_grant();
         if grant.amount > MOST / 2 {
             return false;
         }

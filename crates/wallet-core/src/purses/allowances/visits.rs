@@ -224,6 +224,16 @@ impl Purses {
             || reports.get(&number).is_some_and(|it| it.recalled.is_none())
     }
 
+    /// Whether all of these generations' money that has yet to come back from allowances waits for holders' calls.
+    pub(in crate::purses) fn are_recalls_blocked(&self, is_of_it: impl Fn(Epoch) -> bool) -> bool {
+        let is_blocked = |number| {
+            let visit = self.allowances.visits.under_way.get(number);
+            visit.is_some_and(|it| it.visitor.allowances.run.is_blocked)
+        };
+        let mut due = self.book().open.iter().filter(|it| it.1.born.is_some_and(&is_of_it));
+        due.all(|it| is_blocked(it.0)) && !self.book().set_aside.iter().any(|it| is_of_it(it.born))
+    }
+
     pub(super) fn has_to_deliver(&self, allowance: &Allowance) -> bool {
         let is_tried = self.allowances.visits.tried.contains(&allowance.last);
         !allowance.undelivered.is_empty() && !allowance.is_altered && !is_tried

@@ -41,7 +41,7 @@ impl Forks {
         match &mut draft.funds {
             Funds::Note(note) => note.ticket = self.in_the_store(note.ticket, Some(note.nullifier)),
             Funds::Deposit { ticket, .. } => *ticket = self.in_the_store(*ticket, None),
-            Funds::Gate { .. } | Funds::Bridge { .. } => {}
+            Funds::Gate { .. } | Funds::Bridge { .. } | Funds::Room(_) => {}
         }
         draft.incoming.iter_mut().for_each(|it| it.to = draft.funds.ticket());
         if let Some(Send::Merge { target, .. }) = &mut draft.send {

@@ -15,12 +15,15 @@ mod forks;
 mod homes;
 mod payouts;
 mod reopening;
+mod rooms;
 mod scenarios;
 mod sharing;
 mod store;
 mod storm;
 mod upkeep;
 mod world;
+
+use std::collections::BTreeMap;
 
 use rayon::prelude::*;
 
@@ -35,6 +38,7 @@ pub enum Mistake {
     FollowsPastItsHead,
     ForgetsItsRest,
     ForgetsOpenSpends,
+    ForgetsTheRoom,
     GivesAllAHome,
     HoldsForASourceWithAHome,
     KeepsToAFailedHome,
@@ -77,8 +81,15 @@ fn seeds(usual: u64) -> std::ops::Range<u64> {
 
 #[test]
 fn no_storm_loses_money_pays_twice_or_links_calls() {
+    weather(storm::run);
+}
+
+/// What the storms have seen, once they have shown no fault.
+fn weather(
+    storm: fn(u64, Option<Mistake>) -> Result<BTreeMap<String, u64>, String>,
+) -> BTreeMap<String, u64> {
     let seeds = seeds(300);
-    let run = |seed| match std::panic::catch_unwind(|| storm::run(seed, None)) {
+    let run = |seed| match std::panic::catch_unwind(|| storm(seed, None)) {
         Ok(Ok(seen)) => (seen, Vec::new()),
         Ok(Err(fault)) => (Default::default(), vec![format!("{seed}: {fault}")]),
         Err(_) => (Default::default(), vec![format!("{seed}: panicked")]),
@@ -89,6 +100,7 @@ fn no_storm_loses_money_pays_twice_or_links_calls() {
     });
     println!("{seen:?}");
     assert!(faults.is_empty(), "{} seeds: {:#?}", faults.len(), &faults[..faults.len().min(20)]);
+    seen
 }
 
 #[test]

@@ -57,6 +57,10 @@ pub struct Store {
     pub forks: Forks,
     /// The transfers that no spend has taken, by their targets.
     pub sent: BTreeSet<(TicketId, u64, TicketId)>,
+    /// What each unspent room can still pass.
+    pub rooms: BTreeMap<TicketId, u64>,
+    /// Some gateway is of a release that knows no room, and is asked first.
+    pub knows_no_room: bool,
     pub records: BTreeMap<TicketId, Record>,
     pub pruned: BTreeSet<TicketId>,
     pub running: BTreeSet<TicketId>,
@@ -109,6 +113,8 @@ impl Store {
             has_gaps: false,
             forks: Forks::default(),
             sent: BTreeSet::new(),
+            rooms: BTreeMap::new(),
+            knows_no_room: false,
             records: BTreeMap::new(),
             pruned: BTreeSet::new(),
             running: BTreeSet::new(),
@@ -206,6 +212,11 @@ impl Store {
         {
             return Answer::Refused(Cause::Unreachable);
         }
+        if self.knows_no_room
+            && matches!(draft.send, Some(Send::Room { .. } | Send::Gate { mark: Mark::Room, .. }))
+        {
+            return Answer::Refused(Cause::Passing);
+        }
         if self.payouts.contains_key(&ticket) && self.records.contains_key(&ticket) {
             return self.voucher(ticket, packet.payee);
         }
@@ -289,8 +300,18 @@ impl Store {
         );
         assert!(!self.pruned.contains(&ticket), "{draft:?}");
         let incoming = draft.incoming.as_ref().map_or(0, |it| it.amount.nanos());
+        let room =
+            if let Some(Send::Room { left, .. }) = draft.send { Some(left.nanos()) } else { None };
+        assert!(room.is_none() || matches!(draft.funds, Funds::Gate { .. } | Funds::Room(_)));
         if let Funds::Gate { deposit, .. } = draft.funds {
-            assert!(incoming <= self.leaves[&deposit] && deposit.gate(draft.born) == Some(ticket));
+            let credit = incoming + room.unwrap_or(0);
+            assert!(credit <= self.leaves[&deposit] && deposit.gate(draft.born) == Some(ticket));
+        } else if let Funds::Room(_) = draft.funds {
+            let switch = self.scene.schedule.first_epoch(draft.generation);
+            assert!(
+                self.rooms.remove(&ticket) == Some(incoming + room.unwrap())
+                    && switch == Some(draft.born)
+            );
         } else if !self.doubled.remove(&(ticket, (value_of(draft) - incoming, draft.born))) {
             assert_eq!(
                 self.unspent.remove(&ticket),
@@ -321,12 +342,13 @@ impl Store {
         let record = self.records.get_mut(&ticket).unwrap();
         let charge = charge.min(record.packet.draft.reserve.nanos());
         record.charge = Some(charge);
-        let (Notes { next, lanes, transfer, .. }, call) =
+        let (Notes { next, lanes, room, transfer, .. }, call) =
             (notes_of(&record.packet.draft, charge), record.packet.call);
         for note in lanes.into_iter().chain([next]) {
             assert!(note.amount.nanos() <= MOST && !self.records.contains_key(&note.ticket));
             assert!(self.unspent.insert(note.ticket, (note.amount.nanos(), note.born)).is_none());
         }
+        self.rooms.extend(room.map(|it| (it.ticket, it.amount.nanos())));
         self.sent.extend(
             transfer
                 .filter(|it| it.amount > Money::ZERO)
@@ -366,14 +388,19 @@ pub fn notes_of(draft: &Draft, charge: u64) -> Notes {
         Some(Send::Merge { target, amount }) => {
             (Vec::new(), transfer(target.ticket, *amount), Some(Lead::Mark(Mark::SamePurse)))
         }
-        Some(Send::Gate { gate, amount }) => {
-            (Vec::new(), transfer(*gate, *amount), Some(Lead::Mark(Mark::Gate)))
+        Some(Send::Gate { gate, amount, mark, .. }) => {
+            (Vec::new(), transfer(*gate, *amount), Some(Lead::Mark(*mark)))
         }
+        Some(Send::Room { .. }) => (Vec::new(), None, Some(Lead::Mark(Mark::Room))),
     };
     let left = value_of(draft) - charge - draft.send.as_ref().map_or(0, Send::total);
     Notes {
         next: note(draft.funds.ticket().next().unwrap(), money(left), draft.next_home),
         lanes,
+        room: match draft.send {
+            Some(Send::Room { left, ticket }) => Some(note(ticket, left, 0)),
+            _ => None,
+        },
         transfer,
         lead,
         target: match &draft.send {

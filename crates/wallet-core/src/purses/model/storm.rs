@@ -2,8 +2,9 @@
 //! shards, changing fees, pruning and switches. Some device completes its upkeep in each half lifetime.
 //! At the end the secret alone must find all but dust, and pay for a call with nearly all of it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
+use quietmeter_credit::TicketId;
 use quietmeter_protocol::{Element, Epoch, Money};
 use rand::RngExt;
 
@@ -28,6 +29,8 @@ struct Storm {
     has_payouts: bool,
     visited: Epoch,
     switches: usize,
+    /// The calls that were running at a switch, if those are to last for an epoch.
+    lasting: Option<BTreeSet<TicketId>>,
 }
 
 pub fn demand(price: u64, tier: u64, digest: u64) -> Demand {
@@ -40,6 +43,22 @@ pub fn demand(price: u64, tier: u64, digest: u64) -> Demand {
 }
 
 pub fn run(seed: u64, mistake: Option<Mistake>) -> Result<BTreeMap<String, u64>, String> {
+    run_with(seed, mistake, None)
+}
+
+/// The same with switches that come sooner, and that calls outlast.
+pub fn run_beside_calls(
+    seed: u64,
+    mistake: Option<Mistake>,
+) -> Result<BTreeMap<String, u64>, String> {
+    run_with(seed, mistake, Some(BTreeSet::new()))
+}
+
+fn run_with(
+    seed: u64,
+    mistake: Option<Mistake>,
+    lasting: Option<BTreeSet<TicketId>>,
+) -> Result<BTreeMap<String, u64>, String> {
     let mut world = World::new(seed, LIFETIME, FEES[0], mistake);
     world.luck = world.pick(&[0, 8, 20, 60]);
     world.calls_are_short = false;
@@ -62,8 +81,15 @@ pub fn run(seed: u64, mistake: Option<Mistake>) -> Result<BTreeMap<String, u64>,
     }
     let (has_snapshots, pace) = (world.one_in(2), world.pick(&[2, 10, 25, 50]));
     let (visited, has_payouts) = (world.store.scene.epoch, world.one_in(2));
-    let mut storm =
-        Storm { world, snapshots: Vec::new(), has_snapshots, has_payouts, visited, switches: 0 };
+    let mut storm = Storm {
+        world,
+        snapshots: Vec::new(),
+        has_snapshots,
+        has_payouts,
+        visited,
+        switches: 0,
+        lasting,
+    };
     for _ in 0..4000 {
         storm.step(pace);
         storm.world.store.fault.clone().map_or(Ok(()), Err)?;
@@ -71,6 +97,7 @@ pub fn run(seed: u64, mistake: Option<Mistake>) -> Result<BTreeMap<String, u64>,
     storm.end();
     let World { store, mut seen, .. } = storm.world;
     seen.extend(store.spends.iter().map(|(purpose, count)| (format!("{purpose:?}"), *count)));
+    seen.insert("rooms".into(), store.rooms.len() as u64);
     store.fault.map_or(Ok(seen), Err)
 }
 
@@ -80,6 +107,7 @@ impl Storm {
         let at = world.random.random_range(0..world.devices.len());
         match world.random.random_range(0..10_000) {
             dice if dice < pace => {
+                world.store.running.extend(self.lasting.iter_mut().flat_map(std::mem::take));
                 for _ in 0..world.pick(&[1, 1, 1, 1, 2, 6]) {
                     self.next_epoch();
                 }
@@ -92,7 +120,11 @@ impl Storm {
                 let first = world.deposits[0].bridged.as_ref().map_or(0, |it| it.gate.opened());
                 world.deposit(amount, age.min(world.store.scene.epoch - first));
             }
-            94..98 if self.switches < 2 => {
+            dice @ (94..98 | 9980..)
+                if self.switches < 2
+                    && (dice < 98 || self.lasting.is_some() && !world.store.running.is_empty()) =>
+            {
+                self.lasting.iter_mut().for_each(|it| it.append(&mut world.store.running));
                 let scene = &mut world.store.scene;
                 scene.schedule = scene.schedule.clone().then(scene.epoch + 1).unwrap();
                 self.switches += 1;
@@ -279,6 +311,7 @@ impl Storm {
         let (luck, at) = (std::mem::take(&mut world.luck), world.devices.len());
         world.store.down = None;
         world.store.silent.clone().into_iter().for_each(|home| world.store.close_home(home));
+        world.store.running.extend(self.lasting.iter_mut().flat_map(std::mem::take));
         world.end_calls();
         let is_restored = records.is_none();
         world.start(at, records.unwrap_or_default(), None, (is_restored, false));
@@ -297,6 +330,7 @@ impl Storm {
         let world = &mut self.world;
         (world.luck, world.store.down) = (0, None);
         world.store.silent.clear();
+        world.store.running.extend(self.lasting.take().into_iter().flatten());
         world.devices.iter_mut().for_each(|it| it.speed = 0);
         let finishes = world.one_in(2);
         for at in (0..world.devices.len()).filter(|_| finishes) {

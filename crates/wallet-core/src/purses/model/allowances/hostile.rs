@@ -110,7 +110,7 @@ impl World {
                 source: note(self.pick(&[ticket, other]).next().unwrap(), 0, born),
             }),
             2 => Some(Send::Merge { target: note(other, 0, born), amount: half }),
-            3 => Some(Send::Gate { gate, amount: half }),
+            3 => Some(Send::Gate { gate, room: None, amount: half, mark: Mark::Gate }),
             _ => None,
         };
         let (salt, reserve) = (self.number(), money(scene.cost(1)));

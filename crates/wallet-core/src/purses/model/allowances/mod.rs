@@ -153,7 +153,7 @@ impl World {
                 lanes.first().filter(|_| lead == Some(Lead::Mark(Mark::Grant))).map(|it| it.ticket),
             );
             if let (Some(page), None) = (&draft.page, writer)
-                && let Ok(pages::Text::Common(sheet)) = stored::decode(&page.text)
+                && let Ok(pages::Text::Common(sheet)) = pages::Text::read(&page.text)
             {
                 accounts.bound.extend(sheet.listing.allowances.newest_grants());
             }

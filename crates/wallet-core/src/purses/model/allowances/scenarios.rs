@@ -330,26 +330,22 @@ fn is_done_beside_a_call<T>(begin: fn(&mut World) -> T, is_done: fn(&World, &T) 
     is_in_time
 }
 
-/// A known issue: see `journal/bugs/holder-holds-up-its-owner.md`.
 #[test]
-#[should_panic(expected = "the owner waits: [false, false]")]
-fn a_holders_running_call_holds_up_neither_taking_back_nor_its_owners_crossing() {
+fn a_holders_running_call_does_not_hold_up_its_owners_crossing() {
     let pay_after_a_switch = |world: &mut World| {
-        // The model's epochs end all calls, and a real switch does not.
-        let running = std::mem::take(&mut world.store.running);
-        world.change_keys();
-        world.store.running = running;
+        world.switch_beside_calls();
         let digest = world.number();
         world.call(0, demand(CENT, CENT, digest), CENT)
     };
-    let done = [
-        is_done_beside_a_call(
-            |it| it.want(0, TAKE_BACK),
-            |it, id| it.devices[0].goals[id] == Some(true),
-        ),
-        is_done_beside_a_call(pay_after_a_switch, |it, _| it.devices[0].calls.is_empty()),
-    ];
-    assert!(done == [true; 2], "the owner waits: {done:?}");
+    assert!(is_done_beside_a_call(pay_after_a_switch, |it, _| it.devices[0].calls.is_empty()));
+}
+
+/// A known issue: see `journal/bugs/holder-holds-up-its-owner.md`.
+#[test]
+#[should_panic(expected = "the owner waits")]
+fn a_holders_running_call_does_not_hold_up_taking_back() {
+    let is_done = |it: &World, id: &CallId| it.devices[0].goals[id] == Some(true);
+    assert!(is_done_beside_a_call(|it| it.want(0, TAKE_BACK), is_done), "the owner waits");
 }
 
 #[test]
