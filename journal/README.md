@@ -8,6 +8,8 @@ Each was written at the time, so its figures are of that day's build. The [manua
 - [Prior work: what we take and what we leave](prior-work.md). Five designs for anonymous credit, held against parallel, metered calls.
 - [The shape of the circuit](circuit.md). Each piece of the statement, and what it was chosen over.
 - [Carrying credit from one refund key to the next](bridge.md). Old credit crosses through one gate for each deposit, which bounds a thief.
+- [Crossing in parts](rooms.md). A gate leaves room for the money that open calls hold, so nothing waits for them.
+- [Trying to mint with rooms](review-rooms.md). Eight attacks by a second reader, and what stops each.
 - [Keeping Groth16, and keeping the statement](proof-system.md). Another proof system and another statement were prototyped, and both lost.
 - [An independent check of the circuit and the wallet](review-circuit-and-wallet.md). No fault in the circuit, and nine elsewhere.
 - [Verifying proofs](verifier.md). Batches on our own vector arithmetic, with blst as the oracle.

@@ -16,8 +16,7 @@ By reading, a holder's payout did the same to `take-back`: it looked like a call
 - A thief can move the rest under a key of its own, or withdraw it. A proof does not show whose key the next note is under. A mark on granted notes would have to be inherited and proved
   in every spend, which is a new scheme, and would stop only the payout: the thief can still spend everything on calls at once. The loss is at most the allowance.
   `an_allowance_that_a_thief_has_put_under_another_key_is_taken_back` is the expected failure.
-- A holder's running call delays the owner's crossing until it ends, as the owner's own does. No new call can begin under the old key. Crossing first would use up the gate, and with one
-  deposit an honest allowance could then never follow. Its expected failure is `a_holders_running_call_holds_up_neither_taking_back_nor_its_owners_crossing`.
+- A holder's running call delays `take-back` until it ends. Its expected failure is `a_holders_running_call_does_not_hold_up_taking_back`. It held up the owner's crossing too, until money could [cross in parts](../rooms.md).
 
 ## Why no wallet can win the race for the rest
 

@@ -136,7 +136,7 @@ CHECKS = [
     (
         "shown: unsigned contents, with the product unchecked",
         lambda w: shown(w)[1:],
-        [[a - 9, p - 1, q - 1]],
+        [[a - 9, p - 1, q - 1, e, k - 1, *PARTS["A"][1:]]],
         None,
         True,
     ),

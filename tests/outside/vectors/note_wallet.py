@@ -4,11 +4,12 @@ from dataclasses import dataclass
 
 from credit import Ticket
 from formats import Refund, little, number
-from notes import INDEX, OWNER, TRANSFER, H, Hash, L, Q, V, Z, messages, nullifier
+from notes import INDEX, OWNER, TRANSFER, H, Hash, L, Q, V, Y, Z, messages, nullifier
 from poseidon import poseidon
 from ristretto import ORDER, decode
 
 MEMBER_KEY, STUBBED_COMMITMENT, STUB = 8, 9, 10
+ROOM_MARK = bytes([6]) + bytes(31)
 
 
 def membership(secret: int, ticket: Ticket) -> tuple[int, int]:
@@ -65,7 +66,8 @@ class Reader:
         secrets = [(drawn.scalar(), drawn.scalar()) for _ in states]
         for lane in range(0 if sending == TRANSFER else sending):
             key, blind = secrets[lane % 8]
-            found = self._home(states[lane % 8], sent, 0, key, blind)
+            unmarked = decode(states[lane % 8]) - (2 if memo[20:] == ROOM_MARK else 0) * Y
+            found = self._home(bytes(unmarked), sent, 0, key, blind)
             if found is None:
                 raise ValueError("a lane's state does not open")
             notes.append(Note(first + (lane << 32), sent, found, (key + signed[lane + 1].offset) % ORDER))

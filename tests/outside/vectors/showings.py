@@ -25,8 +25,12 @@ def _sum(points: list[Any], scalars: list[int]) -> Any:
 def holds(key: bytes, showing: bytes, public: list[int], responses: list[int], challenge: int) -> bool:
     [alpha], (beta, gamma, delta) = _points(key[1:97], 96), _points(key[97:673], 192)
     rows = _points(key[673:], 96)
-    (a, c, t, s), [b] = _points(showing[:384], 96), _points(showing[384:], 192)
-    if not curve.eq(_sum(rows[5:], responses), _sum([t, s], [1, challenge])):
+    (a, c, t, *sent), [b] = _points(showing[:-192], 96), _points(showing[-192:], 192)
+    s = curve.multiply(
+        curve.add(_sum(rows[5:], responses), curve.neg(t)), pow(challenge, -1, curve.curve_order)
+    )
+    # Gateways of earlier releases read it.
+    if not all(curve.eq(s, it) for it in sent):
         return False
     inputs = _sum([*rows[:5], s], [1, *public, 1])
     pairs = [(beta, alpha), (gamma, inputs), (delta, c)]

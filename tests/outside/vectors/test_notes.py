@@ -13,10 +13,17 @@ from note_spends import Spend
 from poseidon import poseidon
 from ristretto import G
 
-VECTORS = json.loads((Path(__file__).resolve().parents[3] / "crates/notes/tests/vectors.json").read_text())
-WALLET, SPENDS, ID = VECTORS["wallet"], VECTORS["spends"], bytes.fromhex(VECTORS["deployment_id"])
+FOLDER = Path(__file__).resolve().parents[3] / "crates/notes/tests"
+VECTORS, LATER = (json.loads((FOLDER / it).read_text()) for it in ("vectors.json", "vectors-4.json"))
+WALLET, SPENDS, ID = (
+    VECTORS["wallet"],
+    VECTORS["spends"] + LATER["spends"],
+    bytes.fromhex(VECTORS["deployment_id"]),
+)
 SECRET, DEPOSIT = number(bytes.fromhex(WALLET["secret"])), Ticket(**SPENDS[0]["ticket"])
 GENERATION = notes.Generation(bytes.fromhex(VECTORS["seed"]), ID, bytes.fromhex(VECTORS["verifying_key"]))
+CROSSED = LATER["next_generation"]
+NEXT = notes.Generation(bytes.fromhex(CROSSED["seed"]), ID, bytes.fromhex(CROSSED["verifying_key"]))
 
 
 def data(case):
@@ -30,8 +37,8 @@ def record(case):
     return refund, spend.sending, spend.sent, spend.memo
 
 
-def challenge(spend, case):
-    return spend.challenge(GENERATION, bytes.fromhex(case["root"]), bytes.fromhex(case["digest"]))
+def challenge(spend, case, generation=GENERATION):
+    return spend.challenge(generation, bytes.fromhex(case["root"]), bytes.fromhex(case["digest"]))
 
 
 class Keys(unittest.TestCase):
@@ -72,7 +79,7 @@ class Wallet(unittest.TestCase):
     def test_the_secret_alone_reads_each_refund_ticket(self):
         owner = note_wallet.membership(SECRET, DEPOSIT)[0] % 2**112
         reader = note_wallet.Reader(note_wallet.account(SECRET, ID), owner, VECTORS["homes"])
-        for case in SPENDS:
+        for case in SPENDS + CROSSED["spends"]:
             read = reader.read(Ticket(**case["ticket"]), *record(case))
             for note, it in zip(read, case["notes"], strict=True):
                 ticket, key = Ticket(**it["ticket"]).number(), number(bytes.fromhex(it["key"]))
@@ -97,6 +104,22 @@ class Gateway(unittest.TestCase):
         self.assertFalse(spend.equations_hold(GENERATION, challenge(spend, SPENDS[1])))
 
     def test_tree_proofs_hold_only_under_their_root(self):
-        for case, is_its_root in ((SPENDS[0], True), (SPENDS[1], True), (SPENDS[1], False)):
+        for case, is_its_root in (
+            (SPENDS[0], True),
+            (SPENDS[1], True),
+            (SPENDS[1], False),
+            (SPENDS[6], True),
+        ):
             spend, root = Spend(data(case)), bytes.fromhex(case["root"] if is_its_root else case["digest"])
             self.assertEqual(spend.tree_proof_holds(GENERATION, root, challenge(spend, case)), is_its_root)
+
+    def test_a_gate_and_its_room_take_only_the_previous_generations_transfers(self):
+        for case in CROSSED["spends"]:
+            spend = Spend(data(case))
+            c = challenge(spend, case, NEXT)
+            self.assertTrue(spend.has_room and spend.equations_hold(NEXT, c, GENERATION.x))
+            self.assertFalse(spend.equations_hold(NEXT, c, NEXT.x))
+            self.assertEqual(base64url(NEXT.ticket(*record(case))), case["refund_ticket"])
+            if spend.has_tree_proof:
+                root, key = bytes.fromhex(case["root"]), bytes.fromhex(CROSSED["verifying_key_of_gates"])
+                self.assertTrue(spend.tree_proof_holds(NEXT, root, c, key))
