@@ -399,3 +399,45 @@ async fn notes_and_returned_payouts_cross_a_switch_once_through_their_gate() {
     let plan = Plan { reserve: note.amount(), ..new.plan(&note) };
     world.settle(&new, &plan, &world.pay(&new, &plan, Call::chat("hello"))).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_room_is_spent_once_and_only_on_the_bridge() {
+    let mut world = World::start(2, Design::EverySpend).await;
+    let mut old = world.purse();
+    let lanes = world.bridge(&old, 2).await.1.lanes;
+    world.switch(2).await;
+    old.scene.epoch = 3;
+    let new = world.purse();
+    let part = async |funds, lane: &Note, to: &Address, left: u64| {
+        let send = Send::Transfer { amount: money(RESERVE), to: to.clone(), lead: Lead::ROOM };
+        let plan = Plan { send: Some(send), ..old.plan(lane) };
+        let incoming = world.settle(&old, &plan, &world.pay(&old, &plan, noop())).await.transfer;
+        let send = Send::Room { left: money(left), ticket: TicketId::first(3, 64) };
+        Plan { incoming, send: Some(send), ..new.plan_of(funds) }
+    };
+    let gate = Entry::gate(&world.secret, world.tickets[0].gate(3).unwrap(), money(DEPOSIT));
+    let plan =
+        part(Funds::Entry(gate.clone()), &lanes[0], &gate.address(), DEPOSIT - RESERVE).await;
+    let (tree, bridge) =
+        (world.crossing(&new, money(DEPOSIT), None), || Call::post(BRIDGE_PATH, ""));
+    let room = world
+        .settle(&new, &plan, &world.pay_with(&new, &plan, Some(&tree), bridge()))
+        .await
+        .room
+        .unwrap();
+
+    let as_credit = world.pay(&new, &new.plan(&room), Call::chat("for nothing"));
+    assert_eq!(as_credit.to(&world.gateway).await.refusal(), "400 invalid_spend");
+    let plan =
+        part(Funds::Note(room.clone()), &lanes[1], room.address(), DEPOSIT - 2 * RESERVE).await;
+    for astray in [noop(), pages::filing(1, b'a', 512), Call::chat("hello")] {
+        let reply = world.pay(&new, &plan, astray).to(&world.gateway).await;
+        assert_eq!(reply.refusal(), "400 invalid_spend");
+    }
+    let Settled { next, room, .. } =
+        world.settle(&new, &plan, &world.pay(&new, &plan, bridge())).await;
+    let expected = [RESERVE - BASE_FEE - LANE_FEE, DEPOSIT - 2 * RESERVE].map(money);
+    assert_eq!([next.amount(), room.unwrap().amount()], expected);
+    let again = world.pay(&new, &plan, bridge()).to(&world.gateway).await;
+    assert_eq!(again.refusal(), "409 already_spent");
+}

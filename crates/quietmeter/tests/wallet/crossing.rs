@@ -316,6 +316,26 @@ common::under_each_scheme!(
 );
 
 #[tokio::test(flavor = "multi_thread")]
+async fn notes_cross_beside_a_running_call_and_its_money_follows() -> Result<()> {
+    let testbed = common::start(Shape::default().with(Scheme::Notes)).await;
+    let wallet = testbed.wallet("w", "1").await?;
+    let (caller, stuck) = (wallet.clone(), Request::post("/echo", "[sim mark=long delay=9m]")?);
+    let long = tokio::spawn(async move { caller.call(&stuck).await.map(drop) });
+    until_runs(&testbed, "long", 1).await?;
+    rotate_now(&testbed).await?;
+    balance_in(1, &testbed.scratch("w")).await?;
+    let paid = tokio::time::timeout(Duration::from_secs(120), pay(&wallet, "beside it")).await;
+    paid.context("a call waits for another to end")??;
+    assert!(!long.is_finished());
+
+    long.abort();
+    assert_books_balance(&testbed, &wallet).await?;
+    // A renewal fails while any money is under the old key.
+    eventually("the rest has crossed", async || Ok(wallet.renew().await.ok().map(drop))).await?;
+    assert_books_balance(&testbed, &wallet).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_snapshot_finds_the_deposits_of_its_original_before_it_picks_a_gate() -> Result<()> {
     let testbed = common::start(Shape::default().with(Scheme::Groth16)).await;
     let echo = async |wallet: &Wallet| {

@@ -9,7 +9,7 @@ use quietmeter_protocol::api::{Code, PAGES_PATH};
 use quietmeter_protocol::{Counterfoil, Epoch, Generation, Nullifier};
 use quietmeter_wallet_core::error::{Error, Result};
 use quietmeter_wallet_core::notes::keeps_credit_alive;
-use quietmeter_wallet_core::purses::{Draft, Effect, Ending, Funds, PageId};
+use quietmeter_wallet_core::purses::{Draft, Effect, Ending, PageId};
 use quietmeter_wallet_core::request::Request;
 use tokio::sync::oneshot;
 
