@@ -285,7 +285,9 @@ common::under_each_scheme!(
     flavor = "multi_thread"
 );
 
-async fn a_crossing_waits_for_a_running_call_and_voids_a_signed_one(scheme: Scheme) -> Result<()> {
+async fn only_groth16_waits_for_a_running_call_and_a_switch_voids_a_signed_one(
+    scheme: Scheme,
+) -> Result<()> {
     let testbed = common::start(Shape::default().with(scheme)).await;
     let wallet = testbed.wallet("w", "1").await?;
     let (request, gateway) = (Request::post(CHAT, chat("signed"))?, &testbed.gateways()[0]);
@@ -305,13 +307,13 @@ async fn a_crossing_waits_for_a_running_call_and_voids_a_signed_one(scheme: Sche
 
     balance_in(1, &testbed.scratch("w")).await?;
     wallet.upkeep().await?;
-    assert!(!has_sent_to_a_gate(&wallet).await?);
+    assert_eq!(has_sent_to_a_gate(&wallet).await?, scheme == Scheme::Notes);
     long.abort();
     assert_eq!(send(wallet.sign(&request).await?).await?, 200);
     assert_books_balance(&testbed, &wallet).await
 }
 common::under_each_scheme!(
-    a_crossing_waits_for_a_running_call_and_voids_a_signed_one,
+    only_groth16_waits_for_a_running_call_and_a_switch_voids_a_signed_one,
     flavor = "multi_thread"
 );
 
