@@ -10,26 +10,21 @@ use crate::Gateway;
 use crate::rows::FirstLink;
 
 /// Resolves when [`Event::Overdue`](super::finality::Event::Overdue) is to settle an answer at one price. A feed
-/// may have no end, and an open call holds up its wallet's repeat and its crossing.
-pub fn overdue<'a>(
-    gateway: &'a Gateway,
-    row: Option<FirstLink>,
-    payment: &Payment,
-) -> impl Future<Output = ()> + use<'a> {
-    let floor = payment.floor().filter(|_| payment.finality().has_a_price());
+/// may have no end, and an open call holds up its wallet's repeat.
+pub fn overdue(row: Option<FirstLink>, payment: &Payment) -> impl Future<Output = ()> + use<> {
+    let has_a_price = payment.floor().is_some() && payment.finality().has_a_price();
     async move {
-        if floor.is_none() {
+        if !has_a_price {
             return pending().await;
         }
         tokio::select! {
             () = tokio::time::sleep(STALL_TIME) => {}
             Some(()) = desertion(&row) => {}
-            () = switched(gateway, floor) => {}
         }
     }
 }
 
-/// Resolves once the generation of a spend with this `floor` has ended. All early settling at a switch starts here.
+/// Resolves once the generation of a spend with this `floor` has ended.
 pub async fn switched(gateway: &Gateway, floor: Option<Epoch>) {
     let (own, mut window) =
         (floor.map(|it| gateway.refunds.generation_of(it)), gateway.window.clone());

@@ -1,24 +1,21 @@
 //! An MCP call, which is not always settled when its reply ends.
 //!
-//! On the older transport its result comes on the session's stream, so it is settled later (T7). At a switch
-//! of generations its tool may be waiting for the wallet's next call, so it is settled sooner (T8). So it is if its
-//! wallet needs the rest of its lane to answer the tool (T9). The reply takes its usual way, while a keeper beside it holds the claim.
+//! On the older transport its result comes on the session's stream, so it is settled later (T7). If its wallet needs
+//! the rest of its lane to answer the tool, it is settled sooner (T9). The reply takes its usual way, while a keeper beside it holds the claim.
 
 mod reply;
 
 use std::future::pending;
-use std::time::Duration;
 
 use futures_util::future::OptionFuture;
 use quietmeter_meter::dialect::mcp;
 use quietmeter_meter::{Charge, Tariff};
+use quietmeter_protocol::STALL_TIME;
 use quietmeter_protocol::api::Code;
-use quietmeter_protocol::{Epoch, STALL_TIME};
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
 use self::reply::{Borrower, Shared};
-use super::deadline::switched;
 use super::finality::{Event, Failure};
 use super::forward::{Expected, Forward};
 use super::settle::{Order, Payment};
@@ -27,9 +24,6 @@ use crate::load::holder::Holder;
 use crate::sockets::{Address, Due, Letter, Mail, Note, verdict};
 use crate::upstream::{Outgoing, Pool};
 use crate::{Gateway, limits};
-
-/// A call that ends this soon after a switch is settled as usual.
-const SWITCH_GRACE: Duration = Duration::from_secs(3);
 
 /// A session's stream, at whichever gateway.
 #[derive(Clone, Copy)]
@@ -50,17 +44,10 @@ impl Stream<'_> {
     }
 
     /// What is due for a call that its server has `accepted`, once its result has left or is lost.
-    async fn charge(
-        self,
-        id: u32,
-        accepted: Charge,
-        tariff: Tariff,
-        floor: Option<Epoch>,
-    ) -> Charge {
+    async fn charge(self, id: u32, accepted: Charge, tariff: Tariff) -> Charge {
         let deadline = async {
             tokio::select! {
                 () = self.gateway.stopping.cancelled() => {}
-                () = outlived(self.gateway, floor) => {}
                 () = sleep(STALL_TIME) => {}
             }
         };
@@ -123,32 +110,28 @@ impl<C: Caller> Forward<'_, C> {
         let caller = &mut Borrower::new(&shared, holder);
         let mut forward = Forward { gateway, kept, holder, caller, row, reads_on_until };
         let reply = async { drop(Box::pin(forward.begin(pool, request, expected, payment)).await) };
-        tokio::join!(reply, keep(gateway, orders, released(mail, watched), awaited, &shared));
+        tokio::join!(reply, keep(orders, released(mail, watched), awaited, &shared));
     }
 }
 
 /// Holds a call's claim from when its request has been sent, and settles it.
 async fn keep(
-    gateway: &Gateway,
     mut orders: mpsc::UnboundedReceiver<Order<'_>>,
     released: impl Future<Output = ()>,
     awaited: Option<(Stream<'_>, u32)>,
     shared: &Shared<'_, impl Caller>,
 ) {
     let Some(Order::Keep(mut payment)) = orders.recv().await else { return shared.settled(None) };
-    let (tariff, floor) = (payment.tariff, payment.floor());
+    let tariff = payment.tariff;
     payment.note(Event::Answering(Some(tariff.abandoned())));
     let due = async {
         let Order::Settle(charge) = orders.recv().await? else { return None };
         let awaited = awaited.filter(|_| charge == tariff.abandoned());
-        let later = awaited.map(|(stream, id)| stream.charge(id, charge, tariff, floor));
+        let later = awaited.map(|(stream, id)| stream.charge(id, charge, tariff));
         Some(OptionFuture::from(later).await.unwrap_or(charge))
     };
     let is_wanted_early = async {
-        tokio::select! {
-            () = outlived(gateway, floor) => {}
-            () = released => {}
-        }
+        released.await;
         shared.between_lines().await
     };
     tokio::select! {
@@ -186,10 +169,4 @@ async fn released(mut mail: Mail, watched: Option<Stream<'_>>) {
             },
         }
     }
-}
-
-/// Resolves a little after the generation of a spend with this `floor` has ended.
-async fn outlived(gateway: &Gateway, floor: Option<Epoch>) {
-    switched(gateway, floor).await;
-    sleep(SWITCH_GRACE).await
 }
