@@ -69,6 +69,7 @@ pub struct Paper {
 
 /// What a page says.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "a search holds one or two")]
 pub(super) enum Text {
     Common(Sheet),
     Purse(Vec<Tip>),

@@ -84,10 +84,11 @@ fn no_storm_loses_money_pays_twice_or_links_calls() {
     weather(storm::run);
 }
 
+/// How often each thing has happened.
+type Seen = BTreeMap<String, u64>;
+
 /// What the storms have seen, once they have shown no fault.
-fn weather(
-    storm: fn(u64, Option<Mistake>) -> Result<BTreeMap<String, u64>, String>,
-) -> BTreeMap<String, u64> {
+fn weather(storm: fn(u64, Option<Mistake>) -> Result<Seen, String>) -> Seen {
     let seeds = seeds(300);
     let run = |seed| match std::panic::catch_unwind(|| storm(seed, None)) {
         Ok(Ok(seen)) => (seen, Vec::new()),
