@@ -60,7 +60,7 @@ class Run:
         gauge = machine.Gauge()
         while True:
             now = time.monotonic()
-            for job, cores in self.schedule.starts(now, gauge.busy(now)):
+            for job, cores in self.schedule.starts(now, gauge.busy(now), machine.is_crowded()):
                 self.wardens[warden.start(job, cores, keys)] = job
             if not self.wardens:
                 break

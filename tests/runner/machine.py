@@ -33,6 +33,15 @@ def ticks() -> dict[int, tuple[int, int]]:
     return found
 
 
+def is_crowded() -> bool:
+    """Whether memory or process ids are running out. A cluster takes 700 MB and 200 threads."""
+    rows = map(str.split, pathlib.Path("/proc/meminfo").read_text().splitlines())
+    memory = {row[0]: int(row[1]) for row in rows}
+    threads = int(pathlib.Path("/proc/loadavg").read_text().split()[3].split("/")[1])
+    most_threads = int(pathlib.Path("/proc/sys/kernel/pid_max").read_text())
+    return memory["MemAvailable:"] < memory["MemTotal:"] / 4 or threads > most_threads / 2
+
+
 def lacking_arithmetic() -> list[str]:
     flags = pathlib.Path("/proc/cpuinfo").read_text().split()
     return [it for it in ("avx2", "avx512ifma") if it not in flags]

@@ -10,12 +10,14 @@ from costs import UNKNOWN
 from job import Cost, Job, Kind
 
 HEAVY_CORES = 8
-# The part of the cores that timed jobs may use, and that all jobs may ask for.
-TIMED_PART, WHOLE_PART = 0.8, 1.3
+# No timed job starts while this part of the cores is busy.
+BUSY_PART = 0.9
+# Pure jobs start until all jobs together ask for this part.
+WHOLE_PART = 1.3
 # Even a cluster that only waits has timers to keep, and files to sync.
 LEAST_TIMED_CORES = 0.2
 # A job begins by making keys, which the machine's figures show only after a while.
-OPENING_SECONDS, OPENING_CORES = 1.5, 1.5
+OPENING_SECONDS, OPENING_CORES = 1, 1
 
 Cores = frozenset[int]
 
@@ -57,14 +59,14 @@ class Schedule:
         wanted = min(len(self.blocks) // 2, len(taken) + sum(it.kind == Kind.HEAVY for it in self.waiting))
         return taken + [it for it in self.blocks if it not in taken][: max(0, wanted - len(taken))]
 
-    def starts(self, now: float, busy: Mapping[int, float]) -> Iterator[tuple[Job, Cores]]:
+    def starts(self, now: float, busy: Mapping[int, float], is_crowded: bool) -> Iterator[tuple[Job, Cores]]:
         """`busy` is the part of each core's time that has lately gone to work of ordinary priority."""
         ready = [it for it in self.waiting if self.passed.issuperset(it.needs)]
         kept = self.kept_for_heavy_jobs()
         common = self.cores.difference(*kept)
         in_use = sum(busy[core] for core in common)
         # Once a job has to wait, so do the shorter ones of its kind, which would keep it out for ever.
-        full: set[Kind] = set()
+        full = {Kind.TIMED} if is_crowded and self.count(Kind.TIMED) else set()
         for job in ready:
             if job.kind in full:
                 continue
@@ -99,8 +101,8 @@ class Schedule:
         if job.kind == Kind.PURE:
             return not pure or sum(map(self.weight, [job, *timed, *pure])) <= WHOLE_PART * cores
         opening = sum(now - self.running[it].at < OPENING_SECONDS for it in timed)
-        fits = sum(map(self.weight, [job, *timed])) <= TIMED_PART * cores
-        is_calm = in_use + OPENING_CORES * opening <= TIMED_PART * cores
+        fits = sum(map(self.weight, [job, *timed])) <= cores
+        is_calm = in_use + OPENING_CORES * opening <= BUSY_PART * cores
         # Other programs may keep the machine busy for ever.
         is_one_of_few = len(timed) < cores // 2
         return not timed or fits and (is_calm or is_one_of_few)

@@ -1,7 +1,6 @@
 """Runs a job under a process of its own, which outlives all that the job starts, and counts its CPU time."""
 
 import contextlib
-import ctypes
 import os
 import pathlib
 import signal
@@ -9,6 +8,7 @@ import subprocess
 import traceback
 from collections.abc import Collection
 
+import ids
 from job import Job, Kind
 
 PR_SET_PDEATHSIG, PR_SET_CHILD_SUBREAPER = 1, 36
@@ -20,13 +20,16 @@ BROKE, HUNG = 125, 124
 def start(job: Job, cores: Collection[int], keys: pathlib.Path) -> int:
     """The id of a child that exits as the job does. SIGTERM makes it stop the job."""
     job.log.parent.mkdir(parents=True, exist_ok=True)
+    is_apart = job.kind in (Kind.TIMED, Kind.HEAVY) and ids.can_be_kept_apart()
     with job.log.open("w") as log:
-        if warden := os.fork():
+        if warden := ids.fork_apart() if is_apart else os.fork():
             return warden
         status = BROKE
         try:
             for stream in 1, 2:
                 os.dup2(log.fileno(), stream)
+            if is_apart:
+                ids.mount_proc()
             status = watch(job, cores, keys)
         except Exception:
             traceback.print_exc()
@@ -39,15 +42,9 @@ def watch(job: Job, cores: Collection[int], keys: pathlib.Path) -> int:
     # A shell starts a command in the background with this ignored, and jobs would inherit that.
     signal.signal(signal.SIGINT, signal.default_int_handler)
     for option, value in (PR_SET_PDEATHSIG, signal.SIGTERM), (PR_SET_CHILD_SUBREAPER, 1):
-        ctypes.CDLL(None).prctl(option, int(value), 0, 0, 0)
+        ids.LIBC.prctl(option, int(value), 0, 0, 0)
     os.sched_setaffinity(0, cores)
-    # Linux shares the cores out by session. So a job with few threads is not starved by one with many.
-    os.setsid()
-    os.nice(NICENESS.get(job.kind, 0))
-    if job.kind == Kind.PURE:
-        with contextlib.suppress(OSError):
-            pathlib.Path("/proc/self/autogroup").write_text(str(NICENESS[job.kind]))
-
+    set_priority(job)
     if job.shares_keys:
         os.environ["QUIETMETER_TEST_KEYS"] = str(keys)
     child = subprocess.Popen(job.argv, cwd=job.directory, stdin=subprocess.DEVNULL)
@@ -69,6 +66,18 @@ def watch(job: Job, cores: Collection[int], keys: pathlib.Path) -> int:
     finally:
         signal.alarm(0)
         end_orphans()
+
+
+def set_priority(job: Job) -> None:
+    os.nice(NICENESS.get(job.kind, 0))
+    if job.kind == Kind.PURE:
+        os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
+    # Linux shares the cores out by session. So a job with few threads is not starved by one with many,
+    # and one that needs several cores must be given a larger share.
+    os.setsid()
+    niceness = 19 if job.kind == Kind.PURE else 0 if job.kind == Kind.HEAVY or job.least_cores > 1 else 5
+    with contextlib.suppress(OSError):
+        pathlib.Path("/proc/self/autogroup").write_text(str(niceness))
 
 
 def end_orphans() -> None:

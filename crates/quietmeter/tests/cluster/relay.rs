@@ -35,7 +35,8 @@ async fn post(sender: &SendRequest<Bytes>, sealed: Bytes) -> Result<(u16, Vec<u8
     let request = http::Request::post(format!("http://relay{}", api::SEALED_PATH));
     let request = request.header("content-type", api::SEALED_REQUEST_TYPE).body(())?;
     let (reply, mut upload) = sender.clone().ready().await?.send_request(request, false)?;
-    upload.send_data(sealed, true)?;
+    // A relay may refuse a call by its head, and end the stream. Any other failure shows in the reply.
+    let _ = upload.send_data(sealed, true);
     let ((head, mut body), mut bytes) = (reply.await?.into_parts(), Vec::new());
     while let Some(piece) = body.data().await.transpose()? {
         body.flow_control().release_capacity(piece.len())?;
