@@ -1,13 +1,14 @@
 //! Keys that all the throwaway clusters of a test run share, so that each is made and checked only once.
 //!
-//! `QUIETMETER_TEST_KEYS` names a directory, whose file `secret` gives their trapdoor. Whoever reads that
+//! `QUIETMETER_TEST_KEYS` names a directory, whose file `secret` gives their trapdoors. Whoever reads that
 //! can forge their proofs, and whoever writes there can pass a key off as checked. So it is off unless a
-//! test runner sets it, and `provision` never takes this trapdoor. It saves a cluster with one wallet
-//! 4 s of CPU. See journal/one-queue-for-every-test.md.
+//! test runner sets it, and `provision` never founds a cluster with them. It saves a cluster with one
+//! wallet 5 s of CPU. See journal/one-queue-for-every-test.md.
 
 use std::fs;
 use std::path::PathBuf;
 
+use quietmeter_protocol::Element;
 use quietmeter_protocol::notes::Stream;
 use quietmeter_verifier::VerifyingKey;
 
@@ -15,11 +16,17 @@ use crate::tree::{TreeKey, TreeStatement};
 use crate::{KeyError, Trapdoor};
 
 const DIRECTORY: &str = "QUIETMETER_TEST_KEYS";
+const FIRST: &str = "generation 0";
 
 impl Trapdoor {
-    /// For a cluster that will be thrown away: the one that a test run shares, if there is one.
+    /// For generation 0 of a cluster that will be thrown away: the one that a test run shares, if any.
     pub fn of_test_run() -> Option<Self> {
-        Shelf::of_test_run()?.trapdoor()
+        Shelf::of_test_run()?.trapdoor(FIRST)
+    }
+
+    /// For the later setup with this `label`, but only if [`Self::of_test_run`] made the `first` verifying key.
+    pub fn of_test_run_after(first: &[u8], label: &str) -> Option<Self> {
+        Shelf::of_test_run()?.trapdoor_after(first, label)
     }
 }
 
@@ -32,12 +39,21 @@ impl Shelf {
         cfg!(unix).then(|| std::env::var_os(DIRECTORY))?.map(PathBuf::from).map(Self)
     }
 
-    fn trapdoor(&self) -> Option<Trapdoor> {
-        let mut stream = Stream::of("test trapdoor", &[&fs::read(self.0.join("secret")).ok()?]);
-        let part = |_| quietmeter_protocol::Element::truncating(stream.bytes());
-        let [tau, alpha, beta, gamma, delta] =
-            std::array::from_fn(part).map(quietmeter_credit::to_scalar);
-        Some(Trapdoor { tau, alpha, beta, gamma, delta })
+    /// It leaves a mark, by which [`Self::key`] knows that other clusters will want its keys too.
+    fn trapdoor(&self, label: &str) -> Option<Trapdoor> {
+        let secret = fs::read(self.0.join("secret")).ok()?;
+        let mut stream = Stream::of("test trapdoor", &[&secret, label.as_bytes()]);
+        let part = |_| quietmeter_credit::to_scalar(Element::truncating(stream.bytes()));
+        let [tau, alpha, beta, gamma, delta] = std::array::from_fn(part);
+        let trapdoor = Trapdoor { tau, alpha, beta, gamma, delta };
+        self.put(&fingerprint(&trapdoor), &[]);
+        Some(trapdoor)
+    }
+
+    fn trapdoor_after(&self, first: &[u8], label: &str) -> Option<Trapdoor> {
+        let name = format!("{}-member.verifying", fingerprint(&self.trapdoor(FIRST)?));
+        let shared = fs::read(self.0.join(name)).ok().filter(|it| !it.is_empty())?;
+        first.windows(shared.len()).any(|it| it == shared).then(|| self.trapdoor(label))?
     }
 
     /// What `make` returns, which is the key of `statement` under `trapdoor`.
@@ -47,8 +63,11 @@ impl Shelf {
         trapdoor: &Trapdoor,
         make: impl FnOnce() -> TreeKey,
     ) -> TreeKey {
-        let is_shared = self.trapdoor().is_some_and(|it| it.derive(b"") == trapdoor.derive(b""));
-        let Some(name) = name(statement).filter(|_| is_shared) else { return make() };
+        let mark = fingerprint(trapdoor);
+        let Some(name) = name(statement).filter(|_| self.0.join(&mark).exists()) else {
+            return make();
+        };
+        let name = format!("{mark}-{name}");
         let (proving, verifying) = (format!("{name}.proving"), format!("{name}.verifying"));
         let read = || {
             let verifying =
@@ -71,10 +90,8 @@ impl Shelf {
         check: impl FnOnce() -> Result<(), KeyError>,
     ) -> Result<(), KeyError> {
         let Some(name) = name(statement) else { return check() };
-        let mut hash =
-            Stream::of("checked key", &[&key.verifying_key().to_bytes(), &key.to_bytes()]);
-        let [high, low] = [hash.bytes(), hash.bytes()].map(u128::from_be_bytes);
-        let mark = format!("{name}-{high:032x}{low:032x}.checked");
+        let hash = hash(&[&key.verifying_key().to_bytes(), &key.to_bytes()]);
+        let mark = format!("{hash}-{name}.checked");
         if self.0.join(&mark).exists() {
             return Ok(());
         }
@@ -88,12 +105,23 @@ impl Shelf {
     }
 }
 
-/// Only the keys of generation 0 can be shared. Later ones come from each cluster's own secrets.
+fn hash(parts: &[&[u8]]) -> String {
+    let mut stream = Stream::of("test keys", parts);
+    let [high, low] = [stream.bytes(), stream.bytes()].map(u128::from_be_bytes);
+    format!("{high:032x}{low:032x}")
+}
+
+fn fingerprint(trapdoor: &Trapdoor) -> String {
+    hash(&[&trapdoor.derive(b"test keys").to_bytes_le()])
+}
+
+/// A bridge's key depends on a cluster's own refund key too.
 fn name(statement: TreeStatement) -> Option<&'static str> {
     match statement {
         TreeStatement::Member => Some("member"),
         TreeStatement::Deposit => Some("deposit"),
-        _ => None,
+        TreeStatement::Gate => Some("gate"),
+        TreeStatement::Bridge(_) => None,
     }
 }
 
@@ -107,13 +135,18 @@ mod tests {
     fn only_the_shared_key_is_kept_and_only_its_own_bytes_count_as_checked() {
         let directory = tempfile::tempdir().unwrap();
         let shelf = Shelf(directory.path().into());
-        assert!(shelf.trapdoor().is_none());
+        assert!(shelf.trapdoor(FIRST).is_none());
         shelf.put("secret", b"any bytes");
-        let (shared, other) = (shelf.trapdoor().unwrap(), Trapdoor::random());
+        let (shared, other) = (shelf.trapdoor(FIRST).unwrap(), Trapdoor::random());
         let key = |trapdoor| shelf.key(MEMBER, trapdoor, || TreeKey::set_up(MEMBER, trapdoor));
         let (made, others) = (key(&shared), key(&other));
         let kept = shelf.key(MEMBER, &shared, || panic!("it was made again"));
         assert!(kept.to_bytes() == made.to_bytes() && kept.to_bytes() != others.to_bytes());
+
+        let after =
+            |key: &TreeKey, label| shelf.trapdoor_after(&key.verifying_key().to_bytes(), label);
+        let [one, two] = ["1", "2"].map(|label| after(&made, label).unwrap().tau);
+        assert!(one != two && one != shared.tau && after(&others, "1").is_none());
 
         let passes =
             |statement, key| shelf.verdict(statement, key, || Err(KeyError::Point)).is_ok();
