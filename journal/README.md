@@ -177,6 +177,7 @@ Each was written at the time, so its figures are of that day's build. The [manua
 - [Going to full size](full-size.md). 250,000 calls a second, and what broke on the way.
 - [What ending the losses costs a call](cost-of-ending-losses.md). Short calls, chat and a real wallet, timed against 0.3.1.
 - [Shorter runs of every check](faster-checks.md).
+- [One queue for every test](one-queue-for-every-test.md). Where CI's time went, shared keys, and epochs on command.
 
 ## Bugs
 

@@ -57,3 +57,20 @@ A tester, which is a model, compared the mended tests with the old ones, and fou
 | `newcomer-needs-ledger-to-vote` | Refusals when the ledger dies before a move has begun, which are a known issue. It also holds on 0.4.0, as it did before |
 | `relay-filled-by-waiters` | A swamped relay's refusals in the control, which are a known issue |
 | The two `renew-…` scripts with hundreds of deposits | Commands that take up to 600 s, where they had 50 to 100 |
+
+## With one queue
+
+**A flooder gave up when the relay refused it quickly.** `a_flood_of_false_proofs_gets_no_honest_call_refused…` failed with "the flood ended early", and had dropped the cause.
+It passed 24 times in 24 on crowded cores, and also with a pause of 20 ms between a request's head and its body. The pause alone does nothing, since the relay reads the body first unless it is swamped or the address has
+its fill of requests. With a lower limit for each address and a pause of 2 ms it failed twice in two runs: the relay had answered and ended the stream, and `send_data` failed as "inactive stream".
+The flooder now goes by the reply, and passed twice under the same conditions. The relay was right.
+
+**Process ids come round again within seconds.** The machine has 32,768, threads take them too, and a cluster has 200 threads. Scripts ask `/proc/PID` whether a node still runs, up to 30 s after it has stopped,
+and any thread answers to that. This would explain `gateway-waits-for-reports-that-cannot-come` beside a second whole run, but was found by reading, and not seen. As root, each job now has a namespace of ids.
+
+**`early-renewal-loses-voucher` raced its epochs.** By reading, a slow withdrawal or renewal could carry it past a lifetime of 36 s. It and nine other scripts now [step them](one-queue-for-every-test.md#epochs-on-command), as do 23 Rust tests.
+
+**The set-up of `rolled-back-ledger-outlasts-its-hearing` is not traced.** A thread that gave up left `None` as its result, so the one failure said nothing. It now leaves the reason.
+The set-up then held 36 times in 36, twelve at once on a crowded machine, and the whole script held once on four full cores.
+
+`far-wallet-loses-streams-in-short-cut` and `large-request-strands-ledger-node` held once each on four full cores, and are not traced either. Nor is `run-leaves-notes-that-serve-refuses`.

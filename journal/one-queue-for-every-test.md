@@ -1,0 +1,61 @@
+# One queue for every test
+
+## The problem
+
+`.ci/run` took 35 to 55 minutes on 32 cores, and refused four of eight submissions. It ran in phases: five builds, the Rust tests at one to a core, three tests alone, the light
+scripts at one to two cores, and the heavy scripts. Each phase ended on idle cores. And a test of processes mostly waits: 312 light scripts took 53 s each on average, and 22 s of CPU, with the first keys shared.
+
+The figures below are single runs on a virtual Zen 5 with IFMA, which other builds kept at a load of 40 to 180. CPU time there is up to half as much again as on an idle machine.
+
+## Where a test's CPU time goes
+
+| Step of a cluster with one wallet | CPU | With shared keys |
+|---|--:|--:|
+| Founding: the keys of generations 0 and 1 | 3.8 s | 2.1 s with generation 0's alone |
+| The wallet's check of the proving key | 2.6 s | Under 0.9 s |
+| Starting nine nodes | 2.5 s | The same |
+| Each idle 10 s | 1.0 to 1.4 s | The same |
+| A hundred calls | 1.9 to 2.5 s | The same |
+
+A lifetime of 4 epochs in place of 365 saved only 0.5 s of the founding. So the cost is in the tree's keys, which depend on the trapdoor alone.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Give nextest better weights, and run the scripts beside it | Rejected. Its weights are whole cores, most jobs need a third of one, and two schedulers cannot share a machine |
+| One queue, by measured wall and CPU time | Kept. It is `tests/runner` |
+| Go by those weights alone | Rejected. A job's first seconds cost ten times its average, so a hundred that start together starve each other. The queue also reads how busy the cores are |
+| Work without deadlines at idle priority | Kept. Models, lints and proofs' tests fill what the others leave |
+| A session for each job | Kept. Linux shares cores out by session, so a prover's 32 threads do not starve another test's ledger. Not measured by itself |
+| Copy a founded directory, or its `secrets/` | Rejected. Clusters would share an authority and an id, and some tests need two that differ. A restart also takes longer than founding |
+| Share only trapdoors, and keep the keys and their checks | Kept, as below |
+| Run tests of processes on the release binary | Rejected. In two pairs of runs the test build took 8 to 10% more CPU to start and 4 to 10% more for calls. The release build has no debug assertions, and survives a panic that tests must see. Tests would also wait for both builds |
+| Keep clusters' data in memory | Not tried. Tasks waited for the disk 0.13% of the time, with about 20 clusters running |
+| Split the longest scripts | Not done. The four longest take 260 to 350 s of CPU and start first, so they end before the queue does |
+
+## Shared keys
+
+The runner draws a secret for each run, in a private directory that `QUIETMETER_TEST_KEYS` names. `dev` and the lab derive generation 0's trapdoor from it, and a deployment that was
+founded so derives its later ones from it too. A key that is made from such a trapdoor is kept there. So is the hash of each key that has passed a wallet's check.
+
+Each cluster still has its own authority, refund keys, tables and id. The directory lasts one run, so no key outlives the code that made it. Three kinds of job share nothing, and
+so keep the whole path tested: the crates' own tests, the outside checks, and scripts that found by `provision`. Whoever can set a wallet's environment can already replace its libraries,
+so the variable gives nobody a new power.
+
+## Epochs on command
+
+Tests with epochs of seconds raced their own proofs, and held an epoch by freezing the ledger, which also stops deposits and payouts.
+
+| Option | Result |
+|---|---|
+| A setting in the topology, and ticks on command | Needs no new format, but a field in the topology, the bundles, `dev` and every rig that builds a ledger. An operator could also turn it on later |
+| An entry of the log, where epochs are under a minute | Kept. Wallets pin the epoch's length at founding, and nobody can sell such credit. The mark is in the ledger's state, so it outlasts restarts and restores |
+| Step as fast as the ledger commits | It passed 23 Rust tests, in 5 to 15 s for those that wait out a lifetime. But 2 and then 6 of 10 scripts failed: a sealing key expires by epochs, and a relay lets keys change out of turn only three times in 30 s |
+| Let each step take the epoch's length | Kept. It saves no time, but a waiting cluster costs a tenth of a core, and time can only be slower than the product expects |
+
+Tests that need the calendar to run by itself stay on it: those of pruning, of running proxies, of clocks, and of damaged files.
+
+## The quick check
+
+Its first form ran the manual's tests, which needed the whole product built for the one that checks commands. The other four now live in `testkit`, which depends on none of it.
