@@ -132,7 +132,7 @@ pub const LAST: &str = "last";
 pub const REST_COMMENT: &str = ": quietmeter-rest ";
 /// The reply header with the length of a body that a ticket follows, which rules out `Content-Length`.
 pub const LENGTH_HEADER: &str = "quietmeter-length";
-/// Tells a look-up its ticket's home, as a number, so that no other is asked. With 0, none is.
+/// Tells a look-up its ticket's home, as a number, without which no ticket is called unspent where there are homes. With 0, none is asked.
 pub const HOME_HEADER: &str = "quietmeter-home";
 /// Tells a balancer the sector of a request that shows no spend, as a number.
 pub const SECTOR_HEADER: &str = "quietmeter-sector";
@@ -175,11 +175,12 @@ pub enum Code {
     AnswerGone,
     AnswerUnreachable,
     TicketBarred,
+    TooOld,
 }
 
 impl Code {
     /// In the order of their discriminants.
-    pub const ALL: [Self; 22] = [
+    pub const ALL: [Self; 23] = [
         Self::PaymentRequired,
         Self::InvalidSpend,
         Self::InvalidRequest,
@@ -202,6 +203,7 @@ impl Code {
         Self::AnswerGone,
         Self::AnswerUnreachable,
         Self::TicketBarred,
+        Self::TooOld,
     ];
 
     pub fn status(self) -> u16 {
@@ -211,7 +213,7 @@ impl Code {
             Self::PayoutsClosed => 403,
             Self::UnknownRoute | Self::NotSpent | Self::NoPage => 404,
             Self::InProgress | Self::AlreadySpent | Self::PaidOut | Self::TicketBarred => 409,
-            Self::GenerationEnded | Self::AnswerGone => 410,
+            Self::GenerationEnded | Self::AnswerGone | Self::TooOld => 410,
             Self::TooLarge => 413,
             Self::RateLimited => 429,
             Self::BackendFailed => 502,

@@ -242,7 +242,7 @@ class Check:
                 require("a refund is obtainable", any(it["kind"] == "look-up" for it in tickets), name)
             elif runs:
                 self.count["(spends replayed after their lifetime)"] += 1
-                self.count["(of which pruned)"] += tries[-1]["code"] == "not_spent"
+                self.count["(of which pruned)"] += tries[-1]["code"] == "too_old"
             if not tickets:
                 continue
             self.count["(ticket copies compared)"] += len(tickets)

@@ -197,6 +197,11 @@ impl Refunds {
             .ok_or_else(|| Refusal::new(Code::RateLimited, "too many look-ups of many epochs"))
     }
 
+    /// Whether the store may have pruned the spends of that epoch.
+    fn is_forgotten(&self, epoch: Epoch) -> bool {
+        self.window.borrow().newest().epoch.saturating_sub(epoch) > self.lifetime.saturating_add(1)
+    }
+
     /// A final `refusal` tells the caller that nothing was spent, so it is given only once the store
     /// agrees (C8).
     pub async fn unless_spent(&self, claim: &Claim, refusal: Refusal, holder: &Holder) -> Refusal {
@@ -213,12 +218,10 @@ impl Refunds {
         };
         match found {
             // The store may have pruned its record, and no proof of that ticket can be accepted any more.
-            Ok(None) if today.saturating_sub(claim.epoch) > self.lifetime.saturating_add(1) => {
-                Refusal::new(
-                    Code::InvalidSpend,
-                    "this spend's ticket has expired, and it is too old to know whether it was charged",
-                )
-            }
+            Ok(None) if self.is_forgotten(claim.epoch) => Refusal::new(
+                Code::InvalidSpend,
+                "this spend's ticket has expired, and it is too old to know whether it was charged",
+            ),
             Ok(None) => refusal,
             Ok(Some(found)) => Refusal::already_spent(found.refund_ticket),
             Err(unknown) => unknown,

@@ -394,7 +394,7 @@ async fn await_fate(worker: &Worker, lane: &Lane) -> Result<Result<RefundTicket,
     loop {
         match look_up(worker, lane).await? {
             Outcome::Served(Answered { reply, .. }) => return ticket_of(&reply).map(Ok),
-            Outcome::Refused(code @ (Code::NotSpent | Code::TicketBarred), ..) => {
+            Outcome::Refused(code @ (Code::NotSpent | Code::TicketBarred | Code::TooOld), ..) => {
                 return Ok(Err(code));
             }
             _ => ensure!(Instant::now() < deadline, "a refund is stranded"),

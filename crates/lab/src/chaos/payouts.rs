@@ -7,7 +7,9 @@ use anyhow::{Context, Result, bail};
 use bytes::Bytes;
 use http::{Request, header};
 use quietmeter_ledger_client::{Error, PayoutSetting, VoucherRefusal};
-use quietmeter_protocol::api::{BUILT_IN_PATH, Code, ErrorBody, PAYOUT_PATH, REFUNDS_PATH};
+use quietmeter_protocol::api::{
+    BUILT_IN_PATH, Code, ErrorBody, HOME_HEADER, PAYOUT_PATH, REFUNDS_PATH,
+};
 use quietmeter_protocol::{Claim, Head, Nullifier, PayoutReply, RefundTicket, Voucher};
 use serde_json::json;
 use tokio::sync::RwLock;
@@ -96,7 +98,7 @@ impl Payouts {
             futures_util::future::try_join_all(twice).await?;
             while ticket.is_none() {
                 let heard = self.look_up(&lane).await?;
-                if heard.code == Some(Code::NotSpent) {
+                if matches!(heard.code, Some(Code::NotSpent | Code::TooOld)) {
                     // A long pause can outlast the record. The checker sees whether this one did.
                     self.note(Cashing::Forgotten {
                         nullifier: lane.nullifier(),
@@ -134,7 +136,8 @@ impl Payouts {
     async fn look_up(&self, lane: &Lane) -> Result<Heard> {
         let (nullifier, (first, last)) = (lane.nullifier(), lane.offered().context("unspent")?);
         let target = format!("{REFUNDS_PATH}{}?epoch={last}&from={first}", nullifier.0);
-        self.exchange(Request::get(target).body(Bytes::new())?, nullifier).await
+        let request = Request::get(target).header(HOME_HEADER, u64::from(lane.home()));
+        self.exchange(request.body(Bytes::new())?, nullifier).await
     }
 
     async fn exchange(&self, request: Request<Bytes>, nullifier: Nullifier) -> Result<Heard> {

@@ -500,7 +500,8 @@ impl Gateways {
             }
             let refusal = refusal_in(reply.body()).ok_or_else(|| stranger(reply.status()))?;
             let pause = match refusal.code {
-                Code::NotSpent => return Ok(Found::NotSpent),
+                // The rules allow for a store that has pruned a spend (F12).
+                Code::NotSpent | Code::TooOld => return Ok(Found::NotSpent),
                 Code::PaidOut => return Ok(Found::PaidOut(refusal.payout.as_deref().copied())),
                 Code::InProgress => return Ok(Found::InProgress),
                 Code::RateLimited | Code::RootUnknown => Some(retry_after(reply.headers())),

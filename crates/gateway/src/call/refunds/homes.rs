@@ -31,16 +31,23 @@ impl Refunds {
         if let Some(found) = find().await? {
             return Ok(found);
         }
-        let unspent = Refusal::new(Code::NotSpent, "no such spend is filed in those epochs");
-        let generation = generation.unwrap_or_else(|| self.generation_of(*epochs.start()));
-        if !self.is_barred(generation, (nullifier, home), *epochs.end(), holder).await? {
-            return Err(unspent);
+        if self.is_forgotten(*epochs.end()) {
+            let cause =
+                "the spends of those epochs are no longer kept, and their tickets have expired";
+            return Err(Refusal::new(Code::TooOld, cause));
         }
-        // The second claim may have come meanwhile. If not, only a cancel frees the ticket, and a client
-        // that names no home sends one only after `not_spent`.
-        let code = if home.is_some() { Code::TicketBarred } else { Code::NotSpent };
-        let cause = "nothing is charged to this ticket, but its home may have let a call start; only a built-in call takes it now";
-        find().await?.ok_or_else(|| Refusal::new(code, cause))
+        let generation = generation.unwrap_or_else(|| self.generation_of(*epochs.start()));
+        if self.is_barred(generation, (nullifier, home), *epochs.end(), holder).await? {
+            // The second claim may have come meanwhile. If not, only a cancel frees the ticket.
+            let cause = "nothing is charged to this ticket, but its home may have let a call start; only a built-in call takes it now";
+            return find().await?.ok_or_else(|| Refusal::new(Code::TicketBarred, cause));
+        }
+        // A home that has closed is asked by nobody, and may have let the call start.
+        if home.is_none() && !self.era(generation)?.store.live_homes().is_empty() {
+            let cause = "nothing is charged to this ticket. To learn whether it is unspent, name its home in `Quietmeter-Home`, or 0 for none";
+            return Err(Refusal::new(Code::InvalidRequest, cause));
+        }
+        Err(Refusal::new(Code::NotSpent, "no such spend is filed in those epochs"))
     }
 
     /// As [`Self::unless_spent`], for a spend that may have a home.

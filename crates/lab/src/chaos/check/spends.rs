@@ -124,7 +124,7 @@ fn answer(
         (Ask::LookUp(_), Ending::Whole) | (Ask::Pay(_), Ending::Refused(Code::AlreadySpent)) => {
             require(ticket.is_some(), Promise::RightAnswer);
         }
-        (Ask::LookUp(_), Ending::Refused(Code::NotSpent)) => {}
+        (Ask::LookUp(_), Ending::Refused(Code::NotSpent | Code::TooOld)) => {}
         (Ask::LookUp(_), Ending::Refused(Code::TicketBarred)) => {
             require(story.has_home(), Promise::RightAnswer);
         }
@@ -166,7 +166,9 @@ fn answer(
 /// Whether the answer denies a spend that the store should know.
 pub fn shows_forgetting(index: &Index<'_>, story: &Story<'_>, exchange: &Exchange) -> bool {
     let denies = match (exchange.ask, &exchange.answer) {
-        (Ask::LookUp(_), Ending::Refused(Code::NotSpent | Code::TicketBarred)) => true,
+        (Ask::LookUp(_), Ending::Refused(Code::NotSpent | Code::TicketBarred | Code::TooOld)) => {
+            true
+        }
         (
             Ask::Pay(mark),
             Ending::Refused(Code::StaleRoot | Code::GenerationEnded | Code::TicketBarred),
@@ -182,7 +184,8 @@ fn must_be_known(index: &Index<'_>, story: &Story<'_>, exchange: &Exchange) -> b
     let epoch = story.winner().or(story.offers.first().copied()).map(|offer| offer.claim.epoch);
     let now = index.ledger_after(exchange.span.to).map(|head| head.epoch);
     // A call that started on its home's grant can leave its ticket barred and uncharged, but never unspent (H8).
-    let may_be_barred = story.has_home() && exchange.answer != Ending::Refused(Code::NotSpent);
+    let may_be_barred = story.has_home()
+        && !matches!(exchange.answer, Ending::Refused(Code::NotSpent | Code::TooOld));
     earlier.any(|it| it.ticket.is_some() || was_served(it) && !may_be_barred)
         && epoch.zip(now).is_some_and(|(epoch, now)| now <= epoch + index.lifetime)
 }
