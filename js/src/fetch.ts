@@ -17,6 +17,8 @@ export interface Call {
   /** Null if the call was free or refused. */
   receipt: Promise<Receipt | null>;
   bookmark: string | null;
+  /** To give with the request that a redirect leads to. */
+  nextStep: string | undefined;
   /** Known once its body has ended, broken off or been cancelled. */
   hasBroken: Promise<boolean>;
   /** For a redirect, before its body is read: the app waits for its answer until `isLost` says whether that came. */
@@ -35,7 +37,7 @@ async function bodyOf(request: Request, signal?: AbortSignal): Promise<Uint8Arra
 }
 
 /** Only the path and the query of a URL count. */
-export async function pay(link: Link<Work>, storage: string, request: Request, signal?: AbortSignal): Promise<Call> {
+export async function pay(link: Link<Work>, storage: string, request: Request, signal?: AbortSignal, step?: string): Promise<Call> {
   const [{ pathname, search }, id] = [new URL(request.url), ++count];
   const sent = await bodyOf(request, signal);
   signal?.throwIfAborted();
@@ -63,7 +65,7 @@ export async function pay(link: Link<Work>, storage: string, request: Request, s
   const abort = () => stop(signal?.reason);
   signal?.addEventListener("abort", abort);
   const failed = new Promise<never>((_, reject) => (fail = reject));
-  const receipt = link.call("begin", id, request.method, pathname + search, [...request.headers], sent, interrupted.has(storage));
+  const receipt = link.call("begin", id, request.method, pathname + search, [...request.headers], sent, interrupted.has(storage), step);
   receipt.catch(stop);
   const head = await Promise.race([failed, link.call("head", id).catch((cause) => (stop(cause), failed))]);
 
@@ -81,5 +83,5 @@ export async function pay(link: Link<Work>, storage: string, request: Request, s
   });
   const response = new Response(WITHOUT_BODY.includes(head.status) ? null : body, head);
   Object.defineProperty(response, "url", { value: request.url });
-  return { response, receipt, bookmark: head.bookmark, hasBroken, leadTo: (outcome) => void (isLost = outcome) };
+  return { response, receipt, bookmark: head.bookmark, nextStep: head.nextStep ?? undefined, hasBroken, leadTo: (outcome) => void (isLost = outcome) };
 }

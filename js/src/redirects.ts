@@ -12,7 +12,7 @@ const RECEIPT_HEADER = "quietmeter-receipt";
 /** As in the Fetch standard. */
 const MOST_REDIRECTS = 20;
 
-type Send = (request: Request) => Promise<Call>;
+type Send = (request: Request, step?: string) => Promise<Call>;
 
 /** Has `send` make each request on the way to the last reply. If that is lost, so are the answers of all steps. */
 export async function following(first: Request, send: Send, signal?: AbortSignal): Promise<Call> {
@@ -32,12 +32,12 @@ async function lastReply(first: Request, send: Send, isLost: Promise<boolean>): 
   const receipts: Call["receipt"][] = [];
   let hasPaid = false;
   for (let request = first, before: Call | undefined; ; ) {
-    let call = await send(request);
+    let call = await send(request, before?.nextStep);
     if (before && (await isRefusedAsARepeat(call.response))) {
       // Free steps have no guard of their own, so this refusal is the app's.
       if (!hasPaid) return call;
       // An earlier step has been paid for anew, so this one repeats nothing.
-      call = await send(request);
+      call = await send(request, before?.nextStep);
     }
     const { response } = call;
     hasPaid ||= response.headers.has(RECEIPT_HEADER);

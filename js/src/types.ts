@@ -77,7 +77,12 @@ export interface Balance {
   current: boolean;
 }
 
-export type KnownBalance = Pick<Balance, "balance" | "elsewhere" | "pending">;
+export interface KnownBalance extends Pick<Balance, "balance" | "elsewhere" | "pending"> {
+  /** False until a recovery has found the money, which `balance()` goes on with. Show no figure until then. */
+  counted: boolean;
+  /** What the wallet has paid for its own upkeep, since this tab or process opened it. */
+  fees: number;
+}
 
 /** One line of the history. */
 export interface Entry {

@@ -107,8 +107,8 @@ export class Wallet {
     const request = new Request(input instanceof Request ? input : new URL(input, BASE_URL), init);
     // Node.js stops telling a request's own signal once that request has been collected.
     const signal = init?.signal ?? (input instanceof Request ? input.signal : undefined);
-    const send = async (step: Request) => {
-      const [paid, path] = [await pay(this.#link, this.#storage, step, signal), new URL(step.url).pathname];
+    const send = async (step: Request, name?: string) => {
+      const [paid, path] = [await pay(this.#link, this.#storage, step, signal, name), new URL(step.url).pathname];
       paid.receipt.then((receipt) => receipt && this.#emit({ type: "receipt", path, receipt }), () => {});
       return paid;
     };
@@ -168,7 +168,12 @@ export class Wallet {
     return this.#command("knownBalance");
   }
 
-  /** Takes over the money that other devices hold. The provider can link their last calls. */
+  /** What the provider charges for each of the wallet's own calls, and adds to each other. */
+  baseFee(): Promise<number> {
+    return this.#command("baseFee");
+  }
+
+  /** Takes over the money that other devices hold, for some dozens of base fees each. The provider can link their last calls. */
   async gather(): Promise<void> {
     await during("gather", this.#emit, this.#command("gather"));
   }

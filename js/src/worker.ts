@@ -28,6 +28,8 @@ export interface Head {
   statusText: string;
   headers: [string, string][];
   bookmark: string | null;
+  /** What a redirect's next request is known by, whatever its URL. */
+  nextStep: string | null;
 }
 
 /** What a wallet's worker asks of the thread that has started it. */
@@ -114,8 +116,8 @@ function work(ground: Ground, owner: Owner) {
     command: async (command: object): Promise<unknown> => JSON.parse(await wallet.command(JSON.stringify(command))),
 
     /** Begins a call, and ends with its receipt, if it has one. */
-    async begin(id: number, method: string, target: string, headers: [string, string][], body: Uint8Array, inherits: boolean): Promise<Receipt | null> {
-      const call = wallet.call(method, target, headers.flat(), body, inherits);
+    async begin(id: number, method: string, target: string, headers: [string, string][], body: Uint8Array, inherits: boolean, step?: string): Promise<Receipt | null> {
+      const call = wallet.call(method, target, headers.flat(), body, inherits, step);
       calls.set(id, call);
       return JSON.parse(await call.receipt()) as Receipt | null;
     },

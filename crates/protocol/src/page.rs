@@ -69,12 +69,17 @@ impl Page {
 
     /// What filing it costs, the spend's own base fee included.
     pub fn price(&self, base_fee: Money) -> Money {
-        let fees = base_fee.nanos().saturating_mul(Self::fees_for(self.0.len()));
+        Self::price_for(self.0.len(), base_fee)
+    }
+
+    /// The same for any page of this length.
+    pub fn price_for(length: usize, base_fee: Money) -> Money {
+        let fees = base_fee.nanos().saturating_mul(Self::fees_for(length));
         Money::from_nanos(fees.min(Self::MOST_NANOS)).expect("it is small").max(base_fee)
     }
 
     /// The most base fees that a page of this length costs.
-    pub fn fees_for(length: usize) -> u64 {
+    fn fees_for(length: usize) -> u64 {
         1 + length.div_ceil(Self::BYTES_PER_FEE) as u64
     }
 }

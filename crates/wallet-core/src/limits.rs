@@ -19,6 +19,8 @@ pub const EARLIER_SALTS: usize = 1024;
 pub const REST_PER_SALT: Duration = Duration::from_secs(1);
 /// A spend that has not arrived after this long is taken back.
 pub const ABANDONED: Duration = Duration::from_secs(600);
+/// The same for a call that the wallet has sent itself, and has given up.
+pub const GIVEN_UP: Duration = Duration::from_secs(20);
 /// A lane that has paid for no call in this long is merged.
 pub const IDLE: Duration = Duration::from_secs(600);
 /// How long a lane is passed over after its shard could not be reached.

@@ -917,7 +917,8 @@ impl World {
             Move::Report(verdict) => {
                 if verdict == Verdict::Refused {
                     let (likeness, digest) = (*digest, *digest);
-                    let asker = Asker { likeness, digest, visit: None, inherits: false };
+                    let asker =
+                        Asker { likeness, step: None, digest, visit: None, inherits: false };
                     self.once.handle(self.now, Input::Refused(asker, call.refused()));
                 }
                 self.verdicts.push((*digest, verdict));

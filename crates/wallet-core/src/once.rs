@@ -1,4 +1,4 @@
-//! Whether a request may be paid for again (C13, and U1 to U6).
+//! Whether a request may be paid for again (C13, and U1 to U7).
 //!
 //! Apps repeat a request by themselves after a broken connection, a 502 or a 503, and nothing in the
 //! repeat says that it is one. So [`Once`] has an entry for each call whose repeat may come.
@@ -75,6 +75,8 @@ pub struct Once(pub(crate) Vec<Entry>);
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Entry {
     likeness: Element,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    step: Option<Element>,
     app: App,
     fate: Fate,
 }
@@ -120,6 +122,8 @@ pub struct Spends {
 pub struct Asker {
     /// The same for each of an app's tries.
     pub likeness: Element,
+    /// If a redirect led to it, which may name another URL each time: the same for that step of each of the app's tries.
+    pub step: Option<Element>,
     /// Of the request as the wallet sends it, without what it draws anew each time.
     pub digest: Element,
     /// `None` if it came through no proxy.
@@ -133,7 +137,7 @@ pub enum Input {
     /// A request is about to be paid for. Only this has an [`Effect`].
     Asks(Asker),
     /// Spends are being saved for an app that waits at a proxy.
-    Spends { visit: Visit, likeness: Element, spends: Spends },
+    Spends { visit: Visit, likeness: Element, step: Option<Element>, spends: Spends },
     /// The asker is about to be told to try again, with these spends still in doubt.
     Refused(Asker, Spends),
     /// A ticket can be spent no more. If a spend of this wallet's may have reached a backend with it,
@@ -182,7 +186,13 @@ impl Once {
 
     /// Whether it has a call like the asker's. If not, no roll can keep that from being paid for.
     pub fn knows(&self, asker: &Asker) -> bool {
-        self.0.iter().any(|entry| entry.likeness == asker.likeness || entry.is_repeated_by(asker))
+        self.0.iter().any(|entry| entry.is_like(asker) || entry.is_repeated_by(asker))
+    }
+
+    /// The open ticket of a lost call that the asker repeats. That call may never have run (U7).
+    pub fn undecided_loss(&self, asker: &Asker) -> Option<TicketId> {
+        let mut lost = self.0.iter().filter(|it| it.is_lost() && it.is_repeated_by(asker));
+        lost.find_map(|it| if let Fate::Open(open) = &it.fate { Some(open.ticket) } else { None })
     }
 
     /// Whether another app may be [told to try again](Input::Refused). All other entries end by themselves, and none
@@ -200,18 +210,23 @@ impl Once {
         self.0.retain_mut(|entry| entry.is_recent(now));
         match input {
             Input::Asks(asker) => return Some(self.judge(asker)),
-            Input::Spends { visit, likeness, mut spends } => {
+            Input::Spends { visit, likeness, step, mut spends } => {
                 if let Some(Entry { fate: Fate::Open(earlier), .. }) = self.remove(visit)
                     && earlier.ticket == spends.ticket
                 {
                     spends.salts.extend(earlier.salts);
                 }
-                self.0.push(Entry { likeness, app: App::Waiting(visit), fate: Fate::Open(spends) });
+                self.0.push(Entry {
+                    likeness,
+                    step,
+                    app: App::Waiting(visit),
+                    fate: Fate::Open(spends),
+                });
             }
-            Input::Refused(Asker { likeness, digest, visit, .. }, spends) => {
+            Input::Refused(Asker { likeness, step, digest, visit, .. }, spends) => {
                 visit.and_then(|visit| self.remove(visit));
                 let app = App::Refused { since: now, digest };
-                self.0.push(Entry { likeness, app, fate: Fate::Open(spends) });
+                self.0.push(Entry { likeness, step, app, fate: Fate::Open(spends) });
             }
             Input::Decided(ticket, spend) => self.0.retain_mut(|it| it.decide(ticket, spend, now)),
             Input::MayHaveRun(ticket) => {
@@ -251,6 +266,7 @@ impl Once {
                 let (likeness, fate) = (asker.likeness, self.0.remove(at).fate);
                 self.0.extend(asker.visit.map(|it| Entry {
                     likeness,
+                    step: asker.step,
                     app: App::Waiting(it),
                     fate,
                 }));
@@ -286,8 +302,17 @@ impl Entry {
         elapsed(*since, now) < limits::DOUBT_MEMORY
     }
 
+    fn is_like(&self, asker: &Asker) -> bool {
+        self.likeness == asker.likeness || self.step.is_some() && self.step == asker.step
+    }
+
+    /// Whether its app has been told that the answer is lost.
+    fn is_lost(&self) -> bool {
+        matches!(self.app, App::Cut(_) | App::Orphan { is_lost: true, .. })
+    }
+
     fn is_repeated_by(&self, asker: &Asker) -> bool {
-        let is_like = self.likeness == asker.likeness;
+        let is_like = self.is_like(asker);
         match self.app {
             App::Waiting(_) => false,
             App::Cut(cut) if asker.visit.is_some_and(|it| it.proxy == cut.proxy) => is_like,
@@ -299,12 +324,12 @@ impl Entry {
 
     /// What its repeat would get.
     fn effect(&self) -> Effect {
-        match (self.app, &self.fate) {
-            (App::Cut(_) | App::Orphan { is_lost: true, .. }, _) => Effect::Refuse(Loss::Known),
-            (_, Fate::Open(spends)) => Effect::Decide(spends.ticket),
-            (_, Fate::Charged(charge)) => Effect::Refuse(Loss::Charged(*charge)),
-            (_, Fate::MayHaveRun) => Effect::Refuse(Loss::MayHaveRun),
-            (_, Fate::Void) => Effect::Pay,
+        match &self.fate {
+            _ if self.is_lost() => Effect::Refuse(Loss::Known),
+            Fate::Open(spends) => Effect::Decide(spends.ticket),
+            Fate::Charged(charge) => Effect::Refuse(Loss::Charged(*charge)),
+            Fate::MayHaveRun => Effect::Refuse(Loss::MayHaveRun),
+            Fate::Void => Effect::Pay,
         }
     }
 
@@ -314,6 +339,8 @@ impl Entry {
     }
 
     fn decide(&mut self, ticket: TicketId, spend: Option<(Salt, Money)>, now: Millis) -> bool {
+        // With no known spend, another copy may have collected this one's refund.
+        let is_shut_out = spend.is_some();
         if let Fate::Open(own) = &self.fate
             && own.ticket == ticket
         {
@@ -321,6 +348,8 @@ impl Entry {
                 Some((_, Money::ZERO)) if own.may_repeat => Fate::Void,
                 Some((_, Money::ZERO)) => Fate::MayHaveRun,
                 Some((_, charge)) => Fate::Charged(charge),
+                // The app was told of a loss while the call was in doubt, and it has never run.
+                None if self.is_lost() && is_shut_out => return false,
                 None => Fate::Void,
             };
             if let App::Refused { since, .. } = &mut self.app {
@@ -363,7 +392,13 @@ mod tests {
 
     fn asker(request: u64, proxy: ProxyId, inherits: bool) -> Input {
         let visit = Some(Visit { proxy, number: 1 << 20, has_heirs: true });
-        Input::Asks(Asker { likeness: request.into(), digest: request.into(), visit, inherits })
+        Input::Asks(Asker {
+            likeness: request.into(),
+            step: None,
+            digest: request.into(),
+            visit,
+            inherits,
+        })
     }
 
     /// Requests from 0 on wait at proxy 1.
@@ -373,7 +408,7 @@ mod tests {
             let visit = Visit { proxy: 1, number: roll.arrive(), has_heirs };
             let ticket = TicketId::first(1, request);
             let spends = Spends { ticket, salts: vec![7], may_repeat: false };
-            once.handle(0, Input::Spends { visit, likeness: request.into(), spends });
+            once.handle(0, Input::Spends { visit, likeness: request.into(), step: None, spends });
         }
         (once, roll)
     }
@@ -429,15 +464,17 @@ mod tests {
         assert!(pays(&once, late + TEN_MINUTES, asker(0, 1, true)));
     }
 
-    /// A known issue: nothing tells it from a new call.
     #[test]
-    #[should_panic(expected = "both can run")]
-    fn a_repeat_that_differs_from_its_refused_call_is_not_paid_for_beside_it() {
-        let (mut once, ticket) = (Once::default(), TicketId::first(1, 0));
-        let Input::Asks(first) = asker(0, 1, true) else { unreachable!() };
-        once.handle(0, Input::Refused(first, Spends { ticket, salts: vec![7], may_repeat: true }));
-        assert!(!pays(&once, 0, asker(0, 1, true)));
-        assert!(!pays(&once, 0, asker(1, 1, true)), "both can run");
+    fn a_call_that_was_given_up_in_doubt_and_never_ran_is_not_refused() {
+        for (winner, has_run) in [(7, true), (8, false)] {
+            let ((mut once, mut roll), ticket) = (paying(1, true), TicketId::first(1, 0));
+            roll.cut(0, 0);
+            once.handle(0, Input::Roll { proxy: 1, roll, is_running: true });
+            let Input::Asks(repeat) = asker(0, 1, true) else { unreachable!() };
+            assert_eq!(once.undecided_loss(&repeat), Some(ticket));
+            once.handle(0, Input::Decided(ticket, Some((winner, Money::MAX))));
+            assert_eq!(pays(&once, 0, asker(0, 1, true)), !has_run);
+        }
     }
 
     /// A known issue: the roll is not synced.

@@ -4,7 +4,7 @@ use std::cell::{Cell, RefCell};
 
 use futures_util::{StreamExt, stream};
 use js_sys::Uint8Array;
-use quietmeter_wallet::hosting::{Bookmark, Content, Guest, Refusal, run};
+use quietmeter_wallet::hosting::{Bookmark, Content, Guest, Refusal, Step, run};
 use quietmeter_wallet::http::response::Parts;
 use quietmeter_wallet::http::{self, Request};
 use quietmeter_wallet::{Bytes, Error, Receipt};
@@ -35,7 +35,7 @@ pub struct Call {
 
 #[wasm_bindgen]
 impl Wallet {
-    /// `headers` are names and values in turn.
+    /// `headers` are names and values in turn. `step` is from the head of the redirect that led here, if one did.
     pub fn call(
         &self,
         method: &str,
@@ -43,11 +43,17 @@ impl Wallet {
         headers: Vec<String>,
         body: Vec<u8>,
         inherits: bool,
+        step: Option<String>,
     ) -> Call {
         let head = Request::builder().method(method).uri(target);
         let head =
             headers.as_chunks().0.iter().fold(head, |head, [name, value]| head.header(name, value));
-        let request = head.body(Bytes::from(body));
+        let step = step.and_then(|it| serde_json::from_value(it.into()).ok());
+        let request = step
+            .into_iter()
+            .map(Step)
+            .fold(head, |head, it| head.extension(it))
+            .body(Bytes::from(body));
         let ((give_head, head), (give_receipt, receipt)) = (oneshot::channel(), oneshot::channel());
         let ((give, pieces), stop) = (mpsc::channel(1), self.closing.child_token());
         let desk = if inherits { &self.heir } else { &self.desk }.clone();
@@ -127,6 +133,7 @@ impl Call {
             "status": status.as_u16(),
             "statusText": reason,
             "headers": headers,
+            "nextStep": extensions.get().map(|Step(name)| name),
             "bookmark": extensions.get().map(|Bookmark(text)| text),
         });
         Ok(head.to_string())

@@ -16,6 +16,7 @@ enum Command {
     DepositCode { reuse: bool },
     Balance,
     KnownBalance,
+    BaseFee,
     Gather,
     History,
     Models,
@@ -52,10 +53,8 @@ async fn obey(
             json!({"code": code.to_string(), "checkout": checkout})
         }
         Command::Balance => json!(wallet.balance().await?),
-        Command::KnownBalance => {
-            let [balance, pending, elsewhere] = wallet.known_balance().await?;
-            json!({"balance": balance, "pending": pending, "elsewhere": elsewhere})
-        }
+        Command::KnownBalance => json!(wallet.known_balance().await?),
+        Command::BaseFee => json!(wallet.base_fee().await?),
         Command::Gather => json!(wallet.gather().await?),
         Command::History => json!(wallet.history().await?),
         Command::Models => {

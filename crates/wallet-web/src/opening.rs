@@ -94,7 +94,7 @@ async fn open(
             let _ = host.take_over().await.inspect_err(|cause| own.options().say(cause));
             host.keep_saving().await
         };
-        tokio::join!(own.keep_warm(), keep_saving)
+        tokio::join!(own.keep_warm(), keep_saving, own.keep_adopting())
     }));
     let heir = Arc::new(Desk::new(&inner, Host::new(&inner, true, true)));
     Ok(Wallet { inner, desk, heir, closing })

@@ -110,14 +110,26 @@ impl Consent {
         .await
     }
 
-    /// Whether a call that has passed that check may be charged at the rates which a gateway has `asked`.
+    /// Whether a call that has passed that check may be charged at the rates which a gateway has `asked`. If so, the
+    /// owner hears of them now, since the signed prices may follow only a minute later.
     pub async fn allows(
         &self,
         table: &Arc<PriceTable>,
         request: &Request,
         asked: &quoted::Rates<'_>,
     ) -> Result<bool> {
-        self.accepted(table).await?.allows(table, request, asked)
+        let is_allowed = self.accepted(table).await?.allows(table, request, asked)?;
+        let known = request.quote(table)?.rates();
+        let rises = asked.iter().filter_map(|(name, now)| {
+            let (_, was) = known.iter().find(|it| it.0 == *name && it.1 < *now)?;
+            Some(format!("`{name}` from {was} to {now}"))
+        });
+        let rises = Vec::from_iter(rises).join(", ");
+        if is_allowed && !rises.is_empty() {
+            self.home
+                .mention(format!("prices have risen for a call to {}: {rises}", request.path()));
+        }
+        Ok(is_allowed)
     }
 
     /// A new route's first call sets its accepted price even if that is nothing.

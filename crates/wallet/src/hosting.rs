@@ -1,18 +1,20 @@
 //! What the proxy and the npm package need besides the library's interface. This, and every method that
 //! is hidden from the documentation, may change in any release.
 
+use std::convert::Infallible;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use quietmeter_meter::PriceTable;
-use quietmeter_protocol::{Deployment, DepositCode};
+use quietmeter_protocol::{Deployment, DepositCode, Money};
 use quietmeter_wallet_core::consent::Price;
 use quietmeter_wallet_core::error::Result;
 use quietmeter_wallet_core::stored::State;
+use serde::Serialize;
 use sha2::{Digest, Sha256};
 
-pub use crate::desk::{Content, Desk, Refusal};
+pub use crate::desk::{Content, Desk, Refusal, Step};
 use crate::disk::files::Files;
 use crate::disk::identity::Identity;
 use crate::home::Home;
@@ -23,10 +25,23 @@ use crate::pay::money;
 pub use crate::pay::once::{Guest, Host, Stay};
 #[cfg(unix)]
 pub use crate::platform::hold_little_unsent;
+use crate::platform::sleep;
 #[cfg(target_family = "wasm")]
 pub use crate::platform::web::run;
 pub use crate::read_ahead::read_ahead;
-use crate::{Options, Status, Wallet, Words};
+use crate::{Options, Status, Wallet, Words, limits};
+
+/// The figures of a [`crate::Balance`] that calls change, as they were last saved.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct KnownBalance {
+    pub balance: u64,
+    pub pending: u64,
+    pub elsewhere: u64,
+    /// False until a recovery has found the money. The figures could be wrong by any amount then.
+    pub counted: bool,
+    /// What this process has paid for built-in calls.
+    pub fees: u64,
+}
 
 /// [`Wallet::words`], from nothing but the file that holds the secret.
 pub fn words_of(dir: &Path) -> Result<Words> {
@@ -73,11 +88,42 @@ impl Wallet {
         }
     }
 
-    /// The `balance`, `pending` and `elsewhere` of a [`crate::Balance`], as they were last saved. It sends nothing.
-    pub async fn known_balance(&self) -> Result<[u64; 3]> {
+    /// It sends nothing.
+    pub async fn known_balance(&self) -> Result<KnownBalance> {
         let state = self.home.state.snapshot().await?;
-        let totals = money::totals(&self.home, &state)?;
-        Ok([totals.balance, totals.pending, goals::totals(&self.home, &state)?.elsewhere])
+        let (totals, books) = (money::totals(&self.home, &state)?, &state.slots.books);
+        Ok(KnownBalance {
+            balance: totals.balance,
+            pending: totals.pending,
+            elsewhere: goals::totals(&self.home, &state)?.elsewhere,
+            counted: !state.is_behind() && !books.may_be_stale && !books.must_count,
+            fees: self.device().map_or(0, |it| it.fees_paid()),
+        })
+    }
+
+    /// The price of one built-in call, by the last prices.
+    pub async fn base_fee(&self) -> Result<Money> {
+        Ok(self.known_prices().await?.base_fee())
+    }
+
+    /// Takes over the open calls of each process that ends, and so collects their refunds. A command's signed spends
+    /// would pass for such calls, so this is for wallets that no command opens.
+    pub async fn keep_adopting(&self) -> Infallible {
+        loop {
+            sleep(limits::ORPHAN_PERIOD).await;
+            // Upkeep reports a state that cannot be used.
+            let _ = self.adopt_orphaned_calls().await;
+        }
+    }
+
+    async fn adopt_orphaned_calls(&self) -> Result<()> {
+        let (state, Some(device)) = (self.home.state.snapshot().await?, self.device()) else {
+            return Ok(());
+        };
+        if state.slots.reserved_besides(Some(device.slot.id)) > 0 {
+            device.adopt_free_slots().await?;
+        }
+        Ok(())
     }
 
     /// The lines of the provider's prices, and a hash of the whole table, which says more than they do. It is

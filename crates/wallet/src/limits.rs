@@ -30,6 +30,10 @@ pub const STALE_ROOTS_OVERCOME: usize = 8;
 pub const RECOVERED_AFTER: usize = 8;
 /// A proxy that has paid for nothing in this long saves which of its calls have ended.
 pub const ROLL_PERIOD: Duration = Duration::from_secs(2);
+/// How long a call waits for room for its tier under a caller's own cap, before it rounds less.
+pub const CAP_PATIENCE: Duration = Duration::from_secs(2);
+/// How often the package looks for the open calls of tabs and processes that have ended.
+pub const ORPHAN_PERIOD: Duration = Duration::from_secs(2);
 /// A connection that has shown no sign of life for this long is dead.
 pub const DEAD_TIME: Duration = Duration::from_secs(30);
 /// A read of this size is part of a download, which may be filling the line.

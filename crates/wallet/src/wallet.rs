@@ -484,7 +484,8 @@ impl Wallet {
         Ok(DepositCode::new(&identity.id, identity.commitment(code), code.0))
     }
 
-    /// Collects waiting deposits and refunds, and adds up. It spends nothing.
+    /// Collects waiting deposits and refunds, and adds up. It spends nothing, but for a base fee to take back each call
+    /// that was given up and has never arrived.
     ///
     /// It shows a gateway one unspent ticket, or after an interrupted call each, and catches up if
     /// another copy has spent any.

@@ -325,3 +325,59 @@ async fn speech_flows_though_a_balancer_hides_how_it_is_sent() -> Result<()> {
     assert_eq!(&status, b"HTTP/1.0 200");
     Ok(())
 }
+
+#[tokio::test]
+async fn a_repeat_that_differs_is_known_by_its_idempotency_key() -> Result<()> {
+    let testbed = common::start(Shape::default()).await;
+    let stand_in = StandIn::to(&testbed.gateways()[0]).await?;
+    wallet_via(&testbed, "w", &[&stand_in.url]).await?;
+    let (_proxy, url) = Cli(testbed.scratch("w")).serve("127.0.0.1:0", &[]).await?;
+    let echo = async |key: &str, time: u32| {
+        let request = http::Request::post(format!("{url}/echo")).header("idempotency-key", key);
+        let body = format!("[sim mark={key}] sent at {time}");
+        fetch::send(request.body(body.into())?).await.map(|reply| reply.status())
+    };
+    lose_answers(&stand_in, "/echo");
+    assert_eq!(echo("order", 1).await?, 502);
+    stand_in.rule(|_| Act::Pass);
+    assert_eq!(echo("other", 1).await?, 200);
+    echo("order", 2).await?;
+    assert_eq!(testbed.runs("order").await?, 1);
+    Ok(())
+}
+
+/// Has the first spend for `/echo` vanish, and then nothing get through.
+fn go_down_under_a_call(stand_in: &StandIn) {
+    let mut is_down = false;
+    stand_in.rule(move |request| {
+        is_down |= request.uri().path() == "/echo";
+        if is_down { Act::LoseRequest } else { Act::Pass }
+    });
+}
+
+#[tokio::test]
+async fn a_call_that_never_arrived_has_its_repeat_served() -> Result<()> {
+    let testbed = common::start(Shape::default()).await;
+    let stand_in = StandIn::to(&testbed.gateways()[0]).await?;
+    wallet_via(&testbed, "w", &[&stand_in.url]).await?;
+    let (_proxy, url) = Cli(testbed.scratch("w")).serve("127.0.0.1:0", &[]).await?;
+    go_down_under_a_call(&stand_in);
+    assert_is_final(&as_an_sdk(&url, "/echo", "[sim mark=late]", 0).await?);
+    stand_in.rule(|_| Act::Pass);
+    assert_eq!(as_an_sdk(&url, "/echo", "[sim mark=late]", 1).await?.status(), 200);
+    assert_eq!(testbed.runs("late").await?, 1);
+    Ok(())
+}
+
+#[tokio::test]
+async fn the_balance_brings_back_the_reserve_of_a_call_that_never_arrived() -> Result<()> {
+    let testbed = common::start(Shape::default()).await;
+    let stand_in = StandIn::to(&testbed.gateways()[0]).await?;
+    let wallet = wallet_via(&testbed, "w", &[&stand_in.url]).await?;
+    go_down_under_a_call(&stand_in);
+    let lost = wallet.call(&Request::post("/echo", "")?).await.map(drop);
+    assert!(matches!(lost, Err(quietmeter_wallet::Error::Unsettled)), "{lost:?}");
+    stand_in.rule(|_| Act::Pass);
+    assert_eq!(wallet.balance().await?.pending, 0);
+    assert_books_balance(&testbed, &wallet).await
+}

@@ -364,3 +364,21 @@ async fn nothing_new_costs_over_twice_the_dearest_of_its_kind_without_consent() 
     cli.run(&["prices", "--accept"]).await?;
     sign(CHAT, &ask("dear")).await.map(drop)
 }
+
+#[tokio::test]
+async fn a_small_rise_is_reported_before_it_is_paid() -> Result<()> {
+    let testbed = common::start(Shape::default()).await;
+    testbed.wallet("w", "1").await?;
+    let notes = std::sync::Arc::new(std::sync::Mutex::new(String::new()));
+    let heard = notes.clone();
+    let hear = move |note: &str| *heard.lock().unwrap() += note;
+    let options = Options { progress: Some(std::sync::Arc::new(hear)), ..Options::default() };
+    let (wallet, echo) =
+        (Wallet::open_with(&testbed.scratch("w"), options)?, Request::post("/echo", "")?);
+    wallet.call(&echo).await?.receipt().await?;
+    reprice(&testbed, ("\"$0.001\"", "\"$0.0011\""), 1_100_000).await?;
+    assert_eq!(wallet.call(&echo).await?.receipt().await?.charge.nanos(), FEE + 1_100_000);
+    let notes = notes.lock().unwrap();
+    assert!(notes.contains("from $0.001 to $0.0011"), "{notes}");
+    Ok(())
+}

@@ -60,7 +60,7 @@ fn repeat_a_refused_call(world: &mut World) {
     let is_refused = |(_, verdict): &(Element, Verdict)| *verdict == Verdict::Refused;
     let Some(at) = world.verdicts.iter().position(is_refused) else { return };
     let (digest, since) = (world.verdicts[at].0, world.now);
-    let asker = Asker { likeness: digest, digest, visit: None, inherits: false };
+    let asker = Asker { likeness: digest, step: None, digest, visit: None, inherits: false };
     match world.once.handle(since, Input::Asks(asker)).unwrap() {
         Effect::Refuse(Loss::Charged(charge)) => world.verdicts[at].1 = Verdict::Ran(charge),
         Effect::Refuse(other) => panic!("a refused call has ended as {other:?}"),

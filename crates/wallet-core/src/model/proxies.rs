@@ -222,7 +222,13 @@ impl Machine {
     }
 
     fn asker(Guest { app, visit, .. }: &Guest) -> Asker {
-        Asker { likeness: app.request, digest: app.request, visit: Some(*visit), inherits: true }
+        Asker {
+            likeness: app.request,
+            step: None,
+            digest: app.request,
+            visit: Some(*visit),
+            inherits: true,
+        }
     }
 
     fn ask(&mut self, guest: &Guest) -> Stage {
@@ -295,7 +301,12 @@ impl Machine {
                 Spends { ticket: draft.ticket, salts: vec![claim.salt], may_repeat: false };
             self.call_the_rolls(guest.visit.proxy);
             self.unsaved.clear();
-            self.tell(Input::Spends { visit: guest.visit, likeness: guest.app.request, spends });
+            self.tell(Input::Spends {
+                visit: guest.visit,
+                likeness: guest.app.request,
+                step: None,
+                spends,
+            });
         }
         match self.world.verdicts.get(told).map(|(_, verdict)| *verdict) {
             None if self.world.paid > paid => {

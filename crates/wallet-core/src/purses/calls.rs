@@ -7,7 +7,7 @@ use quietmeter_protocol::{Element, Money, Salt};
 
 use super::lanes::{Place, Shelf};
 use super::pace::Backoff;
-use super::{CallId, Draft, Effect, Key, Label, Purpose, Purses, Tick};
+use super::{CallId, Draft, Effect, Key, Label, Purpose, Purses, Tenure, Tick};
 use crate::{Millis, after, elapsed, limits};
 
 /// A call that needs a lane.
@@ -20,6 +20,7 @@ pub struct Demand {
     pub digest: Element,
     /// Someone else sends it.
     pub is_signed: bool,
+    pub tenure: Tenure,
     pub label: Label,
 }
 
@@ -73,6 +74,8 @@ pub(super) struct Calls {
     pub favoured: Option<Tick>,
     /// Before calls that have some lanes next close another's purse for more.
     pub claims: Backoff,
+    /// The prices of the calls that have lanes, and may be waiting for others.
+    pub tools: BTreeMap<CallId, Money>,
 }
 
 impl Calls {
@@ -183,7 +186,13 @@ impl Purses {
             let Some((_, key)) = lane.filter(|_| self.has_room_for(call.reserve, 0)) else {
                 return;
             };
-            self.pay(id, key, need);
+            if !self.is_too_large(key, need) {
+                self.pay(id, key, need);
+            } else if self.coming(need) < self.wanted(need) {
+                self.carve(key, need);
+            } else {
+                return;
+            }
         }
     }
 
@@ -197,6 +206,9 @@ impl Purses {
         let call = self.calls.all.get_mut(&id).expect("it was waiting");
         call.lane = Some(key);
         let paying = Some((call.reserve, now));
+        if call.demand.tenure == Tenure::Nesting {
+            self.calls.tools.insert(id, call.demand.price);
+        }
         self.lanes.touch(key, |live| (live.call, live.paying) = (Some(id), paying));
         if let Place::Held(purse) = self.lanes[key].place {
             self.count_call(purse, need);
@@ -277,6 +289,7 @@ impl Purses {
     pub fn release(&mut self, id: CallId, now: Millis) {
         self.now = now;
         self.wishes.remove(&id);
+        self.calls.tools.remove(&id);
         self.calls.dequeue(id);
         let key = self.calls.all.remove(&id).and_then(|call| call.lane);
         if let Some(key) =
@@ -288,6 +301,12 @@ impl Purses {
             });
             self.is_stirred |= !self.closings.is_empty();
         }
+    }
+
+    /// For a lane whose ticket is decided.
+    pub(super) fn end_call_on(&mut self, key: Key) {
+        let (call, _) = self.lanes.touch(key, |live| (live.call.take(), live.paying.take()));
+        call.map(|id| self.calls.tools.remove(&id));
     }
 
     pub(super) fn turn_away(&mut self, id: CallId, why: Unpaid) {

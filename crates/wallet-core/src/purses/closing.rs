@@ -38,7 +38,7 @@ pub(super) struct Closure {
     #[serde(skip)]
     pub is_under_way: bool,
     #[serde(skip)]
-    pause: Backoff,
+    pub pause: Backoff,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -145,10 +145,18 @@ impl Purses {
             |lane: &Lane| (!lane.is_unchecked || lane.live.is_running) && !self.is_tracing(lane);
         match closure.stage {
             Stage::Sweep if closure.is_own => lanes.all(is_alive),
-            Stage::Sweep => lanes.all(is_followed),
+            Stage::Sweep => {
+                lanes.all(is_followed) && self.unchecked_returns(purse).next().is_none()
+            }
             Stage::Stop(_) => !lanes.any(is_alive),
             Stage::Find | Stage::Seed | Stage::FindAgain => false,
         }
+    }
+
+    /// What another closer has moved out of a purse. It may have paid for pages that list nothing.
+    fn unchecked_returns(&self, purse: PurseId) -> impl Iterator<Item = (Key, &Lane)> {
+        let lanes = self.lanes.at(Place::Returning(purse));
+        lanes.filter(|it| it.1.is_unchecked && it.1.attempts.is_empty())
     }
 
     pub(super) fn lapsed_lanes(&self, purse: PurseId) -> impl Iterator<Item = &Lane> {
@@ -483,7 +491,7 @@ impl Purses {
     fn sweep(&mut self, purse: PurseId) -> (Progress, bool) {
         let place = Place::Closing(purse);
         self.merge_all(place, |_| true);
-        let lanes = || self.lanes.at(place).map(|it| it.1);
+        let lanes = || self.lanes.at(place).chain(self.unchecked_returns(purse)).map(|it| it.1);
         if lanes().any(|it| self.progress_of(it) == Progress::Working && !self.is_stuck(it)) {
             return (Progress::Working, false);
         }

@@ -31,6 +31,8 @@ pub enum Goal {
     CountRests,
     /// Takes back the spends that have not arrived.
     Cancel,
+    /// The same, but only for the calls that were [lost on their way](Purses::has_lost_calls).
+    CancelLost,
     /// Gives all the money a whole lifetime.
     Renew,
     /// Closes every purse, so that the balance is exact. It ends early if it
@@ -184,6 +186,7 @@ impl Purses {
                     self.cancel_payouts(),
                 ]),
             },
+            Goal::CancelLost => self.take_back(|lane| lane.live.is_abandoned),
             Goal::Renew => self.renew_all(tick, epoch),
             Goal::Gather => self.look_once(tick, Lane::is_promised).max(self.gather(purses, tick)),
             Goal::Allowances(order) => self.pursue_allowances(order, purses, tick),
@@ -243,6 +246,11 @@ impl Purses {
     /// Fetches the refunds that may be waiting. Gateways have seen those tickets, or soon will.
     pub(super) fn collect(&mut self, since: Tick) -> Progress {
         self.look_once(since, |lane| lane.open_attempts().next().is_some())
+    }
+
+    /// Whether a call that was given up has never arrived. Only a cancel brings its reserve back.
+    pub fn has_lost_calls(&self) -> bool {
+        self.lanes.iter().any(|it| it.1.has_a_lost_call())
     }
 
     /// Cancels the open calls of these lanes, unless a call has them.

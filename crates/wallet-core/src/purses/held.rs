@@ -41,6 +41,17 @@ struct Live {
     pause: Backoff,
 }
 
+impl Held {
+    /// Whether it has had some calls, and too few for its first page.
+    pub fn has_paid_for_few_calls(&self) -> bool {
+        self.next == (0, 0) && (1..limits::LEAST_CALLS).contains(&self.calls)
+    }
+
+    pub fn end_pause(&mut self) {
+        self.live.pause.end();
+    }
+}
+
 /// The calls after which the page of a purse with so many lanes is due.
 pub(super) fn calls_per_page(lanes: u32) -> u32 {
     limits::LEAST_CALLS.max(limits::CALLS_PER_LANE * lanes)

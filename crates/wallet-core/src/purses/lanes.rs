@@ -1,6 +1,7 @@
 //! All of a device's lanes, indexed so that paying for a call scans none of them.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use quietmeter_credit::TicketId;
 use quietmeter_protocol::{Element, Epoch, Money, Salt};
@@ -156,6 +157,20 @@ impl Lane {
         !self.live.is_abandoned && self.open_attempts().any(|it| it.purpose == Purpose::Signed)
     }
 
+    /// How long its open calls have, once no call attends to them.
+    fn time_to_arrive(&self) -> Duration {
+        if self.is_promised() { limits::ABANDONED } else { limits::GIVEN_UP }
+    }
+
+    /// Whether it has only calls open that this device has given up, and that a look-up has not found.
+    pub fn has_a_lost_call(&self) -> bool {
+        let is_own = |it: &Attempt| it.purpose == Purpose::Call;
+        self.live.is_abandoned
+            && self.is_still()
+            && self.open_calls().next().is_some()
+            && self.open_calls().all(is_own)
+    }
+
     /// Whether nothing is under way or unknown, but perhaps a hold.
     pub fn is_still(&self) -> bool {
         !(self.is_busy() || self.live.pause.is_on() || self.is_unchecked || self.is_promised())
@@ -211,7 +226,7 @@ impl Lane {
             false => None,
         };
         let abandoned = self.open_calls().next_back().filter(|_| !self.live.is_abandoned);
-        let abandoned = abandoned.map(|attempt| after(attempt.at, limits::ABANDONED));
+        let abandoned = abandoned.map(|attempt| after(attempt.at, self.time_to_arrive()));
         let offered = self.attempts.first().map(|it| it.digest).filter(|digest| {
             let is_it = |it: &Attempt| it.purpose.is_call() && it.digest == *digest;
             shelf == Some(Shelf::Dull) && self.attempts.iter().all(is_it)

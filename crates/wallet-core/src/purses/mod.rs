@@ -51,6 +51,7 @@ mod scene;
 mod search;
 mod settle;
 mod shortage;
+mod sparing;
 mod spend;
 mod stored;
 mod strays;
@@ -94,6 +95,7 @@ pub use self::renewal::Unrenewed;
 pub use self::scene::Scene;
 use self::search::{Search, Subject};
 pub use self::settle::Mismatch;
+pub use self::sparing::{Tenure, sparing_reserve};
 pub use self::spend::{Draft, Label, Own, Purpose, Send, Spent};
 pub use self::stored::Damaged;
 pub use self::totals::Totals;
@@ -258,6 +260,7 @@ impl Purses {
         if scene != self.scene {
             if scene.epoch > self.scene.epoch {
                 self.common.live.unasked = Backoff::default();
+                self.end_pauses();
             }
             self.scene = scene.clone();
             self.lanes.observe(scene);
@@ -362,6 +365,17 @@ impl Purses {
             self.is_stirred = true;
             self.tick();
         }
+    }
+
+    /// Credit ages by epochs, however short those are, so no pause outlasts one (F14).
+    fn end_pauses(&mut self) {
+        for key in Vec::from_iter(self.lanes.iter().map(|it| it.0)) {
+            self.lanes.touch(key, |live| live.pause.end());
+        }
+        self.common.live.pause.end();
+        self.held.values_mut().for_each(Held::end_pause);
+        self.closings.values_mut().for_each(|it| it.pause.end());
+        self.searches.values_mut().for_each(|it| it.pause.end());
     }
 
     /// Cuts lanes' pauses short, for somebody who is waiting.

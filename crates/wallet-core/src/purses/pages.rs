@@ -186,13 +186,9 @@ pub(super) enum Gate {
     Used,
 }
 
-fn length_for(text: usize) -> usize {
+/// That of the page which holds so many bytes of text.
+pub(super) fn length_for(text: usize) -> usize {
     Page::length_for(text + NONCE_BYTES + TAG_BYTES).unwrap_or(Page::MAX_BYTES)
-}
-
-/// The base fees that a page with so many bytes of text costs.
-pub(super) fn fees_for(text: usize) -> u64 {
-    Page::fees_for(length_for(text))
 }
 
 /// Names and encrypts an account's pages.

@@ -1,10 +1,10 @@
 //! What the rules depend on besides the money: the epoch, the generations and the fees.
 
-use quietmeter_protocol::{Epoch, Generation, Money, Schedule};
+use quietmeter_protocol::{Epoch, Generation, Money, Page, Schedule};
 
 use super::Homes;
 use super::note::Tip;
-use super::pages::fees_for;
+use super::pages::length_for;
 
 /// The provider's side of things, by the newest head and prices.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -34,7 +34,7 @@ impl Scene {
 
     /// The price of a page with so many bytes of text.
     pub(super) fn page_cost(&self, bytes: usize) -> u64 {
-        self.fee.nanos().saturating_mul(fees_for(bytes))
+        Page::price_for(length_for(bytes), self.fee).nanos()
     }
 
     pub(super) fn is_worth_moving(&self, tip: &Tip) -> bool {

@@ -38,7 +38,7 @@ pub(super) struct Search {
     /// The pages to ask for now, and how many answers are out.
     todo: Vec<PageId>,
     out: usize,
-    pause: Backoff,
+    pub pause: Backoff,
     /// Where the series is entered.
     start: Option<Found>,
     climb: Option<Climb>,

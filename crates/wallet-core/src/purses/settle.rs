@@ -161,9 +161,9 @@ impl Purses {
     fn collide(&mut self, key: Key) -> Spent {
         let (spent, now) = (self.spent(key, None, false), self.now);
         self.effects.push(Effect::Spent(spent.clone()));
+        self.end_call_on(key);
         self.lanes.edit(key, |lane| {
             lane.attempts.clear();
-            (lane.live.call, lane.live.paying) = (None, None);
             // The last look-up has missed it, so a newer head is needed.
             if std::mem::replace(&mut lane.live.has_collided, true) {
                 lane.live.pause.fail(now);
@@ -186,7 +186,7 @@ impl Purses {
             self.effects.extend(is_news.then(|| Effect::Spent(spent.clone())));
             self.lanes.edit(key, |lane| lane.attempts.clear());
         }
-        self.lanes.touch(key, |live| (live.call, live.paying) = (None, None));
+        self.end_call_on(key);
         spent.own.as_ref().inspect(|own| self.count_charge(own));
 
         self.is_stirred |= !matches!(place, Place::Held(_));
@@ -285,6 +285,8 @@ impl Purses {
         };
         let opened_in = match (mark, place) {
             (Some(Mark::SamePurse), _) => Some(place),
+            // A copy with an old head has taken this ticket for a stray, and may never file a page (F23).
+            (Some(Mark::Common), Place::Common) => Some(place),
             (Some(Mark::Common), Place::Closing(purse)) => Some(Place::Returning(purse)),
             (Some(Mark::Common), Place::Stray) => {
                 self.made_up(notes.lanes.iter().map(|it| it.amount.nanos()).sum());
@@ -293,7 +295,6 @@ impl Purses {
             _ => None,
         };
         if let Some(place) = opened_in {
-            let is_sure = is_sure || matches!(place, Place::Returning(_));
             notes.lanes.iter().for_each(|note| _ = self.put(place, note.clone().into(), is_sure));
         }
         self.follow_crossing(spent, &notes, is_sure);

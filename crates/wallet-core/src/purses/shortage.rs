@@ -9,6 +9,7 @@ use quietmeter_protocol::Money;
 use super::lanes::{Lane, Place};
 use super::note::{MOST, money};
 use super::pace::{Backoff, Progress};
+use super::sparing::REFUND_TIME;
 use super::spend::Spending;
 use super::{Key, Mark, Purpose, PurseId, Purses, Tick, Unpaid, limits};
 use crate::lanes::reserves::round_reserves;
@@ -49,7 +50,8 @@ impl Purses {
         let mut stock = Stock::default();
         for (_, lane) in self.lanes.at(place) {
             let is_blocked = self.progress_of(lane) == Progress::Blocked;
-            *if is_blocked { &mut stock.later } else { &mut stock.soon } += self.net(lane);
+            *if is_blocked { &mut stock.later } else { &mut stock.soon } +=
+                self.net(lane).saturating_sub(self.tools_price(lane));
         }
         stock
     }
@@ -86,7 +88,7 @@ impl Purses {
         // The lanes that are set aside come last, and not while a running call will free another.
         let will_return = |(_, lane): (Key, &Lane)| {
             lane.live.paying.is_some_and(|it| elapsed(it.1, self.now) < TIER_PATIENCE)
-                && lane.value() >= need
+                && lane.value() >= need + self.tools_price(lane)
                 && !self.is_aside(lane)
         };
         if self.held_lanes().any(|it| self.is_aside(it.1)) {
@@ -176,7 +178,9 @@ impl Purses {
         let (tick, since, price) = (call.tick, call.since, call.demand.price.nanos());
         let starved = self.calls.starved_since(need).unwrap_or(since);
         let is_patient = !self.has_come(after(starved, TIER_PATIENCE));
-        let will_return = |lane: &Lane| lane.live.paying.is_some() && lane.value() >= need;
+        let will_return = |lane: &Lane| {
+            lane.live.paying.is_some() && lane.value() >= need + self.tools_price(lane)
+        };
         if is_patient && self.held_lanes().any(|it| will_return(it.1)) {
             return match self.claim_a_share(need, tick) {
                 Progress::Done => self.wait_for_calls(tick, since, need),
@@ -220,6 +224,9 @@ impl Purses {
         let at_last = (within_reach + means.later).saturating_sub(pages).max(with_calls);
         if means.later > 0 && at_last >= price {
             return self.wait_for_calls(tick, since, price);
+        }
+        if self.tools_prices() > 0 && !self.has_come(after(since, REFUND_TIME)) {
+            return Progress::Blocked;
         }
         if self.closings.keys().any(|purse| self.is_withheld(*purse)) {
             self.turn_away(id, Unpaid::Withheld);

@@ -4,7 +4,7 @@
 //! planned at once, for all calls of one need, and takes one round of splits or a draw and one round.
 
 use super::lanes::{Place, Shelf};
-use super::note::MOST;
+use super::note::{MOST, money};
 use super::pace::Progress;
 use super::{Key, Mark, Purpose, Purses, Unpaid, limits};
 use crate::lanes::reserves::round_reserves;
@@ -13,6 +13,8 @@ use crate::lanes::reserves::round_reserves;
 const LOCKED_SHARE: u64 = 2;
 /// One call takes at most this fraction of the slack, so that lanes shrink by degrees.
 const SLACK_SHARE: u64 = 4;
+/// The reserves that a draw takes after a purse that was soon used up.
+const WORN_RESERVES: u64 = 256;
 
 /// The smallest lane that is opened for calls of `need`. One with no more would be worn by its first.
 fn least(need: u64) -> u64 {
@@ -29,6 +31,7 @@ impl Purses {
         if self.calls.waiting() > 0 {
             self.stop_calls_if_ended();
             self.keep_within_the_cap();
+            self.spare_the_rest();
             if self.common.live.has_an_unlisted_purse {
                 if !self.is_caught_up() && self.trouble.since.is_none() {
                     return;
@@ -76,7 +79,7 @@ impl Purses {
 
     /// Lowers the reserves that today's cap has no room for.
     fn keep_within_the_cap(&mut self) {
-        let room = self.scene.room;
+        let room = money(self.scene.room.nanos().saturating_sub(self.tools_prices()));
         for need in self.calls.needs() {
             while let Some((id, call)) = self.calls.oldest(need).filter(|it| it.1.reserve > room) {
                 match round_reserves(call.demand.price, room).next() {
@@ -297,7 +300,7 @@ impl Purses {
         let ample = need.saturating_mul(crate::limits::WORKING_RESERVES);
         // Half of what is snug, or the split's own fee would make the new lane too large.
         let snug = need.saturating_add(self.slack() / SLACK_SHARE / 2);
-        fair.min(ample).min(snug).max(least(need))
+        fair.min(ample).min(snug).max(least(need)).min(self.sparing_size(need).unwrap_or(u64::MAX))
     }
 
     /// Whether the built-in calls that are out in held purses leave enough for `lacking` more lanes.
@@ -313,6 +316,15 @@ impl Purses {
             is_of_use.then(|| lane.value().saturating_sub(given) / (2 * need).max(1))
         });
         spare.sum::<u64>() >= lacking as u64
+    }
+
+    /// The least that a device draws whose calls have quickly used up a purse, unless others have purses. An eighth
+    /// of the rest would last even less long, and each such purse ends in a closing.
+    fn after_wear(&self, need: u64) -> u64 {
+        let is_worn = self.lanes.paying() == 0
+            && self.held.values().any(|it| it.need >= need && it.has_paid_for_few_calls())
+            && self.others().next().is_none();
+        if is_worn { need.saturating_mul(WORN_RESERVES) } else { 0 }
     }
 
     /// Draws a purse for `lacking` calls of `need`, and for all others that wait. False if no lane of the
@@ -354,7 +366,8 @@ impl Purses {
         };
         let bare = classes.iter().map(for_class).fold(0, u64::saturating_add).min(MOST);
         let ample = if self.others().next().is_some() { ample.min(bare + bare / 7) } else { ample };
-        let amount = share.max(ample + for_head).max(2 * each).min(spare);
+        let amount =
+            share.max(ample + for_head).max(self.after_wear(need)).max(2 * each).min(spare);
         let split = match [8, 4, 2].into_iter().find(|count| amount / count >= each) {
             Some(count) => (count as usize, amount / count),
             None if need == 0 => return false,

@@ -21,7 +21,7 @@ impl Purses {
     /// another half lifetime, which is how long the owner may stay away.
     pub(super) fn spares_pages(&self, before: Epoch) -> bool {
         let (scene, common, listing) = (&self.scene, &self.common, &self.common.listing);
-        if !self.is_fee_refused || scene.page_cost(TEXT_BYTES) <= RENEWAL_FEE {
+        if !self.is_fee_refused || scene.page_cost(TEXT_BYTES) < RENEWAL_FEE {
             return false;
         }
         let length = scene.period_length();

@@ -11,11 +11,11 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use http::{HeaderMap, HeaderValue, StatusCode};
-use quietmeter_meter::dialect::mcp::{ADDRESS, ENDPOINT, KEEPER, SESSION, STOPPING};
+use quietmeter_meter::dialect::mcp::{ADDRESS, ENDPOINT, SESSION, STOPPING};
 use quietmeter_meter::events::Event;
 
 use super::marks::{Key, SENT, number_in};
-use super::recent::{Call, Keeper, Listening, Recent, Session};
+use super::recent::{Call, Listening, Recent, Session};
 use super::rpc;
 use crate::error::Result;
 
@@ -51,11 +51,6 @@ pub struct Ids {
     pub(super) listening: Option<Arc<Listening>>,
     /// The stream's, until it has named its session.
     address: Option<HeaderValue>,
-    keeper: Option<Arc<Keeper>>,
-    /// The name of the cap under which its request is made.
-    pub cap: Option<String>,
-    /// The ids of the server's requests that its own answers.
-    answers: Vec<Vec<u8>>,
 }
 
 impl Ids {
@@ -78,7 +73,6 @@ impl Ids {
         }
         let body = ids.disguise(&rpc::respelled(body)?);
         ids.session.map(|session| recent.add(session, &ids.calls)).transpose()?;
-        ids.answers = if is_named { rpc::answers_in(&body) } else { Vec::new() };
         Ok((body, ids))
     }
 
@@ -93,9 +87,6 @@ impl Ids {
             is_answered_elsewhere: false,
             listening: None,
             address: None,
-            keeper: None,
-            cap: None,
-            answers: Vec::new(),
         }
     }
 
@@ -145,30 +136,10 @@ impl Ids {
         self.session.inspect(|session| self.recent.release(*session, call));
     }
 
-    pub(super) fn note_question(&self, id: &[u8], is_open: bool) {
-        self.session.inspect(|session| self.recent.note_question(*session, id, is_open));
-    }
-
-    fn note_keeper(&mut self, address: Option<HeaderValue>) {
-        self.keeper = self
-            .session
-            .zip(address)
-            .map(|(it, address)| self.recent.keeper(it, address, self.cap.clone()));
-    }
-
     /// Takes in the head of the reply, and marks the name of a session in it.
     pub fn begin(&mut self, status: StatusCode, headers: &mut HeaderMap) {
         self.is_answered_elsewhere =
             if self.keyed.is_some() { status == StatusCode::ACCEPTED } else { status.is_success() };
-        let address = headers.remove(KEEPER);
-        match self.has_others_results && self.keyed.is_some() && self.listening.is_some() {
-            true => self.announce(address),
-            false => self.note_keeper(address),
-        }
-        self.answers
-            .iter()
-            .filter(|_| status.is_success())
-            .for_each(|id| self.note_question(id, false));
         let Some(value) = headers.get_mut(SESSION) else { return };
         let (name, key) = (value.as_bytes(), self.recent.key);
         let marked = match &self.keyed {
@@ -190,18 +161,12 @@ impl Ids {
         let Event { name, data, .. } = Event::read(event);
         if name == ENDPOINT && self.session.is_none() {
             self.session = Some(Session::of(&String::from_utf8_lossy(&data), None));
-            let address = self.address.take();
-            self.announce(address);
+            // The session's calls name this stream from now on.
+            self.listening = Some(self.recent.listen(self.session, self.address.take()));
         }
         if event.split_inclusive(|byte| *byte == b'\n').any(|line| line == STOPPING) {
             self.listening.iter().for_each(|it| it.finish());
         }
-    }
-
-    /// Has the session's calls name this stream from now on.
-    fn announce(&mut self, address: Option<HeaderValue>) {
-        self.note_keeper(address.clone());
-        self.listening = Some(self.recent.listen(self.session, address));
     }
 
     /// What goes behind the `name` of one of its events, if only that can lead back to its calls.
@@ -364,72 +329,6 @@ mod tests {
             }
         }
         Ok(())
-    }
-
-    #[test]
-    fn only_a_session_with_an_open_question_waits_for_the_wallet() -> Result<()> {
-        let recent = wallet();
-        let start = |name| format!("{ADDRESS}{name}\n{}", OPENING.replace("=s", name));
-        let [mut own, _other] = ["=s", "=t"].map(|name| stream(&recent, MCP, &start(name)));
-        let waiting =
-            || Vec::from_iter(recent.waiting_keepers(None).iter().map(|it| it.address.clone()));
-        received(&mut own, json!({"method": "notifications/progress"}))?;
-        received(&mut own, json!({"id": 0, "method": "ping"}))?;
-        received(&mut own, json!({"id": 1, "method": "roots/list"}))?;
-        received(
-            &mut own,
-            json!({"method": "notifications/cancelled", "params": {"requestId": 1}}),
-        )?;
-        assert!(waiting().is_empty());
-        received(&mut own, json!({"id": "q", "method": "roots/list"}))?;
-        assert_eq!(waiting(), ["=s"]);
-        let (_, mut answer) = sent(&recent, OLDER, json!({"id": "q", "result": {}}))?;
-        answer.begin(StatusCode::ACCEPTED, &mut HeaderMap::new());
-        assert!(waiting().is_empty());
-        Ok(())
-    }
-
-    #[test]
-    fn a_call_that_waits_for_a_cap_releases_only_the_tools_under_that_cap() -> Result<()> {
-        let (recent, mut replies) = (wallet(), Vec::new());
-        for (address, cap) in [(1, Some("agent")), (2, None)] {
-            let (_, mut ids) = sent(&recent, MCP, json!({"id": address, "method": "tools/call"}))?;
-            ids.cap = cap.map(Into::into);
-            ids.begin(
-                StatusCode::OK,
-                &mut HeaderMap::from_iter([(KEEPER.parse().unwrap(), address.into())]),
-            );
-            replies.push(Restorer::new(ids));
-        }
-        received(&mut replies[0], json!({"id": "q", "method": "roots/list"}))?;
-        let released =
-            [None, Some("agent"), Some("crawler")].map(|it| recent.waiting_keepers(it).len());
-        assert_eq!(released, [2, 1, 0]);
-        Ok(())
-    }
-
-    /// A known issue: until its reply begins, a call can be reached only through the stream that it named.
-    #[test]
-    #[should_panic(expected = "no release reaches the call")]
-    fn a_tool_whose_reply_has_not_begun_is_released_though_its_sessions_stream_is_newer() {
-        let (recent, context) = (wallet(), within(Some("a")));
-        let listen = |address: u16| {
-            let context = Context { only_listens: true, ..context };
-            let mut ids = Ids::of(&recent, context, b"").unwrap().1;
-            let mut head = HeaderMap::from_iter([(KEEPER.parse().unwrap(), address.into())]);
-            ids.begin(StatusCode::OK, &mut head);
-            Restorer::new(ids)
-        };
-        let mut first = listen(1);
-        let (_, call) = sent(&recent, context, json!({"id": 7, "method": "tools/call"})).unwrap();
-        let named = call.stream().unwrap();
-        let is_released = |stream: &mut Restorer| {
-            received(stream, json!({"id": "q", "method": "roots/list"})).unwrap();
-            recent.waiting_keepers(None).iter().any(|it| it.address == named)
-        };
-        assert!(is_released(&mut first));
-        drop(first);
-        assert!(is_released(&mut listen(2)), "no release reaches the call");
     }
 
     #[test]

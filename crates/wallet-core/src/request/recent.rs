@@ -1,15 +1,12 @@
 //! What a wallet remembers of MCP calls beyond their own replies: the newest, and those that a stream awaits.
 
-mod keepers;
-
 use std::collections::{HashMap, VecDeque};
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 
 use http::HeaderValue;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-pub use self::keepers::Keeper;
 use super::marks::Key;
 use crate::error::{Error, Result};
 use crate::limits;
@@ -64,7 +61,6 @@ struct Memory {
     newest: VecDeque<(Session, Call)>,
     streams: HashMap<Session, Streams>,
     ended: VecDeque<Session>,
-    keepers: Vec<Weak<Keeper>>,
     is_stopping: bool,
 }
 

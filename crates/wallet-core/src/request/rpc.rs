@@ -12,7 +12,7 @@ use quietmeter_meter::scan;
 
 use super::canonical::{self, Object};
 pub use super::ids::Ids;
-pub use super::recent::{Keeper, Listening, Recent};
+pub use super::recent::{Listening, Recent};
 use crate::error::{Error, Result};
 use crate::limits;
 
@@ -96,12 +96,6 @@ pub(super) fn is_about_a_task(body: &[u8]) -> bool {
     methods.any(|it| it.starts_with(b"\"tasks/"))
 }
 
-/// The ids of the server's questions that it answers.
-pub(super) fn answers_in(body: &[u8]) -> Vec<Vec<u8>> {
-    let answers = messages(body).map(members).filter(is_an_answer);
-    answers.flat_map(|it| values_at(&it, &["id"])).map(Vec::from).collect()
-}
-
 /// Appends `text` with other bytes at the places of some parts of `json`, which is as long.
 fn splice(text: &[u8], json: &[u8], mut edits: Vec<(&[u8], impl AsRef<[u8]>)>, out: &mut Vec<u8>) {
     edits.sort_by_key(|(part, _)| part.as_ptr());
@@ -136,15 +130,6 @@ impl Ids {
             let at = |path| values_at(message, path).into_iter().filter(|it| *it != b"null");
             // The id of the server's own request is its own too.
             let asks = at(&["method"]).next().is_some() && !is_an_answer(message);
-            match at(&["method"]).next().filter(|_| asks) {
-                Some(br#""notifications/cancelled""#) => {
-                    at(CANCELLED).for_each(|id| self.note_question(id, false))
-                }
-                // No tool waits for one that only keeps the session alive.
-                Some(br#""ping""#) if self.has_others_results => {}
-                Some(_) => at(&["id"]).for_each(|id| self.note_question(id, true)),
-                None => {}
-            }
             for sent in at(&["id"]).filter(|_| !asks) {
                 // The app could take any other id for that of another of its calls.
                 edits.push(match self.answered(sent) {

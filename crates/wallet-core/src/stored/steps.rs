@@ -241,7 +241,7 @@ mod tests {
         let ticket = quietmeter_credit::TicketId::first(1, 1);
         let spends = once::Spends { ticket, salts: vec![7], may_repeat: false };
         let likeness = quietmeter_protocol::Element::from_bytes([0; 32]).unwrap();
-        busy.once.handle(0, once::Input::Spends { visit, likeness, spends });
+        busy.once.handle(0, once::Input::Spends { visit, likeness, step: None, spends });
         assert!(between(&idle, &busy, clock()).is_some());
         assert_eq!(between(&busy, &idle, clock()), None);
     }

@@ -10,6 +10,7 @@ use futures_util::stream::{self, BoxStream};
 use futures_util::{StreamExt, TryStreamExt};
 use http::{HeaderValue, Method, Response, StatusCode};
 use quietmeter_meter::{Kind, PriceTable, QuoteError};
+use quietmeter_protocol::Element;
 use quietmeter_wallet_core::error::{Error, Result};
 use quietmeter_wallet_core::request::Request;
 use tokio::sync::oneshot;
@@ -26,6 +27,12 @@ use crate::{Answer, Receipt, Wallet, limits};
 
 /// Where the vendors' SDKs number their tries, from 0.
 const TRY_HEADER: &str = "x-stainless-retry-count";
+/// Where an app names a request, so that each of its tries has one name.
+const KEY_HEADER: &str = "idempotency-key";
+
+/// Among a reply's extensions, this names the request that follows if the reply is a redirect. Put it among that one's.
+#[derive(Clone, Copy, Debug)]
+pub struct Step(pub Element);
 
 /// Where apps hand their requests in.
 pub struct Desk {
@@ -69,9 +76,11 @@ impl Desk {
         let refuse = |cause| Refusal::of(cause, &self.wallet);
         let is_an_sdks_repeat = request.headers().get(TRY_HEADER).is_some_and(|it| it != "0");
         let wants_the_cost = receipts::is_cost_wanted(request.headers());
+        let key = request.headers().get(KEY_HEADER).filter(|it| !it.is_empty()).cloned();
+        let step = request.extensions().get().map(|Step(name)| *name);
         let request = self.read(request).await.map_err(refuse)?;
         let prices = self.wallet.known_prices().await.map_err(refuse)?;
-        let (kind, stay) = self.receive_at(&prices, &request);
+        let (kind, stay) = self.receive_at(&prices, &request, key, step);
         let guest = &stay.guest;
         let mut is_guarded = true;
         let reply = async {
@@ -86,32 +95,52 @@ impl Desk {
             let guest = is_guarded.then(|| guest.clone());
             self.pass_on(answer, guest, wants_the_cost, receipt).await
         };
-        let response = match reply.await {
+        let mut response = match reply.await {
             Ok(response) => response,
             Err(Error::Repeated) => Refusal::of_a_repeat(is_an_sdks_repeat)
                 .for_mcp_if(request.is_for_mcp(&prices))
                 .into_response()
                 .map(Content::Whole),
             Err(cause) => {
-                Refusal::tells_of_a_loss(&cause).then(|| guest.cut());
+                if Refusal::tells_of_a_loss(&cause) {
+                    guest.cut_by(&cause).await;
+                }
                 let refusal = refuse(cause);
                 let refusal =
                     if request.mentions_json_rpc() { refusal.for_json_rpc() } else { refusal };
                 refusal.for_mcp_if(request.is_for_mcp(&prices)).into_response().map(Content::Whole)
             }
         };
+        response.extensions_mut().insert(Step(guest.next_step()));
         Ok((response, is_guarded.then_some(stay)))
     }
 
-    fn receive_at(&self, prices: &PriceTable, request: &Request) -> (Kind, Stay) {
+    fn receive_at(
+        &self,
+        prices: &PriceTable,
+        request: &Request,
+        key: Option<HeaderValue>,
+        step: Option<Element>,
+    ) -> (Kind, Stay) {
         let kind = request.quote(prices).map_or(Kind::Free, |quote| quote.kind);
-        let likeness = request.likeness(prices, kind, &self.wallet.deployment_id());
-        (kind, self.host.receive(likeness, matches!(kind, Kind::Paid(it) if it.is_for_models())))
+        let (id, method) = (&self.wallet.deployment_id(), request.method.as_str().as_bytes());
+        let named = key.and_then(|key| {
+            Request::post(
+                request.path(),
+                [KEY_HEADER.as_bytes(), method, key.as_bytes()].join(&b'\n'),
+            )
+            .ok()
+        });
+        let likeness = named.map_or_else(|| request.likeness(prices, kind, id), |it| it.digest(id));
+        (
+            kind,
+            self.host.receive(likeness, step, matches!(kind, Kind::Paid(it) if it.is_for_models())),
+        )
     }
 
     /// For a request that an app has made on a socket. Keep it as that of [`Self::serve`].
     pub async fn receive(&self, request: &crate::Request) -> Result<Stay> {
-        Ok(self.receive_at(&*self.wallet.known_prices().await?, &request.0).1)
+        Ok(self.receive_at(&*self.wallet.known_prices().await?, &request.0, None, None).1)
     }
 
     /// Pays for a request that was [received](Self::receive), and reads all of its answer.
@@ -126,7 +155,11 @@ impl Desk {
             answer.is_of_a_job_that_may_have_run().then(|| guest.cut());
             Ok((answer.status, answer.bytes().await?))
         };
-        reply.await.inspect_err(|cause| _ = Refusal::tells_of_a_loss(cause).then(|| guest.cut()))
+        let reply = reply.await;
+        if let Some(cause) = reply.as_ref().err().filter(|it| Refusal::tells_of_a_loss(it)) {
+            guest.cut_by(cause).await;
+        }
+        reply
     }
 
     /// The whole of a stream that an earlier desk had begun to serve.

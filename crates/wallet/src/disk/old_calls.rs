@@ -47,7 +47,7 @@ mod tests {
         let table = PriceTable::from_toml(SAMPLE_PRICES).unwrap();
         let ask = async |job: &str| {
             let request = Request::post("/job", format!(r#"{{"job": "{job}"}}"#))?;
-            let stay = host.receive(request.likeness(&table, Kind::Free, &id), false);
+            let stay = host.receive(request.likeness(&table, Kind::Free, &id), None, false);
             Caller { guest: Some(stay.guest.clone()), digest: request.digest(&id) }
                 .ask(&wallet)
                 .await

@@ -210,10 +210,6 @@ impl Wallet {
         Ok(outcome)
     }
 
-    fn device(&self) -> Option<Device> {
-        self.slot.get().map(|slot| Device { wallet: self.clone(), slot: slot.clone() })
-    }
-
     fn was_granted_before(&self) -> bool {
         self.device().is_some_and(|it| it.peek(|inner| inner.purses.was_granted_before()))
     }

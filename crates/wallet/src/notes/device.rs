@@ -97,6 +97,13 @@ pub(crate) struct Asker {
     pub id: CallId,
 }
 
+impl Wallet {
+    /// This process's purses, if it has needed any.
+    pub(crate) fn device(&self) -> Option<Device> {
+        self.slot.get().map(|slot| Device { wallet: self.clone(), slot: slot.clone() })
+    }
+}
+
 impl Device {
     /// Takes a slot on first use. The purses hear of the newest heads, of their deposits, and of `prices`.
     pub async fn of(wallet: &Wallet, prices: &PriceTable) -> Result<Self> {
@@ -239,6 +246,11 @@ impl Device {
             inner.last_id
         });
         Asker { device: self.clone(), id }
+    }
+
+    /// What its built-in calls have cost, in nano-dollars.
+    pub fn fees_paid(&self) -> u64 {
+        self.peek(|inner| inner.fees.paid)
     }
 
     /// What has yet to reach the current generation, with that generation.

@@ -157,8 +157,10 @@ async fn check_once(wallet: &Wallet, is_thorough: bool, counts: bool) -> Result<
     let before = progress(&home, &*home.state.snapshot().await?)?;
     if counts {
         counted = count(wallet, Goal::Count).await?;
+        cancel_lost_calls(wallet).await;
     } else {
         pursue(wallet, Goal::Check { is_thorough }).await?;
+        cancel_lost_calls(wallet).await;
         if totals(&home, &*home.state.snapshot().await?)?.in_rests > 0 {
             in_rests = count(wallet, Goal::CountRests).await?;
         }
@@ -183,6 +185,15 @@ async fn check_once(wallet: &Wallet, is_thorough: bool, counts: bool) -> Result<
     wallet.home.state.change(reconcile).await
 }
 
+/// The balance is right without this, but the reserves of those calls stay pending.
+async fn cancel_lost_calls(wallet: &Wallet) {
+    if wallet.device().is_some_and(|it| it.peek(|inner| inner.purses.has_lost_calls())) {
+        let options = &wallet.home.options;
+        options.say("taking back the spends of calls that never arrived, for a base fee each");
+        let _ = pursue(wallet, Goal::CancelLost).await.inspect_err(|cause| options.say(cause));
+    }
+}
+
 /// How far each slot has followed the common purse.
 fn progress(home: &Home, state: &State) -> Result<Vec<(SlotId, impl Ord + Send + use<>)>> {
     let slots = device::saved(home, state)?;
@@ -191,8 +202,7 @@ fn progress(home: &Home, state: &State) -> Result<Vec<(SlotId, impl Ord + Send +
 
 async fn count(wallet: &Wallet, goal: Goal) -> Result<u64> {
     pursue(wallet, goal).await?;
-    let device = wallet.slot.get().map(|it| Device { wallet: wallet.clone(), slot: it.clone() });
-    Ok(device.map_or(0, |it| it.peek(|inner| inner.purses.counted(goal))))
+    Ok(wallet.device().map_or(0, |it| it.peek(|inner| inner.purses.counted(goal))))
 }
 
 pub(super) fn enter_allowances(home: &Home, state: &mut State) -> Result<()> {

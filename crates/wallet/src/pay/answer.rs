@@ -202,7 +202,6 @@ impl Answer {
     }
 
     pub(crate) fn restoring(mut self, mut ids: Ids) -> Self {
-        ids.cap = self.wallet.cap_name().map(Into::into);
         ids.begin(self.status, &mut self.headers);
         self.headers.remove(CONTENT_LENGTH);
         Self { restorer: Some(Restorer::new(ids)), ..self }

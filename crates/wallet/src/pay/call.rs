@@ -3,17 +3,17 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use quietmeter_meter::{Kind, PriceTable, Quote};
+use quietmeter_meter::{Api, Kind, PriceTable, Quote};
 use quietmeter_protocol::{Element, Money, Spend};
 use quietmeter_wallet_core::delivery::{Call, Move, Verdict};
 use quietmeter_wallet_core::error::{Error, Result, Shortfall};
 use quietmeter_wallet_core::lanes::{Purpose, Totals};
+use quietmeter_wallet_core::purses::Tenure;
 use quietmeter_wallet_core::request::Request;
 
 use super::answer::Answer;
 use super::caps::tier_for;
 use super::deliver::{IfRunning, Outcome, offer};
-use super::free::release_tools;
 use super::money::{self, Decided, Found, Held, Need, Search, Signed};
 use super::once::{Caller, Guest, close};
 use super::patience::Patience;
@@ -192,7 +192,7 @@ impl<'a> Payer<'a> {
                 self.request = self.request.quoted_at(&quote.rates());
                 self.only_answers = quote.only_answers;
                 self.guest.iter_mut().for_each(|it| it.may_repeat &= quote.only_answers);
-                Cost::of(&quote)
+                Cost::of(&quote, self.request.is_for_mcp(&prices))
             }
         };
         self.quoted = Some((prices.clone(), cost));
@@ -213,11 +213,10 @@ impl<'a> Payer<'a> {
 
     /// Waits until a lane can pay.
     async fn find_lane(&mut self) -> Result<Held> {
-        let (wallet, room) = (self.wallet, self.room.clone());
+        let wallet = self.wallet;
         tokio::select! {
             biased;
             found = self.search() => found,
-            never = release_tools(wallet, room.as_deref()) => match never {},
             never = wallet.home.lane_leases.count_as_short() => match never {},
         }
     }
@@ -230,14 +229,24 @@ impl<'a> Payer<'a> {
             let (cost, prices) = self.quote_patiently(&search).await?;
             let (request, price, tier) = (&self.request, cost.price, reserve_for(wallet, cost)?);
             let tier = match &self.room {
-                Some(room) => Box::pin(room.find(wallet, price, tier)).await?,
+                Some(room) => {
+                    Box::pin(room.find(wallet, (price, tier), cost.tenure, search.began)).await?
+                }
                 None => Some(tier),
             };
             let Some(tier) = tier else {
                 search.step_aside();
                 continue;
             };
-            let need = Need { request, digest, purpose, price, tier, prices: &prices };
+            let need = Need {
+                request,
+                digest,
+                purpose,
+                price,
+                tier,
+                tenure: cost.tenure,
+                prices: &prices,
+            };
             match (search.step(wallet, need, &mut self.patience).await?, deposits) {
                 (Found::Lane(held), _) => return Ok(held),
                 (Found::NotYet, _) => continue,
@@ -261,14 +270,14 @@ impl<'a> Payer<'a> {
     }
 }
 
-fn reserve_for(wallet: &Wallet, Cost { price, is_mostly_output }: Cost) -> Result<Money> {
+fn reserve_for(wallet: &Wallet, Cost { price, is_mostly_output, .. }: Cost) -> Result<Money> {
     if let Some(cap) = wallet.home.options.max_call.filter(|cap| price > *cap) {
         return Err(Error::CallCap { price, cap, is_mostly_output });
     }
     Ok(tier_for(wallet, price))
 }
 
-async fn shortfall(wallet: &Wallet, Cost { price, is_mostly_output }: Cost) -> Result<Error> {
+async fn shortfall(wallet: &Wallet, Cost { price, is_mostly_output, .. }: Cost) -> Result<Error> {
     let (home, lifetime) = (&wallet.home, wallet.home.identity.deployment.lifetime());
     let Totals { balance, pending, expired, out_of_reach, .. } =
         money::totals(home, &*home.state.snapshot().await?)?;
@@ -285,12 +294,18 @@ async fn shortfall(wallet: &Wallet, Cost { price, is_mostly_output }: Cost) -> R
 struct Cost {
     price: Money,
     is_mostly_output: bool,
+    tenure: Tenure,
 }
 
 impl Cost {
-    fn of(quote: &Quote) -> Self {
-        let price = quote.worst_case();
-        Self { price, is_mostly_output: 2 * quote.output_price.nanos() > price.nanos() }
+    fn of(quote: &Quote, is_for_mcp: bool) -> Self {
+        let (price, is_long) = (quote.worst_case(), quote.kind == Kind::Paid(Api::PerCall));
+        let tenure = match is_long || quote.session.is_some() {
+            _ if is_for_mcp => Tenure::Nesting,
+            true => Tenure::Long,
+            false => Tenure::Brief,
+        };
+        Self { price, is_mostly_output: 2 * quote.output_price.nanos() > price.nanos(), tenure }
     }
 }
 

@@ -1,15 +1,12 @@
 //! Requests that have no price.
 
-use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::Duration;
 
 use bytes::Bytes;
 use http::header::CONTENT_TYPE;
 use http::{Response, StatusCode};
 use quietmeter_meter::QuoteError;
-use quietmeter_meter::socket::SEND_PATH;
 use quietmeter_protocol::Sector;
 use quietmeter_protocol::api::{ANSWER_HEADER, Code};
 use quietmeter_wallet_core::error::{Error, Result};
@@ -20,7 +17,6 @@ use tokio::sync::Notify;
 
 use super::answer::{Answer, Reply, has_media_type};
 use super::pursuit::{Overdue, Pursuit};
-use super::tabs::Room;
 use crate::ledger::heads;
 use crate::limits;
 use crate::net::gateways::{refusal_in, stranger};
@@ -29,9 +25,6 @@ use crate::net::sealed::any_sector;
 use crate::net::way::Hop;
 use crate::platform::{Instant, sleep};
 use crate::wallet::Wallet;
-
-/// A call that has had no lane for so long is waiting for another's money, and not just for a split.
-const LOCKED_OUT: Duration = Duration::from_secs(2);
 
 /// A slow request is waited for, and is sent again only once no gateway seems to have it.
 pub(crate) async fn call(wallet: &Wallet, request: &Request) -> Result<Answer> {
@@ -80,24 +73,6 @@ pub(crate) async fn unblock(
                 sleep(limits::RETRY_PAUSE).await
             }
             _ => return paid.await,
-        }
-    }
-}
-
-/// Runs beside a call that waits for a lane. An MCP tool that has asked its client something may be waiting for
-/// that call while it locks the money for it, so it is charged before its result (T9).
-pub(crate) async fn release_tools(wallet: &Wallet, room: Option<&Room>) -> Infallible {
-    // A question may come later, and its answer wait behind this call in a client that sends in turn.
-    loop {
-        sleep(LOCKED_OUT).await;
-        let cap = wallet.cap_name().filter(|_| room.is_some_and(Room::is_lacking));
-        for keeper in wallet.rpc_calls.waiting_keepers(cap) {
-            let piece = [keeper.address.as_bytes(), b" 0\n"].concat();
-            if let Ok(request) = crate::Request::post(SEND_PATH, piece)
-                && Box::pin(call(wallet, &request.0)).await.is_ok()
-            {
-                keeper.released();
-            }
         }
     }
 }

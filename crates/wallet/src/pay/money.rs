@@ -17,7 +17,7 @@ use quietmeter_wallet_core::delivery::Delivery;
 use quietmeter_wallet_core::error::{Error, Result};
 use quietmeter_wallet_core::lanes::{Hold, LaneId, Purpose, Settled, Step, Totals, lane_of};
 use quietmeter_wallet_core::notes::books;
-use quietmeter_wallet_core::purses::{Demand, Ending, Label, Reach, Spent};
+use quietmeter_wallet_core::purses::{Demand, Ending, Label, Reach, Spent, Tenure};
 use quietmeter_wallet_core::request::Request;
 use quietmeter_wallet_core::stored::State;
 use quietmeter_wallet_core::stored::history::Remarks;
@@ -50,6 +50,7 @@ pub(crate) struct Need<'a> {
     pub purpose: Purpose,
     pub price: Money,
     pub tier: Money,
+    pub tenure: Tenure,
     pub prices: &'a PriceTable,
 }
 
@@ -174,10 +175,11 @@ impl Search {
             return Ok(Found::Short);
         }
         self.among_lanes = None;
-        let Need { request, digest, purpose, price, tier, prices } = need;
+        let Need { request, digest, purpose, price, tier, tenure, prices } = need;
         let tier = caps::tier_for_today(wallet, &state, (price, tier), now())?;
         let label = Label { path: request.path().into(), model: request.model() };
-        let demand = Demand { price, tier, digest, is_signed: purpose == Purpose::Signed, label };
+        let demand =
+            Demand { price, tier, digest, is_signed: purpose == Purpose::Signed, tenure, label };
         let device = Device::of(wallet, prices).await?;
         device.rescue().await;
         let time = limits::QUEUE_TIME.saturating_sub(self.began.elapsed());

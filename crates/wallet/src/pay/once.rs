@@ -3,14 +3,17 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use quietmeter_credit::TicketId;
 use quietmeter_protocol::api::Code;
 use quietmeter_protocol::{Element, Salt};
+use quietmeter_wallet_core::elapsed;
 use quietmeter_wallet_core::error::{Error, Result};
+use quietmeter_wallet_core::limits::CUT_MEMORY;
 use quietmeter_wallet_core::once::{Asker, Effect, Input, Loss, Once, Spends, Visit};
 use quietmeter_wallet_core::stored::State;
+use sha2::{Digest, Sha256};
 
 use super::deliver::Outcome;
 use super::money::{self, Held};
@@ -20,7 +23,7 @@ use crate::disk::old_calls;
 use crate::disk::rolls::{self, RollFile};
 use crate::home::Home;
 use crate::limits;
-use crate::platform::{Instant, sleep};
+use crate::platform::{Instant, sleep, timeout};
 use crate::wallet::Wallet;
 
 /// A proxy, as far as paying once goes.
@@ -33,6 +36,8 @@ pub struct Host {
     has_heirs: bool,
     /// A spend has lately been saved, and the rolls were called with it.
     has_spent: AtomicBool,
+    /// When an app was last told of a loss whose call may not have run at all.
+    doubted_at: AtomicU64,
 }
 
 /// An app that waits at a proxy.
@@ -41,6 +46,7 @@ pub struct Guest {
     host: Arc<Host>,
     visit: Visit,
     likeness: Element,
+    step: Option<Element>,
     /// A second run does no harm, as with a model, which only answers.
     pub(super) may_repeat: bool,
 }
@@ -54,13 +60,25 @@ pub struct Stay {
 impl Host {
     pub fn new(wallet: &Wallet, inherits: bool, has_heirs: bool) -> Arc<Self> {
         let (home, roll) = (wallet.home.clone(), RollFile::new(&wallet.home.files));
-        Arc::new(Self { home, roll, inherits, has_heirs, has_spent: false.into() })
+        Arc::new(Self {
+            home,
+            roll,
+            inherits,
+            has_heirs,
+            has_spent: false.into(),
+            doubted_at: 0.into(),
+        })
     }
 
-    pub fn receive(self: &Arc<Self>, likeness: Element, may_repeat: bool) -> Stay {
+    pub fn receive(
+        self: &Arc<Self>,
+        likeness: Element,
+        step: Option<Element>,
+        may_repeat: bool,
+    ) -> Stay {
         let (proxy, number) = (self.roll.proxy, self.roll.arrive());
         let visit = Visit { proxy, number, has_heirs: self.has_heirs };
-        let guest = Guest { host: self.clone(), visit, likeness, may_repeat };
+        let guest = Guest { host: self.clone(), visit, likeness, step, may_repeat };
         Stay { guest, is_known_to_end: true }
     }
 
@@ -103,20 +121,50 @@ impl Host {
 impl Guest {
     /// Call in the change that saves the spend.
     pub(crate) fn spends(&self, once: &mut Once, ticket: TicketId, salt: Salt) -> Result<()> {
-        let Self { ref host, visit, likeness, may_repeat } = *self;
+        let Self { ref host, visit, likeness, step, may_repeat } = *self;
         self.call_the_rolls(once)?;
         host.has_spent.store(true, Relaxed);
         let spends = Spends { ticket, salts: vec![salt], may_repeat };
-        once.handle(now(), Input::Spends { visit, likeness, spends });
+        once.handle(now(), Input::Spends { visit, likeness, step, spends });
         Ok(())
     }
 
-    /// Fails if it repeats a call that this proxy has cut. It asks no gateway.
+    /// Fails if it repeats a call that this proxy has cut. It asks a gateway only if that call may never have run (U7).
     pub async fn check_for_a_cut(&self, wallet: &Wallet) -> Result<()> {
-        if self.host.roll.has_cuts() {
-            Caller { guest: Some(self.clone()), digest: self.likeness }.ask(wallet).await?;
+        if !self.host.roll.has_cuts() {
+            return Ok(());
         }
-        Ok(())
+        let caller = Caller { guest: Some(self.clone()), digest: self.likeness };
+        if elapsed(self.host.doubted_at.load(Relaxed), now()) < CUT_MEMORY
+            && let Some(ticket) =
+                wallet.home.state.snapshot().await?.once.undecided_loss(&caller.asker())
+        {
+            // If that cannot be learnt, the repeat is refused.
+            let _ = timeout(
+                limits::RETRY_TIME,
+                Box::pin(decide(wallet, ticket, &mut Patience::default())),
+            )
+            .await;
+        }
+        caller.ask(wallet).await.map(drop)
+    }
+
+    /// Call before the app hears of a loss by this `cause`.
+    pub async fn cut_by(&self, cause: &Error) {
+        self.cut();
+        if matches!(cause, Error::Unsettled | Error::InDoubt(_)) {
+            self.host.doubted_at.store(now(), Relaxed);
+            // The state must know of the cut before it hears that the call never ran, or the repeat is refused.
+            let _ = self.host.save().await;
+        }
+    }
+
+    /// What the next step is known by, if its reply is a redirect.
+    pub fn next_step(&self) -> Element {
+        let own = self.step.unwrap_or(self.likeness);
+        Element::truncating(
+            Sha256::new_with_prefix("next step").chain_update(own.as_bytes()).finalize().into(),
+        )
     }
 
     /// Call before the app hears that its answer is lost.
@@ -167,6 +215,7 @@ impl Caller {
         let (guest, digest) = (self.guest.as_ref(), self.digest);
         Asker {
             likeness: guest.map_or(digest, |it| it.likeness),
+            step: guest.and_then(|it| it.step),
             digest,
             visit: guest.map(|it| it.visit),
             inherits: guest.is_some_and(|it| it.host.inherits),

@@ -10,7 +10,7 @@ use quietmeter_protocol::{Claim, Money};
 use quietmeter_wallet_core::elapsed;
 use quietmeter_wallet_core::error::{Error, Result};
 use quietmeter_wallet_core::lanes::lane_of;
-use quietmeter_wallet_core::purses::Goal;
+use quietmeter_wallet_core::purses::{Goal, Tenure, sparing_reserve};
 use quietmeter_wallet_core::stored::State;
 
 use super::caps::at_most;
@@ -22,7 +22,7 @@ use super::patience::Patience;
 use crate::clock::now;
 use crate::limits;
 use crate::notes::{device, goals};
-use crate::platform::sleep;
+use crate::platform::{Instant, sleep};
 use crate::wallet::Wallet;
 
 pub(crate) struct Cap {
@@ -46,10 +46,6 @@ impl Wallet {
         let cap = Cap { name: name.into(), amount: cap, promised: 0.into(), tidied_at: 0.into() };
         Self(self.0.clone(), Some(cap.into()))
     }
-
-    pub(crate) fn cap_name(&self) -> Option<&str> {
-        self.1.as_ref().map(|cap| &*cap.name)
-    }
 }
 
 impl Room {
@@ -59,8 +55,15 @@ impl Room {
     }
 
     /// What a call of this price and tier may reserve. Open reserves are mostly refunded, so they do not refuse it:
-    /// it gets `None` after a moment, and asks again.
-    pub async fn find(&self, wallet: &Wallet, price: Money, tier: Money) -> Result<Option<Money>> {
+    /// it gets `None` after a moment, and asks again. One that has waited `since` a while ago rounds less, to fit beside
+    /// them, since one of them may be a tool that awaits it.
+    pub async fn find(
+        &self,
+        wallet: &Wallet,
+        (price, tier): (Money, Money),
+        tenure: Tenure,
+        since: Instant,
+    ) -> Result<Option<Money>> {
         self.give_up();
         let (Cap { name, amount, promised, tidied_at }, state) =
             (&*self.cap, wallet.home.state.snapshot().await?);
@@ -69,7 +72,13 @@ impl Room {
         if price > room {
             return Err(Error::OwnCap { price, spent, cap: *amount });
         }
-        let reserve = at_most(room, price, Some(tier));
+        let taken = Money::from_nanos(open + promised.load(Relaxed)).unwrap_or(Money::MAX);
+        let (whole, free) = (at_most(room, price, Some(tier)), room.saturating_sub(taken));
+        let reserve = match tenure {
+            Tenure::Brief if since.elapsed() < limits::CAP_PATIENCE || free < price => whole,
+            Tenure::Brief => at_most(free, price, Some(whole)),
+            Tenure::Long | Tenure::Nesting => sparing_reserve(price, whole, free),
+        };
         let add =
             |others: u64| Some(others + reserve.nanos()).filter(|all| all + open <= room.nanos());
         if promised.fetch_update(Relaxed, Relaxed, add).is_ok() {
@@ -85,11 +94,6 @@ impl Room {
             Err(_) => sleep(limits::POLL).await,
         }
         Ok(None)
-    }
-
-    /// Whether [`Self::find`] has yet to give it any.
-    pub fn is_lacking(&self) -> bool {
-        self.promised.load(Relaxed) == 0
     }
 
     /// Whether a spend may leave. Other processes may have the same cap, so this is asked in the write that saves it.

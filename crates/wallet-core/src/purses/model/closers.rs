@@ -4,10 +4,11 @@ use rand::RngExt;
 use rayon::prelude::*;
 
 use super::device::Records;
-use super::scenarios::{CENT, DOLLAR, FEE};
+use super::scenarios::{CENT, DOLLAR, FEE, funded};
 use super::storm::demand;
 use super::world::World;
 use super::{Mistake, seeds};
+use crate::purses::lanes::Place;
 use crate::purses::*;
 
 impl World {
@@ -81,4 +82,40 @@ fn no_merge_is_lost_however_answers_overtake_each_other() {
 fn those_races_catch_a_pass_that_trusts_an_earlier_look_up() {
     let mistake = Some(Mistake::TrustsAnEarlierLookUp);
     assert!((0..3000).any(|seed| race(seed, mistake).is_err()));
+}
+
+/// Under an old head, a later ticket of a common lane looks like a stray that no page leads to.
+#[test]
+fn what_a_copy_makes_up_from_a_listed_lane_is_found_without_its_page() {
+    let mut world = funded(DOLLAR, false);
+    assert!(world.reach(0, Goal::Upkeep));
+    let purses = &mut world.devices[0].purses;
+    let lane = purses.lanes.keys_at(Place::Common)[0];
+    purses.lanes.edit(lane, |lane| lane.place = Place::Stray);
+    purses.split(lane, Purpose::Return, (1, DOLLAR / 2), Mark::Common);
+    world.poll(0);
+    world.finish();
+    assert_eq!(world.found_by_the_words(), Some(world.left()));
+}
+
+#[test]
+fn a_closing_follows_what_another_has_paid_from_its_returned_lane() {
+    let mut world = funded(DOLLAR, false);
+    world.pay(0, CENT);
+    world.store.refuses_pages = true;
+    assert!(!world.reach(0, Goal::Gather));
+    world.finish();
+    world.store.refuses_pages = false;
+    let purses = &mut world.devices[0].purses;
+    let is_returning = |place| matches!(place, Place::Returning(_));
+    let lane = purses.lanes.iter().find(|it| is_returning(it.1.place)).unwrap().0;
+    let paper = Paper { id: PageId::Signpost { period: 99 }, floor: 0, text: vec![0] };
+    purses.file(lane, paper, 0, Default::default());
+    world.poll(0);
+    world.finish();
+
+    // No lane can pay for a page now, so no filing runs into that spend.
+    world.store.scene.fee = note::money(DOLLAR);
+    world.store.scene.lane_fee = Default::default();
+    assert_eq!(world.found_by_the_words(), Some(world.left()));
 }

@@ -20,6 +20,7 @@ mod scenarios;
 mod sharing;
 mod store;
 mod storm;
+mod supply;
 mod upkeep;
 mod world;
 

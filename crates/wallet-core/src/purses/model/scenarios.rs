@@ -442,7 +442,8 @@ fn each_page_has_a_name_and_a_key_of_its_own() {
     for length in [1, 484, 485, pages::TEXT_BYTES] {
         let paper = Paper { id: ids[0], floor: 3, text: vec![7; length] };
         let page = keys.filing(&paper).page;
-        assert_eq!(page.price(Money::from_nanos(1).unwrap()).nanos(), pages::fees_for(length));
+        let scene = World::new(1, 365, 1, None).store.scene;
+        assert_eq!(page.price(Money::from_nanos(1).unwrap()).nanos(), scene.page_cost(length));
         assert!(keys.open(&ids[0], &page).unwrap().starts_with(&paper.text));
         assert_eq!((keys.open(&ids[1], &page), others.open(&ids[0], &page)), (None, None));
     }
@@ -830,27 +831,7 @@ fn a_crossing_that_waits_for_a_payout_goes_on_although_another_process_files_a_p
     }
 }
 
-/// A known issue: a running call locks its whole lane, and an MCP client's answer to a ping is a paid call.
 #[test]
-#[should_panic(expected = "the pong waits for the tool")]
-fn a_tool_whose_tier_is_the_whole_balance_leaves_room_for_a_pong() {
-    for (dollars, failure) in [(20, "so it does with plenty"), (1, "the pong waits for the tool")] {
-        let mut world = funded(dollars * DOLLAR, true);
-        world.calls_are_short = false;
-        for (price, tier) in [(90 * CENT, 128 * CENT), (FEE, CENT)] {
-            let digest = world.number();
-            world.call(0, demand(price, tier, digest), FEE);
-            world.poll(0);
-            (0..30).for_each(|_| _ = world.round());
-            assert!(!world.store.running.is_empty());
-        }
-        assert_eq!(world.store.running.len(), 2, "{failure}");
-    }
-}
-
-/// A known issue: a gateway of 0.4.0 refuses a page that reserves less than it asks.
-#[test]
-#[should_panic(expected = "a gateway can charge")]
 fn no_page_reserves_over_a_cent_while_the_base_fee_is_less() {
     let reserve = World::new(1, 365, CENT * 99 / 100, None).store.scene.page_cost(1);
     assert!(reserve <= CENT, "a gateway can charge {reserve}");

@@ -21,6 +21,7 @@ const FEES: [u64; 3] = [4, 6, 8];
 /// Three of the highest fee.
 const DUST: u64 = 24;
 const TIERS: [u64; 9] = [100, 100, 300, 300, 300, 1000, 3000, 30_000, 300_000];
+const TENURES: [Tenure; 4] = [Tenure::Brief, Tenure::Brief, Tenure::Long, Tenure::Nesting];
 
 struct Storm {
     world: World,
@@ -225,6 +226,7 @@ impl Storm {
                     let digest = if world.one_in(4) { tier } else { world.number() << 32 };
                     let demand = Demand {
                         is_signed: world.one_in(15),
+                        tenure: world.pick(&TENURES),
                         ..demand(tier * 2 / 5, tier, digest)
                     };
                     let charge = world.pick(&[9, 9, 30, tier / 30 + 9, tier.min(3000) * 2 / 5]);

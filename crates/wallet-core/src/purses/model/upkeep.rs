@@ -192,3 +192,27 @@ fn all_deposits_are_renewed_however_many_devices_have_handed_out_codes() {
     world.renewal();
     assert_eq!(world.devices[0].purses.unrenewed(), None);
 }
+
+#[test]
+fn a_short_outage_puts_no_renewal_off_for_longer_than_an_epoch() {
+    let mut world = World::new(1, 16, FEE, None);
+    world.deposit(20 * DOLLAR, 0);
+    world.start(0, Default::default(), None, (false, true));
+    world.fund(0);
+    world.pay(0, CENT);
+    // Waiting calls try twice a second, so a few seconds bring every pause to its longest.
+    let (now, purses) = (world.now, &mut world.devices[0].purses);
+    for key in Vec::from_iter(purses.lanes.iter().map(|it| it.0)) {
+        (0..16).for_each(|_| purses.lanes.touch(key, |live| live.pause.fail(now)));
+    }
+    (0..16).for_each(|_| purses.common.live.pause.fail(now));
+    for _ in 0..40 {
+        world.store.next_epoch();
+        world.pass(4000);
+        world.refresh(0);
+        world.poll(0);
+        while world.round() {}
+    }
+    assert_eq!(world.devices[0].purses.totals().balance, world.left(), "credit has expired");
+    assert_eq!(world.found_by_the_words(), Some(world.left()));
+}
