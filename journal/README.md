@@ -193,3 +193,4 @@ Each was written at the time, so its figures are of that day's build. The [manua
 - [How a socket ends](finishing.md). It finishes the work that it has charged for.
 - [Knowing an MCP call again without remembering it](mcp-marks.md).
 - [Keeping an MCP call's claim beside its reply](mcp-keepers.md), to settle it later or sooner.
+- [A call that stays open locks little more than its price](calls-lock-little.md), so no tool is charged early to free its money.

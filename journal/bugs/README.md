@@ -152,6 +152,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [An app that paused for five minutes lost the end of a paid answer](long-pause-loses-answers-end.md)
 - [A long recording held up the app's ping](long-recording-loses-response.md)
 - [A look-up said `not_spent` of a call that was running at its home](look-up-denies-call-that-ran.md)
+- [A look-up said `not_spent` where it could not know](look-ups-deny-what-they-cannot-know.md)
 - [A lost region crowded out the other regions' calls](lost-region-crowds-out-the-others.md)
 - [When a region lost power, refunds took over 10 s](lost-region-delays-refund.md)
 - [A job that redirects was paid for again after its result was lost](lost-result-pays-redirected-job-twice.md)
@@ -219,6 +220,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [The page showed a lost wallet's deposit code](page-offers-lost-wallets-code.md)
 - [Pay in never recovered from an outage](page-shows-no-code-after-outage.md)
 - [The page showed an old rate, and reported no rise](page-shows-old-rate-after-rise.md)
+- [A page reserved more than it can cost](pages-reserve-more-than-they-cost.md)
 - [The fixes for slow readers and cut replies lost paused answers, and held streams back](paused-app-loses-answer.md)
 - [A backup counted only part of a payout](payout-counted-before-its-merge.md)
 - [An upload hung if its backend answered before it had read all of it](piped-upload-hangs.md)
@@ -269,6 +271,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [`reopen` forgot calls from before the time that it printed](reopen-window-too-short.md)
 - [A ledger that had lost roots left wallets dead](repair-keeps-lost-tree.md)
 - [The worse of two copies of the state won](repair-undoes-newer-state.md)
+- [A repeat was known only by its bytes, and refused even if nothing had run](repeats-were-known-only-by-their-bytes.md)
 - [A replay printed a number that `resume` refused](replay-counts-repeats.md)
 - [A voucher was refunded and paid, if every gateway restarted during a restore](replay-without-gateways-pays-twice.md). Not wholly fixed
 - [After a restore, a voucher was both refunded and paid](replayed-voucher-paid-twice.md)
@@ -328,6 +331,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [Two machines with one bundle lost a paid answer](shared-bundle-loses-paid-answer.md)
 - [A cut of one second lost a paid batch](short-cut-loses-batch.md)
 - [A cut of 3.5 s cost a gateway its running calls' charges](short-cut-makes-calls-free.md)
+- [A short outage let a busy proxy's credit expire](short-outage-expires-busy-proxys-credit.md)
 - [`wallet run` with a short command never renewed](short-run-never-renews.md)
 - [When open links fell silent, a deposit took 9 to 21 s](silent-links-hide-deposits.md)
 - [A capped wallet hung after sleeping past midnight](sleep-hangs-capped-package.md)
@@ -339,6 +343,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A leader that was slow, or whose clock had stopped, kept the lead](slow-leader-stops-ledger.md)
 - [Deposits failed when every ledger node's disk was slow](slow-ledger-disks-stop-deposits.md)
 - [One paused download failed other callers' calls](slow-reader-fails-others-http2-calls.md)
+- [A small price rise was reported up to 75 s after it was paid](small-rise-is-reported-late.md)
 - [With notes, a restored snapshot called its balance current](snapshot-and-witness.md)
 - [`balance` called a wrong figure current](snapshot-balance.md)
 - [A snapshot missed a payout that 0.3.0 had made](snapshot-misses-old-payout.md)
@@ -379,6 +384,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A store node that died during the upgrade from 0.4.0 left shards short](dead-node-stalls-upgrade.md)
 - [Two store nodes on outdated disks let spends run twice](two-old-disks-run-twice.md)
 - [An allowance that two devices recalled at once was written off](two-recalls-write-off-an-allowance.md)
+- [The wallet's model lost money in one seed, and overstated a balance in another](two-seeds-of-the-wallets-model.md)
 - [A maintenance page cost a whole batch](unanswered-calls-charged.md)
 - [Undoing a restore node by node discarded the true ledger](undone-restore-discards-the-ledger.md)
 - [A job with no report: failed and charged, or finished and free](unknown-failure-costs-max-units.md). Not wholly fixed
@@ -401,6 +407,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [The money in a voucher that was never redeemed could not come back](voucher-lost.md)
 - [The waits of a call, measured against the manual](waits-against-the-manual.md). Not wholly fixed
 - [A wallet gave up answers that it could still have had](wallet-gives-paid-answers-up.md)
+- [The web wallet stated what it did not know, and took fees in silence](web-wallet-states-wrong-figures.md)
 - [`withdraw` took only a part, or gave a false reason for failing](withdraw-all.md)
 - [Lists of names mistook work for errors, and errors for work](work-after-error-is-free.md)
 - [One node's wrong date went into the ledger for good](wrong-clock-sets-dates.md)

@@ -12,7 +12,7 @@ interface Failure {
 }
 
 interface Event extends Failure {
-  choices?: { delta?: { content?: string | null }; finish_reason?: string | null }[];
+  choices?: { delta?: { content?: string | null; refusal?: string | null }; finish_reason?: string | null }[];
 }
 
 /** An error that the wallet, the gateway or the model has sent. */
@@ -30,20 +30,32 @@ export function ask(wallet: Wallet, model: Model, messages: Message[], tokens: n
   return wallet.fetch("/v1/chat/completions", { method: "POST", headers: { "content-type": "application/json" }, body, signal });
 }
 
-/** Gives `take` the answer's text as it comes, and says whether its limit of length has cut it short. */
-export async function readAnswer(reply: Response, take: (text: string) => void): Promise<boolean> {
+/** What the user is told of an answer that has ended for this reason. Servers have several words for a whole one. */
+function problemOf(reason: string | undefined): string | undefined {
+  if (reason === undefined) return "The model did not say that this answer is whole.";
+  if (["stop", "eos", "eos_token", "end_turn", "stop_sequence"].includes(reason)) return undefined;
+  if (reason === "length") return "The answer was cut off at its limit of length.";
+  if (reason === "content_filter") return "The provider's filter has withheld some or all of this answer.";
+  return `The answer ended early, for the reason "${reason}".`;
+}
+
+/** Gives `take` the answer's text as it comes, and says why that is not the whole answer, if it is not. */
+export async function readAnswer(reply: Response, take: (text: string) => void): Promise<string | undefined> {
   if (!reply.ok || !reply.body) throw new Refused((await reply.json().catch(() => ({}))) as Failure, reply.status);
-  let [rest, isCut] = ["", false];
+  let rest = "";
+  let reason: string | undefined;
   const write = (piece: string): void => {
     const lines = (rest + piece).split("\n");
     rest = lines.pop() ?? "";
     for (const line of lines.filter((it) => /^data: ?\{/.test(it))) {
       const event = JSON.parse(line.slice("data:".length)) as Event;
       if (event.error) throw new Refused(event, reply.status);
-      take(event.choices?.[0]?.delta?.content ?? "");
-      isCut ||= event.choices?.[0]?.finish_reason === "length";
+      const choice = event.choices?.[0];
+      take((choice?.delta?.content ?? "") + (choice?.delta?.refusal ?? ""));
+      // A filter may report after the model has stopped.
+      if (choice?.finish_reason && !(reason && problemOf(reason))) reason = choice.finish_reason;
     }
   };
   await reply.body.pipeThrough(new TextDecoderStream()).pipeTo(new WritableStream({ write }));
-  return isCut;
+  return problemOf(reason);
 }

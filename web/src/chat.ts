@@ -22,7 +22,7 @@ interface Turn extends Message {
   mayHaveCost?: boolean;
   /** Nano-dollars. */
   cost?: number;
-  problem?: string;
+  problem?: string | undefined;
   code?: string | undefined;
 }
 
@@ -42,6 +42,7 @@ export class Chat {
   readonly #list = byId("turns");
   readonly #prompt = byId<HTMLTextAreaElement>("prompt");
   readonly #choice = byId<HTMLSelectElement>("model");
+  readonly #length = byId<HTMLSelectElement>("length");
   readonly #questions = new WeakMap<Turn, HTMLElement>();
   #turns: Turn[];
   #models: Model[] = [];
@@ -70,7 +71,12 @@ export class Chat {
       event.preventDefault();
       if (!this.#running && !event.repeat) this.#send().catch(report);
     };
-    this.#choice.onchange = (): void => this.#drawRates();
+    this.#length.value = this.#recall("length") ?? this.#length.value;
+    this.#length.onchange = (): void => this.#remember("length", this.#length.value);
+    this.#choice.onchange = (): void => {
+      this.#remember("model", this.#choice.value);
+      this.#drawRates();
+    };
     onPress(byId("new-chat"), () => {
       this.#running?.abort();
       this.#turns = [];
@@ -89,16 +95,39 @@ export class Chat {
 
   async loadModels(): Promise<void> {
     this.#models = await this.#wallet.models();
-    const chosen = this.#choice.value;
-    this.#choice.replaceChildren(...this.#models.map(({ name }) => new Option(name, name, false, name === chosen)));
+    const names = this.#models.map(({ name }) => name);
+    const chosen = this.#choice.options.length ? this.#choice.value : (this.#recall("model") ?? names[0]);
+    const options = names.map((name) => new Option(name, name, false, name === chosen));
+    // Another may be dearer, so only the user replaces a model that is no longer sold.
+    if (names.length && !names.includes(chosen ?? "")) options.unshift(Object.assign(new Option("Choose a model", "", false, true), { disabled: true }));
+    this.#choice.replaceChildren(...options);
     this.#drawRates();
   }
 
+  #model(): Model | undefined {
+    return this.#models.find(({ name }) => name === this.#choice.value);
+  }
+
+  /** This tab's choice, or else the last that any tab has made. */
+  #recall(name: string): string | null {
+    return sessionStorage.getItem(`${this.#key}/${name}`) ?? localStorage.getItem(`${this.#key}/${name}`);
+  }
+
+  #remember(name: string, value: string): void {
+    try {
+      for (const store of [sessionStorage, localStorage]) store.setItem(`${this.#key}/${name}`, value);
+    } catch {
+      report(new Error(`the browser has no room to remember this ${name}, so check it after a reload`));
+    }
+  }
+
   #drawRates(): void {
-    const model = this.#models[this.#choice.selectedIndex];
-    byId("rates").textContent = model
-      ? `A million tokens cost ${dollars(model.input)} in and ${dollars(model.output)} out`
-      : "This provider sells no model to chat with.";
+    const model = this.#model();
+    byId("rates").textContent = model ? `A million tokens cost ${dollars(model.input)} in and ${dollars(model.output)} out` : this.#lackOfAModel();
+  }
+
+  #lackOfAModel(): string {
+    return this.#models.length ? "Your model is no longer sold. Choose another." : "This provider sells no model to chat with.";
   }
 
   async #send(): Promise<void> {
@@ -112,9 +141,10 @@ export class Chat {
     this.#prompt.value = "";
     await this.#follow(answer, async (signal) => {
       if (!this.#models.length) await this.loadModels();
-      const model = this.#models[this.#choice.selectedIndex];
-      if (!model) throw new Error("this provider sells no model to chat with");
-      return ask(this.#wallet, model, messages, Number(byId<HTMLSelectElement>("length").value), signal);
+      const model = this.#model();
+      if (!model) throw new Error(this.#lackOfAModel());
+      this.#remember("model", model.name);
+      return ask(this.#wallet, model, messages, Number(this.#length.value), signal);
     });
     if (!answer.content) this.#prompt.value ||= content;
   }
@@ -141,12 +171,11 @@ export class Chat {
       reply = await begin(signal);
       answer.bookmark = this.#wallet.bookmark(reply);
       this.#draw();
-      const isCut = await readAnswer(reply, (piece) => {
+      answer.problem = await readAnswer(reply, (piece) => {
         const text = answer.content ? piece : piece.trimStart();
         answer.content += piece;
         this.#keepingTheEndInView(() => this.#list.querySelector("[aria-busy] .text")?.append(text));
       });
-      if (isCut) answer.problem = "The answer was cut off at its limit of length.";
     } catch (error) {
       answer.code = error instanceof Refused ? error.code : undefined;
       answer.problem = signal.aborted ? "Stopped." : messageOf(error);

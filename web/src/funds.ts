@@ -3,6 +3,9 @@
 import { byId, make } from "./dom.js";
 import { type Balance, dollars, type KnownBalance, type Wallet } from "./quietmeter/browser.js";
 
+/** How long after a failed count the next begins. */
+const COUNT_AGAIN_MS = 3000;
+
 export class Funds {
   readonly #wallet: Wallet;
   #collected: Balance | undefined;
@@ -14,7 +17,9 @@ export class Funds {
   /** Shows what the wallet knows. It sends nothing. */
   async show(): Promise<void> {
     const known = await this.#wallet.knownBalance();
-    draw({ ...this.#collected, ...known });
+    byId("fees").textContent = known.fees ? `Fees for upkeep since this page opened: ${dollars(known.fees)}` : "";
+    if (known.counted) draw({ ...this.#collected, ...known });
+    else drawUncounted();
   }
 
   /** Collects deposits and refunds first. */
@@ -22,11 +27,31 @@ export class Funds {
     this.#collected = await this.#wallet.balance();
     await this.show();
   }
+
+  /** The same, but it goes on trying for as long as a recovery has yet to find the money. */
+  async count(): Promise<void> {
+    for (;;) {
+      try {
+        return await this.refresh();
+      } catch (error) {
+        if ((await this.#wallet.knownBalance()).counted) throw error;
+        await new Promise((resolve) => setTimeout(resolve, COUNT_AGAIN_MS));
+      }
+    }
+  }
+}
+
+function drawUncounted(): void {
+  byId("funds-label").textContent = "Balance";
+  byId("balance").textContent = "Not known yet";
+  byId("money").replaceChildren(make("dt", "", "Your money is still being looked for. That needs the provider, and this page keeps trying."));
+  byId("gathering").hidden = true;
 }
 
 function draw(money: KnownBalance & Partial<Balance>): void {
   const total = dollars(money.balance + money.pending);
-  const label = money.elsewhere > 0 && !money.current ? "Balance, at most" : "Balance";
+  const isABound = money.pending > 0 || (money.elsewhere > 0 && !money.current);
+  const label = isABound ? "Balance, at most" : "Balance";
   byId("funds-label").textContent = label;
   byId("balance").textContent = total;
 

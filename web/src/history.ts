@@ -33,8 +33,11 @@ export async function readHistory(wallet: Wallet): Promise<Line[]> {
 }
 
 export async function showHistory(wallet: Wallet, rows = ROWS): Promise<void> {
-  const entries = await readHistory(wallet);
+  // Until a recovery has ended, the deposits are there without what was spent of them.
+  const { counted } = await wallet.knownBalance();
+  const entries = counted ? await readHistory(wallet) : [];
   byId("entries").replaceChildren(...entries.slice(-rows).reverse().map(row));
+  byId("no-entries").textContent = counted ? "Nothing yet." : "Your money is still being looked for.";
   byId("no-entries").hidden = entries.length > 0;
   byId("more-entries").hidden = entries.length <= rows;
   onPress(byId("older"), () => showHistory(wallet, rows * 4));

@@ -71,9 +71,9 @@ async function showWallet(wallet: Wallet, site: Site, changes: EventTarget): Pro
   const { provider } = await wallet.status();
   if (provider.name) byId("provider").textContent = `for ${provider.name}`;
   await funds.show();
-  byId("funds").hidden = byId("pages").hidden = false;
+  byId("funds").hidden = byId("pages").hidden = byId("fees").hidden = false;
   go();
-  funds.refresh().catch(report);
+  funds.count().catch(report);
 }
 
 main().catch(report);

@@ -15,6 +15,8 @@ export async function payIn(wallet: Wallet, site: Site, funds: Funds, left: Abor
 
   /** What has been paid, or else the code to show. */
   const look = async (): Promise<number | DepositCode> => {
+    // The deposits that a recovery finds have not just arrived.
+    if (!(await wallet.knownBalance()).counted) await funds.refresh();
     before ??= await deposited();
     await funds.refresh();
     const offer = (await deposited()) > before ? undefined : await wallet.depositCode({ reuse: true });

@@ -3,9 +3,12 @@
 import { button, byId, make, onPress } from "./dom.js";
 import type { Funds } from "./funds.js";
 import { during } from "./progress.js";
-import { Wallet } from "./quietmeter/browser.js";
+import { dollars, Wallet } from "./quietmeter/browser.js";
 import type { Site } from "./site.js";
 import { listWords } from "./words.js";
+
+/** About what closing one purse costs, with its page. */
+const GATHER_FEES = 25;
 
 export async function showSettings(wallet: Wallet, site: Site, funds: Funds): Promise<void> {
   const [words, paper, toggle] = [byId("kept-words"), byId("kept-paper"), byId("show-words")];
@@ -28,7 +31,11 @@ export async function showSettings(wallet: Wallet, site: Site, funds: Funds): Pr
   });
   onPress(byId("erase"), () => erase(wallet, site));
   await drawRelays(wallet);
-  await funds.refresh();
+  await Promise.all([funds.refresh(), drawFee(wallet)]);
+}
+
+async function drawFee(wallet: Wallet): Promise<void> {
+  byId("gather-fee").textContent = `about ${dollars(GATHER_FEES * (await wallet.baseFee()))} in fees`;
 }
 
 async function drawRelays(wallet: Wallet): Promise<void> {
