@@ -52,7 +52,9 @@ impl Warnings {
 
     /// Call it after each call. It speaks once, and again only after a deposit.
     pub fn about_funds(&self, home: &Home, funds: Funds, reserve: Money) {
-        let is_news = self.is_news(funds, reserve);
+        // A low wallet rounds its reserves less, which must not put the warning off.
+        let tier = home.identity.deployment.tier_for(reserve).unwrap_or(reserve);
+        let is_news = self.is_news(funds, tier);
         if is_news && home.identity.holding.is_some() {
             home.options.say(format_args!(
                 "the allowance is running low: {} is left",
