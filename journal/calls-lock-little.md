@@ -15,7 +15,7 @@ which charged a tool before its result to free the money. [Its history](bugs/too
 | Let pongs and answers travel free | The completion that a client buys for its answer would still wait |
 | **Bound what those calls lock, by what is left** | Chosen. A wallet with plenty sees no change |
 
-Such a call's reserve, and then its lane, may each take an eighth of what its price leaves. Otherwise the reserve is rounded less, and a part of the lane is split off (F24).
+Such a call's reserve, and then its lane, may each take an eighth of what its price leaves. Otherwise the reserve is rounded less, and a part of the lane is split off (F25).
 The same holds under the day's cap and a token's. No other call waits for a running tool's price, so one that cannot be paid is refused while the tool still runs, and its client can say so.
 
 We first refused that call at once. But a tool that fails is refunded a moment after its app hears of it, so an immediate retry would get a false 402. It waits 2 s.

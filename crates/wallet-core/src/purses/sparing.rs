@@ -1,4 +1,4 @@
-//! A call that may stay open for long locks little more than it can spend (F24).
+//! A call that may stay open for long locks little more than it can spend (F25).
 //!
 //! It could otherwise hold all the money for ten minutes, and an MCP tool may be waiting for the very call that lacks it.
 
