@@ -33,6 +33,20 @@ new history. The restored ledger takes the deposits as it takes the payouts.
 - **An abandoned restore needs no rule any more.** It used to wait for the operator, since it lacked a later restore's deposits. Now it takes them.
 - **A keeper goes on from its own list after a restore,** and copies anew only if the hash then differs. Otherwise every restore would stop deposits for a whole copy.
 
+## What it costs
+
+A paid call costs nothing more. A deposit has no more round trips. Each keeper and spare gets 72 bytes for it, and makes one more sync for each batch. A record grows from 0.7 kB by about 40 bytes for each head
+in the window. A ledger node encrypts and hashes every deposit once at its start, which was not timed at full size.
+
+## Trials
+
+| Trial | Result |
+|---|---|
+| 1e89b94a, restored with `--forget-later-heads` from a backup that lacked two deposits of $20 | Both wallets halted, and after `repair` showed $20 as `unfunded` |
+| A real cluster of 1e89b94a with 30,000 deposits, rolled node by node amid deposits and calls: once store nodes first, once the ledger first | The keepers had every deposit before the format rose. No call failed, and the longest deposit took 3.4 s, where roots come every 2 s |
+| Each of those, with every node killed, restored from 1e89b94a's backup of the empty ledger | Healthy after 6 s on loopback, with the same root, the wallet's balance and the payment ids |
+| 2,000 seeds from 1,000,000,300, in which a restore gets nothing from the checker: 8,077 rollbacks and 2,462 lists handed back | No violation |
+
 A model that wrote none of it has reviewed the cipher, its key and the check against the signed record, and found nothing to change.
 
 ## What is left

@@ -22,8 +22,6 @@ pub struct Restoration {
     pub version: Version,
     /// The store nodes of the present topology.
     pub topology: Option<Vec<NodeSpec>>,
-    /// Whether signed heads have told the epoch. If not, the store nodes must.
-    pub knows_epoch: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -200,7 +198,7 @@ impl Muster {
 impl ShardMap {
     /// The map of a backup, with no view of any shard and no process of any node.
     pub fn restored(mut self, restoration: &Restoration) -> Result<Self, Refusal> {
-        let Restoration { version, ref topology, knows_epoch } = *restoration;
+        let Restoration { version, ref topology } = *restoration;
         // The backup may itself be of a ledger that was holding a muster.
         let earlier = self.muster.take();
         let evidence = |(id, shard): (ShardId, &Shard)| {
@@ -209,7 +207,7 @@ impl ShardMap {
             (id, Evidence { newest, witnesses: BTreeSet::new(), whole: BTreeMap::new() })
         };
         let mut muster = Muster {
-            knows_epoch,
+            knows_epoch: false,
             topology: topology.as_ref().map(|_| BTreeSet::new()),
             described: self.nodes().map(|(id, node)| (id, node.changed)).collect(),
             shown: BTreeSet::new(),

@@ -77,8 +77,7 @@ impl Cluster {
 
     fn restore(&mut self, with_topology: bool) {
         let topology = with_topology.then(|| (0..self.disks.len()).map(spec).collect());
-        let restoration =
-            Restoration { version: self.map.version() + LEAP, topology, knows_epoch: false };
+        let restoration = Restoration { version: self.map.version() + LEAP, topology };
         self.map = self.backup.clone().restored(&restoration).unwrap();
     }
 

@@ -65,8 +65,7 @@ async fn rewrite(config: &Config, disk: Disk, topology: Option<Vec<NodeSpec>>) -
     let (now, totals) = (date(), state.totals());
     let version = leap(state.map.version(), now);
     state.added.ceiling = state.ceiling_at(now.as_millis() as u64);
-    let state =
-        state.restored(rand::random(), &Restoration { version, topology, knows_epoch: false })?;
+    let state = state.restored(rand::random(), &Restoration { version, topology })?;
     let first = Applied::first(state, &config.peers);
     disk.write(move |disk| disk.begin_history(&first)).await?;
     Ok(totals)

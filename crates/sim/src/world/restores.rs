@@ -105,7 +105,6 @@ impl World {
         let restoration = Restoration {
             version: self.ledger.as_ref().map_or(self.map.version(), |it| it.highest) + LEAP,
             topology: knows_topology.then(|| topology.collect()),
-            knows_epoch: true,
         };
         self.restores.first_since = self.processes.len();
         if self.ledger.is_some() {

@@ -327,7 +327,7 @@ fn a_disk_that_a_restore_did_not_hear_keeps_its_spends_until_they_expire() {
     let mut stage = Stage::keeping(3, 1);
     stage.file_on(&[X]);
     let unheard = stage.stop_and_sync(X);
-    let restoration = Restoration { version: 1 << 20, knows_epoch: true, topology: None };
+    let restoration = Restoration { version: 1 << 20, topology: None };
     stage.map = stage.map.clone().restored(&restoration).unwrap();
     let [y, z, w] = [Y, Z, W].map(|pid| stage.restart(pid));
     stage.map.apply(&Command::WriteOff(NodeId(0))).unwrap();
