@@ -14,7 +14,7 @@ wait how much of it was right. This was found by reading the code.
 | Pass it on, and drop it after a 400 | No setting | A server that ignores it looks safe |
 | Begin the prompt with a line | Works on any prefix cache | The model reads 31 bytes more, and the caller pays for them |
 
-The line is the default, since it alone is safe where the operator has said nothing. It holds a hash of the salt. With the salt itself there, a caller could find another's line a token at a time.
+The line was made the default ([until it met a real model](unchanged-requests.md)), since it alone is safe where the operator has said nothing. It holds a hash of the salt. With the salt itself there, a caller could find another's line a token at a time.
 It joins the first message and is not a message of its own, since some chat templates refuse a system message, or a second one.
 
 The design gave the method to each pool. It went to each model's entry in the price table, because pools are not published, a wallet must know the method before it sends the prompt, and the line

@@ -3,6 +3,9 @@
 //! Servers that copy a vendor's API borrow fields from all the others, so one list serves every
 //! dialect. What a field may cost is another question, which the quote answers.
 
+use std::collections::{HashMap, HashSet};
+use std::sync::LazyLock;
+
 use crate::scan::{self, member};
 
 /// What a wallet knows about a field, from its name alone.
@@ -19,13 +22,11 @@ pub enum Field {
 impl Field {
     /// The class of the field with exactly this name.
     pub fn named(name: &str) -> Self {
-        if is_in(IDENTIFYING, name) {
-            Self::Identifying
-        } else if HARMLESS.into_iter().any(|list| is_in(list, name)) {
-            Self::Harmless
-        } else {
-            Self::Unknown
-        }
+        static KNOWN: LazyLock<HashMap<&str, Field>> = LazyLock::new(|| {
+            let harmless = HARMLESS.into_iter().flat_map(names).map(|it| (it, Field::Harmless));
+            harmless.chain(names(IDENTIFYING).map(|it| (it, Field::Identifying))).collect()
+        });
+        KNOWN.get(name).copied().unwrap_or(Self::Unknown)
     }
 }
 
@@ -84,20 +85,22 @@ impl Inside {
 
     /// The class of a member with exactly this name.
     pub fn class(self, name: &str) -> Field {
-        match name {
-            // Most members are these.
-            "content" | "role" | "text" | "type" => Field::Harmless,
-            _ if is_in(NESTED, name) || is_in(OWN_DATA, name) => Field::Harmless,
-            _ => match Field::named(name) {
-                Field::Unknown if self == Self::Open => Field::Harmless,
-                class => class,
-            },
+        // A long transcript has thousands of members.
+        static KNOWN: LazyLock<HashSet<&str>> =
+            LazyLock::new(|| names(NESTED).chain(names(OWN_DATA)).collect());
+        match Field::named(name) {
+            Field::Unknown if self == Self::Open || KNOWN.contains(name) => Field::Harmless,
+            class => class,
         }
     }
 }
 
+fn names(list: &str) -> impl Iterator<Item = &str> {
+    list.split(' ')
+}
+
 fn is_in(list: &str, name: &str) -> bool {
-    list.split(' ').any(|listed| listed == name)
+    names(list).any(|listed| listed == name)
 }
 
 /// Whether a request is one with which the vendors' SDKs ask a model, whatever a price table says of it.
