@@ -35,3 +35,7 @@ Cutting a stream needs a count that is never too high, and an estimate needs one
 ## What it costs
 
 One pass over each event's text, which is a few bytes, and 24 bytes of state for a stream.
+
+## One reader of lines
+
+Four places each told an event's lines apart in their own way, and now share `events::Line`. The walker of JSON keeps its own test for `data:`, since it must follow an event of any size and holds none.

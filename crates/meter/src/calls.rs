@@ -5,6 +5,7 @@ use std::collections::HashMap;
 use quietmeter_protocol::Money;
 
 use crate::dialect::mcp;
+use crate::events::Line;
 use crate::notice::is_markup;
 use crate::walk::{LINE, Value, Walker};
 use crate::{Basis, Charge, Kind, Quote, Tariff, limits};
@@ -173,9 +174,10 @@ pub(crate) fn within_a_message(at: &[u8]) -> &[u8] {
 
 /// Whether a line of a stream that holds no JSON says something all the same.
 fn is_text(line: &[u8]) -> bool {
-    let is_framing =
-        [&b":"[..], b"event:", b"id:", b"retry:"].iter().any(|it| line.starts_with(it));
-    !is_framing && !line.strip_prefix(b"data:").unwrap_or(line).trim_ascii().is_empty()
+    match Line::read(line) {
+        Line::Data(data) => !data.trim_ascii().is_empty(),
+        line => line == Line::Stray,
+    }
 }
 
 impl CallMeter {
@@ -202,7 +204,7 @@ impl CallMeter {
                 _ => *is_stream && at.is_empty(),
             };
             *has_a_message |= matches!(inside, b"/jsonrpc" | b"/method");
-            let is_an_id = matches!((at, value), (LINE, Value::Scalar([b'i', b'd', b':', _, ..])));
+            let is_an_id = matches!((at, value), (LINE, Value::Scalar(line)) if matches!(Line::read(line), Line::Id([_, ..])));
             *is_resumable |= is_an_id && calls.is_mcp && *is_stream;
             if inside.is_empty() {
                 // What began before and had no member of an answer was a list, or is of no concern.

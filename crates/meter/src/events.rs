@@ -77,6 +77,36 @@ pub fn event_end(bytes: &[u8], mut from: usize) -> Option<usize> {
     }
 }
 
+/// One line of an event stream. A value keeps its white space.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Line<'a> {
+    Data(&'a [u8]),
+    Name(&'a [u8]),
+    Id(&'a [u8]),
+    /// It ends an event.
+    Blank,
+    /// A comment, or a field that says nothing of the event.
+    Aside,
+    /// No event stream has such a line.
+    Stray,
+}
+
+impl<'a> Line<'a> {
+    pub fn read(line: &'a [u8]) -> Self {
+        let line = without_mark(line);
+        let (field, value) =
+            line.split_at(line.iter().position(|it| *it == b':').unwrap_or(line.len()));
+        match (field, value) {
+            (b"data", [_, value @ ..]) => Self::Data(value),
+            (b"event", [_, value @ ..]) => Self::Name(value),
+            (b"id", [_, value @ ..]) => Self::Id(value),
+            _ if line.trim_ascii().is_empty() => Self::Blank,
+            _ if matches!(field.trim_ascii(), b"" | b"data" | b"id" | b"retry") => Self::Aside,
+            _ => Self::Stray,
+        }
+    }
+}
+
 /// One event, read by the rules of the HTML standard.
 pub struct Event<'a> {
     pub bytes: &'a [u8],
@@ -101,17 +131,17 @@ impl<'a> Event<'a> {
         let (mut rest, mut has_data) = (without_mark(bytes), false);
         while !rest.is_empty() {
             let (line, after) = rest.split_at(memchr2(b'\n', b'\r', rest).unwrap_or(rest.len()));
-            if let Some(value) = line.strip_prefix(b"data:").map(<[u8]>::trim_ascii_start) {
-                event.data_at = (!has_data).then_some(bytes.len() - after.len() - value.len());
-                match std::mem::replace(&mut has_data, true) {
-                    false => event.data = value.trim_ascii_end().into(),
-                    true => event.data.to_mut().extend(b"\n".iter().chain(value)),
+            match Line::read(line) {
+                Line::Data(value) => {
+                    let value = value.trim_ascii_start();
+                    event.data_at = (!has_data).then_some(bytes.len() - after.len() - value.len());
+                    match std::mem::replace(&mut has_data, true) {
+                        false => event.data = value.trim_ascii_end().into(),
+                        true => event.data.to_mut().extend(b"\n".iter().chain(value)),
+                    }
                 }
-            } else if let Some(name) = line.strip_prefix(b"event:") {
-                event.name = name.trim_ascii();
-            } else {
-                let field = line.split(|byte| *byte == b':').next().unwrap_or_default();
-                event.is_stray |= !matches!(field.trim_ascii(), b"" | b"data" | b"id" | b"retry");
+                Line::Name(name) => event.name = name.trim_ascii(),
+                line => event.is_stray |= line == Line::Stray,
             }
             rest = after.get(1..).unwrap_or_default();
         }
@@ -135,7 +165,7 @@ impl<'a> Event<'a> {
     /// Appends the event to `relay`, with other JSON for its data.
     pub fn write_with(&self, json: &[u8], relay: &mut Vec<u8>) {
         for line in without_mark(self.bytes).split(|byte| matches!(byte, b'\n' | b'\r')) {
-            if !line.is_empty() && !line.starts_with(b"data:") {
+            if !line.is_empty() && !matches!(Line::read(line), Line::Data(_)) {
                 relay.extend(line.iter().chain(b"\n"));
             }
         }

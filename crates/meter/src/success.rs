@@ -1,6 +1,6 @@
 //! Whether a job has succeeded, by the sign that its route declares and by error events. No word of its result is weighed.
 
-use crate::events::without_mark;
+use crate::events::Line;
 use crate::walk::TOKEN_BYTES;
 
 /// A place in a reply and the value there, as in `event: job.done`, `data: [DONE]` or `/status: succeeded`.
@@ -73,22 +73,23 @@ impl Job {
     /// The last line needs no line end.
     pub fn end_line(&mut self) {
         let line = std::mem::take(&mut self.line);
-        let mut parts = without_mark(&line).trim_ascii().splitn(2, |byte| *byte == b':');
-        let (field, value) =
-            (parts.next().unwrap_or_default(), parts.next().map(<[u8]>::trim_ascii));
-        let is_success = |value| {
+        let is_success = |field: &[u8], value| {
             line.len() < TOKEN_BYTES
                 && self.success.is_some_and(|it| it == Success::of(field, value))
         };
-        match (field, value) {
-            (b"", None) => self.is_aside = false,
+        let read = Line::read(line.trim_ascii());
+        let is_success = match read {
+            Line::Name(name) => is_success(b"event", name),
+            Line::Data(data) => is_success(b"data", data),
+            _ => false,
+        };
+        match read {
             // Servers close their failures with such a line too.
-            (b"event" | b"data", Some(value)) if is_success(value) => {
-                (self.has_succeeded, self.is_aside) = (!self.is_after_error, true);
-            }
-            (b"event", Some(name)) if names_an_error(name) => self.fail(),
-            (b"event", Some(b"ping")) => self.is_aside = true,
-            (b"data", Some([_, ..])) => self.is_after_error &= self.is_aside,
+            _ if is_success => (self.has_succeeded, self.is_aside) = (!self.is_after_error, true),
+            Line::Blank => self.is_aside = false,
+            Line::Name(name) if names_an_error(name.trim_ascii()) => self.fail(),
+            Line::Name(name) => self.is_aside |= name.trim_ascii() == b"ping",
+            Line::Data([_, ..]) => self.is_after_error &= self.is_aside,
             _ => {}
         }
     }

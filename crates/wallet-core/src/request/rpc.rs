@@ -7,7 +7,7 @@ use std::ops::ControlFlow::{Break, Continue};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use quietmeter_meter::events::Splitter;
+use quietmeter_meter::events::{Line, Splitter};
 use quietmeter_meter::scan;
 
 use super::canonical::{self, Object};
@@ -113,7 +113,10 @@ impl Ids {
     /// Restores one event of a stream.
     fn restore_event(&mut self, event: &[u8], out: &mut Vec<u8>) -> Result<()> {
         self.hear(event);
-        let names = event.split(ends_line).filter_map(|line| field(line, b"id:"));
+        let names = event.split(ends_line).filter_map(|line| match Line::read(line) {
+            Line::Id(name) => Some(name),
+            _ => None,
+        });
         let marks =
             names.filter_map(|it| Some((&it[it.len()..], self.mark(it.trim_ascii_start())?)));
         let mut marked = Vec::new();
@@ -208,16 +211,11 @@ fn begins_with_a_field(body: &[u8]) -> Option<bool> {
     body.iter().find(|it| !is_blank(it)).map(|first| first.is_ascii_alphabetic() || *first == b':')
 }
 
-/// The rest of a line of an event, if it has this `start`.
-fn field<'a>(line: &'a [u8], start: &[u8]) -> Option<&'a [u8]> {
-    line.strip_prefix(BYTE_ORDER_MARK).unwrap_or(line).strip_prefix(start)
-}
-
 /// An event with blanks for all but its data, which may be spread over lines.
 fn data_of(event: &[u8]) -> Vec<u8> {
     let mut json = Vec::with_capacity(event.len());
     for line in event.split_inclusive(ends_line) {
-        let data = field(line, b"data:").unwrap_or_default();
+        let data = if let Line::Data(data) = Line::read(line) { data } else { &[] };
         json.resize(json.len() + line.len() - data.len(), b' ');
         json.extend_from_slice(data);
     }
