@@ -56,6 +56,11 @@ Tests with epochs of seconds raced their own proofs, and held an epoch by freezi
 
 Tests that need the calendar to run by itself stay on it: those of pruning, of running proxies, of clocks, and of damaged files.
 
+## One proxy for the scripts
+
+Ten TCP proxies each had their own listener and loop. They are now subclasses of `tcp_hop.py`, which keep only their fault. That of `store_faults.py` listens at many ports, and stays apart.
+The rigs already shared `rig.Cluster`, but for the recorder's, which uses network namespaces. The two `Shop`s and the kinds of provisioned site are not merged.
+
 ## The quick check
 
 Its first form ran the manual's tests, which needed the whole product built for the one that checks commands. The other four now live in `testkit`, which depends on none of it.

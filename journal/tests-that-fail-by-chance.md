@@ -73,4 +73,10 @@ and any thread answers to that. This would explain `gateway-waits-for-reports-th
 **The set-up of `rolled-back-ledger-outlasts-its-hearing` is not traced.** A thread that gave up left `None` as its result, so the one failure said nothing. It now leaves the reason.
 The set-up then held 36 times in 36, twelve at once on a crowded machine, and the whole script held once on four full cores.
 
-`far-wallet-loses-streams-in-short-cut` and `large-request-strands-ledger-node` held once each on four full cores, and are not traced either. Nor is `run-leaves-notes-that-serve-refuses`.
+**`gateway_at` read a list of every socket.** Ten scripts ask it which gateway has a connection. The kernel's list can skip a socket while others come and go, and only two of them asked again.
+Beside a whole run one reading took 128 ms, and `slow-line-loses-answers-that-relay-holds`, which makes 30, once found no gateway on two starved cores. A skip was the first guess, but 20 readings missed none of
+400 sockets, so its backend's wait of 60 s may have run out. It now asks the kernel for the one port, in 11 ms.
+
+**`far-wallet-loses-streams-in-short-cut` needs half a core.** It failed with a quarter of one, where 9 of the near wallet's 40 streams broke off, and held twice with more. Why they broke was not traced.
+The control of `reopen-leaves-status-unhealthy` failed once on full cores, before every claim was sent to every seat, and has held since.
+`large-request-strands-ledger-node` and `run-leaves-notes-that-serve-refuses` held on four full cores, and are not traced.

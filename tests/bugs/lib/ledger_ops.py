@@ -4,18 +4,16 @@ import contextlib
 import http.client
 import json
 import os
-import select
 import shutil
 import signal
-import socket
 import sys
-import threading
 import time
 import tomllib
 import urllib.parse
 
 from lib.mishaps import attempt
 from lib.rig import binary, free_port, need, until
+from lib.tcp_hop import Splicing
 
 
 def qm(c, *args, **more):
@@ -130,29 +128,16 @@ def unlist_node(c, name):
     c.nodes = [n for n in c.nodes if n["name"] != name]
 
 
-class Switch:
-    """A TCP hop on loopback that can be cut and mended."""
+class Switch(Splicing):
+    """A hop on loopback that can be cut and mended."""
 
     def __init__(self, port):
-        self.far, self.is_cut, self.open = port, False, []
-        self.server = socket.create_server(("127.0.0.1", 0))
-        self.port = self.server.getsockname()[1]
-        threading.Thread(target=self.accept, daemon=True).start()
+        self.is_cut = False
+        super().__init__(f"tcp://127.0.0.1:{port}")
 
-    def accept(self):
-        while True:
-            threading.Thread(target=self.one, args=(self.server.accept()[0],), daemon=True).start()
-
-    def one(self, near):
-        with near, contextlib.suppress(OSError):
-            if self.is_cut:
-                return
-            with socket.create_connection(("127.0.0.1", self.far)) as far:
-                while not self.is_cut:
-                    for source in select.select([near, far], [], [], 0.05)[0]:
-                        if self.is_cut or not (data := source.recv(65536)):
-                            return
-                        (far if source is near else near).sendall(data)
+    def serve(self, near):
+        if not self.is_cut:
+            self.splice(near, lambda: not self.is_cut)
 
 
 def behind_switches(c, gateway):

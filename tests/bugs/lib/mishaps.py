@@ -6,7 +6,6 @@ import http.client
 import json
 import os
 import pathlib
-import select
 import shutil
 import signal
 import socket
@@ -15,11 +14,10 @@ import struct
 import subprocess
 import sys
 import tempfile
-import threading
 import time
-import urllib.parse
 
 from lib.rig import CHAT, DOLLAR, Cluster, Wallet, binary, chat, need
+from lib.tcp_hop import Splicing
 
 NOBODY = 65534
 for name in [name for name in os.environ if name.lower().endswith("_proxy")]:
@@ -123,38 +121,24 @@ def clock(offset):
     }
 
 
-class Front:
-    """A TCP hop before a gateway. Once `page` is set to (status, html), a web server answers in its place."""
+class Front(Splicing):
+    """A hop before a gateway. Once `page` is set to (status, html), a web server answers in its place."""
 
     def __init__(self, url, host="127.0.0.1"):
-        self.far, self.page, self.served = urllib.parse.urlsplit(url), None, 0
-        self.server = socket.create_server(
-            (host, 0), family=socket.AF_INET6 if ":" in host else socket.AF_INET
+        self.page, self.served = None, 0
+        super().__init__(url, host)
+
+    def serve(self, near):
+        self.served += 1
+        if not self.page:
+            return self.splice(near)
+        reader = near.makefile("rb")
+        reader.readline()
+        reader.read(int(http.client.parse_headers(reader)["Content-Length"] or 0))
+        status, html = self.page
+        near.sendall(
+            f"HTTP/1.1 {status} X\r\nContent-Type: text/html\r\nContent-Length: {len(html)}\r\nConnection: close\r\n\r\n{html}".encode()
         )
-        self.url = f"http://{f'[{host}]' if ':' in host else host}:{self.server.getsockname()[1]}"
-        threading.Thread(target=self.accept, daemon=True).start()
-
-    def accept(self):
-        while True:
-            threading.Thread(target=self.one, args=(self.server.accept()[0],), daemon=True).start()
-
-    def one(self, near):
-        with near, contextlib.suppress(OSError):
-            self.served += 1
-            if not self.page:
-                return self.splice(near)
-            reader = near.makefile("rb")
-            reader.readline()
-            reader.read(int(http.client.parse_headers(reader)["Content-Length"] or 0))
-            status, html = self.page
-            near.sendall(
-                f"HTTP/1.1 {status} X\r\nContent-Type: text/html\r\nContent-Length: {len(html)}\r\nConnection: close\r\n\r\n{html}".encode()
-            )
-
-    def splice(self, near):
-        with socket.create_connection((self.far.hostname, self.far.port)) as far:
-            while data := (source := select.select([near, far], [], [])[0][0]).recv(65536):
-                (far if source is near else near).sendall(data)
 
 
 def billing(c, path, body, node=0):

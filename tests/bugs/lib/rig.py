@@ -20,6 +20,8 @@ import threading
 import time
 import urllib.parse
 
+from lib.tcp_hop import Hop, background
+
 CHAT = "/v1/chat/completions"
 DOLLAR = 10**9
 
@@ -150,23 +152,17 @@ class Answer(http.server.BaseHTTPRequestHandler):
         self.wfile.write(body.encode())
 
 
-class Distance:
-    """A TCP hop that adds a round trip, also to connecting, and keeps the bytes that it has `seen`."""
+class Distance(Hop):
+    """It adds a round trip, also to connecting, and keeps the bytes that it has `seen`."""
 
-    def __init__(self, url, round_trip):
-        self.far, self.round_trip, self.seen = urllib.parse.urlsplit(url), round_trip, bytearray()
-        self.server = socket.create_server(("127.0.0.1", 0))
-        self.url = self.far._replace(netloc=f"127.0.0.1:{self.server.getsockname()[1]}").geturl()
-        threading.Thread(target=self.accept, daemon=True).start()
+    def __init__(self, url, round_trip, *where):
+        self.round_trip, self.seen = round_trip, bytearray()
+        super().__init__(url, *where)
 
-    def accept(self):
-        while True:
-            near, far = self.server.accept()[0], socket.create_connection((self.far.hostname, self.far.port))
-            for source, sink in (near, far), (far, near):
-                sink.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-                line = queue.Queue()
-                threading.Thread(target=self.read, args=(source, line), daemon=True).start()
-                threading.Thread(target=self.write, args=(sink, line), daemon=True).start()
+    def carry(self, source, sink):
+        line = queue.Queue()
+        background(self.write, sink, line)
+        self.read(source, line)
 
     def read(self, source, line):
         time.sleep(self.round_trip)

@@ -10,13 +10,13 @@ import signal
 import socket
 import subprocess
 import time
-import urllib.parse
 from concurrent.futures import ThreadPoolExecutor
 from decimal import Decimal
 
 from lib import ledger_ops as ops
-from lib.known_common import at, audit, epoch, in_thread, metric, said
+from lib.known_common import at, audit, epoch, metric, said
 from lib.rig import CHAT, DOLLAR, Cluster, Wallet, binary, chat, need, run, until
+from lib.tcp_hop import Hop, background
 
 # For a command that makes a proof for each of some hundred deposits. It only ends a hang.
 LONG_WORK = 600
@@ -98,24 +98,18 @@ def unspent(cluster):
     return books["deposited"] - books["charged"] - books.get("paid_out", 0)
 
 
-class Line:
-    """A TCP hop to a gateway. It goes down as it passes on the POST numbered `fails_at`, whose reply is lost."""
+class Line(Hop):
+    """A hop to a gateway. It goes down as it passes on the POST numbered `fails_at`, whose reply is lost."""
 
     def __init__(self, url):
-        self.far, self.posts, self.fails_at, self.is_down = urllib.parse.urlsplit(url), 0, None, False
-        self.server = socket.create_server(("127.0.0.1", 0))
-        self.url = f"http://127.0.0.1:{self.server.getsockname()[1]}"
-        in_thread(self.accept)
+        self.posts, self.fails_at, self.is_down = 0, None, False
+        super().__init__(url)
 
-    def accept(self):
-        while True:
-            near = self.server.accept()[0]
-            if self.is_down:
-                near.close()
-                continue
-            far = socket.create_connection((self.far.hostname, self.far.port))
-            in_thread(self.carry, near, far, True)
-            in_thread(self.carry, far, near, False)
+    def take(self, near):
+        if self.is_down:
+            raise ConnectionError
+        background(self.carry, near, far := self.connect(), True)
+        background(self.carry, far, near, False)
 
     def carry(self, source, sink, is_outward):
         with contextlib.suppress(OSError):
