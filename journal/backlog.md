@@ -56,3 +56,11 @@ The simulator now requires a reopened shard to have all that a living gateway ra
 
 A call waits for nothing new. Each seat that did not vote gets a notice of about 70 bytes for the claim, unless the call ends first, and one of about 90 for the settlement, each with the spend's annex.
 Those sizes are by the encoding. That seat writes both to its log, where it used to write only the settlement. A batch costs one message each way and a share of a sync, at most 20 times a second for each gateway and node unless batches are full.
+
+| CPU for each call, by `quietmeter-lab bench --rate 500 --duration 10s` | Store | Ledger, whose code is the same |
+|---|---|---|
+| Before | 307, 305 and 298 µs | 120, 120 and 118 µs |
+| After | 376, 342 and 392 µs | 138, 135 and 147 µs |
+
+Those are three runs of each in turn, on two cores of a crowded machine. The new build had no link-time optimisation, which the ledger's figures show to cost about 17%. Beyond that the store takes about 4% more, and at most 23% in all.
+No run had homes, far regions or a high rate.

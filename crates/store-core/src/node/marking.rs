@@ -26,13 +26,6 @@ pub(super) struct Marking {
     asked_until: Tick,
 }
 
-impl Marking {
-    /// Whether the ledger has shown this process a mark of its node.
-    pub fn is_kept_by_ledger(&self) -> bool {
-        self.is_latest || self.recorded > 0
-    }
-}
-
 impl<S: Storage> Node<S> {
     /// The ledger's answer to a report of `member`.
     pub fn on_mark(&mut self, now: Tick, member: Member, latest: Option<DiskMark>) {

@@ -518,10 +518,7 @@ impl<S: Storage> Node<S> {
             } else {
                 next_round
             });
-            // A ledger that keeps no marks is too old to be told of a waiver.
-            if self.marking.is_kept_by_ledger() {
-                due = due.min(replica.seek_waiver(&mut self.io, &self.coordinator));
-            }
+            due = due.min(replica.seek_waiver(&mut self.io, &self.coordinator));
         }
         self.open_lately = self.open_records();
         self.admission.open_records = self.open_lately;
