@@ -64,3 +64,8 @@ Those sizes are by the encoding. That seat writes both to its log, where it used
 
 Those are three runs of each in turn, on two cores of a crowded machine. The new build had no link-time optimisation, which the ledger's figures show to cost about 17%. Beyond that the store takes about 4% more, and at most 23% in all.
 No run had homes, far regions or a high rate.
+
+## What is left
+
+After a lossy `reopen` the wallet's rules for a store that forgets still apply, and are not extended. While `promises reopen` still forgot calls, it also showed an allowance missing from `allowances` for some seconds,
+a payout listed twice in `history`, and a copied wallet's books a few cents off. Those were never traced, and a lossy `reopen` can presumably still cause them.

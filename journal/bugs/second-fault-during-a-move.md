@@ -21,7 +21,8 @@ What found it was a build that printed every answer to a refused claim, with its
 **Cost.** A few more questions while views differ.
 
 **The rest.** A claim could still be copied in those 25 ms. A rejoin pinned whatever it copied, while a cover left a grant that met no other claim as a grant. Only a meeting of two claims needs the pin,
-so both now have the cover's rule, and no attempt is barred by its own copy. Both models have it, and the search of two restarts holds in 22 million states. `so_can_one_that_a_rejoin_has_copied_though_another_replica_then_dies` is its test.
+so both now have the cover's rule, and no attempt is barred by its own copy. Both models have it. Their quick searches hold, and so do the five thorough ones that were run again, in up to 33 million states.
+Those with a horizon and a restart of any kind, with two old disks of five, and the thorough ones of benching were not. `so_can_one_that_a_rejoin_has_copied_though_another_replica_then_dies` is its test.
 
 **Left.** In two runs of 90, at a load of 140 and a low priority, a claim found no majority for 3 s after a node died just as a newcomer had caught up. That is not traced.
 

@@ -29,8 +29,6 @@ def visits(check):
     fees = lent - sum(spent(r["histories"].get(it["holder"], [])) for it in r["allowances"])
     periods = 8 * check.epochs[-1] // r["options"]["lifetime"]
     most = VISIT * (len(granted) + len(r["allowances"]) + len(r["switches"]) + periods)
-    if check.has_forgotten:  # A second refund ticket can double a lane.
-        fees = most if fees < 0 else fees - fees % BASE_FEE + BASE_FEE
     check.require(
         RETURNS, 0 <= fees <= most and not fees % (BASE_FEE // 4), f"{fees} is missing of {granted}"
     )
@@ -51,7 +49,6 @@ def books(check):
         charges = {name: spent(r["histories"][name]) for name in names}
         charges["visits"] = visits(check) if account == "owner" else 0
         off = missing - sum(charges.values())
-        off = max(off, 0) if check.has_forgotten else off
         gone += missing
         check.require(
             ADDS_UP, not off, f"{account} is off by {off}: {deposited} less {charges} is not {figures}"
@@ -81,8 +78,6 @@ def allowances(check):
 
 
 def plants(r, base):
-    least = 10**14 if base.has_forgotten else 1  # What a wallet gains by `reopen` can hide a smaller loss.
-
     def figures(name, **new):
         return {"account_balances": r["account_balances"] | {name: r["account_balances"][name] | new}}
 
@@ -90,7 +85,7 @@ def plants(r, base):
         return {"allowances": [r["allowances"][0] | new, *r["allowances"][1:]]}
 
     for account in r["accounts"]:
-        yield ADDS_UP, figures(account, balance=r["account_balances"][account].get("balance", 0) - least)
+        yield ADDS_UP, figures(account, balance=r["account_balances"][account].get("balance", 0) - 1)
         yield SETTLED, figures(account, pending=1)
         yield WITHDRAWN, figures(account, withdrawn=1)
     if r["allowances"]:
@@ -99,7 +94,7 @@ def plants(r, base):
         yield ONCE, allowance(listed=standing["listed"] * 2)
         yield ONCE, allowance(grants=standing["grants"][:-1])
         yield WITHIN, allowance(grants=[1])
-        for amount in least, 10**14:
+        for amount in 1, 10**14:
             history = [*r["histories"]["owner"], dict(kind="allowed", amount=amount)]
             yield RETURNS, {"histories": r["histories"] | dict(owner=history)}
         yield TAKEN, allowance(ended=None)

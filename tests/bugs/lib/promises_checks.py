@@ -8,7 +8,6 @@ import re
 import socket
 
 from lib import promises_account_rules as account_rules
-from lib import promises_reopen as reopen
 from lib.promises_home_rules import COPIED, HomeRules
 from lib.promises_losses import require_delivery
 from lib.promises_order_rules import OrderRules
@@ -75,8 +74,6 @@ class Check:
             grouped(record["runs"], lambda run: run["tag"]),
             {run["number"]: run for run in record["runs"]},
         )
-        self.has_forgotten = any(fault["kind"] == reopen.KIND for fault in self.faults)
-        self.waived = reopen.WAIVED if self.has_forgotten else set()
         self.has_notes = record.get("has_notes", False)
         self.homes, self.orders = HomeRules(self), OrderRules(self)
         self.sessions = grouped(record["sessions"], lambda session: session[0])
@@ -106,8 +103,6 @@ class Check:
             part()
 
     def require(self, promise, holds, detail=None):
-        if promise in self.waived:
-            return
         self.count[promise] += 1
         if not holds:
             self.breaches.append((promise, detail() if callable(detail) else detail))
@@ -691,7 +686,6 @@ class Check:
             self.require(
                 "a wallet adds up",
                 missing == spent
-                or (self.has_forgotten and missing < spent)
                 or name in COPIED
                 and self.ticket_charges[name] <= missing
                 and (self.is_aging or (missing - self.ticket_charges[name]) % unit == 0),

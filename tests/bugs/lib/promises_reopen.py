@@ -1,25 +1,17 @@
-"""A `reopen` that forgets the last calls, grants and payouts, and what docs/recover.md then no longer promises."""
+"""A `reopen` whose survivors have missed the last calls, grants and payouts. The gateways hand those over, so every promise holds."""
 
 import time
 
-from lib.promises_world import together, until
+from lib.promises_world import until
 
-KIND = "operations: reopened with a loss"
-# A forgotten spend can run again or get a second refund ticket, and the audit may count it twice or not at all.
-WAIVED = {
-    "a spend runs once",
-    "a spend has one refund ticket",
-    "an accepted spend is never called unspent",
-    "a ticket charges what was metered",
-    "one racer wins",
-    "the audit is exact",
-    "an audit passes, and never falls",
-}
+KIND = "operations: reopened from the gateways' backlogs"
+# By then each gateway is sure of every store node (S29).
+ASSURED = 40
 
 
 def forget(run):
-    """Most store nodes lose their disks while the rest, which were paused, have yet to copy a grant and a payout.
-    The operator and the users then follow the manual, and the key is rotated."""
+    """Most store nodes lose their disks while the rest, which were paused, have yet to hear of a grant and a payout.
+    The operator then follows the manual, and the key is rotated."""
     w, r = run.w, run.r
     survivors = run.dice.sample(w.stores, w.replicas // 2)
 
@@ -29,8 +21,9 @@ def forget(run):
     def is_reopened():
         if "keepers vouch" in (said := str(w.status().get("attention"))):
             w.cli("keepers", "vouch", *["--accept-loss"] * ("--accept-loss" in said))
-        return w.cli("reopen", "--accept-loss")[0]
+        return "is lossless" in w.cli("reopen")[1] and w.cli("reopen", "--accept-loss")[0]
 
+    time.sleep(ASSURED)
     with run.fault(KIND, late=w.nodes, no_deposits=True):
         with run.stop(KIND, "freeze", survivors):
             before = counts()
@@ -40,7 +33,6 @@ def forget(run):
         run.probe("a shard is reopened", until(is_reopened, 90, 1), w.status())
         until(w.is_healthy, 15, 1)
         run.resume_payouts("a shard is reopened")
-        together(lambda wallet: wallet("renew"), run.wallets.values())
     if run.lull(KIND):
         run.rotate("--now")
         run.lull("rotation")

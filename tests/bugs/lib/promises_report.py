@@ -18,8 +18,6 @@ def planted(record, check):
     caught = collections.defaultdict(list)
     for source in promises_plants, home_rules, order_rules, account_rules:
         for promise, changes in source.plants(record, check):
-            if promise in check.waived:
-                continue
             breaches = Check(collections.defaultdict(list, record | changes)).breaches
             found = collections.Counter((name, str(detail)) for name, detail in breaches if name == promise)
             caught[promise].append(bool(found - known))
