@@ -27,6 +27,7 @@ A lifetime of 4 epochs in place of 365 saved only 0.5 s of the founding. So the 
 | One queue, by measured wall and CPU time | Kept. It is `tests/runner` |
 | Go by those weights alone | Rejected. A job's first seconds cost ten times its average, so a hundred that start together starve each other. The queue also reads how busy the cores are |
 | Work without deadlines at idle priority | Kept. Models, lints and proofs' tests fill what the others leave |
+| Keep that work off the heavy scripts' cores | Tried. Those scripts used under 2 of their 8 cores on average, while models got a fifteenth of a core on the others. It now runs on every core |
 | A session for each job | Kept. Linux shares cores out by session, so a prover's 32 threads do not starve another test's ledger. Not measured by itself |
 | Copy a founded directory, or its `secrets/` | Rejected. Clusters would share an authority and an id, and some tests need two that differ. A restart also takes longer than founding |
 | Share only trapdoors, and keep the keys and their checks | Kept, as below |

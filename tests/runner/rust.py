@@ -23,7 +23,7 @@ LEAST_CORES = {
 }
 # A proof that takes two seconds is stale in these. So they are marked as ignored, and get cores of their own.
 APART = "quietmeter::wallet::damage"
-MOST_SECONDS = {Kind.TIMED: 720, Kind.HEAVY: 1800, Kind.PURE: 1800}
+MOST_SECONDS = {Kind.TIMED: 720, Kind.HEAVY: 1800, Kind.PURE: 3600}
 
 
 def judge(status: int, output: str) -> Verdict:

@@ -79,6 +79,8 @@ class Schedule:
                 cores = Cores()
             elif job.kind == Kind.HEAVY:
                 cores = self.free_block(kept)
+            elif job.kind == Kind.PURE:
+                cores = self.cores if self.has_time_to_spare(job) else Cores()
             else:
                 cores = common if self.has_room(job, len(common), in_use, now) else Cores()
             if not cores:
@@ -93,13 +95,20 @@ class Schedule:
 
     def free_block(self, kept: list[Cores]) -> Cores:
         others_wait = any(it.kind != Kind.HEAVY and self.passed.issuperset(it.needs) for it in self.waiting)
-        used = Cores().union(*(started.cores for started in self.running.values()))
+        used = Cores().union(
+            *(started.cores for job, started in self.running.items() if job.kind != Kind.PURE)
+        )
         return next((it for it in (kept if others_wait else self.blocks) if not it & used), Cores())
 
+    def has_time_to_spare(self, job: Job) -> bool:
+        """Pure jobs run only while a core is idle, so they may have what heavy jobs leave of theirs too."""
+        others = [it for it in self.running if it.kind != Kind.BUILD]
+        return not self.count(Kind.PURE) or sum(map(self.weight, [job, *others])) <= WHOLE_PART * len(
+            self.cores
+        )
+
     def has_room(self, job: Job, cores: int, in_use: float, now: float) -> bool:
-        timed, pure = ([it for it in self.running if it.kind == kind] for kind in (Kind.TIMED, Kind.PURE))
-        if job.kind == Kind.PURE:
-            return not pure or sum(map(self.weight, [job, *timed, *pure])) <= WHOLE_PART * cores
+        timed = [it for it in self.running if it.kind == Kind.TIMED]
         opening = sum(now - self.running[it].at < OPENING_SECONDS for it in timed)
         fits = sum(map(self.weight, [job, *timed])) <= cores
         is_calm = in_use + OPENING_CORES * opening <= BUSY_PART * cores
