@@ -52,7 +52,7 @@ mod tests {
 
     #[test]
     fn the_note_gives_both_dates_until_the_horizon_has_passed_them() {
-        let calendar = Calendar { epoch_ms: 86_400_000, starts: [(1, 0)].into() };
+        let calendar = Calendar { epoch_ms: 86_400_000, starts: [(1, 1)].into() };
         let said =
             |horizon| concern(5, 10, horizon, &calendar).map(|it| it.problem).unwrap_or_default();
         assert!(said(4).contains("are pruned on 1970-01-17 (epoch 17)"), "{}", said(4));
