@@ -61,3 +61,5 @@ pub const ROOM_POLL: Duration = Duration::from_millis(20);
 /// For the last bytes to leave, and for the peer to close its end. A server that ends in good order
 /// waits for as long as it bears a silence.
 pub const LINGER: Duration = Duration::from_secs(2);
+/// A sender with a backlog fills its frames to at least this.
+pub const BULK_FRAME_BYTES: u32 = 8 << 10;

@@ -562,6 +562,28 @@ fn nor_does_it_keep_pinging_a_server_that_works_in_silence() {
     });
 }
 
+#[test]
+fn a_download_is_held_up_at_its_server_even_while_it_is_read_and_a_chat_is_not() {
+    paused(async {
+        for (piece, is_held_up) in [(100, false), (60_000, true)] {
+            let (client, mut server) = pair();
+            let mut asking = client.request(POST, true).unwrap();
+            let mut answering = server.next().await;
+            answering.send_fields(OK, false).unwrap();
+            let answer = async {
+                for _ in 0..240_000 / piece {
+                    answering.send(&vec![7; piece], false).await.unwrap();
+                    sleep(Duration::from_millis(20)).await;
+                }
+                assert_eq!(client.holds_a_reply_up(), is_held_up);
+                answering.send(&[], true).await.unwrap();
+            };
+            assert!(tokio::join!(read_all(&mut asking), answer).0.is_ok());
+            assert!(!client.holds_a_reply_up());
+        }
+    });
+}
+
 struct Patient;
 
 impl Room for Patient {
