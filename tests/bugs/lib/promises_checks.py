@@ -9,7 +9,7 @@ import socket
 
 from lib import promises_account_rules as account_rules
 from lib.promises_home_rules import COPIED, HomeRules
-from lib.promises_losses import require_delivery
+from lib.promises_losses import may_make_free, require_delivery
 from lib.promises_order_rules import OrderRules
 from lib.promises_signature import is_signed
 from lib.promises_world import (
@@ -113,9 +113,11 @@ class Check:
     def named(self, began, ended):
         return f"{began:.1f}-{ended:.1f} s, amid {sorted({fault['kind'] for fault in self.during(began, ended)})[:5]}"
 
-    def is_costly(self, began, ended):
-        """Whether a fault was about that may cost a call its charge."""
-        return any(map(self.may_cost, self.during(began, ended)))
+    def is_costly(self, began, ended, runs=None):
+        """Whether the faults that were about may cost those runs their charge. With none, any gateway may hold it."""
+        everyone = (name for name in self.r["regions"] if name.startswith("gateway"))
+        gateways = {run["gateway"] for run in runs} if runs else set(everyone)
+        return may_make_free(self, filter(self.may_cost, self.during(began, ended)), gateways)
 
     @staticmethod
     def may_cost(fault):
@@ -269,13 +271,13 @@ class Check:
                 charge in (0, BASE_FEE, *map(price, runs))
                 or runs
                 and BASE_FEE < charge < price(runs[0])
-                and self.is_costly(runs[0]["at"], runs[0]["ended"] or 1e9),
+                and self.is_costly(runs[0]["at"], runs[0]["ended"] or 1e9, runs),
                 f"{name} was charged {charge} for {runs}",
             )
             for it in (it for it in own if it["whole"]):
                 require(
                     "a whole answer keeps its charge",
-                    charge == price(runs[0]) or charge == 0 and self.is_costly(it["sent"], it["ended"]),
+                    charge == price(runs[0]) or charge == 0 and self.is_costly(it["sent"], it["ended"], runs),
                     lambda: f"{name} was charged {charge} {self.named(it['sent'], it['ended'])}",
                 )
         for age, gateway, verdict in r["roots"]:
@@ -469,7 +471,7 @@ class Check:
                     "a whole answer keeps its charge",
                     [amount for _, amount in paid] == [price(own[-1])]
                     or not paid
-                    and self.is_costly(it["sent"], it["ended"]),
+                    and self.is_costly(it["sent"], it["ended"], runs),
                     where,
                 )
             if any(run["fail"] == "no" for run, _ in paid):
@@ -513,7 +515,7 @@ class Check:
             self.count["(requests that ran again)"] += len(runs) > 1
             self.require(
                 "a request runs again only after a full refund",
-                len(runs) <= 1 or self.is_costly(it["sent"], it["ended"]),
+                len(runs) <= 1 or self.is_costly(it["sent"], it["ended"], runs),
                 where,
             )
             self.require(

@@ -121,7 +121,8 @@ class OrderRules:
         if any(paid):
             require_delivery(self.check, DELIVERED[kind], is_within(paid, got), order, works, story)
         if any(got):
-            is_costly = self.check.is_costly(order["sent"], order["ended"] + 1)
+            # A session's instalments may be at any gateway.
+            is_costly = self.check.is_costly(order["sent"], order["ended"] + 1, works * (kind not in SESSIONS))
             self.check.count["(orders that were partly free)"] += not is_within(got, paid)
             self.require(KEPT, is_within(got, paid) or is_costly, story)
 
@@ -169,6 +170,9 @@ def plants(r, base):
         if order := paid_for(kind):
             lost, gateway = spoilt(order, pieces=[], results=[]), rules.works[order["tag"]][0]["gateway"]
             yield promise, lost | amid(("drain", gateway), ("drain", order["wallet"]), ("kill", "relay-0"))
+            # An answer that ended long before is parked.
+            early = [it | dict(at=-120, ended=-110) if it["tag"] == order["tag"] else it for it in r["works"]]
+            yield promise, lost | {"works": early} | amid(("kill", gateway), ("kill", "relay-0"))
     if order := paid_for("feed"):
         yield IN_ORDER, spoilt(order, pieces=order["pieces"][1:])
         yield IN_ORDER, spoilt(order, pieces=order["pieces"][:-1])
@@ -182,6 +186,10 @@ def plants(r, base):
         yield METERED, charged(order, order["wallet"], BASE_FEE + 1)
         yield METERED, charged(order, order["wallet"], BASE_FEE + 9 * RESULT)
         yield HAS_ORDER, charged(order, "sleeper", BASE_FEE)
-        yield KEPT, spoilt(order) | {"histories": r["histories"] | {order["wallet"]: []}}
+        free = spoilt(order) | {"histories": r["histories"] | {order["wallet"]: []}}
+        own = {it["gateway"] for it in rules.works[order["tag"]]}
+        other = next(name for name in r["regions"] if name.startswith("gateway") and name not in own)
+        yield KEPT, free
+        yield KEPT, free | amid(("kill", other), ("kill", r["stores"][0]), ("kill", "ledger-0"))
         yield REPEAT, spoilt(order, replies=[reply] * 2) | charged(order, order["wallet"], BASE_FEE + RESULT)
         yield RETRY, spoilt(order, ended=2e9, replies=[reply | dict(headers={"x-should-retry": "true"})])
