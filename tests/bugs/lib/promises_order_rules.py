@@ -122,7 +122,9 @@ class OrderRules:
             require_delivery(self.check, DELIVERED[kind], is_within(paid, got), order, works, story)
         if any(got):
             # A session's instalments may be at any gateway.
-            is_costly = self.check.is_costly(order["sent"], order["ended"] + 1, works * (kind not in SESSIONS))
+            is_costly = self.check.is_costly(
+                order["sent"], order["ended"] + 1, works * (kind not in SESSIONS)
+            )
             self.check.count["(orders that were partly free)"] += not is_within(got, paid)
             self.require(KEPT, is_within(got, paid) or is_costly, story)
 
@@ -163,7 +165,7 @@ def plants(r, base):
         return {"histories": r["histories"] | {wallet: [*r["histories"][wallet], entry]}}
 
     def amid(*stops):
-        times = dict(start=-99.5, held=-99.5, lifted=-98, end=-98, grace=None, late=set(), edges=set())
+        times = dict(start=-99.5, held=-99.4, lifted=-98, end=-98, grace=None, late=set(), edges=set())
         return {"faults": r["faults"] + [times | dict(kind=how, how=how, down={it}) for how, it in stops]}
 
     for kind, promise in DELIVERED.items():
@@ -186,7 +188,8 @@ def plants(r, base):
         yield METERED, charged(order, order["wallet"], BASE_FEE + 1)
         yield METERED, charged(order, order["wallet"], BASE_FEE + 9 * RESULT)
         yield HAS_ORDER, charged(order, "sleeper", BASE_FEE)
-        free = spoilt(order) | {"histories": r["histories"] | {order["wallet"]: []}}
+        rest = [it for it in r["histories"][order["wallet"]] if order["tag"] not in it.get("path", "")]
+        free = spoilt(order) | {"histories": r["histories"] | {order["wallet"]: rest}}
         own = {it["gateway"] for it in rules.works[order["tag"]]}
         other = next(name for name in r["regions"] if name.startswith("gateway") and name not in own)
         yield KEPT, free
