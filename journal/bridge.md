@@ -88,3 +88,5 @@ stayed held, and every call waited. Never merging a lane in its last epoch would
 
 A call waits while any spend of the old generation is running, unless a newer deposit can pay. Sending early would waste the rest of the gate, so a stream that
 runs for longer than a call will queue (nine minutes) fails the calls behind it.
+
+With notes, money has since come to [cross in parts](rooms.md).

@@ -6,6 +6,18 @@
 Three rules at the gateway shortened that wait: a reply at one price was settled at the switch, an MCP call 3 s later, and a client's answers to its server were free for a while.
 A nullifier has one refund ticket, so a download of $2 that broke after a switch stayed charged (`rotation-charges-broken-download`). And none of the three helped beside a long stream.
 
+## What was weighed
+
+| Option | Why not |
+|---|---|
+| A grace before the early settlement, or settling only when the wallet asks | It moves the moment. A wallet that has a second call to make still pays for the broken download |
+| Settle for the base fee at a switch | Each planned switch would be a known moment for free downloads |
+| Settle early, and give a rebate under the new key if the reply breaks | A thief pays for such calls with forged credit, and the rebates would be real |
+| Several gates for each deposit | The circuit names one, and the next generation's keys are announced already |
+| A `kind` of room that the gateway adds, kept in a new annex | The first design. A gateway of the last release signs place 0 of any decided record as credit, so it needed an annex which that release refuses, a new stored format, and word that every gateway was upgraded |
+| Room as a transfer to a name of the wallet's choice | It needs no age and no serial equation. But whoever saw the name on its way could use it up, and a key that the wallet picks would let one transfer count twice |
+| **The kind in the state, proved by the wallet** | Chosen. A signer need not know of it |
+
 ## The design
 
 A gate's spend may take less than its deposit, and leave the difference as *room*: a note that holds no money. A later spend shows that note where the first showed the gate.
@@ -43,3 +55,36 @@ A gateway of the last release refuses the new bit, and a new version was due any
 - **It leaves out the products `A"` and `D"`, and the commitment `S`:** 256 of a paid call's 1,898 bytes. A gateway has the keys, and puts its own `xA'` and `yD` into the equations, which is the ordinary keyed check.
   `A`, `B`, `C` and the public inputs leave one `S` for which Groth16's equation holds, and the challenge covers them all. So it puts `(zo Ko + zm Km + zb Kb - T) / c` in the place of `S`. It reads version 3 in the same way, and skips those points.
 - **Its challenge hashes the epoch that is proved.** Without `S`, a public input that the challenge did not fix could be changed afterwards. In version 3 that epoch follows from the hashed one and the schedule of switches.
+
+An earlier trial of the verifier's half, on Zen 5 in a batch of 32, took 113 µs a spend in place of 140 with AVX-512 IFMA, and 381 in place of 578 without. Those figures include other changes that are not here, and this change was not timed alone.
+A second reader's test compares some 26,000 verdicts on points of small order with plain pairings, on three engines.
+
+**Wallets still send version 3 for all else.** No wallet can tell whether every gateway has been upgraded. Saying so in a notice would make two releases derive different bytes for one notice. Trying 4 and falling back would cost each call a round trip during a roll,
+and tell new wallets from old. So this release's gateways learn the version, and a later release's wallets can use it for every call.
+
+## The wallet
+
+A room is a gate like any other (F9, F24): a page gives it to one lane, and that lane's transfer uses it up. So the rule that keeps two devices from sending to one gate covers rooms, and no hold is needed.
+A wallet crosses in part whenever only calls or payouts hold up the rest. Doing so only while a call waits would have spared some fees, for one more rule and a wait at the first call.
+
+These were not in the design.
+
+- **The transfer is the probe.** What is sent to a gate cannot be taken back, so a wallet must know beforehand that the gate can leave room. It sends that transfer in version 4. Old gateways refuse it, and the money waits and crosses whole, as they expect.
+- **An earlier wallet would lose the transfer.** It does not know the new mark, takes the transfer for a merge's, and could file a page without it. So the page that gives the gate already has the new version, at which that wallet stops.
+- **A gate can be lost with its lane.** A lane that is dropped as dust takes its gates along, which did no harm while it had all the money. Now a lane gets no gate that fees could keep it from filling, and pays for no page that would leave it as dust.
+- **A holder's call held up its own recall.** Once a switch settled nothing, a holder would have waited for its longest call before it could be granted anything. So a recall takes what is free, and pages note how much is counted as owed until a later visit has the rest (L7).
+  `take-back` still waits for a holder's call, since it would have to keep an ended allowance on the pages.
+
+**The storms did not reach it at first.** All 300 passed, and a planted mistake that forgets the room was not caught in 3,000. They had made no room at all: the model's calls end within some twenty steps, and a crossing takes hundreds.
+A second kind of storm lets calls outlast a switch by an epoch. It caught the mistake, and 2,000 seeds of it passed with 385 rooms left over.
+
+## What went, and what stayed
+
+A switch settles no reply and no MCP call any more. An earlier wallet, and any wallet that leaves Groth16, now waits for its open calls. A gateway cannot serve those differently, since their paid calls look like everyone's.
+
+A client's answers to its server are still free for an hour after a switch. The plan was to delete that too. But it causes no loss, and it still saves a paid tool's result for four kinds of wallet that cannot cross at once:
+an earlier one, one that leaves Groth16, a holder whose owner is away, and one in WebAssembly that checks the new key for minutes.
+
+## What it costs
+
+A paid call costs nothing more, and its bytes are the same. A crossing beside open calls costs a lane's fee for each room, and for each further part a move, two pages, a transfer and an entry. Pages are up to 240 bytes longer until it is over.

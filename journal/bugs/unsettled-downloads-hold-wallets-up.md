@@ -16,3 +16,5 @@ That costs memory only in a wallet that is short, and does not help a longer dow
 
 **Still open.** `feed-holds-up-funded-calls`: a feed has no end to read up to. Settling it when the wallet asks would bring back [the charge for a feed that its gateway's death cuts](dead-gateway-keeps-charge-of-feed.md).
 The safe way is to reserve the exact price on a lane of that size. But a wallet cannot know beforehand that a reply will be a feed, so every call of a poor wallet would pay for a split, and its reserve would show that it is poor.
+
+A switch settles no reply any more, since money can [cross in parts](../rooms.md).

@@ -72,6 +72,11 @@ impl Purses {
         !self.old_generations().is_empty()
     }
 
+    /// The same, in an account that has gates. An allowance has none.
+    pub(super) fn will_cross(&self) -> bool {
+        self.has_old_money() && self.leaves().any(|it| it.0.index() == 0)
+    }
+
     /// What has yet to reach the current generation, if anything has.
     pub fn remainder(&self) -> Option<Remainder> {
         let is_a_gate = |it: &Lane| {

@@ -10,7 +10,7 @@ use quietmeter_protocol::Epoch;
 use serde::{Deserialize, Serialize};
 
 use super::pages::{Gate, Sheet, TEXT_BYTES, Text};
-use super::rooms::Rooms;
+use super::rooms::Parts;
 use super::stored::{Damaged, decode, decode_first, encode};
 
 const PACKED: u8 = 2;
@@ -19,7 +19,7 @@ const EXTENDED: u8 = 3;
 /// What version 3 adds.
 #[derive(Default, PartialEq, Serialize, Deserialize)]
 struct Later {
-    rooms: Rooms,
+    parts: Parts,
 }
 
 /// For a switch, one bit for each listed deposit, in their order: whether its gate is used.
@@ -34,7 +34,7 @@ impl Sheet {
 
     /// Version 1 if that fits, since release 0.4.0 reads no other.
     fn pack(mut self) -> Vec<u8> {
-        let later = Later { rooms: std::mem::take(&mut self.listing.rooms) };
+        let later = Later { parts: self.listing.parts() };
         let plain = encode(&Text::Common(self.clone()));
         if plain.len() <= TEXT_BYTES && later == Later::default() {
             return plain;
@@ -82,8 +82,10 @@ impl Text {
             postcard::take_from_bytes(rest).map_err(|_| Damaged::Unreadable)?;
         let listing = &mut sheet.listing;
         if version == EXTENDED {
-            (Later { rooms: listing.rooms }, rest) =
+            let parts;
+            (Later { parts }, rest) =
                 postcard::take_from_bytes(rest).map_err(|_| Damaged::Unreadable)?;
+            listing.set_parts(parts);
         }
         for (switch, bits) in used {
             let is_set = |at: usize| bits.get(at / 8).is_some_and(|it| it >> (at % 8) & 1 == 1);

@@ -6,7 +6,9 @@
 use std::collections::BTreeMap;
 
 use quietmeter_credit::TicketId;
+use serde::{Deserialize, Serialize};
 
+use super::allowances::Lagging;
 use super::lanes::Lane;
 use super::note::{MOST, lane_of, money};
 use super::pages::{Gate, Listing};
@@ -18,7 +20,20 @@ use super::{Funds, Key, Note, Notes, Purses, Send, limits};
 /// transfer for a merge's, or use the gate up.
 pub(super) type Rooms = BTreeMap<TicketId, Option<Note>>;
 
+/// What a listing has only during a crossing in parts. Pages and records have it last, in versions of their own.
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Parts(Rooms, Lagging);
+
 impl Listing {
+    pub(super) fn parts(&self) -> Parts {
+        Parts(self.rooms.clone(), self.allowances.lagging())
+    }
+
+    pub(super) fn set_parts(&mut self, Parts(rooms, lagging): Parts) {
+        self.rooms = rooms;
+        self.allowances.set_lagging(lagging);
+    }
+
     pub(super) fn room(&self, ticket: TicketId) -> Option<&Note> {
         self.rooms.get(&ticket)?.as_ref()
     }

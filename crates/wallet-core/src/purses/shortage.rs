@@ -230,7 +230,7 @@ impl Purses {
         }
         if self.closings.keys().any(|purse| self.is_withheld(*purse)) {
             self.turn_away(id, Unpaid::Withheld);
-        } else if tending != Progress::Blocked || !self.has_old_money() {
+        } else if tending != Progress::Blocked || !self.will_cross() {
             self.turn_away(id, Unpaid::Short);
         }
         Progress::Done

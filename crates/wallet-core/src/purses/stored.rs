@@ -4,7 +4,8 @@
 //! change to a type in it needs a new version, and a reader for the old one. The common purse's record may be followed
 //! by its annex and strays, with a version byte of their own, which release 0.4.0 takes for padding.
 //!
-//! A record that has a room is of version 2, so that no earlier release drops it. That of the common purse ends with its rooms.
+//! During a crossing in parts, a record that says so is of version 2, so that no earlier release drops a room. That of
+//! the common purse then ends with its [`Parts`].
 
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,6 +18,7 @@ use super::common::Common;
 use super::held::Held;
 use super::lanes::{Lane, Place};
 use super::pages::Listed;
+use super::rooms::Parts;
 use super::{Funds, Key, Purpose, PurseId, Purses, Scene, Setup};
 use crate::Millis;
 
@@ -49,10 +51,9 @@ impl Record<'_> {
             Self::Common(common) => {
                 let Common { annex, strays, fragile, listing, .. } = &**common;
                 bytes.extend(encode(&(annex, strays, fragile)));
-                bytes.extend(
-                    Some(&listing.rooms).filter(|it| !it.is_empty()).into_iter().flat_map(encode),
-                );
-                !listing.rooms.is_empty()
+                let parts = Some(listing.parts()).filter(|it| *it != Parts::default());
+                bytes.extend(parts.iter().flat_map(encode));
+                parts.is_some()
             }
             Self::Lane(lane) => matches!(lane.tip.funds, Funds::Room(_)),
             Self::Held(..) | Self::Closing(..) => false,
@@ -73,10 +74,10 @@ impl Record<'_> {
         if let Self::Common(common) = &mut record
             && !rest.is_empty()
         {
-            let (common, (more, rooms)) = (common.to_mut(), decode_first(rest)?);
+            let (common, (more, parts)) = (common.to_mut(), decode_first(rest)?);
             (common.annex, common.strays, common.fragile) = more;
             if bytes[0] == WITH_ROOM {
-                common.listing.rooms = decode(rooms)?;
+                common.listing.set_parts(decode(parts)?);
             }
         }
         Ok(record)

@@ -22,13 +22,15 @@ const ROUNDS: usize = 16;
 pub enum Errand {
     /// To read what is left.
     Count,
+    /// To wait for the calls that a recall of this generation has left running, and take their money (L7).
+    Collect(Generation),
     /// To list its grants in its pages, and keep its money alive (L3).
     Tend,
     /// The same, so that all of it lasts for a lifetime from the start of this period.
     Renew,
     /// The same, and to take about so many nano-dollars for the owner's own pages (L8).
     Levy(u64),
-    /// To take its money of this generation, which has ended (L7).
+    /// To take its money of this generation, which has ended, but for what calls have (L7).
     Recall(Generation),
     /// To stop its holders, and take all (L4).
     End,
@@ -94,10 +96,15 @@ impl Purses {
             Errand::Tend | Errand::Renew | Errand::Levy(_) if !self.book().is_ended => {
                 self.tend_as_a_visitor(errand, since)
             }
-            Errand::Recall(generation) if !self.book().is_ended => match self.tend_common() {
-                Progress::Done => self.take_all(generation),
-                progress => progress,
-            },
+            Errand::Recall(generation) | Errand::Collect(generation) if !self.book().is_ended => {
+                match self.tend_common() {
+                    Progress::Done => self.take_all(generation),
+                    Progress::Blocked if errand == Errand::Recall(generation) => {
+                        self.take_all(generation).max(Progress::Blocked)
+                    }
+                    progress => progress,
+                }
+            }
             _ => self.end_it(purses, since),
         };
         let is_stalled =
@@ -110,7 +117,10 @@ impl Purses {
         if stalled.is_some_and(|since| self.has_come(after(since, self.patience))) {
             self.fail(Cause::Lasting, false);
         }
-        let waits = matches!(errand, Errand::Recall(_)) || self.allowances.run.is_ending;
+        let waits = match errand {
+            Errand::Recall(_) => is_stalled,
+            errand => matches!(errand, Errand::Collect(_)),
+        } || self.allowances.run.is_ending;
         Progress::working_if(
             progress == Progress::Working || progress == Progress::Blocked && waits,
         )

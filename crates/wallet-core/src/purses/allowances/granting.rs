@@ -263,6 +263,7 @@ impl Purses {
             owed: 0,
             tended: Tended::new(note.born, &self.scene),
             is_altered: false,
+            lagging: <_>::default(),
         });
         match grant.order {
             Some(_) => allowance.allowed += grant.amount,

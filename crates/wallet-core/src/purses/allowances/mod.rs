@@ -6,6 +6,7 @@
 
 mod errands;
 mod granting;
+mod recalls;
 mod repeats;
 mod tending;
 mod vetting;
@@ -20,6 +21,7 @@ use serde::{Deserialize, Serialize};
 pub use self::errands::Errand;
 use self::errands::Run;
 use self::granting::Grant;
+pub(super) use self::recalls::Lagging;
 pub use self::repeats::Begun;
 use self::repeats::Repeats;
 use self::tending::Tended;
@@ -139,6 +141,10 @@ struct Allowance {
     owed: u64,
     tended: Tended,
     is_altered: bool,
+    /// An epoch of each recalled generation that its holders' calls still had money of, with what has been counted as
+    /// owed of that generation. Pages and records have it beside their rooms.
+    #[serde(skip)]
+    lagging: BTreeMap<Epoch, u64>,
 }
 
 /// What a common page changes about allowances.
@@ -158,6 +164,8 @@ struct Report {
     last: TicketId,
     /// The generation that was recalled. `None` if the allowance is over.
     recalled: Option<Generation>,
+    /// Holders' calls still have some of that generation's money.
+    is_partial: bool,
     /// The notes that it has taken, each now under the owner's key.
     taken: Vec<Note>,
 }
@@ -199,7 +207,7 @@ impl Allowances {
     pub fn bytes(&self) -> usize {
         let undelivered = self.open.values().map(|it| it.undelivered.len()).sum::<usize>();
         (undelivered + self.set_aside.len() + self.taken.len()) * limits::TIP_BYTES
-            + 80 * self.open.len()
+            + self.open.values().map(|it| 80 + 16 * it.lagging.len()).sum::<usize>()
     }
 
     /// The most that is left in all of them.
@@ -246,7 +254,8 @@ impl Allowances {
 
     /// The births of the money that must come back before its generation can cross (L7).
     pub fn births(&self) -> impl Iterator<Item = Epoch> {
-        self.open.values().filter_map(|it| it.born).chain(self.set_aside.iter().map(|it| it.born))
+        let open = self.open.values().flat_map(|it| it.lagging.keys().copied().chain(it.born));
+        open.chain(self.set_aside.iter().map(|it| it.born))
     }
 }
 
@@ -372,9 +381,10 @@ impl Purses {
         };
         if self.allowances.reports.get(&number).is_none_or(|it| it.recalled.is_some()) {
             if writes_off {
-                self.allowances
-                    .reports
-                    .insert(number, Report { last, recalled: None, taken: Vec::new() });
+                self.allowances.reports.insert(
+                    number,
+                    Report { last, recalled: None, is_partial: false, taken: Vec::new() },
+                );
             } else {
                 self.visit(number, Errand::End);
             }
@@ -403,9 +413,10 @@ impl Purses {
 
     /// Whether no page has a report like this yet, or a grant that its visit has missed.
     fn is_news(&self, report: &Report, allowance: &Allowance) -> bool {
-        let generation = allowance.born.map(|born| self.scene.schedule.of(born));
+        let lagging = allowance.lagging.keys().copied().filter(|_| !report.is_partial);
+        let mut generations = lagging.chain(allowance.born).map(|it| self.scene.schedule.of(it));
         (report.last == allowance.last || planted!(self, EndsDespiteATopUp))
-            && report.recalled.is_none_or(|it| Some(it) == generation)
+            && report.recalled.is_none_or(|recalled| generations.any(|it| it == recalled))
     }
 
     /// What a page can say that also lists these `deposits`.
@@ -443,13 +454,7 @@ impl Purses {
                 book.open.remove(number);
                 continue;
             };
-            let is_of_it = |it: &&Note| {
-                self.scene.schedule.of(it.born) == generation || planted!(self, OwesEarlierRecalls)
-            };
-            allowance.owed +=
-                report.taken.iter().filter(is_of_it).map(|it| it.amount.nanos()).sum::<u64>();
-            (allowance.born, allowance.generation, allowance.left) = (None, generation + 1, 0);
-            allowance.undelivered.clear();
+            self.count_a_recall(allowance, generation, report);
         }
     }
 }

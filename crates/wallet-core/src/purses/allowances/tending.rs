@@ -55,19 +55,24 @@ impl Allowances {
 impl Purses {
     pub(super) fn make_due_visits(&mut self) -> Progress {
         let due = |(number, it): (&AllowanceId, &Allowance)| {
-            let (scene, born) = (&self.scene, it.born?);
+            let scene = &self.scene;
+            let collection =
+                it.lagging.keys().next().map(|it| Errand::Collect(scene.schedule.of(*it)));
             let last = self.allowances.tendings.get(number);
             let renewed = last.filter(|it| it.0 >= Errand::Renew).map(|it| it.1);
             let is_ageing = it.tended.oldest(scene) < scene.two_periods_ago()
                 && last.is_none_or(|it| it.2 < scene.epoch)
                 && !planted!(self, NeglectsAllowances);
-            let errand = match scene.schedule.of(born) {
+            let errand = match it.born.map(|born| scene.schedule.of(born)) {
                 _ if self.allowances.reports.contains_key(number) => None,
-                generation if generation < scene.generation() => Some(Errand::Recall(generation)),
-                _ if it.is_altered => None,
+                Some(generation) if generation < scene.generation() => {
+                    Some(Errand::Recall(generation))
+                }
+                None => collection,
+                _ if it.is_altered => collection,
                 _ if renewed < self.renewing_since() => Some(Errand::Renew),
-                _ if self.calls.waiting() > 0 => None,
-                _ => (is_ageing || self.has_to_deliver(it)).then_some(Errand::Tend),
+                _ if self.calls.waiting() > 0 => collection,
+                _ => (is_ageing || self.has_to_deliver(it)).then_some(Errand::Tend).or(collection),
             };
             Some((*number, errand?))
         };

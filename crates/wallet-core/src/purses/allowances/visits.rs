@@ -367,9 +367,12 @@ impl Purses {
         let recalled = match errand {
             _ if visitor.allowances.run.is_ending => None,
             Errand::Count | Errand::Tend | Errand::Renew | Errand::Levy(_) => return,
-            Errand::Recall(generation) => is_whole.then_some(generation),
+            Errand::Recall(generation) | Errand::Collect(generation) => {
+                is_whole.then_some(generation)
+            }
             Errand::End => None,
         };
-        self.allowances.reports.insert(number, Report { last, recalled, taken });
+        let is_partial = visitor.allowances.run.is_blocked;
+        self.allowances.reports.insert(number, Report { last, recalled, is_partial, taken });
     }
 }

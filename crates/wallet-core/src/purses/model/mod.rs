@@ -64,6 +64,7 @@ pub enum Mistake {
     LeavesAStalledVisit,
     NeglectsAllowances,
     OverlooksTakenLanes,
+    OwesAPartTwice,
     OwesEarlierRecalls,
     TrustsAHolder,
     WritesOffAtAnyFailure,

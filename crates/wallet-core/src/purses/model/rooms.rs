@@ -187,3 +187,28 @@ fn the_owners_running_call_holds_up_neither_its_holders_nor_a_new_allowance() {
     assert_eq!(world.devices[0].goals[&goal], Some(true));
     assert_eq!((world.devices[0].purses.allowances().len(), world.store.running.len()), (2, 1));
 }
+
+#[test]
+fn a_holders_running_call_holds_up_none_of_its_others_and_its_refund_follows() {
+    for switches in [1, 2] {
+        let mut world = super::scenarios::funded(20 * DOLLAR, true);
+        world.allow(10 * DOLLAR, None).unwrap();
+        let key = world.devices[0].purses.allowances()[0].key;
+        world.start_holder(1, key, true);
+        world.begin_calls(1, &[2 * DOLLAR]);
+        for _ in 0..switches {
+            world.switch_beside_calls();
+            world.go_on_beside_calls();
+            world.restart(0);
+            assert!(
+                world.pays_beside_calls(1, 4 * DOLLAR) && world.pays_beside_calls(0, 9 * DOLLAR)
+            );
+        }
+        assert_eq!(world.store.running.len(), 1);
+        world.end_calls();
+        (0..10).for_each(|_| world.go_on_beside_calls());
+        assert!(!world.devices[0].purses.has_old_money());
+        assert!((10 * DOLLAR - CENT..10 * DOLLAR).contains(&world.spendable_by(Some(key))));
+        assert!(world.can_pay(1, 9 * DOLLAR + 90 * CENT));
+    }
+}

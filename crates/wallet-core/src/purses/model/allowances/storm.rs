@@ -25,6 +25,22 @@ const OWNERS: usize = 2;
 
 #[test]
 fn no_holder_gets_more_than_its_allowance_and_the_rest_comes_back() {
+    weather(run);
+}
+
+#[test]
+fn so_it_is_if_calls_outlast_the_switches() {
+    weather(run_beside_calls);
+}
+
+#[test]
+fn those_storms_catch_a_part_that_is_owed_twice() {
+    let is_caught =
+        |seed: usize| run_beside_calls(seed as u64, Some(Mistake::OwesAPartTwice)).is_some();
+    assert!((0..3000).into_par_iter().by_exponential_blocks().any(is_caught));
+}
+
+fn weather(run: fn(u64, Option<Mistake>) -> Option<String>) {
     let seeds = number("QUIETMETER_SEED")
         .map_or(0..number("QUIETMETER_SEEDS").unwrap_or(200), |it| it..it + 1);
     let fault = |seed| match std::panic::catch_unwind(|| run(seed, None)) {
@@ -93,9 +109,24 @@ struct Storm {
     /// The allowances whose holders have broken the rules.
     altered: BTreeSet<u64>,
     visited: Epoch,
+    /// The calls that were running at a switch, if those are to last for an epoch.
+    lasting: Option<BTreeSet<TicketId>>,
 }
 
 fn run(seed: u64, mistake: Option<Mistake>) -> Option<String> {
+    run_with(seed, mistake, None)
+}
+
+/// The same with switches that come while calls run, and that those outlast.
+fn run_beside_calls(seed: u64, mistake: Option<Mistake>) -> Option<String> {
+    run_with(seed, mistake, Some(BTreeSet::new()))
+}
+
+fn run_with(
+    seed: u64,
+    mistake: Option<Mistake>,
+    lasting: Option<BTreeSet<TicketId>>,
+) -> Option<String> {
     let mut world = World::new(seed, LIFETIME, FEE, mistake);
     (world.luck, world.calls_are_short) = (world.pick(&[0, 0, 12, 60]), false);
     let amount = world.pick(&[400_000, 4_000_000]);
@@ -113,6 +144,7 @@ fn run(seed: u64, mistake: Option<Mistake>) -> Option<String> {
         is_hostile: seed % 2 == 1,
         altered: BTreeSet::new(),
         visited,
+        lasting,
     };
     for _ in 0..6000 {
         storm.step(pace);
@@ -134,11 +166,19 @@ impl Storm {
         };
         match world.random.random_range(0..10_000) {
             dice if dice < pace => {
+                world.store.running.extend(self.lasting.iter_mut().flat_map(std::mem::take));
                 (0..world.pick(&[1, 1, 1, 2, 6])).for_each(|_| self.next_epoch())
             }
             50..70 => self.kill(at),
             70..72 => world.deposit(50_000, 0),
-            72..77 if world.store.scene.generation() < 3 => {
+            dice @ (72..77 | 9900..)
+                if world.store.scene.generation() < 3
+                    && (dice < 77
+                        || self.lasting.is_some()
+                            && !world.store.running.is_empty()
+                            && !world.accounts.holders.is_empty()) =>
+            {
+                self.lasting.iter_mut().for_each(|it| it.append(&mut world.store.running));
                 let scene = &mut world.store.scene;
                 scene.schedule = scene.schedule.clone().then(scene.epoch + 1).unwrap();
                 world.note("switches");
@@ -280,6 +320,7 @@ impl Storm {
             Vec::from_iter(world.devices.iter_mut().map(|it| std::mem::take(&mut it.speed)));
         let (luck, at) = (std::mem::take(&mut world.luck), world.devices.len());
         world.store.down = None;
+        world.store.running.extend(self.lasting.iter_mut().flat_map(std::mem::take));
         world.end_calls();
         world.start(at, Records::new(), None, (true, false));
         world.fund(at);
