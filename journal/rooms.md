@@ -80,7 +80,11 @@ A second kind of storm lets calls outlast a switch by an epoch. It caught the mi
 
 ## What went, and what stayed
 
-A switch settles no reply and no MCP call any more. An earlier wallet, and any wallet that leaves Groth16, now waits for its open calls. A gateway cannot serve those differently, since their paid calls look like everyone's.
+A switch settles no reply any more, so an earlier wallet, and any that leaves Groth16, waits for its open downloads. That costs it only time.
+
+At first the rule for MCP calls went too. A tester, a model, then had a wallet of the last release run four tools across a rotation, each waiting for a completion that the same wallet had to buy. All four were charged $0.50 and gave no result.
+Keeping the rule for all would leave a tool charged whose server dies after a switch. Paid calls of old and new wallets look alike, so a new wallet now says in a header of each MCP call that it crosses in parts, and only the others are settled early (T8).
+That shows the provider a wallet's release on those routes, until the earlier one is gone. The same tester found the same loss for a holder, which the recall in parts ends.
 
 A client's answers to its server are still free for an hour after a switch. The plan was to delete that too. But it causes no loss, and it still saves a paid tool's result for four kinds of wallet that cannot cross at once:
 an earlier one, one that leaves Groth16, a holder whose owner is away, and one in WebAssembly that checks the new key for minutes.

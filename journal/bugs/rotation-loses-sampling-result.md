@@ -8,4 +8,4 @@ A tester, a model, found it in the fix of [rotation-loses-paid-tool-result](rota
 
 **Fix.** An MCP call that outlasts a switch by 3 s is settled then, and goes on (T8). [Keeping an MCP call's claim](../mcp-keepers.md) has the options and the cost. The script also has two servers whose replies have yet to begin.
 
-That rule went once a wallet could [cross in parts](../rooms.md), which ends the first of the three waits.
+That rule now holds only for wallets that cannot [cross in parts](../rooms.md), which ends the first of the three waits.

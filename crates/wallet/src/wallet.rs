@@ -344,7 +344,8 @@ impl Wallet {
             _ if is_head => return Err(Error::Input("HEAD is only for free routes".into())),
             Kind::Paid(Api::JsonRpc) if let Some(calls) = &quote.calls => {
                 let caller = caller(&request.renumbered()?);
-                let (request, ids) = request.disguised(&self.rpc_calls, calls)?;
+                let has_notes = self.home.state.snapshot().await?.pays_by_notes();
+                let (request, ids) = request.disguised(&self.rpc_calls, calls, has_notes)?;
                 let paid = call::pay(self, &request, kind, &caller);
                 match calls.only_unblocks() {
                     true => Box::pin(free::unblock(self, &request, paid)).await?.restoring(ids),

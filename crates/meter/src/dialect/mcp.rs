@@ -28,6 +28,8 @@ pub const STOPPING: &[u8] = b": quietmeter-stopping\n";
 /// lists the header, and a server ignores it if a gateway of 0.4.0 passes it on.
 pub const ADDRESS: &str = ": quietmeter-stream ";
 pub const STREAM: &str = "mcp-param-quietmeter-stream";
+/// Likewise, the header of a call whose wallet can cross a switch of generations while it runs (T8).
+pub const IN_PARTS: &str = "mcp-param-quietmeter-crosses-in-parts";
 /// The header of a call's event stream that gives the address at which its wallet can ask to be charged early.
 pub const KEEPER: &str = "quietmeter-keeper";
 

@@ -25,7 +25,7 @@ use http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode};
 use percent_encoding::{AsciiSet, utf8_percent_encode};
 use quietmeter_meter::dialect::fields::{Field, asks_a_model};
 use quietmeter_meter::dialect::headers;
-use quietmeter_meter::dialect::mcp::{LAST_EVENT, SESSION, STREAM};
+use quietmeter_meter::dialect::mcp::{IN_PARTS, LAST_EVENT, SESSION, STREAM};
 use quietmeter_meter::form::Form;
 use quietmeter_meter::{Api, Calls, Kind, Label, PriceTable, Quote, QuoteError};
 use quietmeter_protocol::api::{BRIDGE_PATH, BUILT_IN_PATH};
@@ -393,7 +393,12 @@ impl Request {
     }
 
     /// The same under other ids and without the wallet's marks, and what knows the app's ids again.
-    pub fn disguised(&self, recent: &rpc::Recent, calls: &Calls) -> Result<(Self, Ids)> {
+    pub fn disguised(
+        &self,
+        recent: &rpc::Recent,
+        calls: &Calls,
+        crosses_in_parts: bool,
+    ) -> Result<(Self, Ids)> {
         let header = |wanted| {
             self.listed.iter().find(|(name, _)| name == wanted).map(|(_, it)| it.as_bytes())
         };
@@ -409,12 +414,19 @@ impl Request {
         if !body.is_empty() {
             request = request.with_body(JSON, body);
         }
-        request.listed.retain(|(name, _)| name != STREAM);
-        if let Some(address) = ids.stream() {
-            let place = request.listed.partition_point(|(name, _)| name.as_str() < STREAM);
-            request.listed.insert(place, (HeaderName::from_static(STREAM), address));
-        }
+        let is_a_call = calls.is_mcp() && !calls.only_listens() && calls.sole_id().is_some();
+        request.set_listed(STREAM, ids.stream());
+        request.set_listed(IN_PARTS, (is_a_call && crosses_in_parts).then(|| HeaderValue::from(1)));
         Ok((request, ids))
+    }
+
+    /// For a request whose digest has yet to be worked out.
+    fn set_listed(&mut self, name: &'static str, value: Option<HeaderValue>) {
+        self.listed.retain(|it| it.0 != name);
+        if let Some(value) = value {
+            let place = self.listed.partition_point(|it| it.0.as_str() < name);
+            self.listed.insert(place, (HeaderName::from_static(name), value));
+        }
     }
 
     /// The same without the marks that the wallet has put on an MCP server's names. An app may repeat those on any route.

@@ -1,21 +1,24 @@
 //! An MCP call, which is not always settled when its reply ends.
 //!
-//! On the older transport its result comes on the session's stream, so it is settled later (T7). If its wallet needs
-//! the rest of its lane to answer the tool, it is settled sooner (T9). The reply takes its usual way, while a keeper beside it holds the claim.
+//! On the older transport its result comes on the session's stream, so it is settled later (T7). If its wallet
+//! cannot cross a switch in parts, its tool may be waiting for the next call, so it is settled sooner (T8). So it is if its
+//! wallet needs the rest of its lane to answer the tool (T9). The reply takes its usual way, while a keeper beside it holds the claim.
 
 mod reply;
 
 use std::future::pending;
+use std::time::Duration;
 
 use futures_util::future::OptionFuture;
 use quietmeter_meter::dialect::mcp;
 use quietmeter_meter::{Charge, Tariff};
-use quietmeter_protocol::STALL_TIME;
 use quietmeter_protocol::api::Code;
+use quietmeter_protocol::{Epoch, STALL_TIME};
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
 use self::reply::{Borrower, Shared};
+use super::deadline::switched;
 use super::finality::{Event, Failure};
 use super::forward::{Expected, Forward};
 use super::settle::{Order, Payment};
@@ -24,6 +27,9 @@ use crate::load::holder::Holder;
 use crate::sockets::{Address, Due, Letter, Mail, Note, verdict};
 use crate::upstream::{Outgoing, Pool};
 use crate::{Gateway, limits};
+
+/// A call that ends this soon after a switch is settled as usual.
+const SWITCH_GRACE: Duration = Duration::from_secs(3);
 
 /// A session's stream, at whichever gateway.
 #[derive(Clone, Copy)]
@@ -44,10 +50,17 @@ impl Stream<'_> {
     }
 
     /// What is due for a call that its server has `accepted`, once its result has left or is lost.
-    async fn charge(self, id: u32, accepted: Charge, tariff: Tariff) -> Charge {
+    async fn charge(
+        self,
+        id: u32,
+        accepted: Charge,
+        tariff: Tariff,
+        floor: Option<Epoch>,
+    ) -> Charge {
         let deadline = async {
             tokio::select! {
                 () = self.gateway.stopping.cancelled() => {}
+                () = outlived(self.gateway, floor) => {}
                 () = sleep(STALL_TIME) => {}
             }
         };
@@ -73,6 +86,8 @@ impl<C: Caller> Forward<'_, C> {
             name == "accept" && memchr::memmem::find(value, b"text/event-stream").is_some()
         });
         let named = listed.extract_if(.., |(name, _)| name == mcp::STREAM).last();
+        let crosses_in_parts = listed.extract_if(.., |(name, _)| name == mcp::IN_PARTS).count() > 0;
+        let floor = payment.floor().filter(|_| !crosses_in_parts);
         let address = named.and_then(|(_, value)| Address::parse(&value));
         let stream = address.map(|address| Stream { gateway, holder, address });
         // On the newer transport, that stream brings only the server's questions.
@@ -110,12 +125,16 @@ impl<C: Caller> Forward<'_, C> {
         let caller = &mut Borrower::new(&shared, holder);
         let mut forward = Forward { gateway, kept, holder, caller, row, reads_on_until };
         let reply = async { drop(Box::pin(forward.begin(pool, request, expected, payment)).await) };
-        tokio::join!(reply, keep(orders, released(mail, watched), awaited, &shared));
+        tokio::join!(
+            reply,
+            keep((gateway, floor), orders, released(mail, watched), awaited, &shared)
+        );
     }
 }
 
-/// Holds a call's claim from when its request has been sent, and settles it.
+/// Holds a call's claim from when its request has been sent, and settles it. With a `floor`, a switch does too.
 async fn keep(
+    (gateway, floor): (&Gateway, Option<Epoch>),
     mut orders: mpsc::UnboundedReceiver<Order<'_>>,
     released: impl Future<Output = ()>,
     awaited: Option<(Stream<'_>, u32)>,
@@ -127,11 +146,14 @@ async fn keep(
     let due = async {
         let Order::Settle(charge) = orders.recv().await? else { return None };
         let awaited = awaited.filter(|_| charge == tariff.abandoned());
-        let later = awaited.map(|(stream, id)| stream.charge(id, charge, tariff));
+        let later = awaited.map(|(stream, id)| stream.charge(id, charge, tariff, floor));
         Some(OptionFuture::from(later).await.unwrap_or(charge))
     };
     let is_wanted_early = async {
-        released.await;
+        tokio::select! {
+            () = outlived(gateway, floor) => {}
+            () = released => {}
+        }
         shared.between_lines().await
     };
     tokio::select! {
@@ -169,4 +191,10 @@ async fn released(mut mail: Mail, watched: Option<Stream<'_>>) {
             },
         }
     }
+}
+
+/// Resolves a little after the generation of a spend with this `floor` has ended.
+async fn outlived(gateway: &Gateway, floor: Option<Epoch>) {
+    switched(gateway, floor).await;
+    sleep(SWITCH_GRACE).await
 }
