@@ -6,4 +6,4 @@ Script: `rotation-charges-broken-download`, by a model.
 
 **Weighed, and not built.** A grace only moves the moment, and stalls the wallet's other calls meanwhile. Settling for the base fee would make each planned switch a known moment for free downloads.
 
-**Fix.** A wallet [crosses in parts](../rooms.md), beside its open calls, and a switch settles no reply. The script also pays for another call during the download.
+**Fix.** A wallet [crosses in parts](../rooms.md), beside its open calls, and a switch settles no reply. The script also pays for another call during the download, and `rotation-charges-broken-tool` does the same with MCP tools and a holder.
