@@ -4,14 +4,18 @@ use std::sync::Arc;
 
 use futures_util::future::join_all;
 use quietmeter_gateway::Generations;
+use quietmeter_meter::dialect::mcp;
+use quietmeter_meter::{PriceTable, SAMPLE_PRICES};
 use quietmeter_protocol::api::{BRIDGE_PATH, BUILT_IN_PATH, REFUNDS_PATH};
 use quietmeter_protocol::*;
 use quietmeter_scheme::{Design, Forge, PublicKeys, Recipe, Trapdoor, refund_key};
 use quietmeter_testkit::{eventually, until};
+use tokio::io::AsyncWriteExt;
 
-use crate::client::{Call, Reply};
+use crate::client::{Call, Reply, read_until};
 use crate::pages;
 use crate::rig::{Node, PROVING_KEY, Rig, SEED, Throwaway, under_each_scheme};
+use crate::script::{STREAM_HEAD, scripted};
 
 const SEEDS: [[u8; 32]; 2] = [SEED, [8; 32]];
 
@@ -272,3 +276,32 @@ async fn a_switch_frees_no_name_and_an_ended_generation_files_only_so_many_bytes
     assert_eq!(pages::page_in(&pages::read(2).to(&gateway).await), (2, b'c', 65_536));
 }
 under_each_scheme!(a_switch_frees_no_name_and_an_ended_generation_files_only_so_many_bytes);
+
+#[tokio::test]
+async fn a_switch_settles_a_running_tool_unless_its_wallet_crosses_in_parts() {
+    let (mut at, _other) = Switching::start(Scheme::Notes, 2).await;
+    let route = "[[routes]]\npath = '/mcp'\napi = 'mcp'\ntools = { slow = '$0.001' }";
+    let prices = PriceTable::from_toml(&format!("{SAMPLE_PRICES}\n{route}")).unwrap();
+    at.rig.prices.send_replace(prices.into());
+    let (gateway, server) = scripted(&at.rig).await;
+    let mut running = Vec::new();
+    for listed in [Some((mcp::IN_PARTS, &b"1"[..])), None] {
+        let body = r#"{"id":1,"method":"tools/call","params":{"name":"slow"}}"#;
+        let id = at.rig.deployment.id();
+        let digest = request_digest_with(&id, "POST", "/mcp", [&[]; 3], body.as_bytes(), listed);
+        let call = Call::post("/mcp", body).with("te", "trailers");
+        let call = listed.iter().fold(call, |call, it| call.with(it.0, "1"));
+        let call = call.spending(&at.rig.prove_digest(digest, at.rig.claim()));
+        let open = tokio::join!(call.begin(&gateway), async {
+            let mut socket = server.accept().await.unwrap().0;
+            assert!(!read_until(&mut socket, "}}").await.contains(mcp::IN_PARTS));
+            socket.write_all(STREAM_HEAD.as_bytes()).await.unwrap();
+            socket
+        });
+        running.push((call, open));
+    }
+    at.switch(&[&gateway]).await;
+    assert!(at.rig.charge(&at.rig.refund(&gateway, &running[1].0).await) > 1_000_000);
+    let in_parts = look_up(&gateway, &running[0].0.spend().claim, "epoch=1").await;
+    assert!(in_parts.refusal().ends_with("in_progress"), "{in_parts:?}");
+}
