@@ -73,10 +73,11 @@ These were not in the design.
 - **An earlier wallet would lose the transfer.** It does not know the new mark, takes the transfer for a merge's, and could file a page without it. So the page that gives the gate already has the new version, at which that wallet stops.
 - **A gate can be lost with its lane.** A lane that is dropped as dust takes its gates along, which did no harm while it had all the money. Now a lane gets no gate that fees could keep it from filling, and pays for no page that would leave it as dust.
 - **A holder's call held up its own recall.** Once a switch settled nothing, a holder would have waited for its longest call before it could be granted anything. So a recall takes what is free, and pages note how much is counted as owed until a later visit has the rest (L7).
+  On real processes, a holder's `balance` then failed once in four runs, with a refund ticket that was not its own. In the model, its count of a rest followed the money to a lane that the owner had just taken. That now ends the count.
   `take-back` still waits for a holder's call, since it would have to keep an ended allowance on the pages.
 
 **The storms did not reach it at first.** All 300 passed, and a planted mistake that forgets the room was not caught in 3,000. They had made no room at all: the model's calls end within some twenty steps, and a crossing takes hundreds.
-A second kind of storm lets calls outlast a switch by an epoch. It caught the mistake, and 2,000 seeds of it passed with 385 rooms left over.
+A second kind of storm lets calls outlast a switch by an epoch. It caught the mistake, and 6,000 seeds of it passed with 1,144 rooms left over. So did 6,000 of the same kind with allowances.
 
 ## What went, and what stayed
 

@@ -14,7 +14,7 @@ use tokio::io::AsyncWriteExt;
 
 use crate::client::{Call, Reply, read_until};
 use crate::pages;
-use crate::rig::{Node, PROVING_KEY, Rig, SEED, Throwaway, under_each_scheme};
+use crate::rig::{Node, PROVING_KEY, Rig, SEED, Throwaway, soon, under_each_scheme};
 use crate::script::{STREAM_HEAD, scripted};
 
 const SEEDS: [[u8; 32]; 2] = [SEED, [8; 32]];
@@ -284,7 +284,7 @@ async fn a_switch_settles_a_running_tool_unless_its_wallet_crosses_in_parts() {
     let prices = PriceTable::from_toml(&format!("{SAMPLE_PRICES}\n{route}")).unwrap();
     at.rig.prices.send_replace(prices.into());
     let (gateway, server) = scripted(&at.rig).await;
-    let mut running = Vec::new();
+    let (mut running, progress) = (Vec::new(), "data: {\"method\":\"notifications/progress\"}\n\n");
     for listed in [Some((mcp::IN_PARTS, &b"1"[..])), None] {
         let body = r#"{"id":1,"method":"tools/call","params":{"name":"slow"}}"#;
         let id = at.rig.deployment.id();
@@ -292,10 +292,10 @@ async fn a_switch_settles_a_running_tool_unless_its_wallet_crosses_in_parts() {
         let call = Call::post("/mcp", body).with("te", "trailers");
         let call = listed.iter().fold(call, |call, it| call.with(it.0, "1"));
         let call = call.spending(&at.rig.prove_digest(digest, at.rig.claim()));
-        let open = tokio::join!(call.begin(&gateway), async {
-            let mut socket = server.accept().await.unwrap().0;
+        let open = tokio::join!(soon(call.begin(&gateway)), async {
+            let mut socket = soon(server.accept()).await.unwrap().0;
             assert!(!read_until(&mut socket, "}}").await.contains(mcp::IN_PARTS));
-            socket.write_all(STREAM_HEAD.as_bytes()).await.unwrap();
+            socket.write_all([STREAM_HEAD, progress].concat().as_bytes()).await.unwrap();
             socket
         });
         running.push((call, open));

@@ -9,7 +9,7 @@ use crate::purses::amending::Amendment;
 use crate::purses::jobs::{Cause, Task};
 use crate::purses::lanes::{Lane, Place};
 use crate::purses::pace::Progress;
-use crate::purses::{JobId, Key, Note, Purpose, PurseId, Purses, Tick, Unpaid};
+use crate::purses::{Ending, JobId, Key, Note, Purpose, PurseId, Purses, Tick, Unpaid};
 use crate::{Millis, after};
 
 /// The taken lanes that an allowance's pages remember.
@@ -193,7 +193,12 @@ impl Purses {
 
     /// Whether the allowance's owner could have taken the ticket that a job is about.
     pub fn is_takeable(&self, job: JobId) -> bool {
-        self.takeable_lane(job).is_some()
+        self.takeable_lane(job).is_some() || self.is_a_count(job)
+    }
+
+    /// A holder's count of a closed purse follows its money into the common one.
+    fn is_a_count(&self, job: JobId) -> bool {
+        self.jobs.get(job).is_some_and(|it| matches!(it.task, Task::Count(..)))
     }
 
     /// The note of that ticket. That of a merge's source is known only to whoever follows its own lane.
@@ -205,6 +210,9 @@ impl Purses {
     /// is the owner's, a visitor's driver gives the `next` note.
     pub fn was_taken(&mut self, job: JobId, next: Option<Note>, now: Millis) {
         self.now = now;
+        if self.is_a_count(job) {
+            return self.ended(job, Ending::Running, now);
+        }
         let Some((lane, is_a_source)) = self.takeable_lane(job) else { return };
         let note = lane.tip.funds.note().expect("it is no entry").clone();
         if let Some(visitor) = self.visitor_mut(job) {

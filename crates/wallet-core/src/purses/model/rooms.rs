@@ -212,3 +212,33 @@ fn a_holders_running_call_holds_up_none_of_its_others_and_its_refund_follows() {
         assert!(world.can_pay(1, 9 * DOLLAR + 90 * CENT));
     }
 }
+
+#[test]
+fn a_holder_can_count_a_rest_whose_money_the_owner_has_just_collected() {
+    let mut world = super::scenarios::funded(20 * DOLLAR, true);
+    world.allow(10 * DOLLAR, None).unwrap();
+    let key = world.devices[0].purses.allowances()[0].key;
+    world.start_holder(1, key, true);
+    world.begin_calls(1, &[2 * DOLLAR]);
+    world.switch_beside_calls();
+    world.go_on_beside_calls();
+    world.start_holder(2, key, false);
+    world.want(2, Goal::Check { is_thorough: false });
+    world.go_on_beside_calls();
+    // It has read the newest page, and its look-ups are slow.
+    let count = world.want(2, Goal::CountRests);
+    world.poll(2);
+    while !world.devices[2].purses.jobs.chores().any(|it| matches!(it, jobs::Task::Count(..))) {
+        assert!(world.round());
+    }
+    world.devices[2].speed = 0;
+    world.end_calls();
+    for _ in 0..3000 {
+        world.round();
+        world.pass(100);
+    }
+    assert!(!world.devices[0].purses.has_old_money());
+    world.devices[2].speed = 4;
+    assert!(world.run_until(|it| it.devices[2].goals[&count].is_some()));
+    assert_eq!(world.devices[2].goals[&count], Some(true));
+}
