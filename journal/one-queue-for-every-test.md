@@ -11,13 +11,14 @@ The figures below are single runs on a virtual Zen 5 with IFMA, which other buil
 
 | Step of a cluster with one wallet | CPU | With shared keys |
 |---|--:|--:|
-| Founding: the keys of generations 0 and 1 | 3.8 s | 2.1 s with generation 0's alone |
-| The wallet's check of the proving key | 2.6 s | Under 0.9 s |
+| Founding: the keys of generations 0 and 1 | 2.2 to 3.8 s | 1.9 s |
+| The wallet's check of the proving key | 2.4 to 2.6 s | 0.8 s |
 | Starting nine nodes | 2.5 s | The same |
 | Each idle 10 s | 1.0 to 1.4 s | The same |
 | A hundred calls | 1.9 to 2.5 s | The same |
 
-A lifetime of 4 epochs in place of 365 saved only 0.5 s of the founding. So the cost is in the tree's keys, which depend on the trapdoor alone.
+A lifetime of 4 epochs in place of 365 saved only 0.5 s of the founding. So the guess was that all the rest is the tree's keys, which depend on the trapdoor alone.
+That was half wrong: sharing the later generations' too took a founding only from 2.1 to 1.9 s. By reading, what is left is the table of digits, which depends on each cluster's refund key.
 
 ## Options
 
@@ -65,3 +66,23 @@ The rigs already shared `rig.Cluster`, but for the recorder's, which uses networ
 ## The quick check
 
 Its first form ran the manual's tests, which needed the whole product built for the one that checks commands. The other four now live in `testkit`, which depends on none of it.
+
+## Whole runs
+
+| Run | Machine | Time | Result |
+|---|---|--:|---|
+| 1 | Beside seven other checkouts that compiled and tested, at a load of 250 to 470. Only scripts had known costs | 28.6 min | 2,761 passed and 5 failed |
+
+Its builds ended after 7.8 minutes. It took 28,900 s of CPU, which is 15 minutes of 32 cores with none idle. So no order of jobs can do better there, and further gains must come from less work:
+
+| Jobs | CPU |
+|---|--:|
+| The three builds | 7,536 s |
+| The binary's and the lab's tests | 7,448 s |
+| Light scripts | 7,331 s |
+| Other Rust tests | 2,999 s |
+| Heavy jobs | 1,574 s |
+| Outside checks | 1,364 s |
+| Lints | 675 s |
+
+The release build alone is 4,000 s. Sharing refund keys too might save 2,000 s, and would make clusters less distinct.

@@ -3,7 +3,7 @@
 //! `QUIETMETER_TEST_KEYS` names a directory, whose file `secret` gives their trapdoors. Whoever reads that
 //! can forge their proofs, and whoever writes there can pass a key off as checked. So it is off unless a
 //! test runner sets it, and `provision` never founds a cluster with them. It saves a cluster with one
-//! wallet 5 s of CPU. See journal/one-queue-for-every-test.md.
+//! wallet 2 to 4 s of CPU. See journal/one-queue-for-every-test.md.
 
 use std::fs;
 use std::path::PathBuf;
