@@ -62,6 +62,12 @@ pub const SPENDS_PER_CALL: usize = 4;
 pub const SILENCE: Duration = Duration::from_secs(10);
 /// An answer that stalls for this long is over, unless the store shows it running.
 pub const LONGEST_SILENCE: Duration = BACKEND_TIME.saturating_add(Duration::from_secs(60));
+/// A paid call that has heard no gateway for so long leaves its answer to its repeat, if no more than so much has
+/// come. A busy gateway keeps no more of an answer that it has sent.
+pub const UNHEARD_TIME: Duration = Duration::from_secs(90);
+pub const COLLECTED_BYTES: u64 = 128 << 10;
+/// For how long a repeat collects it, which is as long as a gateway parks it.
+pub const COLLECTING_TIME: Duration = Duration::from_hours(24);
 /// How long a try at resuming or stopping an answer is waited for, before another joins it.
 pub const RESUME_PACE: Duration = Duration::from_secs(2);
 /// The first such try is put off by up to this long, at random.

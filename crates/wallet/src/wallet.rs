@@ -46,7 +46,7 @@ use crate::pay::answer::Answer;
 use crate::pay::once::{Caller, Guest};
 use crate::pay::proofs::Proofs;
 use crate::pay::tabs::Cap;
-use crate::pay::{background, call, caps, free, jobs, money};
+use crate::pay::{background, bookmark, call, caps, free, jobs, money};
 use crate::platform::{sleep, timeout};
 use crate::prices::Prices;
 use crate::setup::Origin;
@@ -346,7 +346,7 @@ impl Wallet {
                 let caller = caller(&request.renumbered()?);
                 let has_notes = self.home.state.snapshot().await?.pays_by_notes();
                 let (request, ids) = request.disguised(&self.rpc_calls, calls, has_notes)?;
-                let paid = call::pay(self, &request, kind, &caller);
+                let paid = call::pay(self, &request, kind, &caller, None);
                 match calls.only_unblocks() {
                     true => Box::pin(free::unblock(self, &request, paid)).await?.restoring(ids),
                     false => paid.await?.restoring(ids),
@@ -354,7 +354,13 @@ impl Wallet {
             }
             _ => {
                 let (salted, listener) = self.salted(&request, &prices).await?;
-                match call::pay(self, &salted, kind, &caller(&request)).await {
+                let caller = caller(&request);
+                // A session's messages cannot be given twice.
+                let paid = match quote.session {
+                    Some(_) => Box::pin(call::pay(self, &salted, kind, &caller, None)).await,
+                    None => Box::pin(bookmark::collect_or_pay(self, &salted, kind, &caller)).await,
+                };
+                match paid {
                     // The prices have just changed, and no spend is left of this call.
                     Err(Error::FreeRoute) => free::call(self, &request).await?,
                     paid => paid?.heard_by(listener),

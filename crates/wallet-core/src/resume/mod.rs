@@ -33,6 +33,7 @@ const REFUNDED: &str = "its gateway has failed, and the call was refunded";
 const NOT_TAKEN: &str = "it did not act on the spend";
 const KEEPS_BREAKING: &str = "each connection breaks before it brings any of the answer";
 pub const SILENT: &str = "its gateway has stopped answering";
+pub const PUT_OFF: &str = "no gateway can be reached. Send the same request again to collect its answer, at no further charge";
 
 /// Who can be asked about a call.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -71,6 +72,9 @@ pub enum Action {
     Send(Try),
     /// Ask the store about the spend.
     LookUp,
+    /// Save this for the call's repeat, and then say that it is [put off](Resumption::put_off). If that fails, the
+    /// wait goes on.
+    PutOff(Resume),
     /// For this cause. The links that were in doubt are closed.
     GiveUp(&'static str),
 }
@@ -194,6 +198,8 @@ pub struct Resumption {
     is_inherited: bool,
     /// The owner has been waited for as long as it keeps an answer. Later offers do not begin that anew.
     has_waited: bool,
+    /// Its repeat could collect the answer.
+    may_put_off: bool,
     stage: Stage,
 }
 
@@ -203,6 +209,8 @@ enum Stage {
     /// Until another offer is made.
     GivenUp,
     Stopping,
+    /// Its repeat is to collect the answer, so it must not be stopped.
+    PutOff,
     Over,
 }
 
@@ -243,6 +251,7 @@ impl Resumption {
             was_paid_first: false,
             is_inherited: false,
             has_waited: false,
+            may_put_off: false,
             stage: Stage::Wanted,
         }
     }
@@ -254,6 +263,17 @@ impl Resumption {
         (self.token, self.turn, self.owner) = (left.token, left.turn, left.gateway);
         (self.read, self.is_inherited) = (Some((left.turn, 0)), true);
         self.search_in(Duration::ZERO);
+    }
+
+    /// For a call whose repeat could collect its answer, and which so need not wait a long outage out.
+    pub fn allow_putting_off(&mut self) {
+        self.may_put_off = true;
+    }
+
+    /// Follows an [`Action::PutOff`] that has been saved.
+    pub fn put_off(&mut self) {
+        self.end();
+        self.stage = Stage::PutOff;
     }
 
     /// The call's own request is about to leave, by a hop with this `hedge`. Its upload may be `hidden` for so long.
@@ -490,7 +510,7 @@ impl Resumption {
     }
 
     pub fn is_over(&self) -> bool {
-        self.stage == Stage::Over
+        matches!(self.stage, Stage::Over | Stage::PutOff)
     }
 
     /// Whether a gateway has said that it has the call, so that no further offer is needed.
@@ -512,7 +532,8 @@ impl Resumption {
 
     /// Whether no gateway has been heard for as long as one keeps an answer, so that no offer is left to make.
     pub fn is_cut_off(&self) -> bool {
-        self.stage == Stage::GivenUp && self.is_unheard_for(RESUME_TIME)
+        self.stage == Stage::PutOff
+            || self.stage == Stage::GivenUp && self.is_unheard_for(RESUME_TIME)
     }
 
     fn is_unheard_for(&self, time: Duration) -> bool {
@@ -543,6 +564,10 @@ impl Resumption {
         if self.search.is_none() && self.is_silent() {
             let delay = self.spread();
             self.search_in(delay);
+        }
+        if self.is_due_to_be_put_off() {
+            self.may_put_off = false;
+            return Some(Action::PutOff(Resume { offset: 0, ..self.header(self.turn) }));
         }
         if let Some(cause) = self.judge() {
             return Some(self.give_up(cause));
@@ -655,6 +680,17 @@ impl Resumption {
         let waits_on =
             (self.may_be_kept() || is_walled_in || self.is_in_line()) && !self.has_waited;
         (!waits_on).then_some(if self.is_gone { GONE } else { SILENT })
+    }
+
+    /// A link that may still bring the answer is never given up for that.
+    fn is_due_to_be_put_off(&self) -> bool {
+        let is_unheard = |search: Search| {
+            !search.is_heard && elapsed(self.lived_at, self.clock.own) >= limits::UNHEARD_TIME
+        };
+        (self.may_put_off && self.may_be_kept() && self.offset <= limits::COLLECTED_BYTES)
+            && self.search.is_some_and(is_unheard)
+            && self.links.values().all(|health| *health == Health::Mute)
+            && !self.is_in_line()
     }
 
     /// Whether an owner that is out of reach may have the answer, and will charge for it.

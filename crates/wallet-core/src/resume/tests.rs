@@ -248,6 +248,7 @@ impl World {
                 (Action::Send(attempt), _) => self.open(Some(attempt), attempt.resume),
                 (Action::LookUp, _) => self.machine.looked_up(Fate::Unknown, now),
                 (Action::GiveUp(cause), _) => return Err(cause),
+                (Action::PutOff(_), _) => return Err(PUT_OFF),
             }
         }
         assert!(!self.machine.pause().is_zero(), "the driver would spin");
@@ -256,7 +257,9 @@ impl World {
 }
 
 fn arrives_whole(seed: u64, mistake: Option<Mistake>) -> Result<(), &'static str> {
-    let (mut dice, (machine, offer)) = (StdRng::seed_from_u64(!seed), machine(Kind::Paid, seed));
+    let (mut dice, (mut machine, offer)) =
+        (StdRng::seed_from_u64(!seed), machine(Kind::Paid, seed));
+    machine.allow_putting_off();
     let (now, wires, holder, outage, asleep_until, got) = Default::default();
     let (has_pings, head_at, length) =
         (dice.random(), dice.random_range(0..50_000), dice.random_range(30..500));
@@ -326,7 +329,7 @@ fn given_up(mut machine: Resumption, word: Option<Word>, fate: Fate) -> Option<u
             match action {
                 Action::Send(it) => word.into_iter().for_each(|word| machine.heard(it, word, now)),
                 Action::LookUp => machine.looked_up(fate, now),
-                Action::GiveUp(_) => return Some(now / 1000),
+                Action::GiveUp(_) | Action::PutOff(_) => return Some(now / 1000),
             }
         }
         if machine.is_over() {
@@ -389,13 +392,26 @@ fn a_paid_call_that_may_have_run_waits_ten_minutes_for_an_outage_to_end() {
     }
 }
 
-/// A known issue, which is the price of that wait.
 #[test]
-#[should_panic(expected = "it waits on")]
-fn a_call_whose_only_relay_is_silent_fails_within_two_minutes() {
-    let mut silent = begun(Kind::Paid, 1);
-    silent.set_mute(1, true, 0);
-    assert!(given_up(silent, None, Fate::Unknown).is_some_and(|it| it <= 120), "it waits on");
+fn a_call_whose_only_relay_is_silent_fails_within_two_minutes_if_its_repeat_can_collect_it() {
+    for (bytes, second) in [(0, 90), (limits::COLLECTED_BYTES as usize, 90), (1 << 20, 600)] {
+        let mut silent = begun(Kind::Paid, 1);
+        silent.allow_putting_off();
+        silent.received(bytes, 0);
+        silent.set_mute(1, true, 0);
+        assert_eq!(given_up(silent, None, Fate::Unknown), Some(second));
+    }
+    // A link that is open may yet bring it.
+    let mut open = begun(Kind::Paid, 1);
+    open.allow_putting_off();
+    assert!(given_up(open, Some(Word::Nothing), Fate::Unknown) > Some(600));
+}
+
+#[test]
+fn a_call_that_is_put_off_is_neither_stopped_nor_offered_again() {
+    let mut machine = begun(Kind::Paid, 1);
+    machine.put_off();
+    assert!(machine.is_cut_off() && !machine.stop(0) && machine.poll(0).is_none());
 }
 
 #[test]
@@ -455,6 +471,7 @@ fn a_paid_answer_in_line_at_its_relay_outlives_its_gateway() {
                     Action::Send(attempt) => machine.heard(attempt, word, now),
                     Action::LookUp => machine.looked_up(Fate::Paid, now),
                     Action::GiveUp(cause) => panic!("{word:?} at {now}: {cause}"),
+                    Action::PutOff(_) => panic!("{word:?} at {now}: it is put off"),
                 }
             }
         }
@@ -496,7 +513,7 @@ fn outage(word: Option<Word>, back: Millis) -> (Millis, Millis) {
             match action {
                 Action::Send(it) => word.into_iter().for_each(|word| machine.heard(it, word, now)),
                 Action::LookUp => machine.looked_up(Fate::Unknown, now),
-                Action::GiveUp(_) => {}
+                Action::GiveUp(_) | Action::PutOff(_) => {}
             }
         }
         now > 31_000 && !machine.is_hopeful()

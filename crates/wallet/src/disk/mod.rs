@@ -1,5 +1,6 @@
 //! The wallet's directory: its files, their formats, and the locks that processes share it by.
 
+pub mod claim_checks;
 pub mod files;
 pub mod history;
 pub mod holding;

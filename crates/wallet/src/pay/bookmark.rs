@@ -1,15 +1,21 @@
-//! Getting a stream again in a later process, as after a page has been reloaded.
+//! Getting an answer again in a later process or call: after a page has been reloaded, or a long outage.
 
+use http::Method;
 use http::header::CONTENT_TYPE;
 use http::response::Parts;
+use quietmeter_meter::Kind;
 use quietmeter_protocol::Resume;
 use quietmeter_wallet_core::error::{Error, Result};
+use quietmeter_wallet_core::request::Request;
+use quietmeter_wallet_core::resume::PUT_OFF;
 
+use super::call::pay;
+use super::once::Caller;
 use super::pursuit::{Pursuit, owner_in};
-use crate::{Answer, Wallet};
+use crate::{Answer, Wallet, limits};
 
 /// The turns that one process may use on an answer, before those of the next (A3).
-const TURNS: u32 = 1 << 16;
+pub(super) const TURNS: u32 = 1 << 16;
 
 /// Whoever has it can read and stop that answer, for as long as its gateway keeps it.
 #[derive(Clone)]
@@ -26,12 +32,46 @@ impl Bookmark {
     pub(crate) async fn follow(&self, wallet: &Wallet) -> Result<Answer> {
         let left = Resume::parse(self.0.as_bytes()).filter(|it| it.turn < u32::MAX - TURNS);
         let left = left.ok_or_else(|| Error::Input("that is no bookmark".into()))?;
-        let reply = Pursuit::inherit(wallet, left).await;
+        let reply = Pursuit::inherit(wallet, left, None).await;
         let reply = reply.map_err(|cause| Error::Interrupted(cause.into()))?;
         let mut answer = Answer::new(wallet, reply, None).await;
         // Only its request could show which of the others are safe for an app.
         let media_type = answer.headers.remove(CONTENT_TYPE);
         answer.headers = media_type.into_iter().map(|it| (CONTENT_TYPE, it)).collect();
         Ok(answer)
+    }
+}
+
+/// Collects the answer that an earlier try of this request was paid for and has put off, or else pays for it (U8).
+pub(crate) async fn collect_or_pay(
+    wallet: &Wallet,
+    request: &Request,
+    kind: Kind,
+    caller: &Caller,
+) -> Result<Answer> {
+    // A later `GET` is more likely to want news than the old answer.
+    let life =
+        if request.method == Method::GET { limits::DOUBT_MEMORY } else { limits::COLLECTING_TIME };
+    let check = caller.claim_check(wallet, life);
+    let (taken, put_off) = (check.clone(), || Error::Interrupted(PUT_OFF.into()));
+    if check.is_there()
+        && let Some(left) = wallet.home.state.look(move |_| Ok(taken.take())).await?
+    {
+        match Box::pin(Pursuit::inherit(wallet, left, Some(check.clone()))).await {
+            Ok(reply) => {
+                // This is the one repeat that would have been refused (U5).
+                let _ = caller.ask(wallet).await;
+                return Ok(Answer::new(wallet, reply, None).await);
+            }
+            Err(PUT_OFF) => return Err(put_off()),
+            Err(cause) => wallet
+                .home
+                .options
+                .say(format_args!("an earlier try's answer cannot be collected: {cause}")),
+        }
+    }
+    match pay(wallet, request, kind, caller, Some(check.clone())).await {
+        Err(Error::Unsettled) if check.is_there() => Err(put_off()),
+        outcome => outcome,
     }
 }

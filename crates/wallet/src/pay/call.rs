@@ -13,12 +13,13 @@ use quietmeter_wallet_core::request::Request;
 
 use super::answer::Answer;
 use super::caps::tier_for;
-use super::deliver::{IfRunning, Outcome, offer};
+use super::deliver::{IfRunning, Outcome, offer_with};
 use super::money::{self, Decided, Found, Held, Need, Search, Signed};
 use super::once::{Caller, Guest, close};
 use super::patience::Patience;
 use super::settlement::says_unrun;
 use super::tabs::Room;
+use crate::disk::claim_checks::ClaimCheck;
 use crate::limits;
 use crate::notes::device::Device;
 use crate::platform::{Instant, sleep};
@@ -43,8 +44,10 @@ pub(crate) async fn pay(
     request: &Request,
     kind: Kind,
     caller: &Caller,
+    check: Option<ClaimCheck>,
 ) -> Result<Answer> {
     let mut payer = Payer::new(wallet, request, caller.guest.clone(), Purpose::Call);
+    payer.check = check;
     let is_a_models = matches!(kind, Kind::Paid(api) if api.is_for_models());
     Box::pin(caller.clear(wallet)).await?;
     let mut held = payer.find_lane().await?;
@@ -127,6 +130,7 @@ struct Payer<'a> {
     wallet: &'a Wallet,
     request: Request,
     guest: Option<Guest>,
+    check: Option<ClaimCheck>,
     /// What its quote says.
     only_answers: bool,
     digest: Element,
@@ -145,6 +149,7 @@ impl<'a> Payer<'a> {
             wallet,
             request,
             guest,
+            check: None,
             only_answers: false,
             digest,
             purpose,
@@ -158,7 +163,7 @@ impl<'a> Payer<'a> {
         let signed = held.prove(self.wallet, &self.request, self.purpose).await;
         self.patience.has_met_a_home |= matches!(&signed, Ok(Some(it)) if it.region.is_some());
         let signed = signed.map(|it| it.map(|it| Signed { room: self.room.clone(), ..it }));
-        offer(signed, held.fee, self.guest.as_ref(), IfRunning::Wait).await
+        offer_with(signed, held.fee, self.guest.as_ref(), IfRunning::Wait, self.check.clone()).await
     }
 
     /// Whether the ticket says that the caller had left before any backend was called: the charge is

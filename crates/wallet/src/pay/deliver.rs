@@ -23,6 +23,7 @@ use super::once::Guest;
 use super::pursuit::{Overdue, Pursuit};
 use super::settlement;
 use crate::clock::now;
+use crate::disk::claim_checks::ClaimCheck;
 use crate::limits;
 use crate::net::Body;
 use crate::net::gateways::{
@@ -80,6 +81,17 @@ pub(crate) async fn offer(
     guest: Option<&Guest>,
     if_running: IfRunning,
 ) -> Outcome {
+    offer_with(signed, fee, guest, if_running, None).await
+}
+
+/// The same. With a `check`, a long outage leaves the answer to the call's repeat.
+pub(crate) async fn offer_with(
+    signed: Result<Option<Signed<'_>>>,
+    fee: Money,
+    guest: Option<&Guest>,
+    if_running: IfRunning,
+    check: Option<ClaimCheck>,
+) -> Outcome {
     let signed = match signed {
         Ok(Some(signed)) => signed,
         Ok(None) => return Outcome::Overtaken,
@@ -89,7 +101,7 @@ pub(crate) async fn offer(
     let delivery = Mutex::new(Delivery::new(sent.ticket, sent.claim.salt, now()));
     let (request, (offered_to, rises, unreached)) =
         (Mutex::new((*request).clone()), Default::default());
-    let pursuit = Pursuit::paid(wallet, sent.clone(), fee, sent.purpose.is_call());
+    let pursuit = Pursuit::paid(wallet, sent.clone(), fee, sent.purpose.is_call(), check);
     let courier = Courier {
         signed,
         guest,

@@ -4,6 +4,7 @@
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
 use quietmeter_credit::TicketId;
 use quietmeter_protocol::api::Code;
@@ -19,6 +20,7 @@ use super::deliver::Outcome;
 use super::money::{self, Held};
 use super::patience::Patience;
 use crate::clock::now;
+use crate::disk::claim_checks::{self, ClaimCheck};
 use crate::disk::old_calls;
 use crate::disk::rolls::{self, RollFile};
 use crate::home::Home;
@@ -94,6 +96,7 @@ impl Host {
         let sweep = move |state: &Arc<State>| {
             rolls::sweep(&files, &state.once);
             old_calls::sweep(&files);
+            claim_checks::sweep(&files);
             Ok(())
         };
         self.home.state.look(sweep).await
@@ -129,12 +132,13 @@ impl Guest {
         Ok(())
     }
 
-    /// Fails if it repeats a call that this proxy has cut. It asks a gateway only if that call may never have run (U7).
+    /// Fails if it repeats a call that this proxy has cut, and whose answer it cannot collect (U8). It asks a
+    /// gateway only if that call may never have run (U7).
     pub async fn check_for_a_cut(&self, wallet: &Wallet) -> Result<()> {
-        if !self.host.roll.has_cuts() {
+        let caller = Caller { guest: Some(self.clone()), digest: self.likeness };
+        if !self.host.roll.has_cuts() || caller.claim_check(wallet, Duration::ZERO).is_there() {
             return Ok(());
         }
-        let caller = Caller { guest: Some(self.clone()), digest: self.likeness };
         if elapsed(self.host.doubted_at.load(Relaxed), now()) < CUT_MEMORY
             && let Some(ticket) =
                 wallet.home.state.snapshot().await?.once.undecided_loss(&caller.asker())
@@ -220,6 +224,10 @@ impl Caller {
             visit: guest.map(|it| it.visit),
             inherits: guest.is_some_and(|it| it.host.inherits),
         }
+    }
+
+    pub fn claim_check(&self, wallet: &Wallet, life: Duration) -> ClaimCheck {
+        ClaimCheck::of(&wallet.home.files, self.asker().likeness, life)
     }
 
     fn judge(&self, once: &mut Once) -> Result<Effect> {

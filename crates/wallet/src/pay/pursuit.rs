@@ -21,7 +21,7 @@ use quietmeter_protocol::api::{
 use quietmeter_protocol::{GatewayName, Money, RESUME_TIME, RefundTicket, Resume, Sector};
 use quietmeter_wallet_core::Millis;
 use quietmeter_wallet_core::resume::{
-    Action, Ask, Fate, Kind, Resumption, SILENT, Try, Turn, Word,
+    Action, Ask, Fate, Kind, PUT_OFF, Resumption, SILENT, Try, Turn, Word,
 };
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -30,9 +30,11 @@ use tokio_util::task::AbortOnDropHandle;
 use tokio_util::task::task_tracker::TaskTrackerToken;
 
 use super::answer::Reply;
+use super::bookmark::TURNS;
 use super::money::Sent;
 use super::settlement::says_unrun;
 use crate::clock::now;
+use crate::disk::claim_checks::{self, ClaimCheck};
 use crate::limits;
 use crate::net::gateways::{Channel, Found, Line, refusal_in, ticket_in};
 use crate::net::sealed::{any_sector, was_turned_away};
@@ -60,6 +62,8 @@ struct Call {
     /// Since when each try has had its connection refused.
     shut_out_at: Mutex<Option<Instant>>,
     grace: Grace,
+    /// If its repeat could collect its answer.
+    check: Option<ClaimCheck>,
     _counted: TaskTrackerToken,
 }
 
@@ -75,18 +79,28 @@ impl Grace {
 
 impl Pursuit {
     /// For a spend, which `is_a_call` if it runs a backend.
-    pub fn paid(wallet: &Wallet, sent: Sent, fee: Money, is_a_call: bool) -> Self {
+    pub fn paid(
+        wallet: &Wallet,
+        sent: Sent,
+        fee: Money,
+        is_a_call: bool,
+        check: Option<ClaimCheck>,
+    ) -> Self {
         let kind = if is_a_call { Kind::Paid } else { Kind::BuiltIn };
-        Self::new(wallet, kind, sent.claim.nullifier.sector(), Some((sent, fee)))
+        Self::new(wallet, kind, sent.claim.nullifier.sector(), Some((sent, fee)), check)
     }
 
     pub fn free(wallet: &Wallet, sector: Sector) -> Self {
-        Self::new(wallet, Kind::Free, sector, None)
+        Self::new(wallet, Kind::Free, sector, None, None)
     }
 
     /// The answer that an earlier process has `left`. Whoever has that one's lane collects the refund.
-    pub async fn inherit(wallet: &Wallet, left: Resume) -> Result<Reply, &'static str> {
-        let mut pursuit = Self::free(wallet, any_sector());
+    pub async fn inherit(
+        wallet: &Wallet,
+        left: Resume,
+        check: Option<ClaimCheck>,
+    ) -> Result<Reply, &'static str> {
+        let mut pursuit = Self::new(wallet, Kind::Free, any_sector(), None, check);
         pursuit.call.tell(|it, now| it.inherit(left, now));
         *pursuit.call.hop.lock() = wallet.home.gateways.shuffled().into_iter().flatten().next();
         loop {
@@ -96,8 +110,15 @@ impl Pursuit {
         }
     }
 
-    fn new(wallet: &Wallet, kind: Kind, sector: Sector, payment: Option<(Sent, Money)>) -> Self {
-        let machine = Resumption::new(kind, StdRng::from_rng(&mut rand::rng()), now());
+    fn new(
+        wallet: &Wallet,
+        kind: Kind,
+        sector: Sector,
+        payment: Option<(Sent, Money)>,
+        check: Option<ClaimCheck>,
+    ) -> Self {
+        let mut machine = Resumption::new(kind, StdRng::from_rng(&mut rand::rng()), now());
+        check.is_some().then(|| machine.allow_putting_off());
         let call = Arc::new(Call {
             wallet: wallet.clone(),
             kind,
@@ -107,6 +128,7 @@ impl Pursuit {
             hop: Mutex::default(),
             shut_out_at: Mutex::default(),
             grace: Grace::default(),
+            check,
             _counted: wallet.pursuits.token(),
         });
         Self { tries: Tries::new(&call).into(), call }
@@ -352,7 +374,7 @@ impl Call {
                         self.adopt(*reply).into_iter().for_each(|new| link = new);
                         continue;
                     }
-                    Ok(Got::Ticket(_)) => continue,
+                    Ok(_) => continue,
                     Err(cause) => break Err(format!("{}: {cause}", link.line.hop.address.url)),
                 },
             };
@@ -547,6 +569,16 @@ impl Call {
         })
     }
 
+    async fn put_off(self: Arc<Self>, left: Resume) -> Option<Got> {
+        let (check, files) = (self.check.clone()?, self.wallet.home.files.clone());
+        // Tries go on while it is saved.
+        let left = Resume { turn: left.turn.checked_add(TURNS)?, ..left };
+        let save = move |_: &_| (claim_checks::sweep(&files), check.save(left)).1;
+        self.wallet.home.state.look(save).await.ok()?;
+        self.tell(|it, _| it.put_off());
+        Some(Got::PutOff)
+    }
+
     async fn look_up(self: Arc<Self>) -> Option<Got> {
         let ((sent, _), suspect) = (self.payment.as_ref()?, self.hop.lock().clone());
         let (gateways, epoch) = (&self.wallet.home.gateways, sent.claim.epoch);
@@ -689,6 +721,8 @@ impl Call {
 enum Got {
     Answer(Box<Response<Body>>),
     Ticket(Box<RefundTicket>),
+    /// [`Tries::next`] gives this as an error.
+    PutOff,
 }
 
 /// The requests about a call that are under way, beside its offers and its link.
@@ -717,14 +751,17 @@ impl Tries {
                 open.push(match action {
                     Action::Send(attempt) => call.clone().make(attempt).boxed(),
                     Action::LookUp => call.clone().look_up().boxed(),
+                    Action::PutOff(left) => call.clone().put_off(left).boxed(),
                     Action::GiveUp(cause) => return Err(cause),
                 });
             }
             let pause = news.borrow_and_update().pause();
             tokio::select! {
                 biased;
-                Some(got) = open.next() => if let Some(got) = got {
-                    return Ok(got);
+                Some(got) = open.next() => match got {
+                    Some(Got::PutOff) => return Err(PUT_OFF),
+                    Some(got) => return Ok(got),
+                    None => {}
                 },
                 _ = news.changed() => {}
                 () = sleep(pause) => {}
