@@ -47,6 +47,11 @@ Now the gateway reads on into a *spill* of 128 MiB once one piece of 64 KiB has 
 - The spill is no part of the row. A row's bytes are what a resume may ask for again, and the spill's have not been metered yet. So a reply that is still in its spill is neither charged nor parked.
 - What is left to a cheat is a part of over 128 MiB for the base fee, from a backend whose limit is on the whole time.
 
+## When a reply at one price is overdue
+
+Any such reply was settled after ten minutes, because a feed has no end. That also charged a film on a slow line whose backend died in the eleventh minute. Now only an event stream is, and any other has an hour.
+With no limit, a caller could trickle all but the last byte until the gateway's next restart, and pay nothing. No test runs for that long.
+
 ## What it costs
 
 A payment has one more allocation. A stream's task still fits the 13 KiB that it is counted as.

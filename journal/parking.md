@@ -33,6 +33,8 @@ The index keeps every copy of a name. My first plan kept the newest, and a power
 A record is sealed with AES-256-GCM under a key from its token and a random salt, and named by another hash of the token. The salt is there because a row is written twice and a caller chooses its token.
 It is compressed and then padded to a power of two from 4 KiB, so nearly every chat has one size. Waybills had the token under a key that every gateway's disk has. With a relay's recording that would have opened a day's answers, so they now have the name.
 
+A model that wrote none of it read the record, the spill and the early end of a body, and had no objection. It asked whether a spilled block whose write failed can be sealed again under its number. It cannot: a failure ends that spill's writes.
+
 ## The heir
 
 A gateway that stops already [left rows to another](bugs/gateway-waits-for-reports.md), in the clear and in memory, and each heir told all gateways to ask it. With parking every gateway is always an heir, and one death would send each
@@ -56,6 +58,13 @@ The kernel is asked what its peer has acknowledged, from every 1 ms to every 16.
 A body with no length showed its end only with its ticket, one round trip to the store later. Binary HTTP already has a mark between content and trailers, so that is now sent early in a chunk of its own. Released wallets read the same bytes as before.
 
 The design also had a mark for a broken body. Released wallets would take any such end for a whole one. So a broken answer ends its *outer* reply in good order and has no last chunk, as `quietmeter relay` already made it look.
+
+## What it costs a call
+
+- A confirmed call pays for a few hashes of its token and one place in a queue. After 120 such calls, direct and relayed, the gateways' disks were empty.
+- The median wait for a short job and its ticket went from 19.7 to 24.5 ms for a direct wallet, and from 24.0 to 25.7 ms through a relay. That is one run of 60 calls each on loopback, on an overloaded machine. A connection's first acknowledgements are prompt.
+- A call that is never confirmed writes at least 4 KiB to each of two disks, and sends as much to the heir. The CPU for that was not measured.
+- A sealed body with no length has 18 bytes more.
 
 ## What was not built
 

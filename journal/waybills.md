@@ -46,7 +46,7 @@ Take a wallet whose only relay freezes during a call. Until the relay thaws, one
 | **Wait** | The error takes ten minutes |
 
 The wait is as long as a backend may be silent, and the vendors' SDKs wait as long. An app that prefers the first choice has it by its own time limit, and a second relay ends the wait within seconds.
-Failing early and keeping the answer for the app's repeat was weighed and not built: an app that does not repeat has then made the first choice without asking for it.
+Failing early and keeping the answer for the app's repeat was weighed and not built: an app that does not repeat has then made the first choice without asking for it. It [has been built since](collecting.md).
 
 ## What it costs
 

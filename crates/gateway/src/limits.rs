@@ -97,6 +97,8 @@ pub const BACKLOG_SIGN_BYTES: usize = 8 << 10;
 /// It is then metered for so many more bytes at most, or until it has waited this long for them in all.
 pub const BACKLOG_BYTES: usize = 32 << 20;
 pub const BACKLOG_WAIT: Duration = Duration::from_millis(200);
+/// A reply at one price that is no event stream is charged once it has been arriving for so long.
+pub const DOWNLOAD_TIME: Duration = Duration::from_secs(3600);
 /// A caller that takes no piece of a reply for so long stands still. So much more is then read on to the disk.
 pub const STANDSTILL_TIME: Duration = Duration::from_secs(5);
 pub const SPILL_BYTES: usize = 128 << 20;

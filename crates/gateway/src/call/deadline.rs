@@ -7,18 +7,23 @@ use quietmeter_protocol::{Epoch, STALL_TIME};
 
 use super::settle::Payment;
 use crate::Gateway;
+use crate::limits::DOWNLOAD_TIME;
 use crate::rows::FirstLink;
 
-/// Resolves when [`Event::Overdue`](super::finality::Event::Overdue) is to settle an answer at one price. A feed
-/// may have no end, and an open call holds up its wallet's repeat.
-pub fn overdue(row: Option<FirstLink>, payment: &Payment) -> impl Future<Output = ()> + use<> {
+/// Resolves when [`Event::Overdue`](super::finality::Event::Overdue) is to settle an answer at one price. An open
+/// call holds up its wallet's repeat, and one that `is_a_feed` may have no end. A part of any other is of little use.
+pub fn overdue(
+    row: Option<FirstLink>,
+    payment: &Payment,
+    is_a_feed: bool,
+) -> impl Future<Output = ()> + use<> {
     let has_a_price = payment.floor().is_some() && payment.finality().has_a_price();
     async move {
         if !has_a_price {
             return pending().await;
         }
         tokio::select! {
-            () = tokio::time::sleep(STALL_TIME) => {}
+            () = tokio::time::sleep(if is_a_feed { STALL_TIME } else { DOWNLOAD_TIME }) => {}
             Some(()) = desertion(&row) => {}
         }
     }

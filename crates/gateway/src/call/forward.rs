@@ -377,7 +377,7 @@ impl<C: Caller> Forward<'_, C> {
         }
         self.caller.begin(ReplyHead { status, headers, ticket: None }, Ending::Ticket);
         payment.note(Event::Answering(Some(charge)));
-        let overdue = overdue(self.row.clone(), &payment);
+        let overdue = overdue(self.row.clone(), &payment, false);
         let is_sent = payment.unless_overdue(overdue, self.caller.send(body)).await.is_ok();
         (!is_sent).then(|| self.caller_has_left());
         self.conclude(&mut payment, charge, is_sent).await;

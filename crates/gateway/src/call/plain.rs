@@ -194,7 +194,7 @@ impl<C: Caller> Forward<'_, C> {
         let (mut spill, mut memory) = (self.spill_for(&payment), self.holder.memory());
         let (mut last_byte, mut bytes) = (None, held.len());
         payment.note(Event::Answering(shape.known));
-        let mut overdue = Box::pin(overdue(self.row.clone(), &payment));
+        let mut overdue = Box::pin(overdue(self.row.clone(), &payment, shape.is_events));
         let stop = loop {
             last_byte = held.last().copied().or(last_byte);
             memory.set(counted(held.capacity() + spill.memory(), &answer));

@@ -407,6 +407,15 @@ fn a_call_whose_only_relay_is_silent_fails_within_two_minutes_if_its_repeat_can_
     assert!(given_up(open, Some(Word::Nothing), Fate::Unknown) > Some(600));
 }
 
+/// A known issue, which is the price of not losing its answer.
+#[test]
+#[should_panic(expected = "it waits on")]
+fn a_call_whose_repeat_cannot_collect_it_fails_within_two_minutes() {
+    let mut silent = begun(Kind::Paid, 1);
+    silent.set_mute(1, true, 0);
+    assert!(given_up(silent, None, Fate::Unknown).is_some_and(|it| it <= 120), "it waits on");
+}
+
 #[test]
 fn a_call_that_is_put_off_is_neither_stopped_nor_offered_again() {
     let mut machine = begun(Kind::Paid, 1);
