@@ -16,6 +16,8 @@ pub async fn exchange(
     reply: &mut Option<Reply>,
 ) -> Result<()> {
     request.headers_mut().insert(header::HOST, route.address.parse()?);
+    // As from a wallet. Without it no answer counts as having arrived, and all are parked (A9).
+    request.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("te"));
     let (head, mut body) = connection.send_request(request.map(Full::new)).await?.into_parts();
     let header = |name: &str| head.headers.get(name).map(HeaderValue::as_bytes);
     let reply = reply.insert(Reply::begun(head.status, header));
