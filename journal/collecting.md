@@ -19,6 +19,8 @@ If the file cannot be saved, the wait goes on.
 
 The token stays random, so the provider cannot work it out. Showing it again links the repeat to its own first try, as any resume does, and to nothing else.
 
+My first build took 122 s for a call whose answer had not begun. Giving its link up counted as one more unanswered offer, and began the 30 s of offers anew.
+
 ## Where it stops
 
 - A repeat needs the answer from its start. A busy gateway keeps only the last 128 KiB that it has sent, so a longer answer waits as before.

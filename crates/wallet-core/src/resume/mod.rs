@@ -505,6 +505,10 @@ impl Resumption {
         !self.is_over()
     }
 
+    pub fn is_put_off(&self) -> bool {
+        self.stage == Stage::PutOff
+    }
+
     pub fn is_stopping(&self) -> bool {
         self.stage == Stage::Stopping
     }
@@ -532,8 +536,7 @@ impl Resumption {
 
     /// Whether no gateway has been heard for as long as one keeps an answer, so that no offer is left to make.
     pub fn is_cut_off(&self) -> bool {
-        self.stage == Stage::PutOff
-            || self.stage == Stage::GivenUp && self.is_unheard_for(RESUME_TIME)
+        self.is_put_off() || self.stage == Stage::GivenUp && self.is_unheard_for(RESUME_TIME)
     }
 
     fn is_unheard_for(&self, time: Duration) -> bool {

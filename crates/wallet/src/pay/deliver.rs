@@ -200,7 +200,9 @@ impl Courier<'_> {
                 Err(cause) => Ok(Err(cause)),
             }
         };
-        match persist(round, attempt, |asked| self.delivery().pause(asked, now())).await {
+        let again =
+            |asked| self.delivery().pause(asked, now()).filter(|_| !self.pursuit.is_put_off());
+        match persist(round, attempt, again).await {
             Ok(outcome) => outcome,
             Err(cause) if self.delivery().is_unanswered() => {
                 wallet.home.options.say(cause);

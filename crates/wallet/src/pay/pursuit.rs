@@ -207,6 +207,11 @@ impl Pursuit {
         self.call.machine.borrow().is_cut_off()
     }
 
+    /// Whether its repeat is to collect the answer.
+    pub fn is_put_off(&self) -> bool {
+        self.call.machine.borrow().is_put_off()
+    }
+
     /// Waits for as long as a gateway that has the call may still give its answer.
     pub async fn unless_found(&self) {
         self.call.until(|it| !it.is_found() || !it.is_hopeful()).await
