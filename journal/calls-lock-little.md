@@ -18,6 +18,8 @@ which charged a tool before its result to free the money. [Its history](bugs/too
 Such a call's reserve, and then its lane, may each take an eighth of what its price leaves. Otherwise the reserve is rounded less, and a part of the lane is split off (F25).
 The same holds under the day's cap and a token's. No other call waits for a running tool's price, so one that cannot be paid is refused while the tool still runs, and its client can say so.
 
+Counting what other calls' lanes hold beyond their reserves as gone lost: the last of 64 calls then had odd reserves with a third of the money free.
+
 We first refused that call at once. But a tool that fails is refunded a moment after its app hears of it, so an immediate retry would get a false 402. It waits 2 s.
 For the same reason only MCP's prices count as gone. A queue of jobs at one price that fail slowly would be refused otherwise.
 

@@ -243,7 +243,7 @@ async fn the_owner_is_warned_of_a_small_crowd_and_before_credit_runs_out() -> Re
     })
     .await?;
     let (_, second) = outputs(&cli, &["call", "/echo", "-d", "{}"]).await?;
-    assert!(second.contains("credit is running low: $0.00848525 is left"), "{second}");
+    assert!(second.contains("credit is running low: $0.008485 is left"), "{second}");
     assert!(second.contains("Buy credit at https://pay.example/\n"), "{second}");
     Ok(())
 }

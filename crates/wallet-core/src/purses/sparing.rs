@@ -38,12 +38,12 @@ pub fn sparing_reserve(price: Money, tier: Money, room: Money) -> Money {
 }
 
 impl Purses {
-    /// All that no call has locked, in this device's purses and others'.
-    fn unlocked(&self) -> u64 {
+    /// All that no call has reserved, in this device's purses and others'.
+    fn unreserved(&self) -> u64 {
         let counts = |place| !matches!(place, Place::Loose | Place::Stray | Place::Payout);
         let own = self.lanes.places().filter(|it| counts(it.0)).map(|it| it.1.value);
         let all: u64 = own.chain(self.others().map(|it| it.1.most)).sum();
-        all.saturating_sub(self.lanes.reserved() + self.lanes.locked_in_vain())
+        all.saturating_sub(self.lanes.reserved())
     }
 
     /// Lowers the reserves of such calls, if their tiers would take much of the money or of today's cap.
@@ -53,7 +53,7 @@ impl Purses {
                 && call.demand.tenure != Tenure::Brief
             {
                 let under_the_cap = self.scene.room.nanos().saturating_sub(self.lanes.reserved());
-                let room = money(self.unlocked().min(under_the_cap));
+                let room = money(self.unreserved().min(under_the_cap));
                 let reserve = sparing_reserve(call.demand.price, call.reserve, room);
                 if reserve == call.reserve {
                     break;
@@ -66,7 +66,7 @@ impl Purses {
     /// What a lane may hold beyond `need`, if the next call of that need is such a one.
     fn most_excess(&self, need: u64) -> Option<u64> {
         self.calls.oldest(need).filter(|it| it.1.demand.tenure != Tenure::Brief)?;
-        Some(self.unlocked().saturating_sub(need) / SHARE)
+        Some(self.unreserved().saturating_sub(need + self.lanes.locked_in_vain()) / SHARE)
     }
 
     /// The largest lane to open for that call. One that could not pay for a second is exact.

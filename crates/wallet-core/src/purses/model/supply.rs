@@ -79,3 +79,23 @@ fn a_call_that_a_tools_price_leaves_too_little_for_is_refused_while_the_tool_run
     (0..30).for_each(|_| _ = world.round());
     assert_eq!((&*world.devices[0].unpaid, world.store.running.len()), (&[Unpaid::Short][..], 1));
 }
+
+#[test]
+fn calls_at_one_price_reserve_their_tier_while_a_third_of_the_money_is_left() {
+    let mut world = with_long_calls(30, false, true);
+    for _ in 0..64 {
+        let digest = world.number();
+        world.call(
+            0,
+            Demand { tenure: Tenure::Long, ..demand(CENT / 10, 3 * CENT / 10, digest) },
+            FEE,
+        );
+        world.poll(0);
+        world.step();
+    }
+    (0..60).for_each(|_| _ = world.round());
+    // The rest may wait for these, whose lanes hold more than they have reserved.
+    let running = world.store.running.len() as u64;
+    assert!(running > 40, "{running}");
+    assert_eq!(world.devices[0].purses.reserved(), running * 3 * CENT / 10);
+}
