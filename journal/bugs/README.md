@@ -21,6 +21,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A mistyped port meant port 80](bad-port-means-80.md)
 - [A page of a later epoch was read under an old head](balance-loses-a-purse-as-epoch-turns.md)
 - [A restored snapshot missed calls of another size](balance-misses-calls-of-another-size.md)
+- [`balance` said `current` of purses that it had not asked about](balance-says-current-unasked.md)
 - [`balance` ties a wallet's first call to its deposit](balance-shows-first-ticket.md)
 - [The shipped balancer dropped paid replies and listed headers](balancer-drops-listed-header.md)
 - [A running call's ticket was called barred, and then charged](barred-ticket-is-charged-later.md)
@@ -30,6 +31,8 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [`balance` and `history` listed money twice, or blamed a copy](books-by-amounts.md)
 - [A busy gateway forgot answers that were in flight](busy-gateway-forgets-answer.md)
 - [A backend that died during a long download was paid in full](backend-death-charges-long-download.md)
+- [Setting the date ahead reset the package's daily cap](date-resets-packages-cap.md)
+- [Several devices could fund more deposits than a page holds](devices-fund-more-than-a-page-holds.md)
 - [A power cut lost an answer that only the gateway's kernel had](power-cut-charges-answer-in-kernel.md)
 - [Behind nginx, answers were forgotten or cut short](nginx-hides-lost-answers.md)
 - [A killed proxy destroyed a socket's reply](killed-proxy-destroys-socket-reply.md)

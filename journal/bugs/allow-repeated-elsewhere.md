@@ -39,3 +39,8 @@ so an order whose last page fails now fails too, and says to repeat it. That mad
 
 **What no rule can mend.** Filing that page and exiting are two steps. If the page is filed and the command still fails or is killed, only the same wallet knows a repeat for one: `killed-allow-is-granted-twice-elsewhere`. Orders would need names.
 An order is taken for a repeat if it starts beside an equal order which needs over 10 s more. An order that 0.4.0 itself makes or repeats is not protected.
+
+**Names.** Orders have them now (L9). One that the owner names needs no closing page and no wait. Any other is named by its grant, and the command says that name before its last page leaves.
+We meant to delete the reference and the wait of 10 s with that. But a repeat with no name on another device would then grant twice after any interruption, where it now does so only against the command's last words.
+Taking every equal order for a repeat until its first device files another page lost too: two devices that top up in turn would silently grant once.
+The names are kept among the references, since a new field would have needed a page version that the last release stops at. 64 of them take 2.3 kB.

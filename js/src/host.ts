@@ -40,6 +40,8 @@ const LONGEST = 2 ** 31 - 1;
 let around: Surroundings | undefined;
 let timer: ReturnType<typeof setTimeout> | undefined;
 let origin = -Infinity;
+/** The latest date that a relay has given, less `performance.now()` at that time. */
+let relayOrigin: number | undefined;
 let count = 0;
 const running = new Map<Step, number>();
 const exchanges = new Map<number, Exchange>();
@@ -55,6 +57,11 @@ export function steadyTime(): number {
 }
 
 export const bootId = (): string | undefined => around!.clock.bootId;
+
+/** The relays' date in milliseconds, if the surroundings' own clock can be set. */
+export function relayDate(): number | undefined {
+  return bootId() || relayOrigin === undefined ? undefined : relayOrigin + performance.now();
+}
 
 /** Replaces the one timer. */
 export function turnAfter(milliseconds: number): void {
@@ -93,6 +100,8 @@ export async function replyHead(number: number): Promise<[number, string | null]
   const exchange = exchanges.get(number)!;
   const { status, headers, body } = await exchange.reply;
   exchange.reader = body?.getReader();
+  const date = Number(headers.get("quietmeter-date")) * 1000;
+  if (Number.isSafeInteger(date) && date > 0) relayOrigin = Math.max(relayOrigin ?? -Infinity, date - performance.now());
   return [status, headers.get("content-type")];
 }
 

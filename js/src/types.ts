@@ -63,7 +63,7 @@ export interface Receipt {
 
 export interface Balance {
   balance: number;
-  /** The part of that which other devices hold. Unless the balance is `current`, they may have spent some. */
+  /** The part of that which other devices hold. Unless the balance is `collected`, they may have spent some. */
   elsewhere: number;
   /** The reserves of open calls. */
   pending: number;
@@ -74,6 +74,8 @@ export interface Balance {
   /** When some credit expires unless a device runs before then, in seconds of Unix time. */
   expiresAt: number | null;
   /** False if the provider could not be asked, or another device's money was not counted. */
+  collected: boolean;
+  /** Also false while another tab or process has money, or if this one has lately paid. A copy of the storage may have spent that. */
   current: boolean;
 }
 

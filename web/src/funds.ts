@@ -50,7 +50,7 @@ function drawUncounted(): void {
 
 function draw(money: KnownBalance & Partial<Balance>): void {
   const total = dollars(money.balance + money.pending);
-  const isABound = money.pending > 0 || (money.elsewhere > 0 && !money.current);
+  const isABound = money.pending > 0 || (money.elsewhere > 0 && !money.collected);
   const label = isABound ? "Balance, at most" : "Balance";
   byId("funds-label").textContent = label;
   byId("balance").textContent = total;

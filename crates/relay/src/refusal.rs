@@ -81,11 +81,14 @@ impl Page {
         let mut memory = holder.memory();
         memory.set(self.body.len().min(limits::PAGE_BYTES));
         let length = self.body.len().to_string();
+        let date = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs().to_string();
         let mut headers = vec![
             ("content-type", self.kind.as_bytes()),
             ("content-length", length.as_bytes()),
             ("cache-control", self.caching.as_bytes()),
             browsers::ANY_ORIGIN,
+            (browsers::DATE, date.as_bytes()),
+            browsers::SHOW_THE_DATE,
         ];
         if self.refused.is_some_and(Code::retryable) {
             headers.push(("retry-after", b"1"));

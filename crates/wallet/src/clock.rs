@@ -22,8 +22,13 @@ pub(crate) fn wall() -> u64 {
         .map_or(0, |time| time.as_millis() as u64)
 }
 
-/// Both clocks.
+/// The same by the relays, where the steady clock is only the date in disguise.
+pub(crate) fn relay_date() -> Option<u64> {
+    platform::relay_date().map(|it| it as u64)
+}
+
+/// All clocks.
 pub(crate) fn reading() -> Reading {
     static BOOT: LazyLock<Option<String>> = LazyLock::new(platform::boot_id);
-    Reading { boot: BOOT.clone(), steady: now(), wall: wall() }
+    Reading { boot: BOOT.clone(), steady: now(), wall: wall(), relay: relay_date() }
 }

@@ -74,7 +74,7 @@ impl Request {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 pub struct Balance {
     pub balance: u64,
-    /// The part of that which is in the purses of other devices. Unless the balance is `current` they may have spent
+    /// The part of that which is in the purses of other devices. Unless the balance is `collected` they may have spent
     /// some of it, which the balance after [`Wallet::assume_copied`] finds out.
     pub elsewhere: u64,
     /// The reserves of open spends.
@@ -107,6 +107,9 @@ pub struct Balance {
     pub reclaim: Option<Reclaim>,
     /// False if a gateway could not be asked, or another copy of the wallet is in mid-call or has a purse that was
     /// not counted.
+    pub collected: bool,
+    /// Also false beside a running process of this wallet that has a purse, or if this one has paid in the last ten minutes.
+    /// A copy may have paid from their lanes, and asking would link their next calls.
     pub current: bool,
     /// False if another copy of the wallet could have spent or been paid unnoticed.
     /// [`Wallet::assume_copied`] rules that out.
@@ -504,7 +507,7 @@ impl Wallet {
         let state = self.home.state.snapshot().await?;
         self.warnings.about_the_crowd(&self.home).await?;
         let counted = *collected.as_ref().unwrap_or(&0);
-        let current = match collected {
+        let is_collected = match collected {
             Ok(_) if state.lanes.is_in_use_by_a_copy() => {
                 self.home
                     .options
@@ -542,6 +545,8 @@ impl Wallet {
         let last_epoch =
             totals.last_epoch.into_iter().chain(reclaim.as_ref().map(|it| *it.end())).min();
         let date = self.dates(epoch);
+        let collected = is_collected && purses.elsewhere <= counted;
+        let current = collected && self.device().is_none_or(|it| it.has_asked_witnesses(was_stale));
         Ok(Balance {
             balance: totals.balance,
             elsewhere: purses.elsewhere,
@@ -557,11 +562,11 @@ impl Wallet {
             last_epoch,
             expires_at: last_epoch.map(&date),
             reclaim: reclaim.map(|it| Reclaim::of(it, &date)),
-            current: current && purses.elsewhere <= counted,
+            collected,
+            current,
             exhaustive: current
                 && totals.out_of_reach == 0
                 && state.lanes.unconfirmed(since) == 0
-                && purses.elsewhere <= counted
                 && (was_stale || purses.lanes <= 1)
                 && state.deposits.has_searched_all(),
         })

@@ -41,7 +41,11 @@ def books(check):
     for account, names in r["accounts"].items():
         figures = r["account_balances"][account]
         is_clear = not any(figures.get(part) for part in ("pending", "elsewhere", "allowed", "unresolved"))
-        check.require(SETTLED, figures["passed"] and figures["current"] and is_clear, f"{account}: {figures}")
+        check.require(
+            SETTLED,
+            figures["passed"] and figures.get("collected", figures.get("current")) and is_clear,
+            f"{account}: {figures}",
+        )
         if "balance" not in figures:
             continue
         deposited = sum(check.deposited[name] for name in names)

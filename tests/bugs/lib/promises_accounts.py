@@ -155,7 +155,7 @@ class Accounts:
         def gather(name):
             everyone[name]("renew"), everyone[name]("gather")
             self.r["account_balances"][name] = figures = balance(everyone[name])
-            return figures.get("current") and not figures["pending"]
+            return figures.get("collected", figures.get("current")) and not figures["pending"]
 
         def collect(wallet):
             until(lambda: wallet("cancel") and balance(wallet).get("pending") == 0, 40, 1)

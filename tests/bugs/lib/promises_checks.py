@@ -672,7 +672,7 @@ class Check:
             self.require(
                 "nothing stays pending",
                 balance["passed"]
-                and balance["current"]
+                and balance.get("collected", balance.get("current"))
                 and not balance["pending"]
                 and (is_asleep or not balance["unresolved"]),
                 f"{name}: {balance}",

@@ -72,7 +72,7 @@ export async function booksAreExact(wallet) {
     const [audit, history] = [JSON.parse(await operate("audit", "--json")), await wallet.history()];
     found = { audit, history, balance: before.balance + before.expired };
     // An open wallet may pay a fee at any time, and the three must be of one moment.
-    return [before, await wallet.balance()].every((it) => it.current && !it.pending && it.balance === before.balance);
+    return [before, await wallet.balance()].every((it) => it.collected && !it.pending && it.balance === before.balance);
   });
   assert.equal(found.balance + found.audit.charged, found.audit.deposited);
   const charges = found.history.filter(({ kind }) => kind !== "deposit" && kind !== "expired");

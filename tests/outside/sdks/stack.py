@@ -83,7 +83,7 @@ class Stack(ExitStack):
 
     def settled_balance(self) -> int:
         deadline = time.monotonic() + DEADLINE_SECONDS
-        while (found := self.ask(*self.wallet, "balance"))["pending"] or not found["current"]:
+        while (found := self.ask(*self.wallet, "balance"))["pending"] or not found["collected"]:
             assert time.monotonic() < deadline, f"the calls are not settled: {found}"
             time.sleep(0.1)
         return int(found["balance"])

@@ -94,3 +94,20 @@ async fn a_fleet_goes_on_after_a_rotation_until_the_words_alone_stop_it() -> Res
     assert!(tokio::try_join!(take_back, try_join_all(fleet.iter().map(work)))?.0 > 0);
     assert_has_the_rest(&testbed, &found).await
 }
+
+#[tokio::test]
+async fn an_order_with_a_name_is_granted_once() -> Result<()> {
+    let testbed = start(Scheme::Notes).await;
+    drop(testbed.wallet("w", "20").await?);
+    let (owner, file) = (Cli(testbed.scratch("w")), testbed.scratch("file"));
+    for _ in 0..2 {
+        owner.run(&["allow", "1", "--order", "crawler", "--out", file.to_str().unwrap()]).await?;
+        owner.run(&["allow", "2", "--order", "march", "--to", "1"]).await?;
+    }
+    owner.run(&["allow", "2", "--order", "april", "--to", "1"]).await?;
+    assert_fails_with(owner.run(&["allow", "3", "--order", "march"]).await, "another name");
+    assert_fails_with(owner.run(&["allow", "3", "--order", " "]).await, "is empty");
+    let listed = Wallet::open(&owner.0)?.allowances().await?;
+    assert_eq!(Vec::from_iter(listed.iter().map(|it| it.allowed)), [5 * DOLLAR]);
+    Ok(())
+}

@@ -169,7 +169,7 @@ async fn assert_books_balance(testbed: &Testbed, wallet: &Wallet) -> Result<()> 
             if balance.elsewhere > 0 {
                 wallet.gather().await?;
             }
-            let balance = Some(balance).filter(|it| it.pending == 0 && it.current);
+            let balance = Some(balance).filter(|it| it.pending == 0 && it.collected);
             Ok(balance.map(|it| (it.balance, it.expired)))
         })
     };

@@ -141,3 +141,19 @@ async fn a_state_from_earlier_in_the_epoch_gives_way_to_its_spare() -> Result<()
     }
     Ok(())
 }
+
+#[tokio::test]
+async fn a_balance_beside_a_proxy_is_not_current() -> Result<()> {
+    let testbed = common::start(Shape::default().with(Scheme::Notes)).await;
+    drop(testbed.wallet("w", "1").await?);
+    let cli = Cli(testbed.scratch("w"));
+    let says = async |current: bool| {
+        let shown: Value = serde_json::from_str(&cli.run(&["balance", "--json"]).await?)?;
+        Ok((shown["collected"] == true && shown["current"] == current).then_some(()))
+    };
+    let (proxy, url) = cli.serve("127.0.0.1:0", &[]).await?;
+    assert_eq!(post(&url, &chat("one"), &[]).await?.status(), 200);
+    eventually("the proxy's purse is left unasked", async || says(false).await).await?;
+    drop(proxy);
+    eventually("its purse is asked about", async || says(true).await).await
+}

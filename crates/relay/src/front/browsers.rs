@@ -6,6 +6,10 @@ use super::Header;
 /// On every reply.
 pub const ANY_ORIGIN: Header = ("access-control-allow-origin", b"*");
 
+/// With Unix seconds, on the relay's own replies. A page has no other clock that its user cannot set.
+pub const DATE: &str = "quietmeter-date";
+pub const SHOW_THE_DATE: Header = ("access-control-expose-headers", DATE.as_bytes());
+
 /// The answer to a preflight, which only other clients of Oblivious HTTP and relays on a private network cause.
 pub const PERMISSION: [Header; 4] = [
     ANY_ORIGIN,

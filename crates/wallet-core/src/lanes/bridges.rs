@@ -135,7 +135,7 @@ mod tests {
         let head =
             Head { height: 1, root: Root(1.into()), size: 1, epoch: 5, checkpoint: 0, ahead: 0 };
         (state.notes_since, state.deposits.head) = (Some(5), Some(head));
-        state.reconcile(&Reading { boot: None, steady: 0, wall: 0 });
+        state.reconcile(&Reading { boot: None, steady: 0, wall: 0, relay: None });
         assert_eq!((state.lanes.held(), state.slots.books.held), (0, CENT as i64));
     }
 

@@ -81,7 +81,7 @@ impl Purses {
                 + 12 * listing.gates.len()
                 + self.common.annex.bytes()
                 + listing.bytes(),
-        )
+        ) + self.overflow_cost()
     }
 
     pub(super) fn kept_in_common(&self) -> u64 {
@@ -140,18 +140,16 @@ impl Purses {
         let (all, listed) = (arrivals.len(), self.common.listing.leaves.len());
         let payers = arrivals.iter().flat_map(lanes).chain(self.lanes.at(Place::Common));
         let (richest, mut leaves) = (payers.map(|it| it.1.value()).max().unwrap_or(0), listed);
-        let mut room = limits::LEAVES_BYTES.saturating_sub(self.common.listing.leaves_bytes());
         arrivals.retain(|it| {
-            let leaf = leaf_bytes(it.0, it.1);
-            let more = lanes(it).count() * limits::TIP_BYTES + leaf;
+            let more = lanes(it).count() * limits::TIP_BYTES + leaf_bytes(it.0, it.1);
             let fits = match it.0.index() {
-                0 => leaf <= room && bytes + more <= limits::DEPOSIT_BYTES,
+                0 => bytes + more <= limits::DEPOSIT_BYTES,
                 _ => bytes + more <= limits::SHEET_BYTES,
             };
             // One lane pays for the page, so small deposits enter a few at a time.
             let fits = fits && (leaves == listed || self.scene.page_cost(bytes + more) <= richest);
             if fits {
-                (bytes, leaves, room) = (bytes + more, leaves + 1, room.saturating_sub(leaf));
+                (bytes, leaves) = (bytes + more, leaves + 1);
             }
             fits
         });
@@ -338,7 +336,11 @@ impl Purses {
         tips.extend(amendment.lanes.iter().map(|(_, tip)| tip.clone()));
         let oldest = self.oldest_of(&tips);
         let annex = self.annex_for(&listing);
-        let text = Sheet { lineage, number, epoch, tips, listing, annex }.into_text();
+        let sheet = Sheet { lineage, number, epoch, tips, listing, annex, overflow: Vec::new() };
+        let text = match self.after_overflow(sheet.into_pages(epoch)) {
+            Ok(text) => text,
+            Err(progress) => return progress,
+        };
         if text.len() > TEXT_BYTES {
             self.fail(Cause::Lasting, true);
             return None;
@@ -384,7 +386,7 @@ impl Purses {
             _ => self.common.live.pause = Backoff::default(),
         }
         if filing.outcome == Some(FilingOutcome::Unknown) {
-            self.fail(Cause::Passing, matches!(filing.paper.id, PageId::Common { .. }));
+            self.fail(Cause::Passing, filing.paper.id.is_common());
         }
         if outcome != FilingOutcome::Taken {
             self.may_have_filed(&filing.amendment.allowances, &filing.amendment.deposits);
@@ -392,6 +394,9 @@ impl Purses {
         match (filing.paper.id, outcome) {
             (PageId::Signpost { period }, FilingOutcome::Filed | FilingOutcome::Taken) => {
                 self.saw_signpost(period);
+            }
+            (id @ PageId::Overflow { .. }, FilingOutcome::Filed | FilingOutcome::Taken) => {
+                self.common.live.overflow.insert(id);
             }
             // It is a copy, in a forgotten page's place.
             (PageId::Common { .. }, _) if filing.amendment.lineage == 0 => {}

@@ -100,6 +100,8 @@ pub(super) struct Live {
     /// It has adopted a purse that is either too new for it to know, or closed already. Catching up tells which.
     pub has_an_unlisted_purse: bool,
     pub audit: Audit,
+    /// The overflow pages that are known to be filed.
+    pub overflow: BTreeSet<PageId>,
     /// What the last renewal has left undone.
     pub unrenewed: Option<Unrenewed>,
 }
@@ -227,7 +229,7 @@ impl Purses {
     }
 
     pub(super) fn is_filing_common(&self) -> bool {
-        self.jobs.is_filing(|page| matches!(page, PageId::Common { .. }))
+        self.jobs.is_filing(PageId::is_common)
     }
 
     /// Takes in the end of a search for the newest page, which began then, in that epoch. One that

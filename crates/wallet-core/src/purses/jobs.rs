@@ -278,9 +278,7 @@ impl Purses {
             // Gateways that know no room refuse it, and the money then crosses whole once its calls have ended.
             Task::Spend(_, spending) if spending.asks_for_room => false,
             Task::Spend(key, _) if self.lanes[*key].live.call.is_some() => return,
-            Task::Spend(_, Spending { filing: Some(filing), .. }) => {
-                matches!(filing.paper.id, PageId::Common { .. })
-            }
+            Task::Spend(_, Spending { filing: Some(filing), .. }) => filing.paper.id.is_common(),
             _ => !is_loose,
         };
         self.fail(cause, holds_up_calls);

@@ -12,7 +12,7 @@ pub const PURSES: usize = 192;
 pub const LEAVES: usize = 1024;
 /// The deposits and unfunded codes at which a wallet hands out no more codes.
 pub const DEPOSITS: usize = 2400;
-/// The room for deposits in a page. Nearly all take 16 bytes or fewer, which leaves some for other devices' codes.
+/// The room for deposits in a page. Nearly all take 16 bytes or fewer, so only several devices together need a second.
 pub const LEAVES_BYTES: usize = 17 * DEPOSITS;
 /// The gates that one page gives.
 pub const GIFTS: usize = 256;

@@ -39,6 +39,7 @@ mod mending;
 mod model;
 mod note;
 mod overdue;
+mod overflow;
 mod pace;
 mod packing;
 mod pages;
@@ -71,7 +72,7 @@ use rand::SeedableRng;
 use rand::rngs::StdRng;
 
 pub use self::allowances::{
-    ALLOWANCES, AllowanceId, AllowanceOrder, AllowanceStatus, Begun, Lapse, NotAllowed,
+    ALLOWANCES, AllowanceId, AllowanceOrder, AllowanceStatus, Begun, Lapse, NotAllowed, OrderName,
 };
 use self::calls::Calls;
 pub use self::calls::{Closing, Demand, Unpaid};

@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use quietmeter_protocol::Epoch;
 use serde::{Deserialize, Serialize};
 
-use super::pages::{Gate, Sheet, TEXT_BYTES, Text};
+use super::pages::{Gate, PageId, Sheet, TEXT_BYTES, Text};
 use super::rooms::Parts;
 use super::stored::{Damaged, decode, decode_first, encode};
 
@@ -20,6 +20,7 @@ const EXTENDED: u8 = 3;
 #[derive(Default, PartialEq, Serialize, Deserialize)]
 struct Later {
     parts: Parts,
+    overflow: Vec<PageId>,
 }
 
 /// For a switch, one bit for each listed deposit, in their order: whether its gate is used.
@@ -34,7 +35,8 @@ impl Sheet {
 
     /// Version 1 if that fits, since release 0.4.0 reads no other.
     fn pack(mut self) -> Vec<u8> {
-        let later = Later { parts: self.listing.parts() };
+        let later =
+            Later { parts: self.listing.parts(), overflow: std::mem::take(&mut self.overflow) };
         let plain = encode(&Text::Common(self.clone()));
         if plain.len() <= TEXT_BYTES && later == Later::default() {
             return plain;
@@ -83,7 +85,7 @@ impl Text {
         let listing = &mut sheet.listing;
         if version == EXTENDED {
             let parts;
-            (Later { parts }, rest) =
+            (Later { parts, overflow: sheet.overflow }, rest) =
                 postcard::take_from_bytes(rest).map_err(|_| Damaged::Unreadable)?;
             listing.set_parts(parts);
         }

@@ -42,6 +42,11 @@ pub enum PageId {
         period: u32,
         count: u64,
     },
+    /// Some deposits of a common page that was filed in this epoch, by a hash of their text.
+    Overflow {
+        epoch: Epoch,
+        hash: [u8; 16],
+    },
 }
 
 impl PageId {
@@ -55,7 +60,13 @@ impl PageId {
                 Self::Purse { purse, period, count: count + pages }
             }
             Self::Signpost { .. } => unreachable!("a signpost names the page that it stands for"),
+            Self::Overflow { .. } => unreachable!("an overflow page is in no series"),
         }
+    }
+
+    /// Whether it is a common page, or a part of one.
+    pub(super) fn is_common(self) -> bool {
+        matches!(self, Self::Common { .. } | Self::Overflow { .. })
     }
 }
 
@@ -76,7 +87,7 @@ pub(super) enum Text {
 }
 
 /// All of an account's money can be found by following the spends of these tips, and of these purses.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Sheet {
     /// Drawn for page 0. After a lifetime with no page the numbers begin again, under new names.
     pub lineage: u64,
@@ -87,6 +98,9 @@ pub(super) struct Sheet {
     pub listing: Listing,
     #[serde(skip)]
     pub annex: Box<Annex>,
+    /// The pages with more of its deposits that have yet to be read.
+    #[serde(skip)]
+    pub overflow: Vec<PageId>,
 }
 
 /// What the common purse knows besides its lanes.
@@ -119,7 +133,7 @@ impl Listing {
         let rests = self.purses.values().map(Listed::lanes).sum::<usize>();
         (rests + 2 * self.payouts.len()) * TIP_BYTES
             + self.allowances.bytes()
-            + self.leaves_bytes()
+            + self.own_leaves_bytes()
             + self.rooms_bytes()
             + 24 * self.gates.values().filter(|it| **it != Gate::Used).count()
             + self.gates.len() / 8

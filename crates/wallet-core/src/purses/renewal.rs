@@ -4,18 +4,12 @@ use quietmeter_protocol::{Dollars, Epoch};
 
 use super::lanes::{Lane, Place};
 use super::pace::Progress;
-use super::{AllowanceId, Purses, Tick, limits};
+use super::{AllowanceId, Purses, Tick};
 
 /// What a renewal has left undone. Each amount is in nano-dollars.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[non_exhaustive]
 pub enum Unrenewed {
-    #[error(
-        "{} can be neither spent nor renewed yet, since a wallet holds at most {} deposits. One stops counting \
-         once it is a lifetime old and as much has been spent",
-        Dollars((*.0).into()), limits::DEPOSITS
-    )]
-    TooManyDeposits(u64),
     #[error(
         "the balance cannot pay for the page by which the wallet's words find its {}. Deposit more, or keep this \
          wallet's directory",
@@ -72,10 +66,8 @@ impl Purses {
             !self.is_page_stale(epoch) && self.common.signposted >= Some(scene.period_of(epoch));
         if !is_paged && all > 0 {
             Some(Unrenewed::NoPage(all))
-        } else if unlisted > 0 && self.common.listing.leaves.len() < limits::DEPOSITS {
-            Some(Unrenewed::NoPage(unlisted))
         } else if unlisted > 0 {
-            Some(Unrenewed::TooManyDeposits(unlisted))
+            Some(Unrenewed::NoPage(unlisted))
         } else if uncrossed > 0 {
             Some(Unrenewed::NoGate(uncrossed))
         } else {

@@ -9,7 +9,7 @@ use quietmeter_protocol::Epoch;
 
 use super::jobs::Task;
 use super::pace::Backoff;
-use super::pages::Text;
+use super::pages::{Sheet, Text};
 use super::{Effect, JobId, PageId, PurseId, Purses, Tick};
 use crate::Millis;
 
@@ -70,13 +70,40 @@ impl Found {
     fn rank(&self) -> (Epoch, u64) {
         match self.id {
             PageId::Common { number, .. } => (self.epoch, number),
+            PageId::Overflow { .. } => unreachable!("no search begins at one"),
             PageId::Purse { period, .. } | PageId::Signpost { period } => (period, 0),
         }
     }
 }
 
 impl Search {
+    /// The newest common page so far.
+    fn sheet(&mut self) -> Option<&mut Sheet> {
+        if let Some(Text::Common(sheet)) = &mut self.start.as_mut()?.text {
+            Some(sheet)
+        } else {
+            None
+        }
+    }
+
+    /// Its overflow pages that are still unread, unless it is no newer than the `last` page known.
+    fn overflow_beyond(&self, last: Option<(u64, u64)>) -> Vec<PageId> {
+        match &self.start {
+            Some(Found {
+                id: PageId::Common { lineage, .. },
+                text: Some(Text::Common(it)),
+                ..
+            }) if last.is_none_or(|last| last.0 != *lineage || last.1 < it.number) => {
+                it.overflow.clone()
+            }
+            _ => Vec::new(),
+        }
+    }
+
     fn take_in(&mut self, id: PageId, page: Option<(Epoch, Option<Text>)>) {
+        if let PageId::Overflow { .. } = id {
+            return self.sheet().expect("it has named that").take_in(id, page.and_then(|it| it.1));
+        }
         let (Some(climb), Some(start)) = (&mut self.climb, &mut self.start) else {
             let found = page.and_then(|(epoch, text)| match &text {
                 Some(Text::Common(it)) => {
@@ -146,10 +173,11 @@ impl Purses {
                         climb.asked = next;
                         search.todo.push(start.id.plus(next));
                     }
-                    None => {
-                        self.end_search(subject);
-                        continue;
-                    }
+                    None => search.todo = search.overflow_beyond(self.common.last),
+                }
+                if search.todo.is_empty() {
+                    self.end_search(subject);
+                    continue;
                 }
             }
             let Search { began, pause, is_whole, .. } = *search;
@@ -165,6 +193,7 @@ impl Purses {
                     PageId::Purse { period, .. } | PageId::Signpost { period } => {
                         period * self.scene.period_length()
                     }
+                    PageId::Overflow { epoch, .. } => epoch,
                     _ if is_back => 0,
                     _ => known
                         .or(self.common.floor.filter(|_| self.can_go_on() && !is_whole))
@@ -211,6 +240,16 @@ impl Purses {
                     && let Some((_, Some(Text::Common(sheet)))) = &page
                 {
                     self.saw_page_0(sheet.epoch, self.oldest_of(&sheet.tips));
+                }
+                match (id, &page) {
+                    (PageId::Overflow { .. }, Some((_, Some(_)))) => {
+                        _ = self.common.live.overflow.insert(id)
+                    }
+                    // Without it, a used gate could be sent to again.
+                    (PageId::Overflow { epoch, .. }, _) if self.scene.is_alive(epoch) => {
+                        return self.refuse(job);
+                    }
+                    _ => {}
                 }
                 let Some(search) = self.searches.get_mut(&subject).filter(|it| it.began == began)
                 else {

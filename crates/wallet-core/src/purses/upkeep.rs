@@ -178,7 +178,11 @@ impl Purses {
     ) -> Option<Progress> {
         let (tips, listing) = (self.lanes.tips_at(Place::Common), self.common.listing.clone());
         let annex = self.annex_for(&listing);
-        let text = Sheet { lineage, number, epoch, tips, listing, annex }.into_text();
+        let sheet = Sheet { lineage, number, epoch, tips, listing, annex, overflow: Vec::new() };
+        let text = match self.after_overflow(sheet.into_pages(self.scene.epoch)) {
+            Ok(text) => text,
+            Err(progress) => return progress,
+        };
         let payer = match self.payer(self.scene.page_cost(text.len())) {
             Ok(payer) if text.len() <= TEXT_BYTES => payer,
             Ok(_) => return None,

@@ -27,6 +27,12 @@ impl Purses {
         })
     }
 
+    /// Whether a check would have met any copy that has paid from the purses of this wallet's processes.
+    pub fn has_asked_witnesses(&self, is_thorough: bool) -> bool {
+        let has_paid = !self.held.is_empty() && self.calls.least_need(self.now).is_some();
+        self.neighbours.is_empty() && (is_thorough || !has_paid)
+    }
+
     /// For a device that stays. No command can ask about its lanes while it has them.
     pub(super) fn ask_witnesses_once(&mut self) {
         if self.stays && !std::mem::replace(&mut self.witness.was_asked_at_start, true) {

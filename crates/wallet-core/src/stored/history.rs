@@ -114,13 +114,16 @@ pub struct History {
     /// When the day of the last charge ends on the steady clock, and what was charged on it. So
     /// setting the date neither starts a new day nor brings back an old one.
     today: (Millis, u64),
+    /// The number of that day by the relays' date, if that was known. The day lasts until they too say that it is over.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    relay_day: Option<u64>,
     #[serde(default, skip_serializing_if = "Tabs::is_empty")]
     pub tabs: Tabs,
 }
 
 impl History {
     pub fn record(&mut self, event: Event, amount: u64, now: &Reading) {
-        self.enter(Entry::new(now.wall, event, amount), now.steady);
+        self.enter(Entry::new(now.wall, event, amount), now);
     }
 
     pub fn record_charge(
@@ -133,18 +136,19 @@ impl History {
         let Remarks { estimated, tokens } = remarks;
         let (input_tokens, output_tokens) = tokens.map(|it| (it.input, it.output)).unzip();
         let plain = Entry::new(now.wall, event, amount);
-        self.enter(Entry { estimated, model, input_tokens, output_tokens, ..plain }, now.steady);
+        self.enter(Entry { estimated, model, input_tokens, output_tokens, ..plain }, now);
     }
 
-    fn enter(&mut self, entry: Entry, now: Millis) {
+    fn enter(&mut self, entry: Entry, now: &Reading) {
         let Entry { at, ref event, amount, .. } = entry;
         self.net += entry.change();
         if *event == Event::Deposit {
             self.after_last_deposit = self.left();
         }
         if matches!(event, Event::Call { .. } | Event::Fee { .. }) {
-            if now >= self.today.0 {
-                self.today = (now + DAY_MS - at % DAY_MS, 0);
+            if self.is_today_over(now.steady, now.relay) {
+                self.today = (now.steady + DAY_MS - now.relay.unwrap_or(at) % DAY_MS, 0);
+                self.relay_day = now.relay.map(|it| it / DAY_MS);
             }
             self.today.1 += amount;
         }
@@ -199,8 +203,13 @@ impl History {
         (self.filed.0, self.recent.len())
     }
 
-    pub fn charged_today(&self, now: Millis) -> u64 {
-        if now < self.today.0 { self.today.1 } else { 0 }
+    fn is_today_over(&self, now: Millis, relay: Option<u64>) -> bool {
+        now >= self.today.0 && relay.is_none_or(|date| self.relay_day != Some(date / DAY_MS))
+    }
+
+    /// `relay` is as in a [`Reading`].
+    pub fn charged_today(&self, now: Millis, relay: Option<u64>) -> u64 {
+        if self.is_today_over(now, relay) { 0 } else { self.today.1 }
     }
 }
 
@@ -212,13 +221,32 @@ mod tests {
     fn a_day_ends_at_its_midnight_whatever_the_date_is_set_to_meanwhile() {
         let (mut history, evening) = (History::default(), 20_000 * DAY_MS - 1_000);
         let mut charge = |at, now| {
-            history.enter(Entry::new(at, Event::Call { path: "/".into() }, 1), now);
-            history.charged_today(now)
+            history.record(
+                Event::Call { path: "/".into() },
+                1,
+                &Reading { boot: None, steady: now, wall: at, relay: None },
+            );
+            history.charged_today(now, None)
         };
         assert_eq!(charge(evening, 5_000), 1);
         assert_eq!(charge(evening + 9 * DAY_MS, 5_100), 2);
         assert_eq!(charge(0, 5_999), 3);
         assert_eq!(charge(evening + 1_000, 6_000), 1);
-        assert_eq!([DAY_MS - 1, DAY_MS].map(|on| history.charged_today(6_000 + on)), [1, 0]);
+        assert_eq!([DAY_MS - 1, DAY_MS].map(|on| history.charged_today(6_000 + on, None)), [1, 0]);
+    }
+
+    /// In a browser the steady clock follows the date.
+    #[test]
+    fn nor_does_the_date_end_it_where_no_boot_has_a_name() {
+        let (mut history, noon) = (History::default(), 20_000 * DAY_MS + DAY_MS / 2);
+        let mut charge = |days_ahead: u64, relay: u64| {
+            let wall = noon + days_ahead * DAY_MS;
+            let now = Reading { boot: None, steady: wall, wall, relay: Some(relay) };
+            history.record(Event::Call { path: "/".into() }, 1, &now);
+            history.charged_today(now.steady, now.relay)
+        };
+        assert_eq!([0, 1, 365].map(|days| charge(days, noon)), [1, 2, 3]);
+        assert_eq!(charge(366, noon + DAY_MS), 1);
+        assert_eq!(charge(366, noon + 9 * DAY_MS), 2, "a relay alone has ended the day");
     }
 }

@@ -170,7 +170,7 @@ mod tests {
     use crate::stored::history::Event;
 
     fn clock() -> Reading {
-        Reading { boot: Some("one".into()), steady: 5, wall: 5 }
+        Reading { boot: Some("one".into()), steady: 5, wall: 5, relay: None }
     }
 
     /// A state, and the same after each of four steps, with the steps so far.

@@ -24,6 +24,9 @@ pub(super) enum Command {
         /// Top up this allowance, whose holders need no new file
         #[arg(long, value_name = "NUMBER", conflicts_with = "out")]
         to: Option<u32>,
+        /// Name this order. A repeat with the same name, on any device, grants nothing more
+        #[arg(long, value_name = "NAME")]
+        order: Option<String>,
     },
     /// List the allowances, with the most that is left of each
     Allowances {
@@ -57,16 +60,21 @@ impl Command {
     pub async fn run(self, dir: &Path, options: Options) -> anyhow::Result<()> {
         let open = || Wallet::open_with(dir, options.clone());
         match self {
-            Self::Allow { amount, to: Some(number), .. } => {
+            Self::Allow { amount, to: Some(number), order, .. } => {
                 let tell = |was_added| match was_added {
+                    true if order.is_some() => print(format_args!(
+                        "allowance {number} already has the {amount} of this order"
+                    )),
                     true => print(format_args!(
                         "allowance {number} already has the {amount} of the interrupted top-up"
                     )),
                     false => print(format_args!("added {amount} to allowance {number}")),
                 };
-                open()?.top_up_and(number, amount, tell).await
+                open()?.top_up_and(order.as_deref(), number, amount, tell).await
             }
-            Self::Allow { amount, out, .. } => allow(&open()?, amount, out).await,
+            Self::Allow { amount, out, order, .. } => {
+                allow(&open()?, order.as_deref(), amount, out).await
+            }
             Self::Allowances { export: Some(number), .. } => {
                 write(&open()?.allowance(number).await?, None)
             }
@@ -102,10 +110,18 @@ impl Command {
     }
 }
 
-async fn allow(wallet: &Wallet, amount: Money, out: Option<PathBuf>) -> anyhow::Result<()> {
-    if let Some(file) = out.as_deref().filter(|it| it.is_file() && *it != "-")
-        && let Ok(Ok(allowance)) = read(file).map(|it| Allowance::from_bytes(&it))
-        && wallet.finish_allowing(amount, &allowance).await?
+async fn allow(
+    wallet: &Wallet,
+    order: Option<&str>,
+    amount: Money,
+    out: Option<PathBuf>,
+) -> anyhow::Result<()> {
+    // An earlier run of this order may have written its file.
+    let written = out.as_deref().filter(|it| it.is_file() && *it != "-");
+    let written = written
+        .and_then(|file| Some((file.to_owned(), Allowance::from_bytes(&read(file).ok()?).ok()?)));
+    if let Some((file, allowance)) = &written
+        && wallet.finish_allowing(order, amount, allowance).await?
     {
         return print(file.display());
     }
@@ -115,7 +131,7 @@ async fn allow(wallet: &Wallet, amount: Money, out: Option<PathBuf>) -> anyhow::
         write(&allowance, out)
             .context("repeat the command, with another `--out` if need be, for the same allowance")
     };
-    wallet.allow_and(amount, keep).await
+    wallet.allow_and(order, amount, keep).await
 }
 
 fn check_free(file: &Path) -> anyhow::Result<()> {

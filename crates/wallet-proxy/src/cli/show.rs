@@ -10,6 +10,8 @@ use super::{print, say};
 
 const SPOT_CHECK: &str = "a spot check found no other copy of this wallet at work. If you restored \
     a disk snapshot or used a copy, only `balance --catch-up` is sure to be right";
+const NOT_ASKED: &str = "another process is using this wallet, and its money was not checked. If you restored \
+    a disk snapshot or used a copy, stop it and run `balance --catch-up`";
 
 pub(super) fn basis(estimated: bool) -> &'static str {
     if estimated { " (an estimate)" } else { "" }
@@ -28,7 +30,7 @@ pub(super) fn show_balance(wallet: &Wallet, balance: Balance, json: bool) -> any
     }
     if balance.elsewhere > 0 {
         let amount = Dollars(balance.elsewhere.into());
-        say(&match balance.current {
+        say(&match balance.collected {
             true => {
                 format!("{amount} of the balance is with other devices, until a call here needs it")
             }
@@ -49,8 +51,8 @@ fn print_balance(balance: Balance, deployment: &Deployment, json: bool) -> anyho
     if json {
         return print(serde_json::to_string(&balance)?);
     }
-    if balance.current && !balance.exhaustive && balance.out_of_reach == 0 {
-        say(SPOT_CHECK);
+    if balance.collected && !balance.exhaustive && balance.out_of_reach == 0 {
+        say(if balance.current { SPOT_CHECK } else { NOT_ASKED });
     }
     print(format_args!("balance {}", Dollars(balance.balance.into())))?;
     print(format_args!("pending {}", Dollars(balance.pending.into())))?;

@@ -3,7 +3,9 @@
 use quietmeter_notes::Account;
 use quietmeter_protocol::Money;
 use quietmeter_wallet_core::error::{Error, Result};
-use quietmeter_wallet_core::purses::{AllowanceOrder, AllowanceStatus, Goal, NotAllowed};
+use quietmeter_wallet_core::purses::{
+    AllowanceOrder, AllowanceStatus, Goal, NotAllowed, OrderName,
+};
 use quietmeter_wallet_core::stored::State;
 use quietmeter_wallet_core::stored::slots::SlotId;
 
@@ -23,36 +25,57 @@ impl Wallet {
     /// Makes an allowance of `amount`, which leaves the balance. Its holder [accepts](Self::accept) it. After a
     /// failure or a kill, the next call with this amount finishes the same allowance.
     pub async fn allow(&self, amount: Money) -> Result<Allowance> {
-        self.allow_and(amount, Ok).await
+        self.allow_and(None, amount, Ok).await
+    }
+
+    /// The same, but all calls with one name for their `order`, on any device, make one allowance. The last 64 names are
+    /// kept, for a lifetime.
+    pub async fn allow_once(&self, order: &str, amount: Money) -> Result<Allowance> {
+        self.allow_and(Some(order), amount, Ok).await
     }
 
     /// The same, but it counts as failed unless `keep` succeeds.
     #[doc(hidden)]
     pub async fn allow_and<T, E: From<Error>>(
         &self,
+        order: Option<&str>,
         amount: Money,
         keep: impl FnOnce(Allowance) -> Result<T, E>,
     ) -> Result<T, E> {
         self.ledger.find_deposits().await?;
         self.holding(0).await?;
-        let (number, _turn) = self.grant(amount, None).await?;
+        let (number, _turn) = self.grant(order, amount, None).await?;
         let kept = keep(self.file_of(number).await?)?;
-        self.conclude(number).await?;
+        self.conclude(number, order).await?;
         self.finish_grant(amount, None).await?;
         Ok(kept)
     }
 
     /// Whether `file` is of an order that was killed just after it had kept that. If so, the order is now finished.
     #[doc(hidden)]
-    pub async fn finish_allowing(&self, amount: Money, file: &Allowance) -> Result<bool> {
+    pub async fn finish_allowing(
+        &self,
+        order: Option<&str>,
+        amount: Money,
+        file: &Allowance,
+    ) -> Result<bool> {
         let (identity, state) = (&self.home.identity, self.home.state.snapshot().await?);
-        let is_it = state.slots.books.begun_grant(amount, None).is_some_and(|begun| {
-            Account::of(&identity.secret, &identity.id).allowance(begun.key).key()
+        let key = match order {
+            Some(name) => {
+                self.order(AllowanceOrder::Count).await?;
+                self.device().and_then(|it| {
+                    it.peek(|inner| inner.purses.key_ordered_as(OrderName::of(name), amount))
+                })
+            }
+            None => state.slots.books.begun_grant(amount, None).map(|it| it.key),
+        };
+        let is_it = key.is_some_and(|key| {
+            Account::of(&identity.secret, &identity.id).allowance(key).key()
                 == file.holding.account().key()
         });
         if is_it {
             self.order(AllowanceOrder::Count).await?;
-            self.conclude(file.number).await?;
+            self.conclude(file.number, order).await?;
             self.finish_grant(amount, None).await?;
         }
         Ok(is_it)
@@ -61,7 +84,12 @@ impl Wallet {
     /// Adds to an allowance. Its holders find the money when they next lack some. After a failure or a kill, the
     /// next equal call finishes the same top-up.
     pub async fn top_up(&self, number: u32, amount: Money) -> Result<()> {
-        self.top_up_and(number, amount, |_| Ok(())).await
+        self.top_up_and(None, number, amount, |_| Ok(())).await
+    }
+
+    /// The same, but all calls with one name for their `order` add the amount once, as with [`Self::allow_once`].
+    pub async fn top_up_once(&self, order: &str, number: u32, amount: Money) -> Result<()> {
+        self.top_up_and(Some(order), number, amount, |_| Ok(())).await
     }
 
     /// The same, but it counts as failed unless `tell` succeeds. That hears whether an interrupted top-up had added
@@ -69,21 +97,31 @@ impl Wallet {
     #[doc(hidden)]
     pub async fn top_up_and<E: From<Error>>(
         &self,
+        order: Option<&str>,
         number: u32,
         amount: Money,
         tell: impl FnOnce(bool) -> Result<(), E>,
     ) -> Result<(), E> {
-        let _turn = self.grant(amount, Some(number)).await?;
+        let _turn = self.grant(order, amount, Some(number)).await?;
         tell(self.was_granted_before())?;
-        self.conclude(number).await?;
+        self.conclude(number, order).await?;
         Ok(self.finish_grant(amount, Some(number)).await?)
     }
 
     /// Returns the allowance's number, and a lock to keep until the grant is finished.
-    async fn grant(&self, amount: Money, to: Option<u32>) -> Result<(u32, File)> {
+    async fn grant(
+        &self,
+        name: Option<&str>,
+        amount: Money,
+        to: Option<u32>,
+    ) -> Result<(u32, File)> {
+        if name.is_some_and(|it| it.trim().is_empty()) {
+            return Err(Error::Input("the name of an order is empty".into()));
+        }
         let turn =
             timeout(limits::QUEUE_TIME, self.turn_to_grant()).await.map_err(|_| Error::Busy)??;
-        let outcome = self.order(AllowanceOrder::Allow(amount, to)).await;
+        let outcome =
+            self.order_as(name.map(OrderName::of), AllowanceOrder::Allow(amount, to)).await;
         let is_begun =
             self.home.state.snapshot().await?.slots.books.begun_grant(amount, to).is_some();
         match &outcome {
@@ -91,6 +129,9 @@ impl Wallet {
             Err(_) if is_begun => self.home.options.say(
                 "this amount may have been granted. Repeat the command, which then grants it only once",
             ),
+            Ok(_) if self.was_granted_before() && name.is_some() => {
+                self.home.options.say("an order of this name was made before, so this grants nothing more")
+            }
             Ok(_) if self.was_granted_before() => self.home.options.say(format_args!(
                 "this finishes a grant of {amount} that was interrupted. To grant as much again, run it once more"
             )),
@@ -100,12 +141,19 @@ impl Wallet {
     }
 
     /// For when the owner has been told of this allowance's last grant, so that an equal order is a new one. Until a page
-    /// says so the order has not succeeded, since other devices would take an equal one for its repeat.
-    async fn conclude(&self, number: u32) -> Result<()> {
+    /// says so the order has not succeeded, since other devices would take an equal one for its repeat. An `order` that
+    /// the owner has named needs no such page.
+    async fn conclude(&self, number: u32, order: Option<&str>) -> Result<()> {
         let Some(device) = self.device() else { return Ok(()) };
-        if device.peek(|inner| inner.purses.tell_of(number)).is_none() {
+        let untold = device.peek(|inner| inner.purses.untold_name(number));
+        let Some(name) = untold.filter(|it| order.is_none_or(|order| order == it)) else {
             return Ok(());
-        }
+        };
+        // Once that page has left, only the name tells another device a repeat from a new order.
+        self.home.options.say(format_args!(
+            "closing this order. If that is interrupted, repeat the command with `--order {name}`"
+        ));
+        device.peek(|inner| inner.purses.tell_of(number));
         let key = self.known_allowances().iter().find(|it| it.number == number).map(|it| it.key);
         let mark = move |state: &mut State| {
             let begun = state.slots.books.grants.iter_mut();
@@ -115,9 +163,9 @@ impl Wallet {
         self.home.state.change(mark).await?;
         let concluded = goals::pursue(self, Goal::Allowances(AllowanceOrder::Conclude)).await;
         concluded.map(drop).inspect_err(|_| {
-            self.home.options.say(
-                "the amount is granted, but its order is not closed. Repeat the command with this wallet, which grants nothing more",
-            )
+            self.home.options.say(format_args!(
+                "the amount is granted, but its order is not closed. Repeat the command with this wallet, or on any device with `--order {name}`, which grants nothing more",
+            ))
         })
     }
 
@@ -151,10 +199,10 @@ impl Wallet {
         let file = self.file_of(number).await?;
         // If the order that made it was interrupted, an equal one is now for another holder.
         if self.device().is_some_and(|it| it.peek(|inner| inner.purses.is_untold_of(number))) {
-            self.conclude(number).await?;
+            self.conclude(number, None).await?;
         }
         for begun in &self.home.state.snapshot().await?.slots.books.grants {
-            self.finish_allowing(begun.amount, &file).await?;
+            self.finish_allowing(None, begun.amount, &file).await?;
         }
         Ok(file)
     }
@@ -173,6 +221,14 @@ impl Wallet {
 
     /// Returns the number of the allowance that it was about.
     async fn order(&self, order: AllowanceOrder) -> Result<Option<u32>> {
+        self.order_as(None, order).await
+    }
+
+    async fn order_as(
+        &self,
+        name: Option<OrderName>,
+        order: AllowanceOrder,
+    ) -> Result<Option<u32>> {
         self.home.identity.check_is_the_owner()?;
         let _turn = self.ordering.lock().await;
         self.ledger.find_deposits().await?;
@@ -189,7 +245,8 @@ impl Wallet {
         }
         if let AllowanceOrder::Allow(amount, to) = order {
             self.prices.consent.check_fee(&prices, prices.base_fee(), false).await?;
-            device.peek(|inner| inner.purses.repeat(state.slots.books.begun_grant(amount, to)));
+            device
+                .peek(|inner| inner.purses.repeat(name, state.slots.books.begun_grant(amount, to)));
         }
         device.peek(|inner| inner.purses.take_outcome());
         let done = goals::pursue(self, Goal::Allowances(order)).await;

@@ -248,6 +248,11 @@ impl Device {
         Asker { device: self.clone(), id }
     }
 
+    /// See [`Purses::has_asked_witnesses`].
+    pub fn has_asked_witnesses(&self, is_thorough: bool) -> bool {
+        self.peek(|inner| inner.purses.has_asked_witnesses(is_thorough))
+    }
+
     /// What its built-in calls have cost, in nano-dollars.
     pub fn fees_paid(&self) -> u64 {
         self.peek(|inner| inner.fees.paid)

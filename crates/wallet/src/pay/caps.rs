@@ -7,6 +7,7 @@ use quietmeter_wallet_core::lanes::reserves::round_reserves;
 use quietmeter_wallet_core::lanes::{Busy, Demand, Draft, Plan, Scene, lane_of};
 use quietmeter_wallet_core::stored::State;
 
+use crate::clock::relay_date;
 use crate::wallet::Wallet;
 
 /// The public tier for `price` (P2), or a round amount where no tier will do.
@@ -23,7 +24,9 @@ pub(super) fn at_most(most: Money, price: Money, tier: Option<Money>) -> Money {
 /// What the day's charges leave of `cap`.
 pub(crate) fn room(cap: Option<Money>, state: &State, now: Millis) -> Money {
     let Some(cap) = cap else { return Money::MAX };
-    cap.saturating_sub(Money::from_nanos(state.history.charged_today(now)).unwrap_or(Money::MAX))
+    cap.saturating_sub(
+        Money::from_nanos(state.history.charged_today(now, relay_date())).unwrap_or(Money::MAX),
+    )
 }
 
 /// What a call of this price and tier may reserve of the owner's cap for the day.
@@ -36,7 +39,9 @@ pub(crate) fn tier_for_today(
     let cap = wallet.home.options.max_day;
     let room = room(cap, state, now);
     match cap.filter(|_| price > room) {
-        Some(cap) => Err(Error::DayCap { price, spent: state.history.charged_today(now), cap }),
+        Some(cap) => {
+            Err(Error::DayCap { price, spent: state.history.charged_today(now, relay_date()), cap })
+        }
         None => Ok(at_most(room, price, Some(tier))),
     }
 }

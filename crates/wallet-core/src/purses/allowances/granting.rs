@@ -3,7 +3,7 @@
 use quietmeter_credit::TicketId;
 use quietmeter_protocol::Money;
 
-use super::{ALLOWANCES, Allowance, AllowanceId, Begun, NotAllowed, Tended};
+use super::{ALLOWANCES, Allowance, AllowanceId, Begun, NotAllowed, OrderName, Tended};
 use crate::purses::lanes::Place;
 use crate::purses::note::{MOST, money};
 use crate::purses::pace::Progress;
@@ -17,16 +17,18 @@ pub(super) struct Grant {
     pub order: Option<Tick>,
     pub to: Option<AllowanceId>,
     pub amount: u64,
+    /// If the owner has named it.
+    pub name: Option<OrderName>,
     /// The lane that this device has split off for it.
     pub ticket: Option<TicketId>,
     /// What pages had bound when this device last knew that none binds that lane.
     pub granted: u64,
-    closed_own: usize,
+    pub closed_own: usize,
 }
 
 impl Grant {
     pub fn new(order: Option<Tick>, to: Option<AllowanceId>, amount: u64) -> Self {
-        Self { order, to, amount, ticket: None, granted: 0, closed_own: 0 }
+        Self { order, to, amount, name: None, ticket: None, granted: 0, closed_own: 0 }
     }
 }
 
@@ -74,7 +76,10 @@ impl Purses {
             Some(Err(_)) => return Progress::Done,
             None => {}
         }
-        self.allowances.grant.get_or_insert(Grant::new(Some(since), to, amount.nanos()));
+        let name = self.allowances.repeats.name;
+        self.allowances
+            .grant
+            .get_or_insert(Grant { name, ..Grant::new(Some(since), to, amount.nanos()) });
         let is_its_turn = self.allowances.grant.is_some_and(|it| it.order == Some(since));
         if is_its_turn && let Some(outcome) = self.advance_grant(tending) {
             (self.allowances.grant, self.allowances.outcome) = (None, Some((since, outcome)));
@@ -119,10 +124,17 @@ impl Purses {
     /// `None` while it goes on. The money that is on its way to the common purse is `moving`.
     fn advance_grant(&mut self, moving: Progress) -> Option<Result<AllowanceId, NotAllowed>> {
         let (mut grant, book) = (self.allowances.grant?, self.book());
+        if let Some((number, _)) =
+            book.open.iter().find(|it| grant.ticket.is_some_and(|own| it.1.has(own)))
+        {
+            return Some(Ok(*number));
+        }
+        if let Some(earlier) = self.named_like(&grant) {
+            self.allowances.repeats.was_granted_before = earlier.is_ok();
+            // The next page frees what it has set aside, once that split is back.
+            return Some(earlier).filter(|_| self.jobs.count(Purpose::Draw) == 0);
+        }
         if let Some(ticket) = grant.ticket {
-            if let Some((number, _)) = book.open.iter().find(|it| it.1.has(ticket)) {
-                return Some(Ok(*number));
-            }
             if book.set_aside.iter().any(|it| it.ticket == ticket) {
                 self.allowances.grant = Some(Grant { granted: book.granted, ..grant });
                 let is_paid = self.is_filing_common() || self.payer(0) != Err(None);
@@ -243,7 +255,8 @@ impl Purses {
         let may_bind = grant
             .to
             .map_or(book.open.len() < ALLOWANCES, |it| book.open.get(&it).is_some_and(fits));
-        (may_bind && self.scene.is_current(note.born)).then(|| (grant, note.clone()))
+        (may_bind && self.scene.is_current(note.born) && self.named_like(&grant).is_none())
+            .then(|| (grant, note.clone()))
     }
 
     pub(super) fn bind_grant(&self, listing: &mut Listing, grant: &Grant, note: &Note) {
@@ -252,7 +265,8 @@ impl Purses {
         book.set_aside.retain(|it| it != note);
         book.granted += grant.amount;
         book.last += u32::from(grant.to.is_none());
-        let allowance = book.open.entry(grant.to.unwrap_or(book.last)).or_insert(Allowance {
+        let number = grant.to.unwrap_or(book.last);
+        let allowance = book.open.entry(number).or_insert(Allowance {
             key: key_of(note),
             allowed: 0,
             left: 0,
@@ -276,6 +290,11 @@ impl Purses {
         (allowance.last, allowance.born) = (note.ticket, Some(note.born));
         allowance.left += grant.amount;
         allowance.undelivered.push(note.clone());
-        listing.references.extend(grant.order.map(|_| self.reference_to(allowance.key, note)));
+        match grant.name {
+            Some(name) => self.keep_name(listing, name, number, note.amount),
+            None => listing
+                .references
+                .extend(grant.order.map(|_| self.reference_to(allowance.key, note))),
+        }
     }
 }

@@ -6,6 +6,7 @@
 
 mod errands;
 mod granting;
+mod names;
 mod recalls;
 mod repeats;
 mod tending;
@@ -21,6 +22,7 @@ use serde::{Deserialize, Serialize};
 pub use self::errands::Errand;
 use self::errands::Run;
 use self::granting::Grant;
+pub use self::names::OrderName;
 pub(super) use self::recalls::Lagging;
 pub use self::repeats::Begun;
 use self::repeats::Repeats;
@@ -80,6 +82,8 @@ pub enum NotAllowed {
          whether this amount was added"
     )]
     InDoubt,
+    #[error("an order of this name has put {0} into allowance {1}. Give a new order another name")]
+    NameTaken(Money, AllowanceId),
 }
 
 /// One allowance, in nano-dollars.
@@ -437,6 +441,7 @@ impl Purses {
 
     pub(super) fn amend_allowances(&self, listing: &mut Listing, changes: &Changes) {
         changes.bound.iter().for_each(|(grant, note)| self.bind_grant(listing, grant, note));
+        self.name_the_told(listing, &changes.told);
         let Listing { allowances: book, references, .. } = listing;
         references.retain(|_, it| !changes.told.contains(&it.payout));
         book.set_aside.retain(|it| !changes.freed.contains(it));

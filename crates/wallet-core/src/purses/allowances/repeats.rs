@@ -1,4 +1,4 @@
-//! Telling the repeat of an interrupted order to allow from a new order (L2).
+//! Telling the repeat of an interrupted order to allow from a new order, if its owner has given it no name (L2).
 //!
 //! Until its owner has been told of a grant, the common pages have a reference to it, as they have to a payout. So
 //! every device knows of it, and release 0.4.0 keeps it. The wallet that made the order also saves that it has
@@ -11,9 +11,10 @@ use quietmeter_protocol::Money;
 use serde::{Deserialize, Serialize};
 
 use super::granting::Grant;
-use super::{Allowance, AllowanceId};
+use super::{Allowance, AllowanceId, OrderName};
 use crate::purses::amending::Amendment;
 use crate::purses::pace::Progress;
+use crate::purses::pages::Listing;
 use crate::purses::payouts::Reference;
 use crate::purses::{Note, Purses, Tick};
 use crate::{Millis, after};
@@ -39,11 +40,13 @@ pub struct Begun {
 pub(super) struct Repeats {
     /// An earlier run's grant, which the next order repeats.
     begun: Option<Begun>,
+    /// What the owner calls the next order.
+    pub name: Option<OrderName>,
     /// The grants that the owner has been told of. The next page takes their references off.
     pub told: Vec<TicketId>,
     /// An equal grant that this order is waiting for, since when, and when it began to read the pages again.
     awaited: Option<(TicketId, Millis, Option<Tick>)>,
-    was_granted_before: bool,
+    pub was_granted_before: bool,
 }
 
 /// How pages name the reference of the allowance with this key. A later order takes the place of an earlier.
@@ -53,9 +56,36 @@ pub(super) fn name_of(key: u64) -> [u8; 16] {
 }
 
 impl Purses {
-    /// Call before an order to allow, with an equal one that was `begun`.
-    pub fn repeat(&mut self, begun: Option<Begun>) {
-        self.allowances.repeats = Repeats { begun, ..Repeats::default() };
+    /// Call before an order to allow, with its `name`, and an equal one that was `begun`. Only an order with no name repeats that.
+    pub fn repeat(&mut self, name: Option<OrderName>, begun: Option<Begun>) {
+        let begun = begun.filter(|_| name.is_none());
+        self.allowances.repeats = Repeats { begun, name, ..Repeats::default() };
+    }
+
+    /// The grants that the owner may not know of, with their allowances.
+    pub(super) fn untold(&self) -> impl Iterator<Item = (AllowanceId, &Reference)> {
+        self.book().open.iter().filter_map(|(number, it)| Some((*number, self.reference_of(it)?)))
+    }
+
+    /// What such a grant to this allowance is called. Tell the owner that before [`Self::tell_of`].
+    pub fn untold_name(&self, number: AllowanceId) -> Option<String> {
+        self.untold().find(|it| it.0 == number).map(|it| OrderName::text_for(it.1.payout))
+    }
+
+    /// From the page that takes their references off, the `told` grants are known by their names.
+    pub(super) fn name_the_told(&self, listing: &mut Listing, told: &[TicketId]) {
+        let references =
+            listing.allowances.open.iter().filter_map(|(number, it)| {
+                Some((*number, *listing.references.get(&name_of(it.key))?))
+            });
+        for (number, it) in Vec::from_iter(references.filter(|it| told.contains(&it.1.payout))) {
+            self.keep_name(
+                listing,
+                OrderName::of(&OrderName::text_for(it.payout)),
+                number,
+                it.amount,
+            );
+        }
     }
 
     /// Whether the last order to allow found that an interrupted one had granted its amount.
@@ -103,7 +133,7 @@ impl Purses {
 
     /// An equal grant that the owner has not been told of, with its allowance.
     pub(super) fn untold_like(&self, grant: &Grant) -> Option<(AllowanceId, TicketId)> {
-        grant.order?;
+        grant.order.filter(|_| grant.name.is_none())?;
         self.book().open.iter().find_map(|(&number, allowance)| {
             let &Reference { payout: ticket, amount, .. } = self.reference_of(allowance)?;
             let to = (allowance.allowed > amount.nanos()).then_some(number);

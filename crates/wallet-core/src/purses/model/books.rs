@@ -246,16 +246,17 @@ fn a_snapshot_also_finds_out_about_a_call_of_another_size() {
     }
 }
 
-/// A known issue: the look-ups would link each call of a program that shows its balance after each.
+/// Its look-ups would link each call of a program that shows its balance after each.
 #[test]
-#[should_panic(expected = "the balance is too high")]
-fn a_process_that_has_just_paid_finds_out_about_a_copys_call() {
+fn a_process_that_has_just_paid_says_that_it_may_have_missed_a_copys_call() {
     let mut world = funded(20 * DOLLAR, false);
     world.pay(0, CENT);
     let copy = world.snapshot(0);
     world.start(1, copy, None, (false, false));
     world.pay(1, CENT);
-    assert!(world.reach(0, CHECK));
+    assert!(world.reach(0, CHECK) && !world.devices[0].purses.has_asked_witnesses(false));
+    world.pass(600_000);
+    assert!(world.reach(0, CHECK) && world.devices[0].purses.has_asked_witnesses(false));
     let totals = world.devices[0].purses.totals();
     assert!(totals.balance - totals.elsewhere <= world.left(), "the balance is too high");
 }

@@ -8,7 +8,7 @@ use crate::stored::State;
 use crate::stored::history::Event;
 use crate::stored::reading::Reading;
 
-const NOW: Reading = Reading { boot: None, steady: 0, wall: 0 };
+const NOW: Reading = Reading { boot: None, steady: 0, wall: 0, relay: None };
 
 pub struct Directory {
     pub slots: Vec<usize>,

@@ -271,7 +271,9 @@ impl Store {
         let is_free = self.pages.get(id).is_none_or(|it| it.0 < floor);
         if is_free && (is_filed || !is_lost) {
             let is_second = self.pages.insert(*id, (epoch, text.clone())).is_some();
-            let is_forked = self.pages.contains_key(&if let PageId::Signpost { .. } = id {
+            let is_forked = self.pages.contains_key(&if let PageId::Signpost { .. }
+            | PageId::Overflow { .. } = id
+            {
                 PageId::FIRST.plus(u64::MAX)
             } else {
                 id.plus(1)

@@ -68,7 +68,7 @@ fn old_deposits_keep_their_gates_for_as_long_as_the_money_needs_them() {
 }
 
 #[test]
-fn pages_have_room_for_another_devices_codes_and_a_renewal_names_any_further_deposit() {
+fn pages_have_room_for_another_devices_codes_and_any_further_deposit_is_renewed_too() {
     let mut world = funded(20 * DOLLAR, false);
     // Real deposits' lanes have numbers of 48 bits.
     world.numbers = 1 << 47;
@@ -85,7 +85,7 @@ fn pages_have_room_for_another_devices_codes_and_a_renewal_names_any_further_dep
     world.sleep(50);
     // Under four of the largest pages.
     assert!(world.renewal() < 4000);
-    assert!(matches!(world.devices[0].purses.unrenewed(), Some(Unrenewed::TooManyDeposits(_))));
+    world.assert_all_is_renewed();
 }
 
 #[test]
@@ -177,20 +177,62 @@ fn more_money_than_one_lane_holds_crosses_whole() {
     assert!(!(0..200).all(|seed| crosses(seed, Some(Mistake::WastesAGate))));
 }
 
-/// A known issue: no device can count the codes that others have handed out.
+/// Lists so many further deposits of 14 bytes, whose money is spent.
+fn list_spent_deposits(world: &mut World, count: u64) {
+    for number in 0..count {
+        let deposit = quietmeter_credit::TicketId::first(40, (1 << 47) + number);
+        world.devices[0].purses.common.listing.leaves.insert(deposit, note::money(DOLLAR));
+        world.store.leaves.insert(deposit, DOLLAR);
+        world.store.charged += DOLLAR;
+    }
+}
+
 #[test]
-#[should_panic(expected = "TooManyDeposits")]
 fn all_deposits_are_renewed_however_many_devices_have_handed_out_codes() {
+    for (listed, overflows) in [(2400, 0), (2914, 1), (9000, 3)] {
+        let mut world = funded(20 * DOLLAR, false);
+        world.renewal();
+        list_spent_deposits(&mut world, listed);
+        (0..60).for_each(|_| world.deposit(DOLLAR, 0));
+        world.fund(0);
+        world.renewal();
+        world.assert_all_is_renewed();
+        assert_eq!(world.devices[0].purses.common.listing.overflow_pages(), overflows);
+
+        // The words lead to every deposit and every used gate, also once the first pages are gone.
+        for _ in 0..3 {
+            world.change_keys();
+            world.renewal();
+            let known = world.devices[0].purses.common.listing.clone();
+            let at = world.devices.len();
+            world.start(at, Default::default(), None, (true, false));
+            assert!(world.reach(at, Goal::Check { is_thorough: false }));
+            let found = &world.devices[at].purses;
+            assert!(
+                found.common.listing.leaves == known.leaves
+                    && found.common.listing.gates == known.gates
+            );
+            assert_eq!(found.totals().balance, world.devices[0].purses.totals().balance);
+            world.devices.pop();
+            world.sleep(150);
+        }
+    }
+}
+
+#[test]
+fn a_page_is_not_taken_in_without_its_overflow() {
     let mut world = funded(20 * DOLLAR, false);
     world.renewal();
-    let listed = &mut world.devices[0].purses.common.listing.leaves;
-    let leaf =
-        |it: u64| (quietmeter_credit::TicketId::first(40, (1 << 47) + it), note::money(DOLLAR));
-    listed.extend((0..2914).map(leaf));
-    world.deposit(DOLLAR, 0);
-    world.fund(0);
+    list_spent_deposits(&mut world, 3000);
+    world.sleep(1);
     world.renewal();
-    assert_eq!(world.devices[0].purses.unrenewed(), None);
+    world.store.pages.retain(|id, _| !matches!(id, PageId::Overflow { .. }));
+    world.start(1, Default::default(), None, (true, false));
+    assert!(!world.reach(1, Goal::Check { is_thorough: false }));
+    world.sleep(1);
+    world.renewal();
+    world.restart(1);
+    assert!(world.reach(1, Goal::Check { is_thorough: false }));
 }
 
 #[test]

@@ -33,6 +33,11 @@ pub(crate) fn since_boot() -> Duration {
     Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
 }
 
+/// Only the package asks its relays for the date.
+pub(crate) fn relay_date() -> Option<f64> {
+    None
+}
+
 /// Names this run of the machine, where the system does that.
 pub(crate) fn boot_id() -> Option<String> {
     Some(fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?.trim().to_owned())

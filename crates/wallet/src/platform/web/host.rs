@@ -9,6 +9,8 @@ extern "C" {
     pub fn steady_time() -> f64;
     #[wasm_bindgen(js_name = bootId)]
     pub fn boot_id() -> Option<String>;
+    #[wasm_bindgen(js_name = relayDate)]
+    pub fn relay_date() -> Option<f64>;
     #[wasm_bindgen(js_name = turnAfter)]
     pub fn turn_after(milliseconds: f64);
 

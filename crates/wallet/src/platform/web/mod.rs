@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::fs::FileExt;
 use self::fs::{File, Metadata};
-pub(crate) use self::host::boot_id;
+pub(crate) use self::host::{boot_id, relay_date};
 pub(crate) use self::run::{once_saved, spawn_blocking};
 pub(crate) use self::time::{Instant, SystemTime, since_boot, sleep, sleep_until, timeout};
 

@@ -220,10 +220,11 @@ fn a_holder_knows_to_wait_at_every_step_of_a_change_of_key() {
 
 #[test]
 fn an_order_that_is_repeated_after_a_kill_at_any_step_grants_once() {
-    let grants_once = |seed: u64, remembers: bool| {
+    let grants_once = |seed: u64, (remembers, name): (bool, Option<OrderName>)| {
         let ((mut world, _), to) = (allowed(5 * DOLLAR, 0, None), (seed & 1 > 0).then_some(1));
         (world.random, world.news) = (rand::SeedableRng::seed_from_u64(seed), Vec::new());
         let order = world.order_of(2 * DOLLAR, to);
+        world.devices[0].purses.repeat(name, None);
         for steps in [seed / 2 % 60, world.pick(&[0, 5, 10, 15, 20, 25])] {
             world.want(0, order);
             world.poll(0);
@@ -239,7 +240,7 @@ fn an_order_that_is_repeated_after_a_kill_at_any_step_grants_once() {
             assert!(!world.one_in(4) || world.reach(0, Goal::Upkeep));
             let begun = |it: &News| if let News::Granting(it) = it { Some(*it) } else { None };
             let begun = world.news.iter().rev().find_map(begun);
-            world.devices[0].purses.repeat(begun.filter(|_| remembers));
+            world.devices[0].purses.repeat(name, begun.filter(|_| remembers));
         }
         let goal = world.want(0, order);
         world.poll(0);
@@ -253,9 +254,65 @@ fn an_order_that_is_repeated_after_a_kill_at_any_step_grants_once() {
             && !purses.has_a_grant_to_finish()
             && !purses.has_old_money()
     };
-    for remembers in [true, false] {
-        assert_eq!((0..1500).into_par_iter().find_first(|it| !grants_once(*it, remembers)), None);
+    for case in [(true, None), (false, None), (false, Some(OrderName::of("march")))] {
+        assert_eq!((0..1500).into_par_iter().find_first(|it| !grants_once(*it, case)), None);
     }
+}
+
+impl World {
+    fn allow_as(&mut self, at: usize, name: &str, amount: u64) -> Result<u64, NotAllowed> {
+        let order = self.order_of(amount, Some(1));
+        self.devices[at].purses.repeat(Some(OrderName::of(name)), None);
+        assert!(self.reach(at, order));
+        let purses = &mut self.devices[at].purses;
+        purses.take_outcome().unwrap().map(|_| purses.allowances()[0].allowed / DOLLAR)
+    }
+}
+
+#[test]
+fn an_order_is_known_on_any_device_by_the_name_that_it_was_given_or_told() {
+    let (mut world, _) = allowed(5 * DOLLAR, 0, None);
+    world.start(1, Records::new(), None, (true, false));
+    let order = world.order_of(2 * DOLLAR, Some(1));
+    assert!(world.reach(0, order));
+    let told = world.devices[0].purses.untold_name(1).unwrap();
+    assert_eq!(world.allow_as(1, &told, 2 * DOLLAR), Ok(7));
+    world.conclude(0, 1);
+    assert_eq!(world.allow_as(1, &told, 2 * DOLLAR), Ok(7));
+    for (at, name, dollars) in [(0, "a", 9), (1, "b", 11), (1, "a", 11), (0, "b", 11)] {
+        assert_eq!(world.allow_as(at, name, 2 * DOLLAR), Ok(dollars));
+    }
+    let taken = NotAllowed::NameTaken(note::money(2 * DOLLAR), 1);
+    assert_eq!(world.allow_as(1, "a", DOLLAR), Err(taken));
+
+    for number in 0..100 {
+        world.allow_as(0, &number.to_string(), CENT).unwrap();
+    }
+    assert_eq!(world.devices[0].purses.common.listing.references.len(), 64);
+    assert_eq!(world.allow_as(1, "36", CENT), Ok(12));
+    assert_eq!(world.devices[1].purses.allowances()[0].allowed, 12 * DOLLAR);
+}
+
+#[test]
+fn two_devices_that_make_one_named_order_at_once_grant_once() {
+    let grants_once = |seed: u64| {
+        let (mut world, _) = allowed(5 * DOLLAR, 0, None);
+        world.random = rand::SeedableRng::seed_from_u64(seed);
+        world.start(1, Records::new(), None, (true, false));
+        assert!(world.reach(1, Goal::Check { is_thorough: false }));
+        let goals = [0, 1].map(|at| {
+            let order = world.order_of(2 * DOLLAR, Some(1));
+            world.devices[at].purses.repeat(Some(OrderName::of("march")), None);
+            (world.want(at, order), world.poll(at)).0
+        });
+        (0..400).for_each(|_| world.step());
+        assert!(world.run_until(|it| (0..2).all(|at| it.devices[at].goals[&goals[at]].is_some())));
+        (0..2).all(|at| {
+            let purses = &mut world.devices[at].purses;
+            purses.take_outcome() == Some(Ok(1)) && purses.allowances()[0].allowed == 7 * DOLLAR
+        })
+    };
+    assert_eq!((0..500).into_par_iter().find_first(|it| !grants_once(*it)), None);
 }
 
 #[test]

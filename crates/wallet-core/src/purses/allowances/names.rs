@@ -1,0 +1,75 @@
+//! The names of orders to allow, by which a repeat on any device is known for one (L9).
+//!
+//! The common pages keep each among their references, which every release copies. Its key is a tag, a hash of the name
+//! and the allowance's number, and its ticket is no payout's, but counts the orders.
+
+use quietmeter_credit::TicketId;
+use quietmeter_protocol::Money;
+
+use super::granting::Grant;
+use super::{AllowanceId, NotAllowed};
+use crate::purses::Purses;
+use crate::purses::pages::Listing;
+use crate::purses::payouts::Reference;
+
+/// The names that the pages keep, each for a lifetime at most.
+const NAMES: usize = 64;
+const TAG: [u8; 4] = *b"ordr";
+
+/// A hash of what an order is called.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct OrderName([u8; 8]);
+
+impl OrderName {
+    pub fn of(text: &str) -> Self {
+        let hash = blake3::derive_key("quietmeter order 1", text.as_bytes());
+        Self(*hash.first_chunk().expect("it is longer"))
+    }
+
+    /// What an order is called that its owner has not named, by the ticket of its grant.
+    pub fn text_for(grant: TicketId) -> String {
+        blake3::hash(&crate::purses::stored::encode(&grant)).to_hex()[..12].into()
+    }
+
+    fn key(self, number: AllowanceId) -> [u8; 16] {
+        [&TAG[..], &self.0, &number.to_be_bytes()].concat().try_into().expect("they add up")
+    }
+}
+
+impl Purses {
+    /// How the order with this grant's name has ended, if a page has bound one.
+    pub(super) fn named_like(&self, grant: &Grant) -> Option<Result<AllowanceId, NotAllowed>> {
+        let (name, references) = (grant.name?, &self.common.listing.references);
+        let kept = references.range(name.key(0)..=name.key(AllowanceId::MAX)).map(|(key, it)| {
+            (AllowanceId::from_be_bytes(*key.last_chunk().expect("it is longer")), it.amount)
+        });
+        let untold =
+            self.untold().filter(|it| OrderName::of(&OrderName::text_for(it.1.payout)) == name);
+        let (number, amount) = kept.chain(untold.map(|it| (it.0, it.1.amount))).next()?;
+        let is_it = amount.nanos() == grant.amount && grant.to.is_none_or(|it| it == number);
+        Some(if is_it { Ok(number) } else { Err(NotAllowed::NameTaken(amount, number)) })
+    }
+
+    /// The key of the allowance into which the order of this name has put `amount`.
+    pub fn key_ordered_as(&self, name: OrderName, amount: Money) -> Option<u64> {
+        let grant = Grant { name: Some(name), ..Grant::new(None, None, amount.nanos()) };
+        self.book().open.get(&self.named_like(&grant)?.ok()?).map(|it| it.key)
+    }
+
+    /// Has a page keep the name of an order that has granted `amount` to an allowance.
+    pub(super) fn keep_name(
+        &self,
+        listing: &mut Listing,
+        name: OrderName,
+        number: AllowanceId,
+        amount: Money,
+    ) {
+        let names = listing.references.iter().filter(|it| it.0.starts_with(&TAG));
+        let mut names = Vec::from_iter(names.map(|(key, it)| (it.payout.lane(), *key)));
+        names.sort();
+        let (payout, closed_in) =
+            (TicketId::first(0, names.last().map_or(0, |it| it.0 + 1)), Some(self.scene.epoch));
+        names.iter().rev().skip(NAMES - 1).for_each(|it| _ = listing.references.remove(&it.1));
+        listing.references.insert(name.key(number), Reference { payout, amount, closed_in });
+    }
+}
