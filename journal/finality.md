@@ -24,7 +24,7 @@ whether to wait for the answer to leave. Reading them side by side showed the di
 
 The meter still says what an answer is worth, and rows still hold its bytes. The machine sees neither, so either can be replaced.
 
-Its model tries every order of up to six of 16 events, and compares each step with promises that are restated from the events alone. It also checks that nothing follows a settlement, and that silence alone
+Its model tries all 2,987,416 orders of up to six of 16 events, and compares each step with promises that are restated from the events alone. It also checks that nothing follows a settlement, and that silence alone
 always leads to one. It catches five planted mistakes. It does not cover the drivers, which the tests on real sockets do.
 
 ## Options

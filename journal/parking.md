@@ -68,6 +68,7 @@ The design also had a mark for a broken body. Released wallets would take any su
 
 ## What was not built
 
+- The recorder in `tests/bugs/promises` still excuses a gateway's death while its caller had no link, and does not repeat a call that was put off.
 - A reply whose ticket goes in its head is parked 5 s after its end like any other, and not before its charge. That would be a sync on the path of every such call.
 - A running answer is not parked. If its gateway dies it is free, unless it was settled early.
 - Rows keep their flags, and two gateways' messages about sessions keep their forms, which 1e89b94a must read during a roll.
