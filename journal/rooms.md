@@ -93,3 +93,14 @@ an earlier one, one that leaves Groth16, a holder whose owner is away, and one i
 ## What it costs
 
 A paid call costs nothing more, and its bytes are the same. A crossing beside open calls costs a lane's fee for each room, and for each further part a move, two pages, a transfer and an entry. Pages are up to 240 bytes longer until it is over.
+
+## What ran on real processes
+
+| Four tools across a rotation, each waiting for a call of its own wallet | Results |
+|---|---|
+| This release's wallet and gateways | 4 |
+| The last release's wallet, and these gateways | 4 |
+| This wallet, and the last release's gateways | 4 |
+| A holder, whose owner serves | 4. Its history had the fourth charge only some seconds after `balance` showed nothing pending. That was not traced |
+
+A fleet of both releases at once was not tried. There a spend that leaves room is offered again by a detour, until it meets a gateway that reads it.
