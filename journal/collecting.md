@@ -30,4 +30,5 @@ My first build took 122 s for a call whose answer had not begun. Giving its link
 
 ## What it costs
 
-An app that never repeats now loses an answer to an outage of between 90 s and ten minutes, which it used to outlast. The error tells it to repeat.
+An app that never repeats now loses an answer to an outage of between 90 s and ten minutes, which it used to outlast. The wallet says so in its log, and in the error of an answer that had begun.
+I first gave every such call that error. But a spend that has had no reply may never have arrived, and programs go by `Unsettled` to collect its refund.

@@ -53,7 +53,7 @@ pub(crate) async fn collect_or_pay(
     let life =
         if request.method == Method::GET { limits::DOUBT_MEMORY } else { limits::COLLECTING_TIME };
     let check = caller.claim_check(wallet, life);
-    let (taken, put_off) = (check.clone(), || Error::Interrupted(PUT_OFF.into()));
+    let taken = check.clone();
     if check.is_there()
         && let Some(left) = wallet.home.state.look(move |_| Ok(taken.take())).await?
     {
@@ -63,15 +63,19 @@ pub(crate) async fn collect_or_pay(
                 let _ = caller.ask(wallet).await;
                 return Ok(Answer::new(wallet, reply, None).await);
             }
-            Err(PUT_OFF) => return Err(put_off()),
+            Err(PUT_OFF) => return Err(Error::Interrupted(PUT_OFF.into())),
             Err(cause) => wallet
                 .home
                 .options
                 .say(format_args!("an earlier try's answer cannot be collected: {cause}")),
         }
     }
-    match pay(wallet, request, kind, caller, Some(check.clone())).await {
-        Err(Error::Unsettled) if check.is_there() => Err(put_off()),
-        outcome => outcome,
+    let paid = pay(wallet, request, kind, caller, Some(check.clone())).await;
+    // The error stays, since the spend may never have arrived, and programs go by its kind.
+    if matches!(paid, Err(Error::Unsettled)) && check.is_there() {
+        wallet.home.options.say(
+            "if the call has run, the same request will collect its answer, at no further charge",
+        );
     }
+    paid
 }
