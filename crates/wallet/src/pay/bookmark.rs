@@ -69,6 +69,10 @@ pub(crate) async fn collect_or_pay(
                 .options
                 .say(format_args!("an earlier try's answer cannot be collected: {cause}")),
         }
+        // The claim check had let it pass that, and the first try may never have run (U7).
+        if let Some(guest) = &caller.guest {
+            Box::pin(guest.check_for_a_cut(wallet)).await?;
+        }
     }
     let paid = pay(wallet, request, kind, caller, Some(check.clone())).await;
     // The error stays, since the spend may never have arrived, and programs go by its kind.
