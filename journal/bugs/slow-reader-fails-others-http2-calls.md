@@ -12,5 +12,5 @@ Script: `slow-reader-fails-others-http2-calls`. Found by a model that tested bac
 
 **Cost.** Up to 16 connections to a server for each thread, for paid calls and again for free ones. **Left:** once all 16 are held up, calls take the last, and can fail as before.
 
-**It came back once,** on a machine with over ten times as much work as cores: 1 of 30 calls failed. The likely cause is that the wallet was still reading ahead, so no window was used up, though Node.js already held the rest.
+**It came back once,** on a machine with over ten times as much work as cores: 1 of 30 calls failed. The likely cause is that the wallet was still reading ahead, or the gateway spilling, so no window was used up, though Node.js already held the rest.
 So a connection is also avoided while a download flows on it, which shows by half a window in frames of 8 KiB or more. A call can still fail if it is sent before those first bytes have come.
