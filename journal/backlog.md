@@ -68,5 +68,8 @@ No run had homes, far regions or a high rate.
 
 ## What is left
 
+We first wrote that a gateway is sure of a node within 35 s. A tester, which is a model, then had `reopen` doubt gateways that had run for 45 s, with five replicas and no loss. After 150 s of the same load it said lossless.
+Under load a replica reads only its next peer often, and the others every two minutes, so its window begins that much later. The doubt is on the safe side.
+
 After a lossy `reopen` the wallet's rules for a store that forgets still apply, and are not extended. While `promises reopen` still forgot calls, it also showed an allowance missing from `allowances` for some seconds,
 a payout listed twice in `history`, and a copied wallet's books a few cents off. Those were never traced, and a lossy `reopen` can presumably still cause them.
