@@ -184,6 +184,7 @@ Each was written at the time, so its figures are of that day's build. The [manua
 
 - [The index of bugs](bugs/README.md) has one file for each.
 - [What their fixes cost a call](cost-of-fixes.md), timed for all together.
+- [What parking, the backlog and the other fixes cost a call](cost-of-parking-and-keeping.md). Nothing that shows, timed together.
 - [A panic ends one call](confined-panics.md), and not its gateway.
 - [Settling after delivery](settling-after-delivery.md), so that a lost answer is not charged.
 - [Waybills](waybills.md), by which a gateway knows which answers to keep.
