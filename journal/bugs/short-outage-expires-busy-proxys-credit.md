@@ -8,3 +8,6 @@ A tester, a model, found it with a lifetime of 64 s and two outages of 7 s.
 Test: `a_short_outage_puts_no_renewal_off_for_longer_than_an_epoch`.
 
 **Cost.** One more try a day for whatever is failing.
+
+**Still open.** After the fix the tester's script ran twice, each time with eight clusters on two cores. Beside two other scripts, one of its seven tries lost $1.94 of $100. Without those, none lost anything.
+That loss was not traced, so starvation is only a guess.

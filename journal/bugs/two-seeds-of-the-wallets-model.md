@@ -18,3 +18,7 @@ A closer moved a purse's last money out, could not afford the page that lists it
 **Fix.** A returned lane that another has opened is looked up like any other, and the closing waits for that. Test: `a_closing_follows_what_another_has_paid_from_its_returned_lane`.
 
 **Cost.** One look-up, when two devices close one purse. Nothing for a call.
+
+## What has run since
+
+Both seeds passed once fixed. Later rules changed what each seed does, and only the first 10,000 have run on those. They pass.
