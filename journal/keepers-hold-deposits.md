@@ -46,6 +46,7 @@ in the window. A ledger node encrypts and hashes every deposit once at its start
 | A real cluster of 1e89b94a with 30,000 deposits, rolled node by node amid deposits and calls: once store nodes first, once the ledger first | The keepers had every deposit before the format rose. No call failed, and the longest deposit took 3.4 s, where roots come every 2 s |
 | Each of those, with every node killed, restored from 1e89b94a's backup of the empty ledger | Healthy after 6 s on loopback, with the same root, the wallet's balance and the payment ids |
 | 2,000 seeds from 1,000,000,300, in which a restore gets nothing from the checker: 8,077 rollbacks and 2,462 lists handed back | No violation |
+| The lab funds 30,000 wallets, with 18 nodes on two cores of a busy machine, four times in turn | 5.8 to 6.2 s until the load begins with 1e89b94a, and 7.8 to 8.3 s now, other changes included. One of 16 further runs took over 80 s while the whole machine was slow, with every keeper in step |
 
 A model that wrote none of it has reviewed the cipher, its key and the check against the signed record, and found nothing to change.
 
