@@ -10,7 +10,7 @@ The machine's load average was between 80 and 800 on 32 cores. So these runs say
 Each scene deployed a cluster by the manual and sold downloads of $0.01, whose bytes follow from their names. Up to six proxies paid: relayed, direct, two devices with one secret, an allowance's holder, and a wallet of 1e89b94a.
 About three in ten long downloads broke off. Afterwards each charge was held against what its app got, each account against its history and its words, and the audit against all accounts, to the nano-dollar.
 
-Most ran on a merge of the changes from before they landed, without the wallet's fixes. Those marked * ran on the landed code.
+Most ran on a merge of the changes from before they landed, without the wallet's fixes. Those marked * ran on later builds, which had them.
 
 | Scene | Calls | Result |
 |---|--:|---|
@@ -22,6 +22,11 @@ Most ran on a merge of the changes from before they landed, without the wallet's
 | The ledger and every keeper's files are lost, and [the manual's steps](../docs/recover.md#if-deposits-are-lost) are followed | 269 | Wallets halted until `repair`, as it says. The books were exact |
 | * Proxies are killed 27 times amid three crossings in parts, with nine payouts and recoveries from the words | 1,484 | The books were exact. Seven calls of killed proxies were charged, and were not repeated |
 | Five replicas. Two are killed and three wiped, once within 30 s of the gateways' start and once after a gateway's restart | 416 | `reopen` said that it may lose calls, and an account gained about $0.19 |
+| * Five replicas. Two are killed, the key is rotated, and three are wiped | 434 | The books were exact. `reopen` said that it may lose calls, since gateways under load need over two minutes to be sure of a node |
+| * After the first find was mended: downloads that outlast one and two rotations, and then end or break | 518 | None that broke was charged, and the books were exact |
+| * The killed proxies again, with a holder's open calls too | 1,051 | The books were exact, and every wallet paid within 16 s of each step |
+| * The only relay freezes under 15 calls. A rotation, a kill of every node, and each call is repeated | 15 | Six that had begun were collected. Eight of the nine others were not, as below |
+| * The roll from 1e89b94a again, with every fix | 961 | The books were exact. Two downloads broke and were charged, across the rotation at which one gateway was still old |
 
 The third to fifth ran while a switch still settled open replies, and so also showed that known loss: 2 to 4 broken downloads were charged in each. The other scenes ran without that rule, and none was charged there.
 
@@ -31,17 +36,23 @@ The third to fifth ran while a switch still settled open replies, and so also sh
 | `reopen` | 430586 | Passed |
 | `storm --more rotations` | 482333 | The audit was 2,500 nano-dollars short of the wallets, as below |
 | * The same, twice | 869054, 823763 | Passed |
+| * `reopen`, with no promise waived | 968975 | Every check of money and answers held. It failed "wallets pay again": a crossing took up to 82 s, where 60 are allowed. All its processes shared two busy cores, and it was not run again |
 
 ## What was found
 
 **A holder could not pay while one of its calls was open across a rotation.** The owner crossed in parts, but recalled an allowance only whole. And the gateway no longer settled open calls at a switch, which had hidden that wait.
 A holder's new calls hung for as long as its download ran, where with 1e89b94a it paid after 11 s. Four MCP tools that asked their client something got no answer, and cost $2.00.
-A wallet of 1e89b94a lost the same four at new gateways. Each change had been tested with an owner's new wallet only. [Crossing in parts](rooms.md) has what was done about it.
+A wallet of 1e89b94a lost the same four at new gateways. Each change had been tested with an owner's new wallet only. [Crossing in parts](rooms.md) has the mend.
+With it the holder paid after 6 s, and all four tools answered for either wallet. One of the holder's four charges was still missing from its history when `balance` showed nothing pending.
+
+**A job that is a few seconds old when its only relay freezes is not [collected](collecting.md).** Of jobs with no head that were sent 1, 3, 6 and 20 s before the freeze, three failed within 92 s and left a claim check. The one of 6 s hung.
+Eight such jobs waited 640 s, and their repeats were refused. Six had been charged. The script `silent-relay-hangs-calls` freezes the relay after one second, and so passes. The cause is not traced.
+A call is put off only if all its links are mute and its search has heard no gateway, so one of those may stay as it was at the freeze.
 
 **A device of 1e89b94a stops for good** once another with its secret has crossed in parts beside its open call. That is intended, and it loses nothing. But it says that "catching up has to wait for a call that is still running", when none is.
 
 **Once, the wallets had lost 2,500 nano-dollars more than the audit had charged.** It is not traced. Every wallet with a whole history added up, so the difference lies with the copied wallet, an allowance, or the audit.
-It is exactly the cost of a merge, which is the most that a wallet drops as dust. Only the wallet that drops a purse's dust counts it, and the recorder throws its copies away. That is a guess.
+It is exactly the cost of a merge, which is the most that a wallet drops as dust. Only the wallet that drops a purse's dust counts it, and the recorder throws its copies away. That is a guess, and ten rotations with a copy that was killed or discarded did not show it.
 
 ## The recorder's excuses
 
@@ -71,9 +82,12 @@ Each was read against its old form. None is weaker than its change of behaviour 
 | `restore-misses-held-head` | Stricter: a refused restore no longer passes |
 | A crossing beside a running call | Inverted for notes, on purpose. No process test had a holder or an earlier wallet there, which is how the first find got in |
 | The wallet's tests of releasing a tool | Deleted with that rule. The scripts that show its purpose are unchanged |
+| `current`, which is now false beside a running payer | The waits use `collected`, which means what `current` did. The model's expected failure now requires the doubt to be stated, and the right sum ten minutes later |
+| The scripts' ten TCP proxies on one base class | The same faults, in those that were read |
+| The recorder's `reopen` | Stricter, since it waives nothing. It no longer runs a lossy reopening |
 | The wallet's storm | Its seeds are other runs now. The two that failed are scenarios |
 | A repeat that differs, and a killed `allow` | Both now need a name from the caller: an `Idempotency-Key`, or the `--order` that the command printed. Without one, the repeat counts as a new call or order |
 
 ## Not tried
 
-Real browsers, nginx, real models, a gateway's full disk, a lossless `reopen` with five replicas, and a power cut that drops unsynced writes.
+Real browsers, nginx, real models, a gateway's full disk, `tests/upgrade`, and a power cut that drops unsynced writes.
