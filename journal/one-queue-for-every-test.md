@@ -33,7 +33,7 @@ That was half wrong: sharing the later generations' too took a founding only fro
 | Copy a founded directory, or its `secrets/` | Rejected. Clusters would share an authority and an id, and some tests need two that differ. A restart also takes longer than founding |
 | Share only trapdoors, and keep the keys and their checks | Kept, as below |
 | Run tests of processes on the release binary | Rejected. In two pairs of runs the test build took 8 to 10% more CPU to start and 4 to 10% more for calls. The release build has no debug assertions, and survives a panic that tests must see. Tests would also wait for both builds |
-| Keep clusters' data in memory | Not tried. Tasks waited for the disk 0.13% of the time, with about 20 clusters running |
+| Keep clusters' files in memory | First rejected, since with about 20 clusters tasks waited for the disk 0.13% of the time. That was wrong, as [the second whole run](#the-disk) showed |
 | Split the longest scripts | Not done. The four longest take 260 to 350 s of CPU and start first, so they end before the queue does |
 
 ## Shared keys
@@ -72,8 +72,9 @@ Its first form ran the manual's tests, which needed the whole product built for 
 | Run | Machine | Time | Result |
 |---|---|--:|---|
 | 1 | Beside seven other checkouts that compiled and tested, at a load of 250 to 470. Only scripts had known costs | 28.6 min | 2,761 passed and 5 failed |
+| 2 | Nearly quiet, from a fresh clone, with every file on disk | RUN2 |
 
-Its builds ended after 7.8 minutes. It took 28,900 s of CPU, which is 15 minutes of 32 cores with none idle. So no order of jobs can do better there, and further gains must come from less work:
+The first one's builds ended after 7.8 minutes. It took 28,900 s of CPU, which is 15 minutes of 32 cores with none idle. So no order of jobs can do better there, and further gains must come from less work:
 
 | Jobs | CPU |
 |---|--:|
@@ -86,3 +87,15 @@ Its builds ended after 7.8 minutes. It took 28,900 s of CPU, which is 15 minutes
 | Lints | 675 s |
 
 The release build alone is 4,000 s. Sharing refund keys too might save 2,000 s, and would make clusters less distinct.
+
+## The disk
+
+The first run had been held back by other work, and hid this. In the second, once the heavy scripts had given up their cores, about 50 clusters ran at once, and each writes 70 MB with hundreds of syncs.
+Tasks then waited for the disk 85 to 90% of the time, a sync took 40 to 100 ms in place of 1, and a fifth of the cores' time was idle. The queue saw idle cores and started more.
+
+Three jobs failed in their set-up: a deposit code of `soak` expired before it was funded, `reopen-is-slow-with-many-shards` ran out of time for 300 of its 512 shards, and the load of `lost-region-crowds-out-the-others`
+did not begin in 80 s. That one was tried with slowed syncs. Its load began after 14 to 19 s as it was, 30 s with 30 ms added to each sync, 63 s with 100 ms, and not within 80 s with 160 ms.
+The first guess, that its 30,000 deposits were slow, was wrong at least for that last case: none had been made yet. The disk was not being measured when it failed, so the cause is likely and not proved.
+
+Now the scripts' and `Testbed`'s clusters keep their files in `/dev/shm`. No such test cuts the power, and a killed process loses no unsynced write, so none of them could tell a missing sync before either.
+The queue also counts a saturated disk as busy cores, and that script's wait for its set-up is 400 s.

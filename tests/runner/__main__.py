@@ -1,6 +1,7 @@
 """Builds the tests, and runs them from one queue. A failure stops nothing, and no test is tried twice."""
 
 import argparse
+import contextlib
 import os
 import pathlib
 import shlex
@@ -9,6 +10,7 @@ import sys
 import tempfile
 import time
 import typing
+from collections.abc import Iterator
 
 import catalogue
 import costs
@@ -56,12 +58,12 @@ class Run:
         self.passed = 0
         self.failures: list[str] = []
 
-    def work_through(self, keys: pathlib.Path) -> None:
+    def work_through(self, shared: pathlib.Path) -> None:
         gauge = machine.Gauge()
         while True:
             now = time.monotonic()
             for job, cores in self.schedule.starts(now, gauge.busy(now), machine.is_crowded()):
-                self.wardens[warden.start(job, cores, keys)] = job
+                self.wardens[warden.start(job, cores, shared)] = job
             if not self.wardens:
                 break
             time.sleep(POLL_SECONDS)
@@ -108,6 +110,18 @@ class Run:
         self.failures.append("the run was interrupted")
 
 
+@contextlib.contextmanager
+def shared_directory(cores: int) -> Iterator[pathlib.Path]:
+    """For the clusters' files and shared keys. Fifty clusters saturate a disk, and miss their deadlines."""
+    with tempfile.TemporaryDirectory(prefix="quietmeter-tests-", dir=machine.memory_for_files(cores)) as name:
+        shared = pathlib.Path(name)
+        # Some scripts run a node as another user.
+        shared.chmod(0o711)
+        (shared / "keys").mkdir(0o700)
+        (shared / "keys/secret").write_bytes(os.urandom(32))
+        yield shared
+
+
 def main() -> None:
     options, cores = arguments(), os.sched_getaffinity(0)
     os.chdir(pathlib.Path(__file__).resolve().parents[2])
@@ -121,12 +135,11 @@ def main() -> None:
 
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     LOGS.mkdir(parents=True, exist_ok=True)
-    with costs.LAST_RUN.open("w") as record, tempfile.TemporaryDirectory() as keys:
-        pathlib.Path(keys, "secret").write_bytes(os.urandom(32))
+    with costs.LAST_RUN.open("w") as record, shared_directory(len(cores)) as shared:
         print(costs.HEADING, file=record, flush=True)
         run = Run(schedule, record)
         try:
-            run.work_through(pathlib.Path(keys))
+            run.work_through(shared)
         except KeyboardInterrupt:
             run.stop()
 

@@ -46,7 +46,7 @@ class Job:
     # The least room that it is given, whatever it uses on average.
     least_cores: float = 0
     directory: pathlib.Path = pathlib.Path()
-    # Whether its clusters take the keys that the run shares. See crates/circuit/src/test_keys.rs.
+    # Whether its clusters take the keys that the run shares, and keep their files beside those.
     shares_keys: bool = False
     judge: Callable[[int, str], Verdict] = by_status
     # The jobs that are known only once it has passed, given its output.

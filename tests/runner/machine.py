@@ -1,24 +1,40 @@
 """How busy the machine is."""
 
 import collections
+import contextlib
+import os
 import pathlib
+import typing
 
 WINDOW_SECONDS = 1
+# With tasks waiting for a tenth of the time, a sync took 1 ms. With nine tenths it took 70 to 100.
+MOST_DISK_WAITS = 0.4
+
+
+class Sample(typing.NamedTuple):
+    at: float
+    ticks: dict[int, tuple[int, int]]
+    disk_waits: float
 
 
 class Gauge:
     def __init__(self) -> None:
-        self.samples: collections.deque[tuple[float, dict[int, tuple[int, int]]]] = collections.deque()
+        self.samples: collections.deque[Sample] = collections.deque()
 
     def busy(self, now: float) -> dict[int, float]:
-        """The part of each core's last second that a timed job could not have had. Nice work gives way."""
-        self.samples.append((now, ticks()))
-        while len(self.samples) > 2 and self.samples[1][0] < now - WINDOW_SECONDS:
+        """The part of each core's last second that a timed job could not have had. Nice work gives way.
+
+        All of it counts while the disk is saturated.
+        """
+        self.samples.append(Sample(now, ticks(), disk_waits()))
+        while len(self.samples) > 2 and self.samples[1].at < now - WINDOW_SECONDS:
             self.samples.popleft()
-        before, after = self.samples[0][1], self.samples[-1][1]
+        before, after = self.samples[0], self.samples[-1]
+        if after.disk_waits - before.disk_waits > MOST_DISK_WAITS * (after.at - before.at):
+            return dict.fromkeys(after.ticks, 1)
         return {
-            core: (taken - before[core][0]) / max(1, whole - before[core][1])
-            for core, (taken, whole) in after.items()
+            core: (taken - before.ticks[core][0]) / max(1, whole - before.ticks[core][1])
+            for core, (taken, whole) in after.ticks.items()
         }
 
 
@@ -40,6 +56,22 @@ def is_crowded() -> bool:
     threads = int(pathlib.Path("/proc/loadavg").read_text().split()[3].split("/")[1])
     most_threads = int(pathlib.Path("/proc/sys/kernel/pid_max").read_text())
     return memory["MemAvailable:"] < memory["MemTotal:"] / 4 or threads > most_threads / 2
+
+
+def memory_for_files(cores: int) -> str | None:
+    """A directory in memory with room for all the clusters that run at once, where programs may be run."""
+    with contextlib.suppress(OSError):
+        room = os.statvfs("/dev/shm")
+        if room.f_bavail * room.f_frsize >= cores << 29 and not room.f_flag & (os.ST_NOEXEC | os.ST_RDONLY):
+            return "/dev/shm"
+    return None
+
+
+def disk_waits() -> float:
+    """The seconds so far in which some task has waited for a disk, if the kernel counts them."""
+    with contextlib.suppress(OSError):
+        return int(pathlib.Path("/proc/pressure/io").read_text().split("total=")[1].split()[0]) / 1e6
+    return 0
 
 
 def lacking_arithmetic() -> list[str]:

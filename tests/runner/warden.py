@@ -17,7 +17,7 @@ SECONDS_TO_CLEAN_UP = 60
 BROKE, HUNG = 125, 124
 
 
-def start(job: Job, cores: Collection[int], keys: pathlib.Path) -> int:
+def start(job: Job, cores: Collection[int], shared: pathlib.Path) -> int:
     """The id of a child that exits as the job does. SIGTERM makes it stop the job."""
     job.log.parent.mkdir(parents=True, exist_ok=True)
     is_apart = job.kind in (Kind.TIMED, Kind.HEAVY) and ids.can_be_kept_apart()
@@ -30,14 +30,14 @@ def start(job: Job, cores: Collection[int], keys: pathlib.Path) -> int:
                 os.dup2(log.fileno(), stream)
             if is_apart:
                 ids.mount_proc()
-            status = watch(job, cores, keys)
+            status = watch(job, cores, shared)
         except Exception:
             traceback.print_exc()
         finally:
             os._exit(status)
 
 
-def watch(job: Job, cores: Collection[int], keys: pathlib.Path) -> int:
+def watch(job: Job, cores: Collection[int], shared: pathlib.Path) -> int:
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     # A shell starts a command in the background with this ignored, and jobs would inherit that.
     signal.signal(signal.SIGINT, signal.default_int_handler)
@@ -46,7 +46,7 @@ def watch(job: Job, cores: Collection[int], keys: pathlib.Path) -> int:
     os.sched_setaffinity(0, cores)
     set_priority(job)
     if job.shares_keys:
-        os.environ["QUIETMETER_TEST_KEYS"] = str(keys)
+        os.environ.update(QUIETMETER_TEST_KEYS=str(shared / "keys"), QUIETMETER_TEST_DATA=str(shared))
     child = subprocess.Popen(job.argv, cwd=job.directory, stdin=subprocess.DEVNULL)
     signal.signal(signal.SIGALRM, signal.default_int_handler)
     signal.alarm(int(job.most_seconds))

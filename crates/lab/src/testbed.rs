@@ -15,6 +15,7 @@ use crate::{Lane, Mint, Terms};
 
 /// It derefs to its [`LocalCluster`]. Dropping it kills the nodes and deletes their files, unless
 /// `QUIETMETER_KEEP` is set. `QUIETMETER_SCHEME` gives it a scheme, if its shape names none.
+/// Files that are not kept go under `QUIETMETER_TEST_DATA`, if that is set.
 pub struct Testbed {
     // Declared before `scratch`, so that nodes die before their files go.
     cluster: LocalCluster,
@@ -34,8 +35,11 @@ impl Testbed {
         shape: Shape,
         change: impl FnOnce(&mut Topology),
     ) -> Result<Self> {
-        let mut scratch = TempDir::with_prefix("quietmeter-")?;
-        if std::env::var_os("QUIETMETER_KEEP").is_some() {
+        let is_kept = std::env::var_os("QUIETMETER_KEEP").is_some();
+        let named = std::env::var_os("QUIETMETER_TEST_DATA").filter(|_| !is_kept);
+        let parent = named.map_or_else(std::env::temp_dir, PathBuf::from);
+        let mut scratch = TempDir::with_prefix_in("quietmeter-", parent)?;
+        if is_kept {
             eprintln!("keeping {}", scratch.path().display());
             scratch.disable_cleanup(true);
         }

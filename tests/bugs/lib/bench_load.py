@@ -25,21 +25,20 @@ def descendants(pid):
 
 def nodes_under_load(bench):
     """The bench's nodes, once its first gateway has served some calls."""
-    ends = time.time() + 80
+    # It only ends a hang. The set-up makes hundreds of syncs in turn, on a disk that other tests may keep busy.
+    ends, funded = time.time() + 400, 0
     while time.time() < ends and bench.poll() is None:
         for pid in descendants(bench.pid):
             with contextlib.suppress(OSError, ValueError, KeyError):
                 argv = pathlib.Path(f"/proc/{pid}/cmdline").read_text().split("\0")
                 home = pathlib.Path(argv[argv.index("--bundle") + 1]).parents[1]
                 nodes = json.loads((home / "cluster.json").read_text())["nodes"]
-                if (
-                    metrics(next(it for it in nodes if it["role"] == "gateway")).get("admissions_total", 0)
-                    > 100
-                ):
+                if metrics(role(nodes, "gateway")[0]).get("admissions_total", 0) > 100:
                     return nodes
+                funded = metrics(role(nodes, "ledger")[0]).get("deposits", 0)
                 break
         time.sleep(0.1)
-    raise RuntimeError("the load did not begin")
+    raise RuntimeError(f"the load did not begin, after {funded:.0f} deposits")
 
 
 def cpu(node):

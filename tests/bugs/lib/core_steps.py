@@ -12,6 +12,7 @@ import time
 
 from lib.known_common import control
 from lib.promises_world import DOLLAR, OWN, ask, isolate, now, spend_of, summary
+from lib.rig import DATA
 
 
 def scratch():
@@ -22,7 +23,7 @@ def scratch():
         print("SET-UP FAILED: see above"),
         os._exit(2),
     )
-    root = pathlib.Path(tempfile.mkdtemp())
+    root = pathlib.Path(tempfile.mkdtemp(dir=DATA))
     atexit.register(shutil.rmtree, root, ignore_errors=True)
     return root
 

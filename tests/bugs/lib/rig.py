@@ -24,6 +24,8 @@ from lib.tcp_hop import Hop, background
 
 CHAT = "/v1/chat/completions"
 DOLLAR = 10**9
+# Where clusters keep their files, if not in the usual temporary directory.
+DATA = os.environ.get("QUIETMETER_TEST_DATA")
 
 if "SCRIPT_SEED" not in os.environ:
     os.environ["SCRIPT_SEED"] = str(random.randrange(10**9))
@@ -236,7 +238,7 @@ class Cluster:
         self.flags, self.children, self.program = flags, [], program or binary()
 
     def __enter__(self):
-        self.temp = tempfile.TemporaryDirectory()
+        self.temp = tempfile.TemporaryDirectory(dir=DATA)
         self.root = pathlib.Path(self.temp.name)
         self.dir, self.backend = self.root / "cluster", Backend()
         return self.start()
