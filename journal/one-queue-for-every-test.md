@@ -72,7 +72,7 @@ Its first form ran the manual's tests, which needed the whole product built for 
 | Run | Machine | Time | Result |
 |---|---|--:|---|
 | 1 | Beside seven other checkouts that compiled and tested, at a load of 250 to 470. Only scripts had known costs | 28.6 min | 2,761 passed and 5 failed |
-| 2 | Nearly quiet, from a fresh clone, with every file on disk | RUN2 |
+| 2 | Nearly quiet, from a fresh clone, with every file on disk | 24.2 min | 2,781 passed and 4 failed |
 
 The first one's builds ended after 7.8 minutes. It took 28,900 s of CPU, which is 15 minutes of 32 cores with none idle. So no order of jobs can do better there, and further gains must come from less work:
 
@@ -93,7 +93,7 @@ The release build alone is 4,000 s. Sharing refund keys too might save 2,000 s, 
 The first run had been held back by other work, and hid this. In the second, once the heavy scripts had given up their cores, about 50 clusters ran at once, and each writes 70 MB with hundreds of syncs.
 Tasks then waited for the disk 85 to 90% of the time, a sync took 40 to 100 ms in place of 1, and a fifth of the cores' time was idle. The queue saw idle cores and started more.
 
-Three jobs failed in their set-up: a deposit code of `soak` expired before it was funded, `reopen-is-slow-with-many-shards` ran out of time for 300 of its 512 shards, and the load of `lost-region-crowds-out-the-others`
+Three of the four failures were in a set-up: a deposit code of `soak` expired before it was funded, `reopen-is-slow-with-many-shards` left 300 of its 512 shards shut, and the load of `lost-region-crowds-out-the-others`
 did not begin in 80 s. That one was tried with slowed syncs. Its load began after 14 to 19 s as it was, 30 s with 30 ms added to each sync, 63 s with 100 ms, and not within 80 s with 160 ms.
 The first guess, that its 30,000 deposits were slow, was wrong at least for that last case: none had been made yet. The disk was not being measured when it failed, so the cause is likely and not proved.
 
