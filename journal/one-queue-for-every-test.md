@@ -95,7 +95,9 @@ Tasks then waited for the disk 85 to 90% of the time, a sync took 40 to 100 ms i
 
 Three of the four failures were in a set-up: a deposit code of `soak` expired before it was funded, `reopen-is-slow-with-many-shards` left 300 of its 512 shards shut, and the load of `lost-region-crowds-out-the-others`
 did not begin in 80 s. That one was tried with slowed syncs. Its load began after 14 to 19 s as it was, 30 s with 30 ms added to each sync, 63 s with 100 ms, and not within 80 s with 160 ms.
-The first guess, that its 30,000 deposits were slow, was wrong at least for that last case: none had been made yet. The disk was not being measured when it failed, so the cause is likely and not proved.
+In that last case no deposit had been made yet. In one of 20 other tries, made while the disk was saturated, it was the 30,000 deposits that crawled: the lab shrinks its batches to 32 once one takes a second.
+The disk was not being measured when the script itself failed, so the cause is likely and not proved.
 
 Now the scripts' and `Testbed`'s clusters keep their files in `/dev/shm`. No such test cuts the power, and a killed process loses no unsynced write, so none of them could tell a missing sync before either.
 The queue also counts a saturated disk as busy cores, and that script's wait for its set-up is 400 s.
+In memory, 76 scripts and 137 Rust tests that handle files, users or namespaces all passed, with `soak` and `reopen-is-slow-with-many-shards` among them.
