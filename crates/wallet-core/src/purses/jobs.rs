@@ -255,6 +255,10 @@ impl Purses {
                 self.is_running(key);
             }
             (Task::Trace(key), Ending::Running) => self.is_running(key),
+            // Each look-up that found it running has doubled the pause, so a failure's would last minutes.
+            (Task::Look(key), Ending::Failed { .. }) if self.lanes[key].live.is_running => {
+                self.is_running(key);
+            }
             (Task::Look(key) | Task::Trace(key), Ending::Failed { .. }) => {
                 self.lanes.touch(key, |live| live.pause.fail(now));
             }
