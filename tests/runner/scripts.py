@@ -29,10 +29,9 @@ def open_bugs() -> dict[str, str]:
 
 
 def mismatches() -> list[str]:
-    """Where the lists, the scripts and the README's limits and known issues disagree."""
-    readme, titles = pathlib.Path("README.md").read_text(), ("Their limits", "Known issues")
-    section = "".join(readme.split(f"\n## {title}\n")[1].split("\n## ")[0] for title in titles)
-    scripts, listed, known = names(), set(open_bugs()), set(re.findall(r"`([a-z0-9-]+)`", section))
+    """Where the lists, the scripts and the manual's limits and known issues disagree."""
+    pages = "".join(pathlib.Path("docs", it).read_text() for it in ("promises.md", "known-issues.md"))
+    scripts, listed, known = names(), set(open_bugs()), set(re.findall(r"`([a-z0-9-]+)`", pages))
     return [
         *(f"{name} is in open.txt, and is no known issue" for name in sorted(listed - known)),
         *(f"{name} is a known issue, and is not in open.txt" for name in sorted(known & scripts - listed)),
