@@ -232,6 +232,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A pool took a caller's numbers for ids](pool-alters-callers-number.md)
 - [A pool lost paid jobs by the shapes of their ids](pool-loses-jobs.md)
 - [A pool left a tag on a container's id, and gave a task two ids](pool-misses-ids.md)
+- [A pool sent most calls to the server that said 429](pool-sends-most-calls-to-a-server-that-says-429.md)
 - [The words of an owner who had allowed everything lost the allowance](poor-owners-words-lose-allowance.md)
 - [Gateways aborted on a prefetch](prefetch-overflows.md)
 - [A cut in prices made a session pay thousands of fees](price-cut-ends-session.md)

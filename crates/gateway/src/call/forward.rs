@@ -4,6 +4,7 @@
 
 use std::convert::Infallible;
 use std::future::poll_fn;
+use std::pin::{Pin, pin};
 use std::task::Poll;
 use std::time::Instant;
 
@@ -16,7 +17,7 @@ use quietmeter_protocol::api::{
     ANSWER_HEADER, CAP_HEADER, CHARGE_HEADER, Code, ESTIMATED, LENGTH_HEADER, OPEN, TOKENS_HEADER,
 };
 use tokio::task::unconstrained;
-use tokio::time::{sleep_until, timeout_at};
+use tokio::time::{sleep_until, timeout, timeout_at};
 
 use super::deadline::overdue;
 use super::finality::{Event, Failure};
@@ -88,6 +89,20 @@ fn lost(pool: &Pool, request: &Outgoing) -> Option<&'static str> {
     (!pool.has(server)).then_some(
         r#"{"type":"error","error":{"type":"not_found_error","code":"server_gone","message":"the request names an id whose server is no longer in use"}}"#,
     )
+}
+
+/// Holds a request for another server while its reply is `awaited`, but a large one only for as long as a 429 takes.
+async fn keep_during<F: Future>(
+    kept: &mut Option<Box<Outgoing>>,
+    mut awaited: Pin<&mut F>,
+) -> F::Output {
+    if kept.as_ref().is_some_and(|it| it.body.len() > limits::KEPT_BODY_BYTES) {
+        match timeout(limits::FAIL_OVER_TIME, &mut awaited).await {
+            Ok(reply) => return reply,
+            Err(_) => *kept = None,
+        }
+    }
+    awaited.await
 }
 
 /// What a call is counted as while it holds so many bytes of `answer`, beyond what every call is.
@@ -187,24 +202,36 @@ impl<C: Caller> Forward<'_, C> {
         mut payment: Payment<'p>,
     ) -> Option<(BackendReply, Payment<'p>)> {
         let (started, tariff) = (Instant::now(), payment.tariff);
-        let sent = match self.send(pool, &request, &mut payment).await {
-            Ok(sent) => sent,
-            Err(Unsent::Unreachable) if let Some(notice) = lost(pool, &request) => {
-                let headers = vec![JSON, header("x-should-retry", "false")];
-                self.deliver(404, headers, notice.as_bytes(), payment, tariff.undelivered()).await;
-                return None;
-            }
-            Err(unsent) => {
-                drop(request);
-                self.give_up(unsent, payment).await;
-                return None;
-            }
-        };
-        let (has_body, mut payment) = (request.head.method != "HEAD", payment.once_sent());
+        let (has_body, place) = (request.head.method != "HEAD", request.wanted);
         let (wanted, tagging) =
             (std::mem::take(&mut request.reply_headers), request.tagging.take());
-        drop(request);
-        match self.hear(sent, &mut payment, |sent| sent.answer(has_body, &wanted)).await {
+        let mut spares = 0..pool.spares_for(place);
+        let heard = loop {
+            let sent = match self.send(pool, &request, &mut payment).await {
+                Ok(sent) => sent,
+                Err(Unsent::Unreachable) if let Some(notice) = lost(pool, &request) => {
+                    let headers = vec![JSON, header("x-should-retry", "false")];
+                    self.deliver(404, headers, notice.as_bytes(), payment, tariff.undelivered())
+                        .await;
+                    return None;
+                }
+                Err(unsent) => break (drop(request), Err(unsent)).1,
+            };
+            if spares.start == 0 {
+                payment = payment.once_sent();
+            }
+            let mut kept = spares.next().and(Some(request));
+            let heard = {
+                let heard = self.hear(sent, &mut payment, |sent| sent.answer(has_body, &wanted));
+                keep_during(&mut kept, pin!(heard)).await
+            };
+            let turns_elsewhere = heard.as_ref().is_ok_and(|it| it.turns_elsewhere(pool, place));
+            match kept.filter(|_| turns_elsewhere) {
+                Some(kept) => request = kept,
+                None => break heard,
+            }
+        };
+        match heard {
             Err(unsent) => self.give_up(unsent, payment).await,
             Ok(answer) if answer.head.status == 401 => {
                 drop(answer);
@@ -302,7 +329,7 @@ impl<C: Caller> Forward<'_, C> {
         on_hang_up: HangUp,
     ) -> Result<T, Stop> {
         let holder = self.holder;
-        let mut work = std::pin::pin!(async move {
+        let mut work = pin!(async move {
             tokio::select! {
                 biased;
                 () = holder.must_stop() => Err(Stop::Backend(Fault::NoRoom)),
@@ -399,7 +426,7 @@ impl<C: Caller> Forward<'_, C> {
     ) {
         let end = deadline.map(sleep_until);
         let (mut memory, has_end) = (self.holder.memory(), end.is_some());
-        let mut end = std::pin::pin!(OptionFuture::from(end));
+        let mut end = pin!(OptionFuture::from(end));
         has_end.then(|| answer.leave_crowd());
         loop {
             memory.set(counted(held.capacity() + spill.memory(), &answer));

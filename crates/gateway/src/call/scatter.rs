@@ -143,14 +143,19 @@ impl<C: Caller> Forward<'_, C> {
         payment: &mut Payment<'_>,
         memory: &mut Memory,
     ) -> Result<(Name, BackendHead, Vec<u8>), Miss> {
-        let sent = self.send(pool, request, payment).await.map_err(Miss::Unsent)?;
-        let mut body = Vec::new();
-        let into = &mut body;
-        let read = |sent: Sent| async move {
-            let mut answer = sent.answer(true, &request.reply_headers).await?;
-            answer.collect(into, usize::MAX, memory).await.map(|()| answer)
+        let mut spares = 0..pool.spares_for(request.wanted);
+        let (answer, mut body) = loop {
+            let sent = self.send(pool, request, payment).await.map_err(Miss::Unsent)?;
+            let (mut body, memory) = (Vec::new(), &mut *memory);
+            let read = |sent: Sent| async move {
+                let mut answer = sent.answer(true, &request.reply_headers).await?;
+                answer.collect(&mut body, usize::MAX, memory).await.map(|()| (answer, body))
+            };
+            let (answer, body) = self.hear(sent, payment, read).await.map_err(Miss::Unsent)?;
+            if !answer.turns_elsewhere(pool, request.wanted) || spares.next().is_none() {
+                break (answer, body);
+            }
         };
-        let answer = self.hear(sent, payment, read).await.map_err(Miss::Unsent)?;
         if answer.is_unreadable {
             let fault = Fault::Malformed("it has an unknown Content-Encoding");
             return Err(Miss::Unsent(Unsent::Stopped(Stop::Backend(fault))));

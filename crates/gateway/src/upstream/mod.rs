@@ -9,6 +9,7 @@ mod link;
 mod mask;
 mod pool;
 mod reply;
+mod rest;
 mod server;
 mod spelling;
 mod tagging;

@@ -9,7 +9,7 @@ use futures_util::future::join_all;
 
 use super::affinity::{self, Crowds};
 use super::server::{Running, Server};
-use super::{Backend, Name, Tags, Wanted};
+use super::{Backend, Name, Tags, Wanted, rest};
 use crate::limits;
 
 /// Backends of which any can take the pool's calls.
@@ -153,6 +153,30 @@ impl Pool {
 
     pub fn has_several(&self) -> bool {
         self.servers.len() > 1
+    }
+
+    /// To how many more servers a request could go that one has turned away.
+    pub fn spares_for(&self, wanted: Wanted) -> usize {
+        match wanted {
+            Wanted::Any | Wanted::Salt(_) | Wanted::Preferably(_) => self.servers.len() - 1,
+            Wanted::First | Wanted::Lowest | Wanted::Only(_) => 0,
+        }
+    }
+
+    /// Rests a server whose reply has this `status`, if that is a 429, and says whether another is then
+    /// worth asking. Nothing ran. A request that is tied to its server rests none, so that no caller can
+    /// choose which do.
+    pub fn turns_elsewhere<'a>(
+        &self,
+        wanted: Wanted,
+        (server, status): (Name, u16),
+        header: impl Fn(&str) -> Option<&'a [u8]>,
+    ) -> bool {
+        if status != rest::TOO_MANY || self.spares_for(wanted) == 0 {
+            return false;
+        }
+        self.servers.iter().filter(|it| it.name == server).for_each(|it| it.rest.begin(&header));
+        self.servers.iter().any(|it| matches!(it.rank(), (false, false, _)))
     }
 
     /// Counts a call against the best server for it that is not among `tried`, and says whether there is

@@ -10,7 +10,7 @@ use super::link::Sent;
 use super::mask::Mask;
 use super::tagging::Tagged;
 use super::unpack::{self, Unpacker};
-use super::{Name, Tagging};
+use super::{Name, Pool, Tagging, Wanted};
 use crate::http::{BackendHead, Body, Comments, Fault};
 use crate::limits::{self, READ_BYTES};
 use crate::load::holder::Memory;
@@ -71,6 +71,11 @@ impl BackendReply {
 
     pub fn server(&self) -> Name {
         self.sent.server.0.name
+    }
+
+    /// See [`Pool::turns_elsewhere`].
+    pub fn turns_elsewhere(&self, pool: &Pool, wanted: Wanted) -> bool {
+        pool.turns_elsewhere(wanted, (self.server(), self.head.status), |it| self.head.header(it))
     }
 
     pub(super) fn into_parts(self) -> (BackendHead, Sent) {

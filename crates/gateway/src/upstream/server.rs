@@ -16,6 +16,7 @@ use super::backend::Connection;
 use super::early::EarlyRoom;
 use super::invitation::Habit;
 use super::link::{Link, Tried};
+use super::rest::Rest;
 use super::{Backend, BackendPool, Name, Tags};
 use crate::call::models;
 use crate::http::{Fault, RequestHead};
@@ -27,6 +28,7 @@ pub struct Server {
     pub number: usize,
     pub name: Name,
     pub(super) habit: Habit,
+    pub(super) rest: Rest,
     /// Those that have outlived their calls.
     pub(super) uploads: TaskTracker,
     health: Option<String>,
@@ -62,6 +64,7 @@ impl Server {
             backend,
             number,
             habit: Habit::default(),
+            rest: Rest::new(),
             uploads: TaskTracker::new(),
             health: pool.health.clone(),
             check_period: pool.check_period,
@@ -80,7 +83,7 @@ impl Server {
     /// Lower is better. A server that fails at once has no load, and must not draw calls by that.
     pub fn rank(&self) -> (bool, bool, usize) {
         let is_failing = self.failures.load(Relaxed) >= limits::FAILURES_IN_A_ROW;
-        (self.is_down.load(Relaxed), is_failing, self.running.load(Relaxed))
+        (self.is_down.load(Relaxed), is_failing || self.rest.lasts(), self.running.load(Relaxed))
     }
 
     pub fn run(self: &Arc<Self>) -> Running {

@@ -72,7 +72,13 @@ impl WebSocket {
                     return Ok(Box::new(Self { stream, server, unsent, is_writing: false }));
                 }
                 Ok(Err(Error::Http(reply))) => {
-                    return Err(Unopened::Refused(reply.status().as_u16()));
+                    let (status, headers) = (reply.status().as_u16(), reply.headers());
+                    let header = |name: &str| headers.get(name).map(HeaderValue::as_bytes);
+                    let said = (server.0.name, status);
+                    if !(pool.turns_elsewhere(request.wanted, said, header) && has_others) {
+                        return Err(Unopened::Refused(status));
+                    }
+                    tried.push(server.0.number);
                 }
                 _ => tried.push(server.0.number),
             }

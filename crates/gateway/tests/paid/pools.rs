@@ -193,6 +193,56 @@ async fn the_least_loaded_server_gets_the_call_and_one_that_may_have_run_is_not_
     assert_eq!(reply.headers["x-should-retry"], "false");
 }
 
+/// A backend that reads each request and says 429. It counts them.
+async fn limited() -> (Backend, watch::Receiver<usize>) {
+    const REPLY: &str =
+        "HTTP/1.1 429 X\r\nconnection: close\r\nretry-after: 60\r\ncontent-length: 2\r\n\r\n{}";
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let (asked, count) = watch::channel(0);
+    tokio::spawn(async move {
+        while let Ok((mut socket, _)) = listener.accept().await {
+            read_request(&mut socket).await;
+            asked.send_modify(|asked| *asked += 1);
+            _ = socket.write_all(REPLY.as_bytes()).await;
+        }
+    });
+    (Backend::new(&url, None).unwrap(), count)
+}
+
+#[tokio::test]
+async fn a_server_that_says_429_is_rested_and_the_call_tries_another() {
+    let (rig, _) = Rig::start().await;
+    let routes = "[[routes]]\npath = '/mcp'\napi = 'mcp'\ntools = { cheap = '$0.001' }";
+    rig.prices
+        .send_replace(PriceTable::from_toml(&[SAMPLE_PRICES, routes].concat()).unwrap().into());
+    let tool = json!({"id": 1, "method": "tools/call", "params": {"name": "cheap"}});
+    let calls: [&dyn Fn() -> Call; 2] =
+        [&|| Call::post("/echo", "ping"), &|| Call::post("/mcp", &tool).with("te", "trailers")];
+    for call in calls {
+        let ((first, asked), (second, also_asked)) = (limited().await, limited().await);
+        let servers = vec![first, second, named("well", watch::channel(200).1).await];
+        let gateway = rig.gateway_to(vec![pool(servers)], |_| ()).await;
+        for _ in 0..6 {
+            assert_eq!(rig.pay(call()).to(&gateway).await.json()["by"], "well");
+        }
+        assert_eq!((*asked.borrow(), *also_asked.borrow()), (1, 1));
+    }
+}
+
+#[tokio::test]
+async fn where_all_say_429_the_caller_hears_it_and_resting_ones_are_asked_once_a_call() {
+    let (rig, _) = Rig::start().await;
+    let ((first, asked), (second, also_asked)) = (limited().await, limited().await);
+    let gateway = rig.gateway_to(vec![pool(vec![first, second])], |_| ()).await;
+    for tries in [2, 3, 4] {
+        let reply = rig.pay(Call::chat("")).to(&gateway).await;
+        assert_eq!((reply.status, rig.charge(&reply)), (429, BASE_FEE));
+        assert_eq!(reply.headers["retry-after"], "60");
+        assert_eq!(*asked.borrow() + *also_asked.borrow(), tries);
+    }
+}
+
 #[tokio::test]
 async fn a_call_that_reaches_no_backend_costs_nothing() {
     let ((rig, _), (first, _taken), (second, _also_taken)) = (Rig::start().await, dead(), dead());
