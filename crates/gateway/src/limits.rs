@@ -231,6 +231,9 @@ pub const POLL_GAP: Duration = Duration::from_millis(1);
 pub const GATHER_TIME: Duration = Duration::from_millis(48);
 /// A gateway with so many open streams does so on all threads.
 pub const GATHERING_STREAMS: usize = 200;
+/// One with so many lets them gather for longer, which takes a third off its relays' work.
+pub const CROWDED_STREAMS: usize = 1000;
+pub const CROWDED_GATHER_TIME: Duration = Duration::from_millis(96);
 /// Gathered events are passed on at the ticks of a clock, together.
 pub const GATHER_TICK: Duration = Duration::from_millis(4);
 /// After so many streams the clock lets their connections write, before a queue there is full.

@@ -62,6 +62,7 @@ struct Tally {
     uncounted: Span,
     /// The stream has shown signs of work that its text does not show.
     hides_work: bool,
+    has_sound: bool,
     ending: Option<Ending>,
 }
 
@@ -260,6 +261,11 @@ impl StreamMeter {
         self.tally.events
     }
 
+    /// Whether the answer is spoken, so that a late event would be heard.
+    pub fn has_sound(&self) -> bool {
+        self.tally.has_sound
+    }
+
     /// How many events of any kind have passed.
     pub fn all_events(&self) -> u64 {
         self.tally.all_events
@@ -309,6 +315,7 @@ impl Tally {
         let dialect = terms.dialect();
         let meaning = (dialect.event)(event);
         self.hides_work |= meaning.hides_work && !terms.shows_all_output;
+        self.has_sound |= meaning.is_sound;
         self.is_fresh |= meaning.output.is_some() || meaning.has_counts;
         if event.is_stray
             && self.all_events == 0

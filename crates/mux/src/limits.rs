@@ -42,6 +42,8 @@ pub const BUSY_STREAMS: usize = 512;
 pub const KEPT_DATA_BYTES: usize = 1 << 10;
 /// With so many, a connection's streams have left the cache between their frames.
 pub const PREFETCHED_STREAMS: usize = 32;
+/// So much of a tap is fetched ahead of its frame, so it should begin with what that touches.
+pub const TAP_BYTES: usize = 512;
 /// Only a peer that asks for answers and reads none can get this far. It is cut off.
 pub const OVERFLOW_BYTES: usize = 8 << 20;
 /// Anyone can connect to a server, so there it is the queue, and room for a head on each open stream.

@@ -499,6 +499,49 @@ proptest! {
 }
 
 #[test]
+fn a_tap_gets_frames_in_order_with_its_window_and_hears_of_the_end() {
+    /// What it has taken or been read, and whether it has heard of the end.
+    #[derive(Default)]
+    struct Picky(std::sync::Mutex<(Vec<u8>, bool)>);
+
+    impl quietmeter_mux::Tap for Picky {
+        fn offer(&self, data: &[u8]) -> bool {
+            (!data[0].is_multiple_of(100)).then(|| self.0.lock().unwrap().0.extend(data)).is_some()
+        }
+
+        fn ended(&self) {
+            self.0.lock().unwrap().1 = true;
+        }
+    }
+
+    paused(async {
+        let ((client, mut server), tap) = (pair(), std::sync::Arc::<Picky>::default());
+        let (mut reply, mut source) = (client.request(POST, true).unwrap(), server.next().await);
+        let whole = Vec::from_iter((0..=255).flat_map(|byte| [byte; 1500]));
+        source.send_fields(OK, false).unwrap();
+        reply.tap(tap.clone());
+        let sending = async {
+            for frame in whole.chunks(1500) {
+                source.send(frame, false).await.unwrap();
+                sleep(Duration::from_millis(u64::from(frame[0] % 2))).await;
+            }
+            assert!(!tap.0.lock().unwrap().1);
+            source.send(&[], true).await.unwrap();
+        };
+        let reading = async {
+            let (mut piece, mut bytes) = (Vec::new(), 0);
+            while reply.read(&mut piece).await.unwrap() {
+                bytes += piece.len();
+                tap.0.lock().unwrap().0.append(&mut piece);
+            }
+            bytes
+        };
+        let ((), read) = tokio::join!(sending, reading);
+        assert!(*tap.0.lock().unwrap() == (whole, true) && read < 20_000, "{read}");
+    });
+}
+
+#[test]
 fn a_server_that_drains_waits_for_a_slow_peer_to_take_its_last_bytes() {
     paused(async {
         let ((near, slow), (far, mut server)) = (duplex(4096), server(4096));

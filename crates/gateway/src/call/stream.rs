@@ -191,7 +191,7 @@ impl<C: Caller> Forward<'_, C> {
 
     async fn pass_events(&mut self, mut stream: Box<Metered>) -> (Box<Metered>, End) {
         let (mut piece, mut backlog) = (Piece::Read(stream.answer.arrived()), Backlog::default());
-        let (mut gather, mut memory) = (None, self.holder.memory());
+        let (mut gather, mut memory) = (None::<Gather>, self.holder.memory());
         let mut count = |more: usize, Metered { answer, meter }: &Metered| {
             memory.set(counted(meter.held_bytes() + more, answer))
         };
@@ -237,7 +237,7 @@ impl<C: Caller> Forward<'_, C> {
                 Flow::More => {}
             }
             if gather.is_none() && meter.events() > 0 {
-                gather = Some(Gather::new().await);
+                answer.tap(gather.insert(Gather::new().await).tap());
             }
             is_deserted = is_deserted && self.row.as_ref().is_some_and(FirstLink::is_deserted);
             // A stop that saved its caller nothing could only lose the answer (A6).
@@ -247,7 +247,8 @@ impl<C: Caller> Forward<'_, C> {
             // The meter is asked only once the caller has left, which keeps it off an event's path.
             let had_left = self.reads_on_until.is_some();
             let on_hang_up = if had_left { meter.on_hang_up() } else { HangUp::Cancel };
-            let gather = gather.as_ref().filter(|_| !had_left && !is_deserted);
+            let gather =
+                gather.as_ref().filter(|_| !had_left && !is_deserted && !meter.has_sound());
             let later = gather.and_then(|it| it.waker(meter.events(), bytes, gather::longest()));
             if let Some(gather) =
                 gather.filter(|_| later.is_some() && counted(meter.held_bytes(), answer) == 0)

@@ -30,7 +30,7 @@ pub(super) struct Ended {
 }
 
 pub(super) struct Shared {
-    stream: Stream,
+    pub stream: Stream,
     head: Option<Box<Fields>>,
     /// What came of the body while the request was being sent.
     early: Vec<u8>,

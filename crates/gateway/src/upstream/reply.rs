@@ -109,6 +109,13 @@ impl BackendReply {
         self.sent.line.watch_unread(cx)
     }
 
+    /// Tells `tap` of its frames, if it comes in HTTP/2.
+    pub fn tap(&mut self, tap: Arc<dyn quietmeter_mux::Tap>) {
+        if let Line::Shared(shared) = &mut self.sent.line {
+            shared.stream.tap(tap);
+        }
+    }
+
     /// The memory that reading a piece touches, beside its own.
     pub fn spans(&mut self) -> [quietmeter_mux::Span; 3] {
         self.sent.line.spans()

@@ -131,6 +131,7 @@ fn any_chunk<'a>(event: &'a Event) -> Meaning<'a> {
             b"usage" => meaning.usage = Some(member),
             b"timings" => meaning.timings = Some(member),
             b"usageMetadata" | b"usage_metadata" => {}
+            b"audio" => meaning.is_sound |= is_object,
             b"error" => may_have_error |= is_object || member.has_text(),
             b"object" | b"type" => may_have_error |= member.onward.starts_with(b"\"error\""),
             b"finish_reason" => {

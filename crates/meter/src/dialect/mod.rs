@@ -181,6 +181,8 @@ pub(crate) struct Meaning<'a> {
     pub output: Option<Span>,
     /// Their text, still escaped.
     pub text: &'a [u8],
+    /// It is a part of a spoken answer.
+    pub is_sound: bool,
     /// It is worth reading for its counts.
     pub has_counts: bool,
     /// Its count of output is a placeholder, for an answer that has not begun.

@@ -48,7 +48,8 @@ fn event<'a>(event: &'a Event) -> Meaning<'a> {
     match event_name(event) {
         name if name.ends_with(b".delta") => {
             let text = scan::member(&event.data, "delta").and_then(scan::text).unwrap_or_default();
-            Meaning { output: Some(Span::ONE), text, ..Meaning::default() }
+            let is_sound = name.ends_with(b"audio.delta");
+            Meaning { output: Some(Span::ONE), text, is_sound, ..Meaning::default() }
         }
         b"response.completed" | b"response.incomplete" | b"response.done" => ending(End::Last),
         b"response.failed" | b"response.cancelled" => ending(End::LastAndError),

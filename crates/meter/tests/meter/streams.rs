@@ -159,3 +159,18 @@ fn running_counts_are_asked_for_and_taken_out_again() {
         assert_eq!(played(asking.unwrap().tariff, &counted).0, counted, "{how}");
     }
 }
+
+#[test]
+fn a_spoken_answer_is_known_by_its_first_sound_or_transcript() {
+    for (path, event, is_spoken) in [
+        (CHAT, chunk(json!({"audio": {"id": "a", "data": "AAAA"}}), json!({})), true),
+        (CHAT, chunk(json!({"audio": {"transcript": "Hi"}}), json!({})), true),
+        (CHAT, chunk(json!({"audio": null, "reasoning": "\"audio\":{\"a"}), json!({})), false),
+        (RESPONSES, named(json!({"type": "response.audio.delta", "delta": "AAAA"})), true),
+        (RESPONSES, named(json!({"type": "response.output_text.delta", "delta": "a"})), false),
+    ] {
+        let mut meter = StreamMeter::new(tariff(path, REQUEST)).unwrap();
+        meter.feed(event.as_bytes(), &mut Vec::new());
+        assert_eq!(meter.has_sound(), is_spoken, "{event}");
+    }
+}
