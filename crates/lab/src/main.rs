@@ -43,6 +43,9 @@ enum Lab {
         cluster: std::path::PathBuf,
         epoch: Option<quietmeter_protocol::Epoch>,
     },
+    /// One more process of load, which `bench` starts
+    #[command(hide = true)]
+    Load,
     /// The product's own command line. The lab's nodes run through it
     #[command(hide = true)]
     Quietmeter(quietmeter::Cli),
@@ -61,6 +64,7 @@ fn run(lab: Lab, program: Program) -> Result<()> {
     match lab {
         Lab::Bench(args) => bench::run(args, program),
         Lab::Chaos(args) => quietmeter_lab::chaos::run(args, program),
+        Lab::Load => bench::helpers::serve(),
         Lab::Merge(args) => bench::merge::run(args),
         Lab::Roots(args) => quietmeter_lab::roots::run(args),
         Lab::Soak(args) => quietmeter_lab::soak::run(args, program),

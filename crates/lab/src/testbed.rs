@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::Result;
-use quietmeter::local::{self, CHAT, LocalCluster, Program, Shape, eventually};
+use quietmeter::local::{self, CHAT, LocalCluster, NodeProcess, Program, Shape, eventually};
 use quietmeter_deploy::{Cluster, NodeRole, Topology, parse_scheme};
 use quietmeter_protocol::{Head, Money, Spend};
 use quietmeter_wallet::{Setup, Wallet};
@@ -57,6 +57,16 @@ impl Testbed {
         let mint = Arc::new(Mint::open(&cluster.operator.cluster)?);
         cluster.until_serving().await?;
         Ok(Self { cluster, mint, scratch })
+    }
+
+    /// Restarts the simulated backends as `program`, and leaves the other nodes running.
+    pub async fn run_backends_with(&mut self, program: &Program) -> Result<()> {
+        let LocalCluster { operator, processes, .. } = &mut self.cluster;
+        for process in processes.iter_mut().filter(|it| it.node.role == NodeRole::Backend) {
+            *process = NodeProcess::new(&operator.cluster, &process.node, program)?;
+            process.start()?;
+        }
+        self.until_healthy().await
     }
 
     /// The cluster's directory, for `--cluster`.

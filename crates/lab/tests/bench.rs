@@ -84,6 +84,16 @@ fn check_mixed(workload: &str) -> Value {
 }
 
 #[test]
+fn several_processes_offer_one_load_of_prose() {
+    let workload = "connections = 'sealed'\nwallets = 2000\n[[calls]]\nstream = true\nprose = true\n\
+                    request_bytes = [200, 200]\nanswer_tokens = [20, 200]\npace = '2ms'";
+    let (_, report) = bench(workload, "60", &["--loads", "3"]);
+    // The audit is among the checks, so each process's tickets were counted.
+    assert!(report["wrong"] == 0 && report["events_per_s"].as_f64() > Some(0.0), "{report}");
+    assert!((35.0..90.0).contains(&report["offered_per_s"].as_f64().unwrap()), "{report}");
+}
+
+#[test]
 fn the_calls_of_a_killed_gateway_get_their_tickets() {
     let (_, report) =
         bench(include_str!("../workloads/orphans.toml"), "50", &["--kill", "gateway-0"]);

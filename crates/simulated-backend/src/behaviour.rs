@@ -38,7 +38,10 @@ pub struct Behaviour {
     /// `mark=name`: counted under this name each time the request runs.
     pub mark: Option<String>,
     /// `stamp=on` makes each OpenAI chunk's `created` the Unix time of its making, in microseconds.
+    /// In prose, [`crate::stamp_in`] reads that time instead.
     pub stamps: bool,
+    /// `prose=on` gives an answer that calls no tool the uneven tokens of a real model.
+    pub is_prose: bool,
     /// `units=2.5`: what an image or audio reply says in its `Quietmeter-Units` header.
     pub units: Option<String>,
 }
@@ -57,6 +60,7 @@ impl Default for Behaviour {
             obeys_cap: true,
             mark: None,
             stamps: false,
+            is_prose: false,
             units: None,
         }
     }
@@ -98,6 +102,7 @@ impl Behaviour {
             ("usage", "off") => self.reports_usage = false,
             ("cap", "off") => self.obeys_cap = false,
             ("stamp", "on") => self.stamps = true,
+            ("prose", "on") => self.is_prose = true,
             ("units", report) => self.units = Some(report.into()),
             ("mark", name) if name.len() <= 128 => self.mark = Some(name.into()),
             _ => return None,

@@ -10,6 +10,8 @@ mod listen;
 mod media;
 mod openai;
 mod plain;
+mod play;
+mod prose;
 mod responses;
 mod script;
 mod server;
@@ -23,6 +25,7 @@ use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
 pub use behaviour::{Behaviour, Failure};
+pub use prose::stamp_in;
 use script::Script;
 
 /// The reply header that gives the server's own time before its first byte, as `sim;dur=<ms>`.
@@ -41,7 +44,7 @@ pub struct Config {
 /// What a successful call to a model API returns.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Expected {
-    /// The first choice's text, or the arguments of its tool call. Every token is four bytes.
+    /// The first choice's text, or the arguments of its tool call. A plain token is four bytes.
     pub text: String,
     pub usage: Usage,
 }

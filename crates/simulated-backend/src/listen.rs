@@ -20,7 +20,7 @@ use tokio::runtime::{Builder, Handle};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
-use crate::server::Server;
+use crate::server::{self, Content, Server};
 
 const BODY_BYTES: usize = 64 << 20;
 const DRAIN: Duration = Duration::from_secs(5);
@@ -94,7 +94,7 @@ async fn converse(
     let service = service_fn(|request: Request<Incoming>| async {
         let (head, body) = request.into_parts();
         let body = Limited::new(body, BODY_BYTES).collect().await.map_err(io::Error::other)?;
-        server.answer(head, body.to_bytes()).await
+        io::Result::Ok(server.answer(head, body.to_bytes()).await?.map(server::Body::from))
     });
     let (reading, writing) = socket.split();
     let socket = TokioIo::new(tokio::io::join(Cursor::new(first).chain(reading), writing));
@@ -111,7 +111,7 @@ async fn converse(
 /// One call in HTTP/2. Giving up resets its stream.
 async fn exchange(server: Arc<Server>, head: Fields, mut stream: Stream) -> Option<()> {
     // Boxed, so that an open stream's task is small.
-    let mut body = Box::pin(async {
+    let content = Box::pin(async {
         let mut body = Vec::new();
         while stream.read(&mut body).await.ok().filter(|_| body.len() <= BODY_BYTES)? {}
         let request = Request::builder().method(head.get(":method")?).uri(head.get(":path")?);
@@ -119,7 +119,10 @@ async fn exchange(server: Arc<Server>, head: Fields, mut stream: Stream) -> Opti
         let request = headers.fold(request, |request, (name, value)| request.header(name, value));
         let answer = server.answer(request.body(()).ok()?.into_parts().0, body.into());
         let (reply, body) = unless_closed(&mut stream, answer).await?.ok()?.into_parts();
-        let length = body.size_hint().exact().map(|length| length.to_string());
+        let length = match &body {
+            Content::Bytes(body) => body.size_hint().exact().map(|length| length.to_string()),
+            Content::Events(..) => None,
+        };
         let fields = [(":status", reply.status.as_str().as_bytes())].into_iter();
         let headers = reply.headers.iter().map(|(name, value)| (name.as_str(), value.as_bytes()));
         let length = length.as_ref().map(|length| ("content-length", length.as_bytes()));
@@ -127,6 +130,10 @@ async fn exchange(server: Arc<Server>, head: Fields, mut stream: Stream) -> Opti
         Some(body)
     })
     .await?;
+    let mut body = match content {
+        Content::Bytes(body) => body,
+        Content::Events(play, _running) => return Box::pin(play.on(&mut stream)).await,
+    };
     while let Some(frame) = unless_closed(&mut stream, body.frame()).await? {
         let (piece, ends) = (frame.ok()?.into_data().ok()?, body.is_end_stream());
         stream.send(&piece, ends).await.ok().filter(|()| !ends)?;
@@ -135,7 +142,10 @@ async fn exchange(server: Arc<Server>, head: Fields, mut stream: Stream) -> Opti
     stream.send(&[], true).await.ok()
 }
 
-async fn unless_closed<T>(stream: &mut Stream, work: impl Future<Output = T>) -> Option<T> {
+pub(crate) async fn unless_closed<T>(
+    stream: &mut Stream,
+    work: impl Future<Output = T>,
+) -> Option<T> {
     tokio::select! {
         biased;
         done = work => Some(done),

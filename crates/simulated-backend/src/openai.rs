@@ -1,11 +1,12 @@
 //! OpenAI's chat completions, completions and embeddings.
 
-use std::fmt::{self, Display, Write};
+use std::fmt::Write;
 use std::time::UNIX_EPOCH;
 
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 
+use crate::prose;
 use crate::script::{CREATED, Dialect, Part, Script};
 
 const DIMENSIONS: u64 = 8;
@@ -13,35 +14,44 @@ const DIMENSIONS: u64 = 8;
 const EVENT_BYTES: usize = 384;
 
 pub(crate) fn whole(script: &Script) -> String {
-    let choice = |index| {
+    let mut json = String::with_capacity(EVENT_BYTES);
+    open(script, &mut json);
+    for index in 0..script.choices {
+        json += if index > 0 { "," } else { "" };
         let text = script.escaped(index);
-        let answer = match &script.tool {
-            _ if script.dialect == Dialect::Completions => format!(r#""text":"{text}""#),
-            None => format!(r#""message":{{"role":"assistant","content":"{text}"}}"#),
-            Some(tool) => format!(r#""message":{}"#, tool_message(script, tool, "", &text)),
-        };
-        choice(index, answer, finish_reason(script)).to_string()
-    };
-    let choices: Vec<_> = (0..script.choices).map(choice).collect();
-    envelope(script, choices.join(","), &script.usage_member(usage(script, script.usage().output)))
-        .to_string()
+        choice(index, &mut json, |json| {
+            _ = match &script.tool {
+                _ if script.dialect == Dialect::Completions => write!(json, r#""text":"{text}""#),
+                None => write!(json, r#""message":{{"role":"assistant","content":"{text}"}}"#),
+                Some(tool) => {
+                    write!(json, r#""message":{}"#, tool_message(script, tool, "", &text))
+                }
+            };
+            finish_reason(script)
+        });
+    }
+    json + "]" + &script.usage_member(usage(script, script.usage().output)) + "}"
 }
 
-pub(crate) fn events(script: &Script, part: Part) -> String {
+pub(crate) fn events(script: &Script, part: Part, events: &mut String) {
     let is_chat = script.dialect == Dialect::Chat;
     let counts = script.include_usage && script.behaviour.reports_usage;
-    let mut events = String::with_capacity(EVENT_BYTES);
-    let mut chunk = |choices: &dyn Display, usage: &str| {
-        _ = write!(events, "data: {}\n\n", envelope(script, choices, usage));
-    };
+    events.reserve(EVENT_BYTES);
     for index in 0..script.choices {
-        let (answer, finish) = match (part, &script.tool) {
-            (Part::Opening, _) if !is_chat => break,
+        if matches!(part, Part::Opening) && !is_chat {
+            break;
+        }
+        let mut text_bytes = 0;
+        *events += "data: ";
+        open(script, events);
+        choice(index, events, |json| match (part, &script.tool) {
             (Part::Opening, None) => {
-                (r#""delta":{"role":"assistant","content":""}"#.into(), "null")
+                *json += r#""delta":{"role":"assistant","content":""}"#;
+                "null"
             }
             (Part::Opening, Some(tool)) => {
-                (format!(r#""delta":{}"#, tool_message(script, tool, r#""index":0,"#, "")), "null")
+                _ = write!(json, r#""delta":{}"#, tool_message(script, tool, r#""index":0,"#, ""));
+                "null"
             }
             (Part::Token(position), tool) => {
                 let (before, after) = match tool {
@@ -52,13 +62,18 @@ pub(crate) fn events(script: &Script, part: Part) -> String {
                         r#""}}]}"#,
                     ),
                 };
-                let mut answer = String::with_capacity(EVENT_BYTES) + before;
-                script.event_text(index, position, &mut answer);
-                (answer + after, "null")
+                *json += before;
+                let start = json.len();
+                script.event_text(index, position, json);
+                text_bytes = json.len() - start;
+                *json += after;
+                "null"
             }
-            (Part::Closing, _) if is_chat => (r#""delta":{}"#.into(), finish_reason(script)),
-            (Part::Closing, _) => (r#""text":"""#.into(), finish_reason(script)),
-        };
+            (Part::Closing, _) => {
+                *json += if is_chat { r#""delta":{}"# } else { r#""text":"""# };
+                finish_reason(script)
+            }
+        });
         let so_far = match part {
             Part::Opening => 0,
             Part::Token(position) => script.event_end(position),
@@ -69,15 +84,17 @@ pub(crate) fn events(script: &Script, part: Part) -> String {
             (true, false) => r#","usage":null"#,
             (true, true) => &script.usage_member(usage(script, so_far)),
         };
-        chunk(&choice(index, answer, finish), usage);
+        close_chunk(script, usage, text_bytes, so_far + index, events);
     }
     if matches!(part, Part::Closing) {
         if counts {
-            chunk(&"", &script.usage_member(usage(script, script.usage().output)));
+            *events += "data: ";
+            open(script, events);
+            let usage = script.usage_member(usage(script, script.usage().output));
+            close_chunk(script, &usage, 0, 0, events);
         }
-        events += "data: [DONE]\n\n";
+        *events += "data: [DONE]\n\n";
     }
-    events
 }
 
 pub(crate) fn embeddings(script: &Script) -> String {
@@ -98,27 +115,44 @@ pub(crate) fn embeddings(script: &Script) -> String {
     format!(r#"{{"object":"list","data":[{data}],"model":{model}{usage}}}"#)
 }
 
-fn envelope(script: &Script, choices: impl Display, usage: &str) -> impl Display {
+/// Appends a reply or a chunk up to its first choice.
+fn open(script: &Script, json: &mut String) {
     let (prefix, object) = match (script.dialect, script.streams) {
-        (Dialect::Chat, false) => ("chatcmpl", "chat.completion"),
-        (Dialect::Chat, true) => ("chatcmpl", "chat.completion.chunk"),
-        _ => ("cmpl", "text_completion"),
+        (Dialect::Chat, false) => (r#"{"id":"chatcmpl-"#, "chat.completion"),
+        (Dialect::Chat, true) => (r#"{"id":"chatcmpl-"#, "chat.completion.chunk"),
+        _ => (r#"{"id":"cmpl-"#, "text_completion"),
     };
-    let Script { seed, model, .. } = script;
-    let now = || UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
-    let created = if script.behaviour.stamps { now() } else { CREATED };
-    fmt::from_fn(move |out| {
-        write!(
-            out,
-            r#"{{"id":"{prefix}-{seed:016x}","object":"{object}","created":{created},"model":{model},"choices":[{choices}]{usage}}}"#
-        )
-    })
+    let Script { seed, model, behaviour, .. } = script;
+    let created = if behaviour.stamps && !behaviour.is_prose { now() } else { CREATED };
+    _ = write!(
+        json,
+        r#"{prefix}{seed:016x}","object":"{object}","created":{created},"model":{model},"choices":["#
+    );
 }
 
-fn choice(index: u64, answer: String, finish: &str) -> impl Display {
-    fmt::from_fn(move |out| {
-        write!(out, r#"{{"index":{index},{answer},"logprobs":null,"finish_reason":{finish}}}"#)
-    })
+/// Appends all that follows a chunk's choices. `number` sets it apart from its neighbours.
+fn close_chunk(script: &Script, usage: &str, text_bytes: usize, number: u64, json: &mut String) {
+    *json += "]";
+    *json += usage;
+    if script.behaviour.is_prose {
+        let noise = script.random(u64::MAX, number);
+        *json += r#","obfuscation":""#;
+        let stamp = if script.behaviour.stamps { now() } else { noise >> 32 };
+        prose::obfuscate(text_bytes, stamp, noise, json);
+        *json += "\"";
+    }
+    *json += "}\n\n";
+}
+
+fn now() -> u64 {
+    UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64
+}
+
+/// `answer` appends its member, and returns the reason for finishing.
+fn choice(index: u64, json: &mut String, answer: impl FnOnce(&mut String) -> &'static str) {
+    _ = write!(json, r#"{{"index":{index},"#);
+    let finish = answer(json);
+    json.extend([r#","logprobs":null,"finish_reason":"#, finish, "}"]);
 }
 
 fn tool_message(script: &Script, tool: &str, position: &str, arguments: &str) -> String {

@@ -3,7 +3,7 @@
 use quietmeter_meter::Usage;
 use serde_json::Value;
 
-use crate::{Behaviour, anthropic, openai, responses};
+use crate::{Behaviour, anthropic, openai, prose, responses};
 
 const BYTES_PER_TOKEN: usize = 4;
 const MOST_CHOICES: u64 = 128;
@@ -118,7 +118,11 @@ impl Script {
         if self.tool.is_some() && index == 0 {
             json.push_str(r#"{\"text\":\""#);
         }
-        json.push_str(WORDS[self.random(choice, index) as usize % WORDS.len()]);
+        let random = self.random(choice, index) as usize;
+        json.push_str(match self.behaviour.is_prose && self.tool.is_none() {
+            true => prose::TOKENS[random % prose::TOKENS.len()],
+            false => WORDS[random % WORDS.len()],
+        });
         if self.tool.is_some() && index + 1 == self.tokens {
             json.push_str(r#"\"}"#);
         }
@@ -142,7 +146,7 @@ impl Script {
     }
 
     pub fn text(&self, choice: u64) -> String {
-        self.escaped(choice).replace('\\', "")
+        serde_json::from_str(&format!("\"{}\"", self.escaped(choice))).expect("tokens are JSON")
     }
 
     pub fn whole(&self) -> String {
@@ -154,11 +158,12 @@ impl Script {
         }
     }
 
-    pub fn events(&self, part: Part) -> String {
+    /// Appends one part of the stream.
+    pub fn events(&self, part: Part, events: &mut String) {
         match self.dialect {
-            Dialect::Responses => responses::events(self, part),
-            Dialect::Anthropic => anthropic::events(self, part),
-            _ => openai::events(self, part),
+            Dialect::Responses => *events += &responses::events(self, part),
+            Dialect::Anthropic => *events += &anthropic::events(self, part),
+            _ => openai::events(self, part, events),
         }
     }
 
@@ -252,9 +257,11 @@ mod tests {
     #[test]
     fn every_format_carries_the_expected_text_and_usage() {
         let prices = PriceTable::from_toml(SAMPLE_PRICES).unwrap();
-        for (path, has_tool, in_whole, in_event) in PLACES {
+        let directives = ["[sim tokens=99 cached=2 prose=on]", "[sim tokens=99 cached=2 stamp=on]"];
+        let cases = PLACES.into_iter().flat_map(|place| directives.map(|it| (place, it)));
+        for ((path, has_tool, in_whole, in_event), directive) in cases {
             let body = json!({
-                "model": "sim", "max_tokens": 5, "input": "[sim tokens=9 cached=2]",
+                "model": "sim", "max_tokens": 50, "input": directive,
                 "tools": if has_tool { json!([{"name": "look"}]) } else { json!([]) },
                 "stream_options": {"include_usage": true},
             });
@@ -262,7 +269,7 @@ mod tests {
             let expected = crate::expected(path, &body, &defaults).unwrap();
             assert_eq!(
                 expected.usage,
-                Usage { input: 4, cached_input: 2, output: 5, ..Usage::default() }
+                Usage { input: 7, cached_input: 2, output: 50, ..Usage::default() }
             );
             let tariff = prices.quote("POST", path, &body).unwrap().tariff;
             let (amount, tokens) = (tariff.for_usage(expected.usage), expected.usage.into());
@@ -274,8 +281,9 @@ mod tests {
             assert_eq!(text.as_str().map_or(text.to_string(), String::from), expected.text);
             assert_eq!(tariff.whole(script.whole().as_bytes()), charge, "{path}");
 
-            let parts = [Part::Opening].into_iter().chain((0..5).map(Part::Token));
-            let stream: String = parts.chain([Part::Closing]).map(|p| script.events(p)).collect();
+            let parts = [Part::Opening].into_iter().chain((0..50).map(Part::Token));
+            let mut stream = String::new();
+            parts.chain([Part::Closing]).for_each(|part| script.events(part, &mut stream));
             let data = stream.lines().filter_map(|line| line.strip_prefix("data: "));
             let events = data.filter(|data| *data != "[DONE]").map(serde_json::from_str::<Value>);
             let pieces =

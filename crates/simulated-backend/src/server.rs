@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use futures_util::{StreamExt, stream};
+use futures_util::{StreamExt, TryStreamExt, stream};
 use http::header::{AUTHORIZATION, CONTENT_LENGTH, CONTENT_TYPE};
 use http::request::Parts;
 use http::{Method, Response};
@@ -16,13 +16,28 @@ use quietmeter_protocol::api::UNITS_HEADER;
 
 use crate::calls::{Calls, Running};
 use crate::media::{self, Made};
-use crate::script::{Dialect, Part, Script};
+use crate::play::Play;
+use crate::script::{Dialect, Script};
 use crate::{Behaviour, Config, Failure, TIMING_HEADER, plain};
 
-/// Lets what was written reach the socket before a failure that was asked for closes it.
-const BEFORE_BREAKING: Duration = Duration::from_millis(20);
+type Reply = Response<Content>;
+pub(crate) type Body = UnsyncBoxBody<Bytes, io::Error>;
 
-type Reply = Response<UnsyncBoxBody<Bytes, io::Error>>;
+pub(crate) enum Content {
+    Bytes(Body),
+    Events(Box<Play>, Running),
+}
+
+impl From<Content> for Body {
+    fn from(content: Content) -> Self {
+        match content {
+            Content::Bytes(body) => body,
+            Content::Events(play, running) => {
+                StreamBody::new(play.pieces(running).map_ok(Frame::data)).boxed_unsync()
+            }
+        }
+    }
+}
 
 pub(crate) struct Server {
     config: Config,
@@ -116,7 +131,8 @@ async fn perform(work: Work, behaviour: Behaviour, running: Running) -> io::Resu
             return Ok(json(status, plain::error("the request asked for this failure")));
         }
         (None | Some(Failure::Break(_)), Work::Model(script)) if script.streams => {
-            return Ok(event_stream(script, running));
+            let events = Content::Events(Play::new(*script).into(), running);
+            return Ok(reply(200, "text/event-stream; charset=utf-8", events));
         }
         (None, Work::Media(made)) => return Ok(paced(made, behaviour, running)),
         (Some(_), _) => return Err(io::ErrorKind::ConnectionAborted.into()),
@@ -138,46 +154,13 @@ fn paced(made: Made, Behaviour { pace, units, .. }: Behaviour, running: Running)
             Ok(Frame::data(piece))
         }
     });
-    let mut reply = reply(200, made.content_type, StreamBody::new(frames).boxed_unsync());
+    let mut reply =
+        reply(200, made.content_type, Content::Bytes(StreamBody::new(frames).boxed_unsync()));
     reply.headers_mut().insert(CONTENT_LENGTH, length.into());
     if let Some(units) = units.or(made.units).and_then(|units| units.try_into().ok()) {
         reply.headers_mut().insert(UNITS_HEADER, units);
     }
     reply
-}
-
-fn event_stream(script: Box<Script>, running: Running) -> Reply {
-    let start = (script, running, Some(Part::Opening), tokio::time::Instant::now());
-    let frames = stream::unfold(start, |(script, running, part, mut due)| async move {
-        let (part, behaviour) = (part?, &script.behaviour);
-        let sent = match part {
-            Part::Opening => None,
-            Part::Token(index) => Some(index),
-            Part::Closing => Some(script.tokens),
-        };
-        if sent
-            .is_some_and(|sent| matches!(behaviour.failure, Some(Failure::Break(at)) if sent >= at))
-        {
-            pause(BEFORE_BREAKING).await;
-            let broken = Err(io::ErrorKind::ConnectionAborted.into());
-            return Some((broken, (script, running, None, due)));
-        }
-        let end = sent.map_or(0, |first| script.event_end(first));
-        if let Part::Token(first) = part {
-            let is_halfway = (first..end).contains(&(script.tokens / 2));
-            let wait = behaviour.pace * (end - first) as u32 + behaviour.stall * is_halfway.into();
-            if !wait.is_zero() {
-                due += wait;
-                tokio::time::sleep_until(due).await;
-            }
-        }
-        let next = match part {
-            Part::Closing => None,
-            _ => Some(if end < script.tokens { Part::Token(end) } else { Part::Closing }),
-        };
-        Some((Ok(Frame::data(script.events(part).into())), (script, running, next, due)))
-    });
-    reply(200, "text/event-stream; charset=utf-8", StreamBody::new(frames).boxed_unsync())
 }
 
 /// A timer of zero would still wait for the next tick.
@@ -189,10 +172,10 @@ async fn pause(time: Duration) {
 
 fn json(status: u16, body: impl Into<Bytes>) -> Reply {
     let body = Full::new(body.into()).map_err(|never| match never {});
-    reply(status, "application/json", body.boxed_unsync())
+    reply(status, "application/json", Content::Bytes(body.boxed_unsync()))
 }
 
-fn reply(status: u16, content_type: &'static str, body: UnsyncBoxBody<Bytes, io::Error>) -> Reply {
+fn reply(status: u16, content_type: &'static str, body: Content) -> Reply {
     let content_type = http::HeaderValue::from_static(content_type);
     let head = Response::builder().status(status).header(CONTENT_TYPE, content_type);
     head.body(body).expect("the status and the header are valid")

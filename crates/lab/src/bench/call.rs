@@ -14,9 +14,9 @@ use quietmeter_transport::Backoff;
 
 use super::balancer::Aim;
 use super::client::{Answered, Outgoing};
-use super::events::Timeline;
 use super::order::Order;
 use super::outcome::{Outcome, outcome, ticket_of};
+use super::transcript::SharedTranscript;
 use super::worker::{Shared, Worker};
 use super::workload::Conduct;
 use crate::caller::Reading;
@@ -264,7 +264,7 @@ impl Call<'_> {
         gateway: usize,
         answered: &Answered,
     ) -> Result<Option<RefundTicket>> {
-        let (worker, Answered { reply, connected }) = (self.worker, answered);
+        let (worker, Answered { reply, connected, .. }) = (self.worker, answered);
         let (status, expected) = (reply.status, self.order.status());
         ensure!(status == expected, "an honest call got {status}, and not {expected}");
         let hung_up = self.conduct == Conduct::HangUp && status.is_success();
@@ -288,8 +288,8 @@ impl Call<'_> {
             }
         });
         self.order.failure.inspect(|_| worker.note("the backend failed as asked"));
-        let mut timeline = Timeline::default();
-        let ticket = if hung_up { None } else { self.order.check(reply, &mut timeline)? };
+        let (ticket, timeline) =
+            if hung_up { Default::default() } else { self.order.check(answered)? };
         if is_usual {
             worker.count_stream(&timeline);
         }
@@ -339,7 +339,9 @@ impl Call<'_> {
             Conduct::HangUp => request,
             _ => request.header(RESUME_HEADER, resume.to_header()),
         };
-        let outcome = self.exchange(aim, request.body(self.order.body.clone())?).await?;
+        let transcript = self.order.stream.then(SharedTranscript::default);
+        let outcome =
+            self.exchange(aim, request.body(self.order.body.clone())?, transcript).await?;
         if outcome.may_yet_arrive() {
             self.worker.unanswered.borrow_mut().insert(self.lane.nullifier());
         }
@@ -347,7 +349,12 @@ impl Call<'_> {
     }
 
     /// Sends a request for this call's answer.
-    pub async fn exchange(&self, aim: Aim, mut request: Request<Bytes>) -> Result<Outcome> {
+    pub async fn exchange(
+        &self,
+        aim: Aim,
+        mut request: Request<Bytes>,
+        transcript: Option<SharedTranscript>,
+    ) -> Result<Outcome> {
         request.headers_mut().insert(header::TE, HeaderValue::from_static("trailers"));
         let outgoing = Outgoing {
             due: self.due,
@@ -358,6 +365,7 @@ impl Call<'_> {
                 self.order.reading
             },
             message: self.worker.address(request, aim, self.lane.nullifier().sector()),
+            transcript,
         };
         let is_first = self.last_hop.replace(Some(outgoing.message.hop())).is_none();
         let sent = self.worker.wire.send(outgoing).await;
@@ -438,5 +446,11 @@ pub async fn look_up(worker: &Worker, lane: &Lane) -> Result<Outcome> {
 async fn ask(worker: &Worker, lane: &Lane, request: Request<Bytes>) -> Result<Outcome> {
     let (due, reading, sector) = (Instant::now(), Reading::Promptly, lane.nullifier().sector());
     let message = worker.address(request, worker.shared.balancer.aim(sector), sector);
-    outcome(worker.wire.send(Outgoing { due, limit: SILENCE, reading, message }).await.reply)
+    outcome(
+        worker
+            .wire
+            .send(Outgoing { due, limit: SILENCE, reading, message, transcript: None })
+            .await
+            .reply,
+    )
 }

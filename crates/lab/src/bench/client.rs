@@ -11,8 +11,9 @@ use bytes::Bytes;
 use http::{HeaderValue, Request, header};
 use rustix::process::{Resource, getrlimit};
 
+use super::transcript::SharedTranscript;
 use super::workload::{Connections, Workload};
-use crate::caller::{self, ClosesFirst, Reading, Reply, Route, Sealed, direct, sealed};
+use crate::caller::{self, ClosesFirst, Listener, Reading, Reply, Route, Sealed, direct, sealed};
 
 /// A gateway closes a connection that has been idle for 75 s, perhaps just as a request goes out.
 const LONGEST_IDLE: Duration = Duration::from_secs(60);
@@ -49,6 +50,12 @@ impl Sockets {
         Self { in_all: in_all / threads, per_gateway: per_gateway / threads, calls_on_each }
     }
 
+    /// How many processes the open calls of this `rate` need, with a quarter to spare.
+    pub fn processes(rate: f64, workload: &Workload) -> usize {
+        let open = rate * workload.mean_call().as_secs_f64();
+        (1.25 * open / Self::share(1, workload).calls() as f64).ceil().max(1.0) as usize
+    }
+
     /// How many calls can be under way at once.
     pub fn calls(self) -> usize {
         self.in_all.saturating_mul(self.calls_on_each)
@@ -61,6 +68,8 @@ pub struct Outgoing {
     pub limit: Duration,
     pub reading: Reading,
     pub message: Box<Message>,
+    /// Reads the answer, if that is a stream.
+    pub transcript: Option<SharedTranscript>,
 }
 
 pub enum Message {
@@ -81,6 +90,8 @@ pub struct Answered {
     pub reply: Reply,
     /// The call had to open its connection, and waited for that too.
     pub connected: bool,
+    /// It has the body, if that is a stream.
+    pub transcript: Option<SharedTranscript>,
 }
 
 enum Connection {
@@ -119,7 +130,7 @@ impl Client {
     }
 
     pub async fn send(&self, outgoing: Outgoing) -> Result<Answered, Failure> {
-        let Outgoing { limit, reading, message, .. } = outgoing;
+        let Outgoing { limit, reading, message, transcript, .. } = outgoing;
         let to = message.hop();
         let kept = self.take_idle(to).await;
         if kept.is_none() && !self.make_room(to) {
@@ -127,12 +138,15 @@ impl Client {
         }
         let (connected, mut reply) = (kept.is_none(), None);
         let exchange = async {
+            let feed =
+                transcript.as_ref().map(|it| |piece: &[u8], came| it.lock().feed(piece, came));
+            let listener: Listener = feed.as_ref().map(|feed| feed as _);
             match *message {
                 Message::Sealed(sealed) => {
-                    self.through_relay(kept, sealed, reading, &mut reply).await
+                    self.through_relay(kept, sealed, reading, listener, &mut reply).await
                 }
                 Message::Direct(_, request) => {
-                    self.straight(kept, to, request, reading, &mut reply).await
+                    self.straight(kept, to, request, reading, listener, &mut reply).await
                 }
             }
         };
@@ -140,12 +154,12 @@ impl Client {
         let reply = reply.ok_or(Failure::Lost)?;
         let Some(reusable) = reusable else {
             return Err(match reply.status.is_success() && !reply.is_outer {
-                true => Failure::Cut(Answered { reply, connected }.into()),
+                true => Failure::Cut(Answered { reply, connected, transcript }.into()),
                 false => Failure::Lost,
             });
         };
         self.idle.borrow_mut()[to].extend(reusable.map(|connection| (connection, reply.last_byte)));
-        Ok(Answered { reply, connected })
+        Ok(Answered { reply, connected, transcript })
     }
 
     /// Returns the connection, for the next call.
@@ -154,6 +168,7 @@ impl Client {
         kept: Option<Connection>,
         sealed: Sealed,
         reading: Reading,
+        listener: Listener<'_>,
         reply: &mut Option<Reply>,
     ) -> Result<Option<Connection>> {
         let route = &self.routes[sealed.relay];
@@ -161,7 +176,7 @@ impl Client {
             Some(Connection::ToRelay(client)) => client,
             _ => Box::pin(self.connect(sealed.relay)).await?,
         };
-        sealed::exchange(&client, route, sealed, reading, reply).await?;
+        sealed::exchange(&client, route, sealed, reading, listener, reply).await?;
         Ok(Some(Connection::ToRelay(client)))
     }
 
@@ -189,6 +204,7 @@ impl Client {
         gateway: usize,
         mut request: Request<Bytes>,
         reading: Reading,
+        listener: Listener<'_>,
         reply: &mut Option<Reply>,
     ) -> Result<Option<Connection>> {
         let (route, is_kept) = (&self.routes[gateway], self.connections == Connections::Kept);
@@ -202,7 +218,7 @@ impl Client {
         if !is_kept {
             request.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
         }
-        direct::exchange(&mut connection, route, request, reading, reply).await?;
+        direct::exchange(&mut connection, route, request, reading, listener, reply).await?;
         let is_reusable = is_kept && reply.as_ref().is_some_and(|reply| reply.is_whole);
         Ok(is_reusable.then_some(Connection::ToGateway(connection)))
     }
@@ -260,7 +276,7 @@ mod tests {
             let (due, limit, reading) =
                 (Instant::now(), Duration::from_secs(120), Reading::Promptly);
             let message = Message::Direct(0, Request::default()).into();
-            client.send(Outgoing { due, limit, reading, message })
+            client.send(Outgoing { due, limit, reading, message, transcript: None })
         };
         let calls = async { [get().await, get().await].map(|it| it.ok().unwrap().connected) };
         let gateway = async {

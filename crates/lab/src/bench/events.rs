@@ -2,6 +2,7 @@
 //!
 //! A backend that is slow to make an event stamps it late too, so its lateness is not counted.
 
+use std::sync::LazyLock;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use quietmeter_deploy::{NodeRole, Topology};
@@ -30,6 +31,14 @@ pub struct Stamped {
     pub came: Instant,
 }
 
+/// What the wall clock showed at `time`, unless it has been set since this was first asked.
+pub fn unix_micros(time: Instant) -> i64 {
+    static FIRST: LazyLock<(Instant, Duration)> =
+        LazyLock::new(|| (Instant::now(), UNIX_EPOCH.elapsed().unwrap_or_default()));
+    let (then, unix) = *FIRST;
+    (unix + (time - then) - (then - time)).as_micros() as i64
+}
+
 /// One stream's times.
 #[derive(Default)]
 pub struct Timeline {
@@ -41,8 +50,7 @@ pub struct Timeline {
 impl Timeline {
     /// Gives the delay of any of this stream's events, or of its ticket.
     pub fn delays(&self, clock: Clock) -> impl Fn(&Stamped) -> Duration + use<> {
-        let (unix, now) = (UNIX_EPOCH.elapsed().unwrap_or_default(), Instant::now());
-        let apparent = move |it: &Stamped| (unix - (now - it.came)).as_micros() as i64 - it.made;
+        let apparent = |it: &Stamped| unix_micros(it.came) - it.made;
         let least = match clock {
             Clock::Shared => 0,
             Clock::Apart => self.events.iter().map(apparent).min().unwrap_or(0),

@@ -18,6 +18,7 @@ use super::client::Sockets;
 use super::cpu::Cpu;
 use super::distance::Distances;
 use super::events::Clock;
+use super::helpers::{Helper, Run};
 use super::honest::HonestWallet;
 use super::measurement::Measurement;
 use super::report::Report;
@@ -37,6 +38,8 @@ pub struct Load {
     shared: Arc<Shared>,
     options: Options,
     workers: Vec<Handle>,
+    /// Each offers as much as this process does.
+    pub(super) helpers: Vec<Helper>,
     wallets: Origins,
     honest: Vec<HonestWallet>,
     _wallet_files: TempDir,
@@ -131,6 +134,7 @@ impl Load {
         });
         Ok(Self {
             workers: workers.collect::<Result<_>>()?,
+            helpers: Vec::new(),
             operator,
             shared,
             options,
@@ -159,37 +163,43 @@ impl Load {
         length: Duration,
         late: Duration,
     ) -> Result<Measurement> {
-        let (warm_up, lead_in) = (Instant::now(), self.lead_in());
+        let lead_in = self.lead_in();
         ensure!(late < lead_in + length, "by --start-at, this run is already over");
-        let start = warm_up + lead_in - late;
-        let plan = Plan { rate: rate / self.workers.len() as f64, warm_up, start, length };
-        let forged = try_join_all(self.workers.iter().map(|worker| worker.run(plan)));
-        let (start, end) = (start.into(), (start + length).into());
+        let run = Run { rate: rate / (1 + self.helpers.len()) as f64, length };
+        let plan = self.plan(run, late);
+        let (start, end) = (plan.start.into(), (plan.start + length).into());
+        let helped = try_join_all(self.helpers.iter_mut().map(|helper| helper.run(run)));
         let honest = try_join_all(self.honest.iter_mut().map(|wallet| wallet.run(start, end)));
         let cpu = async { Ok(Cpu::between(&self.operator.cluster.topology, start, end).await) };
-        let own_cpu = async {
-            tokio::time::sleep_until(start).await;
-            let before = process::cpu_time();
-            tokio::time::sleep_until(end).await;
-            Ok(process::cpu_time() - before)
-        };
-        let (forged, honest, cpu, load_cpu) = tokio::try_join!(forged, honest, cpu, own_cpu)?;
+        let own = offer(&self.workers, self.wallets, plan);
+        let (mut whole, helped, honest, cpu) = tokio::try_join!(own, helped, honest, cpu)?;
 
-        let mut tally = Tally { wrong: std::mem::take(&mut self.wrong), ..Tally::default() };
-        forged.into_iter().chain(honest).for_each(|part| tally += part);
-        self.charged += tally.charged;
-        self.wrong.clone_from(&tally.wrong);
+        helped.into_iter().for_each(|part| whole += part);
+        whole.tally += Tally { wrong: std::mem::take(&mut self.wrong), ..Tally::default() };
+        honest.into_iter().for_each(|part| whole.tally += part);
+        self.charged += whole.tally.charged;
+        self.wrong.clone_from(&whole.tally.wrong);
+        let region = self.options.region.iter();
         Ok(Measurement {
-            regions: self.options.region.iter().map(|it| (it.clone(), tally.measured())).collect(),
-            tally,
+            regions: region.map(|it| (it.clone(), whole.tally.measured())).collect(),
             length,
             cpu,
             latency_limit: self.shared.workload.latency_limit,
             is_shared: self.options.is_shared,
-            load_cpu,
-            wallets: self.wallets,
             missed: late.saturating_sub(lead_in),
+            ..whole
         })
+    }
+
+    /// A helper's part of a run.
+    pub(super) async fn help(&mut self, run: Run) -> Result<Measurement> {
+        offer(&self.workers, self.wallets, self.plan(run, Duration::ZERO)).await
+    }
+
+    fn plan(&self, Run { rate, length }: Run, late: Duration) -> Plan {
+        let warm_up = Instant::now();
+        let start = warm_up + self.lead_in() - late;
+        Plan { rate: rate / self.workers.len() as f64, warm_up, start, length }
     }
 
     /// What every ticket so far has charged, in nano-dollars.
@@ -211,4 +221,19 @@ impl Load {
         let wallets = try_join_all(self.workers.into_iter().map(Handle::finish)).await?;
         self.options.funding.keep(&self.operator, wallets.into_iter().flatten().collect()).await
     }
+}
+
+/// What this process's forged wallets did, and what that cost it.
+async fn offer(workers: &[Handle], wallets: Origins, plan: Plan) -> Result<Measurement> {
+    let forged = try_join_all(workers.iter().map(|worker| worker.run(plan)));
+    let own_cpu = async {
+        tokio::time::sleep_until(plan.start.into()).await;
+        let before = process::cpu_time();
+        tokio::time::sleep_until((plan.start + plan.length).into()).await;
+        Ok(process::cpu_time() - before)
+    };
+    let (forged, load_cpu) = tokio::try_join!(forged, own_cpu)?;
+    let mut part = Measurement { load_cpu, wallets, ..Measurement::default() };
+    forged.into_iter().for_each(|tally| part.tally += tally);
+    Ok(part)
 }

@@ -6,10 +6,12 @@ mod balancer;
 mod batch;
 mod call;
 mod client;
+mod cores;
 mod cpu;
 mod distance;
 mod events;
 mod fault;
+pub mod helpers;
 pub(crate) mod honest;
 mod load;
 mod measurement;
@@ -21,6 +23,7 @@ mod report;
 mod shape;
 mod tally;
 mod text;
+mod transcript;
 mod wallets;
 mod wire;
 mod worker;
@@ -32,6 +35,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, ensure};
+use futures_util::future::try_join_all;
 use quietmeter::local::{LocalCluster, Program, Server, Shape};
 use quietmeter::operator::Operator;
 use quietmeter::process;
@@ -40,7 +44,9 @@ use quietmeter_protocol::Scheme;
 
 use crate::{Mint, Testbed, eventually};
 use client::Sockets;
+use cores::Pinning;
 use fault::{Effect, Fault};
+use helpers::{Helper, Job};
 pub use load::Load;
 use load::Options;
 pub use report::Report;
@@ -61,6 +67,8 @@ const PROVER_THREADS: usize = 1;
 /// its workload says.
 const WALLETS_COVER: Duration = Duration::from_secs(3);
 const MOST_EXTRA_WALLETS: usize = 150_000;
+/// No more processes of load are started unasked.
+const MOST_LOADS: usize = 16;
 /// Funding stops this long before `--start-at`, to let the last deposits reach a root.
 const FUNDED_BEFORE: Duration = Duration::from_secs(8);
 
@@ -107,6 +115,16 @@ pub struct Args {
     /// all for new TLS connections to a --cluster]
     #[arg(long, value_name = "N")]
     load_threads: Option<NonZeroUsize>,
+    /// Processes that share those threads [default: as many as --rate needs for its sockets]
+    #[arg(long, value_name = "N", conflicts_with_all = ["cluster", "region", "start_at"])]
+    loads: Option<NonZeroUsize>,
+    /// Cores of their own for the provider and for the relays, as in 14,8, or `off`. The load and the
+    /// backend get the rest [default: 7/16 and 1/4, with several --loads on 24 cores or more]
+    #[arg(long, value_name = "N,N", conflicts_with = "cluster")]
+    pin: Option<cores::Choice>,
+    /// Run the servers and relays of this `quietmeter`, such as another release's. The backend is the lab's
+    #[arg(long, value_name = "PROGRAM", conflicts_with = "cluster")]
+    servers: Option<PathBuf>,
     /// [default: 1, or 2 if calls are repeated or skewed, or a node is lost]
     #[arg(long, value_name = "N")]
     gateways: Option<NonZeroUsize>,
@@ -142,9 +160,7 @@ pub fn run(args: Args, program: Program) -> Result<()> {
     let is_in_range = |multiple| (0.01..=100.0).contains(&multiple);
     ensure!(args.of_peak.is_none_or(is_in_range), "--of-peak must be from 0.01 to 100");
     rayon::ThreadPoolBuilder::new().num_threads(PROVER_THREADS).build_global()?;
-    let runtime =
-        tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
-    let report = runtime.block_on(async {
+    let report = runtime()?.block_on(async {
         let stop = process::stop_signal()?;
         stop.run_until_cancelled(args.bench(program))
             .await
@@ -153,33 +169,70 @@ pub fn run(args: Args, program: Program) -> Result<()> {
     report.conclude(args.json)
 }
 
+fn runtime() -> std::io::Result<tokio::runtime::Runtime> {
+    tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()
+}
+
+/// How the load is spread.
+#[derive(Clone, Copy)]
+struct Spread {
+    processes: usize,
+    /// In each.
+    threads: usize,
+}
+
 impl Args {
     async fn bench(&self, program: Program) -> Result<Report> {
         let workload = Workload::read(self.workload.as_deref(), &self.set)?;
         if let Some(directory) = &self.cluster {
             let operator = Operator::open(directory)?;
             let mint = Arc::new(Mint::open(&operator.cluster)?);
-            return Ok(self.measure(&operator, mint, workload, None).await?.0);
+            // Handshakes fall on the threads that keep time, so they get any cores that servers do not need.
+            let is_wide = workload.tls && workload.connections == Connections::New;
+            let spread = self.spread(1, process::cores().div_ceil(if is_wide { 1 } else { 2 }));
+            return Ok(self.measure(&operator, mint, workload, spread, None).await?.0);
         }
-        let certificate = tempfile::tempdir()?;
-        let mut shape = self.shape(&workload);
+        let (cores, certificate) = (process::cores(), tempfile::tempdir()?);
+        let needed = self.rate(&workload).map_or(1, |rate| Sockets::processes(rate, &workload));
+        let is_alone = self.region.is_some() || self.start_at.is_some();
+        let loads =
+            self.loads.map_or(needed.min(if is_alone { 1 } else { MOST_LOADS }), usize::from);
+        let has_relays = workload.connections == Connections::Sealed;
+        let usual = || Pinning::usual(cores, has_relays).filter(|_| loads > 1);
+        let pinning = self.pin.map_or_else(usual, |choice| choice.0);
+        let rest = pinning.map(|it| it.rest(cores)).transpose()?;
+        let mut shape = self.shape(&workload, pinning.map_or(cores / 2, |it| it.provider));
         shape.tls = workload.tls.then(|| self_signed(certificate.path())).transpose()?;
         eprintln!("starting {} gateways and {} store nodes", shape.gateways, shape.stores);
-        let threads = self.relay_threads.or(NonZeroUsize::new((process::cores() / 4).clamp(1, 4)));
-        let of_all_gateways = NonZeroUsize::new(shape.threads.get() * shape.gateways);
+        let for_relays = pinning.map(|it| it.relays.div_ceil(shape.relays.max(1)));
+        let threads = NonZeroUsize::new(for_relays.unwrap_or(cores / 4).clamp(1, 4));
+        let of_all_gateways = shape.threads.get() * shape.gateways;
+        let for_backend = rest.map_or(of_all_gateways, |rest| rest.div_ceil(2));
         let widen = |topology: &mut Topology| {
-            for node in &mut topology.nodes {
+            let gateways = topology.with_role(NodeRole::Gateway);
+            let served = Vec::from_iter(gateways.map(|node| node.region.clone()));
+            for (node, region) in topology.nodes.iter_mut().zip(served.iter().cycle()) {
                 match node.role {
-                    NodeRole::Relay => node.threads = threads,
-                    NodeRole::Backend => node.threads = of_all_gateways,
+                    NodeRole::Relay => node.threads = self.relay_threads.or(threads),
+                    NodeRole::Backend => node.threads = NonZeroUsize::new(for_backend),
                     _ => {}
+                }
+                // Calls go to the relays of their gateway's region, so any other would stand idle.
+                if node.role == NodeRole::Relay && !served.contains(&node.region) {
+                    node.region = region.clone();
                 }
             }
         };
-        let mut testbed = Testbed::start_with(program, shape, widen).await?;
+        let servers = self.servers.as_ref().map_or_else(|| program.clone(), Program::at);
+        let mut testbed = Testbed::start_with(servers, shape, widen).await?;
+        if self.servers.is_some() {
+            testbed.run_backends_with(&program).await?;
+        }
+        pinning.iter().try_for_each(|it| it.apply(&mut testbed))?;
+        let spread = self.spread(loads, rest.unwrap_or(cores.div_ceil(2)));
         let (operator, mint) = (testbed.operator.clone(), testbed.mint.clone());
         let (mut report, charged) =
-            self.measure(&operator, mint, workload, Some(&mut testbed)).await?;
+            self.measure(&operator, mint, workload, spread, Some(&mut testbed)).await?;
 
         // Nobody else has used this cluster, so its books must match the tickets.
         let audit = eventually("no claim is open", async || {
@@ -195,14 +248,23 @@ impl Args {
         Ok(report)
     }
 
+    fn rate(&self, workload: &Workload) -> Option<f64> {
+        self.rate.map(|rate| rate.get().into()).or(workload.rate)
+    }
+
+    fn spread(&self, processes: usize, threads: usize) -> Spread {
+        let threads = self.load_threads.map_or(threads, usize::from).div_ceil(processes);
+        Spread { processes, threads }
+    }
+
     /// Gateways on one machine only split its batches, so there are as few as the run needs.
-    fn shape(&self, workload: &Workload) -> Shape {
+    fn shape(&self, workload: &Workload, cores: usize) -> Shape {
         let needs_another = workload.shares.has_repeats()
             || workload.gateway_skew.is_some()
             || self.fault.is_planned();
         let gateways = self.gateways.map_or(1 + usize::from(needs_another), usize::from);
         let relays = self.relays.map_or(1 + usize::from(self.fault.is_planned()), usize::from);
-        let share = NonZeroUsize::new(process::cores() / 2 / gateways);
+        let share = NonZeroUsize::new(cores / gateways);
         Shape {
             gateways,
             stores: self.stores,
@@ -229,19 +291,27 @@ impl Args {
         operator: &Operator,
         mint: Arc<Mint>,
         workload: Workload,
+        Spread { processes, threads }: Spread,
         own: Option<&mut LocalCluster>,
     ) -> Result<(Report, u128)> {
-        // Handshakes fall on the threads that keep time, so they get any cores that servers do not need.
-        let is_wide = own.is_none() && workload.tls && workload.connections == Connections::New;
-        let threads = process::cores().div_ceil(if is_wide { 1 } else { 2 });
-        let threads = self.load_threads.map_or(threads, usize::from);
-        let rate = self.rate.map(|rate| rate.get().into()).or(workload.rate);
+        let rate = self.rate(&workload);
         let length = self.duration.unwrap_or(workload.duration());
         if let Some(cluster) = &own {
             self.fault.check(cluster, length)?;
         }
+        let least = rate.map_or(0, |rate| least_wallets(rate / processes as f64, &workload));
+        let job = Job {
+            cluster: operator.cluster.directory.clone(),
+            workload: self.workload.clone(),
+            changes: self.set.clone(),
+            wallets: workload.wallets.div_ceil(processes),
+            least_wallets: least.max(threads),
+            threads,
+            client_distance: self.client_distance,
+        };
+        let workload = Workload { wallets: job.wallets, ..workload };
         let funding = Funding {
-            least: rate.map_or(0, |rate| least_wallets(rate, &workload)).max(threads),
+            least: job.least_wallets,
             until: self.start_at.map(|start| start - FUNDED_BEFORE),
             file: self.keep_wallets.clone(),
         };
@@ -253,7 +323,10 @@ impl Args {
             funding,
             is_shared: own.is_none(),
         };
-        let mut load = Load::with_options(operator, mint, workload, options).await?;
+        let helpers = try_join_all((1..processes).map(|_| Helper::start(&job)));
+        let (mut load, helpers) =
+            tokio::try_join!(Load::with_options(operator, mint, workload, options), helpers)?;
+        load.helpers = helpers;
         let report = self.offer(&mut load, rate, length, own).await?;
         let charged = load.charged();
         load.finish().await?;

@@ -7,18 +7,18 @@ use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
 use http::StatusCode;
 use quietmeter_meter::{PriceTable, Usage};
-use quietmeter_protocol::api::{BUILT_IN_PATH, REFUND_COMMENT};
+use quietmeter_protocol::api::BUILT_IN_PATH;
 use quietmeter_protocol::{Deployment, Money, RefundTicket};
 use quietmeter_simulated_backend::Behaviour;
 use rand::Rng;
-use serde::Deserialize;
-use serde::de::IgnoredAny;
 use serde_json::{Value, json};
 
-use super::events::{Stamped, Timeline};
+use super::client::Answered;
+use super::events::Timeline;
 use super::shape::{CallShape, Failure, Timing};
+use super::transcript::{Completion, End, Heard};
 use crate::CHAT;
-use crate::caller::{Reading, Reply};
+use crate::caller::Reading;
 
 const RPC: &str = "/rpc";
 const ENDING: &str = r#""}]}"#;
@@ -42,26 +42,6 @@ pub struct Order {
 enum Expected {
     Text(String),
     Json(Value),
-}
-
-#[derive(Deserialize)]
-struct Completion {
-    #[serde(default)]
-    created: i64,
-    #[serde(default)]
-    choices: Vec<Choice>,
-    error: Option<IgnoredAny>,
-}
-
-#[derive(Deserialize)]
-struct Choice {
-    #[serde(alias = "delta")]
-    message: Message,
-}
-
-#[derive(Deserialize)]
-struct Message {
-    content: Option<String>,
 }
 
 impl Order {
@@ -123,126 +103,34 @@ impl Order {
         }
     }
 
-    /// Checks the body of a reply that has the right status, and returns the ticket that came with
-    /// it, if one did. A stream's times are added to `timeline`.
-    pub fn check(&self, reply: &Reply, timeline: &mut Timeline) -> Result<Option<RefundTicket>> {
-        let body = std::str::from_utf8(&reply.body)?;
-        let mut ticket = reply.ticket.as_ref().map(|value| value.to_str()).transpose()?;
-        let is_right = match &self.answer {
-            _ if !reply.status.is_success() => parse(body)?.error.is_some(),
-            Expected::Json(echo) => serde_json::from_str::<Value>(body)? == *echo,
-            Expected::Text(text) if !self.stream => {
-                parse(body)?.text().collect::<String>() == *text
-            }
-            Expected::Text(text) => {
-                let stream = Stream::read(body, reply, timeline)?;
-                ticket = ticket.or(stream.ticket);
+    /// Checks the body of a reply that has the right status. Returns the ticket that came with it, if
+    /// one did, and a stream's times.
+    pub fn check(&self, answered: &Answered) -> Result<(Option<RefundTicket>, Timeline)> {
+        let Answered { reply, transcript, .. } = answered;
+        let parse = || serde_json::from_slice::<Completion>(&reply.body);
+        let mut heard = Heard::default();
+        let is_right = match (&self.answer, transcript) {
+            _ if !reply.status.is_success() => parse()?.error.is_some(),
+            (Expected::Json(echo), _) => serde_json::from_slice::<Value>(&reply.body)? == *echo,
+            (Expected::Text(text), None) => parse()?.text() == *text,
+            (Expected::Text(text), Some(transcript)) => {
+                heard = std::mem::take(&mut *transcript.lock()).finish()?;
                 match self.failure {
                     Some(_) => {
-                        let has_half = stream.text.len() + 4 > text.len() / 2;
-                        stream.end == Some(End::Error) && has_half && text.starts_with(&stream.text)
+                        let has_half = heard.text.len() + 4 > text.len() / 2;
+                        heard.end == Some(End::Error) && has_half && text.starts_with(&heard.text)
                     }
                     None => {
-                        ensure!(stream.end == Some(End::Done), "the stream has no end");
-                        stream.text == *text
+                        ensure!(heard.end == Some(End::Done), "the stream has no end");
+                        heard.text == *text
                     }
                 }
             }
         };
         ensure!(is_right, "the answer is not the backend's");
-        Ok(ticket.map(str::parse).transpose()?)
+        let ticket = reply.ticket.as_ref().map(|value| value.to_str()).transpose()?;
+        Ok((ticket.or(heard.ticket.as_deref()).map(str::parse).transpose()?, heard.timeline))
     }
-}
-
-/// What the events of a reply add up to.
-#[derive(Default)]
-struct Stream<'a> {
-    text: String,
-    ticket: Option<&'a str>,
-    /// What the last event was, if it ends a stream.
-    end: Option<End>,
-}
-
-#[derive(PartialEq)]
-enum End {
-    Done,
-    Error,
-}
-
-impl<'a> Stream<'a> {
-    fn read(body: &'a str, reply: &Reply, timeline: &mut Timeline) -> Result<Self> {
-        let last = body.rsplit_once("\n\n").context("the stream has no end")?.1;
-        ensure!(last.is_empty() || last.starts_with(REFUND_COMMENT), "the stream has no end");
-        let (mut stream, mut read, mut pattern) = (Self::default(), 0, None::<Pattern>);
-        while read < body.len() {
-            let rest = &body[read..];
-            let alike = pattern.and_then(|it| it.read(rest)).filter(|_| stream.end.is_none());
-            if let Some((made, text, length)) = alike {
-                read += length;
-                timeline.events.push(Stamped { made, came: reply.came(read) });
-                stream.text.push_str(text);
-                continue;
-            }
-            let line = rest.split_inclusive('\n').next().expect("some is left");
-            read += line.len();
-            let stamped = |made| Stamped { made, came: reply.came(read) };
-            if let Some(comment) = line.strip_prefix(REFUND_COMMENT) {
-                stream.ticket = stream.ticket.or(Some(comment.trim_end()));
-                timeline.ticket = timeline.events.last().map(|last| stamped(last.made));
-            }
-            let Some(data) = line.strip_prefix("data: ") else { continue };
-            ensure!(stream.end.is_none(), "the stream goes on after its end");
-            match (data != "[DONE]\n").then(|| parse(data)).transpose()? {
-                None => stream.end = Some(End::Done),
-                Some(Completion { error: Some(_), .. }) => stream.end = Some(End::Error),
-                Some(event) => {
-                    timeline.events.push(stamped(event.created));
-                    let (created, text) = (event.created, event.text().collect::<String>());
-                    pattern = Pattern::of(line, created, &text).or(pattern);
-                    stream.text += &text;
-                }
-            }
-        }
-        Ok(stream)
-    }
-}
-
-/// A line that has been parsed, less its time and its text. Another with the same bytes around those
-/// two means the same, and is checked for a tenth of the cost.
-#[derive(Clone, Copy)]
-struct Pattern<'a>([&'a str; 3]);
-
-impl<'a> Pattern<'a> {
-    fn of(line: &'a str, created: i64, text: &str) -> Option<Self> {
-        let after = |from: usize, key: &str| Some(from + line[from..].find(key)? + key.len());
-        let time = after(0, r#""created":"#)?;
-        let words = after(time, r#""content":""#)?;
-        let between = line[time..words].strip_prefix(&created.to_string())?;
-        Some(Self([&line[..time], between, line[words..].strip_prefix(text)?]))
-    }
-
-    /// The time, the text and the length of the event that `events` begins with, if it is like this.
-    fn read(self, events: &str) -> Option<(i64, &str, usize)> {
-        let split = |text, is_in: fn(u8) -> bool| {
-            str::split_at_checked(text, text.bytes().position(|byte| !is_in(byte))?)
-        };
-        let Self([before, between, after]) = self;
-        let (time, rest) = split(events.strip_prefix(before)?, |it| it.is_ascii_digit())?;
-        let is_plain = |byte| matches!(byte, b' ' | b'a'..=b'z');
-        let (text, rest) = split(rest.strip_prefix(between)?, is_plain)?;
-        let rest = rest.strip_prefix(after)?.strip_prefix('\n')?;
-        Some((time.parse().ok()?, text, events.len() - rest.len()))
-    }
-}
-
-impl Completion {
-    fn text(self) -> impl Iterator<Item = String> {
-        self.choices.into_iter().filter_map(|choice| choice.message.content)
-    }
-}
-
-fn parse(json: &str) -> Result<Completion> {
-    Ok(serde_json::from_str(json)?)
 }
 
 /// Tells the simulated backend how to behave.
@@ -251,6 +139,7 @@ fn directive(shape: &CallShape, timing: &Timing) -> String {
     let (delay, pace) = (delay.as_micros(), pace.as_micros());
     let more = [
         shape.stream.then(|| " stamp=on".to_owned()),
+        shape.prose.then(|| " prose=on".to_owned()),
         (!stall.is_zero()).then(|| format!(" stall={}us", stall.as_micros())),
         shape.tokens_per_event.map(|span| format!(" group={}", span.draw())),
         shape.fail.map(|failure| match failure {
@@ -299,30 +188,4 @@ fn words(bytes: usize) -> Vec<u8> {
         .iter_mut()
         .for_each(|it| *it = b"abcdefghijklmnopqrstuvwxyz      "[usize::from(*it & 31)]);
     words
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn an_event_that_is_like_the_last_is_read_as_the_parser_would() {
-        let event = |time: i64, text: &str, end: &str| {
-            format!(
-                r#"data: {{"created":{time},"choices":[{{"delta":{{"content":"{text}"}}}}]{end}"#
-            ) + "\n\n"
-        };
-        let read = |last: String| {
-            let body = event(1, " owl", "}") + &event(22, " sea sky", "}") + &last;
-            let (reply, mut timeline) =
-                (Reply::begun(StatusCode::OK, |_| None), Timeline::default());
-            let stream = Stream::read(&body, &reply, &mut timeline).ok()?;
-            let times = Vec::from_iter(timeline.events.iter().map(|it| it.made));
-            Some((stream.text, times, stream.end.is_some()))
-        };
-        let whole = Some((" owl sea sky\"".into(), vec![1, 22, 3], false));
-        assert_eq!(read(event(3, "\\\"", "}")), whole);
-        assert_eq!(read(event(3, " fox", "")), None);
-        assert!(read(event(3, " fox", r#","error":1}"#)).unwrap().2);
-    }
 }

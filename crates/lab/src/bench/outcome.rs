@@ -56,14 +56,15 @@ impl Outcome {
 }
 
 pub fn outcome(reply: Result<Answered, Failure>) -> Result<Outcome> {
-    let Answered { reply, connected } = match reply {
+    let answered = match reply {
         Ok(answered) => answered,
         Err(Failure::Lost) => return Ok(Outcome::Lost),
         Err(Failure::Cut(answered)) => return Ok(Outcome::Cut(*answered)),
         Err(Failure::NoSocket) => return Ok(Outcome::NoSocket),
     };
+    let reply = &answered.reply;
     if reply.status.is_success() && !reply.is_outer {
-        return Ok(Outcome::Served(Answered { reply, connected }));
+        return Ok(Outcome::Served(answered));
     }
     let refusal = serde_json::from_slice::<ErrorBody>(&reply.body);
     if reply.is_outer {
@@ -71,9 +72,9 @@ pub fn outcome(reply: Result<Answered, Failure>) -> Result<Outcome> {
         return Ok(Outcome::Outer(cause.unwrap_or(reply.status.to_string()), reply.first_byte));
     }
     Ok(match refusal.map(|it| (it.error.code, it.error.message)) {
-        Ok((Code::AlreadySpent, _)) => Outcome::Spent(ticket_of(&reply)?),
+        Ok((Code::AlreadySpent, _)) => Outcome::Spent(ticket_of(reply)?),
         // The backend's own error is passed on as it was.
-        Ok((Code::BackendFailed, _)) | Err(_) => Outcome::Served(Answered { reply, connected }),
+        Ok((Code::BackendFailed, _)) | Err(_) => Outcome::Served(answered),
         Ok((code, message)) => Outcome::Refused(code, reply.first_byte, message),
     })
 }
@@ -98,10 +99,10 @@ mod tests {
         ];
         for (status, body, wanted) in cases {
             let mut reply = Reply::begun(StatusCode::from_u16(status).unwrap(), |_| None);
-            reply.push(body.as_bytes());
+            reply.push(body.as_bytes(), None);
             reply.is_outer = true;
             assert!(
-                matches!(outcome(Ok(Answered { reply, connected: false })), Ok(Outcome::Outer(cause, _)) if cause == wanted)
+                matches!(outcome(Ok(Answered { reply, connected: false, transcript: None })), Ok(Outcome::Outer(cause, _)) if cause == wanted)
             );
         }
     }

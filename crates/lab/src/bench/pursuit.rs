@@ -61,14 +61,16 @@ impl Call<'_> {
         sleep(RESUME_SPREAD.mul_f64(rand::random())).await;
         let (mut heard, mut tries) = (Instant::now(), 0..);
         while heard.elapsed() < RESUME_TIME {
-            let Reply { body, gateway, .. } = &answered.reply;
-            let resume =
-                Resume { offset: body.len() as u64, gateway: *gateway, ..self.next_turn() };
+            let Reply { length, gateway, .. } = &answered.reply;
+            let resume = Resume { offset: *length as u64, gateway: *gateway, ..self.next_turn() };
             let request = Request::post(RESUME_PATH).header(RESUME_HEADER, resume.to_header());
             let request =
                 if tries.next() >= Some(2) { request.header(URGENT_HEADER, 1) } else { request };
             *aim = self.another_way();
-            match self.exchange(*aim, request.body(Bytes::new())?).await? {
+            match self
+                .exchange(*aim, request.body(Bytes::new())?, answered.transcript.clone())
+                .await?
+            {
                 Outcome::Served(rest) | Outcome::Cut(rest) => {
                     answered.reply.append(rest.reply);
                     if answered.reply.is_whole {

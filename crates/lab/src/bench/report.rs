@@ -71,6 +71,7 @@ pub struct Report {
     pub wrong_causes: BTreeMap<String, u64>,
     /// The load could not keep its own schedule, so the figures say nothing about the servers.
     pub void: bool,
+    pub void_cause: Option<String>,
     /// Not void, within the latency limit, and next to nothing failed.
     pub held: bool,
     pub duration_s: f64,
@@ -115,6 +116,8 @@ pub struct Second {
     /// Beyond the round trip, and with it.
     pub p99_ms: f64,
     pub whole_p99_ms: f64,
+    pub event_p99_ms: f64,
+    pub lag_p99_ms: f64,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -140,13 +143,20 @@ impl Report {
             .map(|(role, time)| (*role, (100.0 * time / duration_s).round() / 100.0));
         let regions = measurement.regions.iter();
         let (p99, lag) = (total.beyond_trip.millis_at(0.99), total.lag.millis_at(0.99));
-        let void = lag > MOST_LAG_MS || tally.skipped > 0;
+        let void_cause = match (tally.overruns, tally.skipped) {
+            (threads @ 1.., _) => Some(format!("{threads} threads of load fell 2 s behind")),
+            (_, calls @ 1..) => Some(format!("{calls} calls found no free lane")),
+            _ => (lag > MOST_LAG_MS).then(|| format!("calls left {lag} ms late at p99")),
+        };
+        let void = void_cause.is_some();
         let seconds = tally.seconds.iter().map(|slice| Second {
             offered: slice.offered,
             paid: slice.paid,
             failed: slice.failed,
             p99_ms: slice.beyond_trip.millis_at(0.99),
             whole_p99_ms: slice.overhead.millis_at(0.99),
+            event_p99_ms: slice.event.millis_at(0.99),
+            lag_p99_ms: slice.lag.millis_at(0.99),
         });
         Self {
             offered_per_s: round(total.offered as f64 / duration_s),
@@ -181,6 +191,7 @@ impl Report {
             wrong: tally.wrong.values().sum(),
             wrong_causes: tally.wrong.clone(),
             void,
+            void_cause,
             held: !void
                 && p99 < latency_limit.as_secs_f64() * 1000.0
                 && total.failed as f64 <= MOST_FAILED * total.offered as f64,

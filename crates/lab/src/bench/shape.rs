@@ -21,7 +21,7 @@ pub struct CallShape {
     #[serde(default = "one")]
     pub(super) weight: f64,
     pub request_bytes: Span,
-    /// A token is four bytes.
+    /// A token is four bytes, or about that in prose.
     answer_tokens: Option<Span>,
     /// In place of `answer_tokens`: as many as the pace gives in this time.
     lasts: Option<Times>,
@@ -29,6 +29,9 @@ pub struct CallShape {
     pub max_tokens: Option<Span>,
     #[serde(default)]
     pub stream: bool,
+    /// Whether tokens and events are as uneven as a real model's.
+    #[serde(default)]
+    pub prose: bool,
     /// The backend's wait before its first byte.
     #[serde(default)]
     delay: Times,
@@ -84,6 +87,7 @@ impl CallShape {
         ensure!(has_one_length, "give [[calls]] one of `answer_tokens`, `lasts` and `rpc_calls`");
         ensure!(!self.stream || self.rpc_calls.is_none(), "JSON-RPC has no `stream`");
         ensure!(self.stream || self.fail != Some(Failure::Break), "only a `stream` can break");
+        ensure!(!self.prose || self.fail != Some(Failure::Break), "`prose` cannot break");
         let fits = |lasts: Times| lasts.1.div_duration_f64(self.pace.0) <= MOST_TOKENS;
         ensure!(self.lasts.is_none_or(fits), "`lasts` needs a `pace` that fills it in 4M tokens");
         Ok(())

@@ -126,6 +126,9 @@ pub struct Tally {
     pub charged: u128,
     /// Arrivals for which no lane was free.
     pub skipped: u64,
+    /// Threads that fell so far behind their schedule that they gave it up.
+    #[serde(default)]
+    pub overruns: u64,
 }
 
 impl Tally {
@@ -163,5 +166,6 @@ impl AddAssign for Tally {
         self.tickets += other.tickets;
         self.charged += other.charged;
         self.skipped += other.skipped;
+        self.overruns += other.overruns;
     }
 }

@@ -133,6 +133,7 @@ impl fmt::Display for Report {
         for (cause, count) in &self.wrong_causes {
             writeln!(f, "             {cause}: {count}")?;
         }
-        write!(f, "verdict      {}", verdict(self.void, self.held))
+        write!(f, "verdict      {}", verdict(self.void, self.held))?;
+        self.void_cause.iter().try_for_each(|cause| write!(f, " ({cause})"))
     }
 }

@@ -166,7 +166,7 @@ impl Worker {
         for due in plan.arrivals(workload) {
             // An overrun of the schedule already voids the run, so there is no use in finishing it.
             if due.elapsed() > Duration::from_secs(2) {
-                self.tally.borrow_mut().skipped += 1;
+                self.tally.borrow_mut().overruns += 1;
                 break;
             }
             if due > Instant::now() + ahead {

@@ -264,6 +264,12 @@ impl Workload {
         self.calls.iter().map(CallShape::longest).max().unwrap_or_default()
     }
 
+    /// The backend's time for a call, by a sample of them.
+    pub fn mean_call(&self) -> Duration {
+        const DRAWS: u32 = 100_000;
+        (0..DRAWS).map(|_| self.draw_call().draw_timing().length() / DRAWS).sum()
+    }
+
     /// The load `time` seconds into a run whose phases are stretched to last `length` in all. The
     /// warm-up is before 0, and has the first phase's load, with its bursts and swings.
     pub fn load_at(&self, time: f64, length: Duration) -> f64 {

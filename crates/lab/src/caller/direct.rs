@@ -5,7 +5,7 @@ use bytes::Bytes;
 use http::{HeaderValue, Request, header};
 use http_body_util::{BodyExt, Full};
 
-use super::{Connection, Reading, Reply, Route};
+use super::{Connection, Listener, Reading, Reply, Route};
 
 /// Whatever was read stays in `reply`, even if this fails or is dropped.
 pub async fn exchange(
@@ -13,6 +13,7 @@ pub async fn exchange(
     route: &Route,
     mut request: Request<Bytes>,
     reading: Reading,
+    listener: Listener<'_>,
     reply: &mut Option<Reply>,
 ) -> Result<()> {
     request.headers_mut().insert(header::HOST, route.address.parse()?);
@@ -26,7 +27,7 @@ pub async fn exchange(
             Some(trailers) => {
                 reply.take_trailers(|name| trailers.get(name).map(HeaderValue::as_bytes))
             }
-            None => reply.push(frame.data_ref().map_or(&[], |data| data)),
+            None => reply.push(frame.data_ref().map_or(&[], |data| data), listener),
         }
         if !reply.wants_more(reading).await {
             return Ok(());

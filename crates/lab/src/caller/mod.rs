@@ -11,5 +11,5 @@ mod tls;
 
 pub use health::Health;
 pub use relays::{Relays, Sealed};
-pub use reply::{Reading, Reply};
+pub use reply::{Listener, Reading, Reply};
 pub use route::{ClosesFirst, Connection, Route};

@@ -18,9 +18,15 @@ pub enum Reading {
     HangUp,
 }
 
+/// Takes each piece of a successful reply's body, with the time when it came.
+pub type Listener<'a> = Option<&'a (dyn Fn(&[u8], Instant) + Sync)>;
+
 pub struct Reply {
     pub status: StatusCode,
+    /// Less what a listener has taken away.
     pub body: Vec<u8>,
+    /// With that.
+    pub length: usize,
     /// From the header or the trailer.
     pub ticket: Option<HeaderValue>,
     /// The one that keeps the answer, if it can be resumed.
@@ -33,8 +39,6 @@ pub struct Reply {
     pub is_outer: bool,
     /// It was read to its end.
     pub is_whole: bool,
-    /// How long the body was after each piece, and when that came.
-    pieces: Vec<(usize, Instant)>,
 }
 
 impl Reply {
@@ -53,27 +57,30 @@ impl Reply {
             backend_time: Duration::from_secs_f64(millis.unwrap_or(0.0) / 1000.0),
             is_outer: false,
             is_whole: false,
-            pieces: Vec::new(),
+            length: 0,
         }
     }
 
-    pub fn push(&mut self, piece: &[u8]) {
+    /// The body keeps `piece`, unless `listener` takes it.
+    pub fn push(&mut self, piece: &[u8], listener: Listener) {
         self.last_byte = Instant::now();
-        if self.body.is_empty() {
+        if self.length == 0 {
             self.first_byte = self.last_byte;
         }
-        self.body.extend_from_slice(piece);
-        self.pieces.push((self.body.len(), self.last_byte));
+        match listener.filter(|_| self.status.is_success()) {
+            Some(listener) => listener(piece, self.last_byte),
+            None => self.body.extend_from_slice(piece),
+        }
+        self.length += piece.len();
     }
 
     /// Adds what a resume has brought.
     pub fn append(&mut self, rest: Self) {
-        let before = self.body.len();
-        if before == 0 {
+        if self.length == 0 {
             self.first_byte = rest.first_byte;
         }
         self.body.extend(rest.body);
-        self.pieces.extend(rest.pieces.into_iter().map(|(length, came)| (before + length, came)));
+        self.length += rest.length;
         self.ticket = self.ticket.take().or(rest.ticket);
         (self.last_byte, self.is_whole) = (rest.last_byte, rest.is_whole);
     }
@@ -86,16 +93,10 @@ impl Reply {
     /// Returns whether to read on, once it is time to.
     pub(super) async fn wants_more(&self, reading: Reading) -> bool {
         if let Reading::Slowly(rate) = reading {
-            let so_far = Duration::from_secs(self.body.len() as u64) / rate.get();
+            let so_far = Duration::from_secs(self.length as u64) / rate.get();
             tokio::time::sleep_until((self.first_byte + so_far).into()).await;
         }
-        reading != Reading::HangUp || !self.status.is_success() || self.body.is_empty()
-    }
-
-    /// When the body's first `bytes` had all come.
-    pub fn came(&self, bytes: usize) -> Instant {
-        let piece = self.pieces.get(self.pieces.partition_point(|(length, _)| *length < bytes));
-        piece.map_or(self.last_byte, |(_, came)| *came)
+        reading != Reading::HangUp || !self.status.is_success() || self.length == 0
     }
 }
 

@@ -6,7 +6,7 @@ use quietmeter_mux::Client;
 use quietmeter_protocol::api::{DETOUR_HEADER, SEALED_REQUEST_TYPE, URGENT_HEADER};
 use quietmeter_seal::{Field, Part};
 
-use super::{Reading, Reply, Route, Sealed};
+use super::{Listener, Reading, Reply, Route, Sealed};
 
 /// Whatever was read stays in `reply`, even if this fails or is dropped.
 pub async fn exchange(
@@ -14,6 +14,7 @@ pub async fn exchange(
     route: &Route,
     sealed: Sealed,
     reading: Reading,
+    listener: Listener<'_>,
     reply: &mut Option<Reply>,
 ) -> Result<()> {
     let Sealed { path, is_detour, is_urgent, bytes, mut reader, .. } = sealed;
@@ -34,24 +35,24 @@ pub async fn exchange(
     }
     let mut bytes = Vec::new();
     while stream.read(&mut bytes).await? {
-        take(reply, reader.feed(&std::mem::take(&mut bytes))?)?;
+        take(reply, reader.feed(&std::mem::take(&mut bytes))?, listener)?;
         if let Some(reply) = reply
             && !reply.wants_more(reading).await
         {
             return Ok(());
         }
     }
-    take(reply, reader.finish()?)
+    take(reply, reader.finish()?, listener)
 }
 
-fn take(reply: &mut Option<Reply>, parts: Vec<Part>) -> Result<()> {
+fn take(reply: &mut Option<Reply>, parts: Vec<Part>, listener: Listener) -> Result<()> {
     for part in parts {
         match (part, reply.as_mut()) {
             (Part::Head { status, headers }, _) => {
                 let status = StatusCode::from_u16(status)?;
                 *reply = Some(Reply::begun(status, |name| find(&headers, name)));
             }
-            (Part::Body(piece), Some(reply)) => reply.push(&piece),
+            (Part::Body(piece), Some(reply)) => reply.push(&piece, listener),
             (Part::End { trailers }, Some(reply)) => {
                 reply.take_trailers(|name| find(&trailers, name));
                 reply.is_whole = true;

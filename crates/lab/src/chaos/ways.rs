@@ -126,11 +126,12 @@ impl Ways {
             if let Some((request, _)) = sealed {
                 let route = self.sealing().all[request.relay].route.at(self.distance);
                 let client = self.to_relay(request.relay, &route).await?;
-                sealed::exchange(&client, &route, request, reading, reply).await?;
+                sealed::exchange(&client, &route, request, reading, None, reply).await?;
             } else if let Way::Direct(gateway) = way {
                 let (route, mut connection) =
                     (&self.routes[gateway], self.to_gateway(gateway).await?);
-                direct::exchange(&mut connection, route, request.clone(), reading, reply).await?;
+                direct::exchange(&mut connection, route, request.clone(), reading, None, reply)
+                    .await?;
                 let is_reusable = reply.as_ref().is_some_and(|reply| reply.is_whole);
                 self.idle[gateway].lock().extend(is_reusable.then_some(connection));
             }
