@@ -52,6 +52,18 @@ Now the gateway reads on into a *spill* of 128 MiB once one piece of 64 KiB has 
 Any such reply was settled after ten minutes, because a feed has no end. That also charged a film on a slow line whose backend died in the eleventh minute. Now only an event stream is, and any other has an hour.
 With no limit, a caller could trickle all but the last byte until the gateway's next restart, and pay nothing. No test runs for that long.
 
+We went back to this, to see whether the rest of such a reply can be saved. Each way fails.
+
+| Option | Why it lost |
+|---|---|
+| Settle only at the end, where the length is known | The wallet's money stays locked, and the spend's record must be settled before it is pruned. So some limit remains, and only moves |
+| Be overdue only if the caller is the slow side | An hour's download is nearly always a slow caller's, and a cheat looks the same |
+| Charge a share at the limit, and the rest later | A nullifier has one refund ticket (promise 4). Sockets do this with a spend for each instalment, and ranges do it for a download |
+| Give money back by a second ticket | The gateway that would sign it is the one that died, and a second ticket can mint |
+| Put no ticket in the head for a caller that takes no trailers | Such a client would get no ticket at all from a program that follows the manual. Our wallets all take trailers |
+
+It stays a known issue, with an expected failure over the rules.
+
 ## What it costs
 
 A payment has one more allocation. A stream's task still fits the 13 KiB that it is counted as.

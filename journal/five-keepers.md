@@ -21,7 +21,7 @@
 **What it costs.** A fact waits for the third nearest keeper and not the second. A restart of the whole ledger must hear five nodes and not three. Paid calls wait for no keeper.
 
 **The simulator** ran 2,000 seeds from 1,500,000,200, with 8,672 rollbacks and 2,433 lists handed back, and forgot nothing. Four seeds failed, each after the ledger was put back amid an unfinished restore. Counted from 1,500,000,000:
-235, 1083 and 1361 never become healthy, and look like [the known issue](map-after-a-rollback.md). In 525 a lone store process is told that it is superseded, before the restored ledger has taken any keeper's list. That one was not traced further.
+235, 1083 and 1361 never become healthy, and look like [the known issue](map-after-a-rollback.md). In 525 a lone store process is told that it is superseded, before the restored ledger has taken any keeper's list. Its disk was full, so it kept reopening it as one process, and the ledger then took that process's delayed start from before it was put back. The node exits, and nothing is lost.
 
 ## The one exit
 

@@ -485,3 +485,4 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A call on a socket was paid for twice after a kill](socket-call-is-paid-twice.md)
 - [`gather` called a voided payout's refund ticket altered](voided-payouts-ticket-called-altered.md)
 - [After `reopen`, the words found no page](words-miss-a-forgotten-first-page.md)
+- [`reopen` called shards shut that it had reopened](reopen-sent-twice-is-refused.md)

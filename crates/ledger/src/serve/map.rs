@@ -8,7 +8,7 @@ use quietmeter_ledger_core::keeping::Hearing;
 use quietmeter_ledger_core::map::MapMilestone;
 use quietmeter_ledger_core::state::{Change, Outcome, State};
 use quietmeter_shardmap::limits::MAX_SHARDS;
-use quietmeter_shardmap::{Command, Refusal, Seat, Showing, Version};
+use quietmeter_shardmap::{Command, Refusal, ShardMap, Showing, Version};
 use quietmeter_transport::Identity;
 
 use super::client::news;
@@ -75,6 +75,13 @@ pub async fn change(node: &Node, caller: &Identity, command: Command) -> Result<
         (Outcome::Map(Ok(announced)), Some(command)) => {
             until_made(replica, announced, &command).await
         }
+        // Its sender may have tried before, and given up on the answer.
+        (Outcome::Map(Err(_)), Some(command))
+            if let map = &replica.applied().state.map
+                && is_made(map, &command) =>
+        {
+            Ok(map.version())
+        }
         (Outcome::Map(outcome), _) => outcome.map_err(refused),
         _ => Err(mismatch()),
     }
@@ -92,16 +99,22 @@ async fn until_made(
         |it: &Applied| it.state.map.version() >= announced && !it.state.map.is_announced(id);
     let applied = replica.applied_when(replica.paced(KEPT_WITHIN), is_over).await;
     let map = &applied.ok_or_else(|| unavailable(replica.wait()))?.state.map;
-    let is_new = |seat: &Seat| match command {
-        Command::Replace { to, .. } => seat.member.node == *to,
-        Command::Reopen { view, lost, .. } => {
-            lost.contains(&seat.member.node) && seat.seated > *view
-        }
-        _ => false,
-    };
-    match map.shard(id).is_some_and(|shard| shard.seats.iter().any(is_new)) {
+    match is_made(map, command) {
         true => Ok(map.version()),
         false => Err(unavailable(format!("another change of shard {id} came first"))),
+    }
+}
+
+fn is_made(map: &ShardMap, command: &Command) -> bool {
+    let seat = |shard, node| map.shard(shard)?.seat_of(node);
+    match command {
+        Command::Replace { shard, from, to } => {
+            seat(*shard, *to).is_some() && seat(*shard, *from).is_none()
+        }
+        Command::Reopen { shard, view, lost } => {
+            lost.iter().any(|node| seat(*shard, *node).is_some_and(|it| it.seated > *view))
+        }
+        _ => false,
     }
 }
 

@@ -18,10 +18,7 @@ use crate::rollback::{back_up, halted, put_the_ledger_back, snapshot};
 pub async fn start_store(client: &LedgerClient, node: NodeId) -> Member {
     let mut maps = client.watch_map().await;
     let (nonce, after) = (rand::random(), maps.borrow().node(node).unwrap().incarnation);
-    let start = match maps.borrow().is_restoring() {
-        true => Command::Show { node, nonce, after, showing: Default::default() },
-        false => Command::Start { node, nonce, after },
-    };
+    let start = Command::Show { node, nonce, after, showing: Default::default() };
     let version = client.change_map(start).await.unwrap();
     maps.wait_for(|map| map.version() >= version).await.unwrap().started(node, nonce).unwrap()
 }
@@ -141,6 +138,23 @@ async fn without_its_keepers_the_ledger_starts_nodes_and_moves_no_seat() {
     (0..4).for_each(|number| cluster.start_keeper(number));
     operator.change_map(replace).await.unwrap();
     assert_eq!(holders().await[0], to);
+}
+
+/// A client sends a command again when its answer is late.
+#[tokio::test]
+async fn a_reopening_that_is_sent_again_is_answered_as_made() {
+    let cluster = Cluster::founded(1).await;
+    let (operator, shard) = (cluster.operator(), ShardId(1));
+    let _stores: Vec<_> = (0..3).map(|number| pretend_store(&cluster, number)).collect();
+    let healthy = async || operator.status().await.ok().filter(|status| status.store_is_healthy());
+    let map = eventually("a healthy store", &healthy).await.map;
+    let view = map.shard(shard).unwrap().view_number;
+    let reopen = |lost: [u32; 2], view| {
+        operator.change_map(Command::Reopen { shard, view, lost: lost.map(NodeId).into() })
+    };
+    let made = reopen([0, 1], view).await.unwrap();
+    assert!(reopen([0, 1], view).await.unwrap() >= made);
+    assert!(matches!(reopen([0, 1], made + 1000).await, Err(Error::Refused(_))));
 }
 
 /// The node that judges has the early steps only by a copy.

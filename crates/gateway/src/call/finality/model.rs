@@ -135,3 +135,14 @@ fn the_search_catches_planted_mistakes() {
         );
     }
 }
+
+/// A known issue: a call has one refund ticket, and that of an overdue reply is signed before its end.
+#[test]
+#[should_panic(expected = "charged in full")]
+fn a_reply_that_breaks_off_after_it_is_overdue_costs_the_base_fee() {
+    let (tariff, mut call) = (tariff(), Finality::default());
+    let price = Charge::new(Money::from_nanos(11).unwrap(), Basis::Fixed);
+    let events = [Sent, Answering(Some(price)), Overdue, Failed(Failure::Backend)];
+    let steps = events.map(|event| call.step(&tariff, event));
+    assert!(steps.contains(&Step::Settle(tariff.failed(), Urgency::Now)), "charged in full");
+}
