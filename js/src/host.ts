@@ -1,5 +1,5 @@
 // What the WebAssembly module asks of JavaScript: clocks, its store, the network and another worker.
-// It decides nothing. `crates/wallet/src/platform/web` is the other side.
+// It decides nothing. The other side is `src/platform/web`, in the crates `client` and `wallet`.
 
 import type { Step, WalletEvent } from "./types.js";
 

@@ -3,12 +3,13 @@
 use std::io;
 use std::path::PathBuf;
 
+use quietmeter_client_core::error::Error as ClientError;
+use quietmeter_client_core::keyring::KeyBreaks;
 use quietmeter_meter::QuoteError;
 use quietmeter_protocol::api::{Code, ErrorDetail};
 use quietmeter_protocol::{DeploymentId, Dollars, Epoch, Generation, Head, Money};
 
 use crate::heads::{Fork, Lag, to_hex};
-use crate::keyring::KeyBreaks;
 use crate::limits;
 use crate::purses::{NotAllowed, Totals, Unrenewed};
 
@@ -231,6 +232,27 @@ pub enum Error {
         limits::SPENDS_PER_CALL
     )]
     NoProgress,
+}
+
+impl From<ClientError> for Error {
+    fn from(error: ClientError) -> Self {
+        match error {
+            ClientError::Input(cause) => Self::Input(cause),
+            ClientError::Unreadable(path, cause) => Self::File { action: "read", path, cause },
+            ClientError::TooLarge => Self::TooLarge,
+            ClientError::QueueFull => Self::QueueFull,
+            ClientError::Unpriced(cause) => Self::Unpriced(cause),
+            ClientError::UnknownFields(fields) => Self::UnknownFields(fields),
+            ClientError::Distrusted(causes) => Self::Distrusted(causes),
+            ClientError::Unreachable(causes) => Self::Unreachable(causes),
+            ClientError::Refused(detail) => Self::Refused(detail),
+            ClientError::Tree(cause) => Self::Tree(cause),
+            ClientError::Interrupted(cause) => Self::Interrupted(cause),
+            ClientError::Route(own) => {
+                own.downcast().map_or_else(|other| Self::Input(other.to_string()), |own| *own)
+            }
+        }
+    }
 }
 
 impl From<Fork> for Error {

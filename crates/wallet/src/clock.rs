@@ -5,15 +5,10 @@
 
 use std::sync::LazyLock;
 
-use quietmeter_wallet_core::Millis;
-use quietmeter_wallet_core::stored::reading::{Reading, START};
+pub(crate) use quietmeter_client::platform::now;
+use quietmeter_wallet_core::stored::reading::Reading;
 
 use crate::platform::{self, SystemTime};
-
-/// The steady clock. It runs on while the machine sleeps.
-pub(crate) fn now() -> Millis {
-    START + platform::since_boot().as_millis() as Millis
-}
 
 /// The date, in milliseconds of Unix time.
 pub(crate) fn wall() -> u64 {

@@ -16,6 +16,7 @@ use crate::disk::state_file::StateFile;
 use crate::generations::notices::Known;
 use crate::limits;
 use crate::net::gateways::Gateways;
+use crate::net::stored::RouteInFiles;
 use crate::platform::{once_saved, spawn_blocking};
 
 /// Clones share everything.
@@ -38,8 +39,9 @@ impl Home {
         let identity = Identity::load(&Files::at(dir))?;
         let files = Files::at(dir).of(identity.owner());
         files.prepare()?;
+        let gateways = Gateways::new(&identity.route, Some(&identity.deployment), &options)?;
         Ok(Self {
-            gateways: Arc::new(Gateways::following(&files, &identity, &options)?),
+            gateways: Arc::new(gateways.following(RouteInFiles::new(&files))),
             state: Arc::new(StateFile::new(&files, &identity, &options)),
             lane_leases: Arc::new(Leases::new(files.clone())),
             known: Arc::default(),

@@ -23,13 +23,13 @@ use crate::notes::goals;
 pub use crate::pay::bookmark::Bookmark;
 use crate::pay::money;
 pub use crate::pay::once::{Guest, Host, Stay};
-#[cfg(unix)]
-pub use crate::platform::hold_little_unsent;
 use crate::platform::sleep;
 #[cfg(target_family = "wasm")]
 pub use crate::platform::web::run;
-pub use crate::read_ahead::read_ahead;
 use crate::{Options, Status, Wallet, Words, limits};
+#[cfg(unix)]
+pub use quietmeter_client::platform::hold_little_unsent;
+pub use quietmeter_client::read_ahead::read_ahead;
 
 /// The figures of a [`crate::Balance`] that calls change, as they were last saved.
 #[derive(Clone, Copy, Debug, Serialize)]

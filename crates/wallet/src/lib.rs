@@ -40,7 +40,6 @@ mod notes;
 mod pay;
 mod platform;
 mod prices;
-mod read_ahead;
 mod session;
 mod setup;
 mod turns;

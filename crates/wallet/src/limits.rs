@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+pub use quietmeter_client::limits::*;
 pub use quietmeter_wallet_core::limits::*;
 
 /// The proofs, for slips and for vouchers, after which a withdrawal gives up.
@@ -17,11 +18,8 @@ pub const CANCEL_TIME: Duration = Duration::from_secs(90);
 pub const QUEUE_NEWS: Duration = Duration::from_secs(10);
 /// How often the owner is told how much has yet to move to a new refund key.
 pub const CROSSING_NEWS: Duration = Duration::from_secs(1);
-/// How long a call goes on trying while gateways refuse it as unavailable.
-pub const RETRY_TIME: Duration = Duration::from_secs(12);
 /// How long a call tries for its heads, its prices or a free answer while nothing can be reached, as when its only relay restarts.
 pub const RESTART_TIME: Duration = Duration::from_secs(3);
-pub const RETRY_PAUSE: Duration = Duration::from_millis(200);
 /// How often a call may be told that its generation has ended before that time starts to count.
 pub const SWITCHES_PER_CALL: usize = 4;
 /// How often an accepted spend makes up for a proof that was too slow for its root or epoch, in one call.
@@ -34,20 +32,8 @@ pub const ROLL_PERIOD: Duration = Duration::from_secs(2);
 pub const CAP_PATIENCE: Duration = Duration::from_secs(2);
 /// How often the package looks for the open calls of tabs and processes that have ended.
 pub const ORPHAN_PERIOD: Duration = Duration::from_secs(2);
-/// A connection that has shown no sign of life for this long is dead.
-pub const DEAD_TIME: Duration = Duration::from_secs(30);
-/// A read of this size is part of a download, which may be filling the line.
-pub const BULK_BYTES: usize = 1200;
 /// How long a process that is ending waits for gateways to hear of the calls that it has dropped.
 pub const STOP_TIME: Duration = Duration::from_secs(3);
-/// A spend is not offered a second time before its upload could have ended at so many bytes a second.
-pub const SLOW_UPLOAD: u64 = 50_000;
-/// The same through a proxy, which may take megabytes at once and so hide all progress.
-pub const PROXIED_UPLOAD: u64 = 2_000;
-/// What the kernel may hold of a connection's bytes before it has sent them.
-pub const UNSENT_BYTES: u32 = 32 << 10;
-/// A backlog arrives in reads of at least this size, even in Tor's cells. Pings and resets are smaller.
-pub const PACKET_BYTES: usize = 400;
 /// An answer that is not read for this long no longer keeps its lane from other calls.
 pub const UNREAD_TIME: Duration = Duration::from_secs(5);
 /// How often a process that has a lane shows that it is not suspended.
@@ -62,44 +48,11 @@ pub const LOCK_POLL: Duration = Duration::from_micros(250);
 /// The largest file in which `repair` looks for one bad byte.
 pub const MENDED_BYTES: usize = 64 << 10;
 
-/// For TCP, the proxy and TLS together. A new Tor circuit can take several seconds.
-pub const CONNECT_TIME: Duration = Duration::from_secs(15);
-/// How long the reply to a `GET` may stall.
-pub const READ_TIME: Duration = Duration::from_secs(10);
-/// [`HEDGE`] through SOCKS5, where each request may wait for a new circuit.
-pub const PROXIED_HEDGE: Duration = Duration::from_secs(4);
-/// How many such waits the first try at a relay or at a sector's own name gets to connect.
-pub const HURRIED_HEDGES: u32 = 5;
-/// A relay that is silent for so many is sent a ping,
-pub const PING_HEDGES: u32 = 2;
-/// and is taken for frozen or cut off after so many more.
-pub const PONG_HEDGES: u32 = 3;
-/// So many questions about answers may always be open, and so many more follow each other with no reply.
-pub const LEAST_QUESTIONS: u32 = 2;
-pub const QUESTION_BURST: u32 = 8;
-/// Each prompt reply lets so many more go.
-pub const QUESTIONS_PER_REPLY: u32 = 3;
-/// How far an answer is read ahead while another call has waited so long for money.
-pub const FREEING_BYTES: u64 = 128 << 20;
-pub const FREEING_PIECES: usize = 1 << 17;
 pub const SHORTAGE_TIME: Duration = Duration::from_secs(2);
 /// How long an idle MCP stream keeps its only relay from stopping.
 pub const LISTENERS_GRACE: Duration = Duration::from_secs(5);
-/// Connections that are kept to one relay.
-pub const RELAY_CONNECTIONS: usize = 4;
-/// What a relay may send of one answer before the app has read any of it.
-pub const STREAM_WINDOW: u32 = 1 << 20;
-/// About what sealing and padding make of a request with no body.
-pub const LEAST_SEALED_BYTES: usize = 3 << 10;
-/// A request that would hold up those behind it on its connection.
-pub const LARGE_UPLOAD: usize = 64 << 10;
 /// How long a direct wallet waits for a newly named relay to show that it works.
 pub const TRIAL_TIME: Duration = Duration::from_secs(3);
-/// Names of one URL with `{sector}` that a request tries, in sectors after a random one. They lie
-/// far apart, so that they are different gateways.
-pub const SECTOR_OFFSETS: [usize; 4] = [0, 32, 16, 48];
-/// How long a gateway that failed is tried last.
-pub const SHUNNED: Duration = Duration::from_secs(30);
 /// The period of the head schedule, unless epochs are very short.
 pub const HEAD_PERIOD: Duration = Duration::from_secs(10);
 /// Without that schedule, heads older than this are fetched again before a proof.
@@ -109,8 +62,6 @@ pub const UPKEEP_PERIOD: Duration = Duration::from_millis(500);
 pub const PRICE_AGE: Duration = Duration::from_secs(60);
 /// Gateways that are asked for their prices when the first two disagree.
 pub const PRICE_VOTERS: usize = 5;
-/// A deposit usually reaches every gateway in much less than this.
-pub const DEPOSIT_MOMENT: Duration = Duration::from_millis(200);
 
 /// Epochs whose codes are kept worked out.
 pub const CACHED_EPOCHS: usize = 64;
@@ -132,7 +83,6 @@ pub const STEP_BYTES: usize = 1 << 20;
 
 /// The deployment, the price table, the heads, or a free route's reply.
 pub const DOCUMENT_BYTES: usize = 16 << 20;
-pub const REFUSAL_BYTES: usize = 64 << 10;
 /// Receipts that the proxy keeps for apps to fetch.
 pub const RECEIPTS: usize = 1024;
 /// How long the history and the balance wait for the refund tickets of answers that apps have had.
@@ -164,12 +114,6 @@ pub const NAMED_RISES: usize = 4;
 /// Names of reply headers that are remembered. A further one is withheld from the app.
 pub const HANDED_HEADERS: usize = 1024;
 
-/// Requests by which `--near` times each relay. The quickest counts.
-pub const TIMINGS: usize = 4;
-/// A relay counts as near if its round trip is within a quarter of the shortest, and this much more.
-pub const NEAR_MARGIN: Duration = Duration::from_millis(8);
-/// Public pages of which the last version is kept, so that relays send only their news.
-pub const KNOWN_PAGES: usize = 16;
 /// The new homes in one region that a list may bring before the owner is told.
 pub const NEW_HOMES: usize = 2;
 /// [`RETRY_TIME`] for a call that a home may have. A lost one is closed, and its tickets freed, within half a minute.

@@ -59,14 +59,14 @@ pub struct Request(pub(crate) request::Request);
 impl Request {
     /// A `POST` of JSON. `target` is the path with its query.
     pub fn post(target: &str, body: impl Into<Bytes>) -> Result<Self> {
-        request::Request::post(target, body).map(Self)
+        Ok(Self(request::Request::post(target, body)?))
     }
 
     /// Of `headers`, only `Content-Type`, `anthropic-version`, `anthropic-beta` and those that the
     /// route lists are sent.
     /// A body that `Content-Encoding` calls `gzip` or `deflate` is decoded, and any other refused.
     pub fn new(method: Method, target: &str, headers: &HeaderMap, body: Bytes) -> Result<Self> {
-        request::Request::new(method, target, headers, body).map(Self)
+        Ok(Self(request::Request::new(method, target, headers, body)?))
     }
 }
 

@@ -4,9 +4,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::Millis;
 
-/// The steady clock's reading when the machine starts, which leaves room for all that came before.
-pub const START: Millis = 1 << 42;
-
 /// Both clocks, read together and saved beside the times that were taken from the steady one.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Reading {
@@ -37,6 +34,8 @@ impl Reading {
 
 #[cfg(test)]
 mod tests {
+    use quietmeter_client_core::START;
+
     use super::*;
 
     const YEAR: u64 = 365 * 86_400_000;

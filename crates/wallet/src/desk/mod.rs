@@ -22,8 +22,8 @@ use crate::home::blocking;
 use crate::pay::bookmark::Bookmark;
 use crate::pay::once::{Guest, Host, Stay};
 use crate::platform::{Instant, timeout};
-use crate::read_ahead::read_ahead;
 use crate::{Answer, Receipt, Wallet, limits};
+use quietmeter_client::read_ahead::read_ahead;
 
 /// Where the vendors' SDKs number their tries, from 0.
 const TRY_HEADER: &str = "x-stainless-retry-count";
@@ -208,7 +208,7 @@ impl Desk {
         let rest = stream::try_unfold(answer, async |mut answer| {
             Ok(answer.chunk().await?.map(|chunk| (chunk, answer)))
         });
-        let (rest, work) = read_ahead(rest);
+        let (rest, work) = read_ahead(rest, Error::Interrupted);
         // It goes with the body, so an app that leaves hangs the call up.
         let work = AbortOnDropHandle::new(tokio::spawn(work));
         let rest = rest
@@ -227,7 +227,7 @@ impl Desk {
         let target = head.uri.path_and_query().map_or("/", |target| target.as_str());
         let target = as_sold(&*self.wallet.known_prices().await?, &head.method, target);
         let is_encoded = head.headers.contains_key(http::header::CONTENT_ENCODING);
-        let read = move || Request::new(head.method, &target, &head.headers, body);
+        let read = move || Ok(Request::new(head.method, &target, &head.headers, body)?);
         // A thread for each request of a burst would cost more memory than its proofs.
         if is_encoded { blocking(read).await } else { read() }
     }

@@ -148,7 +148,7 @@ impl Ledger {
         let (shown, (), ()) = tokio::try_join!(
             biased;
             heads::fetch(gateways, deployment),
-            gateways.renew_key(),
+            async { Ok(gateways.renew_key().await?) },
             self.home.pin_first_notice()
         )?;
         shown.iter().for_each(|shown| gateways.saw_epoch(shown.newest().head().epoch));

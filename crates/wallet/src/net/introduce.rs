@@ -4,10 +4,10 @@ use std::path::Path;
 
 use bytes::Bytes;
 use futures_util::future::join_all;
+use quietmeter_client::address::Address;
 use quietmeter_protocol::api::{DEPLOYMENT_PATH, key_path};
 use quietmeter_protocol::{Deployment, DeploymentId, Generation, Notices, Statement};
 use quietmeter_scheme::{KeyError, PublicKeys};
-use quietmeter_wallet_core::address::Address;
 use quietmeter_wallet_core::error::{Error, Result};
 use quietmeter_wallet_core::options::Options;
 

@@ -1,31 +1,7 @@
-//! Connections. One to a gateway carries a single request and shares nothing with any other, and
-//! those to a relay are kept (P2, P4).
+//! The wallet's route: meeting a deployment, storing the way there, and following its list of relays.
 
-mod body;
-#[cfg(target_family = "wasm")]
-mod fetch;
-pub mod gateways;
 pub mod introduce;
-mod known;
-pub mod near;
-mod pacer;
-mod pulse;
 pub mod relays;
-pub mod round;
-pub mod route;
-pub mod sealed;
-#[cfg(unix)]
-mod sockets;
-pub mod way;
+pub mod stored;
 
-pub(crate) use self::body::{Body, Piece};
-#[cfg(target_family = "wasm")]
-pub(crate) use self::fetch::{Connection, Connector, Incoming, Pool};
-pub(crate) use self::pulse::Pulse;
-#[cfg(unix)]
-pub(crate) use self::sockets::{Connection, Connector, Incoming, Pool};
-
-/// Why a connection or a request failed, for a person to read.
-pub(crate) fn describe(error: impl std::error::Error + Send + Sync + 'static) -> String {
-    format!("{:#}", anyhow::Error::new(error))
-}
+pub(crate) use quietmeter_client::net::*;

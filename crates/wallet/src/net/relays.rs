@@ -1,8 +1,8 @@
 //! Following the deployment's signed list of relays, and saying how calls travel (R3).
 
+use quietmeter_client::address::Address;
 use quietmeter_protocol::api::RELAYS_PATH;
 use quietmeter_protocol::{Deployment, DeploymentId, Provider, Relay, RelayList};
-use quietmeter_wallet_core::address::Address;
 use quietmeter_wallet_core::error::{Error, Result};
 use serde::Serialize;
 use sha2::{Digest, Sha256};

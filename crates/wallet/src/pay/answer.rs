@@ -4,9 +4,11 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
-use http::header::{CONTENT_LENGTH, CONTENT_TYPE};
-use http::{HeaderMap, Response, StatusCode};
+use http::header::CONTENT_LENGTH;
+use http::{HeaderMap, StatusCode};
 use parking_lot::Mutex;
+use quietmeter_client::pursuit::{Grace, Pursuit};
+use quietmeter_client::reply::{Reply, is_event_stream, media_type};
 use quietmeter_meter::Tokens;
 use quietmeter_protocol::api::{
     ANSWER_HEADER, CHARGE_HEADER, ESTIMATED, LENGTH_HEADER, TOKENS_HEADER, WHOLE,
@@ -26,33 +28,12 @@ use crate::net::Body;
 use crate::net::gateways::{Found, ticket_in};
 use crate::pay::bookmark::Bookmark;
 use crate::pay::money::{Decided, Held, Sent};
-use crate::pay::pursuit::{Grace, Pursuit};
 use crate::pay::settlement;
 use crate::platform::{Instant, sleep, timeout};
 use crate::wallet::Wallet;
 
 /// How often a silent stream that only listens looks whether it is over.
 const LISTENING_PERIOD: Duration = Duration::from_millis(250);
-
-/// A reply of which `start` has been read already.
-pub(crate) struct Reply {
-    pub head: http::response::Parts,
-    pub start: Bytes,
-    pub rest: Option<Body>,
-    /// Once `rest` is one that resumes.
-    pub pursuit: Option<Pursuit>,
-}
-
-impl Reply {
-    pub fn begun(reply: Response<Body>) -> Self {
-        let (head, body) = reply.into_parts();
-        Self { head, start: Bytes::new(), rest: Some(body), pursuit: None }
-    }
-
-    pub fn whole(head: http::response::Parts, body: Bytes) -> Self {
-        Self { head, start: body, rest: None, pursuit: None }
-    }
-}
 
 /// What a call cost.
 #[derive(Clone, Debug)]
@@ -105,15 +86,6 @@ pub struct Answer {
     lease: Option<WhileRead>,
 }
 
-fn media_type(headers: &HeaderMap) -> Vec<u8> {
-    let value = headers.get(CONTENT_TYPE).map_or(&[][..], |value| value.as_bytes());
-    value.split(|&byte| byte == b';').next().unwrap_or_default().trim_ascii().to_ascii_lowercase()
-}
-
-pub(crate) fn has_media_type(headers: &HeaderMap, wanted: &str) -> bool {
-    media_type(headers) == wanted.as_bytes()
-}
-
 /// Whether the body is one JSON document, of which a part is of no use.
 fn is_json(headers: &HeaderMap) -> bool {
     let name = media_type(headers);
@@ -122,10 +94,6 @@ fn is_json(headers: &HeaderMap) -> bool {
 
 fn says_estimated(fields: &HeaderMap) -> bool {
     fields.get(CHARGE_HEADER).is_some_and(|value| value == ESTIMATED)
-}
-
-pub(crate) fn is_event_stream(headers: &HeaderMap) -> bool {
-    has_media_type(headers, "text/event-stream")
 }
 
 impl Answer {

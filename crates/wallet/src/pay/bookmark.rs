@@ -3,19 +3,16 @@
 use http::Method;
 use http::header::CONTENT_TYPE;
 use http::response::Parts;
+use quietmeter_client::pursuit::{Pursuit, TURNS, owner_in};
+use quietmeter_client::resume::PUT_OFF;
 use quietmeter_meter::Kind;
 use quietmeter_protocol::Resume;
 use quietmeter_wallet_core::error::{Error, Result};
 use quietmeter_wallet_core::request::Request;
-use quietmeter_wallet_core::resume::PUT_OFF;
 
 use super::call::pay;
 use super::once::Caller;
-use super::pursuit::{Pursuit, owner_in};
 use crate::{Answer, Wallet, limits};
-
-/// The turns that one process may use on an answer, before those of the next (A3).
-pub(super) const TURNS: u32 = 1 << 16;
 
 /// Whoever has it can read and stop that answer, for as long as its gateway keeps it.
 #[derive(Clone)]
@@ -32,7 +29,7 @@ impl Bookmark {
     pub(crate) async fn follow(&self, wallet: &Wallet) -> Result<Answer> {
         let left = Resume::parse(self.0.as_bytes()).filter(|it| it.turn < u32::MAX - TURNS);
         let left = left.ok_or_else(|| Error::Input("that is no bookmark".into()))?;
-        let reply = Pursuit::inherit(wallet, left, None).await;
+        let reply = Pursuit::inherit(&wallet.client(), left, None).await;
         let reply = reply.map_err(|cause| Error::Interrupted(cause.into()))?;
         let mut answer = Answer::new(wallet, reply, None).await;
         // Only its request could show which of the others are safe for an app.
@@ -57,7 +54,8 @@ pub(crate) async fn collect_or_pay(
     if check.is_there()
         && let Some(left) = wallet.home.state.look(move |_| Ok(taken.take())).await?
     {
-        match Box::pin(Pursuit::inherit(wallet, left, Some(check.clone()))).await {
+        let (client, cloakroom) = (wallet.client(), wallet.cloakroom(check.clone()));
+        match Box::pin(Pursuit::inherit(&client, left, Some(cloakroom))).await {
             Ok(reply) => {
                 // This is the one repeat that would have been refused (U5).
                 let _ = caller.ask(wallet).await;

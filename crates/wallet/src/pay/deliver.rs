@@ -6,6 +6,8 @@ use std::time::Duration;
 
 use http::{HeaderValue, Response, StatusCode};
 use parking_lot::Mutex;
+use quietmeter_client::pursuit::{Overdue, Pursuit};
+use quietmeter_client::reply::{Reply, is_event_stream};
 use quietmeter_protocol::api::{
     ANSWER_HEADER, Code, DETOUR_HEADER, ErrorDetail, PAGES_PATH, SLIPS_PATH, asks_for_relief,
 };
@@ -17,10 +19,10 @@ use quietmeter_wallet_core::lanes::Purpose;
 use quietmeter_wallet_core::request::Request;
 use tokio::sync::Notify;
 
-use super::answer::{Answer, Reply, is_event_stream};
+use super::answer::Answer;
+use super::client::Paid;
 use super::money::{Decided, Sent, Signed};
 use super::once::Guest;
-use super::pursuit::{Overdue, Pursuit};
 use super::settlement;
 use crate::clock::now;
 use crate::disk::claim_checks::ClaimCheck;
@@ -101,7 +103,9 @@ pub(crate) async fn offer_with(
     let delivery = Mutex::new(Delivery::new(sent.ticket, sent.claim.salt, now()));
     let (request, (offered_to, rises, unreached)) =
         (Mutex::new((*request).clone()), Default::default());
-    let pursuit = Pursuit::paid(wallet, sent.clone(), fee, sent.purpose.is_call(), check);
+    let paid = Paid { wallet: wallet.clone(), sent: sent.clone(), base_fee: fee };
+    let check = check.map(|check| wallet.cloakroom(check));
+    let pursuit = Pursuit::paid(&wallet.client(), paid, sent.purpose.is_call(), check);
     let courier = Courier {
         signed,
         guest,
@@ -202,7 +206,7 @@ impl Courier<'_> {
         };
         let again =
             |asked| self.delivery().pause(asked, now()).filter(|_| !self.pursuit.is_put_off());
-        match persist(round, attempt, again).await {
+        match persist(round, attempt, again).await.map_err(Error::from) {
             Ok(outcome) => outcome,
             Err(cause) if self.delivery().is_unanswered() => {
                 wallet.home.options.say(cause);

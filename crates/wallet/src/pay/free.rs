@@ -6,17 +6,18 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use bytes::Bytes;
 use http::header::CONTENT_TYPE;
 use http::{Response, StatusCode};
+use quietmeter_client::pursuit::{Overdue, Pursuit};
+use quietmeter_client::reply::{Reply, has_media_type};
+use quietmeter_client::resume::SILENT;
 use quietmeter_meter::QuoteError;
 use quietmeter_protocol::Sector;
 use quietmeter_protocol::api::{ANSWER_HEADER, Code};
 use quietmeter_wallet_core::error::{Error, Result};
 use quietmeter_wallet_core::request::{JSON, Request};
-use quietmeter_wallet_core::resume::SILENT;
 use serde::de::IgnoredAny;
 use tokio::sync::Notify;
 
-use super::answer::{Answer, Reply, has_media_type};
-use super::pursuit::{Overdue, Pursuit};
+use super::answer::Answer;
 use crate::ledger::heads;
 use crate::limits;
 use crate::net::gateways::{refusal_in, stranger};
@@ -128,7 +129,7 @@ async fn try_each<'a>(
         }
         sector = sector.opposite();
     }
-    Err(round.error())
+    Err(round.error().into())
 }
 
 async fn ask(
@@ -140,7 +141,7 @@ async fn ask(
     overdue: Arc<Notify>,
 ) -> Result<Reply, Miss> {
     let channel = wallet.home.gateways.connect(&hop, request.body.len()).await?;
-    let (pursuit, pulse) = (Pursuit::free(wallet, sector), channel.line.pulse.clone());
+    let (pursuit, pulse) = (Pursuit::free(&wallet.client(), sector), channel.line.pulse.clone());
     let offer = async {
         let begun = tokio::select! {
             biased;

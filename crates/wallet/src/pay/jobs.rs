@@ -323,7 +323,7 @@ async fn look(wallet: &Wallet, lane: LaneId, fee: Money) -> Result<()> {
         {
             return Ok(Some(found));
         }
-        wallet.home.gateways.look_up(sought, epochs).await.map(Some)
+        Ok::<_, Error>(Some(wallet.home.gateways.look_up(sought, epochs).await?))
     };
     let Some(found) = found.await.transpose() else { return Ok(()) };
     match found {

@@ -39,7 +39,7 @@ pub(crate) async fn await_decision(
         match gateways.look_up(sent.sought(), epochs).await {
             Ok(Found::InProgress) | Err(_) if now() > deadline => return Err(Error::Unsettled),
             Ok(Found::InProgress) | Err(_) => sleep(pause).await,
-            found => return found,
+            Ok(found) => return Ok(found),
         }
         pause = (2 * pause).min(limits::LOOK_AGAIN);
     }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use futures_util::future::try_join_all;
 use http::{HeaderMap, Method};
 use parking_lot::Mutex;
+use quietmeter_client::reply::Reply;
 use quietmeter_credit::TicketId;
 use quietmeter_protocol::api::{Code, PAYOUT_PATH, SLIPS_PATH};
 use quietmeter_protocol::{
@@ -23,7 +24,7 @@ use quietmeter_wallet_core::slip_pages::Place;
 use quietmeter_wallet_core::stored::State;
 use serde::de::DeserializeOwned;
 
-use super::answer::{Answer, Reply};
+use super::answer::Answer;
 use super::deliver::{IfRunning, Outcome, offer};
 use super::jobs::{self, Next};
 use super::{free, lanes, money, settlement};

@@ -8,7 +8,8 @@ mod unix;
 #[cfg(target_family = "wasm")]
 pub mod web;
 
+pub(crate) use quietmeter_client::platform::{Instant, sleep, sleep_until, timeout};
 #[cfg(unix)]
-pub use unix::*;
+pub(crate) use unix::*;
 #[cfg(target_family = "wasm")]
 pub(crate) use web::*;

@@ -8,30 +8,14 @@ use std::io;
 pub(crate) use std::os::unix::fs::FileExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
-use std::time::Duration;
 pub(crate) use std::time::SystemTime;
 
 pub(crate) use quietmeter_files as private;
 use rustix::fs::{FlockOperation, fcntl_lock};
 use rustix::io::Errno;
-use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
-use socket2::{SockRef, TcpKeepalive};
-use tokio::net::TcpStream;
 use tokio::sync::oneshot;
 pub(crate) use tokio::task::spawn_blocking;
-pub(crate) use tokio::time::{Instant, sleep, sleep_until, timeout};
-
-use crate::limits;
-
-/// It runs on while the machine sleeps.
-pub(crate) fn since_boot() -> Duration {
-    #[cfg(target_os = "linux")]
-    let time = clock_gettime(ClockId::Boottime);
-    #[cfg(not(target_os = "linux"))]
-    let time = clock_gettime(ClockId::Monotonic);
-    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
-}
 
 /// Only the package asks its relays for the date.
 pub(crate) fn relay_date() -> Option<f64> {
@@ -78,23 +62,6 @@ pub(crate) fn is_locked_by_a_process(file: &File) -> io::Result<bool> {
 pub(crate) fn lower_priority() {
     #[cfg(target_os = "linux")]
     let _ = rustix::process::nice(10);
-}
-
-/// Linux would take megabytes at once, and writes would then say nothing of the other end's pace.
-pub fn hold_little_unsent(socket: &TcpStream) -> io::Result<()> {
-    #[cfg(target_os = "linux")]
-    SockRef::from(socket).set_tcp_notsent_lowat(limits::UNSENT_BYTES)?;
-    #[cfg(not(target_os = "linux"))]
-    let _ = socket;
-    Ok(())
-}
-
-/// Has the kernel end a quiet connection whose other end has been gone for [`limits::DEAD_TIME`].
-pub(crate) fn keep_alive(socket: &TcpStream) -> io::Result<()> {
-    const TRIES: u32 = 4;
-    let interval = (limits::DEAD_TIME - limits::SILENCE) / TRIES;
-    let probes = TcpKeepalive::new().with_time(limits::SILENCE).with_interval(interval);
-    SockRef::from(socket).set_tcp_keepalive(&probes.with_retries(TRIES))
 }
 
 /// Tells a file from a copy of it: its inode, and its time of birth where that is known.

@@ -5,29 +5,15 @@ use wasm_bindgen::prelude::*;
 
 #[wasm_bindgen(raw_module = "./host.js")]
 extern "C" {
-    #[wasm_bindgen(js_name = steadyTime)]
-    pub fn steady_time() -> f64;
     #[wasm_bindgen(js_name = bootId)]
     pub fn boot_id() -> Option<String>;
     #[wasm_bindgen(js_name = relayDate)]
     pub fn relay_date() -> Option<f64>;
-    #[wasm_bindgen(js_name = turnAfter)]
-    pub fn turn_after(milliseconds: f64);
 
     #[wasm_bindgen(js_name = wantStore)]
     pub fn want_store();
     #[wasm_bindgen(js_name = storeId)]
     pub fn store_id() -> String;
-
-    #[wasm_bindgen(js_name = queuesRequests)]
-    pub fn queues_requests(url: &str) -> bool;
-    pub fn send(method: &str, url: &str, body: &[u8]) -> u32;
-    #[wasm_bindgen(js_name = replyHead)]
-    pub fn reply_head(exchange: u32) -> Promise;
-    #[wasm_bindgen(js_name = replyPiece)]
-    pub fn reply_piece(exchange: u32) -> Promise;
-    #[wasm_bindgen(js_name = hangUp)]
-    pub fn hang_up(exchange: u32);
 
     #[wasm_bindgen(js_name = isKeyChecked)]
     pub fn is_key_checked(sha256: &str) -> bool;

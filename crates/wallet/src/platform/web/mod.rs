@@ -7,18 +7,17 @@ pub(crate) mod host;
 pub(crate) mod private;
 pub(crate) mod proving;
 pub mod run;
-mod time;
 
 use std::io;
 use std::path::Path;
 
+pub(crate) use quietmeter_client::platform::SystemTime;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::fs::FileExt;
 use self::fs::{File, Metadata};
 pub(crate) use self::host::{boot_id, relay_date};
 pub(crate) use self::run::{once_saved, spawn_blocking};
-pub(crate) use self::time::{Instant, SystemTime, since_boot, sleep, sleep_until, timeout};
 
 /// Another worker would take longer to reach than this `work` does.
 pub(crate) async fn compute<T>(work: impl FnOnce() -> T) -> T {

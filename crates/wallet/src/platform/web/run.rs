@@ -1,4 +1,4 @@
-//! Runs Tokio's tasks from JavaScript's event loop, and the work on files inside the store's transactions.
+//! Runs the work on files inside the store's transactions.
 //!
 //! No task runs between that work and the end of its transaction. So nothing that depends on a write can leave
 //! before the write is durable (C11), just as if the thread had waited for the disk. The work itself cannot see a
@@ -8,31 +8,20 @@ use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::io;
 use std::path::Path;
-use std::sync::LazyLock;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use js_sys::Promise;
 use parking_lot::Mutex;
+use quietmeter_client::platform::run::{RUNTIME, hold_tasks};
+pub use quietmeter_client::platform::run::{awaited, spawn, turn};
 use quietmeter_wallet_core::error::Result;
-use tokio::runtime::{Builder, Runtime};
-use tokio::sync::{Notify, oneshot};
+use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
-use wasm_bindgen::{JsCast, JsValue};
-use wasm_bindgen_futures::{JsFuture, spawn_local};
 
 pub use super::fs::Change;
 pub use super::proving::work_as_prover;
-use super::{fs, host, time};
+use super::{fs, host};
 use crate::disk::files::failed;
 
-static IDLE: Notify = Notify::const_new();
-static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
-    let runtime = Builder::new_current_thread().on_thread_park(|| IDLE.notify_waiters()).build();
-    runtime.expect("it has no driver that could fail")
-});
-
 static FILE_WORK: Mutex<VecDeque<Work>> = Mutex::new(VecDeque::new());
-static IS_COMMITTING: AtomicBool = AtomicBool::new(false);
 
 thread_local! {
     /// Who waits for the end of this transaction, and whether a write had been synced by then.
@@ -41,42 +30,6 @@ thread_local! {
 
 type Work = Box<dyn FnOnce() + Send>;
 type Hearer = Box<dyn FnOnce(Result<()>)>;
-
-/// Runs the tasks until each of them waits.
-pub fn turn() {
-    if IS_COMMITTING.load(Relaxed) {
-        return;
-    }
-    time::wake_those_due();
-    RUNTIME.block_on(IDLE.notified());
-    time::until_the_next().inspect(|time| host::turn_after(time.as_secs_f64() * 1e3));
-}
-
-/// Begins a task, from outside any other.
-pub fn spawn<T: Send + 'static>(task: impl Future<Output = T> + Send + 'static) -> JoinHandle<T> {
-    spawn_local(async { turn() });
-    RUNTIME.spawn(task)
-}
-
-/// Node.js says why `fetch` has failed only in the error's cause.
-fn describe(error: &JsValue) -> Option<String> {
-    let error: &js_sys::Error = error.dyn_ref()?;
-    describe(&error.cause()).filter(|it| !it.is_empty()).or_else(|| Some(error.message().into()))
-}
-
-/// The outcome of a promise.
-pub(crate) fn awaited<T: Send + 'static>(
-    promise: Promise,
-    read: fn(JsValue) -> T,
-) -> impl Future<Output = Result<T, String>> + Send + Sync {
-    let (tell, told) = oneshot::channel();
-    spawn_local(async move {
-        let outcome = JsFuture::from(promise).await;
-        _ = tell.send(outcome.map(read).map_err(|cause| describe(&cause).unwrap_or_default()));
-        turn();
-    });
-    async { told.await.expect("it is sent before it is dropped") }
-}
 
 /// Does `work` in the next transaction, where it sees the files as they are and may change them.
 pub(crate) fn spawn_blocking<T: Send + 'static>(
@@ -101,7 +54,7 @@ fn next_work() -> Option<Work> {
 /// must be written before [`ended`], and the files that this instance has locked.
 pub fn transact(news: Vec<Change>, locked_elsewhere: Vec<String>) -> (Vec<Change>, Vec<String>) {
     let _inside = RUNTIME.enter();
-    IS_COMMITTING.store(true, Relaxed);
+    hold_tasks(true);
     fs::transaction(news, locked_elsewhere, || {
         // A second writer's failure would be told to the first too, whose change may have been saved.
         while !fs::wants_a_sync()
@@ -131,7 +84,7 @@ pub fn ended(has_the_locks: bool, failure: Option<&str>) {
         });
     }
     drop(inside);
-    IS_COMMITTING.store(false, Relaxed);
+    hold_tasks(false);
     if !FILE_WORK.lock().is_empty() {
         host::want_store();
     }

@@ -8,30 +8,29 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use quietmeter_wallet_core::{Millis, elapsed};
+use quietmeter_client_core::{Millis, elapsed};
 use tokio::sync::Notify;
 
 use super::way::Hop;
-use crate::clock::now;
 use crate::limits;
-use crate::platform::timeout;
+use crate::platform::{now, timeout};
 
 /// One for each URL, so that a silent one holds up no other, and one for the store.
 #[derive(Default)]
-pub(crate) struct Pacers {
+pub struct Pacers {
     tries: Mutex<HashMap<String, Arc<Pacer>>>,
     pub look_ups: Arc<Pacer>,
 }
 
 #[derive(Default)]
-pub(crate) struct Pacer {
+pub struct Pacer {
     window: Mutex<Window>,
     queue: tokio::sync::Mutex<()>,
     ended: Notify,
 }
 
 /// A question that is open until this is dropped.
-pub(crate) struct Paced {
+pub struct Paced {
     pacer: Arc<Pacer>,
     asked_at: Millis,
     prompt: Duration,

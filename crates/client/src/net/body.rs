@@ -18,7 +18,7 @@ use crate::platform::timeout;
 use crate::read_ahead::read_ahead;
 
 /// Dropping it tells the other end to stop.
-pub(crate) enum Body {
+pub enum Body {
     Incoming(Incoming),
     Sealed(Box<Opener>),
     Ahead(Box<Ahead>),
@@ -30,10 +30,10 @@ pub(crate) enum Body {
 }
 
 /// Some bytes of a body, its trailers, its end, or why it broke off.
-pub(crate) type Piece = Result<Option<Frame<Bytes>>, String>;
+pub type Piece = Result<Option<Frame<Bytes>>, String>;
 
 /// A body that is taken from the network whether or not it is read.
-pub(crate) struct Ahead {
+pub struct Ahead {
     /// The lock only makes it `Sync`.
     pieces: Mutex<BoxStream<'static, Result<Bytes, String>>>,
     trailers: mpsc::Receiver<Frame<Bytes>>,
@@ -66,7 +66,7 @@ impl Body {
         let data = move |frame: Frame<Bytes>| {
             frame.into_data().map_err(|trailers| keep.try_send(trailers)).unwrap_or_default()
         };
-        let (pieces, work) = read_ahead(frames.map_ok(data));
+        let (pieces, work) = read_ahead(frames.map_ok(data), String::from);
         let _work = AbortOnDropHandle::new(tokio::spawn(work));
         Self::Ahead(Box::new(Ahead { pieces: Mutex::new(pieces.fuse().boxed()), trailers, _work }))
     }

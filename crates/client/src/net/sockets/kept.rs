@@ -11,7 +11,7 @@ use http::header::CONTENT_LENGTH;
 use http::{Request, Response};
 use hyper::body::Frame;
 use parking_lot::Mutex;
-use quietmeter_wallet_core::address::Address;
+use quietmeter_client_core::address::Address;
 use tokio::time::timeout;
 
 use super::{Connection, Connector, Pulse, Reached, describe};
@@ -22,7 +22,7 @@ use crate::net::round::Miss;
 /// let a few apps that do not read hold up the rest.
 const CONNECTION_WINDOW: u32 = (1 << 31) - 1;
 
-pub(crate) struct Pool {
+pub struct Pool {
     connector: Arc<Connector>,
     address: Arc<Address>,
     links: Mutex<Vec<Arc<Link>>>,
@@ -164,7 +164,7 @@ impl Link {
 }
 
 /// A place on a connection, which counts towards its load until it is dropped.
-pub(crate) struct Stream {
+pub struct Stream {
     link: Arc<Link>,
     bytes: usize,
     address: Arc<Address>,
@@ -202,7 +202,7 @@ impl Stream {
     }
 }
 
-pub(crate) struct Body {
+pub struct Body {
     pieces: RecvStream,
     _stream: Stream,
 }

@@ -12,11 +12,11 @@ use http::{Request, Response};
 use hyper::body::Frame;
 use js_sys::{Array, Uint8Array};
 use parking_lot::Mutex;
+use quietmeter_client_core::address::Address;
+use quietmeter_client_core::error::Result;
+use quietmeter_client_core::options::Options;
 use quietmeter_protocol::api::{DETOUR_HEADER, SEALING_KEYS_PATH, URGENT_HEADER};
 use quietmeter_protocol::news;
-use quietmeter_wallet_core::address::Address;
-use quietmeter_wallet_core::error::Result;
-use quietmeter_wallet_core::options::Options;
 use wasm_bindgen::{JsCast, JsValue};
 
 use super::pulse::Downloads;
@@ -41,11 +41,11 @@ const CONNECTIONS: usize = 6;
 /// When a relay last showed it. Its pool and each open exchange hold this.
 type HeardAt = Arc<Mutex<Option<Instant>>>;
 
-pub(crate) struct Connector {
+pub struct Connector {
     pub downloads: Downloads,
 }
 
-pub(crate) struct Pool {
+pub struct Pool {
     connector: Arc<Connector>,
     address: Arc<Address>,
     heard_at: HeardAt,
@@ -54,7 +54,7 @@ pub(crate) struct Pool {
 }
 
 /// Good for one request.
-pub(crate) struct Connection {
+pub struct Connection {
     url: String,
     pulse: Pulse,
     heard_at: HeardAt,
@@ -63,7 +63,7 @@ pub(crate) struct Connection {
 type Reading = Pin<Box<dyn Future<Output = Result<Option<Vec<u8>>, String>> + Send + Sync>>;
 
 /// The body of a reply. Dropping it aborts the request.
-pub(crate) struct Incoming {
+pub struct Incoming {
     exchange: u32,
     pulse: Pulse,
     heard_at: HeardAt,

@@ -6,8 +6,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::future::join_all;
 use http::Request;
+use quietmeter_client_core::error::Result;
 use quietmeter_protocol::api::SEALING_KEYS_PATH;
-use quietmeter_wallet_core::error::Result;
 use serde::{Deserialize, Serialize};
 
 use crate::limits;
@@ -17,7 +17,7 @@ use crate::platform::{Instant, timeout};
 
 /// The microseconds to a gateway and back, by each URL of a route that has answered.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct RoundTrips(BTreeMap<String, u32>);
+pub struct RoundTrips(BTreeMap<String, u32>);
 
 impl RoundTrips {
     /// The requests are sealed, so a relay that is near the owner and far from its gateways counts as far.

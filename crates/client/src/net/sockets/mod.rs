@@ -10,12 +10,12 @@ use http::{HeaderValue, Request, Response};
 use http_body_util::{BodyExt, Full};
 use hyper::client::conn::http1::{self, SendRequest};
 use hyper_util::rt::TokioIo;
-use quietmeter_wallet_core::address::Address;
-use quietmeter_wallet_core::error::Result;
-use quietmeter_wallet_core::options::Options;
+use quietmeter_client_core::address::Address;
+use quietmeter_client_core::error::Result;
+use quietmeter_client_core::options::Options;
 use tokio::io::{AsyncRead, AsyncWrite};
 
-pub(crate) use self::kept::Pool;
+pub use self::kept::Pool;
 use self::proxy::Proxies;
 use self::tls::Tls;
 use super::pulse::Downloads;
@@ -26,7 +26,7 @@ use crate::net::route::Route;
 trait Io: AsyncRead + AsyncWrite + Unpin + Send {}
 impl<T: AsyncRead + AsyncWrite + Unpin + Send> Io for T {}
 
-pub(crate) struct Connector {
+pub struct Connector {
     proxies: Proxies,
     tls: Tls,
     pub downloads: Downloads,
@@ -41,7 +41,7 @@ struct Reached {
 }
 
 /// Good for one request.
-pub(crate) enum Connection {
+pub enum Connection {
     Single(SendRequest<Full<Bytes>>, HeaderValue, Pulse),
     Kept(kept::Stream),
 }
@@ -113,7 +113,7 @@ impl Connection {
 }
 
 /// The body of a reply, as its connection brings it.
-pub(crate) enum Incoming {
+pub enum Incoming {
     Single(hyper::body::Incoming),
     Kept(kept::Body),
 }

@@ -3,16 +3,16 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use quietmeter_client_core::error::{Error, Result};
 use quietmeter_credit::tree::TreeError;
 use quietmeter_protocol::api::{Code, ErrorDetail};
-use quietmeter_wallet_core::error::{Error, Result};
 
 use crate::net::way::Hop;
 use crate::platform::sleep;
 
 /// Why one hop did not serve.
 #[derive(Debug)]
-pub(crate) enum Miss {
+pub enum Miss {
     /// Nothing that can be used came from it.
     Unreachable(String),
     /// Its certificate is not trusted, which no better network would mend.
@@ -53,7 +53,7 @@ impl From<TreeError> for Miss {
 
 /// Tries round after round, for as long as `again` gives a pause. It is told the pause that the
 /// latest refusal asked for.
-pub(crate) async fn persist<T, F>(
+pub async fn persist<T, F>(
     round: impl Fn() -> Result<Round>,
     attempt: impl Fn(Hop) -> F,
     again: impl Fn(Option<Duration>) -> Option<Duration>,
@@ -72,7 +72,7 @@ where
 }
 
 /// Yields the hops to try for one request, in order.
-pub(crate) struct Round {
+pub struct Round {
     untried: VecDeque<Hop>,
     is_relayed: bool,
     causes: Vec<String>,

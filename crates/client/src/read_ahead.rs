@@ -5,7 +5,6 @@ use std::pin::pin;
 use bytes::Bytes;
 use futures_util::{Stream, StreamExt, stream};
 use quietmeter_confine::confined_task;
-use quietmeter_wallet_core::error::Error;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::oneshot;
 
@@ -14,28 +13,12 @@ use crate::limits::HELD_REPLY_BYTES;
 /// The most that the reader is given at once.
 const PIECE_BYTES: usize = 32 << 10;
 
-/// Why a body broke off.
-pub trait Failure: Send + 'static {
-    /// Reading it has panicked.
-    fn of_a_bug() -> Self;
-}
-
-impl Failure for String {
-    fn of_a_bug() -> Self {
-        "reading it has met a bug in the wallet".into()
-    }
-}
-
-impl Failure for Error {
-    fn of_a_bug() -> Self {
-        Self::Interrupted(String::of_a_bug())
-    }
-}
-
 /// The same bytes, and the work of reading them up to [`HELD_REPLY_BYTES`] ahead. The caller runs that
-/// work for as long as it reads: if it is dropped early, the pieces end as if they were whole.
-pub fn read_ahead<E: Failure>(
+/// work for as long as it reads: if it is dropped early, the pieces end as if they were whole. A panic in
+/// that work ends them with an error that `broke_off` makes.
+pub fn read_ahead<E: Send + 'static>(
     source: impl Stream<Item = Result<Bytes, E>>,
+    broke_off: fn(String) -> E,
 ) -> (impl Stream<Item = Result<Bytes, E>> + Send + Unpin + 'static, impl Future<Output = ()>) {
     let ((mut writer, reader), (fail, failure)) =
         (tokio::io::duplex(HELD_REPLY_BYTES), oneshot::channel());
@@ -47,7 +30,10 @@ pub fn read_ahead<E: Failure>(
             {}
             Ok(())
         });
-        if let Err(cause) = reading.await.unwrap_or_else(|| Err(E::of_a_bug())) {
+        if let Err(cause) = reading
+            .await
+            .unwrap_or_else(|| Err(broke_off("reading it has met a bug in the wallet".into())))
+        {
             _ = fail.send(cause);
         }
     };
@@ -72,7 +58,7 @@ mod tests {
     #[test]
     fn a_body_whose_reading_panics_does_not_look_whole() {
         let source = stream::repeat_with(|| -> Result<_, String> { panic!("on purpose") });
-        let (mut pieces, work) = read_ahead(source);
+        let (mut pieces, work) = read_ahead(source, String::from);
         assert!(work.now_or_never().is_some());
         assert!(matches!(pieces.next().now_or_never(), Some(Some(Err(_)))));
     }
@@ -82,7 +68,7 @@ mod tests {
         for size in [16, PIECE_BYTES] {
             let (taken, piece) = (Cell::new(0), Ok::<_, String>(Bytes::from(vec![0; size])));
             let source = stream::repeat(piece).inspect(|_| taken.set(taken.get() + size));
-            let (mut pieces, work) = read_ahead(source);
+            let (mut pieces, work) = read_ahead(source, String::from);
             let mut work = pin!(work);
             assert!(work.as_mut().now_or_never().is_none());
             assert_eq!(taken.get(), HELD_REPLY_BYTES + size);

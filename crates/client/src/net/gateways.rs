@@ -9,6 +9,9 @@ use futures_util::stream::FuturesUnordered;
 use http::header::{AUTHORIZATION, RETRY_AFTER};
 use http::{HeaderMap, Request, Response, StatusCode};
 use parking_lot::Mutex;
+use quietmeter_client_core::error::{Error, Result};
+use quietmeter_client_core::keyring::{KeyBreaks, Keyring};
+use quietmeter_client_core::options::Options;
 use quietmeter_protocol::api::{
     Code, ErrorBody, ErrorDetail, HOME_HEADER, REFUND_HEADER, REFUNDS_PATH, SEALING_KEYS_PATH,
     SECTOR_HEADER,
@@ -18,28 +21,24 @@ use quietmeter_protocol::{
     PaidTo, PayoutClaim, RefundReply, RefundTicket, Sector,
 };
 use quietmeter_seal::{SealingKey, key_period};
-use quietmeter_wallet_core::error::Result;
-use quietmeter_wallet_core::keyring::Keyring;
-use quietmeter_wallet_core::options::Options;
 
-use crate::clock::now;
-use crate::disk::files::{Files, Name};
-use crate::disk::identity::Identity;
-use crate::home::blocking;
 use crate::limits;
 use crate::net::round::{Miss, Round, persist};
 use crate::net::route::Route;
 use crate::net::way::{Hop, Way};
 use crate::net::{Body, Connection, Pulse, describe, sealed};
-use crate::platform::{Instant, Version, sleep, timeout};
+use crate::platform::{Instant, now, off_thread, sleep, timeout};
 
-/// Tells one version of the files that hold the route from the next.
-type Stamp = [Option<Version>; 2];
+/// Where a route is kept, and may be changed by other processes.
+pub trait StoredRoute: Send + Sync {
+    /// Hands the route over if it may differ from the last that was adopted.
+    fn if_changed(&self, adopt: &mut dyn FnMut(Route) -> Result<()>) -> Result<()>;
+}
 
-pub(crate) struct Gateways {
-    /// The wallet whose stored route is followed, if it exists yet.
-    files: Option<Files>,
-    way: Mutex<(Option<Stamp>, Arc<Way>)>,
+pub struct Gateways {
+    /// Once the wallet exists.
+    stored: Option<Box<dyn StoredRoute>>,
+    way: Mutex<Arc<Way>>,
     /// Once the deployment is known.
     sealing: Option<Sealing>,
     /// When the list of relays was last asked for. It is held meanwhile.
@@ -55,7 +54,7 @@ struct Sealing {
 }
 
 /// Takes one request to a gateway: sealed to `key` if it leads through a relay.
-pub(crate) struct Channel<'a> {
+pub struct Channel<'a> {
     gateways: &'a Gateways,
     pub line: Line,
     connection: Connection,
@@ -64,7 +63,7 @@ pub(crate) struct Channel<'a> {
 
 /// The connection that a request takes. Its reply has this among its extensions.
 #[derive(Clone)]
-pub(crate) struct Line {
+pub struct Line {
     pub hop: Hop,
     pub pulse: Pulse,
 }
@@ -98,7 +97,7 @@ impl Channel<'_> {
         };
         let is_large = request.body().len() > limits::LARGE_UPLOAD;
         let seal = move || sealed::seal(&key, request, sector);
-        let (outer, reader) = if is_large { blocking(seal).await } else { seal() };
+        let (outer, reader) = if is_large { off_thread(seal).await } else { seal() };
         sealed::open(self.connection.send(outer).await?, reader).await.map_err(|unanswered| {
             if unanswered.wants_a_new_key {
                 self.gateways.sealing().keys.lock().doubt();
@@ -110,7 +109,7 @@ impl Channel<'_> {
 
 /// What a look-up asks about.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Sought {
+pub struct Sought {
     pub nullifier: Nullifier,
     /// `None` until the first switch.
     pub generation: Option<Generation>,
@@ -125,7 +124,7 @@ impl Sought {
 
 /// What the store knows about a nullifier.
 #[derive(Clone, Debug)]
-pub(crate) enum Found {
+pub enum Found {
     NotSpent,
     InProgress,
     Settled(RefundTicket, Closed),
@@ -135,19 +134,19 @@ pub(crate) enum Found {
 
 /// What a gateway says of a payout that has its refund ticket.
 #[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Closed {
+pub struct Closed {
     /// If it was redeemed.
     pub paid_to: Option<PaidTo>,
     /// With notes, since the ticket may name a later epoch (W12).
     pub proved_in: Option<Epoch>,
 }
 
-pub(crate) fn ticket_in(headers: &HeaderMap) -> Option<RefundTicket> {
+pub fn ticket_in(headers: &HeaderMap) -> Option<RefundTicket> {
     headers.get(REFUND_HEADER)?.to_str().ok()?.parse().ok()
 }
 
 /// Puts a refund ticket where others are, if it is one that sends and so is in the `body`.
-pub(crate) fn lift_ticket(headers: &mut HeaderMap, body: &[u8]) {
+pub fn lift_ticket(headers: &mut HeaderMap, body: &[u8]) {
     let Ok(body) = serde_json::from_slice::<serde_json::Value>(body) else { return };
     let text = body["refund_ticket"].as_str().or(body["error"]["refund_ticket"].as_str());
     if let Some(ticket) = text.and_then(|text| text.parse().ok()) {
@@ -155,12 +154,12 @@ pub(crate) fn lift_ticket(headers: &mut HeaderMap, body: &[u8]) {
     }
 }
 
-pub(crate) fn refusal_in(body: &[u8]) -> Option<ErrorDetail> {
+pub fn refusal_in(body: &[u8]) -> Option<ErrorDetail> {
     serde_json::from_slice::<ErrorBody>(body).ok().map(|body| body.error)
 }
 
 /// The pause that a refusal asks for, within reason.
-pub(crate) fn retry_after(headers: &HeaderMap) -> Duration {
+pub fn retry_after(headers: &HeaderMap) -> Duration {
     let seconds = headers.get(RETRY_AFTER).and_then(|value| value.to_str().ok()?.parse().ok());
     Duration::from_secs(seconds.unwrap_or(1).clamp(1, 5))
 }
@@ -193,37 +192,33 @@ impl Gateways {
             head_key: deployment.head_key,
             keys: Mutex::new(Keyring::new(key_period(deployment))),
         });
-        let way = Mutex::new((None, Arc::new(Way::new(route, None, options)?)));
+        let way = Mutex::new(Arc::new(Way::new(route, None, options)?));
         let (list_fetched, options) = (Default::default(), options.clone());
-        Ok(Self { files: None, way, sealing, list_fetched, pacers: Default::default(), options })
+        Ok(Self { stored: None, way, sealing, list_fetched, pacers: Default::default(), options })
     }
 
-    /// Takes the route of `identity` until a different one is stored in `files`.
-    pub fn following(files: &Files, identity: &Identity, options: &Options) -> Result<Self> {
-        let fixed = Self::new(&identity.route, Some(&identity.deployment), options)?;
-        Ok(Self { files: Some(files.clone()), ..fixed })
+    /// Keeps its route only until a different one is `stored`.
+    pub fn following(self, stored: impl StoredRoute + 'static) -> Self {
+        Self { stored: Some(Box::new(stored)), ..self }
     }
 
     /// The route that is stored now. An owner who has just chosen a proxy must not be seen without it.
     pub fn way(&self) -> Result<Arc<Way>> {
         let mut known = self.way.lock();
-        if let Some(files) = &self.files {
-            let stamp = |name| Version::at(&files.path(name));
-            let stamp = Some([Name::Wallet, Name::Public].map(stamp));
-            if stamp != known.0 {
-                let route = Identity::load(files)?.route;
-                if route != known.1.route {
-                    known.1 = Arc::new(Way::new(&route, Some(&known.1), &self.options)?);
+        if let Some(stored) = &self.stored {
+            stored.if_changed(&mut |route| {
+                if route != known.route {
+                    *known = Arc::new(Way::new(&route, Some(&known), &self.options)?);
                 }
-                known.0 = stamp;
-            }
+                Ok(())
+            })?;
         }
-        Ok(known.1.clone())
+        Ok(known.clone())
     }
 
     /// The route as the last request found it.
     pub fn last_way(&self) -> Arc<Way> {
-        self.way.lock().1.clone()
+        self.way.lock().clone()
     }
 
     /// The hops to try for a request that is no spend.
@@ -346,8 +341,8 @@ impl Gateways {
     }
 
     /// Whether paid calls may be made. Collecting refunds and renewing credit never wait for this.
-    pub fn check_keys(&self) -> Result<()> {
-        Ok(self.sealing().keys.lock().check(now())?)
+    pub fn check_keys(&self) -> Result<(), KeyBreaks> {
+        self.sealing().keys.lock().check(now())
     }
 
     /// The body of a public document. A relay gives it from its cache, so the caller must check it (R5).
@@ -364,7 +359,7 @@ impl Gateways {
         limit: usize,
     ) -> Result<Option<Bytes>, Miss> {
         // Behind one URL, the heads and their tiles come from different gateways, and one may lag.
-        let alone = self.way.lock().1.urls.len() == 1;
+        let alone = self.way.lock().urls.len() == 1;
         let deadline =
             Instant::now() + if alone { limits::DEPOSIT_DELAY } else { limits::DEPOSIT_MOMENT };
         let send = |request| async move {
@@ -461,7 +456,7 @@ impl Gateways {
         let epoch = counterfoil.payout().epoch;
         let target = format!("{}&counterfoil={counterfoil}", sought.target((epoch, epoch)));
         match self.find(None, &target).await {
-            Err(cause) if cause.code() == Some(Code::InvalidRequest) => Ok(None),
+            Err(Error::Refused(refusal)) if refusal.code == Code::InvalidRequest => Ok(None),
             found => found.map(Some),
         }
     }
@@ -520,7 +515,7 @@ fn while_in_time() -> impl Fn(Option<Duration>) -> Option<Duration> {
 }
 
 /// The cause for a reply that came from a captive portal, a balancer or some other server.
-pub(crate) fn stranger(status: StatusCode) -> String {
+pub fn stranger(status: StatusCode) -> String {
     format!("it answered {status}, as no Quietmeter gateway would")
 }
 

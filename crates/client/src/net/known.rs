@@ -12,7 +12,7 @@ use crate::limits;
 
 /// Each under its name, the newest first. One serves for all relays, since each request draws its own.
 #[derive(Default)]
-pub(crate) struct Known(Mutex<VecDeque<(String, Bytes)>>);
+pub struct Known(Mutex<VecDeque<(String, Bytes)>>);
 
 /// A tile keeps its name as it grows. A full one is fetched once.
 fn name(target: &str) -> Option<&str> {

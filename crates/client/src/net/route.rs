@@ -2,12 +2,11 @@
 
 use std::path::{Path, PathBuf};
 
+use quietmeter_client_core::address::Address;
+use quietmeter_client_core::error::{Error, Result};
 use quietmeter_protocol::{DeploymentId, Provider, Relay, RelayList};
-use quietmeter_wallet_core::address::Address;
-use quietmeter_wallet_core::error::{Error, Result};
 use serde::{Deserialize, Serialize};
 
-use crate::disk::files::failed;
 use crate::net::near::RoundTrips;
 
 /// How a wallet reaches its deployment. By default that is through the relays which it names.
@@ -46,7 +45,7 @@ impl Setup {
 /// What requests go through.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub(crate) enum Via {
+pub enum Via {
     /// The wallet is from before relays. It goes direct until its deployment names one.
     #[default]
     Undecided,
@@ -58,7 +57,7 @@ pub(crate) enum Via {
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Route {
+pub struct Route {
     pub gateways: Vec<String>,
     pub socks5: Option<String>,
     pub ca_pem: Option<String>,
@@ -86,7 +85,8 @@ pub(crate) struct Route {
 impl Route {
     /// What `setup` asks for. Whatever it leaves open is as in `kept`.
     pub fn new(setup: &Setup, kept: Option<Self>) -> Result<Self> {
-        let read = |path: &Path| std::fs::read(path).map_err(failed("read", path));
+        let read =
+            |path: &Path| std::fs::read(path).map_err(|it| Error::Unreadable(path.into(), it));
         let ca = setup.ca_file.as_deref().map(read).transpose()?;
         let ca_pem = ca.map(|bytes| String::from_utf8_lossy(&bytes).into_owned());
         let fresh = Self {
@@ -240,11 +240,11 @@ impl Route {
 }
 
 /// A later release may list relays in forms that this one cannot use.
-pub(crate) fn is_usable(relay: &Relay) -> bool {
+pub fn is_usable(relay: &Relay) -> bool {
     Address::all_of(&relay.url).is_ok_and(|names| names.len() == 1)
 }
 
-pub(crate) fn is_at(relay: &Relay, address: &Address) -> bool {
+pub fn is_at(relay: &Relay, address: &Address) -> bool {
     Address::all_of(&relay.url).is_ok_and(|names| names == std::slice::from_ref(address))
 }
 

@@ -14,48 +14,70 @@ use http::header::{CONNECTION, CONTENT_LENGTH, TE};
 use http::{HeaderMap, Request, Response};
 use hyper::body::Frame;
 use parking_lot::Mutex;
+use quietmeter_client_core::Millis;
+use quietmeter_client_core::resume::{
+    Action, Ask, Fate, Kind, PUT_OFF, Resumption, SILENT, Try, Turn, Word,
+};
 use quietmeter_protocol::api::{
     ANSWER_HEADER, AWAIT_PATH, Code, GATEWAY_HEADER, RESUME_HEADER, RESUME_PATH, STOP_PATH,
     URGENT_HEADER,
 };
-use quietmeter_protocol::{GatewayName, Money, RESUME_TIME, RefundTicket, Resume, Sector};
-use quietmeter_wallet_core::Millis;
-use quietmeter_wallet_core::resume::{
-    Action, Ask, Fate, Kind, PUT_OFF, Resumption, SILENT, Try, Turn, Word,
-};
+use quietmeter_protocol::{Epoch, GatewayName, RESUME_TIME, RefundTicket, Resume, Sector};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use tokio::sync::{Notify, mpsc, watch};
-use tokio_util::task::AbortOnDropHandle;
 use tokio_util::task::task_tracker::TaskTrackerToken;
+use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 
-use super::answer::Reply;
-use super::bookmark::TURNS;
-use super::money::Sent;
-use super::settlement::says_unrun;
-use crate::clock::now;
-use crate::disk::claim_checks::{self, ClaimCheck};
 use crate::limits;
-use crate::net::gateways::{Channel, Found, Line, refusal_in, ticket_in};
+use crate::net::gateways::{Channel, Found, Gateways, Line, Sought, refusal_in, ticket_in};
 use crate::net::sealed::{any_sector, was_turned_away};
 use crate::net::way::Hop;
 use crate::net::{Body, Piece};
-use crate::platform::{Instant, sleep, timeout};
-use crate::wallet::Wallet;
+use crate::platform::{Instant, now, sleep, timeout};
+use crate::reply::Reply;
+
+/// The turns that one process may use on an answer, before those of the next (A3).
+pub const TURNS: u32 = 1 << 16;
+
+/// What all the calls of a wallet share.
+#[derive(Clone)]
+pub struct Client {
+    pub gateways: Arc<Gateways>,
+    /// Counts the calls that are open or being stopped. It is closed when the process wants to end.
+    pub pursuits: TaskTracker,
+}
+
+/// The spend that pays for a call.
+pub trait Payment: Send + Sync {
+    /// What the store knows it by, and the epoch in which it is filed.
+    fn sought(&self) -> (Sought, Epoch);
+    /// Whether the `ticket` is this very spend's, and charges for a run.
+    fn has_paid_for_a_run(&self, ticket: &RefundTicket) -> bool;
+    /// Whether another call is waiting for money that this one holds.
+    fn is_awaited(&self) -> bool;
+    /// Takes in the refund ticket of a call that its app has left.
+    fn settled(&self, ticket: RefundTicket) -> BoxFuture<'_, ()>;
+}
+
+/// Where a call leaves what its repeat needs to collect the answer (U8).
+pub trait Cloakroom: Send + Sync {
+    /// Says whether it is saved.
+    fn keep(&self, left: Resume) -> BoxFuture<'_, bool>;
+}
 
 /// One call, for as long as its app wants the answer. Dropping it before the answer's end stops the call.
-pub(crate) struct Pursuit {
+pub struct Pursuit {
     call: Arc<Call>,
     /// Until the answer begins.
     tries: tokio::sync::Mutex<Tries>,
 }
 
 struct Call {
-    wallet: Wallet,
+    client: Client,
     kind: Kind,
     sector: Sector,
-    /// The spend, and the base fee.
-    payment: Option<(Sent, Money)>,
+    payment: Option<Box<dyn Payment>>,
     machine: watch::Sender<Resumption>,
     /// The hop of the newest offer, or that last led to the call's gateway.
     hop: Mutex<Option<Hop>>,
@@ -63,13 +85,13 @@ struct Call {
     shut_out_at: Mutex<Option<Instant>>,
     grace: Grace,
     /// If its repeat could collect its answer.
-    check: Option<ClaimCheck>,
+    check: Option<Box<dyn Cloakroom>>,
     _counted: TaskTrackerToken,
 }
 
 /// For how long a stream with no end of its own may keep a relay from stopping. At first that has no limit.
 #[derive(Clone, Default)]
-pub(crate) struct Grace(Arc<Mutex<Option<Duration>>>);
+pub struct Grace(Arc<Mutex<Option<Duration>>>);
 
 impl Grace {
     pub fn set(&self, limit: Option<Duration>) {
@@ -80,29 +102,34 @@ impl Grace {
 impl Pursuit {
     /// For a spend, which `is_a_call` if it runs a backend.
     pub fn paid(
-        wallet: &Wallet,
-        sent: Sent,
-        fee: Money,
+        client: &Client,
+        payment: impl Payment + 'static,
         is_a_call: bool,
-        check: Option<ClaimCheck>,
+        check: Option<Box<dyn Cloakroom>>,
     ) -> Self {
         let kind = if is_a_call { Kind::Paid } else { Kind::BuiltIn };
-        Self::new(wallet, kind, sent.claim.nullifier.sector(), Some((sent, fee)), check)
+        Self::new(
+            client,
+            kind,
+            payment.sought().0.nullifier.sector(),
+            Some(Box::new(payment)),
+            check,
+        )
     }
 
-    pub fn free(wallet: &Wallet, sector: Sector) -> Self {
-        Self::new(wallet, Kind::Free, sector, None, None)
+    pub fn free(client: &Client, sector: Sector) -> Self {
+        Self::new(client, Kind::Free, sector, None, None)
     }
 
     /// The answer that an earlier process has `left`. Whoever has that one's lane collects the refund.
     pub async fn inherit(
-        wallet: &Wallet,
+        client: &Client,
         left: Resume,
-        check: Option<ClaimCheck>,
+        check: Option<Box<dyn Cloakroom>>,
     ) -> Result<Reply, &'static str> {
-        let mut pursuit = Self::new(wallet, Kind::Free, any_sector(), None, check);
+        let mut pursuit = Self::new(client, Kind::Free, any_sector(), None, check);
         pursuit.call.tell(|it, now| it.inherit(left, now));
-        *pursuit.call.hop.lock() = wallet.home.gateways.shuffled().into_iter().flatten().next();
+        *pursuit.call.hop.lock() = client.gateways.shuffled().into_iter().flatten().next();
         loop {
             if let Got::Answer(reply) = pursuit.tries.get_mut().next().await? {
                 return Ok(pursuit.follow(Reply::begun(*reply)));
@@ -111,16 +138,16 @@ impl Pursuit {
     }
 
     fn new(
-        wallet: &Wallet,
+        client: &Client,
         kind: Kind,
         sector: Sector,
-        payment: Option<(Sent, Money)>,
-        check: Option<ClaimCheck>,
+        payment: Option<Box<dyn Payment>>,
+        check: Option<Box<dyn Cloakroom>>,
     ) -> Self {
         let mut machine = Resumption::new(kind, StdRng::from_rng(&mut rand::rng()), now());
         check.is_some().then(|| machine.allow_putting_off());
         let call = Arc::new(Call {
-            wallet: wallet.clone(),
+            client: client.clone(),
             kind,
             sector,
             payment,
@@ -129,7 +156,7 @@ impl Pursuit {
             shut_out_at: Mutex::default(),
             grace: Grace::default(),
             check,
-            _counted: wallet.pursuits.token(),
+            _counted: client.pursuits.token(),
         });
         Self { tries: Tries::new(&call).into(), call }
     }
@@ -277,18 +304,18 @@ impl Drop for Pursuit {
         if call.tell(Resumption::stop) {
             runtime.spawn(async move {
                 let mut ticket = call.stopped().await;
-                while !call.wallet.pursuits.is_closed() && call.tell(Resumption::stop) {
+                while !call.client.pursuits.is_closed() && call.tell(Resumption::stop) {
                     ticket = call.stopped().await;
                 }
-                let (ticket, (sent, _)) = ticket.zip(call.payment.as_ref())?;
-                // Whoever next needs the lane looks the ticket up if this fails.
-                sent.absorb(&call.wallet, ticket, None).await.ok()
+                if let Some((ticket, payment)) = ticket.zip(call.payment.as_ref()) {
+                    payment.settled(ticket).await
+                }
             });
         }
     }
 }
 
-pub(super) fn owner_in(headers: &HeaderMap) -> Option<GatewayName> {
+pub fn owner_in(headers: &HeaderMap) -> Option<GatewayName> {
     GatewayName::parse(headers.get(GATEWAY_HEADER)?.as_bytes())
 }
 
@@ -350,11 +377,7 @@ impl Call {
         match (found, &self.payment) {
             (Found::NotSpent, _) => Fate::NotSpent,
             (Found::InProgress, _) => Fate::Running,
-            (Found::Settled(RefundTicket { refund, .. }, _), Some((Sent { claim, .. }, fee))) => {
-                let charge = claim.reserve.saturating_sub(refund.amount);
-                let ran = charge != Money::ZERO && !says_unrun(charge, *fee);
-                if ran && refund.salt == claim.salt { Fate::Paid } else { Fate::Unpaid }
-            }
+            (Found::Settled(ticket, _), Some(it)) if it.has_paid_for_a_run(&ticket) => Fate::Paid,
             _ => Fate::Unpaid,
         }
     }
@@ -419,7 +442,8 @@ impl Call {
         let waiting = pieces.max_capacity() - pieces.capacity();
         ends.drain(..ends.len().saturating_sub(waiting));
         let bytes = ends.back().zip(ends.front()).map_or(0, |(last, first)| last - first);
-        let frees_money = self.kind == Kind::Paid && self.wallet.home.lane_leases.is_short();
+        let frees_money =
+            self.kind == Kind::Paid && self.payment.as_ref().is_some_and(|it| it.is_awaited());
         if !frees_money || bytes >= limits::FREEING_BYTES {
             drop(pieces.reserve_many(pieces.max_capacity()).await.ok()?);
         }
@@ -463,7 +487,7 @@ impl Call {
 
     /// The hop for a try. The first may share a kept connection.
     fn hop_for(&self, Try { number, avoids_the_link, .. }: Try) -> Option<Hop> {
-        let mut hops = self.wallet.home.gateways.way().ok()?.in_order(Some(self.sector));
+        let mut hops = self.client.gateways.way().ok()?.in_order(Some(self.sector));
         hops.retain(|hop| hop.relay.is_none() || hop.is_hurried);
         let own = self.hop.lock().clone()?;
         // With no relay, the link's hop is the nearest to the answer.
@@ -479,7 +503,7 @@ impl Call {
             let hop = &self.hop_for(attempt)?;
             // A try that has waited longer has been overtaken. Chance keeps any call from being first each time.
             let longest = limits::RESUME_PACE.mul_f64(rand::random_range(0.5..1.0));
-            let turn = self.wallet.home.gateways.pacers.of(hop).turn(hop.hedge);
+            let turn = self.client.gateways.pacers.of(hop).turn(hop.hedge);
             // A call with no link has only half a minute to come back.
             let may_wait = attempt.ask == Ask::Resume && self.machine.borrow().has_a_link();
             let paced = if may_wait { Some(timeout(longest, turn).await.ok()?) } else { None };
@@ -507,7 +531,7 @@ impl Call {
         Try { ask, resume, number, .. }: Try,
     ) -> Option<Result<Got, Word>> {
         let began = Instant::now();
-        let channel = self.wallet.home.gateways.connect(hop, 0).await;
+        let channel = self.client.gateways.connect(hop, 0).await;
         let is_refused = channel.is_err() && began.elapsed() < hop.connect_time();
         let since = self.shut_out_at.lock().unwrap_or(began);
         *self.shut_out_at.lock() = is_refused.then_some(since);
@@ -575,23 +599,21 @@ impl Call {
     }
 
     async fn put_off(self: Arc<Self>, left: Resume) -> Option<Got> {
-        let (check, files) = (self.check.clone()?, self.wallet.home.files.clone());
         // Tries go on while it is saved.
         let left = Resume { turn: left.turn.checked_add(TURNS)?, ..left };
-        let save = move |_: &_| (claim_checks::sweep(&files), check.save(left)).1;
-        self.wallet.home.state.look(save).await.ok()?;
+        self.check.as_ref()?.keep(left).await.then_some(())?;
         self.tell(|it, _| it.put_off());
         Some(Got::PutOff)
     }
 
     async fn look_up(self: Arc<Self>) -> Option<Got> {
-        let ((sent, _), suspect) = (self.payment.as_ref()?, self.hop.lock().clone());
-        let (gateways, epoch) = (&self.wallet.home.gateways, sent.claim.epoch);
+        let ((sought, epoch), suspect) = (self.payment.as_ref()?.sought(), self.hop.lock().clone());
+        let gateways = &self.client.gateways;
         let hedge = suspect.as_ref().map_or(limits::HEDGE, |it| it.hedge);
         let may_wait = self.machine.borrow().has_a_link();
         let turn = gateways.pacers.look_ups.clone().turn(hedge);
         let _paced = if may_wait { Some(turn.await) } else { None };
-        let found = gateways.look_up_besides(suspect.as_ref(), sent.sought(), (epoch, epoch));
+        let found = gateways.look_up_besides(suspect.as_ref(), sought, (epoch, epoch));
         let found = found.await.ok();
         self.tell(|it, now| {
             it.looked_up(found.clone().map_or(Fate::Unknown, |it| self.fate(it)), now)
@@ -608,7 +630,7 @@ impl Call {
         bytes: usize,
         on_doubt: impl Fn(),
     ) -> Infallible {
-        let (Line { hop, pulse }, gateways) = (line, &self.wallet.home.gateways);
+        let (Line { hop, pulse }, gateways) = (line, &self.client.gateways);
         let silence = if self.kind == Kind::Free { limits::SILENCE / 2 } else { limits::SILENCE };
         let is_mute = async {
             // Whatever is in between may take a whole upload at once. A second one would then halve the
@@ -697,7 +719,7 @@ impl Call {
     /// For an upload that may be hidden in a proxy, with the connection's pings behind it. It ends once
     /// the relay is silent on a new connection too, while another relay shows that the line is free.
     async fn until_relay_is_down(&self, Line { hop, pulse }: &Line) {
-        let gateways = &self.wallet.home.gateways;
+        let gateways = &self.client.gateways;
         if !pulse.has_pings() || !hop.connector.has_a_proxy_for(&hop.address) {
             return pending().await;
         }
@@ -777,7 +799,7 @@ impl Tries {
 
 /// Offers that are overdue, and stay open while their request is sent again. Any of them may still be
 /// the one that a gateway runs.
-pub(super) struct Overdue<'a>(mpsc::UnboundedSender<BoxFuture<'a, Option<Reply>>>);
+pub struct Overdue<'a>(mpsc::UnboundedSender<BoxFuture<'a, Option<Reply>>>);
 
 impl<'a> Overdue<'a> {
     /// The future carries the offers on, and ends with the first answer that any of them brings.

@@ -2,9 +2,9 @@
 
 use std::sync::{Arc, OnceLock};
 
+use quietmeter_client_core::address::Address;
+use quietmeter_client_core::error::{Error, Result};
 use quietmeter_trust::{Trust, lacks_an_issuer};
-use quietmeter_wallet_core::address::Address;
-use quietmeter_wallet_core::error::{Error, Result};
 use rustls::client::Resumption;
 use rustls::crypto::aws_lc_rs;
 use rustls::pki_types::pem::PemObject;

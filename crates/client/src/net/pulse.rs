@@ -13,13 +13,13 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use quietmeter_wallet_core::address::Address;
-use quietmeter_wallet_core::elapsed;
+use quietmeter_client_core::address::Address;
+use quietmeter_client_core::elapsed;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::sync::Notify;
 
-use crate::platform::sleep;
-use crate::{clock, limits};
+use crate::limits;
+use crate::platform::{now, sleep};
 
 /// Every wait is made of so many sleeps. A wallet that is suspended loses one of them, and so does
 /// not wake up to take its own silence for the other end's.
@@ -27,7 +27,7 @@ const STEPS: u32 = 8;
 
 /// The signs of life of one connection.
 #[derive(Clone)]
-pub(crate) struct Pulse(Arc<Signs>);
+pub struct Pulse(Arc<Signs>);
 
 #[derive(Default)]
 struct Signs {
@@ -73,7 +73,7 @@ impl Count {
 
 /// For each URL of a route, when a download from it last moved.
 #[derive(Default)]
-pub(crate) struct Downloads(Mutex<HashMap<String, Arc<AtomicU64>>>);
+pub struct Downloads(Mutex<HashMap<String, Arc<AtomicU64>>>);
 
 impl Downloads {
     fn moved_at(&self, from: &Address) -> Arc<AtomicU64> {
@@ -86,7 +86,7 @@ impl Downloads {
 
     /// Whether a download is arriving from `to`. That shows it to be up, and may starve other connections.
     pub fn is_busy(&self, to: &Address) -> bool {
-        elapsed(self.moved_at(to).load(Relaxed), clock::now()) < limits::RESUME_TICK
+        elapsed(self.moved_at(to).load(Relaxed), now()) < limits::RESUME_TICK
     }
 }
 
@@ -109,7 +109,7 @@ impl Pulse {
             self.0.moved.add();
         }
         if bytes >= limits::BULK_BYTES {
-            self.0.busy_at.store(clock::now(), Relaxed);
+            self.0.busy_at.store(now(), Relaxed);
         }
     }
 

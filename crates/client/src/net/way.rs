@@ -4,10 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use quietmeter_client_core::address::Address;
+use quietmeter_client_core::error::{Error, Result};
+use quietmeter_client_core::options::Options;
 use quietmeter_protocol::Sector;
-use quietmeter_wallet_core::address::Address;
-use quietmeter_wallet_core::error::{Error, Result};
-use quietmeter_wallet_core::options::Options;
 use rand::seq::SliceRandom;
 
 use crate::limits;
@@ -18,7 +18,7 @@ use crate::platform::Instant;
 
 /// What the wallet connects to: a gateway, or a relay that stands for all of them.
 #[derive(Clone)]
-pub(crate) struct Hop {
+pub struct Hop {
     pub address: Arc<Address>,
     pub connector: Arc<Connector>,
     /// The connections that are kept to it, if it is a relay.
@@ -75,7 +75,7 @@ impl Hop {
     }
 }
 
-pub(crate) struct Way {
+pub struct Way {
     pub route: Route,
     pub connector: Arc<Connector>,
     /// For each URL its one hop, or one for each sector.

@@ -8,9 +8,9 @@ use http_body_util::Empty;
 use hyper::client::conn::http1;
 use hyper_util::client::proxy::matcher::{Intercept, Matcher};
 use hyper_util::rt::TokioIo;
+use quietmeter_client_core::address::Address;
+use quietmeter_client_core::options::Options;
 use quietmeter_protocol::port_in;
-use quietmeter_wallet_core::address::Address;
-use quietmeter_wallet_core::options::Options;
 use tokio::net::{TcpStream, ToSocketAddrs};
 use tokio_socks::tcp::Socks5Stream;
 

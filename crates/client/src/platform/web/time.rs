@@ -7,7 +7,7 @@ use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-pub(crate) use web_time::{Instant, SystemTime};
+pub use web_time::{Instant, SystemTime};
 
 use super::host;
 
@@ -17,26 +17,26 @@ static SLEEPERS: Mutex<BTreeMap<(Instant, u64), Waker>> = Mutex::new(BTreeMap::n
 /// A longer sleep is cut to this, so that its end can be reckoned.
 const FOR_EVER: Duration = Duration::from_secs(1 << 30);
 
-pub(crate) struct Sleep((Instant, u64));
+pub struct Sleep((Instant, u64));
 
 #[derive(Debug)]
-pub(crate) struct Elapsed;
+pub struct Elapsed;
 
 /// It runs on while the machine sleeps.
-pub(crate) fn since_boot() -> Duration {
+pub fn since_boot() -> Duration {
     Duration::from_millis(host::steady_time() as u64)
 }
 
-pub(crate) fn sleep(time: Duration) -> Sleep {
+pub fn sleep(time: Duration) -> Sleep {
     sleep_until(Instant::now() + time.min(FOR_EVER))
 }
 
-pub(crate) fn sleep_until(end: Instant) -> Sleep {
+pub fn sleep_until(end: Instant) -> Sleep {
     static COUNT: AtomicU64 = AtomicU64::new(0);
     Sleep((end, COUNT.fetch_add(1, Relaxed)))
 }
 
-pub(crate) fn timeout<F: Future>(
+pub fn timeout<F: Future>(
     time: Duration,
     work: F,
 ) -> impl Future<Output = Result<F::Output, Elapsed>> {

@@ -17,14 +17,14 @@ use rand::seq::IteratorRandom;
 use crate::limits;
 use crate::net::Body;
 use crate::net::gateways::refusal_in;
-use crate::pay::answer::has_media_type;
+use crate::reply::has_media_type;
 
 /// Marks a reply that came out of the seal, and so from a gateway.
 #[derive(Clone, Copy)]
-pub(crate) struct Authentic;
+pub struct Authentic;
 
 /// Why a sealed request has no reply. None of this is authentic, so it says nothing about a spend.
-pub(crate) struct Unanswered {
+pub struct Unanswered {
     pub cause: String,
     pub wants_a_new_key: bool,
 }
@@ -40,22 +40,22 @@ const UNSEALED: &str = "in place of a sealed reply";
 const OVERLOADED: &str = "it is overloaded";
 
 /// Whether the relay's word for a request that failed for this `cause` asks for relief.
-pub(crate) fn was_shed(cause: &str) -> bool {
+pub fn was_shed(cause: &str) -> bool {
     cause.starts_with(OVERLOADED)
 }
 
 /// Whether a request that failed for this `cause` is said to have been turned away unopened.
-pub(crate) fn was_turned_away(cause: &str) -> bool {
+pub fn was_turned_away(cause: &str) -> bool {
     cause == NO_KEY || cause.ends_with(UNSEALED)
 }
 
-pub(crate) fn any_sector() -> Sector {
+pub fn any_sector() -> Sector {
     Sector::all().choose(&mut rand::rng()).expect("there are sectors")
 }
 
 /// The request for the relay, under a fresh context. One without a `sector` names a random one, so
 /// that a relay cannot tell look-ups from calls.
-pub(crate) fn seal(
+pub fn seal(
     key: &SealingKey,
     inner: Request<Bytes>,
     sector: Option<Sector>,
@@ -79,7 +79,7 @@ pub(crate) fn seal(
 }
 
 /// Reads as far as the inner reply's head.
-pub(crate) async fn open(
+pub async fn open(
     outer: Response<Body>,
     reader: ReplyReader,
 ) -> Result<Response<Body>, Unanswered> {
@@ -128,7 +128,7 @@ fn header_map(fields: Vec<Field>) -> Result<HeaderMap, String> {
 }
 
 /// Opens a reply as it arrives. One that is altered or cut short ends in an error.
-pub(crate) struct Opener {
+pub struct Opener {
     outer: Body,
     /// Until the outer body has ended.
     reader: Option<ReplyReader>,

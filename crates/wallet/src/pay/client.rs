@@ -1,0 +1,60 @@
+//! All that the client is told about money.
+
+use futures_util::future::BoxFuture;
+use quietmeter_client::net::gateways::Sought;
+use quietmeter_client::pursuit::{Client, Cloakroom, Payment};
+use quietmeter_protocol::{Epoch, Money, RefundTicket, Resume};
+
+use super::money::Sent;
+use super::settlement::says_unrun;
+use crate::disk::claim_checks::{self, ClaimCheck};
+use crate::home::Home;
+use crate::wallet::Wallet;
+
+impl Wallet {
+    pub(crate) fn client(&self) -> Client {
+        Client { gateways: self.home.gateways.clone(), pursuits: self.pursuits.clone() }
+    }
+
+    pub(crate) fn cloakroom(&self, check: ClaimCheck) -> Box<dyn Cloakroom> {
+        Box::new(Checked(self.home.clone(), check))
+    }
+}
+
+pub(crate) struct Paid {
+    pub wallet: Wallet,
+    pub sent: Sent,
+    pub base_fee: Money,
+}
+
+impl Payment for Paid {
+    fn sought(&self) -> (Sought, Epoch) {
+        (self.sent.sought(), self.sent.claim.epoch)
+    }
+
+    fn has_paid_for_a_run(&self, RefundTicket { refund, .. }: &RefundTicket) -> bool {
+        let charge = self.sent.claim.reserve.saturating_sub(refund.amount);
+        refund.salt == self.sent.claim.salt
+            && charge != Money::ZERO
+            && !says_unrun(charge, self.base_fee)
+    }
+
+    fn is_awaited(&self) -> bool {
+        self.wallet.home.lane_leases.is_short()
+    }
+
+    fn settled(&self, ticket: RefundTicket) -> BoxFuture<'_, ()> {
+        // Whoever next needs the lane looks the ticket up if this fails.
+        Box::pin(async { drop(self.sent.absorb(&self.wallet, ticket, None).await) })
+    }
+}
+
+struct Checked(Home, ClaimCheck);
+
+impl Cloakroom for Checked {
+    fn keep(&self, left: Resume) -> BoxFuture<'_, bool> {
+        let (files, check) = (self.0.files.clone(), self.1.clone());
+        let save = move |_: &_| (claim_checks::sweep(&files), check.save(left)).1;
+        Box::pin(async move { self.0.state.look(save).await.is_ok() })
+    }
+}
