@@ -1,5 +1,6 @@
 //! What a topology says of the backends, and of the memory that a gateway may take.
 
+use std::num::NonZeroU32;
 use std::path::PathBuf;
 
 use serde::de::value::{SeqAccessDeserializer, StrDeserializer};
@@ -24,6 +25,8 @@ pub struct Backend {
     pub ca_file: Option<PathBuf>,
     /// A path that answers 2xx on a healthy server.
     pub health: Option<Route>,
+    /// How many calls each server runs at once. With it, callers take turns.
+    pub max_calls: Option<NonZeroU32>,
     /// How the simulated backend behaves, such as `delay=200ms tokens=100`.
     pub simulate: Option<String>,
 }
@@ -48,6 +51,7 @@ pub struct Pool {
     pub key_header: Option<String>,
     pub ca_file: Option<PathBuf>,
     pub health: Option<Route>,
+    pub max_calls: Option<NonZeroU32>,
 }
 
 impl Pool {

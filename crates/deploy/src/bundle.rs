@@ -87,6 +87,7 @@ pub struct NodeSettings {
     backend_ca: Option<PathBuf>,
     backend_key: Option<PathBuf>,
     backend_health: Option<Route>,
+    backend_max_calls: Option<std::num::NonZeroU32>,
     /// Gateways only: those of their region.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pools: Vec<Pool>,
@@ -435,6 +436,7 @@ impl Bundle {
             key_header: settings.backend_key_header.clone(),
             ca_file: settings.backend_ca.clone(),
             health: settings.backend_health.clone(),
+            max_calls: settings.backend_max_calls,
         };
         Ok(settings.pools.iter().cloned().chain([last]).collect())
     }

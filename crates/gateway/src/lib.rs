@@ -22,6 +22,7 @@ mod rows;
 mod sockets;
 mod stats;
 mod takings;
+mod turns;
 mod upstream;
 
 use std::path::PathBuf;
@@ -86,6 +87,7 @@ struct Gateway {
     generations: watch::Receiver<Arc<Generations>>,
     keys: keys::Keys,
     pools: upstream::Pools,
+    turns: turns::Turns,
     /// As many as callers may have connections. A relay's calls take none of those, and still need one.
     backend_descriptors: Arc<Semaphore>,
     verifiers: call::Verifiers,
@@ -197,6 +199,7 @@ pub async fn run(
         generations: generations.clone(),
         keys,
         pools,
+        turns: turns::Turns::default(),
         backend_descriptors: Semaphore::new(connections).into(),
         rows,
         spills: config.data_dir.and_then(|dir| call::Spills::new(&dir, memory)),
@@ -232,7 +235,7 @@ pub async fn run(
             loader.follow(),
             gateway.refunds.fates.follow(gateway.window.clone()),
         ),
-        gateway.pools.check(),
+        future::join(gateway.pools.check(), gateway.turns.follow(&gateway)),
         gateway.readiness.follow(&gateway, &store, &ready),
         listener.follow_load(),
     );

@@ -118,7 +118,9 @@ impl Public {
                 "a gateway has no such route of its own. Does the wallet need an upgrade?",
             )
         };
-        let prices = || self.prices.of(&gateway.prices.borrow(), |it| it.to_json().into());
+        let published = |it: &PriceTable| gateway.pools.scarcity().add_to(it.to_json()).into();
+        let prices = || self.prices.of(&gateway.prices.borrow(), published);
+        let with_paces;
         let (source, mut ticket) = (caller.holder().source().clone(), None);
         let (headers, body) = match request.target.as_str() {
             _ if !matches!(&*request.method, "GET" | "HEAD") => return Err(unknown()),
@@ -152,7 +154,8 @@ impl Public {
             api::HEADS_PATH => {
                 let window = self.shown.borrow().clone().expect("it was there at the start");
                 let headers = if self.current.holds() { CURRENT_BYTES } else { FRESH_BYTES };
-                (headers, self.heads.of(&window, end_to_end))
+                with_paces = Vec::from_iter(headers.iter().cloned().chain(gateway.turns.paces()));
+                (&*with_paces, self.heads.of(&window, end_to_end))
             }
             HELD_HEADS_PATH => {
                 (FRESH_BYTES, self.held_heads.of(&gateway.window.borrow(), end_to_end))

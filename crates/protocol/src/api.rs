@@ -44,6 +44,8 @@ pub const RESUME_PATH: &str = "/quietmeter/v1/resume";
 pub const AWAIT_PATH: &str = "/quietmeter/v1/await";
 /// `POST` with [`RESUME_HEADER`]: stops a call, and gives its refund ticket as a look-up does.
 pub const STOP_PATH: &str = "/quietmeter/v1/stop";
+/// `GET` at a relay, with a line's number appended: the reply ends when this address has a turn at a scarce model.
+pub const TURN_PATH: &str = "/quietmeter/v1/turn/";
 /// `GET`: the signed key that requests are sealed to in this period.
 pub const SEALING_KEYS_PATH: &str = "/quietmeter/v1/sealing-keys";
 /// `GET`: the same key, unsigned, in the format of RFC 9458.
@@ -146,6 +148,10 @@ pub const CURRENT_HEADER: &str = "quietmeter-current";
 pub const DETOUR_HEADER: &str = "quietmeter-detour";
 /// With the value 1, tells a relay that a request is for a call that runs already, and has failed before.
 pub const URGENT_HEADER: &str = "quietmeter-urgent";
+/// Outside a seal: the number of the line in which the call has had its turn.
+pub const TURN_HEADER: &str = "quietmeter-turn";
+/// Comes with the heads, and tells a relay how many turns a second an address gets in each line.
+pub const PACE_HEADER: &str = "quietmeter-pace";
 /// How the comment line that carries a refund ticket in an event stream begins.
 pub const REFUND_COMMENT: &str = ": quietmeter-refund ";
 

@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 use std::fs::File;
-use std::num::NonZeroUsize;
+use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -61,6 +61,11 @@ pub struct Args {
     /// A file that holds those servers' API key
     #[arg(long, value_name = "FILE", requires = "backend")]
     backend_key_file: Option<PathBuf>,
+    // Cuts a light caller's wait beside a heavy one from twelve calls to under one. Off because only the operator knows
+    // the number. Turn it on if the servers can be full. See journal/fair-turns.md.
+    /// How many calls each server runs at once, as llama.cpp's --parallel. Callers then take fair turns
+    #[arg(long, value_name = "N")]
+    max_calls: Option<NonZeroU32>,
     /// How the simulated backend behaves, such as 'delay=200ms tokens=100 pace=20ms'
     #[arg(long, value_name = "SETTINGS", conflicts_with = "backend")]
     simulate: Option<String>,
@@ -174,6 +179,7 @@ impl Args {
         shape.backend_url = self.backend.first().cloned();
         shape.more_backend_urls = self.backend.iter().skip(1).cloned().collect();
         shape.backend_key_file = self.key_file()?;
+        shape.max_calls = self.max_calls;
         shape.simulate = self.simulate.clone();
         shape.provider = Provider { name: self.provider.clone(), checkout: self.checkout.clone() };
         Ok(shape)
@@ -226,6 +232,7 @@ impl Args {
             "this cluster sells a real backend, so --simulate would change nothing: use a new --dir"
         );
         set(&mut after.backend.simulate, self.simulate.clone().map(Some));
+        set(&mut after.backend.max_calls, self.max_calls.map(Some));
         set(&mut after.provider, self.provider.clone().map(Some));
         set(&mut after.checkout, self.checkout.clone().map(Some));
         for node in after.nodes.iter_mut().filter(|node| node.role == NodeRole::Gateway) {

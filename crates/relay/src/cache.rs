@@ -24,6 +24,7 @@ use crate::limits;
 use crate::link::Link;
 use crate::refusal::{JSON, NO_STORE, Page, Refusal};
 use crate::shares::Holder;
+use crate::turns::Turns;
 use crate::view::{Heads, List, View, Witness};
 
 const BYTES: &str = "application/octet-stream";
@@ -32,6 +33,8 @@ const LACKING: Refusal = Refusal(Code::RootUnknown, "this relay does not have th
 
 pub struct Cache {
     gateways: Arc<Gateways>,
+    /// Their pace comes with the heads.
+    pub turns: Turns,
     view: Mutex<View>,
     served: RwLock<Served>,
     generations: Generations,
@@ -85,6 +88,7 @@ impl Cache {
         let tiles = Tiles { gateways: gateways.clone(), current: Arc::default() };
         let cache = Arc::new(Self {
             gateways,
+            turns: Turns::default(),
             view,
             served,
             generations,
@@ -253,6 +257,10 @@ impl Cache {
             _ if self.gateways.has_only_spares() => Witness::StandIn,
             _ => Witness::Spare,
         };
+        // Another region may have other pools.
+        if !is_spare || self.gateways.has_only_spares() {
+            self.turns.follow(fields.text(api::PACE_HEADER));
+        }
         let took = asked.elapsed();
         let known = self.tree.get().map(|tree| tree.newest.borrow().clone());
         let heads = match known {

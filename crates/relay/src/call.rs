@@ -100,7 +100,7 @@ async fn deliver(
             turn = caller.turn() => turn?,
         };
         let link = gateways.choose_for(wish, bytes).ok_or_else(|| gateways.why_none())?;
-        let Ok(mut stream) = link.post(wish.shown_sector()) else { continue };
+        let Ok(mut stream) = link.post(wish.shown_sector(), wish.stamp) else { continue };
         let _getting_on = request.as_ref().filter(|it| it.is_whole).map(|_| getting_on(holder));
         let (mark, new_until) = (link.mark(), Instant::now() + limits::NEW_TIME);
         let mut turn = pin!(keep_turn(&link, turn, mark, new_until).fuse());

@@ -47,6 +47,8 @@ pub struct Wish {
     pub sector: Option<Sector>,
     /// The sector's own gateway has let this spend down.
     pub is_detour: bool,
+    /// The line in which it has had its turn. The gateway is told that.
+    pub stamp: Option<u16>,
 }
 
 impl Wish {

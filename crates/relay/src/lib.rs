@@ -2,7 +2,7 @@
 //!
 //! It carries sealed calls on a few shared connections (`call.rs`), and shows every wallet one copy
 //! of what the provider publishes (`cache.rs`). It holds no secret of the provider's and writes no
-//! file. A caller's address is used in `shares.rs` alone. `docs/operate/relay.md` says how to run one.
+//! file. A caller's address is used in `shares.rs` and `turns.rs` alone. `docs/operate/relay.md` says how to run one.
 
 // A panic under any of these locks must end the process.
 extern crate quietmeter_confine as parking_lot;
@@ -22,6 +22,7 @@ mod spares;
 mod strain;
 mod throttle;
 mod trust;
+mod turns;
 mod view;
 mod waybills;
 

@@ -202,16 +202,22 @@ impl Link {
     }
 
     /// Begins a sealed call. Its head says nothing of the caller (R2). On an error nothing was sent.
-    pub fn post(&self, sector: Sector) -> Result<Stream, Error> {
+    pub fn post(&self, sector: Sector, stamp: Option<u16>) -> Result<Stream, Error> {
         let (kind, sector) = (api::SEALED_REQUEST_TYPE.as_bytes(), sector.number().to_string());
+        let line = stamp.map(|it| it.to_string()).unwrap_or_default();
         let headers = [
             ("content-type", kind),
             INCREMENTAL,
             (api::SECTOR_HEADER, sector.as_bytes()),
             (waybill::HEADER, b"?1"),
+            (api::TURN_HEADER, line.as_bytes()),
         ];
         self.backlog.begun();
-        self.request("POST", api::SEALED_PATH, &headers)
+        self.request(
+            "POST",
+            api::SEALED_PATH,
+            &headers[..headers.len() - usize::from(stamp.is_none())],
+        )
     }
 
     /// Sends the whole request of a call that [`Self::post`] has begun.

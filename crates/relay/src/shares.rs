@@ -1,5 +1,4 @@
-//! What each address may use of the relay (R7). It is the one place that knows an address, and it
-//! forgets one as soon as that holds nothing.
+//! What each address may use of the relay (R7). It forgets an address as soon as that holds nothing.
 
 use std::collections::HashMap;
 use std::net::IpAddr;
@@ -77,6 +76,8 @@ pub struct Held {
 pub struct Caller {
     connection: Held,
     new_calls: Arc<Semaphore>,
+    /// Held by its first request for a turn at a scarce model.
+    pub asking: tokio::sync::Mutex<()>,
 }
 
 /// The right to have one new call at a gateway.
@@ -147,7 +148,8 @@ impl Shares {
         let mut connection = Held { address, resource: Resource::Connections, amount: 0 };
         connection.grow(1)?;
         // Those who share an address then take turns with its busiest connection.
-        Ok(Caller { connection, new_calls: Semaphore::new(self.new_calls.div_ceil(2)).into() })
+        let new_calls = Semaphore::new(self.new_calls.div_ceil(2)).into();
+        Ok(Caller { connection, new_calls, asking: ().into() })
     }
 }
 
@@ -162,6 +164,11 @@ impl Drop for Address {
 }
 
 impl Caller {
+    /// What tells its address from others, and can only be hashed.
+    pub fn key(&self) -> impl std::hash::Hash + Send + Sync + use<> {
+        self.connection.address.key
+    }
+
     pub fn address(&self) -> Arc<Address> {
         self.connection.address.clone()
     }

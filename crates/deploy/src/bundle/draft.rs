@@ -71,6 +71,7 @@ impl Draft {
             simulate: backend.simulate.clone().filter(|_| node.role == NodeRole::Backend),
             backend_key: key_file.map(|file| copy(file, BACKEND_KEY)).transpose()?,
             backend_health: backend.health.clone().filter(|_| node.role == NodeRole::Gateway),
+            backend_max_calls: backend.max_calls.filter(|_| node.role == NodeRole::Gateway),
             pools,
             deposits: match node.role {
                 NodeRole::Ledger => topology.deposits,

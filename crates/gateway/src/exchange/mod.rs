@@ -28,6 +28,8 @@ pub struct Request {
     pub memory: Memory,
     /// Its relay may be waiting to hear that it has been judged.
     pub in_line: Option<InLine>,
+    /// The line in which its relay says that it has had its turn.
+    pub stamp: Option<u16>,
 }
 
 /// What a reply says before its body.

@@ -27,6 +27,10 @@ impl Budget {
         self.shared.connection(self.sources.of(from), bytes)
     }
 
+    pub fn name_of(&self, address: IpAddr) -> u64 {
+        self.sources.name_of(address)
+    }
+
     /// Past this, rows keep only what they are owed: three sixteenths of the memory, and half of what
     /// callers leave unused of theirs. So long tails never cost a caller any room.
     pub fn for_rows(&self) -> usize {

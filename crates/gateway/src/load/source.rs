@@ -21,6 +21,9 @@ use super::{io_thread, turns};
 use crate::limits;
 
 pub struct Source {
+    /// A keyed hash of its address.
+    pub name: u64,
+    pub is_private: bool,
     /// Its places in the threads' queues for [turns](super::turns).
     pub(super) turns: Semaphore,
     pub(super) places: usize,
@@ -143,13 +146,19 @@ impl Sources {
         Self { known: Mutex::default(), key: RandomState::new(), threads }
     }
 
-    pub fn of(&self, address: IpAddr) -> Arc<Source> {
-        let name = match address.to_canonical() {
+    pub fn name_of(&self, address: IpAddr) -> u64 {
+        match address.to_canonical() {
             // One subscriber has a whole /64.
             IpAddr::V6(address) => self.key.hash_one(address.to_bits() >> 64),
             address => self.key.hash_one(address),
-        };
+        }
+    }
+
+    pub fn of(&self, address: IpAddr) -> Arc<Source> {
+        let name = self.name_of(address);
         let new = || Source {
+            name,
+            is_private: crate::turns::is_private(address),
             turns: Semaphore::new(self.threads * limits::TURNS),
             places: self.threads * limits::TURNS,
             heavy: Semaphore::new(self.threads.div_ceil(2)),

@@ -38,6 +38,7 @@ use crate::exchange::Caller;
 use crate::limits;
 use crate::load::holder::{Holder, Memory};
 use crate::sockets::Letter;
+use crate::turns::{Loads, Report};
 
 /// What a gateway sends in place of a request or of TLS, to begin a link.
 pub const KNOCK: &[u8] = b"QUIETMETER-LINK\r\n\r\n";
@@ -46,7 +47,7 @@ const COME_IN: u8 = b'+';
 
 const PROTOCOL: Protocol = Protocol {
     name: "rows",
-    version: 3,
+    version: 4,
     oldest_version: 2,
     max_message: 2 * limits::RESUMED_PIECE_BYTES,
     max_queued: limits::PEER_QUEUE_BYTES,
@@ -82,6 +83,8 @@ enum Message {
     Bequest(Bequest),
     /// From version 3 on.
     Parcel(Parcel),
+    /// From version 4 on.
+    Loads(Report),
 }
 
 /// Drawn by each process. It begins a link, first from the end that was dialled.
@@ -109,6 +112,9 @@ pub struct Session {
     process: Process,
     /// It speaks version 3, and so parks answers.
     pub parks: bool,
+    /// It speaks version 4.
+    takes_loads: bool,
+    pub loads: Loads,
     /// Whether another process may have a row with this end's name on it: a namesake, of which it may have
     /// more than it has links to, or an heir.
     has_namesakes: Arc<AtomicBool>,
@@ -166,7 +172,7 @@ impl Peers {
         listed: watch::Receiver<Vec<Peer>>,
     ) -> Self {
         let whose = (&*credentials.identity().name, rand::random());
-        let own = Session::new(whose, true, None, (table, parking), Arc::default());
+        let own = Session::new(whose, PROTOCOL.version, None, (table, parking), Arc::default());
         let (others, expected, is_draining, isolation) = Default::default();
         Self { credentials, listed, own, others, expected, is_draining, isolation }
     }
@@ -345,7 +351,7 @@ impl Peers {
         let wire = Some((sender.clone(), queue));
         let session = Session::new(
             (&peer.name, process),
-            version >= 3,
+            version,
             wire,
             (table, parking),
             has_namesakes.clone(),
@@ -428,7 +434,7 @@ async fn identify(mut link: Link) -> anyhow::Result<(Link, Process)> {
 impl Session {
     fn new(
         (node, process): (&str, Process),
-        parks: bool,
+        version: u16,
         wire: Option<(Sender, mpsc::UnboundedSender<Message>)>,
         (table, parking): (&Arc<Table>, &Arc<Parking>),
         has_namesakes: Arc<AtomicBool>,
@@ -438,7 +444,9 @@ impl Session {
         Self {
             name,
             process,
-            parks,
+            parks: version >= 3,
+            takes_loads: version >= 4,
+            loads: Loads::default(),
             parking: parking.clone(),
             parcels,
             has_namesakes,
@@ -506,6 +514,13 @@ impl Session {
     /// Passes words on to the other end's rows.
     pub fn tell(self: &Arc<Self>, words: &[(Leg, Word)]) {
         self.send(Message::Words(words.into()));
+    }
+
+    /// Tells the other end of this gateway's calls to scarce pools, unless the link's queue is full.
+    pub fn report(&self, report: &Report) {
+        if let Some((sender, _)) = self.wire.as_ref().filter(|_| self.takes_loads) {
+            _ = sender.send(&Message::Loads(report.clone()));
+        }
     }
 
     /// What to say of a row or a session that this gateway's name is on, and that is not here (A4).
@@ -611,6 +626,7 @@ impl Session {
                     session.send(Message::Parcel(Parcel::Receipt(number, is_kept)));
                 });
             }
+            Message::Loads(report) => self.loads.hear(report),
             Message::Namesake => self.has_namesakes.store(true, Relaxed),
         }
     }

@@ -1,16 +1,19 @@
 //! Which pool of backends a call belongs to, and which of its servers is asked.
 
+use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
+use quietmeter_meter::{Scarcity, Scope};
 
 use super::affinity::{self, Crowds};
 use super::server::{Running, Server};
 use super::{Backend, Name, Tags, Wanted, rest};
 use crate::limits;
+use crate::turns::Scarce;
 
 /// Backends of which any can take the pool's calls.
 #[derive(Clone)]
@@ -26,6 +29,8 @@ pub struct BackendPool {
     /// A path that answers 2xx on a healthy server. Without one, a check only connects.
     pub health: Option<String>,
     pub check_period: Duration,
+    /// How many calls each server runs at once. With it, callers take turns.
+    pub max_calls: Option<NonZeroU32>,
 }
 
 impl BackendPool {
@@ -39,6 +44,7 @@ impl BackendPool {
             routes,
             health,
             check_period: limits::CHECK_PERIOD,
+            max_calls: None,
         }
     }
 }
@@ -52,8 +58,8 @@ pub(crate) struct Pools {
 }
 
 pub(crate) struct Pool {
-    models: Vec<String>,
-    routes: Vec<String>,
+    scope: Scope,
+    pub scarce: Option<Scarce>,
     servers: Vec<Arc<Server>>,
     /// Where the next search begins, so that servers with equal loads take turns.
     turn: AtomicUsize,
@@ -61,23 +67,23 @@ pub(crate) struct Pool {
     crowds: Crowds,
 }
 
-fn any_matches(patterns: &[String], name: &str) -> bool {
-    patterns.iter().any(|pattern| quietmeter_meter::matches(pattern, name))
-}
-
 impl Pools {
     pub fn new(pools: Vec<BackendPool>, first_seed: &[u8; 32]) -> anyhow::Result<Self> {
         let is_filled = !pools.is_empty() && pools.iter().all(|pool| !pool.servers.is_empty());
         anyhow::ensure!(is_filled, "a gateway needs a pool of backends, and each pool a server");
-        let (mut numbers, tags) = (0.., Tags::new(first_seed));
+        let (mut numbers, mut lines, tags) = (0.., 0..=u16::MAX, Tags::new(first_seed));
         let start = |pool: BackendPool| {
             let servers = pool.servers.iter().zip(&mut numbers);
             let servers =
                 servers.map(|(it, number)| Server::new(it.clone(), number, &pool, &tags).into());
+            let scarce = pool
+                .max_calls
+                .and_then(|it| Some(Scarce::new(lines.next()?, it.get(), &pool.name)));
+            let line = scarce.as_ref().map(|it| it.number);
             Pool {
                 servers: servers.collect(),
-                models: pool.models,
-                routes: pool.routes,
+                scope: Scope { models: pool.models, routes: pool.routes, line },
+                scarce,
                 turn: 0.into(),
                 tags,
                 crowds: Crowds::new(),
@@ -97,14 +103,15 @@ impl Pools {
     }
 
     pub fn depend_on_models(&self) -> bool {
-        self.all.iter().any(|pool| !pool.models.is_empty())
+        self.all.iter().any(|pool| !pool.scope.models.is_empty())
+    }
+
+    pub fn scarcity(&self) -> Scarcity {
+        Scarcity::of(self.all.iter().map(|pool| pool.scope.clone()).collect())
     }
 
     pub fn choose(&self, model: Option<&str>, path: &str) -> &Pool {
-        let takes = |pool: &&Pool| {
-            (pool.models.is_empty() || model.is_some_and(|it| any_matches(&pool.models, it)))
-                && (pool.routes.is_empty() || any_matches(&pool.routes, path))
-        };
+        let takes = |pool: &&Pool| pool.scope.takes(model, path);
         self.all.iter().find(takes).or(self.all.last()).expect("there is a pool")
     }
 
@@ -116,14 +123,14 @@ impl Pools {
     pub fn with(&self, server: Name, target: &str) -> Option<&Pool> {
         // A pool for `/v1/responses` is also the place to fetch one.
         let is_below = |route: &String| target.starts_with(route.trim_end_matches('*'));
-        self.all
-            .iter()
-            .find(|it| it.has(server) && (it.routes.is_empty() || it.routes.iter().any(is_below)))
+        self.all.iter().find(|it| {
+            it.has(server) && (it.scope.routes.is_empty() || it.scope.routes.iter().any(is_below))
+        })
     }
 
     /// Whether some call that names `model` can reach `pool`.
     pub fn sends(&self, model: &str, pool: &Pool) -> bool {
-        let path = pool.routes.first().map_or("", |route| route.trim_end_matches('*'));
+        let path = pool.scope.routes.first().map_or("", |route| route.trim_end_matches('*'));
         std::ptr::eq(self.choose(Some(model), path), pool)
     }
 
@@ -153,6 +160,15 @@ impl Pool {
 
     pub fn has_several(&self) -> bool {
         self.servers.len() > 1
+    }
+
+    /// What every gateway calls it, this one's open calls to it, and how many of its servers are up.
+    pub fn census(&self) -> (u64, u32, u32) {
+        let ranks = self.servers.iter().map(|it| it.rank());
+        let (open, up) = ranks.fold((0, 0), |(open, up), (is_down, _, running)| {
+            (open + running as u32, up + u32::from(!is_down))
+        });
+        (self.servers[0].name.0, open, up)
     }
 
     /// To how many more servers a request could go that one has turned away.

@@ -28,3 +28,4 @@ mod selling;
 mod serving;
 mod stopped;
 mod threads;
+mod turns;

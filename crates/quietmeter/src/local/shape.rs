@@ -38,6 +38,8 @@ pub struct Shape {
     /// How many simulated ones make the pool otherwise.
     pub backends: usize,
     pub backend_key_file: Option<PathBuf>,
+    /// How many calls each of those runs at once, if callers are to take turns.
+    pub max_calls: Option<NonZeroU32>,
     /// What a new price file says of the backend.
     pub server: Server,
     /// How the simulated backend behaves.
@@ -68,6 +70,7 @@ impl Default for Shape {
             backends: 1,
             memory: None,
             backend_key_file: None,
+            max_calls: None,
             server: Server::Simulated,
             simulate: None,
             simulate_http2: false,
@@ -170,6 +173,7 @@ impl Shape {
             backend: Backend {
                 url: Urls(url),
                 key_file,
+                max_calls: self.max_calls,
                 simulate: self.simulate.clone(),
                 ..Backend::default()
             },

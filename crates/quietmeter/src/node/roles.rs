@@ -127,6 +127,7 @@ fn pool(bundle: &Bundle, pool: Pool) -> Result<BackendPool> {
         models: pool.models,
         routes: pool.routes.into_iter().map(|route| route.0).collect(),
         health: pool.health.map(|route| route.0),
+        max_calls: pool.max_calls,
         ..BackendPool::new(&*pool.name, servers)
     })
 }

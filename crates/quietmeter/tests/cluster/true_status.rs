@@ -158,6 +158,7 @@ async fn a_gateway_takes_no_new_prices_while_its_pools_wait_for_a_restart() -> R
     let (name, url) = ("own".to_owned().try_into().unwrap(), topology.backend.url.clone());
     let models = vec!["private".into()];
     topology.pools.push(Pool {
+        max_calls: None,
         name,
         url,
         models,

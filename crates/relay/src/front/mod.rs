@@ -15,6 +15,7 @@ use quietmeter_budget::{Records, Tls};
 use quietmeter_protocol::api::{self, Code};
 use quietmeter_protocol::{Sector, news};
 use quietmeter_transport::Backoff;
+use quietmeter_turns::Line;
 use tokio::io::AsyncReadExt;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{sleep_until, timeout};
@@ -29,7 +30,7 @@ use crate::link::Socket;
 use crate::refusal::{NO_STORE, Page, Refusal};
 use crate::shares::{Caller, Holder, Resource};
 use crate::waybills::Consignment;
-use crate::{Certificate, Relay, call, limits};
+use crate::{Certificate, Relay, call, limits, turns};
 
 /// No method of HTTP/1.1 is called so.
 const HTTP2_START: &[u8] = b"PRI ";
@@ -121,6 +122,7 @@ enum Errand {
     Show(Page),
     Recall(Forgotten),
     Carry(Wish),
+    Grant(Arc<Line>),
     /// A browser's preflight.
     Permit,
 }
@@ -191,6 +193,9 @@ impl Session {
                 Ok(Errand::Show(text(b"ready\n")))
             }
             ("GET" | "HEAD", "/readyz") => Err(Refusal(Code::Overloaded, "the relay is not ready")),
+            ("GET", _) if let Some(number) = path.strip_prefix(api::TURN_PATH) => {
+                self.relay.cache.turns.line(number).map(Errand::Grant).ok_or(Refusal::UNKNOWN)
+            }
             ("GET" | "HEAD", _) if let Some(what) = self.relay.cache.forgotten_at(path) => {
                 Ok(Errand::Recall(what))
             }
@@ -214,7 +219,12 @@ impl Session {
                 } else if self.caller.is_line_full(option(api::URGENT_HEADER) == "1") {
                     return Err(Refusal::NO_BANDWIDTH);
                 }
-                Ok(Errand::Carry(Wish { sector, is_detour: option(api::DETOUR_HEADER) == "1" }))
+                let stamp = self.relay.cache.turns.stamp(option(api::TURN_HEADER), &self.caller);
+                Ok(Errand::Carry(Wish {
+                    sector,
+                    is_detour: option(api::DETOUR_HEADER) == "1",
+                    stamp,
+                }))
             }
             ("OPTIONS", _) => Ok(Errand::Permit),
             _ => Err(Refusal::UNKNOWN),
@@ -240,6 +250,10 @@ impl Session {
             Ok(Errand::Permit) => {
                 exchange.begin(204, &browsers::PERMISSION);
                 exchange.send([], true).await;
+                return;
+            }
+            Ok(Errand::Grant(line)) => {
+                Box::pin(turns::grant(&line, &self.caller, &mut exchange)).await;
                 return;
             }
             Ok(Errand::Recall(what)) => {

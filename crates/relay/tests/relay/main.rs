@@ -8,3 +8,4 @@ mod faults;
 mod links;
 mod memory;
 mod rig;
+mod turns;

@@ -49,6 +49,8 @@ pub struct Provider {
     pub withholds_tiles: bool,
     /// Whether its gateways say that the ledger has confirmed their heads.
     pub is_current: bool,
+    /// What they say of the scarce pools.
+    pub paces: &'static str,
     /// How long each page takes.
     pub distance: Duration,
     /// How much longer it takes from some gateways, by their numbers.
@@ -87,6 +89,7 @@ impl Provider {
             withholds_tiles,
             distance,
             is_current: false,
+            paces: "",
             further: HashMap::new(),
             height,
         };
@@ -199,6 +202,7 @@ impl Gateway {
                     let page = provider.page(request.uri().path());
                     let head = Response::builder().status(if page.is_some() { 200 } else { 404 });
                     let head = head.header(api::CURRENT_HEADER, u16::from(provider.is_current));
+                    let head = head.header(api::PACE_HEADER, provider.paces);
                     let answer = move || {
                         if let Ok(mut body) = respond.send_response(head.body(()).unwrap(), false) {
                             _ = body.send_data(page.unwrap_or_default().into(), true);
