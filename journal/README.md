@@ -100,6 +100,7 @@ Each was written at the time, so its figures are of that day's build. The [manua
 - [Keeping an answer past its connection](rows.md). Rows, tails, and the links between gateways.
 - [What a resumed stream costs](resumed-streams.md). Its pieces now pass three tasks by.
 - [Admitting streams](admitting-streams.md). A limit on open calls that lateness moves, and queues that shed once they stand.
+- [A cheaper proof](cheaper-proofs.md). Ristretto in four slots, batches sized by the rate, and the shortcuts that are unsafe.
 - [What notes cost a gateway](cost-of-notes.md). Signing on threads of its own, batches of four, and why the relay stays as it is.
 - [What a chat costs](cost-of-a-chat.md). A cheaper load, the profile at thousands of chats a second, and what is left above the floor.
 - [Steady streams in a table, and counting what they hold](table-of-streams.md). Counting what streams hold, and who gives way.

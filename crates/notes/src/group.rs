@@ -57,6 +57,13 @@ impl Generator {
         &POINTS
     }
 
+    /// Their encodings.
+    pub fn words() -> &'static [Word; Self::COUNT] {
+        static WORDS: LazyLock<[Word; Generator::COUNT]> =
+            LazyLock::new(|| Generator::points().each_ref().map(encode));
+        &WORDS
+    }
+
     /// Its point.
     pub fn point(self) -> Point {
         Self::points()[self as usize]

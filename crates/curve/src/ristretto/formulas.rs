@@ -1,11 +1,10 @@
 //! The formulas of RFC 9496, and the look-ups of multiples. No branch or address depends on a scalar.
 
-use std::arch::x86_64::*;
 use std::array::from_fn;
-use std::mem::transmute;
 
 use super::{PLACES, Word};
-use crate::field25519::*;
+use crate::field::{Mask, mask_of};
+use crate::field25519::{Numbers, Ranks, kernel};
 
 const D: [u64; 5] =
     [929955233495203, 466365720129213, 1662059464998953, 2033849074728123, 1442794654840575];
@@ -16,12 +15,42 @@ const ROOT_OF_MINUS_ONE: [u64; 5] =
 const OVER_ROOT_OF_A_MINUS_D: [u64; 5] =
     [278908739862762, 821645201101625, 8113234426968, 1777959178193151, 2118520810568447];
 
-/// `X`, `Y`, `Z` and `T`.
-pub type Points = [Eight; 4];
-/// `Y + X`, `Y - X`, `2 Z` and `2 d T`.
-pub type Addend = [Eight; 4];
-/// A scalar plus `0x88…8`, so that each four bits less eight are a signed digit.
-type Digits = [__m512i; 4];
+/// `X`, `Y`, `Z` and `T`, all tidy.
+pub type Points<N> = [N; 4];
+/// `Y + X`, `Y - X`, `2 Z` and `2 d T`, of size 3. The last is tidy, unless it has been negated.
+pub type Addend<N> = [N; 4];
+/// Each part of an [`Addend`], for once to eight times a point.
+pub type Table<N> = [<N as Numbers>::Choices; 4];
+/// The parts of the identity's.
+const NO_ADDEND: [u64; 4] = [1, 1, 2, 0];
+
+/// One signed digit of each slot's scalar.
+#[derive(Clone, Copy, Default)]
+pub struct Digit {
+    ranks: Ranks,
+    negative: Mask,
+}
+
+/// With `0x88…8` added to a scalar, each four bits less eight are a digit. Slots past the last get zeros.
+fn digits(scalars: &[Word]) -> [Digit; PLACES] {
+    const ONES: u64 = u64::MAX / 255;
+    // Each has one byte of all the scalars.
+    let mut bytes = [[0x88; 8]; 32];
+    for (slot, scalar) in scalars.iter().enumerate() {
+        let mut carry = false;
+        for (byte, all) in scalar.iter().zip(&mut bytes) {
+            (all[slot], carry) = byte.carrying_add(0x88, carry);
+        }
+    }
+    from_fn(|place| {
+        let all = u64::from_le_bytes(bytes[place / 2]) >> (4 * (place % 2));
+        let negative = !all >> 3 & ONES;
+        // From eight up a digit is its low bits, and below it is minus their complement and one.
+        let ranks = ((all ^ negative.wrapping_mul(7)) & (7 * ONES)).wrapping_add(negative);
+        let negative = (negative.wrapping_mul(0x0102_0408_1020_4080) >> 56) as Mask;
+        Digit { ranks: ranks.to_le_bytes(), negative }
+    })
+}
 
 /// Below the modulus, and even.
 fn is_canonical(bytes: &Word) -> bool {
@@ -29,193 +58,169 @@ fn is_canonical(bytes: &Word) -> bool {
     bytes[0] & 1 == 0 && bytes[31] < 0x80 && !is_past
 }
 
-fn recode(scalar: &Word) -> [u64; 4] {
-    let mut carry = false;
-    from_fn(|i| {
-        let word;
-        (word, carry) =
-            u64::from_le_bytes(scalar.as_chunks().0[i]).carrying_add(0x8888_8888_8888_8888, carry);
-        word
-    })
-}
-
-#[target_feature(enable = "avx512f,avx512ifma")]
-#[inline]
-fn absolute(a: Eight) -> Eight {
-    select(is_negative(a), negated(a), a)
+#[inline(always)]
+fn absolute<N: Numbers>(a: &N) -> N {
+    N::select(a.is_negative(), &a.negated(), a)
 }
 
 /// Where `v` is a square, and one over its root.
-#[target_feature(enable = "avx512f,avx512ifma")]
-fn inverse_root(v: Eight) -> (u8, Eight) {
-    let cube = raised(v, 1, v);
-    let z = raised(cube, 1, v);
-    let [ones_250, _] = long_power(z);
-    let (root, i) = (times(cube, raised(ones_250, 2, z)), constant(ROOT_OF_MINUS_ONE));
-    let check = times(v, square(root));
-    let (right, flipped) = (is_zero(subtract(check, small(1))), is_zero(add(check, small(1))));
-    (right | flipped, absolute(select(flipped | is_zero(add(check, i)), times(root, i), root)))
+fn inverse_root<N: Numbers>(v: &N) -> (Mask, N) {
+    let cube = v.raised(1, v);
+    let z = cube.raised(1, v);
+    let power = z.long_power()[0].raised(2, &z);
+    kernel!(N, {
+        let (root, i, one) = (cube.times(&power), N::constant(ROOT_OF_MINUS_ONE), N::small(1));
+        let check = v.times(&root.square());
+        let (right, flipped) = (check.subtract(&one).is_zero(), check.add(&one).is_zero());
+        let turns = flipped | check.add(&i).is_zero();
+        (right | flipped, absolute(&N::select(turns, &root.times(&i), &root)))
+    })
 }
 
-/// The slots that hold a point, and the points.
-#[target_feature(enable = "avx512f,avx512ifma")]
-pub fn decode(points: &[Word; SLOTS]) -> (u8, Points) {
-    let canonical = (0..SLOTS).fold(0, |mask, i| mask | u8::from(is_canonical(&points[i])) << i);
-    let s = load(points);
-    let ss = square(s);
-    let (u1, u2) = (subtract(small(1), ss), add(small(1), ss));
-    let u2_squared = square(u2);
-    let v = negated(add(times(constant(D), square(u1)), u2_squared));
-    let (is_square, inverse) = inverse_root(times(v, u2_squared));
-    let over_x = times(inverse, u2);
-    let (x, y) = (absolute(times(add(s, s), over_x)), times(u1, times(times(inverse, over_x), v)));
-    let t = times(x, y);
-    (canonical & is_square & !is_negative(t) & !is_zero(y), [x, y, small(1), t])
+/// The slots that hold a point, and the points. Slots past the last word hold the identity.
+pub fn decode<N: Numbers>(words: &[Word]) -> (Mask, Points<N>) {
+    let canonical = mask_of(N::SLOTS, |slot| words.get(slot).is_none_or(is_canonical));
+    let s = N::load(words);
+    kernel!(N, {
+        let (ss, one) = (s.square(), N::small(1));
+        let (u1, u2) = (one.minus(&ss), one.plus(&ss));
+        let u2_squared = u2.square();
+        let v = N::constant(D).times(&u1.square()).add(&u2_squared).negated();
+        let (is_square, inverse) = inverse_root(&v.times(&u2_squared));
+        let over_x = inverse.times(&u2);
+        let x = absolute(&s.plus(&s).times(&over_x));
+        let y = u1.times(&inverse.times(&over_x).times(&v));
+        let t = x.times(&y);
+        (canonical & is_square & !t.is_negative() & !y.is_zero(), [x, y, one, t])
+    })
 }
 
-#[target_feature(enable = "avx512f,avx512ifma")]
-pub fn encode(&[x, y, z, t]: &Points) -> [Word; SLOTS] {
-    let (u1, u2, i) = (times(add(z, y), subtract(z, y)), times(x, y), constant(ROOT_OF_MINUS_ONE));
-    let (_, inverse) = inverse_root(times(u1, square(u2)));
-    let (first, second) = (times(inverse, u1), times(inverse, u2));
-    let over_z = times(times(first, second), t);
-    let turns = is_negative(times(t, over_z));
-    let (x, y) = (select(turns, times(y, i), x), select(turns, times(x, i), y));
-    let factor = select(turns, times(first, constant(OVER_ROOT_OF_A_MINUS_D)), second);
-    let y = select(is_negative(times(x, over_z)), negated(y), y);
-    store(absolute(times(factor, subtract(z, y))))
+/// The number that encodes each point.
+pub fn encode<N: Numbers>([x, y, z, t]: &Points<N>) -> N {
+    kernel!(N, {
+        let (u1, u2) = (z.plus(y).times(&z.minus(y)), x.times(y));
+        let (_, inverse) = inverse_root(&u1.times(&u2.square()));
+        let (first, second) = (inverse.times(&u1), inverse.times(&u2));
+        let over_z = first.times(&second).times(t);
+        let (turns, i) = (t.times(&over_z).is_negative(), N::constant(ROOT_OF_MINUS_ONE));
+        let (x, y) = (N::select(turns, &y.times(&i), x), N::select(turns, &x.times(&i), y));
+        let factor = N::select(turns, &first.times(&N::constant(OVER_ROOT_OF_A_MINUS_D)), &second);
+        let y = N::select(x.times(&over_z).is_negative(), &y.negated(), &y);
+        absolute(&factor.times(&z.minus(&y)))
+    })
 }
 
-#[target_feature(enable = "avx512f,avx512ifma")]
-#[inline]
-pub fn identity() -> Points {
-    [small(0), small(1), small(1), small(0)]
+pub fn identity<N: Numbers>() -> Points<N> {
+    [0, 1, 1, 0].map(N::small)
 }
 
-#[target_feature(enable = "avx512f,avx512ifma")]
-pub fn addend(&[x, y, z, t]: &Points) -> Addend {
-    [add(y, x), subtract(y, x), add(z, z), times(t, constant(TWO_D))]
+fn addend<N: Numbers>([x, y, z, t]: &Points<N>) -> Addend<N> {
+    kernel!(N, [y.plus(x), y.minus(x), z.plus(z), t.times(&N::constant(TWO_D))])
 }
 
 /// Complete: it holds for any two points.
-#[target_feature(enable = "avx512f,avx512ifma")]
-pub fn gain(row: &mut Points, other: &Addend) {
-    let [x, y, z, t] = *row;
-    let (b, a) = (times(add(y, x), other[0]), times(subtract(y, x), other[1]));
-    let (d, c) = (times(z, other[2]), times(t, other[3]));
-    let (e, f, g, h) = (subtract(b, a), subtract(d, c), add(d, c), add(b, a));
-    *row = [times(e, f), times(g, h), times(f, g), times(e, h)];
+#[inline(never)]
+fn gain<N: Numbers>([x, y, z, t]: &mut Points<N>, other: &Addend<N>) {
+    kernel!(N, {
+        let (sum, difference) = (y.plus(x), y.minus(x));
+        x.set_to_product(&sum, &other[0]);
+        y.set_to_product(&difference, &other[1]);
+        let (e, h) = (x.minus(y), x.plus(y));
+        x.set_to_product(z, &other[2]);
+        y.set_to_product(t, &other[3]);
+        let (f, g) = (x.minus(y), x.plus(y));
+        x.set_to_product(&e, &f);
+        y.set_to_product(&g, &h);
+        z.set_to_product(&f, &g);
+        t.set_to_product(&e, &h);
+    })
 }
 
-#[target_feature(enable = "avx512f,avx512ifma")]
-pub fn double(row: &mut Points, count: usize) {
-    let [mut x, mut y, mut z, _] = *row;
-    for left in (0..count).rev() {
-        let (xx, yy, zz) = (square(x), square(y), square(z));
-        let (h, g) = (add(xx, yy), subtract(xx, yy));
-        let (e, f) = (subtract(h, square(add(x, y))), add(add(zz, zz), g));
-        (x, y, z) = (times(e, f), times(g, h), times(f, g));
-        if left == 0 {
-            *row = [x, y, z, times(e, h)];
+#[inline(never)]
+fn double<N: Numbers>([x, y, z, t]: &mut Points<N>, count: usize) {
+    kernel!(N, {
+        for left in (0..count).rev() {
+            let (xx, yy, zz) = (x.square(), y.square(), z.square());
+            let (h, g) = (xx.plus(&yy), xx.minus(&yy));
+            // `f` has size 5, so it must come first.
+            let (e, f) = (h.subtract(&x.plus(y).square()), zz.plus(&zz).plus(&g));
+            x.set_to_product(&f, &e);
+            y.set_to_product(&g, &h);
+            z.set_to_product(&f, &g);
+            if left == 0 {
+                t.set_to_product(&e, &h);
+            }
         }
-    }
+    })
 }
 
 /// From once to eight times each point.
-#[target_feature(enable = "avx512f,avx512ifma")]
-pub fn multiples(row: &Points) -> [Addend; 8] {
-    let (mut table, mut multiple) = ([addend(row); 8], *row);
+pub fn multiples<N: Numbers>(row: &Points<N>) -> Table<N> {
+    let (mut all, mut multiple) = ([addend(row); 8], *row);
     for i in 1..8 {
-        gain(&mut multiple, &table[0]);
-        table[i] = addend(&multiple);
+        gain(&mut multiple, &all[0]);
+        all[i] = addend(&multiple);
     }
-    table
+    from_fn(|part| N::choices(all.each_ref().map(|it| &it[part])))
 }
 
-#[target_feature(enable = "avx512f,avx512ifma")]
-pub fn digits(scalars: &[Word; SLOTS]) -> Digits {
-    let words = scalars.each_ref().map(recode);
-    let words: [[u64; SLOTS]; 4] = from_fn(|word| from_fn(|slot| words[slot][word]));
-    // SAFETY: both types are 256 bytes, and any bits are valid in either.
-    unsafe { transmute(words) }
+/// `part` chooses a part of the addend, given that of the identity.
+#[inline(always)]
+fn gain_signed<N: Numbers>(row: &mut Points<N>, negative: Mask, part: impl Fn(usize, u64) -> N) {
+    let (sum, difference, t) =
+        (part(0, NO_ADDEND[0]), part(1, NO_ADDEND[1]), part(3, NO_ADDEND[3]));
+    let signed = [
+        N::select(negative, &difference, &sum),
+        N::select(negative, &sum, &difference),
+        part(2, NO_ADDEND[2]),
+        N::select(negative, &N::small(0).minus(&t), &t),
+    ];
+    gain(row, &signed);
 }
 
-/// A digit's size, and the slots where it is negative.
-#[target_feature(enable = "avx512f,avx512ifma")]
-#[inline]
-fn digit(digits: &Digits, place: usize) -> (__m512i, u8) {
-    let shifted = _mm512_srlv_epi64(digits[place / 16], splat(4 * (place as u64 % 16)));
-    let digit = _mm512_sub_epi64(_mm512_and_si512(shifted, splat(15)), splat(8));
-    (_mm512_abs_epi64(digit), _mm512_cmplt_epi64_mask(digit, splat(0)))
+fn gain_digit<N: Numbers>(row: &mut Points<N>, table: &Table<N>, digit: &Digit) {
+    kernel!(N, {
+        gain_signed(
+            row,
+            digit.negative,
+            #[inline(always)]
+            |part, otherwise| N::chosen(&table[part], &digit.ranks, otherwise),
+        )
+    })
 }
 
-#[target_feature(enable = "avx512f,avx512ifma")]
-#[inline]
-fn with_sign([sum, difference, z, t]: Addend, negative: u8) -> Addend {
-    [
-        select(negative, difference, sum),
-        select(negative, sum, difference),
-        z,
-        select(negative, negated(t), t),
-    ]
-}
-
-#[target_feature(enable = "avx512f,avx512ifma")]
-pub fn gain_digit(row: &mut Points, table: &[Addend; 8], digits: &Digits, place: usize) {
-    let (size, negative) = digit(digits, place);
-    let mut chosen = [small(1), small(1), small(2), small(0)];
-    for (i, entry) in table.iter().enumerate() {
-        let mask = _mm512_cmpeq_epi64_mask(size, splat(i as u64 + 1));
-        for part in 0..4 {
-            chosen[part] = select(mask, entry[part], chosen[part]);
-        }
-    }
-    gain(row, &with_sign(chosen, negative));
-}
-
-#[target_feature(enable = "avx512f,avx512ifma")]
-pub fn gain_comb(row: &mut Points, comb: &[Addend], scalars: &[Word; SLOTS]) {
-    let digits = digits(scalars);
-    for (place, entry) in comb.iter().enumerate() {
-        let (size, negative) = digit(&digits, place);
-        let (used, slot) = (_mm512_test_epi64_mask(size, size), _mm512_sub_epi64(size, splat(1)));
-        let mut chosen = [small(1), small(1), small(2), small(0)];
-        for (limb, all) in chosen.as_flattened_mut().iter_mut().zip(entry.as_flattened()) {
-            *limb = _mm512_mask_permutexvar_epi64(*limb, used, slot, *all);
-        }
-        gain(row, &with_sign(chosen, negative));
+pub fn gain_comb<N: Numbers>(row: &mut Points<N>, comb: &[Addend<N>], scalars: &[Word]) {
+    for (entry, digit) in comb.iter().zip(&digits(scalars)) {
+        kernel!(N, {
+            gain_signed(
+                row,
+                digit.negative,
+                #[inline(always)]
+                |part, otherwise| entry[part].chosen_from_shared(&digit.ranks, otherwise),
+            )
+        })
     }
 }
 
-/// Slot `j` of entry `i` is `(j + 1) 16^i` times the point, which all slots of `point` hold.
-#[target_feature(enable = "avx512f,avx512ifma")]
-pub fn comb(point: &Points, places: usize) -> Vec<Addend> {
-    let (mut row, once) = (*point, addend(point));
-    for slot in 1..SLOTS {
-        let mut more = row;
-        gain(&mut more, &once);
-        row = from_fn(|part| select(u8::MAX << slot, more[part], row[part]));
-    }
+/// Entry `i` has from once to eight times `16^i` times the point, which all slots of `point` hold.
+pub fn comb<N: Numbers>(mut point: Points<N>, places: usize) -> Vec<Addend<N>> {
     let next = |_| {
-        let entry = addend(&row);
-        double(&mut row, 4);
+        let entry = multiples(&point).each_ref().map(N::shared);
+        double(&mut point, 4);
         entry
     };
     (0..places).map(next).collect()
 }
 
 /// Adds each digit's multiple to the sum of its place.
-#[target_feature(enable = "avx512f,avx512ifma")]
-pub fn spread(places: &mut [Points], table: &[Addend; 8], scalars: &[Word; SLOTS]) {
-    let digits = digits(scalars);
-    for (place, sum) in places.iter_mut().enumerate() {
-        gain_digit(sum, table, &digits, place);
+pub fn spread<N: Numbers>(places: &mut [Points<N>], table: &Table<N>, scalars: &[Word]) {
+    for (sum, digit) in places.iter_mut().zip(&digits(scalars)) {
+        gain_digit(sum, table, digit);
     }
 }
 
 /// The sums of all places, each times its power of 16.
-#[target_feature(enable = "avx512f,avx512ifma")]
-pub fn gather(places: &[Points]) -> Points {
+pub fn gather<N: Numbers>(places: &[Points<N>]) -> Points<N> {
     let mut total = identity();
     for sum in places.iter().rev() {
         double(&mut total, 4);
@@ -225,23 +230,18 @@ pub fn gather(places: &[Points]) -> Points {
 }
 
 /// The sum of all slots, in each.
-#[target_feature(enable = "avx512f,avx512ifma")]
-pub fn across(mut total: Points) -> Points {
-    for distance in [4, 2, 1] {
-        let partner = _mm512_xor_si512(_mm512_setr_epi64(0, 1, 2, 3, 4, 5, 6, 7), splat(distance));
-        let mut other = addend(&total);
-        for limb in other.as_flattened_mut() {
-            *limb = _mm512_permutexvar_epi64(partner, *limb);
-        }
+pub fn across<N: Numbers>(mut total: Points<N>) -> Points<N> {
+    for bit in 0..N::SLOTS.ilog2() {
+        let other = addend(&total).map(|part| part.exchanged(1 << bit));
         gain(&mut total, &other);
     }
     total
 }
 
 /// Two multiples of each point, which share three quarters of their doublings.
-#[target_feature(enable = "avx512f,avx512ifma")]
-pub fn times_each(mut row: Points, scalars: [&[Word; SLOTS]; 2]) -> [Points; 2] {
-    let mut quarters = vec![multiples(&row)];
+pub fn times_each<N: Numbers>(mut row: Points<N>, scalars: [&[Word]; 2]) -> [Points<N>; 2] {
+    let mut quarters = Vec::with_capacity(4);
+    quarters.push(multiples(&row));
     for _ in 1..4 {
         double(&mut row, PLACES);
         quarters.push(multiples(&row));
@@ -250,7 +250,7 @@ pub fn times_each(mut row: Points, scalars: [&[Word; SLOTS]; 2]) -> [Points; 2] 
         let (mut row, digits) = (identity(), digits(scalars));
         for place in (0..PLACES / 4).rev() {
             for (quarter, table) in quarters.iter().enumerate() {
-                gain_digit(&mut row, table, &digits, quarter * PLACES / 4 + place);
+                gain_digit(&mut row, table, &digits[quarter * PLACES / 4 + place]);
             }
             double(&mut row, if place > 0 { 4 } else { 0 });
         }

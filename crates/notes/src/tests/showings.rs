@@ -116,3 +116,26 @@ fn a_thief_of_the_old_key_passes_only_his_deposit_through_a_gate() {
         NoteProof::from_bytes(&at_gate(DOLLAR, fair).prove(digest(), &mut fresh())).unwrap();
     assert_eq!(NEXT.verify_all(&[world.offer(&crossing)], false), [Err(Rejection::Unwelcome)]);
 }
+
+/// One that it did not fix could be false. `False` is the verdict of the equations, which meet the root only in the challenge.
+#[test]
+fn the_challenge_fixes_each_public_input_of_the_tree_proof() {
+    for version in [Version::Three, Version::Four] {
+        let mut world = World::new(&LEAN);
+        world.version = version;
+        let user = world.deposit(DOLLAR, 12);
+        let (plan, tree) = world.entry(&user);
+        let bytes = world.draft(&user, &plan, Some(&tree)).prove(digest(), &mut fresh());
+        let proof = world.verify(&bytes).unwrap();
+        let moved = Offer { root: quietmeter_protocol::Root(7.into()), ..world.offer(&proof) };
+        assert_eq!(LEAN.verify_all(&[moved], false), [Err(Rejection::False)]);
+
+        // The others are among the terms, and all of those are hashed. Only version 4 hashes the proved epoch too.
+        let terms = *proof.terms();
+        assert!(proof.challenged().starts_with(&terms.to_bytes()));
+        let (mut epoch, mut floor, mut name) = (terms, terms, terms);
+        (epoch.epoch, floor.floor, name.name[0]) =
+            (terms.epoch + 1, terms.floor + 1, !terms.name[0]);
+        assert!([epoch, floor, name].iter().all(|it| it.to_bytes() != terms.to_bytes()));
+    }
+}

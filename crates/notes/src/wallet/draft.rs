@@ -2,6 +2,7 @@
 
 use curve25519_dalek::traits::MultiscalarMul;
 use quietmeter_circuit::ProveError;
+use quietmeter_curve::Engine;
 use quietmeter_protocol::notes::{COMMITMENT, DIGITS, Stream, Terms, Version, Word, nullifier};
 use quietmeter_protocol::{Claim, Element, Epoch, Home, NoteProof, Salt, Spend};
 use zeroize::Zeroizing;
@@ -9,13 +10,14 @@ use zeroize::Zeroizing;
 use super::account::{Contents, TicketKey, Written};
 use super::memo::Memo;
 use super::note::Signed;
+use super::sums::{Multiples, side_by_side};
 use super::tree_proof::Blinded;
 use super::{Account, Funds, Lead, Plan, Send, TreeProof};
 use crate::PublicKeys;
 use crate::group::{
     Draw, Generator, Point, Scalar, decode, encode, encode_doubles, fresh, short_multiple,
 };
-use crate::statement::{DIGIT_BITS, Of, ROOM, challenge, equations, is_in_both_groups};
+use crate::statement::{DIGIT_BITS, Equation, Of, ROOM, challenge, equations, is_in_both_groups};
 use crate::table::Table;
 
 /// More than any spend has, so that its secrets are never copied to make room.
@@ -46,6 +48,31 @@ struct States {
     points: Vec<Point>,
     /// The encoding of the lane's own.
     own: Word,
+}
+
+/// The points of a draft that are still to be worked out, which is quicker for all together.
+#[derive(Default)]
+struct Later {
+    multiples: Vec<Multiples>,
+    /// Their places, which hold the points to be multiplied.
+    places: Vec<usize>,
+    products: Vec<(usize, Product)>,
+}
+
+/// It is given all points, with the multiples done.
+type Product = Box<dyn FnOnce(&[Point]) -> Point>;
+
+impl Later {
+    fn fill_in(self, points: &mut [Point]) {
+        let words = side_by_side(Engine::detect(), &self.multiples);
+        for ((at, multiple), word) in self.places.into_iter().zip(&self.multiples).zip(words) {
+            let decoded = |word| decode(&word).expect("it was just encoded");
+            points[at] = word.map_or_else(|| points[at] * multiple[0].1, decoded);
+        }
+        for (at, product) in self.products {
+            points[at] = product(points);
+        }
+    }
 }
 
 impl Draft {
@@ -107,6 +134,7 @@ impl Draft {
             start: Vec::new(),
         };
 
+        let later = &mut Later::default();
         let of_address = |amount: u64, index, signed: &Signed| Contents {
             amount: Scalar::from(amount).into(),
             index,
@@ -118,25 +146,26 @@ impl Draft {
             let (age, index) =
                 (i128::from(scene.epoch) - i128::from(note.born), address.ticket.index());
             draft.secrets.extend([*address.key, signed(age), index.into()]);
-            draft.list(&tables[1 + window], age, random)?;
+            draft.list(&tables[1 + window], age, later, random)?;
             let state = account.commit(&of_address(note.amount.nanos(), index, &note.signed));
             let added = Generator::Epoch.times(&note.born.into()) + mark_of(plan);
-            draft.show(&note.signed, state + added, random)?;
+            draft.show(&note.signed, state + added, later, random)?;
         }
         draft.secrets.extend(plan.room().map(|left| Scalar::from(left.nanos())));
         if let Some(transfer) = &plan.incoming {
             let amount = transfer.amount.nanos();
             draft.secrets.extend((!terms.takes_old_credit()).then(|| Scalar::from(amount)));
             let state = account.commit(&of_address(amount, 0, &transfer.signed));
-            draft.show(&transfer.signed, state + Generator::Kind.point(), random)?;
+            draft.show(&transfer.signed, state + Generator::Kind.point(), later, random)?;
         }
         if let Some((_, each)) = plan.send.as_ref().map(Send::terms) {
             draft.secrets.extend((!terms.has_room).then(|| Scalar::from(each.nanos())));
-            draft.range(&tables[0], each.nanos().into(), random)?;
+            draft.range(&tables[0], each.nanos().into(), later, random)?;
             contents[1..].iter().for_each(|it| draft.hold(it));
         }
-        draft.range(&tables[0], plan.left(), random)?;
+        draft.range(&tables[0], plan.left(), later, random)?;
         draft.hold(&contents[0]);
+        std::mem::take(later).fill_in(&mut draft.points);
         // A reserve that no gateway would read must not reach `finish`, which cannot fail.
         draft.terms.check().map_err(|_| ProveError::Plan("no spend has its reserve and shape"))?;
         draft.start = draft.encoded();
@@ -187,7 +216,7 @@ impl Draft {
         loop {
             let nonce = |at| if at < shared { below_both_orders(random) } else { random.scalar() };
             let nonces = Zeroizing::new(Vec::from_iter((0..self.secrets.len()).map(nonce)));
-            let mut bytes = [start, self.announcements(&nonces).as_flattened()].concat();
+            let mut bytes = [start, self.announcements(start, &nonces).as_flattened()].concat();
             let shown =
                 self.tree.as_ref().map(|tree| (tree, tree.announce(&nonces[..shared], random)));
             if let Some((_, (showing, _))) = &shown {
@@ -214,14 +243,30 @@ impl Draft {
     }
 
     /// Each equation at the nonces. Which of its terms are zero depends only on the spend's shape.
-    fn announcements(&self, nonces: &[Scalar]) -> Vec<Word> {
-        let half = |(_, terms): (_, Vec<(Of, Scalar)>)| {
-            let used = || terms.iter().filter(|(_, value)| *value != Scalar::ZERO);
-            let halves = Zeroizing::new(Vec::from_iter(used().map(|(_, value)| value.div_by_2())));
-            Point::multiscalar_mul(&*halves, Vec::from_iter(used().map(|(of, _)| self.point(*of))))
+    fn announcements(&self, start: &[u8], nonces: &[Scalar]) -> Vec<Word> {
+        let mut equations = equations(&self.terms, self.window, nonces, Scalar::ZERO);
+        equations.iter_mut().for_each(|(_, terms)| terms.retain(|it| it.1 != Scalar::ZERO));
+        let sent: &[Word] = start[start.len() - 32 * self.points.len()..].as_chunks().0;
+        let word = |of| match of {
+            Of::Fixed(generator) => Generator::words()[generator as usize],
+            Of::Name => self.terms.name,
+            Of::Sent(at) => sent[at],
+            Of::Keyed(..) => unreachable!("no announcement has a multiple of a key"),
         };
-        let equations = equations(&self.terms, self.window, nonces, Scalar::ZERO);
-        encode_doubles(&Vec::from_iter(equations.into_iter().map(half)))
+        let sum = |(_, terms): &Equation| Vec::from_iter(terms.iter().map(|it| (word(it.0), it.1)));
+        let sums = Vec::from_iter(equations.iter().map(sum).map(Multiples::new));
+        let words = side_by_side(Engine::detect(), &sums);
+
+        let half = |((_, terms), _): (&Equation, _)| {
+            let halves = Zeroizing::new(Vec::from_iter(terms.iter().map(|it| it.1.div_by_2())));
+            Point::multiscalar_mul(&*halves, terms.iter().map(|it| self.point(it.0)))
+        };
+        let rest = equations.iter().zip(&words).filter(|(_, word)| word.is_none());
+        let mut rest = encode_doubles(&Vec::from_iter(rest.map(half))).into_iter();
+        words
+            .iter()
+            .map(|word| word.or_else(|| rest.next()).expect("one of them made it"))
+            .collect()
     }
 
     pub(crate) fn point(&self, of: Of) -> Point {
@@ -238,49 +283,74 @@ impl Draft {
         &mut self,
         signed: &Signed,
         contents: Point,
+        later: &mut Later,
         random: &mut Stream,
     ) -> Result<(), ProveError> {
         let point = decode(&signed.point).ok_or(ProveError::ForeignRefund)?;
         let drawn = Zeroizing::new([random.scalar(), random.scalar()]);
-        let [r1, r2] = &*drawn;
-        let (shown, message) = (point * (r1 * r2), (contents + Generator::Unit.point()) * r1);
-        self.pair(shown, || Point::multiscalar_mul([*r2, -signed.exponent], [message, shown]));
-        self.points.push(message);
+        let ([r1, r2], message) = (&*drawn, contents + Generator::Unit.point());
+        let shown = self.multiple(later, (point, signed.point), r1 * r2);
+        let factors = Zeroizing::new([-signed.exponent, *r2]);
+        // The message's multiple follows the product.
+        self.product(later, move |all| {
+            Point::multiscalar_mul(*factors, [all[shown], all[shown + 2]])
+        });
+        self.multiple(later, (message, encode(&message)), *r1);
         self.secrets.extend([signed.exponent, *r2, r1.invert(), *signed.blind]);
         Ok(())
     }
 
-    fn list(&mut self, table: &Table, number: i128, random: &mut Stream) -> Result<(), ProveError> {
+    fn list(
+        &mut self,
+        table: &Table,
+        number: i128,
+        later: &mut Later,
+        random: &mut Stream,
+    ) -> Result<(), ProveError> {
         let entries = table.entries();
         let (number, u) =
             (number.rem_euclid(entries.len() as i128) as u64, Zeroizing::new(random.scalar()));
-        let entry = decode(&entries[number as usize]);
-        let shown = entry.ok_or(ProveError::Plan("the key file is damaged"))? * *u;
-        let bits = usize::BITS - (entries.len() - 1).leading_zeros();
-        self.pair(shown, || Generator::Base.times(&u) - short_multiple(&shown, number, bits));
+        let word = entries[number as usize];
+        let entry = decode(&word).ok_or(ProveError::Plan("the key file is damaged"))?;
+        let shown = self.multiple(later, (entry, word), *u);
         self.secrets.push(*u);
+        let bits = usize::BITS - (entries.len() - 1).leading_zeros();
+        self.product(later, move |all| {
+            Generator::Base.times(&u) - short_multiple(&all[shown], number, bits)
+        });
         Ok(())
     }
 
-    /// `product` is `shown` times the key that a gateway checks it with.
-    fn pair(&mut self, shown: Point, product: impl FnOnce() -> Point) {
-        self.points.push(shown);
-        self.points.extend(self.terms.version.has_unread_points().then(product));
+    /// Keeps the next place for a multiple of a point, and returns that place.
+    fn multiple(&mut self, later: &mut Later, (point, word): (Point, Word), by: Scalar) -> usize {
+        later.multiples.push(vec![(word, by)].into());
+        later.places.push(self.points.len());
+        self.points.push(point);
+        self.points.len() - 1
+    }
+
+    /// The same for the last multiple times the key that a gateway checks it with, if that is sent.
+    fn product(&mut self, later: &mut Later, product: impl FnOnce(&[Point]) -> Point + 'static) {
+        if self.terms.version.has_unread_points() {
+            later.products.push((self.points.len(), Box::new(product)));
+            self.points.push(Point::default());
+        }
     }
 
     fn range(
         &mut self,
         digits: &Table,
         amount: i128,
+        later: &mut Later,
         random: &mut Stream,
     ) -> Result<(), ProveError> {
         let mask = (1 << DIGIT_BITS) - 1;
         for place in 1..DIGITS {
             let digit = amount >> (DIGIT_BITS * place) & if place + 1 < DIGITS { mask } else { -1 };
             self.secrets.push(signed(digit));
-            self.list(digits, digit, random)?;
+            self.list(digits, digit, later, random)?;
         }
-        self.list(digits, amount & mask, random)
+        self.list(digits, amount & mask, later, random)
     }
 
     fn hold(&mut self, contents: &Contents) {

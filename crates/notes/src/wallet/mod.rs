@@ -9,6 +9,7 @@ mod note;
 mod plan;
 mod prover;
 mod settle;
+mod sums;
 mod tree_proof;
 
 pub use self::account::Account;

@@ -49,12 +49,24 @@ pub trait Arithmetic: Send + Sync {
     fn sign(&self, jobs: &[Job]) -> Vec<Option<[Word; 3]>>;
 }
 
-/// IFMA's slots, or else curve25519-dalek, which picks AVX2 by itself. All generations share its tables.
+/// The engine's slots, or else curve25519-dalek. All generations share its tables.
 #[cfg_attr(not(target_arch = "x86_64"), expect(unused_variables))]
 pub fn on(engine: Engine) -> &'static dyn Arithmetic {
     #[cfg(target_arch = "x86_64")]
-    if let Some(slots) = slots::InSlots::on(engine) {
-        return slots;
+    {
+        use std::sync::OnceLock;
+
+        use quietmeter_curve::ristretto::{Eight, Four, Slots};
+
+        use self::slots::InSlots;
+
+        static EIGHT: OnceLock<InSlots<Eight>> = OnceLock::new();
+        static FOUR: OnceLock<InSlots<Four>> = OnceLock::new();
+        if let Some(slots) = Slots::new(engine) {
+            return EIGHT.get_or_init(|| InSlots::new(slots));
+        } else if let Some(slots) = Slots::new(engine) {
+            return FOUR.get_or_init(|| InSlots::new(slots));
+        }
     }
     &library::Library
 }
