@@ -1,6 +1,6 @@
 # An old backup from before notes called the wallet's spending a loss
 
-**Found by** a model that read the journal, and shown on real processes by `backup-before-notes-reports-a-loss`.
+**Found by** a model that read the journal, and held on real processes by `a_backup_past_the_lifetime_reports_what_it_cannot_reach_unless_that_has_crossed`.
 
 **How it showed.** The backup found all the money in the pages. Yet `balance` failed until `repair --accept-loss`, over what had been spent since.
 

@@ -8,7 +8,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use quietmeter_circuit::Trapdoor;
-use quietmeter_protocol::Deployment;
+use quietmeter_protocol::{Deployment, Scheme};
+use quietmeter_scheme::Recipe;
 use quietmeter_shardmap::ShardMap;
 use quietmeter_transport::{Credentials, Role};
 
@@ -81,12 +82,19 @@ impl Cluster {
     ///
     /// Whoever keeps `trapdoor` can prove anything to this deployment. Only the lab passes one.
     pub fn provision(directory: &Path, trapdoor: Option<&Trapdoor>) -> Result<Self> {
-        Self::write_all(directory, trapdoor, false)
+        Self::write_all(directory, trapdoor, false, Credit::recipe)
+    }
+
+    /// Provisions a deployment as releases before notes did. No gateway serves it until it has rotated to notes,
+    /// so it is of use only to the tests of that step and of the wallet's importer.
+    #[doc(hidden)]
+    pub fn provision_before_notes(directory: &Path, trapdoor: &Trapdoor) -> Result<Self> {
+        Self::write_all(directory, Some(trapdoor), false, |it| Ok(it.recipe_of(Scheme::Groth16)))
     }
 
     /// As [`Self::provision`], with a new certificate for everyone.
     pub fn renew(directory: &Path) -> Result<Self> {
-        Self::write_all(directory, None, true)
+        Self::write_all(directory, None, true, Credit::recipe)
     }
 
     /// While `secrets/` is offline, brings the bundles' prices up to date, which takes no key. Returns
@@ -117,16 +125,21 @@ impl Cluster {
             .with_context(|| format!("cannot write in {}", directory.display()))
     }
 
-    fn write_all(directory: &Path, trapdoor: Option<&Trapdoor>, renews_all: bool) -> Result<Self> {
+    fn write_all(
+        directory: &Path,
+        trapdoor: Option<&Trapdoor>,
+        renews_all: bool,
+        first: fn(&Credit) -> Result<Recipe>,
+    ) -> Result<Self> {
         let topology = Self::read_topology(directory)?;
         let nodes = directory.join(NODES);
         bundle::check_inputs(&topology, &nodes)?;
         ShardMap::found(&topology.placement())?;
-        topology.credit.recipe(Credit::NEW_SCHEME)?;
         let _lock = Self::lock(directory)?;
         let was_begun = Self::is_begun(directory)?;
         if !was_begun {
-            keys::generate(directory, &topology.credit, trapdoor.unwrap_or(&Trapdoor::random()))?;
+            let (credit, recipe) = (&topology.credit, first(&topology.credit)?);
+            keys::generate(directory, credit, &recipe, trapdoor.unwrap_or(&Trapdoor::random()))?;
         }
         let survey = Survey::of(directory)?;
         let mut estate = Estate { renews_all, ..survey.judge()? };

@@ -175,7 +175,7 @@ pub(crate) fn root_interval<'de, D: Deserializer<'de>>(from: D) -> Result<Durati
 /// A scheme that this release knows, by the name that a notice gives it.
 pub fn parse_scheme(name: &str) -> Result<Scheme, &'static str> {
     let known = serde_json::from_value(name.into()).ok().filter(|it| *it != Scheme::Unknown);
-    known.ok_or("the scheme is `groth16` or `notes`")
+    known.ok_or("the scheme is `notes`")
 }
 
 pub(crate) fn scheme<'de, D: Deserializer<'de>>(from: D) -> Result<Option<Scheme>, D::Error> {

@@ -182,10 +182,6 @@ impl Offline {
         for generation in notices.announced() + 1..=Notices::MOST_GENERATIONS.min(released + 1) {
             let before = self.recipe(&notices, generation - 1);
             let recipe = wanted.unwrap_or(&before);
-            ensure!(
-                before.scheme != Scheme::Notes || recipe.scheme == Scheme::Notes,
-                "no credit can cross from notes to another scheme: set `credit.scheme = \"notes\"`"
-            );
             let [spend, bridge] = STATEMENTS.map(|statement| {
                 let (key, setup) = self.set_up(recipe, &notices, (generation, statement))?;
                 proving_keys.insert((generation, statement), key);
@@ -296,8 +292,7 @@ impl Cluster {
         let (recorded, released) = so_far(&self.directory, &self.deployment)?;
         let known =
             recorded.merged(known).context("the ledger's notices are not this directory's")?;
-        let last = known.scheme(&self.deployment, known.announced()).expect("it is announced");
-        let (released, recipe) = (generation.max(released), self.topology.credit.recipe(last)?);
+        let (released, recipe) = (generation.max(released), self.topology.credit.recipe()?);
         let handout = offline.handout(&self.directory, &known, released, Some(&recipe))?;
         record(&self.directory, &handout.notices)?;
         for gateway in self.topology.with_role(NodeRole::Gateway) {
@@ -309,10 +304,10 @@ impl Cluster {
         Ok(handout.notices)
     }
 
-    /// Whether `generation` has notes, and another `credit.proves_entries_only` than the topology.
-    pub fn has_other_design(&self, notices: &Notices, generation: Generation) -> bool {
+    /// Whether `generation` lacks notes, or has another `credit.proves_entries_only` than the topology.
+    pub fn is_outdated(&self, notices: &Notices, generation: Generation) -> bool {
         let keys = PublicKeys::of(&self.deployment, notices, generation).expect("it is announced");
-        let wanted = self.topology.credit.recipe(keys.scheme);
-        keys.scheme == Scheme::Notes && wanted.is_ok_and(|it| it.design != keys.design())
+        let wanted = self.topology.credit.recipe_of(Scheme::Notes);
+        keys.scheme != wanted.scheme || keys.design() != wanted.design
     }
 }

@@ -3,7 +3,6 @@
 use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
-use quietmeter_protocol::Scheme;
 use quietmeter_shardmap::HomePolicy;
 use quietmeter_shardmap::limits::HOME_REGIONS;
 
@@ -31,6 +30,5 @@ impl Topology {
         longest.map_or(hosts.len() > 1, |time| time >= FAR)
             && sizes.len() >= HOME_REGIONS
             && sizes.values().any(|size| *size >= usize::from(self.store.replicas))
-            && self.credit.scheme.is_none_or(|scheme| scheme == Scheme::Notes)
     }
 }

@@ -5,7 +5,7 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use quietmeter_circuit::Trapdoor;
 use quietmeter_protocol::{Deployment, HeadKey};
-use quietmeter_scheme::refund_key;
+use quietmeter_scheme::{Recipe, refund_key};
 use quietmeter_transport::Authority;
 use sha2::{Digest, Sha256};
 use zeroize::Zeroizing;
@@ -68,8 +68,13 @@ pub(crate) fn is_unfinished(secrets: &Path) -> bool {
 }
 
 /// Writes nothing outside `secrets/`, so a run that is interrupted can simply begin again.
-pub(crate) fn generate(cluster: &Path, credit: &Credit, trapdoor: &Trapdoor) -> Result<()> {
-    let (secrets, recipe) = (cluster.join(SECRETS), credit.recipe(Credit::NEW_SCHEME)?);
+pub(crate) fn generate(
+    cluster: &Path,
+    credit: &Credit,
+    recipe: &Recipe,
+    trapdoor: &Trapdoor,
+) -> Result<()> {
+    let secrets = cluster.join(SECRETS);
     files::write(&secrets.join(UNFINISHED), "")?;
     let authority = Authority::generate()?;
     files::write(&secrets.join(AUTHORITY), authority.certificate_pem())?;

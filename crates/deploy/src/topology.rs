@@ -61,8 +61,7 @@ pub struct Credit {
     pub root_interval: Duration,
     #[serde(with = "field::tiers")]
     pub reserve_tiers: Vec<Money>,
-    /// That of a new deployment, and the one that `rotate` moves to. With none, a new deployment has
-    /// [`Self::NEW_SCHEME`], and one that exists keeps its own.
+    /// Earlier releases had a choice. One that still says `groth16` can neither be founded nor rotated.
     #[serde(deserialize_with = "field::scheme")]
     pub scheme: Option<Scheme>,
     // It halves a gateway's work for a spend of notes, and spares wallets a proof for each root. Off
@@ -92,9 +91,6 @@ impl Default for Credit {
 }
 
 impl Credit {
-    /// What a deployment begins with if its topology names no scheme.
-    pub const NEW_SCHEME: Scheme = Scheme::Notes;
-
     /// The menu of floors: the ordinary one, one for a short absence, and the whole lifetime.
     pub fn lookbacks(&self) -> Vec<Epoch> {
         let mut menu = vec![1, self.lifetime.div_ceil(12), self.lifetime];
@@ -102,14 +98,19 @@ impl Credit {
         menu
     }
 
-    /// What the keys of a new generation are made by. `unnamed` is its scheme if the topology names none.
-    pub(crate) fn recipe(&self, unnamed: Scheme) -> Result<Recipe> {
-        let scheme = self.scheme.unwrap_or(unnamed);
-        let is_sound = !self.proves_entries_only || scheme == Scheme::Notes;
-        ensure!(is_sound, "`credit.proves_entries_only` needs `credit.scheme = \"notes\"`");
+    /// What the keys of a new generation are made by.
+    pub(crate) fn recipe(&self) -> Result<Recipe> {
+        ensure!(
+            self.scheme != Some(Scheme::Groth16),
+            "Groth16 is retired, and every new generation has notes: set `credit.scheme = \"notes\"`"
+        );
+        Ok(self.recipe_of(Scheme::Notes))
+    }
+
+    pub(crate) fn recipe_of(&self, scheme: Scheme) -> Recipe {
         let design =
             if self.proves_entries_only { Design::EntriesOnly } else { Design::EverySpend };
-        Ok(Recipe { scheme, design, lookbacks: self.lookbacks() })
+        Recipe { scheme, design, lookbacks: self.lookbacks() }
     }
 }
 

@@ -157,6 +157,19 @@ pub struct Loader {
 }
 
 impl Loader {
+    /// Fails if no call could be paid for, since the ledger is in a generation before notes.
+    pub fn check_has_notes(&self) -> anyhow::Result<()> {
+        let window = self.window.borrow();
+        let (generation, notices) = (window.generation(), window.notices());
+        ensure!(
+            notices.scheme(&self.deployment, generation) != Some(Scheme::Groth16),
+            "generation {generation} pays by Groth16, which this release has retired. Set \
+             `credit.scheme = \"notes\"` in the topology, run `quietmeter rotate --now`, and start this \
+             gateway with its new bundle"
+        );
+        Ok(())
+    }
+
     /// Adds each generation whose seed is here, once the ledger has announced the very same keys.
     pub async fn load(&mut self) -> anyhow::Result<()> {
         let (given, window) =

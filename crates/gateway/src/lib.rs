@@ -164,6 +164,7 @@ pub async fn run(
             current: 0,
             presence: Default::default(),
         };
+        loader.check_has_notes()?;
         loader.load().await?;
         tokio::spawn(ledger.clone().be_present(loader.presence.subscribe()));
         let silent = loader.store.silent_homes();

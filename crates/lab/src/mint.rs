@@ -64,6 +64,10 @@ pub(crate) struct Signed {
 impl Mint {
     /// Provisions a cluster whose trapdoor stays in its directory.
     pub fn provision(directory: &Path) -> Result<()> {
+        Cluster::provision(directory, Some(&Self::keep_a_trapdoor(directory)?)).map(drop)
+    }
+
+    pub(crate) fn keep_a_trapdoor(directory: &Path) -> Result<Trapdoor> {
         let path = trapdoor_path(directory);
         if !path.exists() {
             ensure!(Cluster::open(directory).is_err(), "this cluster's trapdoor was thrown away");
@@ -72,7 +76,7 @@ impl Mint {
             let elements = [tau, alpha, beta, gamma, delta].map(|scalar| to_element(*scalar));
             files::write(&path, serde_json::to_vec(&elements)?)?;
         }
-        Cluster::provision(directory, Some(&read_trapdoor(directory)?)).map(drop)
+        read_trapdoor(directory)
     }
 
     pub fn open(cluster: &Cluster) -> Result<Self> {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use quietmeter::local::{self, CHAT, LocalCluster, NodeProcess, Program, Shape, eventually};
-use quietmeter_deploy::{Cluster, NodeRole, Topology, parse_scheme};
+use quietmeter_deploy::{Cluster, NodeRole, Topology};
 use quietmeter_protocol::{Head, Money, Spend};
 use quietmeter_wallet::{Setup, Wallet};
 use tempfile::TempDir;
@@ -14,8 +14,7 @@ use tempfile::TempDir;
 use crate::{Lane, Mint, Terms};
 
 /// It derefs to its [`LocalCluster`]. Dropping it kills the nodes and deletes their files, unless
-/// `QUIETMETER_KEEP` is set. `QUIETMETER_SCHEME` gives it a scheme, if its shape names none.
-/// Files that are not kept go under `QUIETMETER_TEST_DATA`, if that is set.
+/// `QUIETMETER_KEEP` is set. Files that are not kept go under `QUIETMETER_TEST_DATA`, if that is set.
 pub struct Testbed {
     // Declared before `scratch`, so that nodes die before their files go.
     cluster: LocalCluster,
@@ -35,6 +34,25 @@ impl Testbed {
         shape: Shape,
         change: impl FnOnce(&mut Topology),
     ) -> Result<Self> {
+        let mut testbed = Self::launch(program, shape, change, Mint::provision)?;
+        testbed.until_serving().await.map(|()| testbed)
+    }
+
+    /// A deployment in a generation of Groth16, whose gateways refuse to start.
+    pub async fn found_before_notes(program: Program, shape: Shape) -> Result<Self> {
+        let provision =
+            |it: &Path| Cluster::provision_before_notes(it, &Mint::keep_a_trapdoor(it)?).map(drop);
+        let testbed = Self::launch(program, shape, |_| {}, provision)?;
+        eventually("it is founded", async || Ok(testbed.operator.found().await.ok())).await?;
+        Ok(testbed)
+    }
+
+    fn launch(
+        program: Program,
+        shape: Shape,
+        change: impl FnOnce(&mut Topology),
+        provision: fn(&Path) -> Result<()>,
+    ) -> Result<Self> {
         let is_kept = std::env::var_os("QUIETMETER_KEEP").is_some();
         let named = std::env::var_os("QUIETMETER_TEST_DATA").filter(|_| !is_kept);
         let parent = named.map_or_else(std::env::temp_dir, PathBuf::from);
@@ -47,15 +65,11 @@ impl Testbed {
         shape.write(&directory)?;
         let path = Cluster::topology_path(&directory);
         let mut topology = Topology::read(&path)?;
-        if let Ok(name) = std::env::var("QUIETMETER_SCHEME") {
-            topology.credit.scheme.get_or_insert(parse_scheme(&name).map_err(anyhow::Error::msg)?);
-        }
         change(&mut topology);
         topology.write(&path)?;
-        Mint::provision(&directory)?;
-        let mut cluster = LocalCluster::launch(&directory, program)?;
+        provision(&directory)?;
+        let cluster = LocalCluster::launch(&directory, program)?;
         let mint = Arc::new(Mint::open(&cluster.operator.cluster)?);
-        cluster.until_serving().await?;
         Ok(Self { cluster, mint, scratch })
     }
 

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use quietmeter_deploy::{Cluster, Credit, NodeRole, Topology, files, parse_duration, parse_scheme};
+use quietmeter_deploy::{Cluster, NodeRole, Topology, files, parse_duration, parse_scheme};
 use quietmeter_protocol::{Checkout, Epoch, Provider, Scheme};
 
 use crate::local::web_wallet::Site;
@@ -44,12 +44,12 @@ pub struct Args {
     /// The least time between two roots [default: 2s]
     #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
     root_interval: Option<Duration>,
-    /// How spends are proved: notes, or groth16 as in release 0.3.1 [default: notes]
-    #[arg(long, value_name = "NAME", value_parser = parse_scheme)]
+    /// Earlier releases had a choice
+    #[arg(long, hide = true, value_parser = parse_scheme)]
     scheme: Option<Scheme>,
     // A call starts after a near round trip. Off because on one machine nothing is far.
     // Turn it on to try homes. See journal/homes-by-default.md.
-    /// Give each region a home. A new cluster then has notes, and enough nodes in each region
+    /// Give each region a home. A new cluster then has enough nodes in each region
     #[arg(long)]
     homes: bool,
     /// How long a store node is silent before its shards move [default: 5m]
@@ -193,8 +193,6 @@ impl Args {
         let regions = before.nodes.iter().map(|node| &node.region).collect::<HashSet<_>>().len();
         // Regions beyond the number of nodes stay empty, so the topology cannot show them.
         let most_regions = count(NodeRole::Gateway).max(count(NodeRole::Store)).max(3);
-        let first =
-            Cluster::open(directory).map_or(Credit::NEW_SCHEME, |it| it.deployment.scheme());
         for (flag, is_same) in [
             ("gateways", agrees(self.gateways, count(NodeRole::Gateway))),
             ("stores", agrees(self.stores, count(NodeRole::Store))),
@@ -202,7 +200,6 @@ impl Args {
             ("replicas", agrees(self.replicas, before.store.replicas)),
             ("epoch", agrees(self.epoch, before.credit.epoch)),
             ("lifetime", agrees(self.lifetime, before.credit.lifetime)),
-            ("scheme", agrees(self.scheme, before.credit.scheme.unwrap_or(first))),
         ] {
             ensure!(
                 is_same,

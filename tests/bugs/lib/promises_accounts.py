@@ -31,15 +31,13 @@ class Accounts:
         return wallet
 
     def open(self):
-        """Groth16 has no package, allowances or devices that spend at once."""
-        run, w, has_notes = self.run, self.w, "groth16" not in self.run.options.scheme
+        run, w = self.run, self.w
         self.add("eve", Wallet(w, "eve"))
-        if has_notes:
-            assert package.is_built(), "the package needs Node.js, and js/build to have run"
-            self.add("package", package.Package(w, "package"))
-            self.add("owner", Wallet(w, "owner"))
+        assert package.is_built(), "the package needs Node.js, and js/build to have run"
+        self.add("package", package.Package(w, "package"))
+        self.add("owner", Wallet(w, "owner"))
         assert all(together(lambda it: run.deposit(it.init(), 5000 * DOLLAR), self.wallets.values()))
-        has_notes and self.open_family(self.wallets["owner"])
+        self.open_family(self.wallets["owner"])
         run.wallets |= self.wallets
         run.served += self.wallets
         self.r["addresses"] += [w.net.address[name] for name in self.wallets]

@@ -10,7 +10,7 @@ import { cluster, DEPOSIT, patience, run, serve, until } from "../cluster.js";
 const PHONE = { width: 360, height: 740 };
 const SLOW = "[sim tokens=1000 pace=300ms]";
 
-await serve("dev", "--dir", cluster[1], "--scheme", "notes", "--threads", "1", "--provider", "Example AI", "--web-wallet", env.WEB_WALLET);
+await serve("dev", "--dir", cluster[1], "--threads", "1", "--provider", "Example AI", "--web-wallet", env.WEB_WALLET);
 const link = `http://127.0.0.1:${readFileSync(`${cluster[1]}/web-wallet.port`, "utf8")}/`;
 const browser = await chromium.launch({ executablePath: env.CHROMIUM });
 after(() => browser.close());

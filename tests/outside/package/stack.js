@@ -22,7 +22,7 @@ export const operate = async (...words) => (await promisify(execFile)(env.QUIETM
 
 /** The next `line.cuts` sealed replies that reach 30 kB break off there. */
 export async function startStack(...options) {
-  const gateways = await serve("dev", "--dir", cluster[1], "--scheme", "notes", ...options);
+  const gateways = await serve("dev", "--dir", cluster[1], ...options);
   run(...native, "init", ...gateways);
   const { deployment, relays } = JSON.parse(run(...native, "status", "--json"));
   const line = { requests: [], cuts: 0 };

@@ -47,8 +47,7 @@ class Stack(ExitStack):
         self.wallet = ["wallet", "--dir", str(directory / "wallet")]
         self.entries_seen = 0
 
-        scheme = ["--scheme", os.environ["QUIETMETER_SCHEME"]] if "QUIETMETER_SCHEME" in os.environ else []
-        gateways = self.serve("dev", "--dir", self.cluster[1], *scheme)
+        gateways = self.serve("dev", "--dir", self.cluster[1])
         self.set_cached_rate(directory / "cluster", gateways)
         self.run(*self.wallet, "init", *gateways)
         self.run("deposit", *self.cluster, self.run(*self.wallet, "deposit-code"), "20")

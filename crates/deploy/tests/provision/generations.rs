@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use quietmeter_deploy::{Bundle, Cluster, Offline, files};
 use quietmeter_protocol::{Notices, Scheme, Statement};
-use quietmeter_scheme::{Design, PublicKeys};
+use quietmeter_scheme::{Design, PublicKeys, Trapdoor};
 use quietmeter_transport::{Authority, Role};
 
 use crate::{cause, directory, sample};
@@ -141,10 +141,9 @@ fn only_a_rotation_announces_another_scheme_and_none_leads_back() {
     let held = || {
         Bundle::open(&directory.path().join("nodes/gateway-east")).unwrap().generations().unwrap()
     };
-    assert!(cause(set("scheme = 'note'")).contains("`groth16` or `notes`"));
-    let unsound = set("scheme = 'groth16'\nproves_entries_only = true");
-    assert!(cause(unsound).contains("needs `credit.scheme"));
-    set("scheme = 'groth16'").unwrap();
+    assert!(cause(set("scheme = 'note'")).contains("the scheme is `notes`"));
+    assert!(cause(set("scheme = 'groth16'")).contains("Groth16 is retired"));
+    Cluster::provision_before_notes(directory.path(), &Trapdoor::random()).unwrap();
     let first = held().notices;
     // A copy of the directory that has lost the notices must sign the same ones.
     for home in ["", "secrets", "nodes/gateway-east", "nodes/gateway-west"] {
@@ -164,20 +163,17 @@ fn only_a_rotation_announces_another_scheme_and_none_leads_back() {
     assert!(held().proving_keys == before);
     assert!(
         cause(back.release(&offline, 2, &notices, operator.revoked()))
-            .contains("no credit can cross")
+            .contains("Groth16 is retired")
     );
 }
 
 #[test]
-fn a_topology_that_names_no_scheme_leaves_a_deployment_its_own() {
-    for (name, scheme) in [("groth16", Scheme::Groth16), ("notes", Scheme::Notes)] {
-        let directory = directory(&format!("{}\n[credit]\nscheme = '{name}'", sample()));
-        Cluster::provision(directory.path(), None).unwrap();
-        fs::write(Cluster::topology_path(directory.path()), sample()).unwrap();
-        let cluster = Cluster::provision(directory.path(), None).unwrap();
-        let offline = Offline::open(directory.path()).unwrap();
-        let operator = cluster.credentials(Role::Operator).unwrap();
-        let notices = cluster.release(&offline, 1, &<_>::default(), operator.revoked()).unwrap();
-        assert_eq!([0, 1, 2].map(|it| notices.scheme(&cluster.deployment, it)), [Some(scheme); 3]);
-    }
+fn a_topology_that_names_no_scheme_moves_a_deployment_to_notes() {
+    let directory = directory(&sample());
+    let cluster = Cluster::provision_before_notes(directory.path(), &Trapdoor::random()).unwrap();
+    let offline = Offline::open(directory.path()).unwrap();
+    let operator = cluster.credentials(Role::Operator).unwrap();
+    let notices = cluster.release(&offline, 1, &<_>::default(), operator.revoked()).unwrap();
+    let schemes = [0, 1, 2].map(|it| notices.scheme(&cluster.deployment, it).unwrap());
+    assert_eq!(schemes, [Scheme::Groth16, Scheme::Groth16, Scheme::Notes]);
 }

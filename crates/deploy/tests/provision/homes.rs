@@ -29,7 +29,6 @@ fn homes_are_on_where_regions_are_far_apart_and_one_can_hold_a_home() {
         (large, Some("2ms"), false, "", false),
         ("east east central central west west", None, false, "", false),
         ("east east east west west west", None, false, "", false),
-        (large, None, false, "[credit]\nscheme = 'groth16'", false),
         (large, None, false, "[store]\nhomes = false", false),
         (large, None, true, "[store]\nhomes = true", true),
     ] {

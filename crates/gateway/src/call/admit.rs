@@ -1,9 +1,7 @@
 //! Admit: the checks on a spend's root, epoch, floor and generation (C8, K3), and on its shape (N14, N15), which come before any costly work.
 
 use quietmeter_ledger_client::Window;
-use quietmeter_protocol::api::{
-    BRIDGE_PATH, BUILT_IN_PATH, Code, PAGES_PATH, PAYOUT_PATH, SLIPS_PATH,
-};
+use quietmeter_protocol::api::{BRIDGE_PATH, BUILT_IN_PATH, Code, PAGES_PATH, PAYOUT_PATH};
 use quietmeter_protocol::{
     Deployment, Element, Epoch, Generation, Head, Home, Root, Schedule, Spend, Statement,
 };
@@ -29,7 +27,7 @@ impl Purpose {
         match target {
             BUILT_IN_PATH => Self::Noop,
             BRIDGE_PATH => Self::Bridge,
-            PAYOUT_PATH | SLIPS_PATH => Self::Payout,
+            PAYOUT_PATH => Self::Payout,
             PAGES_PATH => Self::Page,
             _ => Self::Call,
         }
@@ -96,8 +94,9 @@ pub async fn admit(
 ) -> Result<Admitted, Unfit> {
     let check = |window: &Window| {
         let root = window.root_at(spend.height);
-        let (schedule, newest) = (window.notices().schedule(), window.newest());
-        let admitted = check(spend, purpose, &gateway.deployment, schedule, newest, root)?;
+        let (notices, deployment) = (window.notices(), &gateway.deployment);
+        let switches = (notices.schedule(), notices.notes_since(deployment));
+        let admitted = check(spend, purpose, deployment, switches, window.newest(), root)?;
         gateway.refunds.era(admitted.generation).map(|_| admitted)
     };
     let admitted = check(&gateway.window.borrow());
@@ -117,7 +116,7 @@ fn check(
     spend: &Spend,
     purpose: Purpose,
     deployment: &Deployment,
-    schedule: &Schedule,
+    (schedule, notes_since): (&Schedule, Option<Epoch>),
     newest: &Head,
     root: Option<Root>,
 ) -> Result<Admitted, Unfit> {
@@ -128,7 +127,9 @@ fn check(
         return Err(Unfit::Unseen("epoch"));
     }
     let generation = schedule.of(claim.floor);
-    let is_ended = generation < schedule.of(newest.epoch);
+    // No gateway starts before notes, but a ledger can be put back to before them.
+    let is_of_notes = notes_since.is_some_and(|since| since <= claim.floor);
+    let is_ended = generation < schedule.of(newest.epoch) || !is_of_notes;
     let mut floors = schedule.floors(deployment, generation, claim.epoch);
     let is_on_offer = match purpose {
         Purpose::Call | Purpose::Payout if is_ended => return Err(Unfit::Ended),
@@ -190,6 +191,15 @@ mod tests {
         floor: Epoch,
         purpose: Purpose,
     ) -> Result<Admitted, Unfit> {
+        with_notes_since(Some(0), switches, (height, epoch, floor), purpose)
+    }
+
+    fn with_notes_since(
+        since: Option<Epoch>,
+        switches: &[Epoch],
+        (height, epoch, floor): (Height, Epoch, Epoch),
+        purpose: Purpose,
+    ) -> Result<Admitted, Unfit> {
         let schedule =
             switches.iter().copied().try_fold(Schedule::default(), Schedule::then).unwrap();
         let deployment = Deployment {
@@ -208,7 +218,16 @@ mod tests {
         let claim = Claim { nullifier, salt: 0, state, reserve: Money::MAX, epoch, floor };
         let spend = Spend { height, claim, proof: Proof::Groth16([0; _]) };
         let in_window = (437..=500).contains(&height).then(|| ROOT(height));
-        check(&spend, purpose, &deployment, &schedule, &newest, in_window)
+        check(&spend, purpose, &deployment, (&schedule, since), &newest, in_window)
+    }
+
+    #[test]
+    fn a_generation_before_notes_buys_nothing_even_while_it_lasts() {
+        for (since, switches) in [(None, &[][..]), (Some(101), &[101])] {
+            let offer = |purpose| with_notes_since(since, switches, (500, 100, 99), purpose);
+            assert_eq!([Purpose::Call, Purpose::Payout].map(offer), [Err(Unfit::Ended); 2]);
+            assert!(offer(Purpose::Noop).is_ok());
+        }
     }
 
     #[test]

@@ -106,11 +106,7 @@ pub async fn answer_filing(
 }
 
 /// Refuses unless the name's shard would take a page now, so that nobody pays for one that it would not.
-pub async fn check_room(
-    gateway: &Gateway,
-    name: &PageName,
-    holder: &Holder,
-) -> Result<(), Refusal> {
+async fn check_room(gateway: &Gateway, name: &PageName, holder: &Holder) -> Result<(), Refusal> {
     let _room = gateway.pages.room(holder)?;
     gateway.pages.store.check_room(name).await.map_err(refusal)
 }

@@ -1,11 +1,10 @@
-//! The `payout` call, which turns a spend's whole reserve into a voucher (W1, W2), and its slips (W10).
+//! The `payout` call, which turns a spend's whole reserve into a voucher (W1, W2).
 
 use quietmeter_ledger_client::{LedgerClient, PayoutStatus};
-use quietmeter_protocol::api::{Code, PAYOUT_PATH, SLIPS_PATH};
+use quietmeter_protocol::api::Code;
 use quietmeter_protocol::{
-    Claim, DecodeError, Element, Filing, FilingOutcome, FilingReply, Generation, Money, Nullifier,
-    PAYOUT_UNIT, Page, PageName, Payee, PayoutOffer, PayoutReply, PayoutRequest, SLIPS_PER_PAYOUT,
-    SLIPS_PER_TICKET, Spend, request_digest,
+    Claim, DecodeError, Element, Generation, Money, PAYOUT_UNIT, Payee, PayoutOffer, PayoutReply,
+    PayoutRequest, Spend, request_digest,
 };
 use quietmeter_store_client::LookUp;
 use tokio::sync::Mutex;
@@ -13,7 +12,7 @@ use tokio::time::Instant;
 
 use super::pay::current;
 use super::verify::Offer;
-use super::{Purpose, Unfit, admit, pages};
+use super::{Purpose, Unfit, admit};
 use crate::exchange::{Caller, JSON, NO_STORE, Refusal, ReplyHead, Request};
 use crate::load::holder::Holder;
 use crate::{Gateway, limits};
@@ -40,7 +39,7 @@ impl Payouts {
     }
 }
 
-/// Answers any request to the two routes.
+/// Answers any request to that route.
 pub async fn answer(
     gateway: &Gateway,
     request: Request,
@@ -49,7 +48,7 @@ pub async fn answer(
 ) -> Result<(), Refusal> {
     let holder = &caller.holder().clone();
     let reply = match (&*request.head.method, spend) {
-        ("GET", None) if request.head.target == PAYOUT_PATH => {
+        ("GET", None) => {
             drop(request);
             let generation = gateway.window.borrow().generation();
             serde_json::to_vec(&PayoutOffer { most: most(gateway, generation).await? })
@@ -58,18 +57,9 @@ pub async fn answer(
             // It pays no fee, so a source that sends little else goes behind those who do.
             holder.source().wasted();
             let spend = current(gateway, spend, holder).await?;
-            let (asked, digest) = read(gateway, request)?;
-            // Each ticket could file two for nothing, and a split makes tickets for a quarter of a fee.
-            if matches!(asked, Asked::Slip(_)) && spend.proof.of_notes().is_some() {
-                return Err(invalid("a payout of notes has no slip: file a page"));
-            }
+            let (payee, digest) = read(gateway, request)?;
             let proved = Proved::check(gateway, spend, digest, holder).await?;
-            match asked {
-                Asked::Voucher(payee) => serde_json::to_vec(&proved.pay(payee).await?),
-                Asked::Slip(slip) => {
-                    serde_json::to_vec(&FilingReply { outcome: proved.file(&slip).await? })
-                }
-            }
+            serde_json::to_vec(&proved.pay(payee).await?)
         }
         _ => return Err(invalid("a payout is a POST with a spend, and a GET has none")),
     };
@@ -93,31 +83,18 @@ async fn most(gateway: &Gateway, generation: Generation) -> Result<Money, Refusa
     Ok(most)
 }
 
-enum Asked {
-    Voucher(Payee),
-    Slip(Filing),
-}
-
-/// What a request asks for, and its digest. Its memory is free from here on.
+/// The payee that a request names, and its digest. Its memory is free from here on.
 fn read(
     gateway: &Gateway,
     Request { head, body, .. }: Request,
-) -> Result<(Asked, Element), Refusal> {
-    let asked = if head.target == SLIPS_PATH {
-        let filing = Filing::from_bytes(&body).ok();
-        let slip = filing.filter(|it| it.page.as_bytes().len() == Page::MIN_BYTES);
-        let slip = slip.ok_or_else(|| invalid("a slip's body is the filing of a smallest page"))?;
-        // A tally lasts a lifetime. With a later floor, its name would take a new page in each epoch.
-        Asked::Slip(Filing { floor: 0, ..slip })
-    } else if body.len() > limits::PAYOUT_BODY_BYTES {
+) -> Result<(Payee, Element), Refusal> {
+    if body.len() > limits::PAYOUT_BODY_BYTES {
         return Err(invalid("a payout's body names its payee, and nothing else"));
-    } else {
-        let PayoutRequest { payee } = serde_json::from_slice(&body)
-            .map_err(|cause| invalid(format!("a payout's body must name its payee: {cause}")))?;
-        Asked::Voucher(payee)
-    };
+    }
+    let PayoutRequest { payee } = serde_json::from_slice(&body)
+        .map_err(|cause| invalid(format!("a payout's body must name its payee: {cause}")))?;
     let headers = head.forwarded.each_ref().map(Vec::as_slice);
-    Ok((asked, request_digest(&gateway.id, "POST", &head.target, headers, &body)))
+    Ok((payee, request_digest(&gateway.id, "POST", &head.target, headers, &body)))
 }
 
 /// The spend of a payout whose proof holds.
@@ -173,39 +150,6 @@ impl<'a> Proved<'a> {
         }
     }
 
-    /// A slip is free, so that all of a wallet's money can leave. But a proof that is not claimed can be made
-    /// again and again, so each name first takes one of the ticket's few tallies.
-    async fn file(&self, slip: &Filing) -> Result<FilingOutcome, Refusal> {
-        let Self { gateway, holder, claim, generation } = *self;
-        let (unproven, refusal) = match self.may_be_made().await {
-            Ok(()) => (SLIPS_PER_TICKET, None),
-            Err(refusal) => (0, Some(refusal)),
-        };
-        pages::check_room(gateway, &slip.name, holder).await?;
-        for number in 0..SLIPS_PER_PAYOUT {
-            if number == unproven {
-                match self.search().await? {
-                    LookUp::PaidOut(_) => {}
-                    LookUp::Settled(refund) => {
-                        Err(gateway.refunds.already_spent(generation, &refund, holder))?
-                    }
-                    LookUp::InProgress => Err(Refusal::in_progress())?,
-                    LookUp::NotFound => break,
-                }
-            }
-            match pages::file(gateway, &tally(claim.nullifier, number, &slip.name), claim.epoch)
-                .await?
-            {
-                FilingOutcome::Filed => return pages::file(gateway, slip, claim.epoch).await,
-                FilingOutcome::Unknown => return Ok(FilingOutcome::Unknown),
-                FilingOutcome::Taken => {}
-            }
-        }
-        let used_up = "this ticket has been offered for too many references. Unless it has been paid out, \
-                       withdraw again, or withdraw a cent less";
-        Err(refusal.unwrap_or_else(|| invalid(used_up)))
-    }
-
     async fn may_be_made(&self) -> Result<(), Refusal> {
         check(self.claim.reserve, most(self.gateway, self.generation).await?)
     }
@@ -215,16 +159,6 @@ impl<'a> Proved<'a> {
         let epochs = claim.floor..=gateway.window.borrow().newest().epoch;
         gateway.refunds.search(generation, claim.nullifier, epochs, holder).await
     }
-}
-
-/// The page that gives one of a ticket's slips to `name`. To whoever lacks the nullifier, as a store does, it
-/// looks like any other.
-fn tally(ticket: Nullifier, number: u8, name: &PageName) -> Filing {
-    let mut hasher = blake3::Hasher::new_derive_key("quietmeter slip tally 1");
-    let own = PageName(hasher.update(ticket.0.as_bytes()).update(&[number]).finalize().into());
-    let mut bytes = [0; Page::MIN_BYTES];
-    hasher.update(&name.0).finalize_xof().fill(&mut bytes);
-    Filing { name: own, floor: 0, page: Page::new(bytes).expect("it has a page's length") }
 }
 
 /// A voucher above the daily limit could never be redeemed.

@@ -7,17 +7,19 @@ use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use futures_util::future::join_all;
 use quietmeter_meter::{PriceTable, SAMPLE_PRICES};
 use quietmeter_protocol::api::BUILT_IN_PATH;
-use quietmeter_protocol::{Claim, Money, Scheme, Spend};
+use quietmeter_protocol::{Claim, Money, Spend};
 use quietmeter_testkit::eventually;
 
 use crate::client::{CHAT, Call};
+use crate::generations::after_groth16;
 use crate::rig::*;
 
 const INVALID: &str = "400 invalid_spend";
 const NULLIFIER_AT: usize = 17;
 
-async fn a_proof_pays_for_its_own_request_and_values_only(scheme: Scheme) {
-    let (rig, gateway) = Rig::start_in(scheme).await;
+#[tokio::test]
+async fn a_proof_pays_for_its_own_request_and_values_only() {
+    let (rig, gateway) = Rig::start().await;
     let call = rig.pay(Call::model("/v1/messages", "hello", false).with("anthropic-version", "1"));
     let altered_requests = [
         Call { body: call.body.replace("hello", "hellO"), ..call.clone() },
@@ -52,15 +54,14 @@ async fn a_proof_pays_for_its_own_request_and_values_only(scheme: Scheme) {
     // None of that has claimed the nullifier.
     assert_eq!(call.to(&gateway).await.status, 200);
 }
-under_each_scheme!(a_proof_pays_for_its_own_request_and_values_only);
 
 #[tokio::test]
-async fn a_spent_nullifier_has_no_second_spelling() {
+async fn a_spent_nullifier_of_groth16_has_no_second_spelling() {
     const MODULUS: [u128; 2] =
         [0x53bd_a402_fffe_5bfe_ffff_ffff_0000_0001, 0x73ed_a753_299d_7d48_3339_d808_09a1_d805];
     const RESERVE_TOP_BYTE: usize = 96;
-    let (rig, gateway) = Rig::start_in(Scheme::Groth16).await;
-    let call = rig.pay(Call::chat("hello"));
+    let (rig, gateway) = after_groth16().await;
+    let call = rig.pay_in_generation_0(Call::post(BUILT_IN_PATH, ""));
     let first = call.to(&gateway).await;
 
     let (bytes, mut carry) = (call.spend().to_bytes(), false);
@@ -85,15 +86,15 @@ async fn a_spent_nullifier_has_no_second_spelling() {
     }
 
     // A new proof of the ticket, for another request and a larger reserve, gets the first ticket.
-    let (other, nullifier) = (Call::chat("other"), call.spend().claim.nullifier);
-    let again = rig.prove(&other, Claim { nullifier, reserve: Money::MAX, ..rig.claim() });
+    let (other, claim) = (Call::post(BUILT_IN_PATH, "other"), call.spend().claim);
+    let again = rig.prove_in_generation_0(&other, Claim { reserve: Money::MAX, salt: 7, ..claim });
     let reply = other.spending(&again).to(&gateway).await;
     assert_eq!((reply.refusal(), reply.ticket()), ("409 already_spent".into(), first.ticket()));
-    assert_eq!(rig.backend_count("calls").await, 1);
 }
 
-async fn the_reserve_must_cover_the_price_and_bounds_the_charge(scheme: Scheme) {
-    let (rig, gateway) = Rig::start_in(scheme).await;
+#[tokio::test]
+async fn the_reserve_must_cover_the_price_and_bounds_the_charge() {
+    let (rig, gateway) = Rig::start().await;
     let call = Call::chat("[sim tokens=100000 cap=off]");
     let unpaid = call.clone().with("authorization", "Bearer sk-1").to(&gateway).await;
     assert_eq!(unpaid.refusal(), "402 payment_required");
@@ -110,10 +111,10 @@ async fn the_reserve_must_cover_the_price_and_bounds_the_charge(scheme: Scheme) 
     assert_eq!(reply.json()["usage"]["completion_tokens"], 100_000);
     assert_eq!(reply.ticket().unwrap().refund.amount, Money::ZERO);
 }
-under_each_scheme!(the_reserve_must_cover_the_price_and_bounds_the_charge);
 
-async fn false_proofs_do_not_harm_the_true_ones_beside_them(scheme: Scheme) {
-    let (rig, gateway) = Rig::start_in(scheme).await;
+#[tokio::test]
+async fn false_proofs_do_not_harm_the_true_ones_beside_them() {
+    let (rig, gateway) = Rig::start().await;
     let calls: Vec<_> = (0..200)
         .map(|index| {
             let call = rig.pay(Call::chat("hello"));
@@ -121,10 +122,9 @@ async fn false_proofs_do_not_harm_the_true_ones_beside_them(scheme: Scheme) {
             match index % 10 {
                 0 => call.spending(&rig.prove(&Call::chat("another"), spend.claim)),
                 1 => {
-                    // With notes, a proof begins with the claim's state.
-                    let kept = if scheme == Scheme::Notes { 32 } else { 0 };
+                    // A proof begins with the claim's state.
                     let mut bytes = spend.to_bytes();
-                    let start = bytes.len() - spend.proof.as_bytes().len() + kept;
+                    let start = bytes.len() - spend.proof.as_bytes().len() + 32;
                     bytes[start..].fill(0xff);
                     call.spending(&Spend::from_bytes(&bytes).unwrap())
                 }
@@ -139,10 +139,10 @@ async fn false_proofs_do_not_harm_the_true_ones_beside_them(scheme: Scheme) {
     }
     assert_eq!(rig.backend_count("calls").await, 160);
 }
-under_each_scheme!(false_proofs_do_not_harm_the_true_ones_beside_them);
 
-async fn a_root_that_has_left_the_window_still_yields_its_refunds(scheme: Scheme) {
-    let (mut rig, gateway) = Rig::start_in(scheme).await;
+#[tokio::test]
+async fn a_root_that_has_left_the_window_still_yields_its_refunds() {
+    let (mut rig, gateway) = Rig::start().await;
     let [spent, unspent] = [(); 2].map(|()| rig.pay(Call::chat("hello")));
     let first = spent.to(&gateway).await;
     let ahead = Spend { height: rig.head.height + 1, ..unspent.spend() };
@@ -159,11 +159,10 @@ async fn a_root_that_has_left_the_window_still_yields_its_refunds(scheme: Scheme
     let again = rig.prove(&unspent, unspent.spend().claim);
     assert_eq!(unspent.spending(&again).to(&gateway).await.status, 200);
 }
-under_each_scheme!(a_root_that_has_left_the_window_still_yields_its_refunds);
 
 #[tokio::test]
 async fn an_old_wallet_is_told_to_upgrade_on_every_route_and_still_gets_its_refunds() {
-    let (rig, gateway) = Rig::start_in(Scheme::Groth16).await;
+    let (rig, gateway) = after_groth16().await;
     // The version is the first six bits and the next two.
     let as_version_1 = |call: &Call| {
         let mut header = call.value("authorization").as_bytes().to_vec();
@@ -172,19 +171,21 @@ async fn an_old_wallet_is_told_to_upgrade_on_every_route_and_still_gets_its_refu
         call.clone().with("authorization", str::from_utf8(&header).unwrap())
     };
     for target in ["/echo", BUILT_IN_PATH, "/quietmeter/v1/bridge", "/quietmeter/v1/payout"] {
-        let reply = as_version_1(&rig.pay(Call::post(target, ""))).to(&gateway).await;
+        let reply =
+            as_version_1(&rig.pay_in_generation_0(Call::post(target, ""))).to(&gateway).await;
         assert_eq!(reply.refusal(), INVALID);
         assert!(reply.body.contains("upgrade quietmeter"), "{target}: {reply:?}");
     }
-    let call = rig.pay(Call::chat("hello"));
+    let call = rig.pay_in_generation_0(Call::post(BUILT_IN_PATH, ""));
     assert_eq!(as_version_1(&call).to(&gateway).await.refusal(), INVALID);
     let (first, old) = (call.to(&gateway).await, as_version_1(&call).to(&gateway).await);
     assert_eq!((old.refusal(), old.ticket()), ("409 already_spent".into(), first.ticket()));
-    assert_eq!((first.status, rig.backend_count("calls").await), (200, 1));
+    assert_eq!(first.status, 200);
 }
 
-async fn an_epoch_is_taken_for_two_epochs_and_old_floors_only_to_renew(scheme: Scheme) {
-    let mut rig = Rig::founded(scheme, Duration::from_secs(1)).await;
+#[tokio::test]
+async fn an_epoch_is_taken_for_two_epochs_and_old_floors_only_to_renew() {
+    let mut rig = Rig::with_epoch(Duration::from_secs(1)).await;
     rig.head =
         eventually("epoch 4", async || rig.ledger.head().await.ok().filter(|head| head.epoch >= 4))
             .await;
@@ -216,7 +217,6 @@ async fn an_epoch_is_taken_for_two_epochs_and_old_floors_only_to_renew(scheme: S
     let (spent, retry) = (offer(epoch).await, offer(epoch - 2).await);
     assert_eq!((retry.refusal(), retry.ticket()), ("409 already_spent".into(), spent.ticket()));
 }
-under_each_scheme!(an_epoch_is_taken_for_two_epochs_and_old_floors_only_to_renew);
 
 #[tokio::test]
 async fn new_prices_apply_at_once_and_hide_no_earlier_refund() {

@@ -14,10 +14,10 @@ use tokio::io::AsyncWriteExt;
 
 use crate::client::{Call, Reply, read_until};
 use crate::pages;
-use crate::rig::{Node, PROVING_KEY, Rig, SEED, Throwaway, soon, under_each_scheme};
+use crate::rig::{Node, PROVING_KEY, Rig, SEED, Throwaway, soon};
 use crate::script::{STREAM_HEAD, scripted};
 
-const SEEDS: [[u8; 32]; 2] = [SEED, [8; 32]];
+const SEEDS: [[u8; 32]; 3] = [SEED, [8; 32], [9; 32]];
 
 /// A rig in which generation 1 is announced. Its switch is in epoch 2.
 struct Switching {
@@ -29,29 +29,9 @@ struct Switching {
 }
 
 impl Switching {
-    async fn start(scheme: Scheme, seeds: usize) -> (Self, Node) {
-        let (rig, gateway) = Rig::start_in(scheme).await;
-        let spend = Throwaway::new(scheme, SEEDS[1]);
-        let bridge = (scheme == Scheme::Groth16).then(|| Throwaway::new(scheme, SEEDS[1]));
-        let real_bridge = || {
-            let lookbacks = rig.deployment.lookbacks.clone();
-            let recipe = Recipe { scheme, design: Design::EverySpend, lookbacks };
-            let before = (scheme, rig.deployment.refund_key);
-            recipe.set_up_bridge(&Trapdoor::random(), before).unwrap().1
-        };
-        let keys = Keys {
-            scheme,
-            refund_key: refund_key(scheme, &SEEDS[1]).unwrap(),
-            voucher_key: [0; 32],
-            spend: spend.setup.clone(),
-            bridge: bridge.as_ref().map_or_else(real_bridge, |it| it.setup.clone()),
-        };
-        let (deployment, key) = (&rig.deployment, HeadKey::from_seed(&[9; 32]));
-        let first = Notices::begin(deployment, &HeadKey::from_seed(&SEED), key.public(), [0; 32]);
-        let notices = first.unwrap().announce(deployment, &key, keys).unwrap();
-        let public = || PublicKeys::of(deployment, &notices, 1).unwrap();
-        let (spend, bridge) = (spend.forger(public()), bridge.map(|it| it.forger(public())));
-        let switching = Self { rig, notices, spend, bridge };
+    async fn start(seeds: usize) -> (Self, Node) {
+        let (rig, gateway) = Rig::start().await;
+        let switching = Self::announce(rig, &[Scheme::Notes]);
         switching.give(seeds);
         let is_served = async || {
             Call::get(api::NOTICES_PATH).to(&gateway).await.body.as_bytes()
@@ -59,6 +39,52 @@ impl Switching {
         };
         until("the gateway has passed the notices to the ledger", is_served).await;
         (switching, gateway)
+    }
+
+    /// In epoch 3, which is the first of notes. Generations 0 and 1 had Groth16.
+    async fn after_groth16() -> (Self, Node) {
+        let mut at = Self::announce(Rig::before_notes().await, &[Scheme::Groth16, Scheme::Notes]);
+        at.give(3);
+        at.rig.ledger.offer_notices(at.notices.chain()).await.unwrap();
+        for generation in [1, 2] {
+            at.rig.ledger.switch(generation, true).await.unwrap();
+        }
+        at.rig.head = at.rig.ledger.head().await.unwrap();
+        let gateway = at.rig.gateway().await;
+        (at, gateway)
+    }
+
+    /// The `schemes` are of generation 1 on.
+    fn announce(rig: Rig, schemes: &[Scheme]) -> Self {
+        let (deployment, key) = (&rig.deployment, HeadKey::from_seed(&[9; 32]));
+        let first = Notices::begin(deployment, &HeadKey::from_seed(&SEED), key.public(), [0; 32]);
+        let (mut notices, mut setups) = (first.unwrap(), Vec::new());
+        for (&scheme, &seed) in schemes.iter().zip(&SEEDS[1..]) {
+            let spend = Throwaway::new(scheme, seed);
+            let bridge = (scheme == Scheme::Groth16).then(|| Throwaway::new(scheme, seed));
+            let real_bridge = || {
+                let lookbacks = deployment.lookbacks.clone();
+                let recipe = Recipe { scheme, design: Design::EverySpend, lookbacks };
+                let before = PublicKeys::of(deployment, &notices, notices.announced()).unwrap();
+                recipe
+                    .set_up_bridge(&Trapdoor::random(), (before.scheme, before.refund_key))
+                    .unwrap()
+                    .1
+            };
+            let keys = Keys {
+                scheme,
+                refund_key: refund_key(scheme, &seed).unwrap(),
+                voucher_key: [0; 32],
+                spend: spend.setup.clone(),
+                bridge: bridge.as_ref().map_or_else(real_bridge, |it| it.setup.clone()),
+            };
+            notices = notices.announce(deployment, &key, keys).unwrap();
+            setups.push((spend, bridge));
+        }
+        let (spend, bridge) = setups.remove(0);
+        let public = || PublicKeys::of(deployment, &notices, 1).unwrap();
+        let (spend, bridge) = (spend.forger(public()), bridge.map(|it| it.forger(public())));
+        Self { rig, notices, spend, bridge }
     }
 
     fn give(&self, seeds: usize) {
@@ -107,6 +133,25 @@ impl Switching {
     }
 }
 
+/// A rig whose generation 0 had Groth16.
+pub async fn after_groth16() -> (Rig, Node) {
+    let (at, gateway) = Switching::after_groth16().await;
+    (at.rig, gateway)
+}
+
+impl Rig {
+    pub fn pay_in_generation_0(&self, call: Call) -> Call {
+        let spend = self.prove_in_generation_0(&call, Claim { floor: 0, ..self.claim() });
+        call.spending(&spend)
+    }
+
+    pub fn prove_in_generation_0(&self, call: &Call, claim: Claim) -> Spend {
+        let id = self.deployment.id();
+        let digest = request_digest(&id, call.method, &call.target, [b""; 3], call.body.as_bytes());
+        self.forge(&*self.forger, digest, claim, 1)
+    }
+}
+
 async fn look_up(gateway: &Node, claim: &Claim, query: &str) -> Reply {
     Call::get(&format!("{REFUNDS_PATH}{}?{query}", claim.nullifier.0)).to(gateway).await
 }
@@ -125,8 +170,9 @@ fn bridge() -> Call {
     Call::post(BRIDGE_PATH, "")
 }
 
-async fn an_ended_generation_buys_nothing_and_what_it_had_bought_keeps_its_ticket(scheme: Scheme) {
-    let (mut at, gateway) = Switching::start(scheme, 2).await;
+#[tokio::test]
+async fn an_ended_generation_buys_nothing_and_what_it_had_bought_keeps_its_ticket() {
+    let (mut at, gateway) = Switching::start(2).await;
     let (served, unsent) = (at.rig.pay(Call::chat("served")), at.rig.pay(Call::chat("unsent")));
     let ticket = served.to(&gateway).await.ticket().unwrap();
     let running = at.rig.pay(Call::model(crate::client::CHAT, "[sim tokens=30 pace=100ms]", true));
@@ -143,50 +189,65 @@ async fn an_ended_generation_buys_nothing_and_what_it_had_bought_keeps_its_ticke
     drop(stream);
     assert_eq!(at.signed(&at.rig.refund(&gateway, &running).await), (0, 1));
 }
-under_each_scheme!(an_ended_generation_buys_nothing_and_what_it_had_bought_keeps_its_ticket);
 
-async fn each_floor_and_route_takes_one_key_and_one_epoch_and_is_signed_by_its_own_generation(
-    scheme: Scheme,
-) {
-    let (mut at, gateway) = Switching::start(scheme, 2).await;
-    at.switch(&[&gateway]).await;
+/// A route, a key, a floor, the epoch in the proof, and what the ticket is signed as.
+type Taken = (&'static str, &'static str, Epoch, Epoch, (Generation, Epoch));
+
+/// Offers every spend that `is_forged` by its floor and its epoch.
+async fn taken(
+    at: &Switching,
+    gateway: &Node,
+    is_forged: fn(&(Epoch, Epoch)) -> bool,
+) -> Vec<Taken> {
     let mut taken = Vec::new();
     for (route, call) in [("call", Call::chat("hello")), ("noop", noop()), ("bridge", bridge())] {
         let bridge = at.bridge.as_deref().map(|it| ("bridge", it));
         for (key, forger) in
             [("old", &*at.rig.forger), ("new", &*at.spend)].into_iter().chain(bridge)
         {
-            // A forged note has no epoch to name but its own.
-            let is_forged = |&(floor, named): &(Epoch, Epoch)| {
-                scheme == Scheme::Groth16 || named == floor.max(1)
-            };
             for (floor, named) in
                 (0..=2).flat_map(|floor| [(floor, 1), (floor, 2)]).filter(is_forged)
             {
                 let paid = at.pay(call.clone(), at.claim(floor), forger, named);
-                let reply = settled(&paid, &gateway).await;
+                let reply = settled(&paid, gateway).await;
                 if reply.status == 200 {
-                    assert_eq!(paid.to(&gateway).await.ticket(), reply.ticket());
+                    assert_eq!(paid.to(gateway).await.ticket(), reply.ticket());
                     taken.push((route, key, floor, named, at.signed(&reply)));
                 }
             }
         }
     }
+    taken
+}
+
+#[tokio::test]
+async fn each_floor_and_route_takes_one_key_and_one_epoch_and_is_signed_by_its_own_generation() {
+    let (mut at, gateway) = Switching::start(2).await;
+    at.switch(&[&gateway]).await;
     let expected = [
         ("call", "new", 2, 2, (1, 2)),
         ("noop", "old", 0, 1, (0, 1)),
         ("noop", "old", 1, 1, (0, 1)),
         ("noop", "new", 2, 2, (1, 2)),
+    ];
+    // A forged note has no epoch to name but its own.
+    assert_eq!(taken(&at, &gateway, |(floor, named)| named == floor.max(&1)).await, expected);
+}
+
+#[tokio::test]
+async fn so_do_those_of_groth16_which_buy_no_call() {
+    let (at, gateway) = Switching::after_groth16().await;
+    let expected = [
+        ("noop", "old", 0, 1, (0, 1)),
+        ("noop", "new", 2, 2, (1, 2)),
         ("bridge", "bridge", 2, 2, (1, 2)),
     ];
-    assert_eq!(taken, expected[..4 + usize::from(at.bridge.is_some())]);
+    assert_eq!(taken(&at, &gateway, |_| true).await, expected);
 }
-under_each_scheme!(
-    each_floor_and_route_takes_one_key_and_one_epoch_and_is_signed_by_its_own_generation
-);
 
-async fn a_look_up_searches_one_generation_and_no_epoch_that_is_still_to_come(scheme: Scheme) {
-    let (mut at, gateway) = Switching::start(scheme, 2).await;
+#[tokio::test]
+async fn a_look_up_searches_one_generation_and_no_epoch_that_is_still_to_come() {
+    let (mut at, gateway) = Switching::start(2).await;
     assert_eq!(look_up(&gateway, &at.claim(0), "epoch=2").await.refusal(), "503 root_unknown");
     at.switch(&[&gateway]).await;
     let [old, new] = [1, 2].map(|floor| at.claim(floor));
@@ -210,13 +271,11 @@ async fn a_look_up_searches_one_generation_and_no_epoch_that_is_still_to_come(sc
     let unpriced = at.pay(Call::post("/v1/unknown", ""), new, &*at.spend, 2);
     assert_eq!(unpriced.to(&gateway).await.refusal(), "409 already_spent");
 }
-under_each_scheme!(a_look_up_searches_one_generation_and_no_epoch_that_is_still_to_come);
 
 #[tokio::test]
 async fn a_gate_that_is_offered_under_both_statements_at_once_is_accepted_once() {
-    let (mut at, one) = Switching::start(Scheme::Groth16, 2).await;
+    let (at, one) = Switching::after_groth16().await;
     let other = at.rig.gateway().await;
-    at.switch(&[&one, &other]).await;
     let race = async |_| {
         let claim = at.claim(2);
         let crossing = at.pay(bridge(), claim, at.bridge.as_deref().unwrap(), 2);
@@ -231,8 +290,9 @@ async fn a_gate_that_is_offered_under_both_statements_at_once_is_accepted_once()
     join_all((0..24).map(race)).await;
 }
 
-async fn a_gateway_that_lacks_the_seed_asks_for_a_retry_until_it_is_given_it(scheme: Scheme) {
-    let (mut at, gateway) = Switching::start(scheme, 1).await;
+#[tokio::test]
+async fn a_gateway_that_lacks_the_seed_asks_for_a_retry_until_it_is_given_it() {
+    let (mut at, gateway) = Switching::start(1).await;
     at.switch(&[&gateway]).await;
     let (claim, old) = (at.claim(2), at.pay(noop(), at.claim(1), &*at.rig.forger, 1));
     let call = at.pay(Call::chat("hello"), claim, &*at.spend, 2);
@@ -242,19 +302,19 @@ async fn a_gateway_that_lacks_the_seed_asks_for_a_retry_until_it_is_given_it(sch
     at.give(2);
     assert_eq!(at.signed(&settled(&call, &gateway).await), (1, 2));
 }
-under_each_scheme!(a_gateway_that_lacks_the_seed_asks_for_a_retry_until_it_is_given_it);
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_proving_key_that_is_not_kept_is_read_for_whoever_asks() {
-    let (_switching, gateway) = Switching::start(Scheme::Notes, 1).await;
+    let (_switching, gateway) = Switching::start(1).await;
     let ask =
         async |number| Call::get(&api::key_path(number, Statement::Bridge)).to(&gateway).await;
     assert_eq!(ask(1).await.body.as_bytes(), PROVING_KEY);
     assert_eq!(ask(2).await.refusal(), "503 root_unknown");
 }
 
-async fn a_switch_frees_no_name_and_an_ended_generation_files_only_so_many_bytes(scheme: Scheme) {
-    let (mut at, gateway) = Switching::start(scheme, 2).await;
+#[tokio::test]
+async fn a_switch_frees_no_name_and_an_ended_generation_files_only_so_many_bytes() {
+    let (mut at, gateway) = Switching::start(2).await;
     assert_eq!(at.rig.pay(pages::filing(1, b'a', 512)).to(&gateway).await.status, 200);
     at.switch(&[&gateway]).await;
     let rival = at.pay(pages::filing(1, b'b', 512), at.claim(2), &*at.spend, 2);
@@ -275,11 +335,10 @@ async fn a_switch_frees_no_name_and_an_ended_generation_files_only_so_many_bytes
     assert!(filed <= 2 + began.elapsed().as_secs() / 2, "{filed}");
     assert_eq!(pages::page_in(&pages::read(2).to(&gateway).await), (2, b'c', 65_536));
 }
-under_each_scheme!(a_switch_frees_no_name_and_an_ended_generation_files_only_so_many_bytes);
 
 #[tokio::test]
 async fn a_switch_settles_a_running_tool_unless_its_wallet_crosses_in_parts() {
-    let (mut at, _other) = Switching::start(Scheme::Notes, 2).await;
+    let (mut at, _other) = Switching::start(2).await;
     let route = "[[routes]]\npath = '/mcp'\napi = 'mcp'\ntools = { slow = '$0.001' }";
     let prices = PriceTable::from_toml(&format!("{SAMPLE_PRICES}\n{route}")).unwrap();
     at.rig.prices.send_replace(prices.into());

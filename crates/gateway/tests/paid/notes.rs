@@ -10,7 +10,7 @@ use quietmeter_notes::{
     Account, Address, Crossing, Entry, Funds, Homes, Lead, Note, Plan, Prover, Scene, Send,
     Settled, Standing, TreeProof, Use,
 };
-use quietmeter_protocol::api::{BRIDGE_PATH, BUILT_IN_PATH, PAYOUT_PATH, REFUNDS_PATH, SLIPS_PATH};
+use quietmeter_protocol::api::{BRIDGE_PATH, BUILT_IN_PATH, PAYOUT_PATH, REFUNDS_PATH};
 use quietmeter_protocol::*;
 use quietmeter_scheme::{Design, PublicKeys, Recipe, Trapdoor, refund_key};
 use quietmeter_store_client::{LookUp, StoreClient};
@@ -64,7 +64,7 @@ struct Purse {
 impl World {
     /// In generation 1, with so many of notes announced.
     async fn start(generations: usize, design: Design) -> Self {
-        let (rig, gateway) = Rig::start_in(Scheme::Groth16).await;
+        let mut rig = Rig::before_notes().await;
         let (deployment, key) = (&rig.deployment, HeadKey::from_seed(&[9; 32]));
         let vouchers = |seed| HeadKey::from_seed(&voucher_seed(seed)).public();
         let first = Notices::begin(deployment, &HeadKey::from_seed(&SEED), key.public(), [0; 32]);
@@ -91,15 +91,17 @@ impl World {
             read_key,
         }));
         rig.ledger.offer_notices(notices.chain()).await.unwrap();
+        rig.ledger.switch(1, true).await.unwrap();
+        rig.head = rig.ledger.head().await.unwrap();
         let (secret, tree, tickets) = (WalletSecret::random(), MemoryTree::default(), Vec::new());
+        let gateway = rig.gateway().await;
         let mut world = Self { rig, gateway, notices, files, secret, tree, tickets };
-        world.deposit(Form::Direct).await;
-        world.switch(1).await;
+        world.deposit(Form::Direct, 1).await;
         world
     }
 
-    async fn deposit(&mut self, form: Form) -> TicketId {
-        let (id, epoch) = (self.rig.deployment.id(), self.rig.head.epoch);
+    async fn deposit(&mut self, form: Form, epoch: Epoch) -> TicketId {
+        let id = self.rig.deployment.id();
         let ticket = self.secret.deposit_ticket(epoch, 0);
         let leaf =
             Leaf { commitment: self.secret.commitment_in(form, ticket), amount: money(DEPOSIT) };
@@ -245,7 +247,7 @@ fn payout() -> Call {
 #[tokio::test(flavor = "multi_thread")]
 async fn only_built_in_calls_enter_send_and_take_transfers_and_they_pay_for_each_lane() {
     let mut world = World::start(1, Design::EverySpend).await;
-    let entering = world.deposit(Form::Stubbed).await;
+    let entering = world.deposit(Form::Stubbed, 2).await;
     let (purse, gateway) = (&world.purse(), &world.gateway);
     let (crossing, Settled { next, lanes, .. }) = world.bridge(purse, 64).await;
     world.rig.ledger.set_payouts(PayoutSetting::On { daily_limit: Money::MAX }).await.unwrap();
@@ -342,9 +344,6 @@ async fn notes_and_returned_payouts_cross_a_switch_once_through_their_gate() {
     let mut old = world.purse();
     let lanes = world.bridge(&old, 4).await.1.lanes;
     world.rig.ledger.set_payouts(PayoutSetting::On { daily_limit: Money::MAX }).await.unwrap();
-    let slip = Call { target: SLIPS_PATH.into(), ..pages::filing(1, b'a', 512) };
-    let slip = world.pay(&old, &old.payout(&lanes[0]), slip).to(&world.gateway).await;
-    assert_eq!(slip.refusal(), "400 invalid_request");
     let mut vouchers = Vec::new();
     for lane in &lanes[..3] {
         let reply = world.pay(&old, &old.payout(lane), payout()).to(&world.gateway).await;

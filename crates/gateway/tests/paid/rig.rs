@@ -129,20 +129,21 @@ pub struct Rig {
 impl Rig {
     /// With one plain gateway in front of the simulated backend.
     pub async fn start() -> (Self, Node) {
-        Self::start_in(Scheme::Notes).await
-    }
-
-    pub async fn start_in(scheme: Scheme) -> (Self, Node) {
-        let rig = Self::founded(scheme, Duration::from_hours(24)).await;
+        let rig = Self::with_epoch(Duration::from_hours(24)).await;
         let gateway = rig.gateway().await;
         (rig, gateway)
+    }
+
+    /// No gateway starts until it has switched to notes.
+    pub async fn before_notes() -> Self {
+        Self::founded(Scheme::Groth16, Duration::from_hours(24)).await
     }
 
     pub async fn with_epoch(epoch: Duration) -> Self {
         Self::founded(Scheme::Notes, epoch).await
     }
 
-    pub async fn founded(scheme: Scheme, epoch: Duration) -> Self {
+    async fn founded(scheme: Scheme, epoch: Duration) -> Self {
         let [a, b, c] = [(); 3].map(|()| rand::random_range(2..250u8));
         let host = format!("127.{a}.{b}.{c}");
         let (files, spends) = (tempfile::tempdir().unwrap(), Throwaway::new(scheme, SEED));
@@ -371,24 +372,6 @@ impl Rig {
         until("the calls are open", async || self.backend_count("open").await == calls).await;
     }
 }
-
-/// Makes two tests of a function that takes a scheme. Other tests pay by notes.
-macro_rules! under_each_scheme {
-    ($test:ident) => {
-        mod $test {
-            #[tokio::test]
-            async fn groth16() {
-                super::$test(quietmeter_protocol::Scheme::Groth16).await
-            }
-
-            #[tokio::test]
-            async fn notes() {
-                super::$test(quietmeter_protocol::Scheme::Notes).await
-            }
-        }
-    };
-}
-pub(crate) use under_each_scheme;
 
 pub fn random_element() -> Element {
     Element::truncating(rand::random())

@@ -39,8 +39,7 @@ use futures_util::future::try_join_all;
 use quietmeter::local::{LocalCluster, Program, Server, Shape};
 use quietmeter::operator::Operator;
 use quietmeter::process;
-use quietmeter_deploy::{Credit, Memory, NodeRole, Store, Tls, Topology, files, parse_scheme};
-use quietmeter_protocol::Scheme;
+use quietmeter_deploy::{Credit, Memory, NodeRole, Store, Tls, Topology, files};
 
 use crate::{Mint, Testbed, eventually};
 use client::Sockets;
@@ -138,10 +137,7 @@ pub struct Args {
     stores: usize,
     #[arg(long, value_name = "N", default_value_t = 3)]
     regions: usize,
-    /// How spends are proved: groth16 or notes [default: notes]
-    #[arg(long, value_name = "NAME", value_parser = parse_scheme, conflicts_with = "cluster")]
-    scheme: Option<Scheme>,
-    /// Give each region a home, and each ticket one of those. It needs notes, and 3 --stores in each of 3 --regions
+    /// Give each region a home, and each ticket one of those. It needs 3 --stores in each of 3 --regions
     #[arg(long, conflicts_with = "cluster")]
     homes: bool,
     /// With notes, only a deposit's first spend proves anything against the tree
@@ -270,11 +266,7 @@ impl Args {
             stores: self.stores,
             regions: self.regions,
             store: Store { homes: self.homes.then_some(true), ..Shape::default().store },
-            credit: Credit {
-                scheme: self.scheme,
-                proves_entries_only: self.proves_entries_only,
-                ..Credit::default()
-            },
+            credit: Credit { proves_entries_only: self.proves_entries_only, ..Credit::default() },
             simulate_http2: workload.backend_http2,
             // Without running counts, which most servers do not keep.
             server: Server::Other,

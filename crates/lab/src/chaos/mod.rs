@@ -24,8 +24,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, Result, ensure};
 use quietmeter::local::{LocalCluster, Program, Shape};
 use quietmeter::operator::Operator;
-use quietmeter_deploy::{Cluster, Credit, Store, Topology, parse_scheme};
-use quietmeter_protocol::Scheme;
+use quietmeter_deploy::{Cluster, Credit, Store, Topology};
 use quietmeter_wallet::{Entry, Error as WalletError, Event as WalletEvent};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
@@ -74,11 +73,8 @@ pub struct Args {
     /// Put the forged wallets this far from the relays and gateways, as a round trip
     #[arg(long, value_name = "D", value_parser = humantime::parse_duration, default_value = "0s")]
     client_distance: Duration,
-    /// How spends are proved: groth16 or notes [default: notes]
-    #[arg(long, value_name = "NAME", value_parser = parse_scheme, conflicts_with = "cluster")]
-    scheme: Option<Scheme>,
-    /// Three regions with a home each, and notes. Most tickets get a home
-    #[arg(long, conflicts_with_all = ["cluster", "stores", "scheme"], required_if_eq("faults", "regions"))]
+    /// Three regions with a home each. Most tickets get a home
+    #[arg(long, conflicts_with_all = ["cluster", "stores"], required_if_eq("faults", "regions"))]
     homes: bool,
     /// What is struck
     #[arg(long, value_enum, default_value_t = Scope::All, conflicts_with = "cluster")]
@@ -294,13 +290,7 @@ async fn launch(args: &Args, program: Program, directory: &Path) -> Result<Fault
         simulate_http2: args.backend_http2,
         stores: args.stores.unwrap_or(stores),
         regions,
-        credit: Credit {
-            epoch,
-            lifetime: 30,
-            root_interval,
-            scheme: args.scheme.or(args.homes.then_some(Scheme::Notes)),
-            ..Credit::default()
-        },
+        credit: Credit { epoch, lifetime: 30, root_interval, ..Credit::default() },
         store: Store {
             homes: args.homes.then_some(true),
             replicas: args.replicas,

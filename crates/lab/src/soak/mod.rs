@@ -12,8 +12,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use quietmeter::local::{Program, Shape};
 use quietmeter::process;
-use quietmeter_deploy::{Credit, parse_scheme};
-use quietmeter_protocol::{Epoch, Scheme};
+use quietmeter_deploy::Credit;
+use quietmeter_protocol::Epoch;
 
 use crate::bench::{Load, Report, Workload, honest};
 use crate::{Testbed, eventually};
@@ -38,9 +38,6 @@ pub struct Args {
     /// Of credit, in epochs
     #[arg(long, value_name = "N", default_value_t = 8)]
     lifetime: Epoch,
-    /// How spends are proved: groth16 or notes [default: notes]
-    #[arg(long, value_name = "NAME", value_parser = parse_scheme)]
-    scheme: Option<Scheme>,
     /// Calls a second
     #[arg(long, value_name = "N", default_value = "2000")]
     rate: NonZeroU32,
@@ -59,12 +56,7 @@ pub fn run(args: Args, program: Program) -> Result<()> {
 
 impl Args {
     async fn soak(&self, program: Program) -> Result<()> {
-        let credit = Credit {
-            epoch: self.epoch,
-            lifetime: self.lifetime,
-            scheme: self.scheme,
-            ..Credit::default()
-        };
+        let credit = Credit { epoch: self.epoch, lifetime: self.lifetime, ..Credit::default() };
         let mut testbed = Testbed::start(program, Shape { credit, ..Shape::default() }).await?;
         let (watched, mut faults) = (Watched::of(&mut testbed)?, Faults::take(&mut testbed));
         let (testbed, operator) = (&testbed, &testbed.operator);

@@ -15,8 +15,7 @@ use quietmeter::local::Program;
 use self::scenes::Scene;
 use self::stage::Stage;
 
-/// Each scene is played with each binary in turn. Release 0.3.1 needs `QUIETMETER_SCHEME=groth16`, and
-/// `WALLET_NO_IFMA=1` has the wallets do without that extension.
+/// Each scene is played with each binary in turn. `WALLET_NO_IFMA=1` has the wallets do without that extension.
 #[derive(clap::Args)]
 pub struct Args {
     /// The `quietmeter` binaries whose wallets to measure

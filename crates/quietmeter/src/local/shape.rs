@@ -10,7 +10,7 @@ use quietmeter_deploy::{
     Address, Backend, Cluster, Credit, Memory, Name, Node, NodeRole, Store, Tls, Topology, Urls,
     files,
 };
-use quietmeter_protocol::{Provider, Scheme};
+use quietmeter_protocol::Provider;
 use quietmeter_shardmap::least_shards;
 
 use super::{Server, ports};
@@ -83,16 +83,11 @@ impl Default for Shape {
 impl Shape {
     /// With homes, and in each region a gateway, a relay and enough store nodes for one.
     pub fn with_homes(mut self) -> Self {
-        (self.store.homes, self.credit.scheme) = (Some(true), Some(Scheme::Notes));
+        self.store.homes = Some(true);
         self.stores = self.stores.max(self.regions * usize::from(self.store.replicas));
         self.gateways = self.gateways.max(self.regions);
         self.relays = self.relays.max(self.regions);
         self
-    }
-
-    /// The same, founded with `scheme`.
-    pub fn with(self, scheme: Scheme) -> Self {
-        Self { credit: Credit { scheme: Some(scheme), ..self.credit }, ..self }
     }
 
     /// Asks a real backend what it is, unless `directory` already has a price file.

@@ -5,9 +5,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use quietmeter_deploy::{NodeRole, Offline};
-use quietmeter_ledger_client::NOTES_SINCE;
 use quietmeter_ledger_client::{Presences, Reissued};
-use quietmeter_protocol::{Chain, Epoch, Generation, Notices, Schedule, Scheme};
+use quietmeter_protocol::{Chain, Epoch, Generation, Notices, Schedule};
 use quietmeter_shardmap::Concern;
 use quietmeter_transport::Role;
 use tokio::time::{Instant, sleep};
@@ -32,7 +31,7 @@ pub struct Rotation {
     pub generation: Generation,
     pub first_epoch: Epoch,
     pub has_begun: bool,
-    /// The topology asks for notes, or another design of them, and this generation was announced before it did.
+    /// It was announced before notes, or before the topology asked for another design of them.
     is_outdated: bool,
     roll: Roll,
     /// A revoked gateway is not on the roll, which holds only if the store refuses it.
@@ -72,9 +71,6 @@ impl Operator {
         let offline = offline.context("the next generation's seed comes from secrets/")?;
         let known = self.checked(self.ledger.offer_notices(&Chain::default()).await?)?;
         let current = known.schedule().of(self.ledger.head().await?.epoch);
-        if self.is_short_of_notes(&known, known.announced()) {
-            self.check_all_know_notes().await?;
-        }
         let mut generation = current + 1;
         if at_once {
             let pages = self.gateway_pages().await;
@@ -115,8 +111,7 @@ impl Operator {
             generation,
             first_epoch,
             has_begun: false,
-            is_outdated: self.is_short_of_notes(&notices, generation)
-                || self.cluster.has_other_design(&notices, generation),
+            is_outdated: self.cluster.is_outdated(&notices, generation),
             roll: Roll::default(),
             unaware: Unaware::default(),
         };
@@ -135,26 +130,6 @@ impl Operator {
         let map = self.ledger.clone().with_patience(PATIENCE).status().await.ok().map(|it| it.map);
         let unaware = self.unaware_stores(map.as_ref()).await;
         Ok(Rotation { has_begun: true, roll, unaware, ..set })
-    }
-
-    fn is_short_of_notes(&self, notices: &Notices, generation: Generation) -> bool {
-        self.cluster.topology.credit.scheme == Some(Scheme::Notes)
-            && notices.scheme(&self.cluster.deployment, generation) != Some(Scheme::Notes)
-    }
-
-    /// A notice cannot be taken back, and an older node would stop serving at its switch.
-    async fn check_all_know_notes(&self) -> Result<()> {
-        let nodes = self.cluster.topology.nodes.iter().filter(|it| it.role != NodeRole::Backend);
-        let pages = Page::of(nodes).await;
-        let is_old = |page: &&Page| {
-            let has_old_format =
-                page.figure("quietmeter_ledger_format").is_some_and(|it| it < NOTES_SINCE.into());
-            has_old_format
-                || !page.text.is_empty() && page.figure("quietmeter_knows_notes").is_none()
-        };
-        let old: Vec<_> = pages.iter().filter(is_old).map(|page| &*page.node.name).collect();
-        ensure!(old.is_empty(), "notes need every node upgraded, and {} is not yet", some_of(&old));
-        Ok(())
     }
 
     /// What `status` says of gateways that are behind `schedule` in `epoch`.

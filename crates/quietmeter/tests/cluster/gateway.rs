@@ -12,12 +12,8 @@ use quietmeter::fetch;
 use quietmeter::local::{Program, Shape};
 use quietmeter_deploy::Credit;
 use quietmeter_lab::{CHAT, Lane, Terms, Testbed, chat, eventually};
-use quietmeter_protocol::api::{
-    Code, ErrorBody, HEADS_PATH, PAYOUT_PATH, REFUNDS_PATH, SLIPS_PATH,
-};
-use quietmeter_protocol::{
-    Claim, Filing, Head, Money, Page, PageName, PayoutReply, ROOT_WINDOW, Scheme, SignedHead,
-};
+use quietmeter_protocol::api::{Code, ErrorBody, HEADS_PATH, PAYOUT_PATH, REFUNDS_PATH};
+use quietmeter_protocol::{Claim, Head, Money, PayoutReply, ROOT_WINDOW, SignedHead};
 use serde_json::json;
 
 use common::until_gateways_are_current;
@@ -283,46 +279,6 @@ async fn a_rush_of_deposits_leaves_an_earlier_root_in_the_window() -> Result<()>
 }
 
 #[tokio::test]
-async fn a_ticket_files_two_free_slips_and_a_payout_sixteen() -> Result<()> {
-    let testbed = common::start(Shape::default().with(Scheme::Groth16)).await;
-    let claim = testbed.spend(&mut testbed.lanes(1).await?[0], "").await?.claim;
-    until_gateways_are_current(&testbed).await?;
-    let (head, gateways) = (testbed.head().await?, testbed.gateways());
-    let send = async |claim: Claim, target: &str, body: Vec<u8>| {
-        let spend = testbed.mint.spend(claim, &head, target, &body);
-        let url = format!("{}{target}", gateways[usize::from(body[1] % 2)]);
-        let request = http::Request::post(url).header("content-type", "application/json");
-        let request =
-            request.header("authorization", spend.to_authorization()).body(body.into())?;
-        eventually("a final answer", async || {
-            let reply: serde_json::Value =
-                serde_json::from_slice(fetch::send(request.clone()).await?.body())?;
-            let word = reply["outcome"].as_str().or(reply["error"]["code"].as_str());
-            Ok((reply["error"]["retryable"] != true).then(|| word.unwrap_or("voucher").to_owned()))
-        })
-        .await
-    };
-    let file = |claim, name: u8, bytes: usize| {
-        let page = Page::new(vec![0; bytes]).unwrap();
-        send(claim, SLIPS_PATH, Filing { name: PageName([name; 32]), floor: 0, page }.to_bytes())
-    };
-    assert_eq!(file(claim, 99, 512).await?, "payouts_closed");
-    testbed.operator.open_payouts().await?;
-    assert_eq!(file(claim, 99, 1024).await?, "invalid_request");
-    assert_eq!(file(Claim { reserve: Money::ZERO, ..claim }, 99, 512).await?, "invalid_request");
-    for names in [2, 16] {
-        for name in (0..names).chain([0]) {
-            assert_eq!(file(claim, name, 512).await?, "filed");
-        }
-        assert_eq!(file(claim, 99, 512).await?, "invalid_request");
-        assert_eq!(send(claim, PAYOUT_PATH, br#"{"payee":"p"}"#.into()).await?, "voucher");
-    }
-    let refused = fetch::get(&format!("{}{}", gateways[0], PageName([99; 32]).path(0))).await?;
-    assert_eq!(fetch::refusal(&refused), Some(Code::NoPage));
-    Ok(())
-}
-
-#[tokio::test]
 async fn one_claim_that_is_proved_for_a_call_and_a_payout_gets_only_one_of_them() -> Result<()> {
     let testbed = common::start(Shape::default()).await;
     testbed.operator.open_payouts().await?;
@@ -382,41 +338,5 @@ async fn one_claim_that_is_proved_for_a_call_and_a_payout_gets_only_one_of_them(
         .header("authorization", spend.to_authorization());
     assert_eq!(fetch::send(stolen.body(r#"{"payee":"thief"}"#.into())?).await?.status(), 400);
     assert_eq!(testbed.operator.audit().await?.paid_out, paid_out);
-    Ok(())
-}
-
-#[tokio::test]
-async fn a_tally_buys_one_page_however_many_epochs_pass() -> Result<()> {
-    let credit = Credit { epoch: Duration::from_secs(4), ..Credit::default() };
-    let testbed = common::start(Shape { credit, ..Shape::default() }.with(Scheme::Groth16)).await;
-    testbed.operator.open_payouts().await?;
-    let claim = testbed.spend(&mut testbed.lanes(1).await?[0], "").await?.claim;
-    let (url, mut filed, mut next) = (format!("{}{SLIPS_PATH}", testbed.gateways()[0]), 0, 0);
-    for round in 0..4 {
-        eventually("two epochs", async || Ok((testbed.head().await?.epoch >= next).then_some(())))
-            .await?;
-        for name in 0..2 {
-            let page = Page::new(vec![round; 512])?;
-            let body = Filing { name: PageName([name; 32]), floor: u32::MAX, page }.to_bytes();
-            let reply = eventually("a final answer", async || {
-                let head = testbed.head().await?;
-                next = head.epoch + 2;
-                let claim = Claim { epoch: head.epoch, floor: 0, ..claim };
-                let spend = testbed.mint.spend(claim, &head, SLIPS_PATH, &body);
-                let request = http::Request::post(&url).header("content-type", "application/json");
-                let request = request
-                    .header("authorization", spend.to_authorization())
-                    .body(body.clone().into())?;
-                let reply: serde_json::Value =
-                    serde_json::from_slice(fetch::send(request).await?.body())?;
-                Ok((reply["error"]["retryable"] != true && reply["error"]["code"] != "stale_root")
-                    .then_some(reply))
-            })
-            .await?;
-            println!("epoch {} name {name}: {reply}", next - 2);
-            filed += usize::from(reply["outcome"] == "filed");
-        }
-    }
-    assert_eq!(filed, 2, "different pages that one unspent ticket has filed for nothing");
     Ok(())
 }

@@ -8,7 +8,7 @@ use quietmeter::local::{Program, Shape};
 use quietmeter_deploy::{Cluster, NodeRole, RoundTrip, Topology};
 use quietmeter_lab::{Testbed, eventually};
 use quietmeter_protocol::api::HOMES_PATH;
-use quietmeter_protocol::{Home, HomeList, Scheme};
+use quietmeter_protocol::{Home, HomeList};
 use rustix::process::Signal;
 
 use crate::common;
@@ -150,15 +150,8 @@ async fn homes_outlast_a_rotation_prune_early_and_go_when_turned_off() -> Result
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn homes_wait_for_a_generation_of_notes() -> Result<()> {
-    let testbed = common::start(one_home().with(Scheme::Groth16)).await;
-    until_status_says(&testbed, "homes wait for a generation of notes").await?;
-    assert!(run(&testbed, "home found r0").is_err_and(|it| it.to_string().contains("only notes")));
-
-    let mut topology = testbed.operator.cluster.topology.clone();
-    topology.credit.scheme = Some(Scheme::Notes);
-    topology.write(&Cluster::topology_path(testbed.directory()))?;
-    run(&testbed, "rotate --now")?;
+async fn homes_are_founded_once_a_deployment_has_moved_to_notes() -> Result<()> {
+    let testbed = common::start_after_groth16(one_home()).await?;
     list_at(&testbed, "gateway-0", (1, 0)).await.map(drop)
 }
 

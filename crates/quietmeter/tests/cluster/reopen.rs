@@ -10,7 +10,6 @@ use futures_util::future::{join_all, try_join_all};
 use quietmeter::local::{self, Program, Shape};
 use quietmeter_deploy::NodeRole;
 use quietmeter_lab::{CHAT, Testbed, chat, eventually};
-use quietmeter_protocol::Scheme;
 use quietmeter_store_client::call_roll;
 use quietmeter_wallet::{Request, Wallet};
 use serde_json::json;
@@ -32,14 +31,14 @@ async fn pay(wallet: &Wallet, request: Request) -> Result<u64> {
 }
 
 /// Each call costs about half of what is left, and the cheapest calls on sale take the rest.
-async fn spend_everything(wallet: &Wallet, scheme: Scheme) -> Result<()> {
+async fn spend_everything(wallet: &Wallet) -> Result<()> {
     // In nano-dollars, by the sample prices.
     const TOKEN: u64 = 4000;
     const BASE_FEE: u64 = 1000;
     const PING: u64 = 10_000;
     let (before, mut charged, mut calls) = (wallet.balance().await?.balance, 0, 0);
     // Purses pay for pages as they close, and keep the price of some more.
-    let (least, fees) = if scheme == Scheme::Notes { (1000, 2000) } else { (1, 20) };
+    let (least, fees) = (1000, 2000);
     while let left = wallet.balance().await?.balance
         && left >= least * BASE_FEE
     {
@@ -61,8 +60,9 @@ async fn spend_everything(wallet: &Wallet, scheme: Scheme) -> Result<()> {
     Ok(())
 }
 
-async fn wallets_keep_their_money_and_copied_spends_stay_spent(scheme: Scheme) -> Result<()> {
-    let mut testbed = common::start(Shape::default().with(scheme)).await;
+#[tokio::test(flavor = "multi_thread")]
+async fn wallets_keep_their_money_and_copied_spends_stay_spent() -> Result<()> {
+    let mut testbed = common::start(Shape::default()).await;
     let wallets = [testbed.wallet("one", "1").await?, testbed.wallet("other", "1").await?];
     let (gateway, body, mut early) =
         (testbed.gateways().remove(0), chat("[sim mark=early]"), vec![]);
@@ -128,13 +128,9 @@ async fn wallets_keep_their_money_and_copied_spends_stay_spent(scheme: Scheme) -
         let most_spent = 100_000 * (paid.load(Ordering::Relaxed) as u64 + 4);
         assert!(balance.await?.balance >= 1_000_000_000 - most_spent);
     }
-    try_join_all(wallets.iter().map(|it| spend_everything(it, scheme))).await?;
+    try_join_all(wallets.iter().map(spend_everything)).await?;
     Ok(())
 }
-common::under_each_scheme!(
-    wallets_keep_their_money_and_copied_spends_stay_spent,
-    flavor = "multi_thread"
-);
 
 /// The survivor is down while the calls are made, and starts again only after the loss.
 #[tokio::test(flavor = "multi_thread")]

@@ -12,9 +12,7 @@ use quietmeter::local::{Program, Shape};
 use quietmeter_deploy::{Cluster, Credit, NodeRole, Store};
 use quietmeter_lab::{Billing, CHAT, Testbed, chat, eventually};
 use quietmeter_ledger_client::{CodeState, Deposit, Vouch};
-use quietmeter_protocol::{
-    Commitment, DepositCode, Element, ROOT_WINDOW, RefundTicket, Scheme, Spend,
-};
+use quietmeter_protocol::{Commitment, DepositCode, Element, ROOT_WINDOW, RefundTicket, Spend};
 use quietmeter_testkit::copy_dir;
 use quietmeter_wallet::{Error, Request, Setup, Wallet};
 use serde_json::{Value, json};
@@ -330,13 +328,9 @@ fn lose_keepers_files(testbed: &mut Testbed) -> Result<()> {
     Ok(())
 }
 
-common::under_each_scheme!(
-    with_every_gateway_stopped_a_restore_loses_no_deposit_and_halts_no_wallet
-);
-async fn with_every_gateway_stopped_a_restore_loses_no_deposit_and_halts_no_wallet(
-    scheme: Scheme,
-) -> Result<()> {
-    let mut testbed = common::start(quick().with(scheme)).await;
+#[tokio::test]
+async fn with_every_gateway_stopped_a_restore_loses_no_deposit_and_halts_no_wallet() -> Result<()> {
+    let mut testbed = common::start(quick()).await;
     let (wallet, file) = (testbed.wallet("w", "2").await?, back_up(&testbed)?);
     let code = wallet.deposit_code().await?;
     testbed.operator.deposit(code, "20".parse()?).await?;

@@ -9,7 +9,38 @@ pub async fn start(shape: Shape) -> Testbed {
     Testbed::start(program, shape).await.expect("the cluster starts")
 }
 
-/// The same, with epochs that turn only by [`step_to`].
+/// One whose generations 0 and 1 had Groth16, in epochs 1 and 2. Their deposit codes can still be funded.
+#[allow(dead_code, reason = "not every suite needs it")]
+pub async fn start_after_groth16(shape: Shape) -> Result<Testbed> {
+    let program = Program::at(env!("CARGO_BIN_EXE_quietmeter"));
+    let mut testbed = Testbed::found_before_notes(program, shape).await?;
+    let gateways = testbed.processes.iter_mut().filter(|it| it.node.role == NodeRole::Gateway);
+    gateways.for_each(|it| it.kill());
+    // This is `rotate --now`, without its waits for the gateways.
+    let quietmeter::operator::Operator { cluster, ledger, credentials } = testbed.operator.clone();
+    let offline = quietmeter_deploy::Offline::open(&cluster.directory)?;
+    let notices = cluster.release(&offline, 2, &<_>::default(), credentials.revoked())?;
+    eventually("the ledger has notices", async || {
+        Ok(ledger.offer_notices(notices.chain()).await.ok())
+    })
+    .await?;
+    for generation in [1, 2] {
+        let switch = async || Ok(ledger.switch(generation, true).await.ok());
+        let notices = eventually("a switch", switch).await?.verify(&cluster.deployment)?;
+        testbed.mint.learn(&notices)?;
+    }
+    start_gateways(&mut testbed).await.map(|()| testbed)
+}
+
+#[allow(dead_code, reason = "not every suite needs it")]
+pub async fn start_gateways(testbed: &mut Testbed) -> Result<()> {
+    let gateways = testbed.processes.iter_mut().filter(|it| it.node.role == NodeRole::Gateway);
+    gateways.into_iter().try_for_each(|it| it.start())?;
+    testbed.until_serving().await?;
+    until_gateways_are_current(testbed).await
+}
+
+/// As [`start`], with epochs that turn only by [`step_to`].
 #[allow(dead_code, reason = "not every suite needs it")]
 pub async fn start_stepped(shape: Shape) -> Result<Testbed> {
     let testbed = start(shape).await;
@@ -98,24 +129,3 @@ pub async fn mint(testbed: &Testbed) -> Result<()> {
     claimed.settle(claim.reserve).await?;
     Ok(())
 }
-
-/// Makes two tests of a function that takes a scheme. Other tests run on the default, unless they are about
-/// what only the lanes of Groth16 do.
-#[allow(unused_macros, reason = "not every suite needs it")]
-macro_rules! under_each_scheme {
-    ($test:ident $(, flavor = $flavor:literal)?) => {
-        mod $test {
-            #[tokio::test($(flavor = $flavor)?)]
-            async fn groth16() -> anyhow::Result<()> {
-                super::$test(quietmeter_protocol::Scheme::Groth16).await
-            }
-
-            #[tokio::test($(flavor = $flavor)?)]
-            async fn notes() -> anyhow::Result<()> {
-                super::$test(quietmeter_protocol::Scheme::Notes).await
-            }
-        }
-    };
-}
-#[allow(unused_imports, reason = "not every suite needs it")]
-pub(crate) use under_each_scheme;

@@ -237,7 +237,7 @@ fn counted<'a>(bytes: &mut &'a [u8], width: usize) -> &'a [u8] {
     take(bytes, count)
 }
 
-/// Changes the points and scalars of a spend of either scheme.
+/// Changes the points and scalars of a spend.
 pub fn alter_proof(spend: &mut Spend, change: fn(&mut [u8])) {
     let mut bytes = spend.to_bytes();
     let start = bytes.len() - spend.proof.as_bytes().len();

@@ -2,89 +2,39 @@
 
 use anyhow::Result;
 use quietmeter_lab::CHAT;
-use quietmeter_protocol::api::{BUILT_IN_PATH, HEADS_PATH, PRICES_PATH, REFUNDS_PATH, TILES_PATH};
-use quietmeter_protocol::{Money, Scheme, Spend};
+use quietmeter_protocol::api::{HEADS_PATH, PRICES_PATH, TILES_PATH};
+use quietmeter_protocol::{Money, Spend};
 
 use crate::fields::{Fields, SAMPLES, assert_alike};
 use crate::tap::{Connection, Tap};
-use crate::users::{MESSAGES, NODE, PYTHON, old_and_young, until_checkpoint};
+use crate::users::{MESSAGES, NODE, PYTHON, old_and_young};
 use crate::{common, short_epochs, stop_time};
 
+/// A built-in call shows its shape, and a root whether a deposit is under a minute old (N14, N16).
 #[tokio::test(flavor = "multi_thread")]
-async fn no_field_tells_two_wallets_apart() -> Result<()> {
-    let mut testbed = common::start(short_epochs().with(Scheme::Groth16)).await;
+async fn no_field_of_a_call_tells_two_wallets_apart() -> Result<()> {
+    let mut testbed = common::start(short_epochs()).await;
     let tap = Tap::new(&testbed)?;
     let [(first, ours), (second, theirs)] =
         [tap.line(PYTHON.urls).await?, tap.line(NODE.urls).await?];
     let [old, young] = old_and_young(&testbed, [first, second]).await?;
-    let lines = [ours, theirs];
-    let take = || lines.each_ref().map(|line| line.take());
-
     let follow_tree = async || {
-        until_checkpoint(&testbed).await?;
+        testbed.lanes(1).await?;
+        common::until_gateways_are_current(&testbed).await?;
+        let take = || [&ours, &theirs].map(|line| line.take());
         take();
         for user in [&old, &young] {
             user.run(&["balance"]).await?;
         }
-        // A look-up names the epoch, so those are compared once time stands still.
-        let look_up = format!("GET {REFUNDS_PATH}");
-        let mut sent = take();
-        sent.iter_mut()
-            .for_each(|all| all.retain(|it| !it.request.starts_with(look_up.as_bytes())));
-        anyhow::Ok(sent)
+        anyhow::Ok(take().map(|sent| Fields::of(&sent).only(|name| name.contains(TILES_PATH))))
     };
     // A known limit, which also shows that tiles are compared: a wallet shows how long it was away.
-    let [returning, present] = follow_tree().await?.map(|sent| Fields::of(&sent));
+    let [returning, present] = follow_tree().await?;
     assert!(returning.has(&format!("GET {TILES_PATH}0/0:")));
-    assert!(returning.telling_apart(&present).keys().any(|name| name.contains(TILES_PATH)));
+    assert!(!returning.telling_apart(&present).is_empty());
+    let [returned, present] = follow_tree().await?;
+    assert_alike(&returned, &present);
 
-    let mut sent = follow_tree().await?;
-    stop_time(&mut testbed);
-    tokio::try_join!(old.use_commands(), young.use_commands())?;
-    let commands: (_, _) = take().into();
-    tokio::try_join!(old.use_proxy(), young.use_proxy())?;
-    let proxied: (_, _) = take().into();
-    let chat_only = |sent: &[Connection]| Fields::of(sent).only(|name| name.contains(CHAT));
-    let (by_command, by_proxy) = (chat_only(&commands.0), chat_only(&proxied.1));
-    sent[0].extend([commands.0, proxied.0].concat());
-    sent[1].extend([commands.1, proxied.1].concat());
-
-    let [ours, theirs] = sent.each_ref().map(|sent| Fields::of(sent));
-    assert_alike(&ours, &theirs);
-    assert_alike(&by_command, &by_proxy);
-    let gets = [HEADS_PATH, PRICES_PATH, TILES_PATH, REFUNDS_PATH, "/v1/models"];
-    assert!(gets.iter().all(|path| ours.has(&format!("GET {path}"))));
-    assert!([CHAT, MESSAGES, BUILT_IN_PATH].iter().all(|path| ours.has(&format!("POST {path}"))));
-    let spends = [&ours, &theirs].map(|fields| fields.samples("proof"));
-    assert!(spends.iter().all(|&spends| spends >= SAMPLES));
-    println!("{:?} connections with {spends:?} spends", sent.each_ref().map(Vec::len));
-
-    for (field, plant) in PLANTS.into_iter().chain([FAVOURITE_SECTOR]) {
-        let mut leaky = sent[0].clone();
-        leaky.iter_mut().for_each(plant);
-        let found = Fields::of(&leaky).telling_apart(&theirs);
-        assert!(found.keys().any(|name| name.ends_with(field)), "a leak in `{field}` was missed");
-    }
-    let mut offered_again = sent[0].clone();
-    offered_again.extend(sent[0].iter().cloned().filter_map(second_offer_with_a_fixed_salt));
-    let found = Fields::of(&offered_again).telling_apart(&theirs);
-    assert!(found.keys().any(|name| name.ends_with("cache")), "a later offer's salt was missed");
-    // The owner can make a real wallet leak.
-    let (_child, proxy) = old.serve(&["--allow-field", "user"]).await?;
-    old.ask(&proxy, CHAT, PYTHON.chat).await?;
-    let found = chat_only(&lines[0].take()).telling_apart(&chat_only(&sent[1]));
-    assert!(found[&format!("POST {CHAT}: body")].contains("ann"));
-    Ok(())
-}
-
-/// A built-in call shows its shape, and a root whether a deposit is under a minute old (N14, N16).
-#[tokio::test(flavor = "multi_thread")]
-async fn nor_does_any_field_of_a_call_that_is_paid_by_notes() -> Result<()> {
-    let mut testbed = common::start(short_epochs().with(Scheme::Notes)).await;
-    let tap = Tap::new(&testbed)?;
-    let [(first, ours), (second, theirs)] =
-        [tap.line(PYTHON.urls).await?, tap.line(NODE.urls).await?];
-    let [old, young] = old_and_young(&testbed, [first, second]).await?;
     stop_time(&mut testbed);
     let take = || {
         [&ours, &theirs].map(|line| {

@@ -8,11 +8,13 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use futures_util::future::try_join_all;
+use quietmeter::fetch;
 use quietmeter::local::Shape;
-use quietmeter_deploy::{Bundle, Credit, NodeRole};
+use quietmeter_deploy::{Bundle, NodeRole};
 use quietmeter_disk::{Config, Disk};
 use quietmeter_lab::{CHAT, Terms, chat, eventually};
-use quietmeter_protocol::{Element, Money, Scheme};
+use quietmeter_protocol::api::BUILT_IN_PATH;
+use quietmeter_protocol::{Claim, Element, Money, Nullifier};
 use quietmeter_shardmap::{Layout, ShardId};
 use quietmeter_store_core::{Key, Kind, Locator, Settlement, Slot, Storage};
 use quietmeter_wallet::{Request, Wallet};
@@ -32,8 +34,9 @@ const MINUTE: Duration = Duration::from_secs(60);
 type Truths = BTreeMap<Key, Truth>;
 
 /// Real wallets and nodes with their default settings, in traffic too thin to close a batch.
-async fn a_minute_after_a_call_no_disk_of_a_cluster_places_it(scheme: Scheme) -> Result<()> {
-    let mut testbed = common::start(short_epochs().with(scheme)).await;
+#[tokio::test(flavor = "multi_thread")]
+async fn a_minute_after_a_call_no_disk_of_a_cluster_places_it() -> Result<()> {
+    let mut testbed = common::start(short_epochs()).await;
     let tap = Tap::new(&testbed)?;
     let wallets = try_join_all(DEPOSITS.map(async |amount| {
         let (setup, sent) = tap.line(URLS).await?;
@@ -113,11 +116,6 @@ async fn a_minute_after_a_call_no_disk_of_a_cluster_places_it(scheme: Scheme) ->
     Ok(())
 }
 
-common::under_each_scheme!(
-    a_minute_after_a_call_no_disk_of_a_cluster_places_it,
-    flavor = "multi_thread"
-);
-
 /// One node's engine with its default batches, and wallets whose conversations grow dearer by turns.
 #[test]
 fn nor_does_a_disk_place_the_turns_of_conversations_in_thin_or_heavy_traffic() -> Result<()> {
@@ -162,9 +160,8 @@ fn nor_does_a_disk_place_the_turns_of_conversations_in_thin_or_heavy_traffic() -
 }
 
 /// One disk's records of wallets that each have a reserve and a size of call of their own.
-async fn records_of_habits(scheme: Scheme, wallets: usize, calls: usize) -> Result<Vec<Record>> {
-    let credit = Credit { scheme: Some(scheme), ..Credit::default() };
-    let testbed = common::start(Shape { credit, ..Shape::default() }).await;
+async fn records_of_habits(wallets: usize, calls: usize) -> Result<Vec<Record>> {
+    let testbed = common::start(Shape::default()).await;
     let bundle = Bundle::open(&testbed.operator.cluster.bundle_path("gateway-0"))?;
     let (locator, lanes) = (Locator::new(&*bundle.store_key()?), testbed.lanes(wallets).await?);
     let (testbed, locator, head) = (&testbed, &locator, testbed.head().await?);
@@ -191,7 +188,7 @@ async fn records_of_habits(scheme: Scheme, wallets: usize, calls: usize) -> Resu
 /// S26 and S27.
 #[tokio::test(flavor = "multi_thread")]
 async fn nor_do_the_amounts_on_a_disk_pair_one_wallets_calls() -> Result<()> {
-    let records = records_of_habits(Scheme::Notes, 48, 63).await?;
+    let records = records_of_habits(48, 63).await?;
     assert_eq!(
         links("amounts", &records, &BY_AMOUNTS),
         [],
@@ -200,13 +197,30 @@ async fn nor_do_the_amounts_on_a_disk_pair_one_wallets_calls() -> Result<()> {
     Ok(())
 }
 
-/// Known issue: the first scheme's refunds have no masks.
+/// Known issue: the first scheme's refunds have no masks. No call is paid by it any more, but a built-in
+/// call with the same reserve is stored as such a call was.
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "stored refunds pair calls of one wallet")]
 async fn nor_do_the_refunds_from_before_notes() {
-    let records = records_of_habits(Scheme::Groth16, 24, CALLS).await.unwrap();
+    let testbed = &common::start_after_groth16(Shape::default()).await.unwrap();
+    let bundle = Bundle::open(&testbed.operator.cluster.bundle_path("gateway-0")).unwrap();
+    let (locator, head) =
+        (Locator::new(&bundle.store_key().unwrap()), testbed.head().await.unwrap());
+    let (url, mut truths) = (testbed.gateways().remove(0) + BUILT_IN_PATH, Truths::new());
+    for (time, wallet) in (0..CALLS).flat_map(|time| (0..24).map(move |it| (time, it))) {
+        let [nullifier, state] = [(); 2].map(|()| Element::truncating(rand::random()));
+        let reserve = Money::from_nanos((wallet as u64 + 1) * 100_000_000).unwrap();
+        let (nullifier, salt) = (Nullifier(nullifier), rand::random());
+        let claim = Claim { nullifier, salt, state, reserve, epoch: head.epoch, floor: 0 };
+        let spend = testbed.mint.spend(claim, &head, BUILT_IN_PATH, b"");
+        let settled = async || Ok(fetch::ticket(&fetch::pay(&url, &spend, "").await?).ok());
+        eventually("a refund ticket", settled).await.unwrap();
+        truths.insert(locator.slot(&nullifier, Layout::of(1)).key, Truth { wallet, time });
+    }
+    let store = testbed.processes.iter().find(|it| it.node.role == NodeRole::Store).unwrap();
+    let disks = steal(std::slice::from_ref(&store.data_dir), &truths, |_| true).await.unwrap();
     assert_eq!(
-        links("refunds", &records, &BY_AMOUNTS),
+        links("refunds", &disks[0], &BY_AMOUNTS),
         [],
         "stored refunds pair calls of one wallet"
     );

@@ -8,11 +8,11 @@ use futures_util::future::try_join_all;
 use quietmeter::fetch;
 use quietmeter::local::Shape;
 use quietmeter_lab::{CHAT, chat, eventually};
+use quietmeter_protocol::Resume;
 use quietmeter_protocol::api::{
     BUILT_IN_PATH, HEADS_PATH, REFUNDS_PATH, RESUME_PATH, SEALING_KEYS_PATH, SIGNED_PRICES_PATH,
     STOP_PATH, TILES_PATH,
 };
-use quietmeter_protocol::{Resume, Scheme};
 use quietmeter_seal::{OpeningKey, Request};
 use quietmeter_wallet::{Setup, Wallet};
 
@@ -21,7 +21,7 @@ use crate::likeness::PLANTS;
 use crate::marks::{Kind, Marks};
 use crate::spy::{Exchange, Manner, Spy, relay_to};
 use crate::tap::Connection;
-use crate::users::{MESSAGES, old_and_young, until_checkpoint};
+use crate::users::{MESSAGES, old_and_young};
 use crate::{as_a_gateway, common, fund, sealing_keys, short_epochs, stop_time};
 
 /// A sealed request as a gateway gets it, and what it finds inside, written out as HTTP/1.1.
@@ -44,11 +44,9 @@ impl Arrival {
     }
 }
 
-async fn a_gateway_cannot_tell_two_wallets_apart_and_a_relay_cannot_read_them(
-    scheme: Scheme,
-) -> Result<()> {
-    let mut testbed =
-        common::start(Shape { gateways: 1, relays: 0, ..short_epochs() }.with(scheme)).await;
+#[tokio::test(flavor = "multi_thread")]
+async fn a_gateway_cannot_tell_two_wallets_apart_and_a_relay_cannot_read_them() -> Result<()> {
+    let mut testbed = common::start(Shape { gateways: 1, relays: 0, ..short_epochs() }).await;
     let (gateway, deployment) =
         (&testbed.gateways()[0], testbed.operator.cluster.deployment.clone());
     let at_gateway = Spy::before(gateway, Manner::Unchanged).await?;
@@ -62,9 +60,6 @@ async fn a_gateway_cannot_tell_two_wallets_apart_and_a_relay_cannot_read_them(
     });
     let [old, young] = old_and_young(&testbed, setups).await?;
 
-    if scheme == Scheme::Groth16 {
-        until_checkpoint(&testbed).await?;
-    }
     let ring = sealing_keys(&as_a_gateway(&testbed)?).await?;
     stop_time(&mut testbed);
     let keys = ring.keys().map(|key| OpeningKey::new(key, &deployment.id(), &deployment.head_key));
@@ -89,30 +84,22 @@ async fn a_gateway_cannot_tell_two_wallets_apart_and_a_relay_cannot_read_them(
     let olds: BTreeSet<_> = sent[0].iter().map(|it| it.body.concat()).collect();
     let (ours, theirs): (Vec<_>, Vec<_>) = (arrivals.collect::<Result<Vec<_>>>()?.into_iter())
         .partition(|it| olds.contains(&it.outer.body.concat()));
-    the_gateway_finds_them_alike(scheme, [&ours, &theirs]);
+    the_gateway_finds_them_alike([&ours, &theirs]);
     the_relay_finds_nothing(&sent, &[ours, theirs].concat());
     Ok(())
 }
 
-common::under_each_scheme!(
-    a_gateway_cannot_tell_two_wallets_apart_and_a_relay_cannot_read_them,
-    flavor = "multi_thread"
-);
-
-async fn a_resume_or_a_stop_names_its_own_call_and_nothing_else(scheme: Scheme) -> Result<()> {
+#[tokio::test(flavor = "multi_thread")]
+async fn a_resume_or_a_stop_names_its_own_call_and_nothing_else() -> Result<()> {
     // Now and then a try leaves on a connection that is just being broken, and its turn is never seen.
     // Calls that shared a count would skip turns every time.
     for _ in 0..5 {
-        if resume_and_stop(scheme).await? == Turns::AllSeen {
+        if resume_and_stop().await? == Turns::AllSeen {
             return Ok(());
         }
     }
     bail!("calls do not count their turns by themselves")
 }
-common::under_each_scheme!(
-    a_resume_or_a_stop_names_its_own_call_and_nothing_else,
-    flavor = "multi_thread"
-);
 
 #[derive(Debug, PartialEq)]
 enum Turns {
@@ -120,10 +107,9 @@ enum Turns {
     SomeSkipped,
 }
 
-async fn resume_and_stop(scheme: Scheme) -> Result<Turns> {
+async fn resume_and_stop() -> Result<Turns> {
     const CALLS: usize = 6;
-    let testbed =
-        common::start(Shape { gateways: 1, relays: 0, ..Shape::default() }.with(scheme)).await;
+    let testbed = common::start(Shape { gateways: 1, relays: 0, ..Shape::default() }).await;
     let (gateway, deployment) = (&testbed.gateways()[0], &testbed.operator.cluster.deployment);
     let (_relay, relay) = relay_to(gateway).await?;
     let at_relay = Spy::before(&relay, Manner::Unchanged).await?;
@@ -208,18 +194,16 @@ fn calls_kept_apart(requests: &[String]) -> Option<(usize, Turns)> {
     Some((calls.len(), if skips { Turns::SomeSkipped } else { Turns::AllSeen }))
 }
 
-fn the_gateway_finds_them_alike(scheme: Scheme, arrivals: [&[Arrival]; 2]) {
-    // With notes, upkeep shows its shapes and its pages' names (N14), so only the apps' calls are compared.
-    let is_hidden = |path: &str| scheme == Scheme::Groth16 || !path.contains("/quietmeter/");
+fn the_gateway_finds_them_alike(arrivals: [&[Arrival]; 2]) {
+    // Upkeep shows its shapes and its pages' names (N14), so only the apps' calls are compared.
+    let is_hidden = |path: &str| !path.contains("/quietmeter/");
     let is_compared = |it: &&Arrival| {
         String::from_utf8_lossy(&it.inner.request).lines().next().is_none_or(is_hidden)
     };
     let [arrivals, others] =
         arrivals.map(|all| Vec::from_iter(all.iter().filter(is_compared).cloned()));
     // And a root shows whether a deposit is under a minute old (N16).
-    let fields = |all: &[Arrival]| {
-        Fields::of_sealed(all).only(|name| scheme == Scheme::Groth16 || !name.ends_with("root"))
-    };
+    let fields = |all: &[Arrival]| Fields::of_sealed(all).only(|name| !name.ends_with("root"));
     let (ours, theirs) = (fields(&arrivals), fields(&others));
     assert_alike(&ours, &theirs);
     let is_covered = |method, path| !is_hidden(path) || ours.has(&format!("{method} {path}"));
@@ -234,7 +218,7 @@ fn the_gateway_finds_them_alike(scheme: Scheme, arrivals: [&[Arrival]; 2]) {
         let found = fields(&leaky).telling_apart(&theirs);
         assert!(found.keys().any(|name| name.ends_with(field)), "a leak in `{field}` was missed");
     };
-    let applies = |field| scheme == Scheme::Groth16 || !["refunds/: query", "root"].contains(field);
+    let applies = |field| !["refunds/: query", "root"].contains(field);
     let inner = PLANTS.iter().filter(|(field, _)| INSIDE.contains(field) && applies(field));
     inner.clone().for_each(|(field, plant)| assert_found(field, &|it| plant(&mut it.inner)));
     OUTSIDE.iter().for_each(|(field, plant)| assert_found(field, &|it| plant(&mut it.outer)));

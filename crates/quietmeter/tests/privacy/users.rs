@@ -149,27 +149,6 @@ impl User {
     }
 }
 
-/// Others deposit until the newest root is a checkpoint, and every gateway has it. Which of the two
-/// a proof takes depends on whether it was ready in time, and that is no trait of a wallet.
-pub async fn until_checkpoint(testbed: &Testbed) -> Result<()> {
-    let head = eventually("a checkpoint is the newest root", async || {
-        testbed.lanes(1).await?;
-        let deposits = testbed.operator.ledger.totals().await?.deposits;
-        let published = async || Ok(Some(testbed.head().await?).filter(|it| it.size == deposits));
-        let head = eventually("the deposit is published", published).await?;
-        Ok((head.checkpoint == head.height).then_some(head))
-    })
-    .await?;
-    for gateway in testbed.gateways() {
-        eventually("the gateway has the root", async || {
-            let heads = fetch::get(&format!("{gateway}{HEADS_PATH}")).await?.into_body();
-            Ok(heads.windows(32).any(|bytes| bytes == head.root.0.as_bytes()).then_some(()))
-        })
-        .await?;
-    }
-    Ok(())
-}
-
 /// One who is rich, has a history and has been away, and one who has just begun.
 pub async fn old_and_young(testbed: &Testbed, [old, young]: [Setup; 2]) -> Result<[User; 2]> {
     let old = User::new(testbed, old, "old", PYTHON, &["900", "0.75", "33"]).await?;

@@ -163,8 +163,7 @@ async fn a_process_that_is_suspended_with_the_lock_is_named() -> Result<()> {
 
 #[tokio::test]
 async fn backups_hand_out_codes_of_their_own_and_the_secret_alone_finds_them_all() -> Result<()> {
-    let mut testbed = common::start(Shape::default().with(Scheme::Groth16)).await;
-    notes::rotate(&mut testbed).await?;
+    let testbed = common::start_after_groth16(Shape::default()).await?;
     let original = Wallet::init(&testbed.scratch("w"), Setup::new(testbed.gateways())).await?;
     let mut codes = BTreeSet::new();
     for number in 0..8 {
@@ -194,22 +193,21 @@ async fn backups_hand_out_codes_of_their_own_and_the_secret_alone_finds_them_all
     Ok(())
 }
 
-fn secret_in(dir: &Path) -> Result<WalletSecret> {
+pub fn secret_in(dir: &Path) -> Result<WalletSecret> {
     let text = fs::read_to_string(dir.join("wallet"))?;
     let digits = text.split(r#""secret":""#).nth(1).context("it has no secret")?;
     WalletSecret::from_bytes(&hex::FromHex::from_hex(&digits[..64])?).context("it is too large")
 }
 
 /// As a release from before notes makes it.
-fn old_code(wallet: &Wallet, secret: &WalletSecret, epoch: u32, number: u32) -> DepositCode {
+pub fn old_code(wallet: &Wallet, secret: &WalletSecret, epoch: u32, number: u32) -> DepositCode {
     let commitment = secret.commitment(secret.deposit_ticket(epoch, number));
     DepositCode::new(&wallet.deployment_id(), commitment, epoch)
 }
 
 #[tokio::test]
 async fn two_releases_that_draw_the_same_code_number_lose_no_deposit() -> Result<()> {
-    let mut testbed = common::start(Shape::default().with(Scheme::Groth16)).await;
-    notes::rotate(&mut testbed).await?;
+    let testbed = common::start_after_groth16(Shape::default()).await?;
     let (dir, setup) = (testbed.scratch("w"), || Setup::direct(testbed.gateways()));
     let wallet = Wallet::init(&dir, setup()).await?;
     copy(&dir, &testbed.scratch("backup"))?;

@@ -10,10 +10,9 @@ use quietmeter_wallet::Options;
 use super::stand_in::{StandIn, call_in, spend_in};
 use super::*;
 
-async fn working_ahead_shows_no_ticket_before_its_spend_and_marks_no_spend(
-    scheme: Scheme,
-) -> Result<()> {
-    let testbed = common::start(Shape::default().with(scheme)).await;
+#[tokio::test]
+async fn working_ahead_shows_no_ticket_before_its_spend_and_marks_no_spend() -> Result<()> {
+    let testbed = common::start(Shape::default()).await;
     let stand_in = StandIn::to(&testbed.gateways()[0]).await?;
     let cold = wallet_via(&testbed, "w", &[&stand_in.url]).await?;
     until_gateways_are_current(&testbed).await?;
@@ -21,14 +20,6 @@ async fn working_ahead_shows_no_ticket_before_its_spend_and_marks_no_spend(
     let options = Options { parallel: true, ..Options::default() };
     let wallet = Wallet::open_with(&testbed.scratch("w"), options)?;
     let calls = async {
-        // Calls that never overlap need one lane, so the second is opened ahead.
-        let has_two = async || {
-            pay(&wallet, "alike").await?;
-            Ok((fees(&wallet).await? >= 3).then_some(()))
-        };
-        if scheme == Scheme::Groth16 {
-            eventually("a second lane is opened", has_two).await?;
-        }
         for together in [1, 1, 6, 6, 1] {
             try_join_all((0..together).map(|_| pay(&wallet, "alike"))).await?;
         }
@@ -66,4 +57,3 @@ async fn working_ahead_shows_no_ticket_before_its_spend_and_marks_no_spend(
     }
     assert_books_balance(&testbed, &wallet).await
 }
-common::under_each_scheme!(working_ahead_shows_no_ticket_before_its_spend_and_marks_no_spend);

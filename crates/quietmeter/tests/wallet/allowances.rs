@@ -1,7 +1,6 @@
 //! Allowances, from the owner's first command to the last.
 
 use futures_util::future::try_join_all;
-use quietmeter_protocol::Scheme;
 use quietmeter_wallet::{Allowance, Error};
 
 use super::words::{rotate, start};
@@ -28,7 +27,7 @@ async fn assert_has_the_rest(testbed: &Testbed, owner: &Wallet) -> Result<()> {
 
 #[tokio::test]
 async fn an_agent_spends_its_allowance_and_no_more_and_the_rest_comes_back() -> Result<()> {
-    let testbed = start(Scheme::Notes).await;
+    let testbed = start().await;
     drop(testbed.wallet("w", "20").await?);
     let (owner, agent, file) =
         (Cli(testbed.scratch("w")), Cli(testbed.scratch("agent")), testbed.scratch("file"));
@@ -67,7 +66,7 @@ async fn an_agent_spends_its_allowance_and_no_more_and_the_rest_comes_back() -> 
 
 #[tokio::test]
 async fn a_fleet_goes_on_after_a_rotation_until_the_words_alone_stop_it() -> Result<()> {
-    let mut testbed = start(Scheme::Notes).await;
+    let mut testbed = start().await;
     let gateway = &testbed.gateways()[0];
     let owner = wallet_via(&testbed, "w", &[gateway]).await?;
     until_gateways_are_current(&testbed).await?;
@@ -97,7 +96,7 @@ async fn a_fleet_goes_on_after_a_rotation_until_the_words_alone_stop_it() -> Res
 
 #[tokio::test]
 async fn an_order_with_a_name_is_granted_once() -> Result<()> {
-    let testbed = start(Scheme::Notes).await;
+    let testbed = start().await;
     drop(testbed.wallet("w", "20").await?);
     let (owner, file) = (Cli(testbed.scratch("w")), testbed.scratch("file"));
     for _ in 0..2 {

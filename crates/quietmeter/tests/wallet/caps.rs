@@ -133,8 +133,9 @@ async fn calls_share_a_failed_fetch_of_the_prices() -> Result<()> {
     Ok(())
 }
 
-async fn a_call_does_not_try_every_lane_while_no_spend_is_answered(scheme: Scheme) -> Result<()> {
-    let testbed = common::start(Shape::default().with(scheme)).await;
+#[tokio::test]
+async fn a_call_does_not_try_every_lane_while_no_spend_is_answered() -> Result<()> {
+    let testbed = common::start(Shape::default()).await;
     let stand_in = StandIn::to(&testbed.gateways()[0]).await?;
     let wallet = wallet_via(&testbed, "w", &[&stand_in.url]).await?;
     for _ in 0..7 {
@@ -151,4 +152,3 @@ async fn a_call_does_not_try_every_lane_while_no_spend_is_answered(scheme: Schem
     assert!(BTreeSet::from_iter(spends.map(|it| it.claim.nullifier.0.to_string())).len() <= 2);
     Ok(())
 }
-common::under_each_scheme!(a_call_does_not_try_every_lane_while_no_spend_is_answered);

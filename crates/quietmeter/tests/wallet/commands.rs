@@ -8,7 +8,7 @@ use quietmeter::local::Shape;
 use quietmeter_deploy::Credit;
 use quietmeter_wallet::Error;
 
-use super::stand_in::{Act, StandIn, call_in, spend_in};
+use super::stand_in::{Act, StandIn, call_in};
 use super::*;
 
 #[tokio::test]
@@ -89,8 +89,9 @@ async fn signed_spends_wait_side_by_side_until_sent_or_cancelled() -> Result<()>
     assert_books_balance(&testbed, &Wallet::open(&cli.0)?).await
 }
 
-async fn processes_on_one_directory_never_take_the_same_ticket(scheme: Scheme) -> Result<()> {
-    let testbed = common::start(Shape::default().with(scheme)).await;
+#[tokio::test]
+async fn processes_on_one_directory_never_take_the_same_ticket() -> Result<()> {
+    let testbed = common::start(Shape::default()).await;
     let stand_in = StandIn::to(&testbed.gateways()[0]).await?;
     let (wallet, cli) =
         (wallet_via(&testbed, "w", &[&stand_in.url]).await?, Cli(testbed.scratch("w")));
@@ -100,7 +101,7 @@ async fn processes_on_one_directory_never_take_the_same_ticket(scheme: Scheme) -
     codes.dedup();
     assert_eq!((testbed.runs("each").await?, codes.len()), (8, 8));
     // Their draws can meet in the common purse, which pays for no call (F3).
-    let counted = if scheme == Scheme::Notes { call_in } else { spend_in };
+    let counted = call_in;
     let spends: Vec<_> = stand_in.take().iter().filter_map(|seen| counted(&seen.request)).collect();
     assert!(
         spends
@@ -109,10 +110,10 @@ async fn processes_on_one_directory_never_take_the_same_ticket(scheme: Scheme) -
     );
     assert_books_balance(&testbed, &wallet).await
 }
-common::under_each_scheme!(processes_on_one_directory_never_take_the_same_ticket);
 
-async fn a_backup_catches_up_by_itself_and_so_does_the_original(scheme: Scheme) -> Result<()> {
-    let testbed = common::start(Shape::default().with(scheme)).await;
+#[tokio::test]
+async fn a_backup_catches_up_by_itself_and_so_does_the_original() -> Result<()> {
+    let testbed = common::start(Shape::default()).await;
     let original = Wallet::init(&testbed.scratch("w"), Setup::new(testbed.gateways())).await?;
     let backup = |name| copy(&testbed.scratch("w"), &testbed.scratch(name));
     backup("empty")?;
@@ -149,10 +150,10 @@ async fn a_backup_catches_up_by_itself_and_so_does_the_original(scheme: Scheme) 
     try_join_all((0..8).map(|_| pay(&original, "[sim delay=300ms]"))).await?;
     assert_books_balance(&testbed, &original).await
 }
-common::under_each_scheme!(a_backup_catches_up_by_itself_and_so_does_the_original);
 
-async fn a_damaged_file_is_named_and_loses_nothing(scheme: Scheme) -> Result<()> {
-    let testbed = common::start(Shape::default().with(scheme)).await;
+#[tokio::test]
+async fn a_damaged_file_is_named_and_loses_nothing() -> Result<()> {
+    let testbed = common::start(Shape::default()).await;
     let (wallet, cli) = (testbed.wallet("w", "1").await?, Cli(testbed.scratch("w")));
     pay(&wallet, "first").await?;
     until_gateways_are_current(&testbed).await?;
@@ -179,11 +180,11 @@ async fn a_damaged_file_is_named_and_loses_nothing(scheme: Scheme) -> Result<()>
     cli.call("repaired").await?;
     assert_books_balance(&testbed, &wallet).await
 }
-common::under_each_scheme!(a_damaged_file_is_named_and_loses_nothing);
 
-async fn credit_survives_any_sleep_within_its_lifetime_and_no_longer(scheme: Scheme) -> Result<()> {
+#[tokio::test]
+async fn credit_survives_any_sleep_within_its_lifetime_and_no_longer() -> Result<()> {
     let credit = Credit { epoch: Duration::from_secs(1), lifetime: 20, ..Credit::default() };
-    let testbed = common::start_stepped(Shape { credit, ..Shape::default() }.with(scheme)).await?;
+    let testbed = common::start_stepped(Shape { credit, ..Shape::default() }).await?;
     let (sleeper, served) = (Cli(testbed.scratch("sleeper")), Cli(testbed.scratch("served")));
     let funded = |name| testbed.wallet(name, "1");
     let (renewed, forgotten, wallet) =
@@ -215,4 +216,3 @@ async fn credit_survives_any_sleep_within_its_lifetime_and_no_longer(scheme: Sch
     assert_eq!((balance.balance, balance.expired), (0, DOLLAR));
     served.call("renewed meanwhile").await.map(drop)
 }
-common::under_each_scheme!(credit_survives_any_sleep_within_its_lifetime_and_no_longer);

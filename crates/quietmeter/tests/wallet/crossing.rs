@@ -44,31 +44,6 @@ async fn balance_in(generation: Generation, dir: &Path) -> Result<u64> {
     .await
 }
 
-/// Has the wallet cross and pay, and checks that `expected` base fees were all that it lost. Only the
-/// current generation pays for calls, so a call that needs the whole balance shows that all has crossed.
-async fn assert_crosses(
-    generation: Generation,
-    dir: &Path,
-    held: u64,
-    expected: usize,
-) -> Result<u64> {
-    assert_eq!(balance_in(generation, dir).await?, held, "{dir:?}");
-    let wallet = Wallet::open(dir)?;
-    let before = fees(&wallet).await?;
-    let charge = pay(&wallet, "after the switch").await?.charge.nanos();
-    wallet.upkeep().await?;
-    assert_eq!(fees(&wallet).await? - before, expected, "{dir:?}");
-    let (balance, saved) = (wallet.balance().await?, state(dir)?);
-    assert_eq!(balance.balance, held - charge - expected as u64 * FEE, "{dir:?}");
-    assert_eq!((balance.pending, balance.expired, balance.out_of_reach), (0, 0, 0), "{dir:?}");
-    let switch = &saved["state"]["schedule"][generation as usize - 1];
-    for lane in saved["state"]["lanes"]["lanes"].as_object().context("no lanes")?.values() {
-        let has_crossed = lane["born"].as_u64() >= switch.as_u64() && !lane["carried"].is_null();
-        assert!(has_crossed, "{dir:?} still has {lane}");
-    }
-    Ok(balance.balance)
-}
-
 async fn has_sent_to_a_gate(wallet: &Wallet) -> Result<bool> {
     let crossing = Event::Fee { purpose: Purpose::Cross };
     Ok(wallet.history().await?.iter().any(|it| it.event == crossing))
@@ -81,53 +56,9 @@ async fn top_up(testbed: &Testbed, wallet: &Wallet, amount: &str) -> Result<()> 
     eventually("the top-up is seen", has_grown).await
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn after_an_emergency_every_wallet_has_its_balance_less_the_fees() -> Result<()> {
-    let testbed = common::start(Shape::default().with(Scheme::Groth16)).await;
-    let dir = |name| testbed.scratch(name);
-    let names = ["sleeper", "lost", "late"];
-    let [sleeper, lost, late] =
-        &try_join_all(names.map(|name| testbed.wallet(name, "1"))).await?[..]
-    else {
-        unreachable!()
-    };
-    let slept_with = DOLLAR - FEE - pay(sleeper, "goodnight").await?.charge.nanos();
-    copy(&dir("lost"), &dir("backup"))?;
-    top_up(&testbed, lost, "2").await?;
-    let lost_with = 3 * DOLLAR - FEE - pay(lost, "after the backup").await?.charge.nanos();
-    let (just_before, just_after) = (late.deposit_code().await?, late.deposit_code().await?);
-
-    testbed.operator.deposit(just_before, "2".parse()?).await?;
-    rotate_now(&testbed).await?;
-
-    // Two fees merge the two deposits, and two take each of them through its gate.
-    let late_has = assert_crosses(1, &dir("late"), 3 * DOLLAR, 6).await?;
-    testbed.operator.deposit(just_after, "4".parse()?).await?;
-    let has_it = async || Ok((late.balance().await?.balance > late_has).then_some(()));
-    eventually("the old code's deposit is seen", has_it).await?;
-    let late_has = assert_crosses(1, &dir("late"), late_has + 4 * DOLLAR, 2).await?;
-    let lost_has = assert_crosses(1, &dir("lost"), lost_with, 6).await?;
-    let new = testbed.wallet("new", "1").await?;
-    let new_has = DOLLAR - FEE - pay(&new, "never in generation 0").await?.charge.nanos();
-
-    rotate_now(&testbed).await?;
-    let mut left = assert_crosses(2, &dir("sleeper"), slept_with, 4).await?;
-    // The backup knows nothing of the top-up, of either switch, or of the gates that were used.
-    left += assert_crosses(2, &dir("backup"), lost_has, 6).await?;
-    left += assert_crosses(2, &dir("new"), new_has, 2).await?;
-    // Nor does the secret alone.
-    std::fs::create_dir(dir("secret"))?;
-    std::fs::copy(dir("late").join("wallet"), dir("secret").join("wallet"))?;
-    Wallet::repair(&dir("secret"), Options::default()).await?;
-    left += assert_crosses(2, &dir("secret"), late_has, 10).await?;
-    let audit = testbed.operator.audit().await?;
-    assert_eq!(u128::from(left) + audit.charged, audit.deposited);
-    Ok(())
-}
-
 /// Runs `renew` until it ends by itself. Each other process dies at a gate, or at a spend after the first few
 /// that are `spared`: before that arrives, or before its refund does.
-async fn renew_amid_kills(
+pub async fn renew_amid_kills(
     cli: &Cli,
     stand_in: &StandIn,
     generation: Generation,
@@ -139,7 +70,7 @@ async fn renew_amid_kills(
         let (mut spends, cuts_a_gate) = (0, gates_cut < 3);
         stand_in.rule(move |request| {
             spends += usize::from(spend_in(request).is_some());
-            let is_last = |it: Spend| it.proof.of_notes().is_some() == (generation > 1);
+            let is_last = |it: Spend| it.proof.of_notes().is_some();
             let is_gate = request.uri() == BRIDGE_PATH && spend_in(request).is_some_and(is_last);
             let is_due =
                 spends > spared && request.uri() == BUILT_IN_PATH || is_gate && cuts_a_gate;
@@ -148,7 +79,7 @@ async fn renew_amid_kills(
             }
             let _ = arrived.send(is_gate);
             // Gates of notes are passed side by side, so one cut that let them arrive could be the last.
-            let arrives = if is_gate && generation > 1 { gates_cut == 2 } else { kills % 2 == 1 };
+            let arrives = if is_gate { gates_cut == 2 } else { kills % 2 == 1 };
             if arrives { Act::LoseReply } else { Act::Freeze }
         });
         let mut renew = cli.command(&["renew"]).stderr(Stdio::piped()).spawn()?;
@@ -169,14 +100,9 @@ async fn renew_amid_kills(
             break status;
         }
     };
-    assert!(
-        done.success() && kills >= if generation == 1 { 6 } else { 4 } && gates_cut == 3,
-        "{kills} kills: {said}"
-    );
+    assert!(done.success() && kills >= 4 && gates_cut == 3, "{kills} kills: {said}");
     let checked = format!("the bridge to generation {generation} cannot leak");
-    // With notes, the last process may find that nothing is left to move.
-    let end = if generation == 1 { "has moved" } else { "" };
-    for words in ["changed its refund key", "to go, in ", &checked, end] {
+    for words in ["changed its refund key", "to go, in ", &checked] {
         assert!(said.contains(words), "`{words}` is not in: {said}");
     }
     stand_in.rule(|_| Act::Pass);
@@ -184,58 +110,9 @@ async fn renew_amid_kills(
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn money_crosses_into_notes_and_on_although_the_wallet_is_killed_again_and_again()
--> Result<()> {
-    let mut testbed = common::start(Shape::default().with(Scheme::Groth16)).await;
-    let stand_in = StandIn::to(&testbed.gateways()[0]).await?;
-    let cli = Cli(testbed.scratch("w"));
-    wallet_via(&testbed, "w", &[&stand_in.url]).await?;
-    for amount in ["20", "5", "2"] {
-        top_up(&testbed, &Wallet::open(&cli.0)?, amount).await?;
-    }
-    for generation in [2, 3] {
-        cli.call("before the switch").await?;
-        cli.run(&["sign", CHAT, "--data", &chat("never sent")]).await?;
-        notes::rotate(&mut testbed).await?;
-        renew_amid_kills(&cli, &stand_in, generation, 3).await?;
-    }
-    // Only the current generation's money can be withdrawn.
-    let wallet = Wallet::open(&cli.0)?;
-    testbed.operator.open_payouts().await?;
-    let payee = "all".parse()?;
-    let all = eventually("a payout", async || Ok(wallet.withdraw(None, &payee).await.ok())).await?;
-    assert_eq!(all.amount(), "27.99".parse()?);
-    payouts::add_up(&testbed, &wallet).await.map(drop)
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn several_deposits_in_64_lanes_cross_although_the_wallet_is_killed_again_and_again()
--> Result<()> {
-    let testbed = common::start(Shape::default().with(Scheme::Groth16)).await;
-    let stand_in = StandIn::to(&testbed.gateways()[0]).await?;
-    let (wallet, cli) =
-        (wallet_via(&testbed, "w", &[&stand_in.url]).await?, Cli(testbed.scratch("w")));
-    for amount in ["20", "5"] {
-        top_up(&testbed, &wallet, amount).await?;
-    }
-    // A spend that is signed and never sent keeps its lane.
-    while wallet.balance().await?.lanes < 64 {
-        let request = Request::post(CHAT, chat("never sent"))?;
-        try_join_all((0..8).map(|_| wallet.sign(&request))).await?;
-    }
-    let before = wallet.balance().await?;
-    let paid = fees(&wallet).await?;
-    rotate_now(&testbed).await?;
-
-    renew_amid_kills(&cli, &stand_in, 1, 24).await?;
-    let held = before.balance + before.pending - (fees(&wallet).await? - paid) as u64 * FEE;
-    assert_crosses(1, &cli.0, held, 0).await?;
-    assert_books_balance(&testbed, &wallet).await
-}
-
-async fn a_planned_rotation_under_load_and_faults_fails_no_call(scheme: Scheme) -> Result<()> {
+async fn a_planned_rotation_under_load_and_faults_fails_no_call() -> Result<()> {
     let credit = Credit { epoch: Duration::from_secs(8), ..Credit::default() };
-    let mut testbed = common::start(Shape { credit, ..Shape::default() }.with(scheme)).await;
+    let mut testbed = common::start(Shape { credit, ..Shape::default() }).await;
     let (wallet, cli) = (testbed.wallet("w", "5").await?, Cli(testbed.scratch("w")));
     let (_proxy, url) = cli.serve("127.0.0.1:0", &[]).await?;
     let (answered, is_over) = (AtomicUsize::new(0), AtomicBool::new(false));
@@ -280,15 +157,10 @@ async fn a_planned_rotation_under_load_and_faults_fails_no_call(scheme: Scheme) 
     testbed.until_healthy().await?;
     assert_books_balance(&testbed, &wallet).await
 }
-common::under_each_scheme!(
-    a_planned_rotation_under_load_and_faults_fails_no_call,
-    flavor = "multi_thread"
-);
 
-async fn only_groth16_waits_for_a_running_call_and_a_switch_voids_a_signed_one(
-    scheme: Scheme,
-) -> Result<()> {
-    let testbed = common::start(Shape::default().with(scheme)).await;
+#[tokio::test(flavor = "multi_thread")]
+async fn a_switch_waits_for_no_running_call_and_voids_a_signed_one() -> Result<()> {
+    let testbed = common::start(Shape::default()).await;
     let wallet = testbed.wallet("w", "1").await?;
     let (request, gateway) = (Request::post(CHAT, chat("signed"))?, &testbed.gateways()[0]);
     let send = async |spend: Spend| {
@@ -307,19 +179,15 @@ async fn only_groth16_waits_for_a_running_call_and_a_switch_voids_a_signed_one(
 
     balance_in(1, &testbed.scratch("w")).await?;
     wallet.upkeep().await?;
-    assert_eq!(has_sent_to_a_gate(&wallet).await?, scheme == Scheme::Notes);
+    assert!(has_sent_to_a_gate(&wallet).await?);
     long.abort();
     assert_eq!(send(wallet.sign(&request).await?).await?, 200);
     assert_books_balance(&testbed, &wallet).await
 }
-common::under_each_scheme!(
-    only_groth16_waits_for_a_running_call_and_a_switch_voids_a_signed_one,
-    flavor = "multi_thread"
-);
 
 #[tokio::test(flavor = "multi_thread")]
 async fn notes_cross_beside_a_running_call_and_its_money_follows() -> Result<()> {
-    let testbed = common::start(Shape::default().with(Scheme::Notes)).await;
+    let testbed = common::start(Shape::default()).await;
     let wallet = testbed.wallet("w", "1").await?;
     let (caller, stuck) = (wallet.clone(), Request::post("/echo", "[sim mark=long delay=9m]")?);
     let long = tokio::spawn(async move { caller.call(&stuck).await.map(drop) });
@@ -338,72 +206,11 @@ async fn notes_cross_beside_a_running_call_and_its_money_follows() -> Result<()>
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_snapshot_finds_the_deposits_of_its_original_before_it_picks_a_gate() -> Result<()> {
-    let testbed = common::start(Shape::default().with(Scheme::Groth16)).await;
-    let echo = async |wallet: &Wallet| {
-        let mut answer = wallet.call(&Request::post("/echo", "all of it")?).await?;
-        answer.bytes().await?;
-        anyhow::Ok(answer.receipt().await?.charge.nanos())
-    };
-    let price = echo(&testbed.wallet("other", "1").await?).await?;
-    let dollars = |nanos: u64| format!("0.{nanos:09}");
-    // The snapshot has a large gate and no lane, so no spend of its own would show that it is old.
-    let (wallet, dir) = (testbed.wallet("w", &dollars(price + FEE)).await?, testbed.scratch("w"));
-    echo(&wallet).await?;
-    let known = wallet.deposit_code().await?;
-    // A hard link keeps the very file, with its inode and birth time, as a snapshot does.
-    let snapshot = testbed.scratch("snapshot");
-    std::fs::hard_link(dir.join("state"), &snapshot)?;
-    top_up(&testbed, &wallet, &dollars(price / 2)).await?;
-    // After so many deposits, a wallet no longer looks for other copies' codes as a routine.
-    testbed.lanes(quietmeter_wallet::limits::ROUTINE_LEAVES as usize + 1).await?;
-    rotate_now(&testbed).await?;
-    balance_in(1, &dir).await?;
-    assert_eq!(wallet.upkeep().await?, 5, "three are for its meeting");
-
-    std::fs::rename(&snapshot, dir.join("state"))?;
-    testbed.operator.deposit(known, dollars(price / 4).parse()?).await?;
-    let wallet = Wallet::open(&dir)?;
-    let has_crossed = async || {
-        wallet.balance().await?;
-        Ok((wallet.upkeep().await? > 0).then_some(()))
-    };
-    eventually("the late deposit crosses", has_crossed).await?;
-    assert_eq!(wallet.balance().await?.balance, price / 2 + price / 4 - 7 * FEE);
-    Ok(())
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn paths_that_an_earlier_release_dropped_are_found_by_a_scan() -> Result<()> {
-    let testbed = common::start(Shape::default().with(Scheme::Groth16)).await;
-    let (wallet, dir) = (testbed.wallet("w", "1").await?, testbed.scratch("w"));
-    let mut held = DOLLAR;
-    for amount in [3, 2] {
-        top_up(&testbed, &wallet, &amount.to_string()).await?;
-        held += amount * DOLLAR;
-    }
-    // Release 0.2.0 kept the oldest path, and had no name for a lane but its 48 bits.
-    let mut saved = state(&dir)?;
-    let deposits = &mut saved["state"]["deposits"];
-    deposits["paths"].as_array_mut().unwrap().truncate(1);
-    deposits["tracker"]["deposits"].as_array_mut().unwrap().truncate(1);
-    let lanes = saved["state"]["lanes"]["lanes"].as_object_mut().unwrap();
-    *lanes =
-        lanes.values().map(|lane| (lane["ticket"]["lane"].to_string(), lane.clone())).collect();
-    let body = saved.to_string();
-    let sum = blake3::hash(format!("state 1\n{body}").as_bytes());
-    std::fs::write(dir.join("state"), format!("quietmeter-wallet 1 {sum}\n{body}"))?;
-    std::fs::remove_file(dir.join("state.spare"))?;
-
-    rotate_now(&testbed).await?;
-    assert_crosses(1, &dir, held, 10).await.map(drop)
-}
-
-async fn a_new_key_is_checked_and_a_rival_notice_halts_the_wallet(scheme: Scheme) -> Result<()> {
-    let testbed = common::start(Shape::default().with(scheme)).await;
+async fn a_new_key_is_checked_and_a_rival_notice_halts_the_wallet() -> Result<()> {
+    let testbed = common::start(Shape::default()).await;
     let stand_in = StandIn::to(&testbed.gateways()[0]).await?;
     let (wallet, dir) = (wallet_via(&testbed, "w", &[&stand_in.url]).await?, testbed.scratch("w"));
-    let held = DOLLAR - FEE - pay(&wallet, "before").await?.charge.nanos();
+    pay(&wallet, "before").await?;
     drop(wallet);
     let get = async |path: &str| {
         anyhow::Ok(
@@ -436,22 +243,14 @@ async fn a_new_key_is_checked_and_a_rival_notice_halts_the_wallet(scheme: Scheme
     assert_fails_with(pay(&Wallet::open(&dir)?, "another key").await, "the proving key is refused");
     assert!(!dir.join("bridge-key-1").exists());
     stand_in.rule(|_| Act::Pass);
-    let crosses = async |held, fees| match scheme {
-        Scheme::Notes => notes::assert_has_crossed(&dir, DOLLAR).await.map(|()| held),
-        _ => assert_crosses(1, &dir, held, fees).await,
-    };
-    let held = crosses(held - FEE, 1).await?;
+    notes::assert_has_crossed(&dir, DOLLAR).await?;
 
     // Both can be fetched again, so neither needs a repair.
     for name in ["proving-key-1", "notices"] {
         std::fs::write(dir.join(name), "damaged")?;
     }
-    crosses(held, 0).await.map(drop)
+    notes::assert_has_crossed(&dir, DOLLAR).await
 }
-common::under_each_scheme!(
-    a_new_key_is_checked_and_a_rival_notice_halts_the_wallet,
-    flavor = "multi_thread"
-);
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_altered_proving_key_is_fetched_from_another_source() -> Result<()> {
@@ -506,10 +305,9 @@ async fn a_proxy_starts_offline_without_the_new_proving_key() -> Result<()> {
     eventually("the proxy pays", pays).await
 }
 
-async fn a_crossing_reads_the_deposits_of_others_only_once_it_meets_another_copy(
-    scheme: Scheme,
-) -> Result<()> {
-    let testbed = common::start(Shape::default().with(scheme)).await;
+#[tokio::test]
+async fn a_crossing_reads_the_deposits_of_others_only_once_it_meets_another_copy() -> Result<()> {
+    let testbed = common::start(Shape::default()).await;
     let stand_in = StandIn::to(&testbed.gateways()[0]).await?;
     let original = wallet_via(&testbed, "original", &[&stand_in.url]).await?;
     pay(&original, "first").await?;
@@ -537,4 +335,3 @@ async fn a_crossing_reads_the_deposits_of_others_only_once_it_meets_another_copy
     assert!(original.balance().await?.balance > 3 * DOLLAR - DOLLAR / 100);
     Ok(())
 }
-common::under_each_scheme!(a_crossing_reads_the_deposits_of_others_only_once_it_meets_another_copy);

@@ -15,9 +15,9 @@ use super::*;
 
 const LIFETIME: u32 = 30;
 
-async fn short_lived_credit(scheme: Scheme) -> Testbed {
+async fn short_lived_credit() -> Testbed {
     let credit = Credit { epoch: Duration::from_secs(1), lifetime: LIFETIME, ..Credit::default() };
-    common::start(Shape { credit, ..Shape::default() }.with(scheme)).await
+    common::start(Shape { credit, ..Shape::default() }).await
 }
 
 fn files_in(dir: &Path) -> Result<Vec<String>> {
@@ -27,7 +27,7 @@ fn files_in(dir: &Path) -> Result<Vec<String>> {
     Ok(names)
 }
 
-fn copy_all(from: &Path, to: &Path) -> Result<()> {
+pub fn copy_all(from: &Path, to: &Path) -> Result<()> {
     fs::create_dir_all(to)?;
     files_in(from)?
         .iter()
@@ -97,24 +97,14 @@ async fn as_advised(cli: &Cli, command: &[&str], backup: Option<&[u8]>) -> Resul
 #[tokio::test]
 #[ignore = "tests/run runs it apart from the others"]
 async fn whatever_befalls_one_file_the_advice_leads_back_to_the_right_balance() -> Result<()> {
-    harm_every_file(Scheme::Groth16).await
-}
-
-#[tokio::test]
-#[ignore = "tests/run runs it apart from the others"]
-async fn so_it_does_with_notes() -> Result<()> {
-    harm_every_file(Scheme::Notes).await
-}
-
-async fn harm_every_file(scheme: Scheme) -> Result<()> {
     use Harm::*;
-    let testbed = short_lived_credit(scheme).await;
+    let testbed = short_lived_credit().await;
     used_wallet(&testbed, "another", "7").await?;
     let (wallet, cli) = (used_wallet(&testbed, "w", "1").await?, Cli(testbed.scratch("w")));
     copy_all(&cli.0, &testbed.scratch("older"))?;
     age(&testbed, &wallet).await?;
     // Purses go on with their upkeep while a wallet is open, and its fees would change the right balance.
-    let mut wallet = Some(wallet).filter(|_| scheme == Scheme::Groth16);
+    drop(wallet);
 
     let seed = std::env::var("WALLET_SEED").map_or(Ok(1), |seed| seed.parse())?;
     let (mut rng, names) = (StdRng::seed_from_u64(seed), files_in(&cli.0)?);
@@ -125,17 +115,9 @@ async fn harm_every_file(scheme: Scheme) -> Result<()> {
     let text = String::from_utf8(backup.clone())?;
     let secret = &text.split(r#""secret":""#).nth(1).unwrap().as_bytes()[..64];
     for (name, harm) in names.iter().flat_map(|name| harms.map(|harm| (name, harm))) {
-        // The call renews the lane, so that none of the money expires during the test.
-        let right = match &wallet {
-            Some(wallet) => {
-                pay(wallet, "between").await?;
-                wallet.balance().await?.balance
-            }
-            None => {
-                cli.run(&["renew"]).await?;
-                cli.balance().await?.0
-            }
-        };
+        // None of the money must expire during the test.
+        cli.run(&["renew"]).await?;
+        let right = cli.balance().await?.0;
         let path = cli.0.join(name);
         let mut bytes = fs::read(&path).unwrap_or_else(|_| vec![0]);
         let (at, length) = (rng.random_range(0..bytes.len().max(1)), bytes.len());
@@ -172,79 +154,6 @@ async fn harm_every_file(scheme: Scheme) -> Result<()> {
         for kept in files_in(&cli.0)?.iter().filter(|it| !names.contains(it)) {
             fs::remove_file(cli.0.join(kept))?;
         }
-        wallet = wallet.map(|_| Wallet::open(&cli.0)).transpose()?;
     }
-    Ok(())
-}
-
-#[tokio::test]
-#[ignore = "tests/run runs it apart from the others"]
-async fn money_that_may_be_out_of_reach_is_reported_until_it_is_found_or_given_up() -> Result<()> {
-    let testbed = short_lived_credit(Scheme::Groth16).await;
-    let at = |name| testbed.scratch(name);
-    let sleeper = testbed.wallet("sleeper", "1").await?;
-    let uncollected = sleeper.sign(&Request::post(CHAT, chat("uncollected"))?).await?;
-    let left = DOLLAR - FEE * fees(&sleeper).await? as u64;
-    // Whether it arrives in time makes no difference, since the wallet cannot know.
-    let _ = testbed.settle(&testbed.gateways()[0], &uncollected, &chat("uncollected")).await;
-    // It is funded last, so that it cannot expire while a slow machine sets up the other.
-    let wallet = testbed.wallet("w", "1").await?;
-    copy_all(&at("w"), &at("old backup"))?;
-    age(&testbed, &wallet).await?;
-    let right = wallet.balance().await?.balance;
-
-    let json: Value = serde_json::from_str(&Cli(at("sleeper")).run(&["balance", "--json"]).await?)?;
-    let reserve = uncollected.claim.reserve.nanos();
-    assert_eq!(
-        (&json["expired"], &json["unresolved"]),
-        (&(left - reserve).into(), &reserve.into())
-    );
-
-    assert_fails_with(Cli(at("old backup")).balance().await, "$1.00 may be out of reach");
-
-    // A wallet that release 0.2.0 left behind has no spare.
-    let (good, unspared) = (fs::read(at("w").join("state"))?, Cli(at("no spare")));
-    copy(&at("w"), &unspared.0)?;
-    let mut flipped = good.clone();
-    flipped[good.len() / 2] ^= 4;
-    fs::write(unspared.0.join("state"), flipped)?;
-    unspared.run(&["repair"]).await?;
-    assert_eq!(unspared.balance().await?, (right, 0));
-
-    let (cli, remains) = (Cli(at("w")), &good[..good.len() / 2]);
-    for name in ["state", "state.spare"] {
-        fs::write(cli.0.join(name), remains)?;
-    }
-    for command in ["repair", "repair", "balance"] {
-        assert_fails_with(cli.run(&[command]).await, "$1.00 may be out of reach");
-    }
-    assert_fails_with(cli.call("with what is left").await, "$1.00 may be out of reach");
-    assert!(holds(&cli.0, remains)?);
-    cli.run(&["repair", "--accept-loss"]).await?;
-    assert_eq!(cli.balance().await?, (0, 0));
-    fs::write(cli.0.join("state"), good)?;
-    assert_eq!(cli.balance().await?, (right, 0));
-    Ok(())
-}
-
-#[tokio::test]
-#[ignore = "tests/run runs it apart from the others"]
-async fn repair_goes_on_from_the_copy_that_has_not_lost_track() -> Result<()> {
-    let testbed = short_lived_credit(Scheme::Groth16).await;
-    let (original, cli) = (testbed.wallet("original", "100").await?, Cli(testbed.scratch("w")));
-    copy_all(&testbed.scratch("original"), &cli.0)?;
-    let restored = Wallet::open(&cli.0)?;
-    age(&testbed, &original).await?;
-    let held = original.balance().await?.balance;
-    assert_fails_with(cli.run(&["repair"]).await, "$100.00 may be out of reach");
-    fund(&testbed, &restored, "1").await?;
-    let charge = pay(&restored, "calls go on from the rest").await?.charge.nanos();
-    let right = held + DOLLAR - charge - FEE * fees(&restored).await? as u64;
-
-    fs::copy(testbed.scratch("original").join("state"), cli.0.join("state"))?;
-    assert!(cli.run(&["repair"]).await?.starts_with("nothing needed repair"));
-    // The copy that had lost track is among the kept ones by now.
-    assert!(cli.run(&["repair"]).await?.starts_with("nothing needed repair"));
-    assert_eq!(cli.balance().await?, (right, 0));
     Ok(())
 }

@@ -89,10 +89,10 @@ async fn whatever_a_relay_says_of_a_call_it_is_sealed_anew_and_runs_once() -> Re
 }
 
 /// A deposit enters before its first call, so that entry is what the relay meets first.
-async fn whatever_a_relay_says_of_a_deposits_entry_it_is_paid_once_and_the_call_runs_once(
-    scheme: Scheme,
-) -> Result<()> {
-    let testbed = common::start(Shape::default().with(scheme)).await;
+#[tokio::test]
+async fn whatever_a_relay_says_of_a_deposits_entry_it_is_paid_once_and_the_call_runs_once()
+-> Result<()> {
+    let testbed = common::start(Shape::default()).await;
     let relay = StandIn::to(&testbed.urls(NodeRole::Relay)[0]).await?;
     let mut charged = 0;
     for (mark, act) in [
@@ -112,8 +112,7 @@ async fn whatever_a_relay_says_of_a_deposits_entry_it_is_paid_once_and_the_call_
         let cost = fees_paid(&wallet).await? + receipt.charge.nanos();
         let (balance, fees) = (wallet.balance().await?, fees(&wallet).await?);
         // A first page stands in for the period's signpost only if it is known to be filed (F7).
-        let expected =
-            if scheme == Scheme::Notes { OPENING_FEES..=OPENING_FEES + 1 } else { 1..=1 };
+        let expected = OPENING_FEES..=OPENING_FEES + 1;
         assert!(testbed.runs(mark).await? == 1 && expected.contains(&fees), "{mark}: {fees} fees");
         assert_eq!((balance.balance, balance.pending), (DOLLAR - cost, 0), "{mark}");
         charged += u128::from(cost);
@@ -121,9 +120,6 @@ async fn whatever_a_relay_says_of_a_deposits_entry_it_is_paid_once_and_the_call_
     assert_eq!(testbed.operator.audit().await?.charged, charged);
     Ok(())
 }
-common::under_each_scheme!(
-    whatever_a_relay_says_of_a_deposits_entry_it_is_paid_once_and_the_call_runs_once
-);
 
 #[tokio::test]
 async fn no_document_that_a_relay_alters_is_used() -> Result<()> {

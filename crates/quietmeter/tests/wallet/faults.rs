@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use base64::Engine;
+use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use quietmeter::local::{Shape, Signal};
 use quietmeter_deploy::Credit;
 use quietmeter_protocol::RefundTicket;
@@ -122,37 +124,6 @@ async fn an_answer_ends_when_its_gateway_falls_silent_for_good() -> Result<()> {
 
 #[tokio::test]
 async fn a_lane_on_a_dead_shard_does_not_block_the_others() -> Result<()> {
-    let testbed = common::start(Shape::default().with(Scheme::Groth16)).await;
-    let stand_in = StandIn::to(&testbed.gateways()[0]).await?;
-    let wallet = wallet_via(&testbed, "w", &[&stand_in.url]).await?;
-    let refusal = || {
-        Act::Reply(
-            503,
-            r#"{"error":{"code":"shard_unavailable","message":"down","retryable":true}}"#.into(),
-        )
-    };
-    stand_in.rule(move |request| call_in(request).map_or(Act::Pass, |_| refusal()));
-    assert_fails_with(pay(&wallet, "refused").await, "Try again later");
-    let balance = wallet.balance().await?;
-    assert_eq!((balance.balance, balance.pending, testbed.all_runs().await?), (DOLLAR - FEE, 0, 0));
-
-    fund(&testbed, &wallet, "2").await?;
-    eventually("the top-up is seen", async || {
-        Ok((wallet.balance().await?.lanes == 2).then_some(()))
-    })
-    .await?;
-    let mut stuck = None;
-    stand_in.rule(move |request| match spend_in(request).map(|spend| spend.claim.nullifier) {
-        Some(nullifier) if *stuck.get_or_insert(nullifier) == nullifier => refusal(),
-        _ => Act::Pass,
-    });
-    pay(&wallet, "by the other lane").await?;
-    stand_in.rule(|_| Act::Pass);
-    assert_books_balance(&testbed, &wallet).await
-}
-
-#[tokio::test]
-async fn nor_does_one_of_a_purse() -> Result<()> {
     let testbed = common::start(Shape::default()).await;
     let stand_in = StandIn::to(&testbed.gateways()[0]).await?;
     let wallet = wallet_via(&testbed, "w", &[&stand_in.url]).await?;
@@ -169,19 +140,23 @@ async fn nor_does_one_of_a_purse() -> Result<()> {
 
 #[tokio::test]
 async fn a_spend_is_on_disk_before_a_gateway_sees_it() -> Result<()> {
-    let testbed = common::start(Shape::default().with(Scheme::Groth16)).await;
+    let testbed = common::start(Shape::default()).await;
     let stand_in = StandIn::to(&testbed.gateways()[0]).await?;
     let wallet = wallet_via(&testbed, "w", &[&stand_in.url]).await?;
-    let (state, (report, saved)) = (testbed.scratch("w").join("state"), std::sync::mpsc::channel());
+    let (dir, (report, copies)) = (testbed.scratch("w"), std::sync::mpsc::channel());
     stand_in.rule(move |request| {
-        if let Some(spend) = super::stand_in::spend_in(request) {
-            let file = String::from_utf8_lossy(&std::fs::read(&state).unwrap()).into_owned();
-            report.send(file.contains(&serde_json::to_string(&spend.claim).unwrap())).unwrap();
+        if let Some(spend) = call_in(request) {
+            report.send((spend.claim, std::fs::read(dir.join("state")).unwrap())).unwrap();
         }
         Act::Pass
     });
     futures_util::future::try_join_all((0..4).map(|_| pay(&wallet, "[sim delay=100ms]"))).await?;
-    let saved: Vec<_> = saved.try_iter().collect();
+    // Purses are saved as base64, so the state is sought at each of its three alignments.
+    let is_saved = |(claim, file): (quietmeter_protocol::Claim, Vec<u8>)| {
+        let (file, state) = (String::from_utf8_lossy(&file).into_owned(), claim.state.as_bytes());
+        (0..3).any(|skipped| file.contains(&URL_SAFE_NO_PAD.encode(&state[skipped..][..27])))
+    };
+    let saved = Vec::from_iter(copies.try_iter().map(is_saved));
     assert!(saved.len() >= 4 && !saved.contains(&false), "{saved:?}");
     Ok(())
 }

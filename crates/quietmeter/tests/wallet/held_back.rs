@@ -49,10 +49,9 @@ async fn start_stores(testbed: &mut Testbed) -> Result<()> {
     testbed.until_healthy().await
 }
 
-async fn a_call_that_is_refused_for_a_while_does_not_move_to_a_second_ticket(
-    scheme: Scheme,
-) -> Result<()> {
-    let mut testbed = common::start(Shape::default().with(scheme)).await;
+#[tokio::test]
+async fn a_call_that_is_refused_for_a_while_does_not_move_to_a_second_ticket() -> Result<()> {
+    let mut testbed = common::start(Shape::default()).await;
     let wallet = testbed.wallet("w", "1").await?;
     pay(&wallet, "renews the deposit").await?;
     fund(&testbed, &wallet, "1").await?;
@@ -71,7 +70,6 @@ async fn a_call_that_is_refused_for_a_while_does_not_move_to_a_second_ticket(
     assert!(runs == 1 || runs == 0 && outcome.is_err(), "{runs} runs after {outcome:?}");
     assert_books_balance(&testbed, &wallet).await
 }
-common::under_each_scheme!(a_call_that_is_refused_for_a_while_does_not_move_to_a_second_ticket);
 
 #[tokio::test]
 async fn a_call_that_was_reported_as_refused_cannot_run_later() -> Result<()> {

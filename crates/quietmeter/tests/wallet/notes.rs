@@ -1,4 +1,4 @@
-//! What only a wallet of notes does, and the change to notes.
+//! Purses, slots and their crossing.
 
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
@@ -14,16 +14,14 @@ use super::stand_in::{Act, StandIn, spend_in};
 use super::*;
 
 async fn start() -> Testbed {
-    let mut shape = Shape::default();
-    shape.credit.scheme = Some(Scheme::Notes);
-    common::start(shape).await
+    common::start(Shape::default()).await
 }
 
 /// Credit lasts for 32 s.
 async fn start_with_short_epochs() -> Testbed {
-    let (epoch, scheme) = (Duration::from_secs(2), Some(Scheme::Notes));
+    let epoch = Duration::from_secs(2);
     common::start(Shape {
-        credit: Credit { epoch, lifetime: 16, scheme, ..Credit::default() },
+        credit: Credit { epoch, lifetime: 16, ..Credit::default() },
         ..Shape::default()
     })
     .await
@@ -117,9 +115,8 @@ async fn copies_get_one_voucher_for_a_reference() -> Result<()> {
     Ok(())
 }
 
-/// Has a new generation of notes begin at once.
+/// Has a new generation begin at once.
 pub async fn rotate(testbed: &mut Testbed) -> Result<()> {
-    testbed.operator.cluster.topology.credit.scheme = Some(Scheme::Notes);
     testbed.operator.rotate(true).await?.check()?;
     until_gateways_are_current(testbed).await
 }
@@ -139,8 +136,8 @@ pub async fn assert_has_crossed(dir: &Path, deposited: u64) -> Result<()> {
 }
 
 #[tokio::test]
-async fn lanes_cross_into_purses_and_those_cross_again_also_from_backups() -> Result<()> {
-    let mut testbed = common::start(Shape::default().with(Scheme::Groth16)).await;
+async fn purses_cross_twice_also_from_backups() -> Result<()> {
+    let mut testbed = common::start(Shape::default()).await;
     let [dir, early, bare] = ["w", "early", "bare"].map(|name| testbed.scratch(name));
     let wallet = testbed.wallet("w", "2").await?;
     copy(&dir, &early)?;
@@ -196,9 +193,27 @@ async fn a_spend_is_on_disk_before_a_gateway_sees_it() -> Result<()> {
     Ok(())
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn purses_cross_although_the_wallet_is_killed_again_and_again() -> Result<()> {
+    let mut testbed = start().await;
+    let stand_in = StandIn::to(&testbed.gateways()[0]).await?;
+    let cli = Cli(testbed.scratch("w"));
+    drop(wallet_via(&testbed, "w", &[&stand_in.url]).await?);
+    for amount in ["20", "5", "2"] {
+        fund(&testbed, &Wallet::open(&cli.0)?, amount).await?;
+    }
+    until_gateways_are_current(&testbed).await?;
+    cli.run(&["gather"]).await?;
+    cli.call("before the switch").await?;
+    cli.run(&["sign", CHAT, "--data", &chat("never sent")]).await?;
+    rotate(&mut testbed).await?;
+    crossing::renew_amid_kills(&cli, &stand_in, 1, 3).await?;
+    payouts::assert_withdraws_all(&testbed, &cli.0, "27.99").await
+}
+
 #[tokio::test]
-async fn apps_go_on_through_the_change_to_notes_and_the_next_rotation() -> Result<()> {
-    let mut testbed = common::start(Shape::default().with(Scheme::Groth16)).await;
+async fn apps_go_on_through_two_rotations() -> Result<()> {
+    let mut testbed = common::start(Shape::default()).await;
     let (wallet, cli) = (testbed.wallet("w", "20").await?, Cli(testbed.scratch("w")));
     let (_proxy, url) = cli.serve("127.0.0.1:0", &[]).await?;
     let (answered, is_over) = (&AtomicUsize::new(0), &AtomicBool::new(false));

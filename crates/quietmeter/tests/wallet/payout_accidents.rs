@@ -8,8 +8,8 @@ use quietmeter_protocol::api::{PAYOUT_PATH, REFUNDS_PATH};
 use serde_json::json;
 
 use super::payouts::{
-    CENT, add_up, fails, operator, paying, paying_by, redeem, restore_ledger,
-    restore_ledger_restarting, restore_without_lists, withdraw,
+    CENT, add_up, fails, operator, paying, redeem, restore_ledger, restore_ledger_restarting,
+    restore_without_lists, withdraw,
 };
 use super::stand_in::{Act, StandIn, call_in, spend_in};
 use super::*;
@@ -19,8 +19,8 @@ fn refusal(code: &str, retryable: bool) -> Bytes {
 }
 
 /// A cluster, and a wallet with $1 that calls it by way of a stand-in.
-async fn behind_a_stand_in(scheme: Scheme) -> Result<(Testbed, StandIn, Wallet, Cli)> {
-    let testbed = paying_by(scheme).await?;
+async fn behind_a_stand_in() -> Result<(Testbed, StandIn, Wallet, Cli)> {
+    let testbed = paying().await?;
     let stand_in = StandIn::to(&testbed.gateways()[0]).await?;
     let wallet = wallet_via(&testbed, "w", &[&stand_in.url]).await?;
     let cli = Cli(testbed.scratch("w"));
@@ -59,28 +59,27 @@ pub fn kill_the_ledger(testbed: &mut Testbed) {
 }
 
 /// The least deposit from which $1 can be withdrawn. Purses keep the price of some pages (F10).
-pub fn just_enough(scheme: Scheme) -> &'static str {
-    if scheme == Scheme::Notes { "1.001" } else { "1" }
+pub fn just_enough() -> &'static str {
+    "1.001"
 }
 
 /// Its epochs turn only by [`common::step_to`].
-pub async fn stepped_with_a_lifetime_of(lifetime: u32, scheme: Scheme) -> Result<Testbed> {
-    let testbed = with_a_lifetime_of(lifetime, scheme).await?;
+pub async fn stepped_with_a_lifetime_of(lifetime: u32) -> Result<Testbed> {
+    let testbed = with_a_lifetime_of(lifetime).await?;
     common::step_to(&testbed, 0).await?;
     Ok(testbed)
 }
 
-async fn with_a_lifetime_of(lifetime: u32, scheme: Scheme) -> Result<Testbed> {
+async fn with_a_lifetime_of(lifetime: u32) -> Result<Testbed> {
     let credit = Credit { epoch: Duration::from_secs(4), lifetime, ..Credit::default() };
-    let testbed = common::start(Shape { credit, ..Shape::default() }.with(scheme)).await;
+    let testbed = common::start(Shape { credit, ..Shape::default() }).await;
     testbed.operator.open_payouts().await?;
     Ok(testbed)
 }
 
-async fn a_payout_that_is_refused_for_now_and_made_all_the_same_is_not_made_again(
-    scheme: Scheme,
-) -> Result<()> {
-    let (testbed, stand_in, wallet, cli) = behind_a_stand_in(scheme).await?;
+#[tokio::test]
+async fn a_payout_that_is_refused_for_now_and_made_all_the_same_is_not_made_again() -> Result<()> {
+    let (testbed, stand_in, wallet, cli) = behind_a_stand_in().await?;
     let stalled = |reply: &mut Response<Bytes>| {
         *reply = Response::builder().status(503).body(refusal("shard_unavailable", true)).unwrap();
     };
@@ -95,14 +94,10 @@ async fn a_payout_that_is_refused_for_now_and_made_all_the_same_is_not_made_agai
     assert_eq!(figures(&cli, &[]).await?, [60 * CENT - fees_paid(&wallet).await?, 40 * CENT]);
     Ok(())
 }
-common::under_each_scheme!(
-    a_payout_that_is_refused_for_now_and_made_all_the_same_is_not_made_again
-);
 
-async fn a_payout_keeps_every_reference_and_instead_of_never_makes_a_new_one(
-    scheme: Scheme,
-) -> Result<()> {
-    let (testbed, stand_in, _, cli) = behind_a_stand_in(scheme).await?;
+#[tokio::test]
+async fn a_payout_keeps_every_reference_and_instead_of_never_makes_a_new_one() -> Result<()> {
+    let (testbed, stand_in, _, cli) = behind_a_stand_in().await?;
     let first = withdraw(&cli, "0.20", "r-1").await?;
     fails(instead_of(&cli, "0.02", "r-2", "r-1").await, "is of $0.20");
     let mut refused = Some(Act::Reply(400, refusal("invalid_request", false)));
@@ -123,10 +118,10 @@ async fn a_payout_keeps_every_reference_and_instead_of_never_makes_a_new_one(
     assert_eq!(testbed.operator.audit().await?.paid_out, 0);
     Ok(())
 }
-common::under_each_scheme!(a_payout_keeps_every_reference_and_instead_of_never_makes_a_new_one);
 
-async fn a_repeat_that_leaves_out_instead_of_withdraws_nothing_more(scheme: Scheme) -> Result<()> {
-    let (testbed, stand_in, _, cli) = behind_a_stand_in(scheme).await?;
+#[tokio::test]
+async fn a_repeat_that_leaves_out_instead_of_withdraws_nothing_more() -> Result<()> {
+    let (testbed, stand_in, _, cli) = behind_a_stand_in().await?;
     let id = |text: &str| text.parse::<quietmeter_protocol::Voucher>().unwrap().id();
     let first = withdraw(&cli, "0.20", "r-1").await?;
     stand_in.rule(|_| Act::Reply(400, refusal("invalid_request", false)));
@@ -143,12 +138,10 @@ async fn a_repeat_that_leaves_out_instead_of_withdraws_nothing_more(scheme: Sche
     assert_eq!(testbed.operator.audit().await?.paid_out, (30 * CENT).into());
     Ok(())
 }
-common::under_each_scheme!(a_repeat_that_leaves_out_instead_of_withdraws_nothing_more);
 
-async fn a_restored_wallet_knows_which_payout_is_whose_redeemed_or_not(
-    scheme: Scheme,
-) -> Result<()> {
-    let (testbed, _stand_in, _, cli) = behind_a_stand_in(scheme).await?;
+#[tokio::test]
+async fn a_restored_wallet_knows_which_payout_is_whose_redeemed_or_not() -> Result<()> {
+    let (testbed, _stand_in, _, cli) = behind_a_stand_in().await?;
     cli.balance().await?;
     let restored = backup_of(&testbed, &cli, "backup")?;
     let mut vouchers = Vec::new();
@@ -166,23 +159,23 @@ async fn a_restored_wallet_knows_which_payout_is_whose_redeemed_or_not(
     assert_eq!(add_up(&testbed, &Wallet::open(&restored.0)?).await?, 50 * CENT);
     Ok(())
 }
-common::under_each_scheme!(a_restored_wallet_knows_which_payout_is_whose_redeemed_or_not);
 
-async fn a_restored_wallet_books_a_redeemed_payout_as_withdrawn(scheme: Scheme) -> Result<()> {
-    let (testbed, _stand_in, wallet, cli) = behind_a_stand_in(scheme).await?;
+#[tokio::test]
+async fn a_restored_wallet_books_a_redeemed_payout_as_withdrawn() -> Result<()> {
+    let (testbed, _stand_in, wallet, cli) = behind_a_stand_in().await?;
     cli.balance().await?;
     let restored = backup_of(&testbed, &cli, "backup")?;
     redeem(&testbed, &withdraw(&cli, "0.40", "r-1").await?).await?;
     assert_eq!(figures(&restored, &[]).await?, [60 * CENT - fees_paid(&wallet).await?, 40 * CENT]);
     Ok(())
 }
-common::under_each_scheme!(a_restored_wallet_books_a_redeemed_payout_as_withdrawn);
 
-async fn a_false_paid_out_takes_no_lane_and_shows_no_other_ticket(scheme: Scheme) -> Result<()> {
+#[tokio::test]
+async fn a_false_paid_out_takes_no_lane_and_shows_no_other_ticket() -> Result<()> {
     let is_a_look = |request: &http::Request<Bytes>| request.uri().path().starts_with(REFUNDS_PATH);
     for in_a_look_up in [false, true] {
         // A wallet for each, since `balance` also asks about a ticket whose spend was refused, for any reason.
-        let (testbed, stand_in, wallet, cli) = behind_a_stand_in(scheme).await?;
+        let (testbed, stand_in, wallet, cli) = behind_a_stand_in().await?;
         fund(&testbed, &wallet, "2").await?;
         cli.call("first").await?;
         stand_in.take();
@@ -191,9 +184,8 @@ async fn a_false_paid_out_takes_no_lane_and_shows_no_other_ticket(scheme: Scheme
         let mut lie = Some(Act::Reply(409, refusal("paid_out", false)));
         stand_in.take();
         stand_in.rule(move |request| {
-            // With notes, the ticket that `balance` has shown is renewed first (F19).
-            let sought = if scheme == Scheme::Notes { call_in } else { spend_in };
-            let is_it = if in_a_look_up { is_a_look(request) } else { sought(request).is_some() };
+            // The ticket that `balance` has shown is renewed first (F19).
+            let is_it = if in_a_look_up { is_a_look(request) } else { call_in(request).is_some() };
             lie.take_if(|_| is_it).unwrap_or(Act::Pass)
         });
         match in_a_look_up {
@@ -204,47 +196,39 @@ async fn a_false_paid_out_takes_no_lane_and_shows_no_other_ticket(scheme: Scheme
         let shown = std::collections::BTreeSet::from_iter(
             seen.map(|it| it.request.uri().path().to_owned()),
         );
-        assert!(
-            shown.len() <= if scheme == Scheme::Notes && in_a_look_up { usual } else { 1 },
-            "{shown:?}"
-        );
+        assert!(shown.len() <= if in_a_look_up { usual } else { 1 }, "{shown:?}");
         // Purses take an answer that they cannot believe for none, so its spend stays open.
-        let (open, fee) =
-            if scheme == Scheme::Notes && !in_a_look_up { (CENT, crate::FEE) } else { (0, 0) };
+        let (open, fee) = if !in_a_look_up { (CENT, crate::FEE) } else { (0, 0) };
         assert_eq!(figures(&cli, &[]).await?, [before[0] - open - fee, 0]);
         assert_eq!(cli.balance().await?.1, open);
     }
     Ok(())
 }
-common::under_each_scheme!(a_false_paid_out_takes_no_lane_and_shows_no_other_ticket);
 
-async fn all_is_never_a_part_and_a_failure_names_its_cause(scheme: Scheme) -> Result<()> {
-    let (testbed, stand_in, wallet, cli) = behind_a_stand_in(scheme).await?;
+#[tokio::test]
+async fn all_is_never_a_part_and_a_failure_names_its_cause() -> Result<()> {
+    let (testbed, stand_in, wallet, cli) = behind_a_stand_in().await?;
     fund(&testbed, &wallet, "2").await?;
     cli.run(&["sign", CHAT, "--data", &chat("never sent")]).await?;
-    let (most, cause) = match scheme {
-        Scheme::Notes => ("2.99", "reserved by spends"),
-        _ => ("2.50", "held up by spends"),
-    };
-    for amount in ["all", most] {
-        fails(withdraw(&cli, amount, "r-1").await, cause);
+    for amount in ["all", "2.99"] {
+        fails(withdraw(&cli, amount, "r-1").await, "reserved by spends");
     }
     stand_in.rule(|request| match request.uri().path().starts_with(REFUNDS_PATH) {
         true => Act::Reply(503, refusal("shard_unavailable", true)),
         false => Act::Pass,
     });
-    fails(withdraw(&cli, most, "r-1").await, "shard_unavailable");
+    fails(withdraw(&cli, "2.99", "r-1").await, "shard_unavailable");
     stand_in.rule(|_| Act::Pass);
     cli.run(&["cancel"]).await?;
     withdraw(&cli, "all", "r-1").await?;
     assert_eq!(add_up(&testbed, &wallet).await?, 299 * CENT);
     Ok(())
 }
-common::under_each_scheme!(all_is_never_a_part_and_a_failure_names_its_cause);
 
-async fn a_withdrawal_that_meets_a_rotation_crosses_and_goes_on(scheme: Scheme) -> Result<()> {
-    let (testbed, stand_in, wallet, cli) = behind_a_stand_in(scheme).await?;
-    let cents = if scheme == Scheme::Notes { 99 } else { 100 };
+#[tokio::test]
+async fn a_withdrawal_that_meets_a_rotation_crosses_and_goes_on() -> Result<()> {
+    let (testbed, stand_in, wallet, cli) = behind_a_stand_in().await?;
+    let cents = 99;
     let amount = &format!("{}.{:02}", cents / 100, cents % 100);
     let is_a_payout = |it: &http::Request<Bytes>| it.uri() == PAYOUT_PATH && spend_in(it).is_some();
     let (frozen, mut is_frozen) = tokio::sync::watch::channel(false);
@@ -279,12 +263,11 @@ async fn a_withdrawal_that_meets_a_rotation_crosses_and_goes_on(scheme: Scheme) 
     assert_eq!(add_up(&testbed, &wallet).await?, cents * CENT);
     Ok(())
 }
-common::under_each_scheme!(a_withdrawal_that_meets_a_rotation_crosses_and_goes_on);
 
-async fn a_voided_voucher_returns_to_its_wallet_and_is_never_paid_even_after_a_restore(
-    scheme: Scheme,
-) -> Result<()> {
-    let mut testbed = paying_by(scheme).await?;
+#[tokio::test]
+async fn a_voided_voucher_returns_to_its_wallet_and_is_never_paid_even_after_a_restore()
+-> Result<()> {
+    let mut testbed = paying().await?;
     let (wallet, cli) = (testbed.wallet("w", "1").await?, Cli(testbed.scratch("w")));
     let (backup, voids) = (testbed.scratch("ledger.backup"), testbed.scratch("voided.txt"));
     let [backup, voids] = [&backup, &voids].map(|path| path.to_str().unwrap());
@@ -315,14 +298,11 @@ async fn a_voided_voucher_returns_to_its_wallet_and_is_never_paid_even_after_a_r
     assert_eq!(add_up(&testbed, &wallet).await?, 90 * CENT);
     Ok(())
 }
-common::under_each_scheme!(
-    a_voided_voucher_returns_to_its_wallet_and_is_never_paid_even_after_a_restore
-);
 
-async fn a_voucher_that_is_never_redeemed_comes_back_and_no_restore_lets_it_be_paid(
-    scheme: Scheme,
-) -> Result<()> {
-    let mut testbed = with_a_lifetime_of(12, scheme).await?;
+#[tokio::test]
+async fn a_voucher_that_is_never_redeemed_comes_back_and_no_restore_lets_it_be_paid() -> Result<()>
+{
+    let mut testbed = with_a_lifetime_of(12).await?;
     let (_, cli) = (testbed.wallet("w", "1").await?, Cli(testbed.scratch("w")));
     let backup = testbed.scratch("ledger.backup").to_str().unwrap().to_owned();
     operator(&testbed, &["backup", &backup]).await?;
@@ -350,14 +330,10 @@ async fn a_voucher_that_is_never_redeemed_comes_back_and_no_restore_lets_it_be_p
     fails(redeem(&testbed, &voucher).await, "lapsed");
     Ok(())
 }
-common::under_each_scheme!(
-    a_voucher_that_is_never_redeemed_comes_back_and_no_restore_lets_it_be_paid
-);
 
-async fn a_voucher_that_may_be_too_old_to_come_back_is_not_voided_unasked(
-    scheme: Scheme,
-) -> Result<()> {
-    let testbed = stepped_with_a_lifetime_of(4, scheme).await?;
+#[tokio::test]
+async fn a_voucher_that_may_be_too_old_to_come_back_is_not_voided_unasked() -> Result<()> {
+    let testbed = stepped_with_a_lifetime_of(4).await?;
     let (_, cli) = (testbed.wallet("w", "1").await?, Cli(testbed.scratch("w")));
     let vouchers = [withdraw(&cli, "0.40", "r-1").await?, withdraw(&cli, "0.40", "r-2").await?];
     common::step_to(&testbed, testbed.head().await?.epoch + 5).await?;
@@ -367,21 +343,21 @@ async fn a_voucher_that_may_be_too_old_to_come_back_is_not_voided_unasked(
     assert!(operator(&testbed, &["payouts", "void", &vouchers[1]]).await?.starts_with("voided"));
     Ok(())
 }
-common::under_each_scheme!(a_voucher_that_may_be_too_old_to_come_back_is_not_voided_unasked);
 
-async fn a_renewal_fails_if_it_cannot_take_back_a_payout_that_is_due(scheme: Scheme) -> Result<()> {
-    let mut testbed = stepped_with_a_lifetime_of(16, scheme).await?;
-    let (_, cli) = (testbed.wallet("w", just_enough(scheme)).await?, Cli(testbed.scratch("w")));
+#[tokio::test]
+async fn a_renewal_fails_if_it_cannot_take_back_a_payout_that_is_due() -> Result<()> {
+    let mut testbed = stepped_with_a_lifetime_of(16).await?;
+    let (_, cli) = (testbed.wallet("w", just_enough()).await?, Cli(testbed.scratch("w")));
     withdraw(&cli, "1", "r-1").await?;
     common::step_to(&testbed, testbed.head().await?.epoch + 8).await?;
     kill_the_ledger(&mut testbed);
     fails(cli.run(&["renew"]).await, "$1.00 is not renewed yet");
     Ok(())
 }
-common::under_each_scheme!(a_renewal_fails_if_it_cannot_take_back_a_payout_that_is_due);
 
-async fn an_early_renewal_does_not_hide_the_deadline_of_a_payout(scheme: Scheme) -> Result<()> {
-    let testbed = stepped_with_a_lifetime_of(1000, scheme).await?;
+#[tokio::test]
+async fn an_early_renewal_does_not_hide_the_deadline_of_a_payout() -> Result<()> {
+    let testbed = stepped_with_a_lifetime_of(1000).await?;
     let (wallet, cli) = (testbed.wallet("w", "1").await?, Cli(testbed.scratch("w")));
     withdraw(&cli, "0.90", "r-1").await?;
     let made = testbed.head().await?.epoch;
@@ -395,12 +371,10 @@ async fn an_early_renewal_does_not_hide_the_deadline_of_a_payout(scheme: Scheme)
     }
     Ok(())
 }
-common::under_each_scheme!(an_early_renewal_does_not_hide_the_deadline_of_a_payout);
 
-async fn a_payout_that_the_store_has_forgotten_comes_back_and_a_backup_learns_that(
-    scheme: Scheme,
-) -> Result<()> {
-    let testbed = with_a_lifetime_of(4, scheme).await?;
+#[tokio::test]
+async fn a_payout_that_the_store_has_forgotten_comes_back_and_a_backup_learns_that() -> Result<()> {
+    let testbed = with_a_lifetime_of(4).await?;
     let (_, cli) = (testbed.wallet("w", "1").await?, Cli(testbed.scratch("w")));
     let mut vouchers = Vec::new();
     for (amount, payee) in [("0.60", "r-1"), ("0.30", "r-2")] {
@@ -427,9 +401,6 @@ async fn a_payout_that_the_store_has_forgotten_comes_back_and_a_backup_learns_th
     }
     Ok(())
 }
-common::under_each_scheme!(
-    a_payout_that_the_store_has_forgotten_comes_back_and_a_backup_learns_that
-);
 
 /// Where the ended generation's redemptions outlast the ledger.
 #[derive(Clone, Copy, PartialEq)]
@@ -441,11 +412,8 @@ enum OnDisk {
 
 /// Billing sends two redemptions and hears no answer. Only the first arrives. The key is then rotated, the
 /// wallet takes both refund tickets, and the ledger is restored from before all that, or from a late backup.
-async fn with_two_redemptions_in_doubt(
-    on_disk: OnDisk,
-    scheme: Scheme,
-) -> Result<(Testbed, Wallet, [String; 2])> {
-    let mut testbed = paying_by(scheme).await?;
+async fn with_two_redemptions_in_doubt(on_disk: OnDisk) -> Result<(Testbed, Wallet, [String; 2])> {
+    let mut testbed = paying().await?;
     let (wallet, cli) = (testbed.wallet("w", "1").await?, Cli(testbed.scratch("w")));
     let backup = testbed.scratch("ledger.backup").to_str().unwrap().to_owned();
     operator(&testbed, &["backup", &backup]).await?;
@@ -485,35 +453,24 @@ async fn replay_both(
     Ok(())
 }
 
-async fn a_backup_from_after_a_switch_keeps_a_refunded_voucher_from_being_replayed(
-    scheme: Scheme,
-) -> Result<()> {
-    let (testbed, wallet, vouchers) =
-        with_two_redemptions_in_doubt(OnDisk::InALateBackup, scheme).await?;
+#[tokio::test]
+async fn a_backup_from_after_a_switch_keeps_a_refunded_voucher_from_being_replayed() -> Result<()> {
+    let (testbed, wallet, vouchers) = with_two_redemptions_in_doubt(OnDisk::InALateBackup).await?;
     replay_both(&testbed, &wallet, &vouchers, "this voucher has lapsed").await
 }
-common::under_each_scheme!(
-    a_backup_from_after_a_switch_keeps_a_refunded_voucher_from_being_replayed
-);
 
-async fn store_nodes_keep_a_refunded_voucher_from_being_replayed(scheme: Scheme) -> Result<()> {
-    let (testbed, wallet, vouchers) =
-        with_two_redemptions_in_doubt(OnDisk::AtStoreNodes, scheme).await?;
-    // With notes the ledger keeps no list of lapses (W12).
-    let cause = if scheme == Scheme::Notes {
-        "the ledger awaits no replay"
-    } else {
-        "this voucher has lapsed"
-    };
-    replay_both(&testbed, &wallet, &vouchers, cause).await
+#[tokio::test]
+async fn store_nodes_keep_a_refunded_voucher_from_being_replayed() -> Result<()> {
+    let (testbed, wallet, vouchers) = with_two_redemptions_in_doubt(OnDisk::AtStoreNodes).await?;
+    // The ledger keeps no list of lapses (W12).
+    replay_both(&testbed, &wallet, &vouchers, "the ledger awaits no replay").await
 }
-common::under_each_scheme!(store_nodes_keep_a_refunded_voucher_from_being_replayed);
 
-async fn with_every_list_lost_a_voucher_that_may_have_been_refunded_is_held_in_doubt(
-    scheme: Scheme,
-) -> Result<()> {
+#[tokio::test]
+async fn with_every_list_lost_a_voucher_that_may_have_been_refunded_is_held_in_doubt() -> Result<()>
+{
     let (testbed, wallet, [arrived, refunded]) =
-        with_two_redemptions_in_doubt(OnDisk::Nowhere, scheme).await?;
+        with_two_redemptions_in_doubt(OnDisk::Nowhere).await?;
     let sent = testbed.scratch("sent.txt");
     let replay = async |voucher: &str, flags: &[&str]| {
         std::fs::write(&sent, voucher)?;
@@ -532,9 +489,6 @@ async fn with_every_list_lost_a_voucher_that_may_have_been_refunded_is_held_in_d
     assert_eq!(add_up(&testbed, &wallet).await?, 40 * CENT);
     Ok(())
 }
-common::under_each_scheme!(
-    with_every_list_lost_a_voucher_that_may_have_been_refunded_is_held_in_doubt
-);
 
 #[tokio::test]
 async fn a_wallet_with_a_payout_catches_up_and_pays_while_the_ledger_is_down() -> Result<()> {
@@ -551,10 +505,10 @@ async fn a_wallet_with_a_payout_catches_up_and_pays_while_the_ledger_is_down() -
     Ok(())
 }
 
-async fn a_wallet_whose_payouts_were_redeemed_or_lapsed_crosses_while_the_ledger_is_down(
-    scheme: Scheme,
-) -> Result<()> {
-    let mut testbed = paying_by(scheme).await?;
+#[tokio::test]
+async fn a_wallet_whose_payouts_were_redeemed_or_lapsed_crosses_while_the_ledger_is_down()
+-> Result<()> {
+    let mut testbed = paying().await?;
     let (_, cli) = (testbed.wallet("w", "1").await?, Cli(testbed.scratch("w")));
     withdraw(&cli, "0.20", "never redeemed").await?;
     redeem(&testbed, &withdraw(&cli, "0.40", "r-1").await?).await?;
@@ -566,6 +520,3 @@ async fn a_wallet_whose_payouts_were_redeemed_or_lapsed_crosses_while_the_ledger
     assert_eq!(figures(&cli, &[]).await?[1], 40 * CENT);
     Ok(())
 }
-common::under_each_scheme!(
-    a_wallet_whose_payouts_were_redeemed_or_lapsed_crosses_while_the_ledger_is_down
-);

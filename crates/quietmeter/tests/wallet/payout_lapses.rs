@@ -8,19 +8,16 @@ use super::payout_accidents::{
     backup_of, figures, just_enough, kill_the_ledger, stepped_with_a_lifetime_of,
     until_gateways_have_copied_one,
 };
-use super::payouts::{CENT, fails, operator, paying_by, redeem, withdraw};
+use super::payouts::{CENT, fails, operator, paying, redeem, withdraw};
 use super::stand_in::{Act, StandIn, spend_in};
 use super::*;
 
 const LIFETIME: Epoch = 10;
 
 /// A wallet withdraws all that it has, and next runs when that payout is past its lifetime.
-async fn comes_back_after(
-    scheme: Scheme,
-    close: impl AsyncFnOnce(&Testbed, &str) -> Result<String>,
-) -> Result<()> {
-    let testbed = stepped_with_a_lifetime_of(LIFETIME, scheme).await?;
-    let (_, cli) = (testbed.wallet("w", just_enough(scheme)).await?, Cli(testbed.scratch("w")));
+async fn comes_back_after(close: impl AsyncFnOnce(&Testbed, &str) -> Result<String>) -> Result<()> {
+    let testbed = stepped_with_a_lifetime_of(LIFETIME).await?;
+    let (_, cli) = (testbed.wallet("w", just_enough()).await?, Cli(testbed.scratch("w")));
     let voucher = withdraw(&cli, "1", "r-1").await?;
     let (backup, made) = (backup_of(&testbed, &cli, "backup")?, testbed.head().await?.epoch);
     common::step_to(&testbed, made + 6).await?;
@@ -31,27 +28,25 @@ async fn comes_back_after(
     eventually("a paid call", async || Ok(cli.call("with the payout").await.ok())).await?;
     let [balance, withdrawn] =
         eventually("the backup", async || Ok(figures(&backup, &[]).await.ok())).await?;
-    let deposit = just_enough(scheme).parse::<Money>()?.nanos();
+    let deposit = just_enough().parse::<Money>()?.nanos();
     assert!(balance < deposit && withdrawn == 0, "{balance} and {withdrawn}");
     fails(redeem(&testbed, &voucher).await, "lapsed");
     assert_eq!(testbed.operator.audit().await?.paid_out, 0);
     Ok(())
 }
 
-async fn a_voided_payout_comes_back_after_its_lifetime(scheme: Scheme) -> Result<()> {
-    comes_back_after(scheme, async |testbed, voucher| {
+#[tokio::test]
+async fn a_voided_payout_comes_back_after_its_lifetime() -> Result<()> {
+    comes_back_after(async |testbed, voucher| {
         operator(testbed, &["payouts", "void", voucher, "--even-if-expired"]).await
     })
     .await
 }
-common::under_each_scheme!(a_voided_payout_comes_back_after_its_lifetime);
 
-async fn a_payout_that_lapsed_at_a_switch_comes_back_after_its_lifetime(
-    scheme: Scheme,
-) -> Result<()> {
-    comes_back_after(scheme, async |testbed, _| operator(testbed, &["rotate", "--now"]).await).await
+#[tokio::test]
+async fn a_payout_that_lapsed_at_a_switch_comes_back_after_its_lifetime() -> Result<()> {
+    comes_back_after(async |testbed, _| operator(testbed, &["rotate", "--now"]).await).await
 }
-common::under_each_scheme!(a_payout_that_lapsed_at_a_switch_comes_back_after_its_lifetime);
 
 async fn start_the_ledger(testbed: &mut Testbed) -> Result<()> {
     for node in testbed.operator.cluster.topology.clone().with_role(NodeRole::Ledger) {
@@ -65,11 +60,11 @@ fn is_a_look_up(request: &http::Request<Bytes>) -> bool {
 }
 
 /// A wallet behind a stand-in that has withdrawn $1, which is all but its fees, and the voucher.
-async fn emptied(scheme: Scheme) -> Result<(Testbed, StandIn, Cli, String)> {
-    let testbed = paying_by(scheme).await?;
+async fn emptied() -> Result<(Testbed, StandIn, Cli, String)> {
+    let testbed = paying().await?;
     let stand_in = StandIn::to(&testbed.gateways()[0]).await?;
     let wallet = Wallet::init(&testbed.scratch("w"), Setup::direct([&*stand_in.url])).await?;
-    fund(&testbed, &wallet, just_enough(scheme)).await?;
+    fund(&testbed, &wallet, just_enough()).await?;
     let cli = Cli(testbed.scratch("w"));
     let voucher = withdraw(&cli, "1", "r-1").await?;
     Ok((testbed, stand_in, cli, voucher))
@@ -83,7 +78,7 @@ async fn until_renewed(cli: &Cli) -> Result<()> {
 #[tokio::test]
 async fn a_renewal_fetches_a_void_whose_answer_was_lost() -> Result<()> {
     for is_killed in [false, true] {
-        let (testbed, stand_in, cli, voucher) = emptied(Scheme::Groth16).await?;
+        let (testbed, stand_in, cli, voucher) = emptied().await?;
         operator(&testbed, &["payouts", "void", &voucher]).await?;
         let (asked, has_asked) = tokio::sync::watch::channel(false);
         stand_in.rule(move |request| {
@@ -107,25 +102,24 @@ async fn a_renewal_fetches_a_void_whose_answer_was_lost() -> Result<()> {
         eventually("a look-up with no answer", repeat).await?;
         stand_in.rule(|_| Act::Pass);
         until_renewed(&cli).await?;
-        assert_eq!(figures(&cli, &[]).await?, [DOLLAR, 0]);
+        let [balance, withdrawn] = figures(&cli, &[]).await?;
+        assert!(balance >= DOLLAR && withdrawn == 0, "{balance} and {withdrawn}");
     }
     Ok(())
 }
 
-async fn a_renewal_asks_about_a_young_payout_only_until_the_ledger_has_answered(
-    scheme: Scheme,
-) -> Result<()> {
-    let (mut testbed, stand_in, cli, voucher) = emptied(scheme).await?;
+#[tokio::test]
+async fn a_renewal_asks_about_a_young_payout_only_until_the_ledger_has_answered() -> Result<()> {
+    let (mut testbed, stand_in, cli, voucher) = emptied().await?;
     kill_the_ledger(&mut testbed);
     until_renewed(&cli).await?;
     assert_eq!(withdraw(&cli, "1", "r-1").await?, voucher);
     fails(cli.run(&["renew"]).await, "$1.00 is not renewed yet");
     start_the_ledger(&mut testbed).await?;
     until_renewed(&cli).await?;
-    // With notes every renewal looks up the common lanes.
+    // Every renewal looks up the common lanes.
     let names_the_customer = |it: &http::Request<Bytes>| {
-        is_a_look_up(it)
-            && (scheme == Scheme::Groth16 || it.uri().to_string().contains("counterfoil"))
+        is_a_look_up(it) && it.uri().to_string().contains("counterfoil")
     };
     // A look-up that is slow to arrive could be taken for the next command's.
     let quiet = async || {
@@ -135,16 +129,15 @@ async fn a_renewal_asks_about_a_young_payout_only_until_the_ledger_has_answered(
     };
     eventually("a renewal that does not name the customer", quiet).await
 }
-common::under_each_scheme!(a_renewal_asks_about_a_young_payout_only_until_the_ledger_has_answered);
 
 async fn ticket_at(url: &str) -> Result<RefundTicket> {
     eventually("a refund ticket", async || Ok(fetch::ticket(&fetch::get(url).await?).ok())).await
 }
 
-async fn a_counterfoil_gets_the_ticket_that_was_given_before_with_or_without_the_ledger(
-    scheme: Scheme,
-) -> Result<()> {
-    let mut testbed = stepped_with_a_lifetime_of(LIFETIME, scheme).await?;
+#[tokio::test]
+async fn a_counterfoil_gets_the_ticket_that_was_given_before_with_or_without_the_ledger()
+-> Result<()> {
+    let mut testbed = stepped_with_a_lifetime_of(LIFETIME).await?;
     let gateway = testbed.gateways()[0].clone();
     let stand_in = StandIn::to(&gateway).await?;
     wallet_via(&testbed, "w", &[&stand_in.url]).await?;
@@ -183,20 +176,15 @@ async fn a_counterfoil_gets_the_ticket_that_was_given_before_with_or_without_the
         assert!(given.get(are_renewed.len()).is_none_or(|it| *it == ticket));
         are_renewed.push(ticket.refund.epoch != *epoch);
     }
-    // With notes, a payout that has lapsed is of its generation's last epoch whenever it is asked for (W12).
-    let by_notes = scheme == Scheme::Notes;
-    assert_eq!(are_renewed[1..], [by_notes, by_notes, true]);
-    assert!(by_notes || !are_renewed[0]);
+    // A payout that has lapsed is of its generation's last epoch whenever it is asked for (W12).
+    assert_eq!(are_renewed[1..], [true; 3]);
     Ok(())
 }
-common::under_each_scheme!(
-    a_counterfoil_gets_the_ticket_that_was_given_before_with_or_without_the_ledger
-);
 
 /// No page says that the payout was made, so the other device tries to cancel it, and meets its refund ticket.
 #[tokio::test]
 async fn a_device_gathers_a_voided_payout_that_it_never_heard_of() -> Result<()> {
-    let testbed = stepped_with_a_lifetime_of(365, Scheme::Notes).await?;
+    let testbed = stepped_with_a_lifetime_of(365).await?;
     let stand_in = StandIn::to(&testbed.gateways()[0]).await?;
     wallet_via(&testbed, "w", &[&stand_in.url]).await?;
     let cli = Cli(testbed.scratch("w"));

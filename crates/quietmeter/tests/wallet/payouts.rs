@@ -12,12 +12,17 @@ use super::*;
 
 pub const CENT: u64 = DOLLAR / 100;
 
-pub async fn paying() -> Result<Testbed> {
-    paying_by(Scheme::Notes).await
+/// Only the current generation's money can be withdrawn.
+pub async fn assert_withdraws_all(testbed: &Testbed, dir: &Path, expected: &str) -> Result<()> {
+    let (wallet, payee) = (Wallet::open(dir)?, "all".parse()?);
+    testbed.operator.open_payouts().await?;
+    let all = eventually("a payout", async || Ok(wallet.withdraw(None, &payee).await.ok())).await?;
+    assert_eq!(all.amount(), expected.parse()?);
+    add_up(testbed, &wallet).await.map(drop)
 }
 
-pub async fn paying_by(scheme: Scheme) -> Result<Testbed> {
-    let testbed = common::start(Shape::default().with(scheme)).await;
+pub async fn paying() -> Result<Testbed> {
+    let testbed = common::start(Shape::default()).await;
     testbed.operator.open_payouts().await?;
     Ok(testbed)
 }
@@ -123,13 +128,12 @@ pub async fn start_restored(testbed: &mut Testbed, backup: &str, roles: &[NodeRo
     Ok(())
 }
 
-async fn a_voucher_is_paid_once_and_all_that_is_left_can_be_withdrawn(
-    scheme: Scheme,
-) -> Result<()> {
-    let testbed = common::start(Shape::default().with(scheme)).await;
+#[tokio::test]
+async fn a_voucher_is_paid_once_and_all_that_is_left_can_be_withdrawn() -> Result<()> {
+    let testbed = common::start(Shape::default()).await;
     let (wallet, cli) = (testbed.wallet("w", "5").await?, Cli(testbed.scratch("w")));
     fails(withdraw(&cli, "1", "r-1").await, "payouts are off");
-    let entry = if scheme == Scheme::Notes { PAGE } else { 0 };
+    let entry = PAGE;
     assert_eq!(wallet.balance().await?.balance, 5 * DOLLAR - entry, "no fee was wasted");
     operator(&testbed, &["payouts", "on", "--daily-limit", "6"]).await?;
     pay(&wallet, "hello").await?;
@@ -173,12 +177,10 @@ async fn a_voucher_is_paid_once_and_all_that_is_left_can_be_withdrawn(
     assert!(began.elapsed()? < Duration::from_mins(30));
     Ok(())
 }
-common::under_each_scheme!(a_voucher_is_paid_once_and_all_that_is_left_can_be_withdrawn);
 
-async fn a_wallet_that_is_killed_at_any_moment_or_restored_gets_the_same_voucher(
-    scheme: Scheme,
-) -> Result<()> {
-    let testbed = paying_by(scheme).await?;
+#[tokio::test]
+async fn a_wallet_that_is_killed_at_any_moment_or_restored_gets_the_same_voucher() -> Result<()> {
+    let testbed = paying().await?;
     let (wallet, cli) = (testbed.wallet("w", "5").await?, Cli(testbed.scratch("w")));
     let started = std::time::Instant::now();
     withdraw(&cli, "0.01", "whole").await?;
@@ -208,12 +210,10 @@ async fn a_wallet_that_is_killed_at_any_moment_or_restored_gets_the_same_voucher
     assert_eq!(add_up(&testbed, &restored).await?, 321 * CENT);
     Ok(())
 }
-common::under_each_scheme!(a_wallet_that_is_killed_at_any_moment_or_restored_gets_the_same_voucher);
 
-async fn through_a_rotation_and_a_restore_each_payout_is_either_paid_or_returned(
-    scheme: Scheme,
-) -> Result<()> {
-    let mut testbed = paying_by(scheme).await?;
+#[tokio::test]
+async fn through_a_rotation_and_a_restore_each_payout_is_either_paid_or_returned() -> Result<()> {
+    let mut testbed = paying().await?;
     let (wallet, cli) = (testbed.wallet("w", "10").await?, Cli(testbed.scratch("w")));
     let (backup, records) = (testbed.scratch("ledger.backup"), testbed.scratch("redeemed.txt"));
     let [backup, records] = [&backup, &records].map(|path| path.to_str().unwrap());
@@ -245,4 +245,3 @@ async fn through_a_rotation_and_a_restore_each_payout_is_either_paid_or_returned
     assert_eq!(add_up(&testbed, &wallet).await?, 3 * DOLLAR);
     Ok(())
 }
-common::under_each_scheme!(through_a_rotation_and_a_restore_each_payout_is_either_paid_or_returned);

@@ -143,10 +143,11 @@ async fn no_rise_hides_behind_something_new_in_the_request() -> Result<()> {
     Ok(())
 }
 
-async fn renewals_go_on_under_their_cap_when_the_base_fee_has_risen(scheme: Scheme) -> Result<()> {
+#[tokio::test]
+async fn renewals_go_on_under_their_cap_when_the_base_fee_has_risen() -> Result<()> {
     let epoch = std::time::Duration::from_secs(1);
     let credit = quietmeter_deploy::Credit { epoch, lifetime: 60, ..Default::default() };
-    let mut testbed = common::start(Shape { credit, ..Shape::default() }.with(scheme)).await;
+    let mut testbed = common::start(Shape { credit, ..Shape::default() }).await;
     testbed.wallet("w", "1").await?;
     let (dir, said) = (testbed.scratch("w"), Arc::new(Mutex::new(String::new())));
     let open = || {
@@ -160,7 +161,7 @@ async fn renewals_go_on_under_their_cap_when_the_base_fee_has_risen(scheme: Sche
     assert!(matches!(refusal, Error::PriceRise { .. }), "{refusal}");
     assert!(said.lock().unwrap().contains("base fee from $0.000001 to $0.011"));
 
-    let paid = common::within_one_epoch(&mut testbed, async |testbed| {
+    common::within_one_epoch(&mut testbed, async |testbed| {
         reprice(testbed, ("$0.011", "$0.0099"), 9_900_000).await?;
         Ok(open()?.upkeep().await?)
     })
@@ -170,14 +171,10 @@ async fn renewals_go_on_under_their_cap_when_the_base_fee_has_risen(scheme: Sche
     let pages = history
         .iter()
         .filter(|it| it.event == Event::Fee { purpose: quietmeter_wallet::Purpose::Page });
-    match scheme {
-        Scheme::Notes => assert_eq!(pages.map(|it| it.amount).max(), Some(DOLLAR / 100)),
-        _ => assert_eq!(paid, 1),
-    }
+    assert_eq!(pages.map(|it| it.amount).max(), Some(DOLLAR / 100));
     assert_fails_with(pay(&open()?, "hello").await, "prices --accept");
     Ok(())
 }
-common::under_each_scheme!(renewals_go_on_under_their_cap_when_the_base_fee_has_risen);
 
 #[tokio::test]
 async fn a_route_that_becomes_free_is_called_without_a_spend() -> Result<()> {

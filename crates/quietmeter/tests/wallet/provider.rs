@@ -7,10 +7,8 @@ use std::time::Duration;
 use quietmeter::local::Shape;
 use quietmeter_credit::tree::{Frontier, Tiles};
 use quietmeter_deploy::{Bundle, Credit};
-use quietmeter_protocol::api::{
-    BUILT_IN_PATH, HEADS_PATH, PRICES_PATH, REFUND_HEADER, REFUNDS_PATH, TILES_PATH,
-};
-use quietmeter_protocol::{Element, Head, Height, Refund, RefundTicket};
+use quietmeter_protocol::api::{BUILT_IN_PATH, HEADS_PATH, PRICES_PATH, REFUNDS_PATH, TILES_PATH};
+use quietmeter_protocol::{Head, Height};
 use quietmeter_wallet::{Error, Options};
 use serde_json::json;
 use tokio_util::task::AbortOnDropHandle;
@@ -49,9 +47,10 @@ async fn height_used(wallet: &Wallet, stand_in: &StandIn) -> Result<Height> {
 }
 
 /// Under a checkpoint with one leaf, a spend would name its depositor.
-async fn a_checkpoint_that_is_held_back_is_not_used(scheme: Scheme) -> Result<()> {
+#[tokio::test]
+async fn a_checkpoint_that_is_held_back_is_not_used() -> Result<()> {
     let credit = Credit { root_interval: Duration::from_millis(20), ..Credit::default() };
-    let testbed = common::start(Shape { credit, ..Shape::default() }.with(scheme)).await;
+    let testbed = common::start(Shape { credit, ..Shape::default() }).await;
     let stand_in = StandIn::to(&testbed.gateways()[0]).await?;
     let wallet = running(&testbed, &stand_in).await?;
     let checkpoint = testbed.head().await?.height;
@@ -66,7 +65,7 @@ async fn a_checkpoint_that_is_held_back_is_not_used(scheme: Scheme) -> Result<()
     })
     .await?;
 
-    for _ in 0..if scheme == Scheme::Notes { 40 } else { 16 } {
+    for _ in 0..40 {
         grow(&testbed, 1).await?;
     }
     let newest = testbed.head().await?;
@@ -76,7 +75,6 @@ async fn a_checkpoint_that_is_held_back_is_not_used(scheme: Scheme) -> Result<()
     }
     Ok(())
 }
-common::under_each_scheme!(a_checkpoint_that_is_held_back_is_not_used);
 
 /// With the newer leaves altered, only the owners of older ones could prove under it.
 #[tokio::test]
@@ -177,10 +175,9 @@ async fn a_wallet_that_fell_back_goes_on_once_another_process_has_seen_a_newer_h
 
 /// A wallet that took its own old spend for another copy's would look up all of its lanes in a row,
 /// and so link the next call of each.
-async fn a_spend_accepted_after_many_refusals_is_known_as_the_wallets_own(
-    scheme: Scheme,
-) -> Result<()> {
-    let testbed = common::start(Shape::default().with(scheme)).await;
+#[tokio::test]
+async fn a_spend_accepted_after_many_refusals_is_known_as_the_wallets_own() -> Result<()> {
+    let testbed = common::start(Shape::default()).await;
     let gateway = &testbed.gateways()[0];
     let stand_in = StandIn::to(gateway).await?;
     let wallet = wallet_via(&testbed, "w", &[&stand_in.url]).await?;
@@ -215,44 +212,10 @@ async fn a_spend_accepted_after_many_refusals_is_known_as_the_wallets_own(
         let is_it = |it: &quietmeter_protocol::Spend| {
             seen.request.uri().path().ends_with(&it.claim.nullifier.0.to_string())
         };
-        assert!(scheme == Scheme::Notes && shown.iter().any(is_it));
+        assert!(shown.iter().any(is_it));
     }
     assert!(wallet.history().await?.iter().all(|entry| entry.event != Event::OtherCopy));
     assert_books_balance(&testbed, &wallet).await
-}
-common::under_each_scheme!(a_spend_accepted_after_many_refusals_is_known_as_the_wallets_own);
-
-/// A sealed state is a sum, so whoever holds the refund key can take from it without reading it.
-#[tokio::test]
-async fn a_state_that_the_provider_has_altered_is_refused_in_another_copys_spend_too() -> Result<()>
-{
-    let testbed = common::start(Shape::default().with(Scheme::Groth16)).await;
-    let (gateway, cluster) = (&testbed.gateways()[0], &testbed.operator.cluster);
-    let stand_in = StandIn::to(gateway).await?;
-    let original = wallet_via(&testbed, "w", &[&stand_in.url]).await?;
-    copy(&testbed.scratch("w"), &testbed.scratch("backup"))?;
-    let charge = pay(&original, "first").await?.charge.nanos();
-
-    let claim = stand_in.take().iter().find_map(|seen| call_in(&seen.request)).unwrap().claim;
-    let path = format!("{REFUNDS_PATH}{}", claim.nullifier.0);
-    let found = fetch::get(&format!("{gateway}{path}?epoch={}", claim.epoch)).await?;
-    let refund = found.headers()[REFUND_HEADER].to_str()?.parse::<RefundTicket>()?.refund;
-    let mut state = *refund.state.as_bytes();
-    let low = state.first_chunk_mut().unwrap();
-    *low = (u128::from_le_bytes(*low) - u128::from(DOLLAR / 2)).to_le_bytes();
-    let refund = Refund { state: Element::from_bytes(state).unwrap(), ..refund };
-    let key = Bundle::open(&cluster.bundle_path("gateway-0"))?.refund_key()?;
-    let altered = key.sign(&cluster.deployment.id(), &refund);
-    stand_in.rule(move |request| match request.uri().path() == path {
-        true => Act::Ticket(altered.into()),
-        false => Act::Pass,
-    });
-    let backup = Cli(testbed.scratch("backup"));
-    assert_fails_with(backup.call("would lose half").await, "has been altered");
-
-    stand_in.rule(|_| Act::Pass);
-    assert_eq!(backup.balance().await?, (DOLLAR - FEE - charge, 0));
-    Ok(())
 }
 
 async fn prices_with_fee(gateway: &str, fee: u64) -> Result<Vec<u8>> {
@@ -296,32 +259,6 @@ async fn a_gateway_with_prices_of_its_own_is_outvoted_and_reported() -> Result<(
 
 #[tokio::test]
 async fn a_base_fee_above_the_owners_cap_is_not_paid() -> Result<()> {
-    let testbed = common::start(Shape::default().with(Scheme::Groth16)).await;
-    let gateway = &testbed.gateways()[0];
-    let stand_in = StandIn::to(gateway).await?;
-    let wallet = wallet_via(&testbed, "w", &[&stand_in.url]).await?;
-    let (report, mut sent) = tokio::sync::mpsc::unbounded_channel();
-    stand_in.rule(move |request| {
-        call_in(request).and_then(|_| report.send(()).ok()).map_or(Act::Pass, |()| Act::Freeze)
-    });
-    let unsent = pay(&wallet, "never arrives");
-    let pending = async {
-        // A `balance` any sooner could meet the call, which would then split its lane first.
-        sent.recv().await;
-        ensure!(wallet.balance().await?.pending > 0, "the spend is not out");
-        Ok(())
-    };
-    tokio::select! { outcome = unsent => panic!("{outcome:?}"), out = pending => out? }
-
-    stand_in.replace(PRICES_PATH, prices_with_fee(gateway, DOLLAR / 2).await?);
-    let options = Options { max_call: Some("0.1".parse()?), ..Options::default() };
-    let capped = Wallet::open_with(&testbed.scratch("w"), options)?;
-    assert!(matches!(capped.cancel().await, Err(Error::CallCap { .. })));
-    Ok(())
-}
-
-#[tokio::test]
-async fn nor_do_purses_pay_it() -> Result<()> {
     let testbed = common::start(Shape::default()).await;
     drop(testbed.wallet("w", "1").await?);
     let options = Options { max_call: Some("0.0000009".parse()?), ..Options::default() };

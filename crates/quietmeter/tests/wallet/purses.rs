@@ -6,21 +6,20 @@ use std::time::Duration;
 use bytes::Bytes;
 use http::header::CONTENT_LENGTH;
 use quietmeter::local::Shape;
-use quietmeter_protocol::Scheme;
 
 use super::payouts::{add_up, redeem, withdraw};
 use super::stand_in::{Act, StandIn, spend_in};
 use super::*;
 
-async fn start(scheme: Scheme) -> Result<Testbed> {
-    let testbed = common::start(Shape::default().with(scheme)).await;
+async fn start() -> Result<Testbed> {
+    let testbed = common::start(Shape::default()).await;
     testbed.operator.open_payouts().await?;
     Ok(testbed)
 }
 
 #[tokio::test]
 async fn a_split_whose_answer_lacks_its_ticket_or_breaks_off_holds_up_no_call() -> Result<()> {
-    let testbed = start(Scheme::Notes).await?;
+    let testbed = start().await?;
     // The first is what a gateway sends when the store is slow to settle.
     let faults: [fn(&mut http::Response<Bytes>); 2] = [
         |reply| {
@@ -50,7 +49,7 @@ async fn a_split_whose_answer_lacks_its_ticket_or_breaks_off_holds_up_no_call() 
 
 #[tokio::test]
 async fn a_backup_without_the_history_file_carries_the_balance_over() -> Result<()> {
-    let testbed = start(Scheme::Notes).await?;
+    let testbed = start().await?;
     let (wallet, dir) = (testbed.wallet("w", "1").await?, testbed.scratch("w"));
     for call in 0..40 {
         pay(&wallet, &call.to_string()).await?;
@@ -76,12 +75,11 @@ async fn a_backup_without_the_history_file_carries_the_balance_over() -> Result<
 #[tokio::test]
 async fn after_a_change_of_key_a_redeemed_reference_keeps_its_voucher_and_a_lapsed_one_is_free()
 -> Result<()> {
-    let mut testbed = start(Scheme::Groth16).await?;
+    let testbed = start().await?;
     let (wallet, cli) = (testbed.wallet("w", "10").await?, Cli(testbed.scratch("w")));
-    testbed.operator.cluster.topology.credit.scheme = Some(Scheme::Notes);
-    for scheme in ["lanes", "notes"] {
+    for round in 1..=2 {
         until_gateways_are_current(&testbed).await?;
-        let [paid, held] = ["paid", "held"].map(|it| format!("{it}-{scheme}"));
+        let [paid, held] = ["paid", "held"].map(|it| format!("{it}-{round}"));
         let voucher = withdraw(&cli, "1", &paid).await?;
         let lapsed = withdraw(&cli, "2", &held).await?;
         assert_eq!(redeem(&testbed, &voucher).await?["status"], "redeemed");
@@ -91,10 +89,10 @@ async fn after_a_change_of_key_a_redeemed_reference_keeps_its_voucher_and_a_laps
         // The library keeps its slot, so each command needs another.
         wallet.balance().await?;
         assert!(pay(&wallet, "under the new key").await?.ticket.schnorr().is_none());
-        assert_eq!(withdraw(&cli, "1", &paid).await?, voucher, "{scheme}");
+        assert_eq!(withdraw(&cli, "1", &paid).await?, voucher, "{round}");
         let again = withdraw(&cli, "2", &held).await?;
-        assert_ne!(again, lapsed, "{scheme}");
-        assert_eq!(withdraw(&cli, "2", &held).await?, again, "{scheme}");
+        assert_ne!(again, lapsed, "{round}");
+        assert_eq!(withdraw(&cli, "2", &held).await?, again, "{round}");
         assert_eq!(redeem(&testbed, &again).await?["status"], "redeemed");
     }
     assert_eq!(add_up(&testbed, &wallet).await?, 6 * DOLLAR);
@@ -103,7 +101,7 @@ async fn after_a_change_of_key_a_redeemed_reference_keeps_its_voucher_and_a_laps
 
 #[tokio::test]
 async fn gather_collects_a_signed_spend_that_was_sent_and_names_one_that_was_not() -> Result<()> {
-    let testbed = start(Scheme::Notes).await?;
+    let testbed = start().await?;
     let wallet = testbed.wallet("w", "1").await?;
     let spend = wallet.sign(&Request::post(CHAT, chat("signed"))?).await?;
     assert_fails_with(wallet.gather().await, "has not been sent");

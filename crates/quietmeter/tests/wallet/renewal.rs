@@ -12,9 +12,9 @@ use super::*;
 const LIFETIME: u32 = 1000;
 
 /// A wallet whose two lanes are of earlier epochs than the present one, which is returned too.
-async fn two_young_lanes(scheme: Scheme) -> Result<(Testbed, Wallet, u32)> {
+async fn two_young_lanes() -> Result<(Testbed, Wallet, u32)> {
     let credit = Credit { epoch: Duration::from_secs(8), lifetime: LIFETIME, ..Credit::default() };
-    let testbed = common::start_stepped(Shape { credit, ..Shape::default() }.with(scheme)).await?;
+    let testbed = common::start_stepped(Shape { credit, ..Shape::default() }).await?;
     // Direct, since a relay may show the heads of the epoch before for a while.
     let wallet = wallet_via(&testbed, "w", &[&testbed.gateways()[0]]).await?;
     fund(&testbed, &wallet, "1").await?;
@@ -28,81 +28,77 @@ async fn step(testbed: &Testbed) -> Result<u32> {
     Ok(next)
 }
 
-/// Runs `renew`, which must say what it has paid. With Groth16 that must be `for_lanes` base fees.
-async fn renew(cli: &Cli, scheme: Scheme, for_lanes: u64) -> Result<()> {
+/// Runs `renew`, which must say what it has paid.
+async fn renew(cli: &Cli) -> Result<()> {
     let paid = async || fees_paid(&Wallet::open(&cli.0)?).await;
     let (before, said) = (paid().await?, cli.run(&["renew"]).await?);
     let fees = (paid().await? - before).div_ceil(FEE);
     assert_eq!(said, format!("base fees paid: {fees}\n"));
-    assert!(scheme == Scheme::Notes || fees == for_lanes, "{said}");
     Ok(())
 }
 
-async fn renew_gives_every_lane_a_whole_lifetime(scheme: Scheme) -> Result<()> {
-    let (testbed, wallet, epoch) = two_young_lanes(scheme).await?;
+#[tokio::test]
+async fn renew_gives_every_lane_a_whole_lifetime() -> Result<()> {
+    let (testbed, wallet, epoch) = two_young_lanes().await?;
     let cli = Cli(testbed.scratch("w"));
-    renew(&cli, scheme, 2).await?;
+    renew(&cli).await?;
     assert!(wallet.balance().await?.last_epoch >= Some(epoch + LIFETIME));
     assert!(cli.run(&["balance"]).await?.contains("or a call or `serve` runs from 20"));
     Ok(())
 }
-common::under_each_scheme!(renew_gives_every_lane_a_whole_lifetime);
 
-async fn renew_fails_again_for_as_long_as_it_cannot_renew(scheme: Scheme) -> Result<()> {
-    let (mut testbed, ..) = two_young_lanes(scheme).await?;
+#[tokio::test]
+async fn renew_fails_again_for_as_long_as_it_cannot_renew() -> Result<()> {
+    let (mut testbed, ..) = two_young_lanes().await?;
     ["store-0", "store-1"].into_iter().for_each(|name| testbed.process(name).kill());
     for _ in 0..2 {
         assert!(Cli(testbed.scratch("w")).run(&["renew"]).await.is_err());
     }
     Ok(())
 }
-common::under_each_scheme!(renew_fails_again_for_as_long_as_it_cannot_renew);
 
-async fn renew_fails_while_a_call_keeps_the_money_under_an_ended_key(scheme: Scheme) -> Result<()> {
-    let testbed = common::start(Shape::default().with(scheme)).await;
+#[tokio::test]
+async fn renew_fails_while_a_call_keeps_the_money_under_an_ended_key() -> Result<()> {
+    let testbed = common::start(Shape::default()).await;
     let (wallet, cli) = (testbed.wallet("w", "1").await?, Cli(testbed.scratch("w")));
     // At a fixed price, so that hanging up ends the call.
     let stuck = Request::post("/echo", "[sim mark=long delay=9m]")?;
     let call = tokio::spawn(async move { wallet.call(&stuck).await.map(drop) });
     until_runs(&testbed, "long", 1).await?;
     rotate_now(&testbed).await?;
-    let amount = if scheme == Scheme::Notes { "" } else { "$0.999999" };
+    let amount = "";
     assert_fails_with(cli.run(&["renew"]).await, &format!("{amount} is not renewed yet"));
     call.abort();
-    renew(&cli, scheme, 2).await?;
+    renew(&cli).await?;
     Ok(())
 }
-common::under_each_scheme!(renew_fails_while_a_call_keeps_the_money_under_an_ended_key);
 
-async fn renew_leaves_a_lane_to_the_call_that_another_process_has_running(
-    scheme: Scheme,
-) -> Result<()> {
-    let (testbed, wallet, _) = two_young_lanes(scheme).await?;
+#[tokio::test]
+async fn renew_leaves_a_lane_to_the_call_that_another_process_has_running() -> Result<()> {
+    let (testbed, wallet, _) = two_young_lanes().await?;
     let stuck = Request::post("/echo", "[sim mark=long delay=9m]")?;
     let _call = tokio::spawn(async move { wallet.call(&stuck).await.map(drop) });
     until_runs(&testbed, "long", 1).await?;
     step(&testbed).await?;
-    renew(&Cli(testbed.scratch("w")), scheme, 1).await
+    renew(&Cli(testbed.scratch("w"))).await
 }
-common::under_each_scheme!(renew_leaves_a_lane_to_the_call_that_another_process_has_running);
 
-async fn run_renews_ageing_credit_however_short_its_command_is(scheme: Scheme) -> Result<()> {
+#[tokio::test]
+async fn run_renews_ageing_credit_however_short_its_command_is() -> Result<()> {
     let credit = Credit { epoch: Duration::from_secs(2), lifetime: 20, ..Credit::default() };
-    let testbed = common::start_stepped(Shape { credit, ..Shape::default() }.with(scheme)).await?;
+    let testbed = common::start_stepped(Shape { credit, ..Shape::default() }).await?;
     let wallet = wallet_via(&testbed, "w", &[&testbed.gateways()[0]]).await?;
     pay(&wallet, "first").await?;
-    let (paid, due) = (fees(&wallet).await?, testbed.head().await?.epoch + 10);
+    let due = testbed.head().await?.epoch + 10;
     common::step_to(&testbed, due).await?;
     Cli(testbed.scratch("w")).run(&["run", "--", "true"]).await?;
-    assert!(scheme == Scheme::Notes || fees(&wallet).await? == paid + 1);
     assert!(wallet.balance().await?.last_epoch >= Some(due + 20));
     Ok(())
 }
-common::under_each_scheme!(run_renews_ageing_credit_however_short_its_command_is);
 
 #[tokio::test]
 async fn upkeep_with_notes_proves_again_what_came_too_late() -> Result<()> {
-    let testbed = common::start(Shape::default().with(Scheme::Notes)).await;
+    let testbed = common::start(Shape::default()).await;
     let stand_in = StandIn::to(&testbed.gateways()[0]).await?;
     let wallet = wallet_via(&testbed, "w", &[&stand_in.url]).await?;
     until_gateways_are_current(&testbed).await?;

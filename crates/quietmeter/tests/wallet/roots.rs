@@ -5,11 +5,9 @@ use std::time::{Duration, Instant};
 
 use quietmeter::local::Shape;
 use quietmeter_deploy::Credit;
-use quietmeter_protocol::Head;
 use quietmeter_protocol::api::HEADS_PATH;
-use tokio_util::task::AbortOnDropHandle;
 
-use super::stand_in::{Act, StandIn, call_in};
+use super::stand_in::{Act, StandIn};
 use super::*;
 
 /// Heads are due every quarter of an epoch, if that is under ten seconds.
@@ -31,50 +29,6 @@ async fn until_two_more(fetches: &Mutex<Vec<Instant>>) -> Result<()> {
     let goal = fetches.lock().unwrap().len() + 2;
     let reached = async || Ok((fetches.lock().unwrap().len() >= goal).then_some(()));
     eventually("heads are fetched", reached).await
-}
-
-async fn next_root(testbed: &Testbed) -> Result<Head> {
-    let height = testbed.head().await?.height;
-    testbed.lanes(1).await?;
-    let newer = async || Ok(Some(testbed.head().await?).filter(|head| head.height > height));
-    eventually("there is a new root", newer).await
-}
-
-#[tokio::test]
-async fn a_proof_names_the_newest_root_or_if_made_ahead_the_checkpoint() -> Result<()> {
-    let credit = Credit { root_interval: Duration::from_millis(20), ..Credit::default() };
-    let testbed = common::start(Shape { credit, ..Shape::default() }.with(Scheme::Groth16)).await;
-    let stand_in = StandIn::to(&testbed.gateways()[0]).await?;
-    let wallet = wallet_via(&testbed, "w", &[&stand_in.url]).await?;
-    let height_named = async |body: String| {
-        stand_in.take();
-        let mut answer = wallet.call(&Request::post(CHAT, body)?).await?;
-        answer.bytes().await?;
-        answer.receipt().await?;
-        let spend = stand_in.take().iter().find_map(|seen| call_in(&seen.request));
-        anyhow::Ok(spend.context("nothing was spent")?.height)
-    };
-    let last_call = height_named(chat("first")).await?;
-    let warm = wallet.clone();
-    let _warm = AbortOnDropHandle::new(tokio::spawn(async move { warm.keep_warm().await }));
-
-    // The last call's root, the checkpoint and the newest root must all differ.
-    while next_root(&testbed).await?.checkpoint <= last_call {}
-    fund(&testbed, &wallet, "1").await?;
-    // Only a wallet that has followed the tree to this root can see the deposit in it.
-    let seen = async || Ok((wallet.balance().await?.balance > DOLLAR).then_some(()));
-    eventually("the wallet has the newest root", seen).await?;
-    let head = testbed.head().await?;
-    let on_demand = height_named(chat("a new reserve").replace("1000", "100000")).await?;
-    assert_eq!(on_demand, head.height);
-
-    // A call that comes before its proof has been begun makes one on demand, so try several.
-    let made_ahead = async || {
-        let height = height_named(chat("a reserve that was used before")).await?;
-        assert!([head.checkpoint, head.height].contains(&height), "{height} under {head:?}");
-        Ok((height == head.checkpoint).then_some(()))
-    };
-    eventually("a proof names the checkpoint", made_ahead).await
 }
 
 #[tokio::test]

@@ -19,8 +19,8 @@ enum Fate {
 }
 
 /// Suspends a call whose spend is on its way, pays for another call, and resumes the first.
-async fn resumed_after_another_call(fate: Fate, scheme: Scheme) -> Result<std::process::Output> {
-    let testbed = common::start(Shape::default().with(scheme)).await;
+async fn resumed_after_another_call(fate: Fate) -> Result<std::process::Output> {
+    let testbed = common::start(Shape::default()).await;
     let (gateway, cli) = (&testbed.gateways()[0], Cli(testbed.scratch("w")));
     let stand_in = StandIn::to(gateway).await?;
     let wallet = wallet_via(&testbed, "w", &[&stand_in.url]).await?;
@@ -53,48 +53,23 @@ async fn resumed_after_another_call(fate: Fate, scheme: Scheme) -> Result<std::p
     assert_books_balance(&testbed, &wallet).await.map(|()| output)
 }
 
-async fn a_suspended_call_gives_up_its_lane_and_keeps_its_answer(scheme: Scheme) -> Result<()> {
-    let output = resumed_after_another_call(Fate::Answered, scheme).await?;
+#[tokio::test]
+async fn a_suspended_call_gives_up_its_lane_and_keeps_its_answer() -> Result<()> {
+    let output = resumed_after_another_call(Fate::Answered).await?;
     assert!(output.status.success(), "{output:?}");
     Ok(())
 }
-common::under_each_scheme!(a_suspended_call_gives_up_its_lane_and_keeps_its_answer);
 
-async fn a_call_whose_refund_another_process_has_collected_is_not_paid_again(
-    scheme: Scheme,
-) -> Result<()> {
-    let output = resumed_after_another_call(Fate::ReplyLost, scheme).await?;
+#[tokio::test]
+async fn a_call_whose_refund_another_process_has_collected_is_not_paid_again() -> Result<()> {
+    let output = resumed_after_another_call(Fate::ReplyLost).await?;
     assert!(str::from_utf8(&output.stderr)?.contains("was charged"), "{output:?}");
     Ok(())
 }
-common::under_each_scheme!(a_call_whose_refund_another_process_has_collected_is_not_paid_again);
 
-async fn a_suspended_call_whose_spend_has_not_arrived_gives_up_its_lane(
-    scheme: Scheme,
-) -> Result<()> {
-    let output = resumed_after_another_call(Fate::HeldUp, scheme).await?;
+#[tokio::test]
+async fn a_suspended_call_whose_spend_has_not_arrived_gives_up_its_lane() -> Result<()> {
+    let output = resumed_after_another_call(Fate::HeldUp).await?;
     assert!(output.status.success(), "{output:?}");
     Ok(())
-}
-common::under_each_scheme!(a_suspended_call_whose_spend_has_not_arrived_gives_up_its_lane);
-
-/// The test stands for a process that was suspended in its proof: it has the lane's lock, and does nothing.
-#[tokio::test]
-async fn a_process_that_is_suspended_before_it_sends_gives_up_its_lane() -> Result<()> {
-    let testbed = common::start(Shape::default().with(Scheme::Groth16)).await;
-    let (wallet, cli) = (testbed.wallet("w", "1").await?, Cli(testbed.scratch("w")));
-    cli.call("first").await?;
-    let mut locks = Vec::new();
-    for entry in std::fs::read_dir(cli.0.join("locks"))? {
-        let entry = entry?;
-        if entry.file_name().to_str().is_some_and(|name| u128::from_str_radix(name, 16).is_ok()) {
-            let lock = std::fs::File::open(entry.path())?;
-            lock.lock()?;
-            locks.push(lock);
-        }
-    }
-    tokio::time::timeout(Duration::from_secs(120), cli.call("second")).await??;
-    assert_eq!(locks.len(), 1);
-    assert!(locks[0].metadata()?.len() > 0, "its holder is not told");
-    assert_books_balance(&testbed, &wallet).await
 }

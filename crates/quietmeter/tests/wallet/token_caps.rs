@@ -1,7 +1,6 @@
 //! A cap for each of a proxy's tokens.
 
 use futures_util::future::try_join_all;
-use quietmeter_protocol::Scheme;
 
 use super::words::start;
 use super::*;
@@ -30,23 +29,21 @@ async fn burst(url: &str, token: &str) -> Result<usize> {
 
 #[tokio::test]
 async fn each_token_keeps_to_its_own_cap_also_after_a_kill() -> Result<()> {
-    for scheme in [Scheme::Notes, Scheme::Groth16] {
-        let testbed = start(scheme).await;
-        drop(testbed.wallet("w", "20").await?);
-        let (cli, file, [one, two, free]) =
-            (Cli(testbed.scratch("w")), testbed.scratch("tokens"), TOKENS);
-        let serve = async |cap: &str| {
-            std::fs::write(&file, format!("{one} {cap}\n{two} $0.006\n{free}\n"))?;
-            cli.serve("127.0.0.1:0", &["--token-file", file.to_str().unwrap()]).await
-        };
-        let (mut proxy, url) = serve("0.014").await?;
-        assert_eq!(tokio::try_join!(burst(&url, one), burst(&url, two))?, (3, 1));
-        assert!(is_served(&url, free, "free".into()).await?);
-        proxy.kill().await?;
+    let testbed = start().await;
+    drop(testbed.wallet("w", "20").await?);
+    let (cli, file, [one, two, free]) =
+        (Cli(testbed.scratch("w")), testbed.scratch("tokens"), TOKENS);
+    let serve = async |cap: &str| {
+        std::fs::write(&file, format!("{one} {cap}\n{two} $0.006\n{free}\n"))?;
+        cli.serve("127.0.0.1:0", &["--token-file", file.to_str().unwrap()]).await
+    };
+    let (mut proxy, url) = serve("0.014").await?;
+    assert_eq!(tokio::try_join!(burst(&url, one), burst(&url, two))?, (3, 1));
+    assert!(is_served(&url, free, "free".into()).await?);
+    proxy.kill().await?;
 
-        let (_proxy, url) = serve("0.018").await?;
-        assert_eq!(tokio::try_join!(burst(&url, one), burst(&url, two))?, (1, 0));
-        assert_eq!(testbed.runs("capped").await?, 6);
-    }
+    let (_proxy, url) = serve("0.018").await?;
+    assert_eq!(tokio::try_join!(burst(&url, one), burst(&url, two))?, (1, 0));
+    assert_eq!(testbed.runs("capped").await?, 6);
     Ok(())
 }

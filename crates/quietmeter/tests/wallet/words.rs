@@ -4,20 +4,18 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use futures_util::future::try_join_all;
 use quietmeter::local::Shape;
-use quietmeter_protocol::Scheme;
 use quietmeter_wallet::Balance;
 use quietmeter_wallet::limits::ROUTINE_LEAVES;
 use tokio::io::AsyncWriteExt;
 
 use super::*;
 
-pub async fn start(scheme: Scheme) -> Testbed {
-    common::start(Shape::default().with(scheme)).await
+pub async fn start() -> Testbed {
+    common::start(Shape::default()).await
 }
 
-/// Has the next generation begin at once. The first was announced with the deployment, and later ones use notes.
+/// Has the next generation begin at once.
 pub async fn rotate(testbed: &mut Testbed) -> Result<()> {
-    testbed.operator.cluster.topology.credit.scheme = Some(Scheme::Notes);
     testbed.operator.rotate(true).await?.check()?;
     until_gateways_are_current(testbed).await
 }
@@ -49,40 +47,37 @@ async fn assert_is_exact(testbed: &Testbed, balance: Balance) -> Result<()> {
 }
 
 #[tokio::test]
-async fn the_words_on_paper_find_the_whole_balance_in_either_scheme() -> Result<()> {
-    for scheme in [Scheme::Notes, Scheme::Groth16] {
-        let testbed = start(scheme).await;
-        drop(testbed.wallet("w", "20").await?);
-        let (lost, found) = (Cli(testbed.scratch("w")), Cli(testbed.scratch("found")));
-        lost.call("one").await?;
-        let (left, words) = (lost.balance().await?, lost.run(&["words"]).await?);
-        let mut words = Vec::from_iter(words.split_whitespace());
-        let paper = String::from_iter((1..).zip(&words).map(|(at, it)| format!("{at}) {it}\r\n")));
-        assert_fails_with(recover(&testbed, &lost, &paper).await, "already holds a wallet");
-        words[6] = "abandom";
-        let outcome = recover(&testbed, &found, &words.join(" ")).await;
-        assert_fails_with(outcome, "word 7, `abandom`, is mistyped: it may be `abandon`");
-        assert!(!found.0.exists());
+async fn the_words_on_paper_find_the_whole_balance() -> Result<()> {
+    let testbed = start().await;
+    drop(testbed.wallet("w", "20").await?);
+    let (lost, found) = (Cli(testbed.scratch("w")), Cli(testbed.scratch("found")));
+    lost.call("one").await?;
+    let (left, words) = (lost.balance().await?, lost.run(&["words"]).await?);
+    let mut words = Vec::from_iter(words.split_whitespace());
+    let paper = String::from_iter((1..).zip(&words).map(|(at, it)| format!("{at}) {it}\r\n")));
+    assert_fails_with(recover(&testbed, &lost, &paper).await, "already holds a wallet");
+    words[6] = "abandom";
+    let outcome = recover(&testbed, &found, &words.join(" ")).await;
+    assert_fails_with(outcome, "word 7, `abandom`, is mistyped: it may be `abandon`");
+    assert!(!found.0.exists());
 
-        let said = recover(&testbed, &found, &paper.to_uppercase()).await?;
-        assert!(
-            said.contains(&format!("balance {}", quietmeter_wallet::Dollars(left.0.into()))),
-            "{said}"
-        );
-        assert_eq!(found.balance().await?, left);
-        found.call("two").await?;
+    let said = recover(&testbed, &found, &paper.to_uppercase()).await?;
+    assert!(
+        said.contains(&format!("balance {}", quietmeter_wallet::Dollars(left.0.into()))),
+        "{said}"
+    );
+    assert_eq!(found.balance().await?, left);
+    found.call("two").await?;
 
-        let said =
-            recover(&testbed, &Cli(testbed.scratch("none")), &("abandon ".repeat(23) + "art"))
-                .await?;
-        assert!(said.contains("these words have no deposit"), "{said}");
-    }
+    let said =
+        recover(&testbed, &Cli(testbed.scratch("none")), &("abandon ".repeat(23) + "art")).await?;
+    assert!(said.contains("these words have no deposit"), "{said}");
     Ok(())
 }
 
 #[tokio::test]
 async fn the_words_find_all_across_rotations_and_deposits_that_no_page_lists() -> Result<()> {
-    let mut testbed = start(Scheme::Notes).await;
+    let mut testbed = start().await;
     let first = testbed.wallet("w", "2").await?;
     let late = first.deposit_code().await?;
     pay(&first, "before").await?;
@@ -104,7 +99,7 @@ async fn the_words_find_all_across_rotations_and_deposits_that_no_page_lists() -
 
 #[tokio::test]
 async fn busy_devices_all_get_on_and_catching_up_counts_what_they_spent() -> Result<()> {
-    let testbed = start(Scheme::Notes).await;
+    let testbed = start().await;
     let first = testbed.wallet("w", "20").await?;
     let names = ["a", "b", "c"];
     let mut devices = try_join_all(names.map(|name| device(&testbed, name, &first))).await?;
@@ -129,7 +124,7 @@ async fn busy_devices_all_get_on_and_catching_up_counts_what_they_spent() -> Res
 
 #[tokio::test]
 async fn a_device_finds_a_deposit_to_the_code_of_a_lost_one_among_many() -> Result<()> {
-    let testbed = start(Scheme::Notes).await;
+    let testbed = start().await;
     let first = testbed.wallet("w", "1").await?;
     let lost = device(&testbed, "lost", &first).await?;
     pay(&lost, "hello").await?;

@@ -9,7 +9,7 @@ use quietmeter_deploy::Bundle;
 use quietmeter_lab::{CHAT, eventually};
 use quietmeter_notes::{Entry, Homes, Note, ProveError};
 use quietmeter_protocol::api::{BRIDGE_PATH, BUILT_IN_PATH, Code, REFUNDS_PATH};
-use quietmeter_protocol::{Claim, Epoch, Money, Refund, Scheme, Spend};
+use quietmeter_protocol::{Claim, Epoch, Money, Refund, Spend};
 use quietmeter_scheme::{Issue, SecretKeys};
 
 use super::note_spender::{Intent, Keys, When};
@@ -45,7 +45,7 @@ fn fortune(
 
 #[tokio::test(flavor = "multi_thread")]
 async fn after_revoke_and_rotate_he_keeps_only_the_face_value_of_his_deposits() -> Result<()> {
-    let testbed = common::start(Shape::default().with(Scheme::Notes)).await;
+    let testbed = common::start(Shape::default()).await;
     let (honest, mut spender) = (&testbed.gateways()[1], Spender::new(&testbed));
     let (bundle, store) = rob(&testbed, "gateway-0").await?;
     let store = store.masked_under(&*bundle.store_key()?);
@@ -166,7 +166,7 @@ fn with_floor(offer: &Offer, floor: Epoch) -> Result<Offer> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_deposit_that_is_offered_in_both_generations_at_once_enters_its_own() -> Result<()> {
-    let testbed = common::start(Shape::default().with(Scheme::Notes)).await;
+    let testbed = common::start(Shape::default()).await;
     let (gateways, mut spender) = (testbed.gateways(), Spender::new(&testbed));
     let before = spender.deposit(&testbed, 1, "1").await?;
     testbed.operator.rotate(true).await?.check()?;

@@ -10,15 +10,15 @@ use quietmeter_lab::{Testbed, chat, eventually};
 use quietmeter_ledger_client::{IfExpired, Vouch};
 use quietmeter_protocol::api::{Code, PAYOUT_PATH, REFUNDS_PATH};
 use quietmeter_protocol::{
-    Chain, Claim, Element, Epoch, Nullifier, PayoutReply, RefundReply, Scheme, Voucher,
+    Chain, Claim, Element, Epoch, Nullifier, PayoutReply, RefundReply, Voucher,
 };
 
 use super::{common, quietmeter};
 use crate::restore::{back_up, lose_ledger, restore};
 
 async fn paying_out() -> Result<Testbed> {
-    let (epoch, scheme) = (Duration::from_secs(1), Some(Scheme::Notes));
-    let credit = Credit { epoch, lifetime: 600, scheme, ..Credit::default() };
+    let epoch = Duration::from_secs(1);
+    let credit = Credit { epoch, lifetime: 600, ..Credit::default() };
     let testbed = common::start(Shape { credit, ..Shape::default() }).await;
     testbed.operator.open_payouts().await.map(|()| testbed)
 }
@@ -139,34 +139,31 @@ async fn after_the_lists_are_lost_a_payout_returns_in_its_own_epoch_once_no_gate
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn one_command_takes_a_cluster_to_notes_and_its_earlier_spends_keep_their_tickets()
--> Result<()> {
+async fn a_gateway_refuses_to_start_before_notes_and_names_the_one_command_that_helps() -> Result<()>
+{
     let credit = Credit { root_interval: Duration::from_millis(20), ..Credit::default() };
+    let program = quietmeter::local::Program::at(env!("CARGO_BIN_EXE_quietmeter"));
     let mut testbed =
-        common::start(Shape { credit, ..Shape::default() }.with(Scheme::Groth16)).await;
-    testbed.operator.cluster.topology.credit.scheme = Some(Scheme::Notes);
+        Testbed::found_before_notes(program, Shape { credit, ..Shape::default() }).await?;
+    let mut lane = testbed.lanes(1).await?.remove(0);
+    for gateway in testbed.processes.iter_mut().filter(|it| it.node.name.starts_with("gateway")) {
+        let gateway = std::cell::RefCell::new(gateway);
+        eventually("it exits", async || Ok(gateway.borrow_mut().has_exited().then_some(())))
+            .await?;
+        let said = gateway.borrow().last_log_line();
+        assert!(said.contains("pays by Groth16") && said.contains("rotate --now"), "{said}");
+    }
+
+    let rotation = testbed.operator.rotate(true).await?;
+    assert_eq!((rotation.generation, rotation.has_begun), (2, true));
+    common::start_gateways(&mut testbed).await?;
     let (operator, gateway, body) = (&testbed.operator, &testbed.gateways()[0], &chat("hello"));
-    let (mut lane, mut served) = (testbed.lanes(1).await?.remove(0), Vec::new());
-    for generation in [0, 2] {
-        if generation > 0 {
-            let planned = operator.rotate(false).await?.to_string();
-            assert!(planned.ends_with("run this again once it has begun"), "{planned}");
-            let rotation = operator.rotate(true).await?;
-            rotation.check()?;
-            assert_eq!(rotation.generation, generation);
-            let chain = operator.ledger.offer_notices(&Chain::default()).await?;
-            testbed.mint.learn(&chain.verify(&operator.cluster.deployment)?)?;
-        }
-        let spend = testbed.spend(&mut lane, body).await?;
-        assert_eq!(spend.proof.of_notes().is_some(), generation == 2);
-        let ticket = testbed.settle(gateway, &spend, body).await?;
-        let charge = lane.redeem(&testbed.mint, &ticket)?.charge;
-        served.push((spend, ticket, u128::from(charge.nanos())));
-    }
-    for (spend, ticket, _) in &served {
-        assert_eq!(testbed.settle(gateway, spend, body).await?, *ticket);
-    }
-    assert_eq!(operator.audit().await?.charged, served.iter().map(|it| it.2).sum());
+    let chain = operator.ledger.offer_notices(&Chain::default()).await?;
+    testbed.mint.learn(&chain.verify(&operator.cluster.deployment)?)?;
+    let spend = testbed.spend(&mut lane, body).await?;
+    assert!(spend.proof.of_notes().is_some());
+    let charge = lane.redeem(&testbed.mint, &testbed.settle(gateway, &spend, body).await?)?.charge;
+    assert_eq!(operator.audit().await?.charged, charge.nanos().into());
 
     let announced = async || {
         testbed.lanes(1).await?;

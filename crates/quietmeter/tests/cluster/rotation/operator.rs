@@ -8,7 +8,6 @@ use quietmeter::local::Shape;
 use quietmeter_deploy::{Bundle, NodeRole};
 use quietmeter_lab::{CHAT, Testbed};
 use quietmeter_protocol::api::BUILT_IN_PATH;
-use quietmeter_protocol::{Scheme, Statement};
 
 use super::note_spender::Keys;
 use super::spender::Spender;
@@ -93,10 +92,9 @@ async fn a_gateway_that_has_not_confirmed_is_named_until_it_has() -> Result<()> 
     testbed.until_healthy().await
 }
 
-async fn a_restore_from_before_a_switch_gets_it_back_from_the_store_nodes_alone(
-    scheme: Scheme,
-) -> Result<()> {
-    let mut testbed = common::start(Shape::default().with(scheme)).await;
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restore_from_before_a_switch_gets_it_back_from_the_store_nodes_alone() -> Result<()> {
+    let mut testbed = common::start(Shape::default()).await;
     let (mut spender, backup) = (Spender::new(&testbed), testbed.scratch("backup"));
     quietmeter(&testbed, &["backup", backup.to_str().expect("it is ASCII")]).await?;
     quietmeter(&testbed, &["rotate", "--now"]).await?;
@@ -127,26 +125,9 @@ async fn a_restore_from_before_a_switch_gets_it_back_from_the_store_nodes_alone(
 
     let status = testbed.operator.status().await;
     assert_eq!((status.generation, status.epoch), (Some(1), Some(2)));
-    let (gateway, key) = (testbed.gateways().remove(0), (1, Statement::Spend));
+    let gateway = testbed.gateways().remove(0);
     let ticket = spender.deposit_everywhere(&testbed, 2, "1").await?;
-    if scheme == Scheme::Notes {
-        let keys = &Keys::fetch(&spender, &gateway, 1).await?;
-        let note =
-            spender.enter(keys, ticket, [2, 2, 2])?.served(BUILT_IN_PATH, &gateway).await?.next;
-        return spender
-            .show(keys, &note, ticket, [2, 2, 2])?
-            .served(CHAT, &gateway)
-            .await
-            .map(drop);
-    }
-    spender.fetch_key(&gateway, key).await?;
-    spender
-        .offer(key, &spender.witness(ticket, ticket, 2, 2), CHAT, 2)?
-        .served(&gateway)
-        .await
-        .map(drop)
+    let keys = &Keys::fetch(&spender, &gateway, 1).await?;
+    let note = spender.enter(keys, ticket, [2, 2, 2])?.served(BUILT_IN_PATH, &gateway).await?.next;
+    spender.show(keys, &note, ticket, [2, 2, 2])?.served(CHAT, &gateway).await.map(drop)
 }
-common::under_each_scheme!(
-    a_restore_from_before_a_switch_gets_it_back_from_the_store_nodes_alone,
-    flavor = "multi_thread"
-);

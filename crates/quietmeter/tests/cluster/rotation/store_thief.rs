@@ -3,13 +3,13 @@
 use anyhow::{Context, Result};
 use quietmeter::fetch;
 use quietmeter::local::Shape;
-use quietmeter_circuit::{ProveError, Witness};
+use quietmeter_circuit::ProveError;
 use quietmeter_credit::TicketId;
 use quietmeter_deploy::Bundle;
 use quietmeter_lab::{CHAT, Testbed, chat, eventually};
 use quietmeter_notes::Note;
-use quietmeter_protocol::api::{BRIDGE_PATH, BUILT_IN_PATH, Code, REFUNDS_PATH};
-use quietmeter_protocol::{Element, Money, RefundTicket, Salt, Scheme};
+use quietmeter_protocol::api::{BUILT_IN_PATH, Code, REFUNDS_PATH};
+use quietmeter_protocol::{Element, Money, RefundTicket, Salt};
 use quietmeter_store_core::{Fetch, Fetched, PeerMessage, Request, Settlement, Slot, Terms};
 use quietmeter_store_link::wire::{Frame, PROTOCOL};
 use quietmeter_transport::{Credentials, Endpoint, Link, Role, connect};
@@ -17,20 +17,11 @@ use quietmeter_transport::{Credentials, Endpoint, Link, Role, connect};
 use super::note_spender::Keys;
 use super::note_thief::{BEFORE, LATE, refusal};
 use super::spender::{Offer, Spender, dollars};
-use super::thief::{BRIDGE, E, NEW, OLD, gate, rich, unprovable};
+use super::thief::{E, gate, unprovable};
 use super::{common, quietmeter};
 
 const ROBBED: &str = "store-2";
 const DEPOSIT: &str = "5";
-
-struct Heist {
-    testbed: Testbed,
-    spender: Spender,
-    stolen: Credentials,
-    leaf: TicketId,
-    /// For the first spend of `leaf`, with a state of his own choosing.
-    ticket: RefundTicket,
-}
 
 async fn links(testbed: &Testbed, stolen: &Credentials) -> Result<Vec<Link>> {
     let (map, mut links) = (testbed.operator.ledger.status().await?.map, Vec::new());
@@ -64,8 +55,8 @@ async fn find(testbed: &Testbed, link: &mut Link, salt: Salt) -> Result<Option<(
 }
 
 /// A cluster whose robbed node is down, and that node's certificate.
-async fn robbed(scheme: Scheme) -> Result<(Testbed, Credentials)> {
-    let mut testbed = common::start(Shape::default().with(scheme)).await;
+async fn robbed() -> Result<(Testbed, Credentials)> {
+    let mut testbed = common::start(Shape::default()).await;
     let stolen = Bundle::open(&testbed.operator.cluster.bundle_path(ROBBED))?.credentials()?;
     testbed.process(ROBBED).kill();
     Ok((testbed, stolen))
@@ -120,63 +111,6 @@ async fn revoke_and_rotate(testbed: &Testbed, stolen: &Credentials) -> Result<()
     quietmeter(testbed, &["rotate", "--now"]).await.map(drop)
 }
 
-impl Heist {
-    async fn commit() -> Result<Self> {
-        let (testbed, stolen) = robbed(Scheme::Groth16).await?;
-        let mut spender = Spender::new(&testbed);
-        let leaf = spender.deposit_everywhere(&testbed, 1, DEPOSIT).await?;
-        spender.fetch_key(&testbed.gateways()[0], OLD).await?;
-        let slow =
-            spender.offer_body(OLD, &spender.witness(leaf, leaf, 0, 1), CHAT, slow_chat(), 1)?;
-        let salt = slow.spend.claim.salt;
-        let state = spender.secret.seal(leaf, salt, &rich());
-        let ticket = mint(&testbed, &stolen, &slow, (salt, state)).await?;
-        Ok(Self { testbed, spender, stolen, leaf, ticket })
-    }
-}
-
-/// Still open: see `journal/bugs/stolen-store-certificate.md`.
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "one store node's certificate has minted credit")]
-async fn one_store_nodes_certificate_mints_nothing() {
-    let Heist { spender, leaf, ticket, testbed: _running, .. } = Heist::commit().await.unwrap();
-    let held = spender.kept(leaf, &ticket).unwrap();
-    assert!(held <= dollars(DEPOSIT).nanos(), "one store node's certificate has minted credit");
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn after_revoke_and_rotate_he_keeps_no_more_than_he_deposited() -> Result<()> {
-    let Heist { testbed, mut spender, stolen, leaf, ticket } = Heist::commit().await?;
-    let gateway = testbed.gateways().remove(0);
-    revoke_and_rotate(&testbed, &stolen).await?;
-    for key in [NEW, BRIDGE] {
-        spender.fetch_key(&gateway, key).await?;
-    }
-
-    // His fortune buys nothing, under either key.
-    let next = leaf.next().context("it is the first")?;
-    let fortune = Witness { carried: ticket.schnorr(), ..spender.witness(next, leaf, 1, 1) };
-    let refused = spender.offer(OLD, &fortune, CHAT, E)?.to(&gateway).await?;
-    assert_eq!(fetch::refusal(&refused), Some(Code::GenerationEnded));
-    assert!(
-        spender.offer(NEW, &Witness { epoch: E, floor: E, ..fortune.clone() }, CHAT, E).is_err()
-    );
-
-    // He can send it to his deposit's gate, where none of it gets through.
-    let moved = Witness { send: Some((gate(leaf), dollars("1000"))), ..fortune };
-    let sent = spender.offer(OLD, &moved, BUILT_IN_PATH, E)?.served(&gateway).await?;
-    let at_gate = Witness {
-        transferred: Some((next, sent.try_into()?)),
-        ..spender.witness(gate(leaf), leaf, E, E)
-    };
-    assert_eq!(unprovable(spender.offer(NEW, &at_gate, CHAT, E)), ProveError::ForeignRefund);
-    assert_eq!(
-        unprovable(spender.offer(BRIDGE, &at_gate, BRIDGE_PATH, E)),
-        ProveError::OverTheDeposit
-    );
-    Ok(())
-}
-
 /// He makes a deposit, and then a note of his own choosing. Returns the deposit's ticket and that note.
 async fn mint_a_note(
     testbed: &Testbed,
@@ -196,18 +130,18 @@ async fn mint_a_note(
     Ok((leaf, call.read(&ticket)?.next))
 }
 
-/// Still open too.
+/// Still open: see `journal/bugs/stolen-store-certificate.md`.
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "one store node's certificate has minted credit")]
-async fn nor_does_it_mint_a_note() {
-    let (testbed, stolen) = robbed(Scheme::Notes).await.unwrap();
+async fn one_store_nodes_certificate_mints_nothing() {
+    let (testbed, stolen) = robbed().await.unwrap();
     let (_, note) = mint_a_note(&testbed, &stolen, &mut Spender::new(&testbed)).await.unwrap();
     assert!(note.amount() <= dollars(DEPOSIT), "one store node's certificate has minted credit");
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn nor_does_he_keep_more_with_notes() -> Result<()> {
-    let (testbed, stolen) = robbed(Scheme::Notes).await?;
+async fn after_revoke_and_rotate_he_keeps_no_more_than_he_deposited() -> Result<()> {
+    let (testbed, stolen) = robbed().await?;
     let (gateway, mut spender) = (&testbed.gateways()[0], Spender::new(&testbed));
     let (leaf, minted) = mint_a_note(&testbed, &stolen, &mut spender).await?;
     let (old, new) =
