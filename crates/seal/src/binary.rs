@@ -10,7 +10,7 @@ const FIELDS: usize = quietmeter_protocol::limits::HEADERS;
 const STRING_BYTES: u64 = quietmeter_protocol::limits::HEAD_BYTES as u64;
 
 /// The fewest bytes that hold `number`.
-fn width(number: usize) -> usize {
+pub fn width(number: usize) -> usize {
     match number {
         ..0x40 => 1,
         0x40..0x4000 => 2,
@@ -26,10 +26,15 @@ pub fn put_wide(out: &mut Vec<u8>, number: usize, bytes: usize) {
     out.extend_from_slice(&marked.to_be_bytes()[8 - bytes..]);
 }
 
+#[inline]
 pub fn put_number(out: &mut Vec<u8>, number: usize) {
-    put_wide(out, number, width(number));
+    match width(number) {
+        1 => out.push(number as u8),
+        bytes => put_wide(out, number, bytes),
+    }
 }
 
+#[inline]
 pub fn put_string(out: &mut Vec<u8>, string: &[u8]) {
     put_number(out, string.len());
     out.extend_from_slice(string);
@@ -48,17 +53,20 @@ pub fn put_fields<'a>(out: &mut Vec<u8>, fields: impl IntoIterator<Item = (&'a s
 pub struct Cursor<'a>(pub &'a [u8]);
 
 impl<'a> Cursor<'a> {
+    #[inline]
     pub fn bytes(&mut self, length: u64) -> Result<&'a [u8], Error> {
         let length = usize::try_from(length).map_err(|_| Error::Truncated)?;
         self.0.split_off(..length).ok_or(Error::Truncated)
     }
 
+    #[inline]
     pub fn number(&mut self) -> Result<u64, Error> {
         let first = *self.0.first().ok_or(Error::Truncated)?;
         let rest = self.bytes(1 << (first >> 6))?[1..].iter();
         Ok(rest.fold(u64::from(first & 0x3f), |number, byte| number << 8 | u64::from(*byte)))
     }
 
+    #[inline]
     pub fn string(&mut self) -> Result<&'a [u8], Error> {
         match self.number()? {
             length @ ..=STRING_BYTES => self.bytes(length),

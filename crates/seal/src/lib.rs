@@ -13,6 +13,8 @@
 mod aws;
 mod binary;
 mod chunks;
+mod differences;
+mod form;
 mod handover;
 mod hpke;
 mod key;
@@ -32,6 +34,8 @@ use aws as library;
 use portable as library;
 
 pub use binary::Field;
+pub use differences::{Decoder, Encoder, Folded};
+pub use form::{Form, Hole};
 pub use handover::{RingReceiver, RingRequest, WrappedRing};
 pub use key::{KeySecret, OpeningKey, SealingKey, key_period, last_epoch_of_key, verify_prices};
 pub use reply::{Part, ReplyReader, ReplyWriter};

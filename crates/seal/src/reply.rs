@@ -1,11 +1,14 @@
 //! A reply: sealed piece by piece by a gateway, and opened as it arrives by a wallet.
 
 use crate::binary::{Cursor, Field, check_padding, put_fields, put_number, put_string};
+use crate::differences::{Decoder, Folded, put_bytes};
 use crate::hpke::{Cipher, REPLY_NONCE_BYTES, ReplySecret};
-use crate::padding::{Pieces, WIDEST_ONE, reply_size};
+use crate::padding::{Pieces, SHRINKING, SHRUNK_PIECE_BYTES, Shrunk, WIDEST_ONE, reply_size};
 use crate::{Error, chunks};
 
 const OPEN_LENGTH: u64 = 3;
+/// In place of that, for a reply whose content is [differences](crate::differences). Binary HTTP has no such kind.
+const DIFFERENCES: u64 = 35;
 /// The most that a reader holds without being able to pass any of it on.
 const HELD_BYTES: usize = 64 << 10;
 
@@ -18,11 +21,13 @@ pub struct ReplyWriter {
     /// The head, which leaves with the first piece.
     text: Vec<u8>,
     pieces: Pieces,
+    /// If its request has asked for differences, and from its head on only for an event stream.
+    shrunk: Option<Shrunk>,
     has_ended_its_body: bool,
 }
 
 impl ReplyWriter {
-    pub(crate) fn new(secret: &ReplySecret) -> Self {
+    pub(crate) fn new(secret: &ReplySecret, takes_differences: bool) -> Self {
         let nonce = rand::random();
         let (text, pieces) = Default::default();
         Self {
@@ -30,6 +35,7 @@ impl ReplyWriter {
             nonce: Some(nonce),
             text,
             pieces,
+            shrunk: takes_differences.then(Shrunk::default),
             has_ended_its_body: false,
         }
     }
@@ -42,7 +48,13 @@ impl ReplyWriter {
         self.text.reserve(reply_size(0));
         self.text.push(OPEN_LENGTH as u8);
         put_number(&mut self.text, status.into());
+        let mut is_events = false;
+        let headers = headers.into_iter().inspect(|(name, value)| {
+            is_events |= *name == "content-type" && value.starts_with(b"text/event-stream");
+        });
         put_fields(&mut self.text, headers);
+        self.shrunk.take_if(|_| !is_events);
+        self.shrunk.is_some().then(|| self.text[0] = DIFFERENCES as u8);
     }
 
     /// The next part of the body, padded so that its size does not show the length of a token.
@@ -59,9 +71,27 @@ impl ReplyWriter {
             sealed.extend_from_slice(&nonce);
             *padded = std::mem::take(&mut self.text);
         }
-        self.pieces.put(piece, padded);
+        match &mut self.shrunk {
+            Some(shrunk) => shrunk.put(piece, &mut self.pieces, padded),
+            None => self.pieces.put(piece, padded),
+        }
         chunks::put(&mut self.cipher, padded, sealed);
         padded.clear();
+    }
+
+    /// As [`Self::piece_into`] for the same events.
+    pub fn folded_into(&mut self, events: Folded, padded: &mut Vec<u8>, sealed: &mut Vec<u8>) {
+        if let Some(shrunk) = &mut self.shrunk
+            && shrunk.encoder.is_at(events.form)
+            && (1..=SHRUNK_PIECE_BYTES).contains(&events.length)
+            && events.code.len() <= events.length
+            && !self.has_ended_its_body
+        {
+            shrunk.put_folded(events, &mut self.pieces, padded);
+            chunks::put(&mut self.cipher, padded, sealed);
+            return padded.clear();
+        }
+        self.piece_into(&events.unfold(), padded, sealed);
     }
 
     /// Says that the body is whole, while its trailers are still to come.
@@ -83,7 +113,13 @@ impl ReplyWriter {
         self.text.reserve(reply_size(piece.len()));
         if !piece.is_empty() {
             assert!(!self.has_ended_its_body, "it would be read as trailers");
-            put_string(&mut self.text, piece);
+            if self.shrunk.is_some() {
+                let mut code = Vec::new();
+                put_bytes(piece, &mut code);
+                put_string(&mut self.text, &code);
+            } else {
+                put_string(&mut self.text, piece);
+            }
         }
         self.text.extend((!self.has_ended_its_body).then_some(0));
         put_fields(&mut self.text, trailers);
@@ -120,6 +156,8 @@ pub struct ReplyReader {
     sealed: Vec<u8>,
     text: Vec<u8>,
     next: Next,
+    /// If its content is differences.
+    decoder: Option<Box<Decoder>>,
 }
 
 /// Where the reader is in the opened text.
@@ -133,7 +171,8 @@ enum Next {
 
 impl ReplyReader {
     pub(crate) fn new(secret: ReplySecret) -> Self {
-        Self { secret, cipher: None, sealed: Vec::new(), text: Vec::new(), next: Next::Head }
+        let (cipher, sealed, text, decoder) = Default::default();
+        Self { secret, cipher, sealed, text, next: Next::Head, decoder }
     }
 
     /// Takes the next bytes of the message, however they were split.
@@ -195,13 +234,23 @@ impl ReplyReader {
                 continue;
             }
             let mut cursor = Cursor(rest);
-            match self.next.read(&mut cursor, &mut parts, &mut body) {
+            match self.next.read(&mut cursor, &mut parts, &mut body, &mut self.decoder) {
                 Ok(()) => rest = cursor.0,
                 Err(Error::Truncated) => break,
                 Err(error) => return Err(error),
             }
         }
         self.text.drain(..self.text.len() - rest.len());
+        if let Some(decoder) = &mut self.decoder {
+            // A piece's padding, which follows its code, may have yet to come.
+            let (code, most) =
+                (std::mem::take(&mut body), |it| SHRINKING * it + SHRUNK_PIECE_BYTES);
+            body.reserve(SHRINKING * code.len().min(HELD_BYTES));
+            decoder.feed(&code, &mut body, most(code.len()))?;
+            if !decoder.is_between_records() && self.has_the_body() {
+                return Err(Error::Malformed("its differences end too soon"));
+            }
+        }
         parts.extend((!body.is_empty()).then_some(Part::Body(body)));
         Ok(parts)
     }
@@ -214,13 +263,17 @@ impl Next {
         cursor: &mut Cursor,
         parts: &mut Vec<Part>,
         body: &mut Vec<u8>,
+        decoder: &mut Option<Box<Decoder>>,
     ) -> Result<(), Error> {
         *self = match *self {
             Self::Head => {
-                let (OPEN_LENGTH, status @ 200..600) = (cursor.number()?, cursor.number()?) else {
+                let (kind @ (OPEN_LENGTH | DIFFERENCES), status @ 200..600) =
+                    (cursor.number()?, cursor.number()?)
+                else {
                     return Err(Error::Malformed("it does not begin as a gateway's reply does"));
                 };
                 parts.push(Part::Head { status: status as u16, headers: cursor.fields(false)? });
+                *decoder = (kind == DIFFERENCES).then(Box::default);
                 Self::Length
             }
             Self::Length => match cursor.number()? {
@@ -247,7 +300,8 @@ mod tests {
     #[test]
     fn a_body_is_known_to_be_whole_before_its_trailers_and_not_before_its_end() {
         let secret = || Schedule::new(1).derive(&[3; 32].into(), &[4]).1;
-        let (mut writer, mut reader) = (ReplyWriter::new(&secret()), ReplyReader::new(secret()));
+        let (mut writer, mut reader) =
+            (ReplyWriter::new(&secret(), true), ReplyReader::new(secret()));
         writer.head(200, []);
         let parts = reader.feed(&writer.piece(b"all")).unwrap();
         assert!(parts[1] == Part::Body(b"all".into()) && !reader.has_the_body());
@@ -261,7 +315,7 @@ mod tests {
     #[test]
     fn an_empty_chunk_before_the_last_is_refused() {
         let secret = || Schedule::new(1).derive(&[3; 32].into(), &[4]).1;
-        let mut writer = ReplyWriter::new(&secret());
+        let mut writer = ReplyWriter::new(&secret(), true);
         let mut sealed = writer.beginning();
         sealed.push(TAG_BYTES as u8);
         writer.cipher.seal(&[], &[], &mut sealed);

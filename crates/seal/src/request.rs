@@ -9,6 +9,8 @@ const KNOWN_LENGTH: u64 = 0;
 const OPEN_LENGTH: u64 = 2;
 /// The same for every wallet, whichever address it knows its provider by (P2).
 const AUTHORITY: &[u8] = b"quietmeter.invalid";
+/// The trailer by which a request asks for an event stream as differences. A gateway that has none ignores it.
+const DIFFERENCES: (&str, &[u8]) = ("quietmeter-differences", b"1");
 /// Each chunk costs a decryption, so a request may have this many, and one more for so many bytes.
 const FREE_CHUNKS: usize = 256;
 const BYTES_FOR_A_CHUNK: usize = 256;
@@ -54,8 +56,9 @@ impl SealingKey {
         if !body.is_empty() {
             put_string(&mut text, body);
         }
-        // The first two zeros end the content and the trailers.
-        text.resize(padding::request_size(text.len() + 2), 0);
+        text.push(0);
+        put_fields(&mut text, [DIFFERENCES]);
+        text.resize(padding::request_size(text.len()), 0);
 
         let (encapsulated, shared) =
             xwing::encapsulate(&self.public).expect("the key was tried when it was read");
@@ -86,7 +89,8 @@ impl OpeningKey {
             let shared = secrets.next().flatten().ok_or(Error::Altered)?;
             let (cipher, reply) = schedule.derive(&shared, encapsulated);
             open_chunks(cipher, &mut sealed, schedule.header.len() + CIPHERTEXT_BYTES)?;
-            Ok((parse(sealed)?, ReplyWriter::new(&reply)))
+            let (request, takes_differences) = parse(sealed)?;
+            Ok((request, ReplyWriter::new(&reply, takes_differences)))
         };
         requests.into_iter().map(open).collect()
     }
@@ -122,8 +126,8 @@ fn open_chunks(mut cipher: Cipher, bytes: &mut Vec<u8>, mut at: usize) -> Result
     Err(Error::Malformed("it has too many chunks for its size"))
 }
 
-/// Moves the content to the front of `text`, which then serves as the body.
-fn parse(mut text: Vec<u8>) -> Result<Request, Error> {
+/// Moves the content to the front of `text`, which then serves as the body. Says too whether it asks for differences.
+fn parse(mut text: Vec<u8>) -> Result<(Request, bool), Error> {
     let mut cursor = Cursor(&text);
     let has_length = match cursor.number()? {
         KNOWN_LENGTH => true,
@@ -147,12 +151,11 @@ fn parse(mut text: Vec<u8>) -> Result<Request, Error> {
         }
     }
     let mut cursor = Cursor(&text[at..]);
-    if !cursor.0.is_empty() {
-        cursor.fields(has_length)?;
-    }
+    let trailers = if cursor.0.is_empty() { Vec::new() } else { cursor.fields(has_length)? };
+    let takes_differences = trailers.iter().any(|(name, value)| (&**name, &**value) == DIFFERENCES);
     check_padding(cursor.0)?;
     text.truncate(content);
-    Ok(Request { method, target, headers, body: text })
+    Ok((Request { method, target, headers, body: text }, takes_differences))
 }
 
 #[cfg(test)]
