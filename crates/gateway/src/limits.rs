@@ -143,7 +143,7 @@ pub const CRAMPED_TAIL_BYTES: usize = 64 << 10;
 pub const ROWS_SIXTEENTHS: usize = 4;
 /// A delivered row with a tail up to this size may be packed, and is then counted as so much beside its bytes.
 pub const PACKED_TAIL_BYTES: usize = 48 << 10;
-pub const PACKED_ROW_BYTES: usize = 544;
+pub const PACKED_ROW_BYTES: usize = 552;
 /// A resumed answer is read in such pieces,
 pub const RESUMED_PIECE_BYTES: usize = 32 << 10;
 /// at most this far ahead of its caller, and its call writes at most as far ahead of that.
@@ -241,6 +241,10 @@ pub const PUMPED_IN_A_ROW: usize = 128;
 /// A stream's memory is asked for so many streams ahead, and looked for anew after so many pieces.
 pub const PREFETCHED_AHEAD: usize = 2;
 pub const FOOTPRINT_PIECES: u8 = 6;
+/// The code of so many folded events is kept in a stream's booking. That is about ten.
+pub const FOLDED_BYTES: usize = 184;
+/// A stream whose events could not be folded is looked at again after so many pieces.
+pub const UNFOLDED_PIECES: u8 = 4;
 /// So much of a stream is worth a write of its own.
 pub const GATHERED_BYTES: usize = 16 << 10;
 /// TLS handshakes that an I/O thread begins before it turns to its running calls again.

@@ -11,7 +11,7 @@ use crate::notice::{NOTICE_BYTES, is_only_a_notice, is_page};
 use crate::pieces::Pieces;
 use crate::tariff::{Terms, is_one_object};
 use crate::usage::{Carrier, Report};
-use crate::{Basis, Charge, HangUp, Tariff, limits, scan};
+use crate::{Basis, Charge, HangUp, Likeness, Tariff, limits, scan};
 
 /// What the gateway does next.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -63,6 +63,8 @@ struct Tally {
     /// The stream has shown signs of work that its text does not show.
     hides_work: bool,
     has_sound: bool,
+    /// The last event had some text of the only choice, and said nothing else.
+    ends_in_text: bool,
     ending: Option<Ending>,
 }
 
@@ -98,6 +100,35 @@ impl StreamMeter {
             ControlFlow::Break(flow) => flow,
             _ if self.splitter.pending() > limits::EVENT_BYTES => Flow::Oversized,
             _ => Flow::More,
+        }
+    }
+
+    /// Whether the last bytes that it was fed ended an event that had only text.
+    pub fn ends_in_text(&self) -> bool {
+        self.tally.ends_in_text && self.held_bytes() == 0
+    }
+
+    /// What makes an event like that one, and how many such may be [taken](Self::take_alike) before one must be fed.
+    /// It is given each of the event's values: a string's name and bytes, or `None`. All else must stay the same.
+    pub fn likeness<'a>(
+        &self,
+        values: impl Iterator<Item = Option<(&'a [u8], &'a [u8])>>,
+    ) -> Option<(Likeness, u64)> {
+        // So many cannot pass the cap, whatever their text.
+        let left = terms(&self.tariff).output_bound.saturating_sub(self.tally.events);
+        Some((Likeness::of(values).filter(|_| self.ends_in_text() && left > 0)?, left))
+    }
+
+    /// In place of [`Self::feed`]: takes the value with this number, of an event that `likeness` allows.
+    #[inline]
+    pub fn take_alike(&mut self, likeness: Likeness, number: usize, value: &[u8]) {
+        if number == usize::from(likeness.text) {
+            let (terms, tally) = (terms(&self.tariff), &mut self.tally);
+            debug_assert!(tally.ends_in_text && tally.events < terms.output_bound);
+            tally.is_fresh = true;
+            tally.all_events += 1;
+            tally.own_events += 1;
+            tally.count(terms, (terms.dialect().tokens)(value), value);
         }
     }
 
@@ -311,11 +342,25 @@ impl Tally {
         is_among_first && self.ends_in_notice && !has_answer && may_be_an_answer(body)
     }
 
+    /// Takes an event's output.
+    fn count(&mut self, terms: &Terms, tokens: Span, text: &[u8]) {
+        self.events += 1;
+        let goes_on = self.pieces.take(text) && self.uncounted.least > 0;
+        // Such a server sends each token as it comes.
+        let Span { least, most } = match terms.shows_all_output {
+            true => Span { most: tokens.least, ..tokens },
+            false => Span { least: tokens.least - u64::from(goes_on), ..tokens },
+        };
+        self.uncounted.least += least;
+        self.uncounted.most += most;
+    }
+
     fn take(&mut self, terms: &Terms, event: &Event, relay: &mut Vec<u8>) -> ControlFlow<Flow> {
         let dialect = terms.dialect();
         let meaning = (dialect.event)(event);
         self.hides_work |= meaning.hides_work && !terms.shows_all_output;
         self.has_sound |= meaning.is_sound;
+        self.ends_in_text = false;
         self.is_fresh |= meaning.output.is_some() || meaning.has_counts;
         if event.is_stray
             && self.all_events == 0
@@ -342,15 +387,7 @@ impl Tally {
             self.choices.follow(&event.data, &meaning, terms.choices as usize);
         }
         if let Some(tokens) = meaning.output {
-            self.events += 1;
-            let goes_on = self.pieces.take(meaning.text) && self.uncounted.least > 0;
-            // Such a server sends each token as it comes.
-            let Span { least, most } = match terms.shows_all_output {
-                true => Span { most: tokens.least, ..tokens },
-                false => Span { least: tokens.least - u64::from(goes_on), ..tokens },
-            };
-            self.uncounted.least += least;
-            self.uncounted.most += most;
+            self.count(terms, tokens, meaning.text);
             let slack = terms.output_bound / 8 + terms.choices * limits::SPARE_TOKENS;
             if self.pieces.fewest().min(self.events) > terms.output_bound + slack {
                 self.ending = Some(Ending::Overrun);
@@ -381,6 +418,9 @@ impl Tally {
             self.ending.get_or_insert(Ending::Complete);
             return ControlFlow::Break(Flow::Ended(event.bytes.to_vec()));
         }
+        let Meaning { output, text, has_counts, is_finish, is_foreign, end, .. } = meaning;
+        self.ends_in_text = (says_something && output.is_some() && !text.is_empty())
+            && !(has_counts || is_finish || is_foreign || end.is_some() || terms.choices > 1);
         let is_of_whole_call = carrier.is_some_and(|carrier| carrier.choice.is_none());
         chat::write_as_asked(event, &meaning, is_of_whole_call, terms, relay);
         ControlFlow::Continue(())

@@ -5,15 +5,20 @@
 //! set of buffers. Anything unusual halts the pump and goes back to the task, so settling has one path.
 
 use std::pin::pin;
-use std::task::{Context, Poll, ready};
+use std::task::{Context, Poll};
 
+use parking_lot::Mutex;
 use quietmeter_confine::confined;
 use quietmeter_meter::{Flow, StreamMeter};
 use quietmeter_mux::Span;
+use tokio::time::Instant;
 
+use super::fold::{Fold, Shown, last_event};
 use crate::exchange::{Outlet, Sealing};
 use crate::http::Fault;
-use crate::limits::{FOOTPRINT_PIECES, GATHERED_BYTES, UNCOUNTED_BYTES};
+use crate::limits::{
+    BACKEND_TIME, FOOTPRINT_PIECES, GATHERED_BYTES, UNCOUNTED_BYTES, UNFOLDED_PIECES,
+};
 use crate::rows::FirstLink;
 use crate::upstream::BackendReply;
 
@@ -39,6 +44,12 @@ pub struct Pump {
     pub row: Option<FirstLink>,
     /// `None` once the call has lost its first link, and writes to its row alone.
     pub outlet: Option<Outlet>,
+    /// While its events are folded.
+    shown: Option<Shown>,
+    /// So many more pieces pass before folding is tried again.
+    unfolded: u8,
+    /// When its backend last sent something.
+    heard: Instant,
     /// Where the rest of that lay so many pieces ago.
     footprint: ([Span; 8], u8),
 }
@@ -46,7 +57,10 @@ pub struct Pump {
 /// A piece at each of its steps.
 #[derive(Default)]
 pub struct Buffers {
+    code: Vec<u8>,
     data: Vec<u8>,
+    /// The last event of `data`, as the backend wrote it.
+    last: Vec<u8>,
     events: Vec<u8>,
     sealing: Sealing,
 }
@@ -66,7 +80,8 @@ impl Piece {
 
 impl Pump {
     pub fn new(stream: Box<Metered>, row: Option<FirstLink>, outlet: Option<Outlet>) -> Self {
-        Self { stream, row, outlet, footprint: Default::default() }
+        let (shown, unfolded, footprint) = Default::default();
+        Self { stream, row, outlet, shown, unfolded, heard: Instant::now(), footprint }
     }
 
     /// Has the processor fetch what the next piece will touch.
@@ -79,7 +94,12 @@ impl Pump {
     pub fn note_footprint(&mut self) {
         let (spans, pieces) = &mut self.footprint;
         if *pieces == 0 {
-            spans[..3].copy_from_slice(&self.stream.answer.spans());
+            spans[..3].copy_from_slice(&match &self.shown {
+                Some(shown) => [Span::at(&*shown.form, 1), Span::default(), Span::default()],
+                // That gives it a buffer, which one that is about to be folded would never use.
+                None if self.unfolded > 0 => self.stream.answer.spans(),
+                None => Default::default(),
+            });
             spans[3..7]
                 .copy_from_slice(&self.row.as_ref().map(FirstLink::spans).unwrap_or_default());
             spans[7] = self.outlet.as_ref().map(|it| it.spout.span()).unwrap_or_default();
@@ -87,26 +107,99 @@ impl Pump {
         *pieces = (*pieces + 1) % FOOTPRINT_PIECES;
     }
 
-    /// Passes on what has arrived, if anything has. An error is what the task has to go on with.
+    /// Passes on what has been folded, and with a `cx` what else has arrived. An error is what the task has to go on with.
     pub fn poll(
         &mut self,
-        cx: &mut Context,
+        cx: Option<&mut Context>,
+        fold: &Mutex<Fold>,
         buffers: &mut Buffers,
+        now: Instant,
         may_wait: bool,
     ) -> Poll<Result<(), Piece>> {
         let step = || {
-            let read = ready!(pin!(self.stream.answer.append_to(&mut buffers.data)).poll(cx));
-            let read = read.map_err(|it| Piece::Read(Err(it)));
-            Poll::Ready(read.and_then(|()| self.pass_on(buffers, may_wait)))
+            let Buffers { code, data, .. } = buffers;
+            fold.lock().drain(code);
+            (!code.is_empty()).then(|| self.heard = now);
+            let answer = &mut self.stream.answer;
+            let read =
+                cx.map(|cx| pin!(answer.append_raw(data, self.heard + BACKEND_TIME)).poll(cx));
+            match read.unwrap_or(Poll::Pending) {
+                Poll::Pending if code.is_empty() => return Poll::Pending,
+                Poll::Ready(Err(fault)) if code.is_empty() => {
+                    return Poll::Ready(Err(Piece::Read(Err(fault))));
+                }
+                // Only HTTP/2 folds ahead of a read, and there the next read fails alike.
+                Poll::Ready(Err(_)) => {
+                    return Poll::Ready(Err(Piece::Read(Ok(self.unfolded(code, fold)))));
+                }
+                _ => self.heard = now,
+            }
+            Poll::Ready(self.pass_on(fold, buffers, may_wait))
         };
-        let passed = ready!(confined(step).unwrap_or(Poll::Ready(Err(Piece::Panicked))));
-        [&mut buffers.data, &mut buffers.events].into_iter().for_each(Vec::clear);
-        Poll::Ready(passed)
+        let passed = confined(step).unwrap_or(Poll::Ready(Err(Piece::Panicked)));
+        let Buffers { code, data, last, events, .. } = buffers;
+        [code, data, last, events].into_iter().for_each(Vec::clear);
+        passed
     }
 
-    fn pass_on(&mut self, buffers: &mut Buffers, may_wait: bool) -> Result<(), Piece> {
-        let (Self { stream, row, outlet, .. }, Buffers { data, events, sealing }) = (self, buffers);
-        if data.len() >= GATHERED_BYTES || stream.answer.is_done() {
+    /// Ends the folding, and gives what has been folded as if it had just been read.
+    pub fn unfold(&mut self, fold: &Mutex<Fold>) -> Vec<u8> {
+        let mut code = Vec::new();
+        fold.lock().drain(&mut code);
+        self.unfolded(&code, fold)
+    }
+
+    fn unfolded(&mut self, code: &[u8], fold: &Mutex<Fold>) -> Vec<u8> {
+        let mut data = Vec::new();
+        self.stop_folding(code, fold, &mut data);
+        self.stream.answer.dress(&mut data, 0);
+        data
+    }
+
+    /// Puts the backend's own bytes for `code` in front of `data`.
+    fn stop_folding(&mut self, code: &[u8], fold: &Mutex<Fold>, data: &mut Vec<u8>) {
+        if self.shown.take().is_some() {
+            let (mut fold, later) = (fold.lock(), data.len());
+            fold.stop();
+            fold.unfold(code, data);
+            data.rotate_left(later);
+        }
+    }
+
+    fn pass_on(
+        &mut self,
+        fold: &Mutex<Fold>,
+        buffers: &mut Buffers,
+        may_wait: bool,
+    ) -> Result<(), Piece> {
+        let (Buffers { code, data, last, events, sealing }, Metered { answer, meter }) =
+            (buffers, &mut *self.stream);
+        let is_bulky_or_last = data.len() >= GATHERED_BYTES || answer.is_done();
+        if let Some(shown) = &self.shown
+            && !is_bulky_or_last
+            && (data.is_empty() || fold.lock().fold(data, code, GATHERED_BYTES / 2))
+            && (data.clear(), !answer.mask().may_be_in(code)).1
+        {
+            let events = shown.meter(code, meter);
+            let is_kept = self.row.as_ref().is_none_or(|row| match self.outlet {
+                Some(_) => row.keep_folded(events),
+                None => row.try_keep_for_another(&events.unfold()),
+            });
+            if !is_kept {
+                return Err(Piece::Metered(events.unfold(), Flow::More));
+            }
+            let is_sent =
+                self.outlet.as_mut().is_none_or(|it| it.send_folded(events, sealing, may_wait));
+            return is_sent.then_some(()).ok_or(Piece::NONE);
+        }
+        self.stop_folding(code, fold, data);
+        let Self { stream, row, outlet, unfolded, .. } = self;
+        *unfolded = unfolded.saturating_sub(1);
+        if *unfolded == 0 && stream.meter.ends_in_text() {
+            last.extend_from_slice(last_event(data).unwrap_or_default());
+        }
+        stream.answer.dress(data, 0);
+        if is_bulky_or_last {
             return Err(Piece::Read(Ok(data.clone())));
         }
         let flow = stream.take(data, events);
@@ -115,6 +208,17 @@ impl Pump {
         let keep = if outlet.is_some() { FirstLink::keep } else { FirstLink::try_keep_for_another };
         if !(is_usual && row.as_ref().is_none_or(|row| keep(row, events))) {
             return Err(Piece::Metered(events.clone(), flow));
+        }
+        if *unfolded == 0 {
+            let shown =
+                last_event(events).filter(|_| !last.is_empty() && stream.meter.ends_in_text());
+            match shown.and_then(|shown| Fold::like(last, shown, &stream.meter)) {
+                Some((like, shown)) => {
+                    *fold.lock() = like.with_tap(stream.answer.comes_in_frames());
+                    (self.shown, self.footprint.1) = (Some(shown), 0);
+                }
+                None => *unfolded = UNFOLDED_PIECES,
+            }
         }
         let is_sent = outlet.as_mut().is_none_or(|it| it.send(events, sealing, may_wait));
         is_sent.then_some(()).ok_or(Piece::NONE)

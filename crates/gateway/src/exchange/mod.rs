@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures_util::FutureExt;
 use quietmeter_protocol::RefundTicket;
 use quietmeter_protocol::api::{CHARGE_HEADER, ESTIMATED, REFUND_HEADER};
-use quietmeter_seal::ReplyWriter;
+use quietmeter_seal::{Folded, ReplyWriter};
 use serde::{Deserialize, Serialize};
 use tokio::task::unconstrained;
 
@@ -84,13 +84,27 @@ pub struct Sealing {
 impl Outlet {
     /// False if some of the piece is left `unsent`. The outlet must then be taken back.
     pub fn send(&mut self, piece: &[u8], sealing: &mut Sealing, may_wait: bool) -> bool {
-        assert!(self.unsent.is_empty(), "this piece would overtake the last");
         let Sealing { padded, sealed } = sealing;
         sealed.clear();
-        let mut rest = match &mut self.seal {
+        let bytes = match &mut self.seal {
             Some(seal) => (seal.piece_into(piece, padded, sealed), &sealed[..]).1,
             None => piece,
         };
+        self.write(bytes, may_wait)
+    }
+
+    /// The same for events that are folded.
+    pub fn send_folded(&mut self, events: Folded, sealing: &mut Sealing, may_wait: bool) -> bool {
+        let (Some(seal), Sealing { padded, sealed }) = (&mut self.seal, sealing) else {
+            return self.write(&events.unfold(), may_wait);
+        };
+        sealed.clear();
+        seal.folded_into(events, padded, sealed);
+        self.write(sealed, may_wait)
+    }
+
+    fn write(&mut self, mut rest: &[u8], may_wait: bool) -> bool {
+        assert!(self.unsent.is_empty(), "this piece would overtake the last");
         let is_sent = self.spout.try_send(&mut rest, may_wait) == Ok(true);
         self.unsent.extend_from_slice(rest);
         is_sent

@@ -9,6 +9,7 @@ use std::time::Duration;
 use futures_util::FutureExt;
 use quietmeter_mux::Span;
 use quietmeter_protocol::{RESUME_TIME, RefundTicket, Resume, STALL_TIME};
+use quietmeter_seal::Folded;
 
 use super::Rows;
 use super::row::{Handover, Head, Row};
@@ -60,7 +61,16 @@ impl Drop for Receipt {
 impl FirstLink {
     /// Keeps a piece that is about to leave on this link. False, with nothing kept, if it has lost the answer.
     pub fn keep(&self, piece: &[u8]) -> bool {
-        let keep = |row: &mut Row| row.push(piece, self.entry.allowance(row));
+        self.keep_by(|row, allowance| row.push(piece, allowance))
+    }
+
+    /// The same for events that are folded.
+    pub fn keep_folded(&self, events: Folded) -> bool {
+        self.keep_by(|row, allowance| row.push_folded(events, allowance))
+    }
+
+    fn keep_by(&self, push: impl FnOnce(&mut Row, usize)) -> bool {
+        let keep = |row: &mut Row| push(row, self.entry.allowance(row));
         self.entry.write(|row| row.has_sent_all(self.turn).then(|| keep(row)).is_some())
     }
 

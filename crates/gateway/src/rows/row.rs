@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use quietmeter_protocol::{RESUME_TIME, RefundTicket, STALL_TIME};
+use quietmeter_seal::Folded;
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
@@ -379,9 +380,18 @@ impl Row {
     }
 
     pub fn push(&mut self, piece: &[u8], allowance: usize) {
+        let is_events = self.is_events;
+        self.push_by(|tail| tail.push(piece, is_events), allowance);
+    }
+
+    pub fn push_folded(&mut self, events: Folded, allowance: usize) {
+        self.push_by(|tail| tail.push_folded(events), allowance);
+    }
+
+    fn push_by(&mut self, push: impl FnOnce(&mut Tail), allowance: usize) {
         assert!(self.head.is_some() && self.end.is_none(), "a body lies between a head and an end");
         if !self.is_closed {
-            self.tail.push(piece, self.is_events);
+            push(&mut self.tail);
         }
         if matches!(self.link, Link::Held(_)) {
             self.trim(allowance);
@@ -484,6 +494,7 @@ impl Row {
     pub fn end(&mut self, trailers: Option<Trailers>, now: Instant) {
         let end = || trailers.map_or(End::Broken, |it| End::Whole(it.into()));
         self.end.get_or_insert_with(|| (end(), now));
+        self.tail.forget_its_form();
         self.renew(now);
         if self.head.is_none() {
             self.close();

@@ -8,6 +8,7 @@ use std::ops::Range;
 
 use quietmeter_meter::events::event_end;
 use quietmeter_mux::Span;
+use quietmeter_seal::{Decoder, Encoder, Folded};
 
 use crate::limits::{EVENT_BLOCK_BYTES, TAIL_BLOCK_BYTES};
 
@@ -26,13 +27,16 @@ pub struct Tail {
     /// The offsets in the reply of the bytes that it has.
     kept: Range<u64>,
     memory: usize,
+    /// That of the last block's folded events.
+    encoder: Encoder,
 }
 
 /// Some bytes of the reply, which can be read without any other block.
 struct Block {
     /// Runs of the reply. Each is twice its length and then its bytes, or one more than twice its
     /// length and then the place in this code where the same bytes stand. A length below
-    /// [`RECENT_COPIES`] is no length, and names one of those.
+    /// [`RECENT_COPIES`] is no length, and names one of those. A zero is followed by a length, and so much
+    /// code of [`Folded`] events.
     code: Vec<u8>,
     /// Of what the code stands for.
     length: u64,
@@ -81,15 +85,7 @@ impl Tail {
                 _ => most.len().min(room),
             };
             if length > room {
-                let Range { start, end } =
-                    if is_events { EVENT_BLOCK_BYTES } else { 0..TAIL_BLOCK_BYTES };
-                let usual = (self.memory / if is_events { 4 } else { 2 })
-                    .next_power_of_two()
-                    .clamp(start, end);
-                let code = Vec::with_capacity(usual.max(length + NUMBER_BYTES));
-                let block = Block::new(code, 0);
-                self.memory += block.memory();
-                self.blocks.push_back(block);
+                self.add_block(length + NUMBER_BYTES, is_events);
             }
             let (block, part) = (self.blocks.back_mut().expect("one has room"), &piece[..length]);
             block.length += length as u64;
@@ -102,13 +98,50 @@ impl Tail {
         }
     }
 
+    /// As [`Self::push`] of the same events. Their code must be shorter than a block.
+    pub fn push_folded(&mut self, events: Folded) {
+        assert!(events.code.len() <= TAIL_BLOCK_BYTES, "places in a block have 16 bits");
+        let mut change = Vec::new();
+        let needs = |change: &Vec<u8>| 1 + change.len() + events.code.len();
+        self.encoder.change_to(events.form, &mut change);
+        if self.blocks.back().is_none_or(|it| it.room() < needs(&change)) {
+            change.clear();
+            Encoder::default().change_to(events.form, &mut change);
+            self.add_block(needs(&change) + NUMBER_BYTES, true);
+            self.encoder.change_to(events.form, &mut Vec::new());
+        }
+        let block = self.blocks.back_mut().expect("one has room");
+        block.put_number(0);
+        block.put_number(change.len() + events.code.len());
+        block.code.extend_from_slice(&change);
+        block.code.extend_from_slice(events.code);
+        block.length += events.length as u64;
+        self.kept.end += events.length as u64;
+    }
+
+    /// Frees what only [`Self::push_folded`] needs.
+    pub fn forget_its_form(&mut self) {
+        self.encoder = Encoder::default();
+    }
+
+    fn add_block(&mut self, least: usize, is_events: bool) {
+        let Range { start, end } = if is_events { EVENT_BLOCK_BYTES } else { 0..TAIL_BLOCK_BYTES };
+        let usual =
+            (self.memory / if is_events { 4 } else { 2 }).next_power_of_two().clamp(start, end);
+        let block = Block::new(Vec::with_capacity(usual.max(least)), 0);
+        self.memory += block.memory();
+        self.blocks.push_back(block);
+        self.forget_its_form();
+    }
+
     /// The memory that the next few events will touch.
     pub fn spans(&self) -> [Span; 3] {
         let Some(block @ Block { code, pattern, .. }) = self.blocks.back() else {
             return Default::default();
         };
         let end = Span::at(code.as_ptr_range().end, block.room().min(256));
-        [Span::of(block), Span::of(&code[pattern.clone()][..pattern.len().min(512)]), end]
+        let compared = if self.encoder.has_a_form() { 0 } else { pattern.len().min(512) };
+        [Span::of(block), Span::of(&code[pattern.clone()][..compared]), end]
     }
 
     /// What those of its blocks take that have no byte from `needed` on.
@@ -161,13 +194,15 @@ impl Tail {
         }
         let wanted = (self.kept.end - offset).min(most as u64) as usize;
         let (mut bytes, mut skipped) = (Vec::with_capacity(wanted), (offset - start) as usize);
-        let mut runs = self.blocks.range(first..).flat_map(Block::runs);
-        while bytes.len() < wanted {
-            let run = runs.next().expect("the blocks hold all that is kept");
+        let mut take = |run: &[u8]| {
             let rest = run.get(skipped..).unwrap_or_default();
             skipped = skipped.saturating_sub(run.len());
             bytes.extend_from_slice(&rest[..rest.len().min(wanted - bytes.len())]);
-        }
+            (bytes.len() < wanted).then_some(())
+        };
+        let is_short =
+            self.blocks.range(first..).try_for_each(|it| it.each_run(&mut take)).is_some();
+        assert!(!is_short, "the blocks hold all that is kept");
         bytes
     }
 }
@@ -237,26 +272,46 @@ impl Block {
         }
     }
 
-    fn runs(&self) -> impl Iterator<Item = &[u8]> {
+    /// Shows `take` its bytes, a run at a time, until that gives `None`.
+    fn each_run(&self, take: &mut impl FnMut(&[u8]) -> Option<()>) -> Option<()> {
         let (mut rest, mut recent) = (&self.code[..], Recent::default());
-        std::iter::from_fn(move || {
-            let number = take_number(&mut rest)?;
-            let (from, length) = match (number % 2, number / 2) {
-                (0, length) => return rest.split_off(..length),
-                (_, at @ ..RECENT_COPIES) => recent.0[at],
-                (_, length) => (recent.add(take_number(&mut rest)?, length), recent.0[0]).1,
+        let (mut decoder, mut events) = (Decoder::default(), Vec::new());
+        let number = |rest: &mut _| take_number(rest).expect("a run is whole");
+        while !rest.is_empty() {
+            let first = number(&mut rest);
+            let copy = |(from, length): (u16, u16)| &self.code[from.into()..][..length.into()];
+            let run = match (first % 2, first / 2) {
+                (0, 0) => {
+                    let length = number(&mut rest);
+                    let code = rest.split_off(..length).expect("a run is whole");
+                    decoder.feed(code, &mut events, usize::MAX).expect("it was folded here");
+                    let taken = take(&events);
+                    wipe(&mut events);
+                    taken?;
+                    continue;
+                }
+                (0, length) => rest.split_off(..length).expect("a run is whole"),
+                (_, at @ ..RECENT_COPIES) => copy(recent.0[at]),
+                (_, length) => copy((recent.add(number(&mut rest), length), recent.0[0]).1),
             };
-            Some(&self.code[from.into()..][..length.into()])
-        })
+            take(run)?;
+        }
+        Some(())
     }
 }
 
 impl Drop for Block {
     fn drop(&mut self) {
-        self.code.clear();
         self.code.resize(self.code.capacity(), 0);
-        zeroize::optimization_barrier(&self.code[..]);
+        wipe(&mut self.code);
     }
+}
+
+/// Overwrites and empties it. `zeroize` would write a byte at a time, which took most of a parked answer's cost.
+pub fn wipe(bytes: &mut Vec<u8>) {
+    bytes.fill(0);
+    zeroize::optimization_barrier(&bytes[..]);
+    bytes.clear();
 }
 
 fn take_number(code: &mut &[u8]) -> Option<usize> {
@@ -308,6 +363,29 @@ mod tests {
             }
             println!("{} bytes take {}", tail.kept().end, tail.memory());
             assert!(tail.kept().end > 60_000 && tail.memory() <= most, "{}", tail.memory());
+        }
+    }
+
+    #[test]
+    fn folded_events_read_back_among_others_from_any_block() {
+        let (mut tail, mut whole) = (Tail::default(), Vec::new());
+        for number in 0..4000 {
+            let event = chunk(number, &format!(",\"provider\":\"{}\"", number / 300)).into_bytes();
+            let (form, mut code) =
+                (std::sync::Arc::new(quietmeter_seal::Form::of(&event).unwrap()), Vec::new());
+            form.fold(&mut &event[..], &mut code, |_, _| ());
+            match number % 97 {
+                0..3 => tail.push(&event, true),
+                _ => tail.push_folded(Folded::new(&form, &code, |_, _| ())),
+            }
+            whole.extend(event);
+        }
+        assert!(tail.blocks.len() > 9 && tail.memory() < whole.len() / 10, "{}", tail.memory());
+        for offset in (0..whole.len()).step_by(9973) {
+            tail.trim(0, offset as u64);
+            assert!(
+                tail.read(offset as u64, 30_000) == whole[offset..whole.len().min(offset + 30_000)]
+            );
         }
     }
 

@@ -55,6 +55,19 @@ impl Mask {
         }
     }
 
+    /// False only if [`Self::answer`] would change nothing.
+    pub fn may_be_in(&self, bytes: &[u8]) -> bool {
+        let Some(Key { start, rest, .. }) = &self.0 else { return false };
+        let (mut from, length) = (0, start.needle().len());
+        while let Some(at) = start.find(&bytes[from..]).map(|at| from + at) {
+            if length == 0 || spelled_length(&bytes[at + length..], rest).is_some() {
+                return true;
+            }
+            from = at + 1;
+        }
+        false
+    }
+
     /// Overwrites each copy of the key in an answer. Returns how many bytes at the end could be the
     /// start of some key, which the gateway holds back until it has seen what follows.
     ///

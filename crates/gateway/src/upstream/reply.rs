@@ -127,8 +127,7 @@ impl BackendReply {
         let packed = self.unpacker.as_mut().map_or(&mut data, |unpacker| &mut unpacker.packed);
         self.sent.line.take_body(&mut self.head.body, packed)?;
         self.unpack(&mut data)?;
-        self.tagged.iter_mut().for_each(|it| it.feed(&mut data, 0));
-        self.comments.iter_mut().for_each(|it| it.spoil(&mut data));
+        self.dress(&mut data, 0);
         Ok(data)
     }
 
@@ -194,7 +193,15 @@ impl BackendReply {
 
     /// As [`Self::next`], into a buffer that is used again. Dropping the future loses nothing.
     pub async fn append_to(&mut self, data: &mut Vec<u8>) -> Result<(), Fault> {
-        let (before, deadline) = (data.len(), Instant::now() + limits::BACKEND_TIME);
+        let before = data.len();
+        self.append_raw(data, Instant::now() + limits::BACKEND_TIME).await?;
+        self.dress(data, before);
+        Ok(())
+    }
+
+    /// The same, for bytes that have yet to be [dressed](Self::dress).
+    pub async fn append_raw(&mut self, data: &mut Vec<u8>, deadline: Instant) -> Result<(), Fault> {
+        let before = data.len();
         while data.len() == before && !self.is_done() {
             let (line, body) = (&mut self.sent.line, &mut self.head.body);
             match &mut self.unpacker {
@@ -213,9 +220,19 @@ impl BackendReply {
         {
             return Err(Fault::Malformed("it has no length, and its TLS had no close_notify"));
         }
-        self.tagged.iter_mut().for_each(|it| it.feed(data, before));
-        self.comments.iter_mut().for_each(|it| it.spoil(&mut data[before..]));
         Ok(())
+    }
+
+    /// Tags the ids and spoils the comments in its next bytes, which begin at `from`.
+    pub fn dress(&mut self, data: &mut Vec<u8>, from: usize) {
+        self.tagged.iter_mut().for_each(|it| it.feed(data, from));
+        self.comments.iter_mut().for_each(|it| it.spoil(&mut data[from..]));
+    }
+
+    /// Whether its frames are its body as it stands, so that a tap may take them.
+    pub fn comes_in_frames(&self) -> bool {
+        let is_open_ended = !matches!(self.head.body, Body::Length(_));
+        matches!(self.sent.line, Line::Shared(_)) && self.unpacker.is_none() && is_open_ended
     }
 
     fn unpack(&mut self, data: &mut Vec<u8>) -> Result<(), Fault> {

@@ -6,6 +6,7 @@ mod admission;
 mod affinity;
 mod cheats;
 mod client;
+mod folded;
 mod generations;
 mod handshakes;
 mod late;

@@ -94,6 +94,19 @@ async fn first_sealed(
     (body, String::from_utf8(got).unwrap())
 }
 
+/// From 200 open streams on, every gateway of this process passes events on from its table.
+pub async fn crowd(rig: &Rig, gateway: &Node) -> Vec<(RecvStream, String)> {
+    let (link, mut crowd) = (Link::to(gateway).await, Vec::new());
+    let (key, stalled) =
+        (link.key(rig).await, Call::model(CHAT, "[sim pace=8ms stall=600s]", true));
+    for _ in 0..8 {
+        let open =
+            async |_| first_sealed(1000, link.begin(&key, &rig.pay(stalled.clone())).await).await;
+        crowd.extend(join_all((0..25).map(open)).await);
+    }
+    crowd
+}
+
 pub fn usage(output: usize) -> serde_json::Value {
     json!({"prompt_tokens": 3, "completion_tokens": output})
 }
@@ -482,15 +495,7 @@ async fn a_busy_gateways_streams_end_break_stop_and_resume_as_a_quiet_ones_do() 
         .map(stream);
     let quiet =
         join_all(requests.iter().map(async |it| rig.pay(it.clone()).to(&plain).await)).await;
-    // From 200 open streams on, every gateway of this process passes events on from its table.
-    let (link, mut crowd) = (Link::to(&plain).await, Vec::new());
-    let key = &link.key(&rig).await;
-    for _ in 0..8 {
-        let open = async |_| {
-            first_sealed(1000, link.begin(key, &rig.pay(stream("stall=600s"))).await).await
-        };
-        crowd.extend(join_all((0..25).map(open)).await);
-    }
+    let (crowd, key) = (crowd(&rig, &plain).await, &Link::to(&plain).await.key(&rig).await);
     for gateway in [&plain, &small_gateway(&rig, 1 << 30).await] {
         let (wide, narrow) = (Link::to(gateway).await, Link::with_window(gateway, 6000).await);
         wide.key(&rig).await;

@@ -18,6 +18,7 @@ pub(super) const DIALECT: Dialect = Dialect {
     asks_for_hidden_work: thinks,
     shows_hidden_output: true,
     usage,
+    tokens: Span::of,
     event,
 };
 

@@ -21,6 +21,7 @@ pub(super) const DIALECT: Dialect = Dialect {
     asks_for_hidden_work: |_| false,
     shows_hidden_output: false,
     usage,
+    tokens: |_| Span::ONE,
     event,
 };
 

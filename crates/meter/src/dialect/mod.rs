@@ -107,6 +107,8 @@ pub(crate) struct Dialect {
     /// A stream says when it hides output, so the text of one that does not is all the output.
     pub shows_hidden_output: bool,
     pub usage: Reader,
+    /// The tokens in the text of one event.
+    pub tokens: fn(&[u8]) -> Span,
     pub event: for<'a> fn(&'a Event) -> Meaning<'a>,
 }
 
