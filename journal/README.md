@@ -32,6 +32,8 @@ Each was written at the time, so its figures are of that day's build. The [manua
 - [Homes by default](homes-by-default.md). What their last fault checks found, and where they are on unasked.
 - [Staying near](near.md). The nearest region's relays, for those who do not mind showing it.
 - [The wallet in JavaScript](javascript.md). One driver for Unix and WebAssembly, files over IndexedDB, and its size.
+- [Paying from Python](python.md). The wheel's binary as a proxy that ends with the last forked worker.
+- [Several providers behind one proxy](several-providers.md). Only the owner's names decide where a prompt goes.
 - [A wallet in a web page](web-wallet.md). Relays without preflights, and the choices behind the page.
 - [The relay: spares, memory and threads](relay-under-strain.md). The nearest spare, true counts, and what a pause gains.
 - [A relay's spare threads stand by](relay-threads.md). Taken out, since noisy runs only suggest a gain.

@@ -3,6 +3,7 @@
 //! Both stand on the library `quietmeter-wallet`. `docs/pay/wallet.md` and `docs/pay/apps.md` are the manual.
 
 pub mod cli;
+mod providers;
 mod serve;
 mod unix;
 

@@ -6,6 +6,7 @@ mod first_contact;
 mod news;
 mod proxy;
 mod show;
+mod spending;
 mod tokens;
 mod words;
 
@@ -14,7 +15,7 @@ use std::io::{self, Write};
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use anyhow::Context;
+use anyhow::{Context, bail};
 use quietmeter_protocol::{AmountError, DeploymentId, Money, Payee, Provider};
 use quietmeter_wallet::{Error, Options, Setup, Wallet, WhichPayout};
 
@@ -22,12 +23,17 @@ use self::call::{CallArgs, RequestArgs};
 use self::news::say;
 use self::proxy::ServeArgs;
 use self::show::{show_balance, show_entry, show_prices, show_status};
+use self::spending::SpendingArgs;
+use crate::providers::{Name, Providers};
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
     /// The wallet's directory [default: ~/.quietmeter/wallet]
     #[arg(long, global = true, value_name = "DIR")]
     pub dir: Option<PathBuf>,
+    /// Use only the wallet that `add` made under this name
+    #[arg(long, global = true, value_name = "NAME")]
+    provider: Option<Name>,
     #[command(subcommand)]
     command: Command,
 }
@@ -36,6 +42,19 @@ pub struct Args {
 enum Command {
     /// Make a wallet. Given a relay's URL and --deployment, it never shows the provider this machine's address
     Init(InitArgs),
+    /// Make a wallet for a further provider. Apps then name its models as NAME/MODEL
+    Add {
+        /// What you will call it
+        name: Name,
+        #[command(flatten)]
+        init: InitArgs,
+    },
+    /// Send the calls that name only this model to this provider
+    Pin {
+        model: String,
+        /// `default` takes the pin off
+        name: Name,
+    },
     /// Print the 24 words from which `recover` finds all of the money
     Words,
     /// Make a wallet from its 24 words, which it reads on stdin. Other devices with them can go on paying
@@ -125,6 +144,8 @@ enum Command {
         #[arg(long)]
         json: bool,
     },
+    /// Total what was spent with all providers, by day, model or provider
+    Spending(SpendingArgs),
     /// Rebuild damaged files from the copies that are left, or from the secret
     Repair {
         // Ends the warnings and waits for credit that is out of reach; nothing to measure. Off
@@ -264,20 +285,43 @@ fn print(result: impl std::fmt::Display) -> anyhow::Result<()> {
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let default = || Some(std::env::home_dir()?.join(".quietmeter/wallet"));
-    let dir = &args.dir.or_else(default).context("name the wallet's directory with --dir")?;
+    let main = args.dir.or_else(default).context("name the wallet's directory with --dir")?;
+    let (providers, chosen) = (&Providers::at(&main), args.provider);
+    let name = match (&args.command, chosen.clone()) {
+        (Command::Add { .. } | Command::Pin { .. }, Some(_)) => {
+            bail!("this command takes no --provider")
+        }
+        (Command::Add { name, .. }, None) => name.clone(),
+        (Command::Init(_) | Command::Recover(_) | Command::Allowances(_), name) => {
+            name.unwrap_or_default()
+        }
+        (
+            Command::Pin { .. }
+            | Command::Spending(_)
+            | Command::Serve { .. }
+            | Command::Run { .. },
+            None,
+        ) => Name::default(),
+        (_, name) => providers.expect(name.unwrap_or_default())?,
+    };
+    let dir = &providers.dir_of(&name);
     let options = Options { progress: Some(Arc::new(say)), ..Options::default() };
     let open = |options| Wallet::open_with(dir, options);
     match args.command {
-        Command::Init(args) => {
-            let wallet = Wallet::init_with(dir, args.setup()?, options).await?;
+        Command::Init(init) | Command::Add { init, .. } => {
+            let wallet = Wallet::init_with(dir, init.setup()?, options).await?;
             say(&wallet.status()?.summary());
+            let which =
+                if name.is_default() { String::new() } else { format!(" --provider {name}") };
             say(&format!(
-                "made a wallet in {}. Write down the 24 words from `quietmeter wallet words`, which are its \
+                "made a wallet in {}. Write down the 24 words from `quietmeter wallet{which} words`, which are its \
                  backup. Then fund a code from `deposit-code`",
                 dir.display()
             ));
             print(format_args!("deployment {}", wallet.deployment_id()))
         }
+        Command::Pin { model, name } => providers.pin(&model, &name),
+        Command::Spending(spending) => spending.run(providers, chosen, options).await,
         Command::Words => words::show(dir),
         Command::Recover(args) => words::recover(dir, args.setup()?, options).await,
         Command::Gateways { route, afresh } => {
@@ -353,15 +397,15 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
             show_balance(&wallet, wallet.balance().await?, false)
         }
         Command::Serve { proxy, limits } => {
-            let wallet = open(Options { parallel: true, ..limits.apply(options) })?;
-            let served = proxy.serve(wallet.clone()).await;
-            wallet.finish_stops().await;
+            let wallets = &proxy::open(providers, chosen, limits.apply(options)).await?;
+            let served = proxy.serve(wallets, dir).await;
+            proxy::finish_stops(wallets).await;
             served
         }
         Command::Run { command, limits } => {
-            let wallet = open(Options { parallel: true, ..limits.apply(options) })?;
-            let status = proxy::run(wallet.clone(), &command).await;
-            wallet.finish_stops().await;
+            let wallets = &proxy::open(providers, chosen, limits.apply(options)).await?;
+            let status = proxy::run(wallets, &command).await;
+            proxy::finish_stops(wallets).await;
             std::process::exit(status?)
         }
     }

@@ -17,7 +17,7 @@ pub(super) fn basis(estimated: bool) -> &'static str {
     if estimated { " (an estimate)" } else { "" }
 }
 
-fn time(seconds: u64) -> String {
+pub(super) fn time(seconds: u64) -> String {
     // Four digits of year are all that the format has.
     let seconds = seconds.min(253_402_300_799);
     humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(seconds)).to_string()

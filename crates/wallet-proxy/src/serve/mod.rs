@@ -1,6 +1,8 @@
 //! A local proxy that pays for whatever an unmodified SDK sends it.
 
+mod choice;
 mod connection;
+mod counter;
 mod guard;
 mod outlet;
 mod socket;
@@ -10,14 +12,15 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
-use http::header::UPGRADE;
+use futures_util::FutureExt;
+use futures_util::future::{OptionFuture, join, join_all};
+use http::header::{CONTENT_ENCODING, UPGRADE};
 use http::{HeaderValue, Method, Response, StatusCode};
 use http_body_util::combinators::UnsyncBoxBody;
-use http_body_util::{BodyExt, Full, LengthLimitError, Limited, StreamBody};
-use hyper::body::{Body as _, Frame, Incoming};
+use http_body_util::{BodyExt, Full, LengthLimitError, Limited};
+use hyper::body::{Body as _, Incoming};
 use quietmeter_confine::confined_task;
-use quietmeter_wallet::hosting::{Content, Desk, Host, Refusal};
+use quietmeter_wallet::hosting::{Host, Refusal, blocking};
 use quietmeter_wallet::{Wallet, limits};
 use quietmeter_wallet_core::error::{Error, Result};
 use tokio::net::TcpListener;
@@ -26,10 +29,12 @@ use tokio::task::JoinSet;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
+use self::counter::Counter;
 pub(crate) use self::guard::knows_users;
 pub use self::guard::{Access, Token};
 use self::guard::{Guard, Peer};
-use self::outlet::{Backlog, Escort};
+use self::outlet::Backlog;
+use crate::providers::{Name, Providers, Wallets};
 
 type Body = UnsyncBoxBody<Bytes, Error>;
 
@@ -40,11 +45,11 @@ pub struct Proxy {
 }
 
 struct Handler {
-    wallet: Wallet,
     guard: Guard,
-    /// The handle that each of the guard's tokens pays through.
-    payers: Vec<Wallet>,
-    desk: Desk,
+    /// At least one.
+    counters: Vec<Counter>,
+    /// If requests may name one.
+    providers: Option<Providers>,
 }
 
 /// Closes the roll when it is dropped, so that calls which are dropped after it do not look as if their
@@ -76,20 +81,25 @@ impl Proxy {
         access: &Access,
         tokens: &[Token],
     ) -> Result<Self> {
+        Self::bind_all(Wallets::only(wallet), address, access, tokens).await
+    }
+
+    pub(crate) async fn bind_all(
+        wallets: Wallets,
+        address: &str,
+        access: &Access,
+        tokens: &[Token],
+    ) -> Result<Self> {
         let uncapped = access.token.clone().map(|key| Token { key, cap: None });
         let tokens = Vec::from_iter(tokens.iter().cloned().chain(uncapped));
         let guard = Guard::new(&access.origins, &tokens)?;
-        let payer = |Token { key, cap }: &Token| {
-            let name = hex::encode(&blake3::derive_key("quietmeter token 1", key.as_bytes())[..8]);
-            cap.map_or_else(|| wallet.clone(), |cap| wallet.capped(&name, cap))
-        };
-        let payers = tokens.iter().map(payer).collect();
         let bad = |cause: &dyn std::fmt::Display| {
             Error::Input(format!("cannot listen on {address}: {cause}"))
         };
         let found = tokio::net::lookup_host(address).await.map_err(|cause| bad(&cause))?;
         let mut found: Vec<SocketAddr> = found.collect();
-        let is_guarded = access.remote && !tokens.is_empty() && wallet.options().max_day.is_some();
+        let is_capped = wallets.iter().all(|it| it.options().max_day.is_some());
+        let is_guarded = access.remote && !tokens.is_empty() && is_capped;
         if !is_guarded && !found.iter().all(|address| address.ip().is_loopback()) {
             return Err(bad(
                 &"anyone who could reach it could spend the balance. Use 127.0.0.1, or \
@@ -98,11 +108,11 @@ impl Proxy {
         }
         found.sort_by_key(SocketAddr::is_ipv6);
         let listener = TcpListener::bind(&found[..]).await.map_err(|cause| bad(&cause))?;
-        // No app can come back to a port that the system picks. Free calls need no sound state.
+        // No app can come back to a port that the system picks.
         let may_return = found.iter().all(|address| address.port() != 0);
-        let host = Host::new(&wallet, may_return, true);
-        let _ = host.take_over().await.inspect_err(|cause| wallet.options().say(cause));
-        let handler = Handler { desk: Desk::new(&wallet, host), wallet, guard, payers };
+        let open = |(name, wallet)| Counter::open(name, wallet, &tokens, may_return);
+        let counters = join_all(wallets.open.into_iter().map(open)).await;
+        let handler = Handler { guard, counters, providers: wallets.providers };
         Ok(Self { listener, handler: Arc::new(handler) })
     }
 
@@ -111,7 +121,10 @@ impl Proxy {
     pub(crate) fn serve_one_app(&mut self) {
         let handler = Arc::get_mut(&mut self.handler).expect("it is not yet running");
         handler.guard.admits_own_user = true;
-        handler.desk.host = Host::new(&handler.wallet, true, false);
+        handler
+            .counters
+            .iter_mut()
+            .for_each(|it| it.desk.host = Host::new(&it.wallet, true, false));
     }
 
     pub fn address(&self) -> SocketAddr {
@@ -128,7 +141,9 @@ impl Proxy {
     /// [`limits::DRAIN_TIME`] to end, since a call that is cut off is still charged.
     pub async fn run_until(self, stop: impl Future<Output = ()>) {
         let (Self { listener, handler }, mut connections) = (self, JoinSet::new());
-        let _before_the_connections_go = Closing(&handler.desk.host);
+        let counters = || handler.counters.iter();
+        let _before_the_connections_go =
+            Vec::from_iter(counters().map(|it| Closing(&it.desk.host)));
         let serve = async {
             let stopping = CancellationToken::new();
             tokio::select! {
@@ -136,15 +151,18 @@ impl Proxy {
                 never = handler.accept(&listener, &stopping, &mut connections) => match never {},
             }
             stopping.cancel();
-            handler.wallet.stop_listening();
+            counters().for_each(|it| it.wallet.stop_listening());
             let drained = async { while connections.join_next().await.is_some() {} };
             let _ = timeout(limits::DRAIN_TIME, drained).await;
-            handler.wallet.finish_stops().await;
-            let _ = timeout(limits::ROLL_PERIOD, handler.desk.host.save()).await;
+            join_all(counters().map(|it| async {
+                it.wallet.finish_stops().await;
+                let _ = timeout(limits::ROLL_PERIOD, it.desk.host.save()).await;
+            }))
+            .await;
         };
+        let keep = counters().map(|it| join(it.wallet.keep_warm(), it.desk.host.keep_saving()));
         tokio::select! {
-            never = handler.wallet.keep_warm() => match never {},
-            never = handler.desk.host.keep_saving() => match never {},
+            _ = join_all(keep) => unreachable!("a proxy has a wallet"),
             () = serve => {}
         }
     }
@@ -186,58 +204,83 @@ impl Handler {
             Ok(cors) => cors,
             Err(refusal) => return refusal.into_response().map(whole),
         };
-        let is_a_preflight = request.method() == Method::OPTIONS && !cors.is_empty();
-        let token =
-            if is_a_preflight { Ok(None) } else { self.guard.check_token(request.headers(), peer) };
-        let payer =
-            token.as_ref().ok().and_then(|it| self.payers.get((*it)?)).unwrap_or(&self.wallet);
-        let mut response = if is_a_preflight {
+        let mut response = if request.method() == Method::OPTIONS && !cors.is_empty() {
             let mut preflight = Response::new(whole(Bytes::new()));
             *preflight.status_mut() = StatusCode::NO_CONTENT;
             preflight
-        } else if let Err(refusal) = token {
-            refusal.into_response().map(whole)
-        } else if let Some(receipt) = self.desk.receipt_at(request.uri().path()).await {
-            receipt.map(whole)
-        } else if request.headers().get(UPGRADE).is_some_and(is_websocket) {
-            let reply = socket::accept(payer, &self.desk, request.map(drop)).await;
-            reply.unwrap_or_else(Refusal::into_response).map(whole)
         } else {
-            self.forward(payer, request, backlog)
-                .await
-                .unwrap_or_else(|it| it.into_response().map(whole))
+            let answer = self.answer(request, peer, backlog).await;
+            answer.unwrap_or_else(|refusal| refusal.into_response().map(whole))
         };
         response.headers_mut().extend(cors);
         response
     }
 
-    async fn forward(
+    async fn answer(
         &self,
-        payer: &Wallet,
         request: http::Request<Incoming>,
+        peer: Peer,
         backlog: Backlog,
     ) -> Result<Response<Body>, Refusal> {
-        let request = read(request).await.map_err(|cause| Refusal::of(cause, &self.wallet))?;
-        let (response, stay) = self.desk.through(payer).serve(request, None).await?;
-        // A paid reply states no length, so the app has it whole only with the last chunk or the close.
-        let end = stream::iter(stay.as_ref().map(|_| backlog.clone()));
-        let end = end.filter_map(|backlog| async move {
-            backlog.has_left().await;
-            None
-        });
-        let response = response.map(|content| match content {
-            Content::Whole(bytes) => whole(bytes),
-            Content::Pieces(pieces) => {
-                BodyExt::boxed_unsync(StreamBody::new(pieces.chain(end).map_ok(Frame::data)))
+        let token = self.guard.check_token(request.headers(), peer)?;
+        let refuse = |cause| Refusal::of(cause, &self.counters[0].wallet);
+        let mut request = read(request).await.map_err(refuse)?;
+        let providers = self.providers.clone().filter(Providers::may_be_several);
+        let (is_among_several, mut name) = (providers.is_some(), Name::default());
+        let wants_all_models = is_among_several
+            && request.method() == Method::GET
+            && request.uri().path().trim_start_matches("/v1") == "/models";
+        if let Some(providers) = providers {
+            let is_encoded = request.headers().contains_key(CONTENT_ENCODING);
+            let choose = move || choice::choose(&providers, &mut request).map(|it| (it, request));
+            (name, request) =
+                if is_encoded { blocking(choose).await } else { choose() }.map_err(refuse)?;
+        }
+        if let Some(receipt) = self.receipt_at(request.uri().path()).await {
+            return Ok(receipt.map(whole));
+        }
+        let counter = self.counter(&name);
+        if wants_all_models {
+            let main =
+                OptionFuture::from(counter.ok().map(|it| it.forward(token, request, backlog)));
+            return Ok(counter::list_models(&self.counters, main.await.and_then(Result::ok)).await);
+        }
+        let counter = counter?;
+        if request.headers().get(UPGRADE).is_some_and(is_websocket) {
+            let reply = socket::accept(counter.payer(token), &counter.desk, request.map(drop));
+            return Ok(reply.await?.map(whole));
+        }
+        let asked = is_among_several.then(|| request.uri().clone());
+        let mut reply = counter.forward(token, request, backlog).await?;
+        asked.inspect(|it| choice::confine_links(&name, it.path(), reply.headers_mut()));
+        Ok(reply)
+    }
+
+    /// A receipt's path does not say whose call it is for.
+    async fn receipt_at(&self, path: &str) -> Option<Response<Bytes>> {
+        let mut found = None;
+        for counter in &self.counters {
+            found = counter.desk.receipt_at(path).await;
+            if found.as_ref()?.status().is_success() {
+                break;
             }
-        });
-        let escort = stay.map(|stay| Escort(Some(stay), backlog));
-        let escorted = move |cause| {
-            let _kept = &escort;
-            cause
-        };
-        // Unlike the other adapters, this one keeps a refusal's length.
-        Ok(response.map(|body| BodyExt::map_err(body, escorted).boxed_unsync()))
+        }
+        found
+    }
+
+    fn counter(&self, name: &Name) -> Result<&Counter, Refusal> {
+        self.counters.iter().find(|it| it.name == *name).ok_or_else(|| {
+            let advice = if self.providers.as_ref().is_some_and(|it| it.has(name)) {
+                format!("the wallet for {name} was not usable when this proxy started: start it again")
+            } else {
+                let names = Vec::from_iter(self.counters.iter().map(|it| it.name.to_string()));
+                format!(
+                    "name a provider: write the model as NAME/MODEL, or end the base URL with /NAME. There are: {}",
+                    names.join(", ")
+                )
+            };
+            Refusal::new(StatusCode::BAD_REQUEST, "unknown_provider", &advice)
+        })
     }
 }
 

@@ -1,0 +1,142 @@
+//! `wallet spending`: the histories of all providers, summed. It sends nothing.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, UNIX_EPOCH};
+
+use anyhow::Context;
+use quietmeter_protocol::Dollars;
+use quietmeter_wallet::{Entry, Event, Options, Wallet};
+use serde::Serialize;
+
+use super::print;
+use super::show::time;
+use crate::providers::{Name, Providers};
+
+#[derive(Debug, clap::Args)]
+pub(super) struct SpendingArgs {
+    /// What to total by, or several of these with commas between them. Days are those of UTC
+    #[arg(long, value_name = "WHAT", value_delimiter = ',', default_value = "day")]
+    by: Vec<By>,
+    /// Leave out the days before this one, such as 2027-01-31
+    #[arg(long, value_name = "DATE", value_parser = start_of_day)]
+    since: Option<Duration>,
+    /// Print a JSON array, in nano-dollars
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum, Serialize)]
+#[serde(rename_all = "snake_case")]
+enum By {
+    Day,
+    Model,
+    Provider,
+}
+
+fn start_of_day(date: &str) -> anyhow::Result<Duration> {
+    let start = humantime::parse_rfc3339(&format!("{date}T00:00:00Z")).ok();
+    start.and_then(|it| it.duration_since(UNIX_EPOCH).ok()).context("write a date as 2027-01-31")
+}
+
+#[derive(Clone, Copy, Default, Serialize)]
+struct Sum {
+    calls: u64,
+    charges: u64,
+    fees: u64,
+    /// Charged to another copy of the wallet, or charged or expired while this one was away.
+    other: u64,
+}
+
+impl Sum {
+    /// `None` for what is no spending, such as a payout or an expiry.
+    fn of(&Entry { ref event, amount, .. }: &Entry) -> Option<Self> {
+        let none = Self::default();
+        match event {
+            Event::Call { .. } => Some(Self { calls: 1, charges: amount, ..none }),
+            Event::Fee { .. } => Some(Self { fees: amount, ..none }),
+            Event::OtherCopy | Event::Unresolved => Some(Self { other: amount, ..none }),
+            _ => None,
+        }
+    }
+
+    fn add(&mut self, more: Self) {
+        self.calls += more.calls;
+        self.charges += more.charges;
+        self.fees += more.fees;
+        self.other += more.other;
+    }
+
+    fn cells(self) -> impl Iterator<Item = String> {
+        let amounts =
+            [self.charges, self.fees, self.other].map(|it| Dollars(it.into()).to_string());
+        [self.calls.to_string()].into_iter().chain(amounts)
+    }
+}
+
+impl By {
+    /// A call that names no model goes by its path, and a fee has neither.
+    fn of(self, provider: &Name, entry: &Entry) -> Option<String> {
+        match (self, &entry.event) {
+            (Self::Day, _) => time(entry.at / 1000).split('T').next().map(Into::into),
+            (Self::Provider, _) => Some(provider.to_string()),
+            (Self::Model, Event::Call { path }) => {
+                entry.model.clone().or_else(|| Some(path.clone()))
+            }
+            (Self::Model, _) => None,
+        }
+    }
+}
+
+#[derive(Serialize)]
+struct Row<'a> {
+    #[serde(flatten)]
+    labels: BTreeMap<&'a By, Option<String>>,
+    #[serde(flatten)]
+    sum: Sum,
+}
+
+impl SpendingArgs {
+    pub async fn run(
+        self,
+        providers: &Providers,
+        chosen: Option<Name>,
+        options: Options,
+    ) -> anyhow::Result<()> {
+        let mut sums = BTreeMap::<Vec<_>, Sum>::new();
+        for name in &providers.among(chosen)? {
+            let entries =
+                Wallet::open_with(&providers.dir_of(name), options.clone())?.history().await?;
+            let recent =
+                entries.iter().filter(|it| Some(Duration::from_millis(it.at)) >= self.since);
+            for (entry, sum) in recent.filter_map(|it| Some((it, Sum::of(it)?))) {
+                sums.entry(self.by.iter().map(|by| by.of(name, entry)).collect())
+                    .or_default()
+                    .add(sum);
+            }
+        }
+        if self.json {
+            let row = |(labels, sum)| Row { labels: self.by.iter().zip(labels).collect(), sum };
+            return print(serde_json::to_string(&Vec::from_iter(sums.into_iter().map(row)))?);
+        }
+        let heads = self.by.iter().map(|it| format!("{it:?}").to_lowercase());
+        let mut rows = vec![Vec::from_iter(
+            heads.chain(["calls", "charges", "fees", "other"].map(Into::into)),
+        )];
+        let mut total = Sum::default();
+        for (labels, sum) in sums {
+            let labels =
+                labels.iter().map(|it| it.as_deref().unwrap_or("-").escape_debug().to_string());
+            rows.push(labels.chain(sum.cells()).collect());
+            total.add(sum);
+        }
+        let labels = (0..self.by.len()).map(|at| if at == 0 { "total" } else { "" }.into());
+        rows.push(labels.chain(total.cells()).collect());
+        let width =
+            |at: usize| rows.iter().map(|row| row[at].chars().count()).max().unwrap_or(0).min(60);
+        let widths = Vec::from_iter((0..rows[0].len()).map(width));
+        rows.iter().try_for_each(|row| {
+            let cells = row.iter().zip(&widths).map(|(cell, width)| format!("{cell:width$}"));
+            print(Vec::from_iter(cells).join("  ").trim_end())
+        })
+    }
+}
