@@ -28,8 +28,8 @@ use crate::generations::{self, NOTICES, ProvingKeys, SEEDS};
 use crate::keys::{self, DEPLOYMENT, PROVING_KEY};
 use crate::relays::RELAYS;
 use crate::{
-    CredentialFiles, DEFAULT_POOL, Deposits, Node, NodeRole, Pool, Route, Secret, Seed, Tls,
-    Topology, field, files,
+    BillingSettings, CredentialFiles, DEFAULT_POOL, Deposits, Node, NodeRole, Pool, Route, Secret,
+    Seed, Tls, Topology, field, files,
 };
 
 /// The proving keys may lie here, on another volume. They are large, and no secret.
@@ -91,11 +91,13 @@ pub struct NodeSettings {
     /// Gateways only: those of their region.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pools: Vec<Pool>,
-    /// Ledger nodes only, and only what the topology sets.
+    /// Ledger and billing nodes only, and only what the topology sets.
     #[serde(default, skip_serializing_if = "Deposits::is_default")]
     deposits: Deposits,
     /// Relays only.
     pub upstream: Option<Upstream>,
+    /// The billing node only.
+    pub billing: Option<BillingSettings>,
     pub node: Node,
     pub ledger: Vec<Peer>,
 }
@@ -162,7 +164,7 @@ impl Bundle {
         let keys: &[&str] = match node.role {
             NodeRole::Gateway => &[Secret::Refund.file(), PROVING_KEY],
             NodeRole::Ledger => &[Secret::Head.file()],
-            NodeRole::Store | NodeRole::Relay | NodeRole::Backend => &[],
+            NodeRole::Store | NodeRole::Relay | NodeRole::Backend | NodeRole::Billing => &[],
         };
         for key in keys {
             put(survey.file(key), key)?;
@@ -190,7 +192,7 @@ impl Bundle {
         match node.role {
             // After the settings, where a running gateway looks for the pools that these prices may need.
             NodeRole::Gateway => put(&files::read(&topology.prices)?, PRICES)?,
-            NodeRole::Ledger => {
+            NodeRole::Ledger | NodeRole::Billing => {
                 let base_fee = read_prices(&topology.prices)?.base_fee();
                 put(topology.deposits.covering(base_fee)?.to_file().as_bytes(), DEPOSITS)?
             }
@@ -228,7 +230,9 @@ impl Bundle {
                 {
                     files::write(&bundle.prices_path(), &prices)?
                 }
-                NodeRole::Ledger if bundle.deposits().ok() != Some(deposits.range()) => {
+                NodeRole::Ledger | NodeRole::Billing
+                    if bundle.deposits().ok() != Some(deposits.range()) =>
+                {
                     files::write(&directory.join(DEPOSITS), deposits.to_file())?;
                     bundle.settings.deposits = topology.deposits;
                     bundle.settings.write(&directory, &bundle.deployment()?)?
@@ -465,6 +469,7 @@ fn certified(role: NodeRole) -> Option<Role> {
         NodeRole::Gateway => Some(Role::Gateway),
         NodeRole::Ledger => Some(Role::Ledger),
         NodeRole::Store => Some(Role::Store),
+        NodeRole::Billing => Some(Role::Billing),
         NodeRole::Relay | NodeRole::Backend => None,
     }
 }

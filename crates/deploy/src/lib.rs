@@ -3,6 +3,7 @@
 //! `docs/operate/cluster.md` describes the files.
 
 mod backends;
+mod billing;
 mod bundle;
 mod cluster;
 mod credentials;
@@ -19,6 +20,7 @@ mod routing;
 mod topology;
 
 pub use backends::{Backend, DEFAULT_POOL, Memory, Pool, Route, Urls};
+pub use billing::{BillingSettings, Stablecoin};
 pub use bundle::{Bundle, Generations, NodeSettings, Upstream};
 pub use cluster::Cluster;
 pub use credentials::CredentialFiles;

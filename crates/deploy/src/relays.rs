@@ -1,9 +1,10 @@
-//! Signing the list of relays that the topology names, with the provider's name and checkout link.
+//! Signing the list of relays that the topology names, with the provider's name and ways to pay.
 
 use std::path::Path;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use anyhow::Result;
+use quietmeter_protocol::billing::Listing;
 use quietmeter_protocol::{Deployment, HeadKey, Provider, RelayList};
 
 use crate::{Topology, files};
@@ -17,15 +18,14 @@ pub(crate) fn sign(
     deployment: &Deployment,
     key: &HeadKey,
 ) -> Result<Vec<u8>> {
-    let (relays, provider) = (topology.listed_relays(), provider(topology));
     // A count alone would begin again in a directory from a backup, and give two lists one number.
     let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
     let number = match last(directory, deployment) {
-        Some(last) if says(&last, topology) => last.number,
-        Some(last) => now.max(last.number + 1),
+        Some(last) if says(&last, topology) => last.list.number,
+        Some(last) => now.max(last.list.number + 1),
         None => now,
     };
-    let signed = RelayList { number, relays, provider }.sign(key, &deployment.id());
+    let signed = listing(topology, number).sign(key, &deployment.id());
     files::write(&directory.join(RELAYS), &signed).map(|()| signed)
 }
 
@@ -34,15 +34,18 @@ pub(crate) fn is_current(directory: &Path, topology: &Topology, deployment: &Dep
     last(directory, deployment).is_some_and(|last| says(&last, topology))
 }
 
-fn last(directory: &Path, deployment: &Deployment) -> Option<RelayList> {
+fn last(directory: &Path, deployment: &Deployment) -> Option<Listing> {
     let signed = std::fs::read(directory.join(RELAYS)).ok()?;
-    RelayList::verify(&signed, &deployment.id(), &deployment.head_key).ok()
+    Listing::verify(&signed, &deployment.id(), &deployment.head_key).ok()
 }
 
-fn says(list: &RelayList, topology: &Topology) -> bool {
-    list.relays == topology.listed_relays() && list.provider == provider(topology)
+fn says(last: &Listing, topology: &Topology) -> bool {
+    *last == listing(topology, last.list.number)
 }
 
-fn provider(topology: &Topology) -> Provider {
-    Provider { name: topology.provider.clone(), checkout: topology.checkout.clone() }
+fn listing(topology: &Topology, number: u64) -> Listing {
+    let provider =
+        Provider { name: topology.provider.clone(), checkout: topology.checkout.clone() };
+    let list = RelayList { number, relays: topology.listed_relays(), provider };
+    Listing { list, billing: topology.listed_billing() }
 }

@@ -14,7 +14,7 @@ use quietmeter_scheme::{Design, Recipe};
 use quietmeter_shardmap::{NodeSpec, shards_to_grow};
 use serde::{Deserialize, Serialize};
 
-use crate::{Address, Backend, Deposits, Memory, Name, Pool, Urls, field, files};
+use crate::{Address, Backend, Deposits, Memory, Name, Pool, Stablecoin, Urls, field, files};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -39,6 +39,8 @@ pub struct Topology {
     pub store: Store,
     #[serde(default, skip_serializing_if = "Deposits::is_default")]
     pub deposits: Deposits,
+    /// What the billing node takes besides gifts.
+    pub stablecoin: Option<Stablecoin>,
     pub nodes: Vec<Node>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub round_trips: Vec<RoundTrip>,
@@ -155,6 +157,8 @@ pub enum NodeRole {
     Relay,
     /// The simulated backend, for trials. It holds no certificate.
     Backend,
+    /// Turns stablecoin payments and gifts into deposits.
+    Billing,
 }
 
 impl fmt::Display for NodeRole {
@@ -165,6 +169,7 @@ impl fmt::Display for NodeRole {
             Self::Ledger => "ledger",
             Self::Relay => "relay",
             Self::Backend => "backend",
+            Self::Billing => "billing",
         })
     }
 }
@@ -189,7 +194,7 @@ pub struct Node {
     /// The interface on which `admin` and `billing` listen, where their addresses are not the machine's own.
     pub private_bind: Option<IpAddr>,
     pub threads: Option<NonZeroUsize>,
-    /// Gateways and relays only: serve TLS instead of plain HTTP.
+    /// Gateways, relays and the billing node only: serve TLS instead of plain HTTP.
     pub tls: Option<Tls>,
     /// Gateways only: a nearer backend than `backend.url`.
     pub backend_url: Option<Urls>,
@@ -227,7 +232,7 @@ impl Node {
     pub fn url(&self) -> String {
         match self.role {
             _ if self.tls.is_some() => format!("https://{}", self.address),
-            NodeRole::Gateway | NodeRole::Relay | NodeRole::Backend => {
+            NodeRole::Gateway | NodeRole::Relay | NodeRole::Backend | NodeRole::Billing => {
                 format!("http://{}", self.address)
             }
             NodeRole::Store | NodeRole::Ledger => format!("http://{}", self.admin),
@@ -397,9 +402,9 @@ impl Topology {
             if let Some(taken) = node.addresses().find(|address| !addresses.insert(*address)) {
                 return refuse(&format!("uses {taken}, which is already taken"));
             }
-            use NodeRole::{Gateway, Ledger, Relay, Store};
+            use NodeRole::{Billing, Gateway, Ledger, Relay, Store};
             for (setting, is_set, roles) in [
-                ("tls", node.tls.is_some(), &[Gateway, Relay][..]),
+                ("tls", node.tls.is_some(), &[Gateway, Relay, Billing][..]),
                 ("backend_url", node.backend_url.is_some(), &[Gateway]),
                 ("memory", node.memory.is_some(), &[Gateway, Relay]),
                 ("zone", node.zone.is_some(), &[Store]),
@@ -436,6 +441,8 @@ impl Topology {
             format!(
                 "{url} has no certificate for `ca_file` to vouch for: write https://, or drop the setting"
             )
+        } else if let Some(flaw) = self.billing_flaw() {
+            flaw.into()
         } else if count(NodeRole::Gateway) == 0 {
             "a cluster needs a gateway".into()
         // One more is a node that is about to replace another.

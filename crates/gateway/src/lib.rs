@@ -24,6 +24,7 @@ mod stats;
 mod takings;
 mod turns;
 mod upstream;
+mod welcome;
 
 use std::path::PathBuf;
 use std::sync::Arc;

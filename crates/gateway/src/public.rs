@@ -25,6 +25,7 @@ use crate::http::{Header, RequestHead, header};
 use crate::load::holder::Holder;
 use crate::load::quota::Quota;
 use crate::load::source::Source;
+use crate::welcome::Welcome;
 use crate::{Gateway, limits};
 
 const BYTES: Header = header("content-type", "application/octet-stream");
@@ -50,6 +51,8 @@ pub struct Public {
     held_heads: Kept<Window>,
     notices: Kept<Notices>,
     prices: Kept<PriceTable>,
+    /// With the list of relays that it was made from.
+    welcome: Mutex<Option<(Option<Bytes>, Arc<Welcome>)>>,
     /// With the key that signed them, which this must not keep from being erased.
     signed_prices: Mutex<Option<(Weak<OpeningKey>, Bytes, Bytes)>>,
 }
@@ -98,8 +101,17 @@ impl Public {
             held_heads: Kept(None.into()),
             notices: Kept(None.into()),
             prices: Kept(None.into()),
+            welcome: None.into(),
             signed_prices: None.into(),
         })
+    }
+
+    pub fn welcome(&self, gateway: &Gateway) -> Arc<Welcome> {
+        let (mut kept, list) = (self.welcome.lock(), gateway.relays.borrow().clone());
+        let place = |list: &Option<Bytes>| list.as_ref().map(|it| it.as_ptr());
+        kept.take_if(|(of, _)| place(of) != place(&list));
+        let make = || (list.clone(), Welcome::new(&gateway.deployment, list.as_deref()).into());
+        kept.get_or_insert_with(make).1.clone()
     }
 
     pub fn tree_bytes(&self) -> usize {

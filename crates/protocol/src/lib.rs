@@ -4,6 +4,7 @@
 //! without building the proof system. `docs/protocol.md` specifies the formats.
 
 pub mod api;
+pub mod billing;
 mod counterfoil;
 mod deployment;
 mod deposit_code;

@@ -7,7 +7,9 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use quietmeter_deploy::{Cluster, NodeRole, Topology, files, parse_duration, parse_scheme};
+use quietmeter_deploy::{
+    Cluster, NodeRole, Stablecoin, Topology, files, parse_duration, parse_scheme,
+};
 use quietmeter_protocol::{Checkout, Epoch, Provider, Scheme};
 
 use crate::local::web_wallet::Site;
@@ -72,6 +74,12 @@ pub struct Args {
     /// Where customers pay. {code} stands for a deposit code
     #[arg(long, value_name = "URL")]
     checkout: Option<Checkout>,
+    /// Add a billing node, at which wallets claim gifts
+    #[arg(long)]
+    billing: bool,
+    /// Have that node take stablecoin too. The file holds a topology's [stablecoin] settings
+    #[arg(long, value_name = "FILE")]
+    stablecoin: Option<PathBuf>,
     /// The name that wallets show for this provider
     #[arg(long, value_name = "NAME")]
     provider: Option<String>,
@@ -89,6 +97,7 @@ pub async fn run(args: Args, program: Program) -> Result<()> {
     ensure!(directory.to_str().is_some(), "the directory's name must be UTF-8");
     let built = Some(PathBuf::from("web/dist")).filter(|it| it.join("quietmeter").is_dir());
     let site = args.web_wallet.clone().or(built).map(|it| Site::read(&it)).transpose()?;
+    let stablecoin = args.stablecoin.as_deref().map(Stablecoin::read).transpose()?;
     let _lock = lock(&directory)?;
     let topology = Cluster::topology_path(&directory);
     // Keys without a topology are a cluster that has lost it, and a new one would orphan its nodes.
@@ -102,6 +111,9 @@ pub async fn run(args: Args, program: Program) -> Result<()> {
         shape.write(&directory)?;
         // A wrong flag must not leave a topology behind for the next try to resume.
         Topology::read(&topology).inspect_err(|_| drop(std::fs::remove_file(&topology)))?;
+    }
+    if args.billing || stablecoin.is_some() {
+        add_billing(&directory, stablecoin)?;
     }
 
     let first_start = directory.join(FIRST_START);
@@ -124,6 +136,9 @@ pub async fn run(args: Args, program: Program) -> Result<()> {
         for relay in &relays {
             note(format_args!("wallets will call through the relay at {relay}"));
         }
+        for billing in cluster.urls(NodeRole::Billing) {
+            note(format_args!("billing is at {billing}"));
+        }
         if let Some(site) = site {
             let link = site.serve(&cluster.operator.cluster, &relays).await?;
             note(format_args!("a web wallet is at {link}"));
@@ -133,6 +148,16 @@ pub async fn run(args: Args, program: Program) -> Result<()> {
     }
     cluster.stop().await;
     Ok(())
+}
+
+fn add_billing(directory: &Path, stablecoin: Option<Stablecoin>) -> Result<()> {
+    let before = Cluster::read_topology(directory)?;
+    let mut after =
+        Topology { stablecoin: stablecoin.or(before.stablecoin.clone()), ..before.clone() };
+    if after.with_role(NodeRole::Billing).count() == 0 {
+        local::grow(&mut after, directory, NodeRole::Billing, None)?;
+    }
+    if after == before { Ok(()) } else { after.write(&Cluster::topology_path(directory)) }
 }
 
 fn lock(directory: &Path) -> Result<File> {

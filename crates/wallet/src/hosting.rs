@@ -27,6 +27,7 @@ use crate::platform::sleep;
 #[cfg(target_family = "wasm")]
 pub use crate::platform::web::run;
 use crate::{Options, Status, Wallet, Words, limits};
+pub use quietmeter_client::address::Address;
 #[cfg(unix)]
 pub use quietmeter_client::platform::hold_little_unsent;
 pub use quietmeter_client::read_ahead::read_ahead;

@@ -38,6 +38,7 @@ pub mod limits;
 mod net;
 mod notes;
 mod pay;
+mod paying_in;
 mod platform;
 mod prices;
 mod session;

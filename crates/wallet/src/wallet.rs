@@ -156,6 +156,8 @@ pub struct Inner {
     pub(crate) tickets_due: TicketsDue,
     pub(crate) rpc_calls: rpc::Recent,
     conversations: Conversations,
+    /// See [`Wallet::hold_back`].
+    pub(crate) held_back: parking_lot::Mutex<Option<quietmeter_protocol::Commitment>>,
     /// See [`Options::share_cache`].
     shared_salt: u128,
 }
@@ -271,6 +273,7 @@ impl Wallet {
             tickets_due: TicketsDue::new(files),
             rpc_calls: rpc::Recent::new(&home.identity.secret.to_bytes()),
             conversations: Conversations::default(),
+            held_back: Default::default(),
             shared_salt: rand::random(),
             home,
         };

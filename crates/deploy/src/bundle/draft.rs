@@ -74,10 +74,11 @@ impl Draft {
             backend_max_calls: backend.max_calls.filter(|_| node.role == NodeRole::Gateway),
             pools,
             deposits: match node.role {
-                NodeRole::Ledger => topology.deposits,
+                NodeRole::Ledger | NodeRole::Billing => topology.deposits,
                 _ => Deposits::default(),
             },
             upstream,
+            billing: (node.role == NodeRole::Billing).then(|| topology.billing_settings()),
             node,
             ledger: topology.ledger_peers(),
         };

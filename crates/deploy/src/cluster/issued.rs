@@ -90,7 +90,7 @@ impl Cluster {
 
     /// Whether the topology has a place for this holder.
     pub fn employs(&self, Identity { name, role }: &Identity) -> bool {
-        Role::OF_PEOPLE.contains(role)
+        Role::OF_PEOPLE.contains(role) && name == role.as_str()
             || self.topology.node(name).is_ok_and(|node| node.role.to_string() == role.as_str())
     }
 

@@ -76,7 +76,7 @@ pub async fn pay(
             }
             Ok((quote, None))
         }
-        (quote, None) => Err(Refusal::unpaid(quote)),
+        (quote, None) => Err(Refusal::unpaid(quote).welcoming(gateway)),
         (quote, Some(spend)) => {
             let priced = (quote, &*std::mem::take(&mut head.quoted));
             let paid = async {

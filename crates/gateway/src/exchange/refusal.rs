@@ -123,6 +123,15 @@ impl Refusal {
         }
     }
 
+    /// Tells a caller who has brought no spend how to get one.
+    pub fn welcoming(mut self, gateway: &Gateway) -> Self {
+        if self.code == Code::PaymentRequired {
+            self.message =
+                format!("{}. {}", self.message, gateway.public.welcome(gateway).sentence).into();
+        }
+        self
+    }
+
     /// For a caller that has named a lower rate than one of `quote`.
     pub fn dearer(quote: &Quote) -> Self {
         let message = "this gateway's rates are above those in the Quietmeter-Rates header";

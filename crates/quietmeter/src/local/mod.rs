@@ -106,8 +106,8 @@ impl LocalCluster {
 
     /// Stops gateways and relays first, while the store can still settle their calls.
     pub async fn stop(mut self) {
-        use NodeRole::{Backend, Gateway, Ledger, Relay, Store};
-        for roles in [&[Gateway, Relay][..], &[Backend, Store, Ledger]] {
+        use NodeRole::{Backend, Billing, Gateway, Ledger, Relay, Store};
+        for roles in [&[Gateway, Relay, Billing][..], &[Backend, Store, Ledger]] {
             let stopping = self.processes.iter_mut().filter(|it| roles.contains(&it.node.role));
             let mut stopping: Vec<_> = stopping.collect();
             for process in &mut stopping {

@@ -183,6 +183,7 @@ impl Shape {
                 ..self.store.clone()
             },
             deposits: Default::default(),
+            stablecoin: None,
             nodes,
             round_trips: Vec::new(),
             relays: Vec::new(),

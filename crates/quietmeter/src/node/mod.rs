@@ -1,6 +1,7 @@
 //! `quietmeter run`: one node, from its bundle.
 
 mod admin;
+mod billing;
 pub mod relay;
 mod reload;
 pub mod restore;
@@ -22,7 +23,7 @@ pub struct Args {
     /// The node's directory from `provision`
     #[arg(long, value_name = "DIR")]
     bundle: PathBuf,
-    /// Where a store or ledger node keeps its data, and a gateway parks answers
+    /// Where a store, ledger or billing node keeps its data, and a gateway parks answers
     #[arg(long, value_name = "DIR")]
     data: Option<PathBuf>,
     /// Write the process id here, and hold a lock on the file while running

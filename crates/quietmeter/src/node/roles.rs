@@ -12,7 +12,7 @@ use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
 use super::standing::{self, credentials};
-use super::{relay, reload};
+use super::{billing, relay, reload};
 use crate::process;
 
 /// A ledger node is off the request path, and more threads would only sit idle.
@@ -33,6 +33,9 @@ pub async fn run(
         NodeRole::Store => quietmeter_store::run(store(&bundle, data?)?, ready, stop).await,
         NodeRole::Ledger => quietmeter_ledger::run(ledger(&bundle, data?)?, ready, stop).await,
         NodeRole::Relay => quietmeter_relay::run(relay::of_bundle(&bundle)?, ready, stop).await,
+        NodeRole::Billing => {
+            quietmeter_billing::run(billing::of_bundle(&bundle, data?)?, ready, stop).await
+        }
         NodeRole::Backend => {
             quietmeter_simulated_backend::run(backend(&bundle)?, ready, stop).await
         }

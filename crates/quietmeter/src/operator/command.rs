@@ -14,6 +14,7 @@ use quietmeter_shardmap::{Command as Change, Concern, Duty, HomePolicy, Member};
 use quietmeter_transport::Role;
 use serde::Serialize;
 
+use super::billing::{Gifts, Owed};
 use super::homes::HomeCommand;
 use super::payouts::{PayoutsCommand, Redeem};
 use super::status::PATIENCE;
@@ -62,6 +63,10 @@ pub enum Command {
         at: At,
         code: DepositCode,
     },
+    /// Print gifts, each of which a wallet can claim once
+    Gift(Gifts),
+    /// List the stablecoin payments that could not be deposited, and must be returned
+    Owed(Owed),
     /// Redeem a voucher, once, so that billing can pay it
     Redeem(Redeem),
     /// Turn payouts on or off, or resume them after a restore
@@ -210,6 +215,8 @@ impl Command {
                 }
                 CodeState::Unusable(refusal) => bail!(refusal),
             },
+            Self::Gift(gifts) => gifts.run(),
+            Self::Owed(owed) => owed.run(),
             Self::Redeem(redeem) => redeem.run().await,
             Self::Payouts(command) => command.run().await,
             Self::Status(report) => report.print(&report.at.reader()?.status().await),
@@ -407,6 +414,9 @@ impl NodeCommand {
             (NodeRole::Ledger, Self::Add(_)) => ledger.add_member(listed()?.peer()).await?,
             (NodeRole::Ledger, Self::Drain(_)) => ledger.remove_member(name).await?,
             (NodeRole::Ledger, Self::Vouch(_)) => ledger.vouch_for_member(name).await?,
+            (NodeRole::Billing, _) => {
+                bail!("the ledger does not follow a billing node: just start or stop it")
+            }
             (role, _) => bail!("a {role} holds no state: just start or stop it"),
         }
         print(format!("the ledger has taken the change; `quietmeter status` follows {name}"))

@@ -1,6 +1,7 @@
 //! What an operator does to a running cluster.
 
 mod audit;
+mod billing;
 mod certificates;
 mod command;
 mod gateways;

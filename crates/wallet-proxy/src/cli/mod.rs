@@ -8,6 +8,7 @@ mod proxy;
 mod show;
 mod spending;
 mod tokens;
+mod topup;
 mod words;
 
 use std::ffi::OsString;
@@ -88,6 +89,13 @@ enum Command {
         /// Print a JSON array, in nano-dollars
         #[arg(long)]
         json: bool,
+    },
+    /// Buy credit: by stablecoin if the wallet has a key, or else at the provider's checkout
+    Topup(topup::Args),
+    /// Turn a provider's gift into credit
+    Claim {
+        /// As the provider gave it, from `gift-` on
+        gift: String,
     },
     /// Print a new code to pay for, and on stderr where to pay
     DepositCode,
@@ -345,6 +353,8 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
             }
             Ok(())
         }
+        Command::Topup(args) => args.run(&open(options)?).await,
+        Command::Claim { gift } => topup::claim(&open(options)?, &gift).await,
         Command::DepositCode => deposit_code(&open(options)?).await,
         Command::Balance { json, catch_up } => {
             let wallet = open(options)?;
@@ -398,7 +408,11 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         }
         Command::Serve { proxy, limits } => {
             let wallets = &proxy::open(providers, chosen, limits.apply(options)).await?;
-            let served = proxy.serve(wallets, dir).await;
+            let served = tokio::select! {
+                biased;
+                never = topup::keep_topping_up(wallets.iter()) => match never {},
+                served = proxy.serve(wallets, dir) => served,
+            };
             proxy::finish_stops(wallets).await;
             served
         }

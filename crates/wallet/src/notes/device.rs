@@ -131,6 +131,8 @@ impl Device {
         let fees = (prices.base_fee(), prices.lane_fee());
         let scene = scene(&self.wallet.home, state, Some(self.slot.id), fees);
         let paths = state.deposits.tracker.deposits().count() + state.lanes.bridges().len();
+        let held = self.wallet.deposit_held_back(state);
+        let paths = paths.saturating_sub(held.iter().len());
         if self.peek(|inner| inner.scene == scene && inner.funded == paths) {
             return;
         }
@@ -143,7 +145,8 @@ impl Device {
             if std::mem::replace(&mut inner.funded, paths) != paths {
                 inner.purses.lack(state.deposits.lost());
                 inner.purses.find_in_the_tree(state.deposits.leaves().into_iter().map(|it| it.0));
-                fundings(state).for_each(|funding| inner.purses.fund(funding));
+                let due = fundings(state).filter(|funding| Some(funding.deposit) != held);
+                due.for_each(|funding| inner.purses.fund(funding));
             }
         });
     }

@@ -1,0 +1,93 @@
+//! The records, and which of them are under way.
+
+use std::collections::HashMap;
+
+use anyhow::{Result, ensure};
+use quietmeter_protocol::Commitment;
+use quietmeter_x402::{Account, Word};
+use tokio::sync::watch;
+
+use crate::record::{Due, Id, Record, Source};
+
+/// Where records last through a crash.
+pub trait Shelf {
+    fn ids(&self) -> Result<Vec<Id>>;
+    fn get(&self, id: Id) -> Result<Option<Record>>;
+    /// All at once, and durably. After an error, it may or may not have happened.
+    fn put(&self, id: Id, record: Option<&Record>) -> Result<()>;
+}
+
+/// Closes when its record is no longer under way. It holds the transaction that paid, once one has.
+pub type Progress = watch::Receiver<Option<Word>>;
+
+struct Live {
+    id: Id,
+    payer: Option<Account>,
+    progress: watch::Sender<Option<Word>>,
+}
+
+pub struct Book<S> {
+    shelf: S,
+    /// By commitment, as the ledger knows deposits. Many codes spell each.
+    live: HashMap<Commitment, Live>,
+    /// Set once a write has failed. Only a restart can tell what is stored then.
+    pub is_broken: watch::Sender<bool>,
+}
+
+impl<S: Shelf> Book<S> {
+    pub fn open(shelf: S) -> Result<Self> {
+        let mut book = Self { shelf, live: HashMap::new(), is_broken: watch::Sender::default() };
+        for id in book.shelf.ids()? {
+            if let Some(record) = book.shelf.get(id)? {
+                book.index(id, &record)?;
+            }
+        }
+        Ok(book)
+    }
+
+    pub fn get(&self, id: Id) -> Result<Option<Record>> {
+        ensure!(!*self.is_broken.borrow(), "a record could not be saved");
+        self.shelf.get(id)
+    }
+
+    /// Moves a record on from `old`. Returns false, and does nothing, if it is something else by now.
+    pub fn replace(&mut self, id: Id, old: Option<&Record>, new: Option<&Record>) -> Result<bool> {
+        if self.get(id)?.as_ref() != old {
+            return Ok(false);
+        }
+        self.shelf.put(id, new).inspect_err(|_| _ = self.is_broken.send_replace(true))?;
+        if let (Some(code), None) = (old.and_then(Record::code), new.and_then(Record::code)) {
+            self.live.remove(&code.commitment);
+        }
+        if let Some(record) = new {
+            self.index(id, record).expect("a code is reserved before its record is made");
+        }
+        Ok(true)
+    }
+
+    fn index(&mut self, id: Id, record: &Record) -> Result<()> {
+        let Some(code) = record.code() else { return Ok(()) };
+        let payer =
+            if let Record::Open(it) = record { Some(it.signed.authorization.from) } else { None };
+        let fresh = || Live { id, payer, progress: watch::Sender::default() };
+        let live = self.live.entry(code.commitment).or_insert_with(fresh);
+        ensure!(live.id == id, "the records {id} and {} are for one code: remove one", live.id);
+        if let Record::Paid(Due { source: Source::Chain { transaction, .. }, .. }) = record {
+            live.progress.send_replace(Some(*transaction));
+        }
+        Ok(())
+    }
+
+    /// Of the record that holds this code, if one does.
+    pub fn progress(&self, code: Commitment) -> Option<Progress> {
+        self.live.get(&code).map(|live| live.progress.subscribe())
+    }
+
+    pub fn live(&self) -> impl ExactSizeIterator<Item = Id> {
+        self.live.values().map(|live| live.id)
+    }
+
+    pub fn live_of(&self, payer: Account) -> usize {
+        self.live.values().filter(|live| live.payer == Some(payer)).count()
+    }
+}

@@ -1,0 +1,166 @@
+//! The records on disk: one small file each, which is replaced all at once.
+//!
+//! A database would keep a funded order's code in its free pages. Files also let the operator's commands add a gift or
+//! read a debt while the node runs.
+
+use std::fs::{self, File};
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use quietmeter_protocol::{DeploymentId, Money};
+use serde::{Deserialize, Serialize};
+
+use crate::book::Shelf;
+use crate::record::{Debt, Gift, Id, Record};
+
+const LABEL: &str = "billing.json";
+const RECORDS: &str = "records";
+
+/// What the node that last ran here took.
+#[derive(Serialize, Deserialize)]
+struct Label {
+    version: u8,
+    deployment: DeploymentId,
+    deposits: [Money; 2],
+}
+
+/// A billing node's data directory.
+#[derive(Clone)]
+pub struct Folder(PathBuf);
+
+impl Folder {
+    /// For the node itself, which must keep the lock that this returns.
+    pub(crate) fn hold(
+        path: &Path,
+        deployment: DeploymentId,
+        deposits: [Money; 2],
+    ) -> Result<(Self, File)> {
+        let (folder, shown) = (Self(path.to_owned()), path.display());
+        let lock = quietmeter_files::make_private_dir(&path.join(RECORDS));
+        let lock = lock.and_then(|()| File::open(path.join(RECORDS)));
+        let lock = lock.with_context(|| format!("cannot write in {shown}"))?;
+        lock.try_lock()
+            .ok()
+            .with_context(|| format!("another billing node is running in {shown}"))?;
+        let is_ours = !path.join(LABEL).exists() || folder.label()?.deployment == deployment;
+        ensure!(is_ours, "{shown} is the billing node's of another deployment");
+        let label = serde_json::to_vec(&Label { version: 1, deployment, deposits })?;
+        quietmeter_files::replace(&path.join(LABEL), label)?;
+        // A crash leaves drafts, which hold codes.
+        for name in folder.names()?.into_iter().filter(|name| name.starts_with('.')) {
+            fs::remove_file(path.join(RECORDS).join(name))?;
+        }
+        Ok((folder, lock))
+    }
+
+    /// For the operator's commands. The node must have run here, and may be running.
+    pub fn open(path: &Path) -> Result<Self> {
+        let folder = Self(path.to_owned());
+        folder.label().map(|_| folder)
+    }
+
+    fn label(&self) -> Result<Label> {
+        let path = self.0.join(LABEL);
+        let text = fs::read(&path).with_context(|| {
+            format!("{} is not the data of a billing node that has run", self.0.display())
+        })?;
+        let label = serde_json::from_slice(&text).ok().filter(|it: &Label| it.version == 1);
+        label.with_context(|| format!("{} is damaged, or of a later release", path.display()))
+    }
+
+    /// Makes a gift that can be claimed before `until`, in seconds of Unix time.
+    pub fn give(&self, amount: Money, until: u64) -> Result<Gift> {
+        let [min, max] = self.label()?.deposits;
+        ensure!(
+            (min..=max).contains(&amount),
+            "a deposit is from {min} to {max}, and so is a gift"
+        );
+        let gift = Gift(rand::random());
+        self.put(Id::of_gift(&gift), Some(&Record::Gift { amount, until })).map(|()| gift)
+    }
+
+    pub fn debts(&self) -> Result<Vec<(Id, Debt)>> {
+        let mut debts = Vec::new();
+        for id in self.ids()? {
+            if let Some(Record::Owed(debt)) = self.get(id)? {
+                debts.push((id, debt));
+            }
+        }
+        Ok(debts)
+    }
+
+    /// Strikes off a debt that the operator has paid back. The chain has long refused its nonce.
+    pub fn strike_off(&self, id: Id) -> Result<()> {
+        ensure!(matches!(self.get(id)?, Some(Record::Owed(_))), "nothing is owed under that id");
+        self.put(id, None)
+    }
+
+    fn names(&self) -> Result<Vec<String>> {
+        let path = self.0.join(RECORDS);
+        let list =
+            || fs::read_dir(&path)?.map(|it| Ok(it?.file_name().display().to_string())).collect();
+        let names: std::io::Result<_> = list();
+        names.with_context(|| format!("cannot list {}", path.display()))
+    }
+
+    fn path(&self, id: Id) -> PathBuf {
+        self.0.join(RECORDS).join(id.to_string())
+    }
+}
+
+impl Shelf for Folder {
+    fn ids(&self) -> Result<Vec<Id>> {
+        Ok(self.names()?.iter().filter_map(|name| name.parse().ok()).collect())
+    }
+
+    fn get(&self, id: Id) -> Result<Option<Record>> {
+        let path = self.path(id);
+        match fs::read(&path) {
+            Err(cause) if cause.kind() == ErrorKind::NotFound => return Ok(None),
+            read => read.map_err(Into::into).and_then(|bytes| Record::from_bytes(&bytes).map(Some)),
+        }
+        .with_context(|| format!("cannot read {}", path.display()))
+    }
+
+    fn put(&self, id: Id, record: Option<&Record>) -> Result<()> {
+        let path = self.path(id);
+        match record {
+            Some(record) => quietmeter_files::replace(&path, record.to_bytes()),
+            None => fs::remove_file(&path).and_then(|()| quietmeter_files::sync_parent(&path)),
+        }
+        .with_context(|| format!("cannot write {}", path.display()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::book::Book;
+
+    #[test]
+    fn a_folder_of_version_1_opens_whole() -> Result<()> {
+        let folder = Folder::open("tests/fixtures/version-1".as_ref())?;
+        assert_eq!((folder.ids()?.len(), folder.debts()?.len()), (6, 1));
+        assert_eq!(Book::open(folder.clone())?.live().len(), 3);
+        assert!(matches!(folder.get(Id::of_gift(&Gift([1; 16])))?, Some(Record::Gift { .. })));
+        for id in folder.ids()? {
+            if let Some(Record::Open(order)) = folder.get(id)? {
+                assert_eq!(Id::of_order(&order.signed.authorization), id);
+            }
+        }
+        assert!(Record::from_bytes(br#"{"state":"closed","until":1,"version":2}"#).is_err());
+        Ok(())
+    }
+
+    #[test]
+    fn one_node_of_one_deployment_holds_a_folder() -> Result<()> {
+        let (home, range) = (tempfile::tempdir()?, [Money::ZERO; 2]);
+        let hold = |id| Folder::hold(home.path(), DeploymentId([id; 32]), range);
+        let (folder, lock) = hold(1)?;
+        assert!(hold(1).is_err() && folder.give(Money::MAX, 1).is_err());
+        lock.unlock()?;
+        assert!(hold(2).is_err() && hold(1).is_ok());
+        Ok(())
+    }
+}

@@ -1,0 +1,36 @@
+//! Every limit of a billing node.
+
+use std::time::Duration;
+
+/// Orders and gifts that are under way.
+pub const LIVE: usize = 4096;
+/// One payer's. A single coin backs any number of authorizations, each of which would hold a place.
+pub const LIVE_OF_A_PAYER: usize = 16;
+/// An authorization that is valid for longer is refused. It would hold its code for as long.
+pub const LONGEST_VALIDITY: Duration = Duration::from_hours(1);
+/// How long a funded order's id is refused. By then every node of the chain has long seen its nonce used.
+pub const REMEMBERED: Duration = Duration::from_hours(7 * 24);
+/// Made by one command, since each is a synced file.
+pub const GIFTS_AT_ONCE: u32 = 10_000;
+
+/// Beyond this, the oldest gives way.
+pub const CONNECTIONS: usize = 2048;
+/// Requests that are asking the ledger, the chain or the facilitator.
+pub const ADMISSIONS: usize = 128;
+/// Of a request's head, and of its body.
+pub const REQUEST_BYTES: usize = 16 << 10;
+/// For TLS, for the head and for the body, each.
+pub const READ_TIME: Duration = Duration::from_secs(10);
+/// How long a request waits for its order to end, before it is told `pending`.
+pub const WAIT: Duration = Duration::from_secs(20);
+
+/// For one answer of the chain, the facilitator or a ledger node.
+pub const ANSWER_TIME: Duration = Duration::from_secs(20);
+pub const ANSWER_BYTES: usize = 16 << 20;
+/// The blocks in one search of the chain's logs. Public nodes refuse wide ones.
+pub const BLOCKS_AT_ONCE: u64 = 500;
+/// Between looks at the chain for one order. The pause doubles from the first to the second.
+pub const POLL: [Duration; 2] = [Duration::from_millis(250), Duration::from_secs(4)];
+/// Between two requests to settle one order. A repeat may cost the facilitator a failed transaction.
+pub const SETTLE_AGAIN: Duration = Duration::from_secs(20);
+pub const SWEEP_PERIOD: Duration = Duration::from_hours(1);

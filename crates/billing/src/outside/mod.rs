@@ -1,0 +1,139 @@
+//! The ledger, the facilitator and the chain, as they really answer.
+
+mod chain;
+mod http;
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use quietmeter_protocol::DepositCode;
+use quietmeter_transport::Credentials;
+use quietmeter_x402::{Terms, Word};
+use rustls::ClientConfig;
+use serde_json::{Value, json};
+use tokio::sync::{OnceCell, watch};
+
+use self::http::post;
+use crate::record::{Due, Order};
+use crate::till::{Block, CodeState, Use, World};
+use crate::{Config, Stablecoin};
+
+pub struct Outside {
+    credentials: Credentials,
+    ledger: watch::Receiver<Vec<String>>,
+    /// Counts the ledger nodes' failures, so that a dead one is not asked first again.
+    turn: AtomicUsize,
+    stablecoin: Option<Stablecoin>,
+    public: Arc<ClientConfig>,
+    /// Set once the chain's node has shown that it has the chain and the token of the settings.
+    is_checked: OnceCell<()>,
+}
+
+impl Outside {
+    pub fn new(config: &Config) -> Self {
+        Self {
+            credentials: config.credentials.clone(),
+            ledger: config.ledger.clone(),
+            turn: AtomicUsize::default(),
+            stablecoin: config.stablecoin.clone(),
+            public: http::trusting_the_system(),
+            is_checked: OnceCell::new(),
+        }
+    }
+
+    fn stablecoin(&self) -> Result<&Stablecoin> {
+        self.stablecoin.as_ref().context("an order is open, and the topology has no [stablecoin]")
+    }
+
+    async fn ask_ledger(&self, path: &str, body: Value) -> Result<Value> {
+        let (nodes, mut causes) = (self.ledger.borrow().clone(), Vec::new());
+        let first = self.turn.load(Ordering::Relaxed);
+        for turn in first..first + nodes.len() {
+            let address = &nodes[turn % nodes.len()];
+            match post(&format!("https://{address}{path}"), self.credentials.client(), &body).await
+            {
+                Ok(answer) if answer["error"].is_null() => return Ok(answer),
+                Ok(answer) => causes.push(format!("{address}: {}", answer["error"]["message"])),
+                Err(cause) => causes.push(format!("{address}: {cause:#}")),
+            }
+            self.turn.fetch_max(turn + 1, Ordering::Relaxed);
+        }
+        bail!("the ledger is not available: {}", causes.join("; "))
+    }
+
+    async fn ask_facilitator(&self, path: &str, order: &Order) -> Result<Value> {
+        let url = format!("{}{path}", self.stablecoin()?.facilitator.trim_end_matches('/'));
+        let body = order.terms.for_facilitator(&order.signed);
+        post(&url, self.public.clone(), &body).await.context("the facilitator is not available")
+    }
+}
+
+fn text(value: &Value) -> String {
+    value.as_str().unwrap_or("no reason is given").chars().take(300).collect()
+}
+
+impl World for Outside {
+    fn now(&self) -> u64 {
+        SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs()
+    }
+
+    fn random(&self) -> Word {
+        Word(rand::random())
+    }
+
+    async fn check(&self, code: DepositCode) -> Result<CodeState> {
+        let answer = self.ask_ledger("/v1/codes/check", json!({"code": code.to_string()})).await?;
+        Ok(match answer["status"].as_str() {
+            Some("usable") => CodeState::Usable,
+            Some("already_funded") => {
+                CodeState::Funded(serde_json::from_value(answer["nano_dollars"].clone())?)
+            }
+            Some("refused") => CodeState::Unusable(text(&answer["message"])),
+            _ => bail!("the ledger's answer has no known status"),
+        })
+    }
+
+    async fn deposit(&self, Due { code, amount, payment, .. }: &Due) -> Result<Result<(), String>> {
+        let deposit = json!({"code": code.to_string(), "nano_dollars": amount, "payment": payment});
+        let answer = self.ask_ledger("/v1/deposits", json!({"deposits": [deposit]})).await?;
+        let result = &answer["results"][0];
+        Ok(match result["status"].as_str() {
+            Some("funded" | "already_funded") => Ok(()),
+            // That deposit names no payment, and all of ours do.
+            Some("in_doubt") => Err("this code was funded in another way meanwhile".into()),
+            Some("refused") => Err(text(&result["message"])),
+            _ => bail!("the ledger's answer has no known status"),
+        })
+    }
+
+    async fn verify(&self, order: &Order) -> Result<Result<(), String>> {
+        let answer = self.ask_facilitator("/verify", order).await?;
+        let is_valid = answer["isValid"].as_bool().context("the facilitator gave no verdict")?;
+        Ok(if is_valid { Ok(()) } else { Err(text(&answer["invalidReason"])) })
+    }
+
+    async fn settle(&self, order: &Order) -> Result<()> {
+        let answer = self.ask_facilitator("/settle", order).await?;
+        let failed = || anyhow!("the facilitator did not settle: {}", text(&answer["errorReason"]));
+        (answer["success"] == true).then_some(()).ok_or_else(failed)
+    }
+
+    async fn confirmed(&self, terms: &Terms) -> Result<Block> {
+        let ours = self.stablecoin()?;
+        let network = terms.network;
+        ensure!(network == ours.terms.network, "an order is open on {network}: set that again");
+        self.is_checked.get_or_try_init(|| self.check_chain(&ours.terms)).await?;
+        self.block_at_depth(ours.confirmations.get() - 1).await
+    }
+
+    async fn is_used(&self, order: &Order, block: u64) -> Result<bool> {
+        self.authorization_state(order, block).await
+    }
+
+    async fn find_use(&self, order: &Order, blocks: RangeInclusive<u64>) -> Result<Option<Use>> {
+        self.search_logs(order, blocks).await
+    }
+}

@@ -1,0 +1,388 @@
+//! The till among a model chain, facilitator, ledger and disk, under a seeded scheduler.
+//!
+//! Answers are lost, writes fail half way, the chain's node lags and unconfirmed blocks are undone. Callers race, repeat
+//! and steal each other's offers, and payers use their nonces elsewhere. The node crashes at any `await`.
+
+use std::cell::{RefCell, RefMut};
+use std::collections::BTreeMap;
+use std::pin::Pin;
+use std::rc::Rc;
+use std::task::{Context as TaskContext, Poll, Waker};
+
+use anyhow::{bail, ensure};
+use quietmeter_protocol::{DeploymentId, Element};
+use quietmeter_x402::{Account, Authorization, Network, Token};
+use rand::prelude::*;
+use rand_chacha::ChaCha8Rng;
+
+use super::*;
+
+const DEPTH: usize = 2;
+const PAYEE: Account = Account([1; 20]);
+const GIFTS: u8 = 3;
+const GIFT: u64 = 1000;
+const CODES: u64 = 24;
+
+/// A mistake in what the till is told, which stands for a missing rule. Each must be caught.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Planted {
+    AnyUseIsAPayment,
+    NoConfirmations,
+    LapseByOurClock,
+    LaggingNodeSaysUnused,
+    PaymentIsNotNamed,
+    ClosedIsForgottenAtOnce,
+}
+
+struct State {
+    random: ChaCha8Rng,
+    planted: Option<Planted>,
+    is_stormy: bool,
+    /// Whether callers keep each code to this node, as a wallet does.
+    are_tidy: bool,
+    now: u64,
+    /// Each with its time, and the authorizations that it took.
+    blocks: Vec<(u64, Vec<Authorization>)>,
+    /// The length that no reorganisation cuts into.
+    fixed: usize,
+    waiting: Vec<Authorization>,
+    offers: Vec<(DepositCode, Offer)>,
+    ledger: BTreeMap<Commitment, (Money, Option<Word>)>,
+    disk: BTreeMap<Id, Vec<u8>>,
+    /// The code that each record has last been saved with.
+    codes: BTreeMap<Id, DepositCode>,
+}
+
+#[derive(Clone)]
+struct Model(Rc<RefCell<State>>);
+
+fn terms() -> Terms {
+    Terms { network: Network(1), token: Token::usdc(Network(1)).unwrap(), payee: PAYEE }
+}
+
+fn is_same(one: &Authorization, other: &Authorization) -> bool {
+    (one.from, one.nonce) == (other.from, other.nonce)
+}
+
+impl State {
+    fn chance(&mut self, one_in: u32) -> bool {
+        self.is_stormy && self.random.random_ratio(1, one_in)
+    }
+
+    fn taken(&self, asked: &Authorization, blocks: RangeInclusive<u64>) -> Option<&Authorization> {
+        let numbered = (0..).zip(&self.blocks).filter(|(number, _)| blocks.contains(number));
+        numbered.flat_map(|(_, block)| &block.1).find(|it| is_same(it, asked))
+    }
+
+    /// The newest block of a node that may lag.
+    fn head(&mut self) -> u64 {
+        let lag = if self.chance(4) { self.random.random_range(0..6) } else { 0 };
+        self.blocks.len().saturating_sub(1 + lag) as u64
+    }
+
+    fn mine(&mut self) {
+        // A block's time may be well behind ours.
+        let late = if self.chance(2) { self.random.random_range(0..40) } else { 0 };
+        let time = (self.now - late).max(self.blocks.last().unwrap().0 + 1);
+        self.blocks.push((time, Vec::new()));
+        for asked in std::mem::take(&mut self.waiting) {
+            if self.chance(3) {
+                self.waiting.push(asked);
+            } else if time < asked.valid_before && self.taken(&asked, 0..=u64::MAX).is_none() {
+                self.blocks.last_mut().unwrap().1.push(asked);
+            }
+        }
+        self.fixed = self.fixed.max(self.blocks.len().saturating_sub(DEPTH));
+    }
+
+    fn new_offer(&mut self) -> (DepositCode, Offer) {
+        let number = self.random.random_range(0..CODES);
+        // Two spellings of each commitment.
+        let opened = self.random.random_range(1..3);
+        let code =
+            DepositCode::new(&DeploymentId([0; 32]), Commitment(Element::from(number)), opened);
+        let offer = match self.random.random_range(0..8) {
+            0 => Offer::Gift(Gift([self.random.random_range(0..=GIFTS); 16])),
+            1 | 2 if let Some(earlier) = self.offers.choose(&mut self.random) => {
+                return earlier.clone();
+            }
+            3 if let Some((_, stolen)) = self.offers.choose(&mut self.random) => stolen.clone(),
+            kind => {
+                // A wallet's nonce follows from its code, and other clients draw theirs.
+                let nonce = Word::from(if kind < 6 { number } else { self.random.random() });
+                let (value, valid_before) = (self.random.random_range(2..5), self.now + 30);
+                let from = Account([2 + self.random.random_range(0..2); 20]);
+                let authorization =
+                    Authorization { from, to: PAYEE, value, valid_after: 0, valid_before, nonce };
+                let signed = Some(Signed { authorization, signature: String::new() }.into());
+                Offer::Payment { terms: terms(), amount: money_of(value).unwrap(), signed }
+            }
+        };
+        self.offers.push((code, offer.clone()));
+        (code, offer)
+    }
+
+    fn disturb(&mut self) {
+        self.now += self.random.random_range(0..2);
+        match self.random.random_range(0..40) {
+            0..8 => self.mine(),
+            8 => self.blocks.truncate(self.fixed),
+            // Its payer pays somebody else with the nonce.
+            9 if let Some((_, Offer::Payment { signed: Some(it), .. })) = self.offers.last() => {
+                self.waiting
+                    .push(Authorization { to: Account([9; 20]), ..it.authorization.clone() })
+            }
+            10 if !self.are_tidy => {
+                let code = Commitment(Element::from(self.random.random_range(0..4 * CODES)));
+                self.ledger.entry(code).or_insert((money_of(3).unwrap(), None));
+            }
+            _ => {}
+        }
+    }
+
+    fn records(&self) -> impl Iterator<Item = (Id, Record)> {
+        self.disk.iter().map(|(id, bytes)| (*id, Record::from_bytes(bytes).unwrap()))
+    }
+
+    /// Each payment and each gift is in exactly one place, and nothing else is anywhere.
+    fn audit(&self) -> Result<()> {
+        let mut deposits = BTreeMap::from_iter(self.ledger.iter().filter(|it| it.1.1.is_some()));
+        let mut account_for = |id: Id, amount: Money| {
+            match Record::from_bytes(self.disk.get(&id).context("a payment has no record")?)? {
+                Record::Closed { .. } => {
+                    let deposit = deposits.remove(&self.codes[&id].commitment);
+                    ensure!(deposit.map(|it| it.0) == Some(amount), "a payment funded {deposit:?}");
+                }
+                Record::Owed(debt) => ensure!(!self.are_tidy && debt.amount == amount, "{debt:?}"),
+                Record::Gift { amount: left, .. } => ensure!(left == amount),
+                other => bail!("{other:?} never ends"),
+            }
+            Ok(())
+        };
+        let payments = self.blocks.iter().flat_map(|it| &it.1).filter(|it| it.to == PAYEE);
+        let gifts = (0..GIFTS).map(|it| (Id::of_gift(&Gift([it; 16])), GIFT));
+        let all = Vec::from_iter(payments.map(|it| (Id::of_order(it), it.value)).chain(gifts));
+        all.iter().try_for_each(|&(id, units)| account_for(id, money_of(units).unwrap()))?;
+        ensure!(deposits.is_empty(), "nobody paid for {deposits:?}");
+        ensure!(self.records().count() == all.len(), "a record stands for no payment");
+        Ok(())
+    }
+}
+
+async fn pause() {
+    let mut has_paused = false;
+    let once = |_: &mut TaskContext| match std::mem::replace(&mut has_paused, true) {
+        true => Poll::Ready(()),
+        false => Poll::Pending,
+    };
+    std::future::poll_fn(once).await
+}
+
+impl Model {
+    fn state(&self) -> RefMut<'_, State> {
+        self.0.borrow_mut()
+    }
+
+    /// Others run before and after `act`, and the request or its answer may be lost.
+    async fn ask<T>(&self, act: impl FnOnce(&mut State) -> Result<T>) -> Result<T> {
+        pause().await;
+        ensure!(!self.state().chance(30), "the request was lost");
+        let answer = act(&mut self.state());
+        pause().await;
+        ensure!(!self.state().chance(10), "the answer was lost");
+        answer
+    }
+}
+
+impl World for Model {
+    fn now(&self) -> u64 {
+        self.state().now
+    }
+
+    fn random(&self) -> Word {
+        Word(self.state().random.random())
+    }
+
+    async fn check(&self, code: DepositCode) -> Result<CodeState> {
+        let state =
+            |it: Option<&(Money, _)>| it.map_or(CodeState::Usable, |it| CodeState::Funded(it.0));
+        self.ask(|it| Ok(state(it.ledger.get(&code.commitment)))).await
+    }
+
+    async fn deposit(&self, due: &Due) -> Result<Result<(), String>> {
+        self.ask(|it| {
+            let is_unnamed = it.planted == Some(Planted::PaymentIsNotNamed);
+            let payment = if is_unnamed { Word(it.random.random()) } else { due.payment };
+            let ours = (due.amount, Some(payment));
+            let is_ours = *it.ledger.entry(due.code.commitment).or_insert(ours) == ours;
+            Ok(if is_ours { Ok(()) } else { Err("another payment".into()) })
+        })
+        .await
+    }
+
+    /// It passes everything, so the till must not lean on it.
+    async fn verify(&self, _: &Order) -> Result<Result<(), String>> {
+        self.ask(|_| Ok(Ok(()))).await
+    }
+
+    async fn settle(&self, order: &Order) -> Result<()> {
+        self.ask(|it| {
+            it.waiting.push(order.signed.authorization.clone());
+            Ok(())
+        })
+        .await
+    }
+
+    async fn confirmed(&self, _: &Terms) -> Result<Block> {
+        self.ask(|it| {
+            let depth = if it.planted == Some(Planted::NoConfirmations) { 0 } else { DEPTH };
+            let number = it.head().saturating_sub(depth as u64);
+            let is_ours = it.planted == Some(Planted::LapseByOurClock);
+            Ok(Block { number, time: if is_ours { it.now } else { it.blocks[number as usize].0 } })
+        })
+        .await
+    }
+
+    async fn is_used(&self, order: &Order, block: u64) -> Result<bool> {
+        self.ask(|it| {
+            let head = it.head();
+            ensure!(block <= head || it.planted == Some(Planted::LaggingNodeSaysUnused));
+            Ok(it.taken(&order.signed.authorization, 0..=block.min(head)).is_some())
+        })
+        .await
+    }
+
+    async fn find_use(&self, order: &Order, blocks: RangeInclusive<u64>) -> Result<Option<Use>> {
+        self.ask(|it| {
+            let held = *blocks.start()..=it.head().min(*blocks.end());
+            Ok(it.taken(&order.signed.authorization, held).map(|taken| {
+                let counts = taken.to == PAYEE || it.planted == Some(Planted::AnyUseIsAPayment);
+                Use { transaction: taken.nonce, received: if counts { taken.value } else { 0 } }
+            }))
+        })
+        .await
+    }
+}
+
+impl Shelf for Model {
+    fn ids(&self) -> Result<Vec<Id>> {
+        Ok(self.state().disk.keys().copied().collect())
+    }
+
+    fn get(&self, id: Id) -> Result<Option<Record>> {
+        let state = self.state();
+        let record = state.disk.get(&id).map(|it| Record::from_bytes(it)).transpose()?;
+        let forgets = state.planted == Some(Planted::ClosedIsForgottenAtOnce);
+        Ok(record.filter(|it| !(forgets && matches!(it, Record::Closed { .. }))))
+    }
+
+    fn put(&self, id: Id, record: Option<&Record>) -> Result<()> {
+        let mut state = self.state();
+        ensure!(!state.chance(40), "nothing was written");
+        match record {
+            Some(record) => state.disk.insert(id, record.to_bytes()),
+            None => state.disk.remove(&id),
+        };
+        state.codes.extend(record.and_then(Record::code).map(|code| (id, code)));
+        ensure!(!state.chance(40), "it was written, and the sync failed");
+        Ok(())
+    }
+}
+
+/// It gives the record that it has begun, if any.
+type Task = Pin<Box<dyn Future<Output = Option<Id>>>>;
+
+fn driver(till: &Rc<Till<Model, Model>>, id: Id) -> Task {
+    let till = till.clone();
+    Box::pin(async move {
+        while !matches!(till.advance(id, || true).await, Ok(Step::Ended)) {
+            pause().await;
+        }
+        None
+    })
+}
+
+/// One life of the node. In a storm it ends in a crash, and otherwise once all is done.
+fn live(model: &Model) {
+    let till = Rc::new(Till::open(model.clone(), model.clone()).unwrap());
+    let mut resumed = Vec::from_iter(till.book.lock().live());
+    resumed.sort();
+    let mut tasks = Vec::from_iter(resumed.into_iter().map(|id| driver(&till, id)));
+    for _ in 0..20_000 {
+        let mut state = model.state();
+        if state.chance(150) || tasks.is_empty() && !state.is_stormy {
+            return;
+        } else if state.chance(12) {
+            let (till, (code, offer)) = (till.clone(), state.new_offer());
+            tasks.push(Box::pin(async move {
+                let Ok(Answer::Begun(id, _)) = till.offer(code, &offer).await else { return None };
+                Some(id)
+            }));
+        } else if tasks.is_empty() || state.random.random_ratio(1, 3) {
+            state.disturb();
+        } else {
+            let at = state.random.random_range(0..tasks.len());
+            drop(state);
+            if let Poll::Ready(begun) =
+                tasks[at].as_mut().poll(&mut TaskContext::from_waker(Waker::noop()))
+            {
+                drop(tasks.swap_remove(at));
+                tasks.extend(begun.map(|id| driver(&till, id)));
+            }
+        }
+    }
+}
+
+/// Returns how many records were closed, and how many are owed.
+fn storm(seed: u64, planted: Option<Planted>) -> Result<[usize; 2]> {
+    let gift = Record::Gift { amount: money_of(GIFT).unwrap(), until: 1200 }.to_bytes();
+    let model = Model(Rc::new(RefCell::new(State {
+        random: ChaCha8Rng::seed_from_u64(seed),
+        planted,
+        is_stormy: true,
+        are_tidy: seed.is_multiple_of(2),
+        now: 1000,
+        blocks: vec![(0, Vec::new())],
+        fixed: 1,
+        waiting: Vec::new(),
+        offers: Vec::new(),
+        ledger: BTreeMap::new(),
+        disk: (0..GIFTS).map(|it| (Id::of_gift(&Gift([it; 16])), gift.clone())).collect(),
+        codes: BTreeMap::new(),
+    })));
+    (0..8).for_each(|_| live(&model));
+    model.state().is_stormy = false;
+    live(&model);
+    let mut state = model.state();
+    state.mine();
+    state.audit()?;
+    let count = |is: fn(&Record) -> bool| state.records().filter(|it| is(&it.1)).count();
+    Ok([count(|it| matches!(it, Record::Closed { .. })), count(|it| matches!(it, Record::Owed(_)))])
+}
+
+#[test]
+fn every_payment_and_gift_funds_once_or_is_owed() {
+    let seeds = std::env::var("QUIETMETER_SEEDS").map_or(3000, |it| it.parse().unwrap());
+    let run = |seed| storm(seed, None).unwrap_or_else(|breach| panic!("seed {seed}: {breach}"));
+    let [closed, owed] =
+        (0..seeds).map(run).fold([0, 0], |sum, it| [sum[0] + it[0], sum[1] + it[1]]);
+    println!("{closed} funded and {owed} owed");
+    assert!(closed > seeds as usize && owed > 0, "the storms reach too little");
+}
+
+#[test]
+fn each_planted_mistake_is_caught() {
+    use Planted::*;
+    for mistake in [
+        AnyUseIsAPayment,
+        NoConfirmations,
+        LapseByOurClock,
+        LaggingNodeSaysUnused,
+        PaymentIsNotNamed,
+        ClosedIsForgottenAtOnce,
+    ] {
+        let caught = (0..5000).find_map(|seed| Some((seed, storm(seed, Some(mistake)).err()?)));
+        let (seed, breach) = caught.unwrap_or_else(|| panic!("{mistake:?} went unnoticed"));
+        println!("{mistake:?}, in seed {seed}: {breach}");
+    }
+}
