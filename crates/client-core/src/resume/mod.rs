@@ -136,8 +136,8 @@ struct Search {
     next_look_up: Option<Millis>,
     /// A gateway has looked for the owner in vain.
     is_missed: bool,
-    /// Some gateway has been heard, so the wallet is not cut off.
-    is_heard: bool,
+    /// When a gateway was last heard, unless that is so long ago that the wallet may be cut off.
+    reached_at: Option<Millis>,
     /// A try has gone unanswered. A gateway that is being stopped, or is overloaded, turns them away at
     /// once and still finishes its calls.
     met_silence: bool,
@@ -568,12 +568,21 @@ impl Resumption {
             let delay = self.spread();
             self.search_in(delay);
         }
-        if self.is_due_to_be_put_off() {
-            self.may_put_off = false;
-            return Some(Action::PutOff(Resume { offset: 0, ..self.header(self.turn) }));
+        // An outage may begin in mid-search.
+        let may_lapse = self.stage == Stage::Wanted && elapsed(self.lived_at, now) < STALL_TIME;
+        if let Some(search) = self.search.as_mut().filter(|_| may_lapse) {
+            search.reached_at.take_if(|at| elapsed(*at, now) >= RESUME_TIME / 2);
         }
-        if let Some(cause) = self.judge() {
-            return Some(self.give_up(cause));
+        if self.is_due_to_be_put_off() {
+            return Some(self.leave_to_the_repeat());
+        }
+        match self.judge() {
+            // However the wait has ended, an owner that comes back has parked the answer.
+            Some(SILENT) if self.has_waited && self.can_be_collected() && self.may_be_kept() => {
+                return Some(self.leave_to_the_repeat());
+            }
+            Some(cause) => return Some(self.give_up(cause)),
+            None => {}
         }
         let Some(mut search) = self.search else { return self.keep().map(Action::Send) };
         // Tries for an owner that has gone would take the line from the answer itself.
@@ -685,20 +694,28 @@ impl Resumption {
         (!waits_on).then_some(if self.is_gone { GONE } else { SILENT })
     }
 
-    /// A link that may still bring the answer is never given up for that.
+    /// A link that may still bring the answer is never given up for that. What has crossed its connection
+    /// before it fell mute is no reason to wait: the owner has parked whatever a relay has not handed over.
     fn is_due_to_be_put_off(&self) -> bool {
-        let is_unheard = |search: Search| {
-            !search.is_heard && elapsed(self.lived_at, self.clock.own) >= limits::UNHEARD_TIME
-        };
-        (self.may_put_off && self.may_be_kept() && self.offset <= limits::COLLECTED_BYTES)
-            && self.search.is_some_and(is_unheard)
+        let lived_at = self.lived_at.max(self.crowded_at.unwrap_or(0));
+        (self.can_be_collected() && self.may_be_kept())
+            && self.search.is_some_and(|search| search.reached_at.is_none())
+            && elapsed(lived_at, self.clock.own) >= limits::UNHEARD_TIME
             && self.links.values().all(|health| *health == Health::Mute)
-            && !self.is_in_line()
+    }
+
+    fn can_be_collected(&self) -> bool {
+        self.may_put_off && self.offset <= limits::COLLECTED_BYTES
+    }
+
+    fn leave_to_the_repeat(&mut self) -> Action {
+        self.may_put_off = false;
+        Action::PutOff(Resume { offset: 0, ..self.header(self.turn) })
     }
 
     /// Whether an owner that is out of reach may have the answer, and will charge for it.
     fn may_be_kept(&self) -> bool {
-        let is_cut_off = self.search.is_some_and(|search| !search.is_heard);
+        let is_cut_off = self.search.is_some_and(|search| search.reached_at.is_none());
         let is_open = self.fate == Fate::Running
             || (matches!(self.fate, Fate::Unknown | Fate::Paid) && is_cut_off);
         (self.kind == Kind::Paid || self.is_inherited)
@@ -711,15 +728,17 @@ impl Resumption {
     /// A search that has waited an outage out gets its whole time from now.
     fn reached_a_gateway(&mut self) {
         let since = self.may_be_kept().then_some(self.clock.own);
-        if let Some(search) = self.search.as_mut().filter(|search| !search.is_heard) {
-            (search.is_heard, search.since) = (true, since.unwrap_or(search.since));
+        if let Some(search) = &mut self.search
+            && search.reached_at.replace(self.clock.own).is_none()
+        {
+            search.since = since.unwrap_or(search.since);
         }
     }
 
     fn give_up(&mut self, cause: &'static str) -> Action {
         // The owner runs a call on through an outage, so its stop is worth making again.
         let is_unstopped = self.kind == Kind::Paid
-            && self.search.is_some_and(|it| !it.is_heard && self.lived_at <= it.since)
+            && self.search.is_some_and(|it| it.reached_at.is_none() && self.lived_at <= it.since)
             && elapsed(self.lived_at, self.clock.own) < STALL_TIME;
         self.links.retain(|_, health| *health == Health::Uploading);
         (self.search, self.owner) = (None, self.owner.filter(|_| self.read.is_some()));
@@ -745,9 +764,16 @@ impl Resumption {
         if self.search.is_none() && self.lacks_a_ticket() {
             self.fate = Fate::Unknown;
         }
-        let (tries, is_missed, is_heard, met_silence) = Default::default();
-        let new =
-            Search { since: now, tries, next_try, next_look_up, is_missed, is_heard, met_silence };
+        let (tries, is_missed, reached_at, met_silence) = Default::default();
+        let new = Search {
+            since: now,
+            tries,
+            next_try,
+            next_look_up,
+            is_missed,
+            reached_at,
+            met_silence,
+        };
         let search = self.search.get_or_insert(new);
         search.next_try = search.next_try.min(next_try);
         search.next_look_up = search.next_look_up.or(next_look_up);

@@ -407,6 +407,48 @@ fn a_call_whose_only_relay_is_silent_fails_within_two_minutes_if_its_repeat_can_
     assert!(given_up(open, Some(Word::Nothing), Fate::Unknown) > Some(600));
 }
 
+/// The second at which a call is put off, if no gateway is heard from the second `outage` on. Until then, tries
+/// bring `word` and the store shows it running. `None` if it is given up instead.
+fn put_off_at(mut machine: Resumption, outage: u64, word: Word, has_pings: bool) -> Option<u64> {
+    machine.allow_putting_off();
+    for now in (0..2_000_000).step_by(STEP as usize) {
+        let is_out = now >= 1000 * outage;
+        // Heads come by the same connection.
+        (!is_out && now % 10_000 == 4_000).then(|| machine.crowded(now));
+        (now == 10_000).then(|| machine.doubt(1, now));
+        for turn in (1..=machine.turn).filter(|_| has_pings && now == 1000 * (outage + 2)) {
+            machine.set_mute(turn, true, now);
+        }
+        while let Some(action) = machine.poll(now) {
+            match action {
+                Action::Send(it) if !is_out && it.ask != Ask::Await => machine.heard(it, word, now),
+                Action::Send(_) => {}
+                Action::LookUp if is_out => machine.looked_up(Fate::Unknown, now),
+                Action::LookUp => machine.looked_up(Fate::Running, now),
+                Action::PutOff(_) => return Some(now / 1000),
+                Action::GiveUp(_) => return None,
+            }
+        }
+    }
+    None
+}
+
+#[test]
+fn a_call_is_left_to_its_repeat_whenever_its_only_relay_falls_silent() {
+    for (outage, word) in (0..50).flat_map(|it| [(it, Word::Running(name())), (it, Word::Missing)])
+    {
+        for (has_pings, patience) in [(true, 95), (false, 700)] {
+            let (mut headless, offer) = machine(Kind::Paid, outage);
+            headless.set_left(offer.turn, true);
+            for (has_begun, call) in [(false, headless), (true, begun(Kind::Paid, outage))] {
+                let second = put_off_at(call, outage, word, has_pings);
+                let is_in_time = second.is_some_and(|it| it <= outage + patience);
+                assert!(is_in_time, "{second:?}: {outage} s, {word:?}, {has_pings}, {has_begun}");
+            }
+        }
+    }
+}
+
 /// A known issue, which is the price of not losing its answer.
 #[test]
 #[should_panic(expected = "it waits on")]
