@@ -10,6 +10,7 @@ pub mod limits;
 pub mod options;
 pub mod request;
 pub mod resume;
+pub mod trips;
 
 use std::time::Duration;
 

@@ -31,6 +31,11 @@ pub const HURRIED_HEDGES: u32 = 5;
 pub const PING_HEDGES: u32 = 2;
 /// and is taken for frozen or cut off after so many more.
 pub const PONG_HEDGES: u32 = 3;
+/// The hedges that one spend may have, and the random wait before one that goes round a relay.
+pub const HEDGES: u32 = 2;
+pub const HEDGE_SPREAD: Duration = Duration::from_millis(40);
+/// A spend that has not left waits at least this long for a sign of life from its home's region.
+pub const REGION_SILENCE: Duration = Duration::from_millis(700);
 /// So many questions about answers may always be open, and so many more follow each other with no reply.
 pub const LEAST_QUESTIONS: u32 = 2;
 pub const QUESTION_BURST: u32 = 8;
@@ -39,8 +44,10 @@ pub const QUESTIONS_PER_REPLY: u32 = 3;
 /// How far an answer is read ahead while another call has waited so long for money.
 pub const FREEING_BYTES: u64 = 128 << 20;
 pub const FREEING_PIECES: usize = 1 << 17;
-/// Connections that are kept to one relay.
+/// Connections to one relay over which calls are spread. More are opened only when those have no stream left.
 pub const RELAY_CONNECTIONS: usize = 4;
+/// The requests on one of them, unless the relay allows fewer.
+pub const RELAY_STREAMS: usize = 256;
 /// What a relay may send of one answer before the app has read any of it.
 pub const STREAM_WINDOW: u32 = 1 << 20;
 /// About what sealing and padding make of a request with no body.

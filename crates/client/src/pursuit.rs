@@ -52,6 +52,8 @@ pub struct Client {
 pub trait Payment: Send + Sync {
     /// What the store knows it by, and the epoch in which it is filed.
     fn sought(&self) -> (Sought, Epoch);
+    /// That of its ticket's home, if it has one.
+    fn region(&self) -> Option<&str>;
     /// Whether the `ticket` is this very spend's, and charges for a run.
     fn has_paid_for_a_run(&self, ticket: &RefundTicket) -> bool;
     /// Whether another call is waiting for money that this one holds.
@@ -83,6 +85,8 @@ struct Call {
     hop: Mutex<Option<Hop>>,
     /// Since when each try has had its connection refused.
     shut_out_at: Mutex<Option<Instant>>,
+    /// How many hedges it has had, and the hop for one that is due.
+    hedges: Mutex<(u32, Option<Hop>)>,
     grace: Grace,
     /// If its repeat could collect its answer.
     check: Option<Box<dyn Cloakroom>>,
@@ -154,6 +158,7 @@ impl Pursuit {
             machine: watch::Sender::new(machine),
             hop: Mutex::default(),
             shut_out_at: Mutex::default(),
+            hedges: Mutex::default(),
             grace: Grace::default(),
             check,
             _counted: client.pursuits.token(),
@@ -176,8 +181,13 @@ impl Pursuit {
             let value = resume.to_header().try_into().expect("it is digits");
             request.headers_mut().insert(RESUME_HEADER, value);
         }
+        let is_let_down = channel.is_let_down();
         let is_given_up = async {
-            call.until(|it| it.is_overdue(resume.turn) || !it.is_open(resume.turn)).await;
+            tokio::select! {
+                biased;
+                () = call.until(|it| it.is_overdue(resume.turn) || !it.is_open(resume.turn)) => {}
+                () = call.is_due_a_hedge(&line, bytes, is_let_down) => {}
+            }
             overdue.notify_one();
             call.until(|it| !it.is_open(resume.turn)).await;
         };
@@ -204,6 +214,11 @@ impl Pursuit {
         }
         reply.iter_mut().for_each(|reply| _ = reply.extensions_mut().insert(resume));
         reply
+    }
+
+    /// The hop for the next offer, if the last is overdue only because a machine on its way has fallen silent.
+    pub fn hedge(&self) -> Option<Hop> {
+        self.call.hedges.lock().1.take()
     }
 
     /// For the reply to an offer that began as an answer, and is not to be [followed](Self::follow). Nothing else
@@ -507,9 +522,7 @@ impl Call {
             // A call with no link has only half a minute to come back.
             let may_wait = attempt.ask == Ask::Resume && self.machine.borrow().has_a_link();
             let paced = if may_wait { Some(timeout(longest, turn).await.ok()?) } else { None };
-            let is_busy = || {
-                sleep(limits::RESUME_TICK).map(|()| hop.connector.downloads.is_busy(&hop.address))
-            };
+            let is_busy = || sleep(limits::RESUME_TICK).map(|()| hop.peer.is_busy());
             tokio::select! {
                 outcome = self.ask(hop, attempt) => {
                     let has_found = matches!(outcome, Some(Ok(_) | Err(Word::Running(_))));
@@ -622,6 +635,31 @@ impl Call {
         Some(Got::Ticket(Box::new(ticket)))
     }
 
+    /// Ends if an offer of so many `bytes` should be joined by another at once. Only a spend can be, since the
+    /// store lets it run once (S1). If a gateway is silent, its relay has others.
+    async fn is_due_a_hedge(
+        &self,
+        line: &Line,
+        bytes: usize,
+        is_let_down: impl Future<Output = ()>,
+    ) {
+        let (Some(payment), hop) = (&self.payment, &line.hop) else { return pending().await };
+        let upload = match hop.connector.has_a_proxy_for(&hop.address) {
+            true => hidden_time(bytes),
+            false => upload_time(bytes.saturating_sub(limits::LARGE_UPLOAD), limits::SLOW_UPLOAD),
+        };
+        if self.hedges.lock().0 == limits::HEDGES {
+            return pending().await;
+        }
+        let next = tokio::select! {
+            biased;
+            () = is_let_down => hop.clone(),
+            other = self.client.gateways.way_round(line, upload, (payment.region(), self.sector)) => other,
+        };
+        let mut hedges = self.hedges.lock();
+        *hedges = (hedges.0 + 1, Some(next));
+    }
+
     /// Tells the machine when an offer of so many `bytes` should have been answered, and then of its pongs.
     async fn watch_offer(
         &self,
@@ -707,7 +745,7 @@ impl Call {
 
     async fn while_mute(&self, Line { hop, pulse }: &Line, turn: Turn) {
         pulse.retire();
-        if hop.connector.downloads.is_busy(&hop.address) && pulse.answers(limits::SILENCE).await {
+        if hop.peer.is_busy() && pulse.answers(limits::SILENCE).await {
             return self.tell(|it, now| it.set_mute(turn, false, now));
         }
         hop.failed();

@@ -101,6 +101,8 @@ pub const RETURNED_HEADERS: [&str; 8] = [
 
 /// The message of the one refusal of a relay's after which the call may be running.
 pub const GATEWAY_LOST: &str = "the relay lost its gateway, which may or may not have the call";
+/// The interim status by which a relay says that a call's gateway has fallen silent. The call stays open.
+pub const GATEWAY_SILENT: u16 = 102;
 /// That of its refusal while it reaches no gateway at all.
 pub const NO_GATEWAY: &str = "the relay has no gateway for this call";
 /// That of a gateway's refusal of a spend that must wait until its home answers or has closed.

@@ -13,7 +13,7 @@ use futures_util::future::FusedFuture;
 use futures_util::{FutureExt, poll};
 use quietmeter_budget::Paying;
 use quietmeter_mux::{Error, Fields, Stream};
-use quietmeter_protocol::api::SEALED_REPLY_TYPE;
+use quietmeter_protocol::api::{GATEWAY_SILENT, SEALED_REPLY_TYPE};
 use quietmeter_protocol::waybill::{self, Waybill};
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
@@ -152,17 +152,33 @@ async fn ask(
         Some(large) => large.pump(stream, exchange).await.map(|()| None)?,
         None => request.as_ref(),
     };
-    // A failure to send is the stream's, and shows in its head too.
-    if let Some(whole) = whole {
-        let _ = unless_hung_up(exchange, link.send(stream, &whole.bytes)).await?;
-    }
-    if let Ok(head) =
-        unless_hung_up(exchange, timeout(limits::CROSSING_TIME, stream.head())).await?
-    {
+    let early_head = async {
+        // A failure to send is the stream's, and shows in its head too.
+        if let Some(whole) = whole {
+            let _ = link.send(stream, &whole.bytes).await;
+        }
+        timeout(limits::CROSSING_TIME, stream.head()).await
+    };
+    if let Ok(head) = with_a_hint(link, exchange, early_head).await? {
         return Ok(head);
     }
     *request = None;
     unless_hung_up(exchange, stream.head()).await
+}
+
+/// Tells the caller if the gateway falls silent during this `work`.
+async fn with_a_hint<T>(
+    link: &Link,
+    exchange: &mut impl Exchange,
+    work: impl Future<Output = T>,
+) -> Result<T, Refusal> {
+    let mut work = pin!(work);
+    tokio::select! {
+        biased;
+        outcome = unless_hung_up(exchange, &mut work) => return outcome,
+        () = link.standing.guard.lets_down() => exchange.hint(GATEWAY_SILENT),
+    }
+    unless_hung_up(exchange, work).await
 }
 
 async fn unless_hung_up<T>(

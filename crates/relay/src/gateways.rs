@@ -14,7 +14,7 @@ use rand::seq::IteratorRandom;
 use crate::link::{Link, Origin};
 use crate::refusal::Refusal;
 use crate::spares::{self, Standing};
-use crate::{Config, GatewayTrust, limits};
+use crate::{Config, GatewayTrust, guard, limits};
 
 const SECTOR: &str = "{sector}";
 
@@ -25,6 +25,8 @@ pub struct Gateways {
     trust: GatewayTrust,
     id: OnceLock<DeploymentId>,
     deployment: OnceLock<Deployment>,
+    /// Held for the gateway that is muted.
+    muting: tokio::sync::Mutex<()>,
 }
 
 struct Gateway {
@@ -79,11 +81,13 @@ impl Gateways {
             trust: config.trust.clone(),
             id: config.deployment.map(OnceLock::from).unwrap_or_default(),
             deployment: OnceLock::new(),
+            muting: ().into(),
         });
         for (number, gateway) in gateways.all.iter().enumerate() {
             for place in 0..gateway.links.len() {
                 tokio::spawn(gateways.clone().keep(number, place));
             }
+            tokio::spawn(gateways.clone().guard(number));
             if number >= count {
                 tokio::spawn(gateways.clone().keep_timing(number));
             }
@@ -171,6 +175,16 @@ impl Gateways {
         self.all[..self.usual].iter().all(|it| it.link(Borne::OldHeads).is_none())
     }
 
+    async fn guard(self: Arc<Self>, number: usize) {
+        let Gateway { links, standing, .. } = &self.all[number];
+        let links = || links.iter().filter_map(|it| it.load_full()).collect();
+        let has_another = || {
+            let mut all = self.all.iter().enumerate();
+            all.any(|(other, it)| other != number && it.link(Borne::Nothing).is_some())
+        };
+        guard::keep(standing, links, has_another, &self.muting).await
+    }
+
     /// By a request, since a ping would reach no further than a balancer.
     async fn keep_timing(self: Arc<Self>, number: usize) {
         let gateway = &self.all[number];
@@ -226,7 +240,8 @@ impl Gateways {
 impl Gateway {
     /// Any of its fit links, each as likely as the next.
     fn link(&self, fault: Borne) -> Option<Arc<Link>> {
-        if fault == Borne::Nothing && self.standing.is_behind.load(Relaxed) {
+        let Standing { is_behind, guard, .. } = &*self.standing;
+        if fault == Borne::Nothing && (is_behind.load(Relaxed) || guard.is_mute()) {
             return None;
         }
         let may_be_late = fault == Borne::Lateness;

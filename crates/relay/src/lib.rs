@@ -13,6 +13,7 @@ mod call;
 mod front;
 mod gateways;
 mod generations;
+mod guard;
 mod limits;
 mod line;
 mod link;

@@ -116,6 +116,14 @@ pub const JUDGED_BYTES: usize = GATHERED_BYTES;
 pub const CONNECT_TIME: Duration = Duration::from_secs(5);
 /// A gateway that turns a call away unseen does so within this, so the call is kept no longer.
 pub const CROSSING_TIME: Duration = Duration::from_secs(1);
+/// While a gateway has new calls, the relay looks this often whether it has sent anything.
+pub const BEAT: Duration = Duration::from_millis(25);
+/// It is muted after this much silence and a round trip: it gets new calls only if no other can take them.
+pub const MUTE_TIME: Duration = Duration::from_millis(100);
+/// That ends with its first byte, or after so many beats. Its connections are late by then.
+pub const GUARDED_BEATS: u32 = 120;
+/// The calls that it was sent this long before are taken to be unread.
+pub const UNREAD_TIME: Duration = Duration::from_millis(500);
 /// Ticks between pings.
 pub const PING_TICKS: u32 = 2;
 /// A connection whose ping is so many ticks late gets new calls only if there is no better one. If it has

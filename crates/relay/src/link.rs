@@ -72,6 +72,7 @@ pub struct Link {
     /// Its gateway's.
     pub standing: Arc<Standing>,
     client: Client,
+    pings: AtomicU64,
     /// Its pong is overdue, if only because it waits behind replies.
     is_late: AtomicBool,
     /// For how long a late link has brought no byte at all, beyond its usual round trip.
@@ -106,6 +107,7 @@ impl Link {
             origin,
             standing,
             client,
+            pings: 0.into(),
             is_late,
             silent_ticks,
             silence,
@@ -150,13 +152,23 @@ impl Link {
             }
             if is_answered && ticks >= limits::PING_TICKS {
                 link.backlog.pinged(round_trip.saturating_sub(shortest_trip));
-                link.client.ping();
-                (ticks, pings, was_answered) = (0, pings + 1, false);
+                (ticks, pings, was_answered) = (0, link.ping(), false);
             }
             drop(link);
             sleep(limits::TICK).await;
             ticks += 1;
         }
+    }
+
+    /// Returns how many pongs there will have been once this one has come.
+    pub fn ping(&self) -> u64 {
+        self.client.ping();
+        self.pings.fetch_add(1, Relaxed) + 1
+    }
+
+    /// It rises whenever bytes come.
+    pub fn reads(&self) -> u64 {
+        self.client.reads()
     }
 
     /// Whether it should get a call. One that is merely late is better than none.

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use rand::seq::IteratorRandom;
 
+use crate::guard::Guard;
 use crate::limits::{NEAR_MARGIN, REFUSAL_WEIGHT};
 use crate::throttle::Throttle;
 
@@ -28,12 +29,13 @@ pub struct Standing {
     pub throttle: Throttle,
     /// It lacks heads that wallets are shown, and would refuse their spends.
     pub is_behind: AtomicBool,
+    pub guard: Guard,
 }
 
 impl Default for Standing {
     fn default() -> Self {
-        let (throttle, is_behind) = Default::default();
-        Self { round_trip: u32::MAX.into(), share: ALL.into(), throttle, is_behind }
+        let (throttle, is_behind, guard) = Default::default();
+        Self { round_trip: u32::MAX.into(), share: ALL.into(), throttle, is_behind, guard }
     }
 }
 
@@ -43,6 +45,10 @@ impl Standing {
         let micros = u32::try_from(round_trip.as_micros()).unwrap_or(u32::MAX);
         let known = self.round_trip.load(Relaxed);
         self.round_trip.store(micros.min(known.saturating_add(known / 8)), Relaxed);
+    }
+
+    pub fn round_trip(&self) -> Duration {
+        Duration::from_micros(self.round_trip.load(Relaxed).into())
     }
 
     /// The share settles where about one call in [`REFUSAL_WEIGHT`] is refused.

@@ -19,7 +19,7 @@ use quietmeter_protocol::api::{DETOUR_HEADER, SEALING_KEYS_PATH, URGENT_HEADER};
 use quietmeter_protocol::news;
 use wasm_bindgen::{JsCast, JsValue};
 
-use super::pulse::Downloads;
+use super::pulse::Peers;
 use super::round::Miss;
 use super::route::Route;
 use super::{Body, Piece, Pulse, describe};
@@ -42,7 +42,7 @@ const CONNECTIONS: usize = 6;
 type HeardAt = Arc<Mutex<Option<Instant>>>;
 
 pub struct Connector {
-    pub downloads: Downloads,
+    pub peers: Peers,
 }
 
 pub struct Pool {
@@ -73,7 +73,7 @@ pub struct Incoming {
 
 impl Connector {
     pub fn new(_: &Route, _: &Options) -> Result<Self> {
-        Ok(Self { downloads: Downloads::default() })
+        Ok(Self { peers: Peers::default() })
     }
 
     pub fn proxy_variable(&self, _: &Address) -> Result<Option<&'static str>, String> {
@@ -88,7 +88,7 @@ impl Connector {
     pub async fn connect(&self, to: &Address) -> Result<Connection, Miss> {
         Ok(Connection {
             url: to.url.clone(),
-            pulse: self.downloads.new_pulse(to),
+            pulse: self.peers.new_pulse(to),
             heard_at: HeardAt::default(),
         })
     }
@@ -143,6 +143,11 @@ impl Pool {
 impl Connection {
     pub fn pulse(&self) -> Pulse {
         self.pulse.clone()
+    }
+
+    /// `fetch` shows no interim reply.
+    pub fn hint(&self) -> Option<Arc<tokio::sync::Notify>> {
+        None
     }
 
     pub async fn send(self, request: Request<Bytes>) -> Result<Response<Body>, String> {

@@ -69,6 +69,17 @@ pub struct Line {
 }
 
 impl Channel<'_> {
+    /// Ends if the relay says that the request's gateway has fallen silent.
+    pub fn is_let_down(&self) -> impl Future<Output = ()> + use<> {
+        let hint = self.connection.hint();
+        async move {
+            match hint {
+                Some(hint) => hint.notified().await,
+                None => std::future::pending().await,
+            }
+        }
+    }
+
     /// Relays and balancers take the requests of one `sector` to one gateway. An error leaves open
     /// whether a gateway got it.
     pub async fn send(
@@ -270,6 +281,14 @@ impl Gateways {
         let ask =
             async { Ok::<_, Miss>(self.open(hop, 0).await?.send(get(SEALING_KEYS_PATH)?).await?) };
         ask.await.is_ok()
+    }
+
+    /// Waits until anything comes from a relay. False if it cannot be connected to.
+    pub(super) async fn shows_life(&self, relay: &Hop) -> bool {
+        let since = now();
+        let Ok(connection) = self.open(relay, 0).await else { return false };
+        connection.pulse().lives_on(since).await;
+        true
     }
 
     /// Ends if `hop` reacts to a new connection.

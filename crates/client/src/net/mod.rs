@@ -12,6 +12,7 @@ mod pulse;
 pub mod round;
 pub mod route;
 pub mod sealed;
+pub mod silence;
 #[cfg(unix)]
 mod sockets;
 pub mod way;

@@ -14,12 +14,13 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use quietmeter_client_core::address::Address;
-use quietmeter_client_core::elapsed;
+use quietmeter_client_core::trips::Trips;
+use quietmeter_client_core::{Millis, elapsed};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::sync::Notify;
 
 use crate::limits;
-use crate::platform::{now, sleep};
+use crate::platform::{Instant, now, sleep};
 
 /// Every wait is made of so many sleeps. A wallet that is suspended loses one of them, and so does
 /// not wake up to take its own silence for the other end's.
@@ -34,13 +35,39 @@ struct Signs {
     lived: Count,
     moved: Count,
     uploaded: Count,
-    /// When a download last moved on any connection to the same address.
-    busy_at: Arc<AtomicU64>,
+    /// When it last lived.
+    lived_at: AtomicU64,
+    sign: Notify,
+    /// The pings that have left, and been answered.
+    pings: Count,
+    pongs: Count,
+    peer: Arc<Peer>,
     /// A write has had to wait since anything last arrived, so a ping may be behind an upload.
     has_backlog: AtomicBool,
     has_pings: AtomicBool,
+    /// When its handshake ended.
+    opened_at: AtomicU64,
     is_retired: AtomicBool,
     ping: Notify,
+}
+
+/// What all the connections to one address have shown.
+#[derive(Default)]
+pub struct Peer {
+    /// When a download last moved.
+    busy_at: AtomicU64,
+    trips: Mutex<Trips>,
+}
+
+impl Peer {
+    /// Whether a download is arriving. That shows it to be up, and may starve other connections.
+    pub fn is_busy(&self) -> bool {
+        elapsed(self.busy_at.load(Relaxed), now()) < limits::RESUME_TICK
+    }
+
+    pub fn trips(&self) -> Trips {
+        *self.trips.lock()
+    }
 }
 
 #[derive(Default)]
@@ -71,30 +98,21 @@ impl Count {
     }
 }
 
-/// For each URL of a route, when a download from it last moved.
+/// One for each URL of a route.
 #[derive(Default)]
-pub struct Downloads(Mutex<HashMap<String, Arc<AtomicU64>>>);
+pub struct Peers(Mutex<HashMap<String, Arc<Peer>>>);
 
-impl Downloads {
-    fn moved_at(&self, from: &Address) -> Arc<AtomicU64> {
-        self.0.lock().entry(from.url.clone()).or_default().clone()
+impl Peers {
+    pub fn at(&self, address: &Address) -> Arc<Peer> {
+        self.0.lock().entry(address.url.clone()).or_default().clone()
     }
 
     pub(super) fn new_pulse(&self, to: &Address) -> Pulse {
-        Pulse::new(self.moved_at(to))
-    }
-
-    /// Whether a download is arriving from `to`. That shows it to be up, and may starve other connections.
-    pub fn is_busy(&self, to: &Address) -> bool {
-        elapsed(self.moved_at(to).load(Relaxed), now()) < limits::RESUME_TICK
+        Pulse(Arc::new(Signs { peer: self.at(to), ..Signs::default() }))
     }
 }
 
 impl Pulse {
-    pub(super) fn new(busy_at: Arc<AtomicU64>) -> Self {
-        Self(Arc::new(Signs { busy_at, ..Signs::default() }))
-    }
-
     /// `socket` must lie below TLS, which holds back a record until it is whole.
     pub(super) fn taken_of<S>(&self, socket: S) -> Watched<S> {
         Watched { socket, pulse: self.clone(), is_blocked: false }
@@ -103,23 +121,86 @@ impl Pulse {
     /// So many bytes have arrived together.
     pub(super) fn heard(&self, bytes: usize) {
         if bytes > 0 {
-            self.0.lived.add();
+            self.0.peer.trips.lock().heard(now());
+            self.lived();
         }
         if bytes >= limits::PACKET_BYTES {
             self.0.moved.add();
         }
         if bytes >= limits::BULK_BYTES {
-            self.0.busy_at.store(now(), Relaxed);
+            self.0.peer.busy_at.store(now(), Relaxed);
         }
+    }
+
+    fn lived(&self) {
+        self.0.lived.add();
+        self.0.lived_at.store(now(), Relaxed);
+        self.0.sign.notify_waiters();
     }
 
     /// Makes this the pulse of an HTTP/2 connection, which must send a ping for each [`Self::asked`].
     pub(super) fn offer_pings(&self) {
         self.0.has_pings.store(true, Relaxed);
+        self.0.opened_at.store(now(), Relaxed);
     }
 
     pub(super) async fn asked(&self) {
-        self.0.ping.notified().await
+        self.0.ping.notified().await;
+        self.0.pings.add();
+        self.0.peer.trips.lock().asked(now());
+    }
+
+    /// The last of those has been answered.
+    pub(super) fn ponged(&self, trip: Duration) {
+        self.0.pongs.add();
+        self.0.sign.notify_waiters();
+        self.timed(trip);
+    }
+
+    pub(super) fn timed(&self, trip: Duration) {
+        self.0.peer.trips.lock().timed(trip);
+    }
+
+    /// Sends a ping. The result says whether one has been answered that left after this.
+    pub fn ping(&self) -> impl Fn() -> bool {
+        let before = self.0.pings.get();
+        self.0.ping.notify_one();
+        move || self.0.pongs.get() > before
+    }
+
+    /// Ends when anything arrives, and sends a ping unless one is out.
+    pub async fn next_sign(&self) {
+        let sign = self.0.sign.notified();
+        (self.0.pings.get() == self.0.pongs.get()).then(|| self.0.ping.notify_one());
+        sign.await
+    }
+
+    /// Ends when anything arrives that has left the other end `since` a moment ago, or at once if a handshake has.
+    pub async fn lives_on(&self, since: Millis) {
+        if !self.has_pings() || self.0.opened_at.load(Relaxed) > since {
+            return;
+        }
+        let way_back = self.0.peer.trips().usual().map_or(Duration::MAX, |it| it / 2);
+        let (is_answered, began) = (self.ping(), Instant::now());
+        loop {
+            let sign = self.0.sign.notified();
+            if is_answered() {
+                return;
+            }
+            sign.await;
+            if began.elapsed() >= way_back {
+                return;
+            }
+        }
+    }
+
+    /// Ends once the connection has not lived for `time`, counted from now at the earliest.
+    pub async fn is_silent_for(&self, time: Duration) {
+        let mut left = time;
+        while !left.is_zero() {
+            sleep(left).await;
+            left = time.saturating_sub(elapsed(self.0.lived_at.load(Relaxed), now()));
+        }
     }
 
     pub fn has_pings(&self) -> bool {
@@ -219,7 +300,8 @@ impl<S> Watched<S> {
             signs.has_backlog.store(true, Relaxed);
         }
         if was_blocked && matches!(outcome, Poll::Ready(Ok(_))) {
-            [&signs.lived, &signs.moved, &signs.uploaded].into_iter().for_each(Count::add);
+            [&signs.moved, &signs.uploaded].into_iter().for_each(Count::add);
+            self.pulse.lived();
         }
         outcome
     }

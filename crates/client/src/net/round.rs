@@ -11,7 +11,6 @@ use crate::net::way::Hop;
 use crate::platform::sleep;
 
 /// Why one hop did not serve.
-#[derive(Debug)]
 pub enum Miss {
     /// Nothing that can be used came from it.
     Unreachable(String),
@@ -19,6 +18,8 @@ pub enum Miss {
     Distrusted(String),
     /// It refused, and perhaps said after what pause to ask again.
     Refused(ErrorDetail, Option<Duration>),
+    /// It still has the request, which should go by this hop as well.
+    Hedged(Box<Hop>),
     /// Its tiles are not those of the signed tree.
     Tree(TreeError),
 }
@@ -121,6 +122,12 @@ impl Round {
         self
     }
 
+    /// Before all the others, and in place of its own first try.
+    pub fn try_next(&mut self, hop: Hop) {
+        self.untried.retain(|it| it.address != hop.address || it.is_hurried != hop.is_hurried);
+        self.untried.push_front(hop);
+    }
+
     /// After all the others.
     pub fn try_again(&mut self, hop: Hop) {
         self.untried.push_back(hop);
@@ -157,6 +164,7 @@ impl Round {
                 self.pause = pause.or(self.pause);
                 return;
             }
+            Miss::Hedged(next) => return self.try_next(*next),
             Miss::Tree(cause) => self.verdict = Some(Error::Tree(format!("{url}: {cause}"))),
             Miss::Unreachable(cause) | Miss::Distrusted(cause) => {
                 let cause = format!("{url}: {cause}");

@@ -7,11 +7,13 @@ use parking_lot::Mutex;
 use quietmeter_client_core::address::Address;
 use quietmeter_client_core::error::{Error, Result};
 use quietmeter_client_core::options::Options;
+use quietmeter_client_core::trips::Trips;
 use quietmeter_protocol::Sector;
 use rand::seq::SliceRandom;
 
 use crate::limits;
 use crate::net::known::Known;
+use crate::net::pulse::Peer;
 use crate::net::route::Route;
 use crate::net::{Connector, Pool};
 use crate::platform::Instant;
@@ -34,6 +36,7 @@ pub struct Hop {
     /// Shared by all of a wallet's relays. A gateway, or anyone behind a SOCKS5 proxy, is not shown what
     /// the wallet fetched last.
     pub known: Option<Arc<Known>>,
+    pub peer: Arc<Peer>,
     /// Shared by all the names of one URL.
     failed_at: Arc<Mutex<Option<Instant>>>,
 }
@@ -55,6 +58,15 @@ impl Hop {
 
     pub fn answered(&self) {
         *self.failed_at.lock() = None;
+    }
+
+    pub fn trips(&self) -> Trips {
+        self.peer.trips()
+    }
+
+    /// The silence after a ping that has another relay asked.
+    pub fn patience(&self) -> Duration {
+        self.trips().patience().unwrap_or(self.hedge)
     }
 
     pub fn connect_time(&self) -> Duration {
@@ -109,6 +121,7 @@ impl Way {
                 let pool = || Pool::new(connector.clone(), Arc::clone(&address));
                 let (relay, failed_at) = (route.is_relayed().then(pool), Arc::clone(&failed_at));
                 Hop {
+                    peer: connector.peers.at(&address),
                     address,
                     connector,
                     relay,
@@ -135,6 +148,15 @@ impl Way {
 
     pub fn hops_in(&self, region: &str) -> impl Iterator<Item = &Hop> {
         self.urls.iter().map(|names| &names[0]).filter(move |hop| hop.is_in(region))
+    }
+
+    /// Each relay once, in the order in which a request tries them. With a `region`, only those in it.
+    pub fn relays(&self, region: Option<&str>, sector: Sector) -> Vec<Hop> {
+        let mut hops = self.in_order(Some(sector));
+        hops.retain(|it| {
+            it.relay.is_some() && it.is_hurried && region.is_none_or(|own| it.is_in(own))
+        });
+        hops
     }
 
     /// The relays in the `region` of a ticket's home come first (F17). While others work, those that have failed are

@@ -10,7 +10,7 @@ use super::payouts::operator;
 use super::*;
 
 /// The list, once every relay shows so many open homes.
-async fn until_open(testbed: &Testbed, count: usize) -> Result<HomeList> {
+pub async fn until_open(testbed: &Testbed, count: usize) -> Result<HomeList> {
     let (deployment, mut newest) = (&testbed.operator.cluster.deployment, HomeList::default());
     for relay in testbed.urls(NodeRole::Relay) {
         newest = eventually("a relay lists the homes", async || {

@@ -48,6 +48,7 @@ mod resumed;
 mod roots;
 mod run;
 mod sectors;
+mod silence;
 mod slow_lines;
 mod socks;
 mod stand_in;

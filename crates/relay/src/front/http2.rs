@@ -76,6 +76,10 @@ impl Exchange for Multiplexed {
         poll_fn(|cx| self.stream.poll_read(cx, body)).await.ok()
     }
 
+    fn hint(&mut self, status: u16) {
+        self.begin(status, &[]);
+    }
+
     async fn hung_up(&mut self) {
         self.stream.closed().await;
     }

@@ -47,6 +47,9 @@ pub trait Exchange: Send {
 
     fn begin(&mut self, status: u16, headers: &[Header]);
 
+    /// Sends an interim status before the reply, if this version of HTTP can.
+    fn hint(&mut self, _status: u16) {}
+
     /// Lets pieces of `reply` go to the caller by a short cut, if this version of HTTP has one.
     fn splice(&self, _reply: &mut quietmeter_mux::Stream) {}
 

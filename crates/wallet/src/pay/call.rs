@@ -163,7 +163,8 @@ impl<'a> Payer<'a> {
         let signed = held.prove(self.wallet, &self.request, self.purpose).await;
         self.patience.has_met_a_home |= matches!(&signed, Ok(Some(it)) if it.region.is_some());
         let signed = signed.map(|it| it.map(|it| Signed { room: self.room.clone(), ..it }));
-        offer_with(signed, held.fee, self.guest.as_ref(), IfRunning::Wait, self.check.clone()).await
+        let repeats = (self.check.clone(), !self.only_answers);
+        offer_with(signed, held.fee, self.guest.as_ref(), IfRunning::Wait, repeats).await
     }
 
     /// Whether the ticket says that the caller had left before any backend was called: the charge is

@@ -25,11 +25,16 @@ pub(crate) struct Paid {
     pub wallet: Wallet,
     pub sent: Sent,
     pub base_fee: Money,
+    pub region: Option<String>,
 }
 
 impl Payment for Paid {
     fn sought(&self) -> (Sought, Epoch) {
         (self.sent.sought(), self.sent.claim.epoch)
+    }
+
+    fn region(&self) -> Option<&str> {
+        self.region.as_deref()
     }
 
     fn has_paid_for_a_run(&self, RefundTicket { refund, .. }: &RefundTicket) -> bool {

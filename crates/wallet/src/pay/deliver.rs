@@ -33,6 +33,7 @@ use crate::net::gateways::{
 };
 use crate::net::round::{Miss, persist};
 use crate::net::sealed::{Authentic, was_shed};
+use crate::net::silence::Passage;
 use crate::net::way::Hop;
 use crate::wallet::Wallet;
 
@@ -83,38 +84,39 @@ pub(crate) async fn offer(
     guest: Option<&Guest>,
     if_running: IfRunning,
 ) -> Outcome {
-    offer_with(signed, fee, guest, if_running, None).await
+    offer_with(signed, fee, guest, if_running, (None, false)).await
 }
 
-/// The same. With a `check`, a long outage leaves the answer to the call's repeat.
+/// The same. With a `check`, a long outage leaves the answer to the call's repeat. One that `may_act`
+/// must not run twice.
 pub(crate) async fn offer_with(
     signed: Result<Option<Signed<'_>>>,
     fee: Money,
     guest: Option<&Guest>,
     if_running: IfRunning,
-    check: Option<ClaimCheck>,
+    (check, may_act): (Option<ClaimCheck>, bool),
 ) -> Outcome {
     let signed = match signed {
         Ok(Some(signed)) => signed,
         Ok(None) => return Outcome::Overtaken,
         Err(cause) => return Outcome::Failed(cause, None),
     };
-    let Signed { wallet, request, sent, .. } = &signed;
+    let Signed { wallet, request, sent, region, .. } = &signed;
     let delivery = Mutex::new(Delivery::new(sent.ticket, sent.claim.salt, now()));
-    let (request, (offered_to, rises, unreached)) =
-        (Mutex::new((*request).clone()), Default::default());
-    let paid = Paid { wallet: wallet.clone(), sent: sent.clone(), base_fee: fee };
+    let (request, (offered_to, rises)) = (Mutex::new((*request).clone()), Default::default());
+    let paid =
+        Paid { wallet: wallet.clone(), sent: sent.clone(), base_fee: fee, region: region.clone() };
     let check = check.map(|check| wallet.cloakroom(check));
     let pursuit = Pursuit::paid(&wallet.client(), paid, sent.purpose.is_call(), check);
     let courier = Courier {
         signed,
         guest,
         if_running,
+        may_act,
         delivery,
         offered_to,
         request,
         rises,
-        unreached,
         pursuit,
     };
     let outcome = Box::pin(courier.run()).await;
@@ -157,6 +159,7 @@ struct Courier<'a> {
     /// The app that waits for the answer at a proxy.
     guest: Option<&'a Guest>,
     if_running: IfRunning,
+    may_act: bool,
     delivery: Mutex<Delivery>,
     /// The URL of each offer so far.
     offered_to: Mutex<Vec<String>>,
@@ -164,8 +167,6 @@ struct Courier<'a> {
     request: Mutex<Request>,
     /// How many gateways have asked for higher ones.
     rises: AtomicUsize,
-    /// How many hops could not be connected to before it left.
-    unreached: AtomicUsize,
     pursuit: Pursuit,
 }
 
@@ -195,12 +196,37 @@ impl Courier<'_> {
     }
 
     async fn persist<'a>(&'a self, overdue: &Overdue<'a>) -> Result<Outcome> {
-        let Signed { wallet, spend, region, .. } = &self.signed;
-        let round = || wallet.home.gateways.for_spend(spend.claim.nullifier, region.as_deref());
-        let attempt = |hop| async move {
+        let Signed { wallet, spend, region, is_first, sent, .. } = &self.signed;
+        let (gateways, nullifier) = (&wallet.home.gateways, spend.claim.nullifier);
+        // Once its spend has left, a call would have to wait until a lost home is closed (F17).
+        let detour = || (sent.missed(), Outcome::Overtaken).1;
+        let mut lead = None;
+        if let Some(region) = region.as_deref().filter(|_| *is_first) {
+            match tokio::join!(
+                self.save(),
+                gateways.passage_to(region, nullifier.sector(), self.may_act)
+            ) {
+                (Err(cause), _) => return Err(cause),
+                (Ok(false), _) => return Ok(Outcome::Overtaken),
+                (_, Passage::Shut) => return Ok(detour()),
+                (_, Passage::By(relay)) => lead = Some(relay),
+                (_, Passage::Unquestioned) => {}
+            }
+        }
+        let lead = Mutex::new(lead);
+        let round = || {
+            let mut round = gateways.for_spend(nullifier, region.as_deref())?;
+            lead.lock().take().into_iter().for_each(|relay| round.try_next(relay));
+            Ok(round)
+        };
+        let attempt = |hop: Hop| async move {
+            let is_astray = region.as_deref().is_some_and(|it| !hop.is_in(it) || !hop.is_hurried);
+            if is_astray && *is_first && !self.delivery().has_left() {
+                return Ok(Ok(detour()));
+            }
             match self.try_at(&hop, overdue).await {
-                Ok(Err(miss)) if self.takes_a_detour(&miss) => Ok(Ok(Outcome::Overtaken)),
-                Ok(tried) => tried.map(Ok),
+                Ok(Err(miss)) => Err((self.blames_its_home(&miss).then(|| sent.missed()), miss).1),
+                Ok(Ok(outcome)) => Ok(Ok(outcome)),
                 Err(cause) => Ok(Err(cause)),
             }
         };
@@ -216,26 +242,15 @@ impl Courier<'_> {
         }
     }
 
-    /// Tells the purses if the ticket's home seems lost (F17). Returns whether the call can still go round it. Once
-    /// its spend has left by another region, it would have to wait until that home is closed.
-    fn takes_a_detour(&self, miss: &Miss) -> bool {
-        let Signed { wallet, sent, region: Some(region), is_first, .. } = &self.signed else {
-            return false;
-        };
-        let has_left = self.delivery().has_left();
-        let seems_lost = match miss {
+    /// Whether new calls should keep away from the ticket's home, if it has one (F17).
+    fn blames_its_home(&self, miss: &Miss) -> bool {
+        match miss {
             Miss::Refused(detail, _) => {
                 matches!(detail.code, Code::ShardUnavailable | Code::Overloaded)
             }
-            _ => {
-                let relays = wallet.home.gateways.last_way().hops_in(region).count();
-                has_left || self.unreached.fetch_add(1, Relaxed) + 1 >= relays
-            }
-        };
-        if seems_lost {
-            sent.missed();
+            Miss::Hedged(_) => false,
+            _ => self.delivery().has_left() || !self.signed.is_first,
         }
-        seems_lost && *is_first && !has_left
     }
 
     /// The inner error is this hop's alone, and the outer one ends the delivery.
@@ -380,17 +395,20 @@ impl Courier<'_> {
     ) -> Result<Said, Miss> {
         let answer = |said| if let Ok(Said::Reply(reply)) = said { Some(reply) } else { None };
         let said = overdue.attend(|is_overdue| self.exchange(channel, is_overdue), answer).await;
-        let cause = match said {
+        let miss = match said {
             Some(Ok(said)) => return Ok(said),
             Some(Err(cause)) => {
                 was_shed(&cause).then(|| self.delivery.lock().shed());
                 self.pursuit.unanswered().await;
-                cause
+                cause.into()
             }
-            None => "it has not acted on the spend".into(),
+            None => match self.pursuit.hedge() {
+                Some(next) => Miss::Hedged(next.into()),
+                None => "it has not acted on the spend".into(),
+            },
         };
         self.delivery.lock().heard(Heard::Silence, now());
-        Err(cause.into())
+        Err(miss)
     }
 
     async fn exchange(&self, channel: Channel<'_>, overdue: Arc<Notify>) -> Result<Said, String> {

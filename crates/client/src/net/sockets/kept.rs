@@ -1,5 +1,6 @@
 //! The HTTP/2 connections that are kept to one relay (R7).
 
+use std::future::poll_fn;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Instant;
@@ -12,6 +13,8 @@ use http::{Request, Response};
 use hyper::body::Frame;
 use parking_lot::Mutex;
 use quietmeter_client_core::address::Address;
+use quietmeter_protocol::api::GATEWAY_SILENT;
+use tokio::sync::Notify;
 use tokio::time::timeout;
 
 use super::{Connection, Connector, Pulse, Reached, describe};
@@ -35,6 +38,7 @@ struct Link {
     sender: SendRequest<Bytes>,
     /// The bytes of the sealed requests whose streams are open.
     load: AtomicUsize,
+    streams: AtomicUsize,
     pulse: Pulse,
 }
 
@@ -74,12 +78,14 @@ impl Pool {
 
     async fn stream(self: &Arc<Self>, bytes: usize) -> Option<Connection> {
         loop {
-            let (link, count) = {
+            let (stream, count) = {
                 let mut links = self.links.lock();
                 links.retain(|link| !link.pulse.is_retired());
-                let lightest = links.iter().min_by_key(|link| link.load.load(Ordering::Relaxed));
-                (lightest?.clone(), links.len())
+                let open = links.iter().filter(|link| link.has_room());
+                let lightest = open.min_by_key(|link| link.load.load(Ordering::Relaxed))?;
+                (self.stream_on(lightest.clone(), bytes), links.len())
             };
+            let link = &stream.link;
             // This is how a relay that has closed or is draining shows.
             if link.sender.clone().ready().await.is_err() {
                 link.pulse.retire();
@@ -87,17 +93,19 @@ impl Pool {
             }
             // A lost packet or a long upload stalls every stream beside it. The next call gets a
             // connection of its own, and this one does not wait for it.
-            let is_crowded = link.load.load(Ordering::Relaxed) > 0 || bytes > limits::LARGE_UPLOAD;
+            let is_crowded =
+                link.load.load(Ordering::Relaxed) > bytes || bytes > limits::LARGE_UPLOAD;
             if is_crowded && bytes > 0 && count < limits::RELAY_CONNECTIONS {
                 self.open_another();
             }
-            return Some(Connection::Kept(self.stream_on(link, bytes)));
+            return Some(Connection::Kept(stream));
         }
     }
 
     fn stream_on(&self, link: Arc<Link>, bytes: usize) -> Stream {
         link.load.fetch_add(bytes, Ordering::Relaxed);
-        Stream { link, bytes, address: self.address.clone() }
+        link.streams.fetch_add(1, Ordering::Relaxed);
+        Stream { link, bytes, address: self.address.clone(), hint: Arc::default() }
     }
 
     fn open_another(self: &Arc<Self>) {
@@ -128,6 +136,12 @@ impl Pool {
 }
 
 impl Link {
+    /// Past the relay's limit, a request would wait in the library, unseen, until another had ended.
+    fn has_room(&self) -> bool {
+        let most = self.sender.current_max_send_streams().clamp(1, limits::RELAY_STREAMS);
+        self.streams.load(Ordering::Relaxed) < most
+    }
+
     async fn over(Reached { stream, has_agreed, pulse }: Reached) -> Result<Self, h2::Error> {
         let mut settings = h2::client::Builder::new();
         settings
@@ -137,9 +151,13 @@ impl Link {
             .initial_connection_window_size(CONNECTION_WINDOW);
         let (sender, mut connection) = settings.handshake(stream).await?;
         let mut pings = connection.ping_pong().expect("it has not been taken");
-        if !has_agreed {
+        if has_agreed {
+            // This is only to time it.
+            _ = pulse.ping();
+        } else {
+            let began = Instant::now();
             tokio::select! {
-                answer = pings.ping(Ping::opaque()) => answer.map(|_| ())?,
+                answer = pings.ping(Ping::opaque()) => answer.map(|_| pulse.timed(began.elapsed()))?,
                 ended = &mut connection => {
                     return Err(ended.err().unwrap_or(h2::Reason::NO_ERROR.into()));
                 }
@@ -151,7 +169,10 @@ impl Link {
             let send_pings = async {
                 loop {
                     own.asked().await;
-                    let _ = pings.ping(Ping::opaque()).await;
+                    let began = Instant::now();
+                    if pings.ping(Ping::opaque()).await.is_ok() {
+                        own.ponged(began.elapsed());
+                    }
                 }
             };
             tokio::select! {
@@ -159,7 +180,7 @@ impl Link {
                 () = send_pings => {}
             }
         });
-        Ok(Self { sender, load: AtomicUsize::new(0), pulse })
+        Ok(Self { sender, load: 0.into(), streams: 0.into(), pulse })
     }
 }
 
@@ -168,11 +189,14 @@ pub struct Stream {
     link: Arc<Link>,
     bytes: usize,
     address: Arc<Address>,
+    /// Told if the relay says that the request's gateway has fallen silent.
+    pub hint: Arc<Notify>,
 }
 
 impl Drop for Stream {
     fn drop(&mut self) {
         self.link.load.fetch_sub(self.bytes, Ordering::Relaxed);
+        self.link.streams.fetch_sub(1, Ordering::Relaxed);
     }
 }
 
@@ -189,9 +213,12 @@ impl Stream {
         }
         let exchange = async {
             let (mut sender, head) = (self.link.sender.clone(), Request::from_parts(head, ()));
-            let (reply, mut upload) = sender.send_request(head, body.is_empty())?;
+            let (mut reply, mut upload) = sender.send_request(head, body.is_empty())?;
             if !body.is_empty() {
                 upload.send_data(body, true)?;
+            }
+            while let Some(early) = poll_fn(|cx| reply.poll_informational(cx)).await {
+                (early?.status() == GATEWAY_SILENT).then(|| self.hint.notify_one());
             }
             reply.await
         };

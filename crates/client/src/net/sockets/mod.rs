@@ -4,6 +4,8 @@ mod kept;
 mod proxy;
 mod tls;
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use http::header::HOST;
 use http::{HeaderValue, Request, Response};
@@ -14,11 +16,12 @@ use quietmeter_client_core::address::Address;
 use quietmeter_client_core::error::Result;
 use quietmeter_client_core::options::Options;
 use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::sync::Notify;
 
 pub use self::kept::Pool;
 use self::proxy::Proxies;
 use self::tls::Tls;
-use super::pulse::Downloads;
+use super::pulse::Peers;
 use super::{Body, Piece, Pulse, describe};
 use crate::net::round::Miss;
 use crate::net::route::Route;
@@ -29,7 +32,7 @@ impl<T: AsyncRead + AsyncWrite + Unpin + Send> Io for T {}
 pub struct Connector {
     proxies: Proxies,
     tls: Tls,
-    pub downloads: Downloads,
+    pub peers: Peers,
 }
 
 /// A connection on which nothing has been said yet.
@@ -53,7 +56,7 @@ impl Connector {
         Ok(Self {
             proxies,
             tls: Tls::new(route.ca_pem.as_deref(), route.is_relayed())?,
-            downloads: Downloads::default(),
+            peers: Peers::default(),
         })
     }
 
@@ -72,7 +75,7 @@ impl Connector {
                 self.tls.get_ready();
             }
         };
-        let pulse = self.downloads.new_pulse(to);
+        let pulse = self.peers.new_pulse(to);
         let socket = tokio::join!(biased; self.proxies.reach(to), get_ready).0?;
         let stream: Box<dyn Io> = Box::new(pulse.taken_of(socket));
         let (stream, has_agreed) =
@@ -97,6 +100,14 @@ impl Connection {
         match self {
             Self::Single(.., pulse) => pulse.clone(),
             Self::Kept(stream) => stream.pulse(),
+        }
+    }
+
+    /// Told if the relay says that the request's gateway has fallen silent.
+    pub fn hint(&self) -> Option<Arc<Notify>> {
+        match self {
+            Self::Single(..) => None,
+            Self::Kept(stream) => Some(stream.hint.clone()),
         }
     }
 

@@ -1,0 +1,52 @@
+# Going round machines that fall silent
+
+**The problem.** A killed node's ports refuse at once, and cost a call under 0.5 s. A frozen or cut-off one says nothing, so each wait ran to its timeout.
+`tests/fault-waits` showed it, with real wallets in six regions at 100 calls a second. A *job* is a call that must not run twice.
+
+| Longest new call: near; default | At 1e89b94a | With a rough trial patch |
+|---|---|---|
+| A gateway is frozen or cut | 10.6; 10.7 s | 212; 274 ms |
+| A relay is cut | 2.4 to 10.6; 2.8 s. With prompts of 60 kB, 11.7 s | 143; 260 ms |
+| The nearest region is frozen or cut | 18.3; 18.7 s, and 81 jobs failed that had never run | 1.5; 0.9 s, and none failed |
+
+No rule of the store changed. A second offer of one spend was always safe (S1, A3), and the simulator's wallets already race and repeat theirs. What is new is when one is made.
+
+## A silent gateway
+
+The relay sees it first. While a gateway has new calls, the relay looks every 25 ms whether any of its connections has brought a byte, and pings if none has.
+
+| Option | Outcome |
+|---|---|
+| A connection of its own that is pinged every 25 ms, as in the trial | Rejected. It costs 40 pings a second for each pair when idle, and a busy gateway's replies already show that it lives |
+| Answer `GATEWAY_LOST` and reset the stream, as in the trial | Rejected by reading. A gateway that had only paused would see a hang-up between its claim and its backend, and charge a fee for nothing. A free call would run twice |
+| The relay sends the call to a second gateway | Rejected. It cannot tell a spend from a free call, or a refusal from an answer |
+| An interim 102, with the stream left open | Chosen. A false alarm costs one repeated offer. Earlier wallets and browsers skip it, and still gain from the relay's earlier turning away |
+
+Only calls of the last half second are told, and only one gateway is muted at a time. So a pause of a busy gateway cannot have all of its open calls offered again.
+
+## A silent relay
+
+Each offer has a ping beside it. The trial hedged after two of the quickest round trips and 80 ms, which a slow line exceeds all the time. The wait now follows the line as TCP's does, and
+a hedge also needs a fresh answer from the other relay. So a stall of the wallet's own line or processor hedges nothing. In a model of 10,000 pongs, a line that becomes a hundred times slower
+has one late pong, and one that loses 2 to 30% has under 8%.
+
+## A silent region
+
+A spend that has left for a lost region is stuck until its home closes. So it should not leave.
+
+| Option | Outcome |
+|---|---|
+| Ping before every spend | Rejected. It doubled a default wallet's wait in the trial |
+| Hold the last sealed chunk back until the pong | Not built. The chunk then takes the same further round trip |
+| Jobs never start early, so that a cancel proves that they did not run | Rejected. It costs about 90 ms at any distance, needs a new form of spend, and the job still waits for its home to close |
+| Pay for jobs from lanes that have no home | Rejected. It costs the same 90 ms, five times a near wallet's wait, and purses would need two supplies of lanes |
+| Ping first for jobs, for a region within 15 ms, and while a pong from there is late | Chosen |
+| Suspend a home, and cancel past it | A cheat replays cancelled tickets after the heal, and they run free |
+| Pay again at once with another ticket | After a short cut both are charged |
+| Hand the home to another region | The lost one may have started that ticket |
+
+Any bytes count as the answer if they come half a round trip after the question, so a busy wallet waits only that long.
+The wallet also had a plain bug here. It counted all of a region's relays but tried only those that it did not shun, so an unsent spend could leave by another region and stick.
+
+**What is left.** A chat for a far home leaves unasked, and so can be stuck until a pong from there is late: one round trip for a busy wallet, and one chat for a quiet one.
+A region whose relays answer while the rest is lost is not noticed at all. A job that was under way can still end as "may have run".
