@@ -53,7 +53,7 @@ and shut every shard that they share. That is the likelier accident, so [the man
 
 The simulator now requires a reopened shard to have all that a living gateway ran or signed, and everything if the roll call says lossless. That held in its first 12,000 seeds.
 `tests/bugs/promises reopen` used to waive seven promises and still failed. With none waived it has run twice, and both reopenings were lossless, with an exact audit. The first run passed.
-In the second, at a load of 156 and with newer wallets, the histories of two devices listed $0.00000125 more than their account had lost, which is one merge's fee. Both had merged lanes at the same moments, so each may list the same merge. That is not traced.
+In the second, at a load of 156 and with newer wallets, the histories of two devices listed $0.00000125 more than their account had lost, which is one merge's fee. Both had merged lanes at the same moments, and [the reopening was not the cause](bugs/one-fee-in-two-histories.md).
 
 A call waits for nothing new. Each seat that did not vote gets a notice of about 70 bytes for the claim, unless the call ends first, and one of about 90 for the settlement, each with the spend's annex.
 Those sizes are by the encoding. That seat writes both to its log, where it used to write only the settlement. A batch costs one message each way and a share of a sync, at most 20 times a second for each gateway and node unless batches are full.

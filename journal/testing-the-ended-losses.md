@@ -52,7 +52,7 @@ A call is put off only if all its links are mute and its search has heard no gat
 **A device of 1e89b94a stops for good** once another with its secret has crossed in parts beside its open call. That is intended, and it loses nothing. But it says that "catching up has to wait for a call that is still running", when none is.
 
 **Once, the wallets had lost 2,500 nano-dollars more than the audit had charged.** It is not traced. Every wallet with a whole history added up, so the difference lies with the copied wallet, an allowance, or the audit.
-It is exactly the cost of a merge, which is the most that a wallet drops as dust. Only the wallet that drops a purse's dust counts it, and the recorder throws its copies away. That is a guess, and ten rotations with a copy that was killed or discarded did not show it.
+It is exactly the cost of a merge, which is the most that a wallet drops as dust. Only the wallet that drops a purse's dust counts it, and the recorder throws its copies away. That is a guess, and ten rotations with a copy that was killed or discarded did not show it. [A later look](bugs/one-fee-in-two-histories.md) points to an owner's visit.
 
 ## The recorder's excuses
 

@@ -11,6 +11,10 @@ So when the sixth look-up fell into the cut, the next was 320 s away. It hardly 
 
 **Fix.** A failed look-up of a spend that is known to be running pauses as one that found it running. That costs a few more look-ups during an outage.
 
-**Test.** That script, which shows it only when the timing falls so. It has no test of its own.
+**Test.** `a_failed_look_up_of_a_running_call_puts_the_next_off_no_longer_than_an_answer_would`. The script shows it only when the timing falls so.
 
-**Left.** A wallet that has let go of a call also ignores the ticket that comes with its answer, so the refund waits for the next look-up. A wallet that crosses in parts need not let go at a switch at all, except beside gateways of 1e89b94a.
+**The cause behind it.** A wallet that had let go of a call also ignored the ticket that came with its answer, so the refund waited for a look-up. So it was after any answer that lay unread for 5 s.
+It now takes that ticket in, which spares the look-up. The wallet's storms let go of calls too, and `the_ticket_at_the_end_of_an_answer_that_is_read_late_is_taken_in` shows it on real processes.
+
+**Letting go at a switch stays.** A gateway of 1e89b94a settles a download at a switch, sends its ticket only at the end, and knows no room. A wallet that held on would pay for nothing there for up to ten minutes, and it cannot tell the gateway's release.
+The rule can go with those gateways. Until then it costs some look-ups of each call that outlasts a switch.

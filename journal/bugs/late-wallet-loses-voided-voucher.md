@@ -40,3 +40,19 @@ It was [a known issue](voided-payout-expires.md). A model that tested 0.4.0 show
 - Before notes: all three cases of the earlier entry. There a first ticket has the payout's own epoch, so a gateway that lags can file its spend at any time since, and the bound above does not exist.
 
 In each, a twin history got its ticket and spent it, and the store has pruned that spend. Whatever the provider signs in one it signs in the other, so a ticket that is still alive would mint.
+
+## Can the keepers end it?
+
+No. This was argued from the rules, and nothing was built.
+
+The keepers already record each telling before anyone hears it (W7), so no restore or rollback loses one. That they now hold the deposits too adds nothing here.
+With notes, what is left begins with the loss of those very lists, and the cases from before notes were told by ledgers that recorded nothing.
+
+| Idea | Why not |
+|---|---|
+| The keepers record the spend of a returned payout's ticket, and never prune it | That record is lost with the lists too. And a gateway would have to know that ticket, which links the named customer to a call |
+| Return the money as a new deposit | Gateways' tiles would outlive the lists. But a leaf has one epoch and expires like any credit, so a late wallet needs a second, and the twin has spent the first |
+| Force a rotation after lost lists, and give late wallets new credit through their gates | A gate caps the double at the wallet's deposits, and does not prevent it. An honest old backup would take it twice |
+| Let billing pay the named customer by hand | It works today and needs no code, but the provider bears the twin. That is a provider's choice for each case, since it knows the customer |
+
+So the bound stays: the lists are lost, and the wallet then does not ask about that payout for a whole lifetime. Ordinary credit would have expired in that time too, unless it was renewed.

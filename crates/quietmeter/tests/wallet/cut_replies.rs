@@ -292,6 +292,21 @@ async fn an_answer_that_is_not_read_does_not_keep_the_only_lane() -> Result<()> 
 }
 
 #[tokio::test]
+async fn the_ticket_at_the_end_of_an_answer_that_is_read_late_is_taken_in() -> Result<()> {
+    let testbed = common::start(Shape::default()).await;
+    let wallet = testbed.wallet("w", "1").await?;
+    let streamed = chat("late").replacen('{', r#"{"stream":true,"#, 1);
+    let mut unread = wallet.call(&Request::post(CHAT, streamed)?).await?;
+    // The wallet lets go of it after 5 s.
+    tokio::time::sleep(Duration::from_secs(7)).await;
+    unread.bytes().await?;
+    let charge = unread.receipt().await?.charge.nanos();
+    let history = wallet.history().await?;
+    assert!(history.iter().any(|it| it.amount == charge && it.model.is_some()), "{history:?}");
+    assert_books_balance(&testbed, &wallet).await
+}
+
+#[tokio::test]
 async fn a_free_route_may_be_slow_and_may_fail_in_its_own_words() -> Result<()> {
     let testbed = common::start(Shape::default()).await;
     let stand_in = StandIn::to(&testbed.gateways()[0]).await?;

@@ -5,9 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use quietmeter_credit::TicketId;
 use quietmeter_protocol::{Element, Money, Salt};
 
+use super::jobs::Task;
 use super::lanes::{Place, Shelf};
 use super::pace::Backoff;
-use super::{CallId, Draft, Effect, Key, Label, Purpose, Purses, Tenure, Tick};
+use super::{CallId, Draft, Effect, JobId, Key, Label, Purpose, Purses, Tenure, Tick};
 use crate::{Millis, after, elapsed, limits};
 
 /// A call that needs a lane.
@@ -300,6 +301,21 @@ impl Purses {
                 live.paying = live.paying.filter(|_| live.job.is_some());
             });
             self.is_stirred |= !self.closings.is_empty();
+        }
+    }
+
+    /// For a refund ticket that comes with the answer of a call that was released. It gives the job to
+    /// [settle](Self::settled) with it: the look-up that is out, or one that is then not needed.
+    pub fn job_for_a_late_refund(&mut self, ticket: TicketId, salt: Salt) -> Option<JobId> {
+        let key = self.lanes.find(ticket)?;
+        let lane = &self.lanes[key];
+        let is_awaited = lane.open_calls().any(|it| it.salt == salt)
+            && lane.live.call.is_none()
+            && self.may_follow(lane);
+        match lane.live.job {
+            _ if !is_awaited => None,
+            Some(id) => matches!(self.jobs.get(id)?.task, Task::Look(_)).then_some(id),
+            None => Some(self.start(Task::Look(key))),
         }
     }
 

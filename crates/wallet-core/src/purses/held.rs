@@ -277,19 +277,28 @@ impl Purses {
 
     /// Renews the lanes in `place` that were born `before` that epoch.
     pub(super) fn renew(&mut self, place: Place, before: Epoch) -> Progress {
-        let is_old = |lane: &Lane| self.oldest_of([&lane.tip]) < before;
+        self.renew_among(self.lanes.keys_at(place), before)
+    }
+
+    /// The oldest go first, and renewals of younger lanes do not hold them up. Otherwise a device that cannot renew all
+    /// within a period would begin again with the same lanes in each, and let the others expire.
+    pub(super) fn renew_among(&mut self, mut lanes: Vec<Key>, before: Epoch) -> Progress {
+        let is_old = |key: &Key| self.oldest_of([&self.lanes[*key].tip]) < before;
+        let out =
+            self.jobs.built_ins().filter(|it| it.1.purpose == Purpose::Renew && is_old(&it.0));
+        let mut room = limits::CHORES.saturating_sub(out.count());
+        lanes.retain(is_old);
+        lanes.sort_by_key(|key| self.lanes[*key].tip.born());
         let mut progress = Progress::Done;
-        for key in Vec::from_iter(self.lanes.at(place).filter(|it| is_old(it.1)).map(|it| it.0)) {
-            if self.lanes[key].is_free(&self.scene)
-                && self.jobs.count(Purpose::Renew) < limits::CHORES
-            {
-                self.built_in(key, Purpose::Renew, None);
-            }
+        for key in lanes {
             let is_free = self.lanes[key].is_free(&self.scene);
-            progress = progress.max(if is_free {
-                Progress::Working
-            } else {
-                self.progress_of(&self.lanes[key])
+            if is_free && room > 0 {
+                self.built_in(key, Purpose::Renew, None);
+                room -= 1;
+            }
+            progress = progress.max(match is_free {
+                true => Progress::Working,
+                false => self.progress_of(&self.lanes[key]),
             });
         }
         progress

@@ -38,8 +38,8 @@ impl Purses {
             self.common.live.unrenewed = None;
             return self.renew_without_pages(epoch);
         }
+        self.rescue();
         let (own, common) = (self.renew_held(epoch), self.tend_common());
-        self.rescue_common();
         let audit = self.audit_pages(since);
         if Progress::of([own, common, audit, self.progress_at(Place::Common)]) == Progress::Working
         {

@@ -50,8 +50,8 @@ impl Purses {
         if self.spares_pages(0) {
             return Progress::Done;
         }
+        self.rescue();
         let (own, common) = (self.renew_held(before), self.tend_common());
-        self.rescue_common();
         let period = self.scene.period();
         if self.common.signposted >= Some(period) || common == Progress::Working {
             return own.max(common);
@@ -63,11 +63,12 @@ impl Purses {
         Progress::of([own, common, signpost])
     }
 
-    /// Renews the common lanes that are past half of their lifetime. This waits for nothing else, so that it is done
+    /// Renews the lanes that are past half of their lifetime. This waits for nothing else, so that it is done
     /// even if all else fails, or the process never lives long.
-    pub(super) fn rescue_common(&mut self) {
+    pub(super) fn rescue(&mut self) {
         let before = (self.scene.epoch + 1).saturating_sub(self.scene.lifetime.div_ceil(2));
-        self.renew(Place::Common, before);
+        let lanes = self.lanes.at(Place::Common).chain(self.held_lanes());
+        self.renew_among(lanes.map(|it| it.0).collect(), before);
     }
 
     pub(super) fn merge_common(&mut self) -> Progress {

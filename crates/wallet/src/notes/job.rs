@@ -182,7 +182,15 @@ impl Job {
             }
             Ok(None)
         };
-        let settled = self.end_by(settle).transpose();
+        let has_ended = self.ending.lock().take().is_none();
+        let settled = self.device.act(|inner, now| {
+            let id = match has_ended {
+                true => inner.purses.job_for_a_late_refund(spent, refund.salt)?,
+                false => self.id,
+            };
+            Some(settle(inner, id, now))
+        });
+        let settled = settled.transpose();
         let settled = settled.map_err(|_| Error::BadTicket("it does not match the spend"))?;
         let saved = self.device.act(|inner, _| inner.unsaved.wait(None));
         Ok((settled.flatten(), async { Ok(saved.await?.funds) }))

@@ -124,10 +124,12 @@ impl Device {
             is_due.then(|| (take(&mut unsaved.batch), take(&mut unsaved.waiters), reserved))
         }) {
             let (spends, waiters): (Vec<_>, Vec<_>) = waiters.into_iter().unzip();
-            let (batch, home, slot) = (Arc::new(batch), &self.wallet.home, self.slot.id);
+            let (batch, home, slot) = (Arc::new(batch), &self.wallet.home, self.slot.clone());
             let (shared, own, cap) = (batch.clone(), home.clone(), home.options.max_day);
+            // A write outlives a program's tasks. It keeps the slot locked, or another process could take the
+            // older records, and enter the same charges again.
             let save = move |state: &mut State| {
-                shared.apply(&own, state, slot, reserved)?;
+                shared.apply(&own, state, slot.as_ref().id, reserved)?;
                 let verdict = |spend: Option<Leaving>| {
                     let may_leave = spend.map_or(Ok(false), |it| it.clear(state, cap))?;
                     Ok(Saved { may_leave, funds: Funds::in_books(&state.history) })
@@ -182,5 +184,39 @@ impl Leaving {
             .iter()
             .try_for_each(|it| it.spends(&mut state.once, self.ticket, self.claim.salt))?;
         Ok(true)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use quietmeter_meter::{PriceTable, SAMPLE_PRICES};
+
+    use super::*;
+    use crate::disk::old_formats::copy_of;
+    use crate::wallet::Wallet;
+
+    #[test]
+    fn a_slot_stays_locked_until_a_write_that_outlives_its_program_is_over() -> Result<()> {
+        let dir = copy_of("written-by-0.4.0/owner");
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        let (other, prices) =
+            (Wallet::open(dir.path())?, PriceTable::from_toml(SAMPLE_PRICES).unwrap());
+        let device = runtime.block_on(async {
+            let device = Device::of(&Wallet::open(dir.path())?, &prices).await?;
+            device.save().await.map(|()| device)
+        })?;
+        let slot = device.slot.id;
+        // Another process has the state, so the write must wait.
+        other.home.state.locked(|| {
+            runtime.block_on(async move {
+                device.act(|inner, _| inner.unsaved.enter(News::PagesLapsed));
+                while device.peek(|inner| !inner.unsaved.batch.news.is_empty()) {
+                    tokio::task::yield_now().await;
+                }
+            });
+            runtime.shutdown_background();
+            assert!(other.home.lane_leases.try_slot(slot)?.is_none(), "the slot is free");
+            Ok(())
+        })
     }
 }

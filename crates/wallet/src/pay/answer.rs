@@ -465,7 +465,8 @@ impl Answer {
 ///
 /// The refund ticket comes at the end of the answer, so an app that stops reading would keep the lane
 /// locked long after the call was settled. The lease is then given up, and whoever needs the lane
-/// looks its ticket up. So it is when a gateway settles a long reply before its end (A8).
+/// looks its ticket up, unless that comes with the answer first. So it is when a gateway settles a long
+/// reply before its end (A8), as those of the last release do at a switch.
 struct WhileRead {
     shared: Arc<Mutex<Shared>>,
     _timer: AbortOnDropHandle<()>,

@@ -95,7 +95,7 @@ impl Purses {
 
     pub(super) fn tend_as_a_visitor(&mut self, errand: Errand, since: Tick) -> Progress {
         let (start, common) = (self.scene.period_start(), self.tend_common());
-        self.rescue_common();
+        self.rescue();
         if common == Progress::Working {
             return common;
         }

@@ -18,9 +18,11 @@ mod reopening;
 mod rooms;
 mod scenarios;
 mod sharing;
+mod starved;
 mod store;
 mod storm;
 mod supply;
+mod twins;
 mod upkeep;
 mod world;
 

@@ -87,6 +87,7 @@ pub struct Store {
 }
 
 pub const SHARDS: u64 = 5;
+pub const EVERY_SHARD: u64 = u64::MAX;
 
 pub fn nullifier(ticket: TicketId) -> Nullifier {
     let mixed = (ticket.lane() ^ u64::from(ticket.opened()) << 48)
@@ -156,7 +157,11 @@ impl Store {
     }
 
     fn is_down(&self, ticket: TicketId) -> bool {
-        self.down == Some(u64::from(nullifier(ticket).0.as_bytes()[7]) % (SHARDS - 1))
+        self.is_shut(u64::from(nullifier(ticket).0.as_bytes()[7]) % (SHARDS - 1))
+    }
+
+    fn is_shut(&self, shard: u64) -> bool {
+        self.down.is_some_and(|it| it == shard || it == EVERY_SHARD)
     }
 
     pub fn look(
@@ -178,7 +183,7 @@ impl Store {
 
     pub fn read(&self, page: PageId, from: Epoch) -> Answer {
         let from = from.max(self.scene.epoch.saturating_sub(self.scene.lifetime + 1));
-        match self.down == Some(SHARDS - 1) {
+        match self.is_shut(SHARDS - 1) {
             true => Answer::Refused(Cause::Unreachable),
             false => Answer::Page(self.pages.get(&page).filter(|it| it.0 >= from).cloned()),
         }
@@ -208,7 +213,7 @@ impl Store {
         let (draft, scene) = (&packet.draft, &self.scene);
         let ticket = draft.funds.ticket();
         if self.is_down(ticket)
-            || draft.page.is_some() && (self.refuses_pages || self.down == Some(SHARDS - 1))
+            || draft.page.is_some() && (self.refuses_pages || self.is_shut(SHARDS - 1))
         {
             return Answer::Refused(Cause::Unreachable);
         }

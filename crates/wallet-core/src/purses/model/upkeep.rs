@@ -2,6 +2,7 @@
 
 use super::Mistake;
 use super::scenarios::{CENT, DOLLAR, FEE, funded};
+use super::store::EVERY_SHARD;
 use super::world::World;
 use crate::purses::*;
 
@@ -257,4 +258,32 @@ fn a_short_outage_puts_no_renewal_off_for_longer_than_an_epoch() {
     }
     assert_eq!(world.devices[0].purses.totals().balance, world.left(), "credit has expired");
     assert_eq!(world.found_by_the_words(), Some(world.left()));
+}
+
+#[test]
+fn a_failed_look_up_of_a_running_call_puts_the_next_off_no_longer_than_an_answer_would() {
+    let [answered, failed] = [None, Some(EVERY_SHARD)].map(|down| {
+        let mut world = funded(20 * DOLLAR, true);
+        world.calls_are_short = false;
+        world.waits(0, &[CENT]);
+        while world.round() {}
+        // The next process finds the call running, and asks again at pauses that double.
+        world.restart(0);
+        world.poll(0);
+        let began = world.now;
+        let run = |world: &mut World, until: u64| {
+            while world.now < began + until {
+                world.round();
+            }
+        };
+        run(&mut world, 10_000);
+        world.store.down = down;
+        run(&mut world, 20_000);
+        world.store.down = None;
+        world.end_calls();
+        assert!(world.devices[0].purses.reserved() > 0);
+        assert!(world.run_until(|it| it.devices[0].purses.reserved() == 0));
+        world.now - began
+    });
+    assert!(answered < 40_000 && failed < 40_000, "{answered} and {failed} ms");
 }

@@ -1,6 +1,7 @@
 //! Devices, the network between them and the store, and the checks that hold at every step.
 
 use std::collections::BTreeMap;
+use std::mem::replace;
 
 use quietmeter_credit::TicketId;
 use quietmeter_protocol::{Claim, Element, Epoch, Payee};
@@ -18,6 +19,9 @@ use crate::lanes::Order;
 use crate::notes::books::News;
 use crate::purses::note::money;
 use crate::purses::*;
+
+/// In place of the job of a call that has been let go.
+const LET_GO: JobId = 0;
 
 /// How far a job has got.
 #[derive(Clone, Debug)]
@@ -62,6 +66,8 @@ pub struct World {
     /// Whether calls end as soon as they begin.
     pub calls_are_short: bool,
     pub keeps_old_heads: bool,
+    /// Whether equal spends of two devices get one salt, as real ones do once in 60,000 times.
+    pub salts_collide: bool,
     pub looks: usize,
     /// What all devices would enter in a history.
     pub news: Vec<News>,
@@ -89,6 +95,7 @@ impl World {
             luck: 0,
             calls_are_short: true,
             keeps_old_heads: false,
+            salts_collide: false,
             looks: 0,
             news: Vec::new(),
             directories: Vec::new(),
@@ -462,6 +469,23 @@ impl World {
                 }
                 answer => Leg::Back(answer),
             },
+            // A driver lets go of a call whose answer is not read, and may still get its ticket.
+            Leg::Open(ticket) if goes_wrong && self.one_in(8) && flight.call.is_some() => {
+                let ending = Ending::Failed { reach: Reach::InDoubt, cause: Cause::Passing };
+                self.devices[at].purses.ended(replace(&mut flight.job, LET_GO), ending, self.now);
+                self.hang_up(at, flight.call.take().unwrap());
+                self.poll(at);
+                Leg::Open(ticket)
+            }
+            Leg::Back(Answer::Settled(refund, notes, _)) if flight.job == LET_GO => {
+                let (purses, ticket) = (&mut self.devices[at].purses, flight.ticket.unwrap());
+                let Some(job) = purses.job_for_a_late_refund(ticket, refund.salt) else { return };
+                let mut notes = *notes;
+                self.store.forks.receive(&mut notes);
+                purses.settled(job, &refund, notes, self.now).unwrap();
+                self.note("late refunds");
+                return self.poll(at);
+            }
             Leg::Open(ticket) => {
                 match self.store.records.get(&ticket).map(|it| self.store.answer(it, None)) {
                     Some(Answer::Running) => Leg::Open(ticket),
@@ -531,7 +555,11 @@ impl World {
     }
 
     pub fn claim(&mut self, draft: &Draft) -> Claim {
-        let (ticket, salt) = (draft.funds.ticket(), self.number());
+        let (ticket, mut salt) = (draft.funds.ticket(), self.number());
+        if self.salts_collide {
+            let plan = blake3::hash(format!("{:?}", Draft { job: 0, ..draft.clone() }).as_bytes());
+            salt = u64::from_le_bytes(*plan.as_bytes().first_chunk().unwrap());
+        }
         let (reserve, epoch, floor) = (draft.reserve, draft.epoch, draft.born);
         Claim { nullifier: nullifier(ticket), salt, state: salt.into(), reserve, epoch, floor }
     }
