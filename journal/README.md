@@ -148,7 +148,8 @@ Each was written at the time, so its figures are of that day's build. The [manua
 - [The ledger answers only what shard 0 has synced](keepers.md). A majority of shard 0 holds each fact first, and what that costs.
 - [Keepers that run twice, accepted losses and abandoned restores](keepers-that-run-twice.md). Where two histories look alike, and what each rule refuses.
 - [Old programs are refused, and old data is kept](old-programs.md). Old programs are refused, and old data is kept.
-- [Recording Groth16 before it is retired](stored-deployments.md). Whole deployments as fixtures, and the tests that still need the old scheme.
+- [Recording Groth16 before it is retired](stored-deployments.md). Whole deployments as fixtures.
+- [The importer](importer.md). Wallets pay by one scheme, and old credit only crosses.
 - [A second deposit that names no payment is in doubt](unnamed-payments.md). Billing is told, and nothing is dropped in silence.
 - [The shard map after a rollback](map-after-a-rollback.md). What of the map waits for the keepers, and what the simulator found.
 - [The keepers hold the deposits](keepers-hold-deposits.md), so that a restore loses none.

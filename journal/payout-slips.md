@@ -13,7 +13,7 @@ The root is that a copy had to guess which ticket another had used. Nothing that
 ## What we built
 
 A reference has eight places in the store, named by the secret. A copy reads them, files a *slip* that names its ticket, reads them again, and asks for a voucher only if every other ticket there is dead
-(W10 of [Payouts](../docs/spec/payouts.md)). `Withdrawing` decides each step from the lanes and from what the run has heard, with no clock, socket or secret, so the wallet's model runs the very rules.
+([W10](../docs/groth16.md#how-it-works), of which [the importer](importer.md) keeps the reading). `Withdrawing` decides each step from the lanes and from what the run has heard, with no clock, socket or secret, so the wallet's model runs the very rules.
 
 | Option | Why not |
 |---|---|

@@ -33,6 +33,8 @@ Together they take about 155 s of CPU. Each wallet fetches and checks the later 
 - Anything older than the credit's lifetime: a backup that cannot follow its lanes, the search for the source of a merge by 0.3.0, and credit that is `out_of_reach`.
 - A common page of version 2 in a store, which takes over a thousand deposits and their crossing. Its sealed bytes are a fixture of their own.
 
+The first two need no recording: `wallet/import.rs` funds old codes on a deployment that has left Groth16, and 1e89b94a can always be built again.
+
 ## Tests that ran only on Groth16
 
 The gateway's tests now found their cluster with notes, and forge spends of those. A note's nullifier and state cannot be chosen, so the rig remembers the seed of each that it hands out, and tests
@@ -44,22 +46,4 @@ The thieves' tests had twins for notes already, which lacked some checks: a reco
 `damage` now harms every file of a wallet of notes too. Its first run showed 28 base fees too few. The test had kept the wallet open, and purses go on with their upkeep in the background.
 With commands alone the balance is exact.
 
-These still run only on Groth16. The first group has no twin for notes, and needs one or a reason before it goes.
-
-| Where | What |
-|---|---|
-| `privacy/likeness.rs`, `privacy/sealed.rs` | The comparison of look-ups, built-in calls and roots, and in `likeness` of tiles. With notes, built-in calls and roots differ by design (N14, N16) |
-| `wallet/damage.rs` | The two about credit that is out of reach, which the importer must still report |
-| `gateway/tests/paid/cheats.rs` | A nullifier's second spelling, and the refusal of spends of version 1 |
-| `gateway/tests/paid/generations.rs` | One gate under both statements at once, since a crossing of notes cannot be forged |
-
-The second group founds a cluster with Groth16, and so must move to the stored deployment or go with the code that it tests. It was not checked for twins.
-
-| Where | Tests |
-|---|---|
-| `gateway/tests/paid/notes.rs` | All three, which reach notes over the bridge from Groth16 |
-| `cluster/rotation/` | `thief.rs` 2, `store_thief.rs` 2, `notes.rs` 1 |
-| `cluster/`, `privacy/` | `gateway.rs` 2, `home_lives.rs` 1, `pairing.rs` 1 |
-| `wallet/` | `payout_copies.rs` 6, `crossing.rs` 5, two each in `accidents.rs`, `faults.rs`, `notes.rs`, `old_copies.rs` and `provider.rs`, and one each in `payout_lapses.rs`, `purses.rs`, `roots.rs` and `suspended.rs` |
-| The tests of the ledger, the store and the relay | Their rigs make a deployment of version 1 by hand |
-| `tests/bugs` | `backup-before-notes-reports-a-loss`, `unaccepted-fee-passes-its-cap` and `whole-deposit-cannot-be-withdrawn` name the scheme |
+The rest went [with the lanes](importer.md#tests).

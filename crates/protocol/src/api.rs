@@ -27,8 +27,6 @@ pub const BRIDGE_PATH: &str = "/quietmeter/v1/bridge";
 /// `POST`, paid: turns the whole reserve into a voucher, for a [`PayoutRequest`](crate::PayoutRequest).
 /// `GET`: a [`PayoutOffer`](crate::PayoutOffer), or [`Code::PayoutsClosed`].
 pub const PAYOUT_PATH: &str = "/quietmeter/v1/payout";
-/// `POST`, with the spend of a payout, which is not claimed: files the [`Filing`](crate::Filing) of its slip.
-pub const SLIPS_PATH: &str = "/quietmeter/v1/slips";
 /// `POST`, paid: files the page of a [`Filing`](crate::Filing), and is otherwise as [`BUILT_IN_PATH`].
 /// `GET` of a [name's path](crate::PageName::path): a [`FiledPage`](crate::FiledPage), or [`Code::NoPage`].
 pub const PAGES_PATH: &str = "/quietmeter/v1/pages";

@@ -54,8 +54,7 @@ pub use spend::{Claim, PROOF_BYTES, Proof, Spend};
 pub use typed::{BadPort, is_blank, is_invisible, port_in};
 pub use voucher::{
     PAYOUT_UNIT, PaidTo, Payee, PayeeError, PayoutClaim, PayoutOffer, PayoutReply, PayoutRequest,
-    RefundReply, SLIPS_PER_PAYOUT, SLIPS_PER_TICKET, Voucher, VoucherId, VoucherKey,
-    reference_note, void_ages,
+    RefundReply, Voucher, VoucherId, VoucherKey, void_ages,
 };
 pub use wire::DecodeError;
 

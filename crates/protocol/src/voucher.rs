@@ -23,20 +23,6 @@ pub fn void_ages(lifetime: Epoch) -> Range<Epoch> {
     lifetime.div_ceil(2)..lifetime
 }
 
-/// The slips that one ticket may file while it is not known to be a payout (W10). They cost nothing.
-pub const SLIPS_PER_TICKET: u8 = 2;
-/// The same once it is one, when each further reference needs a slip.
-pub const SLIPS_PER_PAYOUT: u8 = 16;
-
-/// The store's key under which a gateway of 0.3.1 noted that a payout was proved again for `payee` (W11).
-/// A payout has only 256, so a note may be another payee's.
-pub fn reference_note(payout: Nullifier, payee: &Payee) -> Nullifier {
-    let hash =
-        |context, more: &[u8]| blake3::derive_key(context, &[payout.0.as_bytes(), more].concat());
-    let slot = hash("quietmeter reference slot 1", payee.0.as_bytes())[0];
-    Nullifier(Element::truncating(hash("quietmeter reference note 1", &[slot])))
-}
-
 /// The generation, the id and the amount, which come before the payee.
 const FIXED_BYTES: usize = 4 + 32 + 8;
 

@@ -11,8 +11,8 @@ use quietmeter_verifier::{Verifier, VerifyingKey};
 
 use crate::keys::{Basics, System, malformed};
 use crate::{
-    Check, Checker, Issue, KeyError, Prepared, Prove, ProveError, Proved, PublicKeys, Recipe,
-    SecretKeys, Subject, Tables, Verify, Witness,
+    Check, Checker, Issue, KeyError, Prove, ProveError, Proved, PublicKeys, Recipe, SecretKeys,
+    Subject, Tables, Verify, Witness,
 };
 
 pub(crate) struct Groth16;
@@ -143,17 +143,5 @@ impl Prove for Prover {
     fn prove(&self, witness: &Witness, salt: Salt, digest: Element) -> Result<Proved, ProveError> {
         let (claim, proof) = self.prove_with_salt(witness, digest, salt)?;
         Ok((claim, Proof::Groth16(proof)))
-    }
-
-    fn prepare(&self, witness: &Witness, salt: Salt) -> Result<Prepared, ProveError> {
-        let prepared = self.prepare_with_salt(witness, salt)?;
-        Ok(Box::new(|digest| {
-            let (claim, proof) = prepared.finish(digest);
-            (claim, Proof::Groth16(proof))
-        }))
-    }
-
-    fn precompute(&self) {
-        Self::precompute(self);
     }
 }

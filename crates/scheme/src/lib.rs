@@ -64,22 +64,11 @@ pub type Checker = Arc<dyn Check>;
 /// Proves one statement of one generation. To anyone without the wallet's secret, each `salt` must be as
 /// good as random.
 pub trait Prove: Send + Sync {
-    /// For a request that is already known. It costs a little less than [`prepare`](Self::prepare).
     fn prove(&self, witness: &Witness, salt: Salt, digest: Element) -> Result<Proved, ProveError>;
-
-    /// Does all the work that does not depend on the request.
-    fn prepare(&self, witness: &Witness, salt: Salt) -> Result<Prepared, ProveError>;
-
-    /// Spends time and memory on making later proofs cheaper. Proofs can go on meanwhile.
-    fn precompute(&self);
 }
 
 /// A claim, and the proof of it for one request.
 pub type Proved = (Claim, Proof);
-
-/// A proof that lacks only its request's digest. It serves once, since two requests under one would
-/// reveal its randomness.
-pub type Prepared = Box<dyn FnOnce(Element) -> Proved + Send + Sync>;
 
 /// What a [`Forge`] is to prove.
 #[derive(Clone, Copy, Debug)]

@@ -9,7 +9,6 @@ use rand::Rng;
 use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
 
-use super::lanes::Draft;
 use super::{Millis, elapsed};
 use crate::limits;
 
@@ -331,16 +330,6 @@ impl Deposits {
     /// Whether it has had deposits, and a restored ledger has none of them. No spend can then be proved.
     pub fn are_all_lost(&self) -> bool {
         !self.paths.is_empty() && self.tracker.deposits().next().is_none()
-    }
-
-    /// The ticket of the deposit whose leaf a spend must be proved under, if not any will do (C12, K6).
-    pub fn leaf_for(&self, draft: &Draft) -> Option<TicketId> {
-        let has_the_gate = |funded: &TicketId| funded.gate(draft.born) == Some(draft.ticket);
-        let mut funded = self.paths.iter().map(|(_, ticket)| *ticket);
-        match draft.is_gate {
-            true => funded.find(has_the_gate),
-            false => draft.is_deposit.then_some(draft.ticket),
-        }
     }
 
     /// Moves on to `head`, whose tree `tracker` has checked.

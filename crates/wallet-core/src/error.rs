@@ -20,6 +20,11 @@ pub type Result<T, E = Error> = std::result::Result<T, E>;
 pub enum Error {
     #[error("there is no wallet in {0}. Make one with `quietmeter wallet --dir DIR init URL`")]
     NoWallet(PathBuf),
+    #[error(
+        "this provider still pays by Groth16, which this release does not. Use your earlier release until the \
+         provider has moved to notes. No credit is lost"
+    )]
+    NeedsNotes,
     #[error("{0} already holds a wallet, which may hold money. Choose another directory")]
     AlreadyExists(PathBuf),
     #[error(

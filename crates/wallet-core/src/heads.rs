@@ -3,12 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use quietmeter_credit::TicketId;
 use quietmeter_credit::tree::Frontier;
-use quietmeter_protocol::{CHECKPOINT_ROOTS, Head, Height, SignedHead};
+use quietmeter_protocol::{Head, Height, SignedHead};
 
 use super::deposits::Deposits;
-use super::lanes::Lanes;
 use super::{Millis, elapsed};
 use crate::limits;
 
@@ -88,12 +86,6 @@ impl Fallback {
         let earlier = deposits.earlier.as_ref().unwrap_or(newest);
         let is_between = (earlier.size()..=newest.size()).contains(&shown.size);
         (shown.epoch == deposits.epoch() && is_between).then_some(earlier)
-    }
-
-    /// The unspent deposits that are too new for it, and must wait for the gateways.
-    pub fn lacks(&self, lanes: &Lanes, deposits: &Deposits) -> Vec<TicketId> {
-        let lacks = |own: &TicketId| deposits.path(Some(*own), &self.tree).is_none();
-        lanes.unspent_deposits().filter(lacks).collect()
     }
 }
 
@@ -179,11 +171,11 @@ impl Checkpoint {
     }
 
     /// The heights of the checkpoint and of the next, unless the provider holds them too far back.
-    pub fn heights(head: &Head, are_notes: bool) -> [Option<Height>; 2] {
-        let most = if are_notes { limits::NOTES_CHECKPOINT_ROOTS } else { CHECKPOINT_ROOTS - 1 };
+    pub fn heights(head: &Head) -> [Option<Height>; 2] {
         let next = Some(head.next_checkpoint()).filter(|_| head.ahead > 0);
-        [Some(head.checkpoint), next]
-            .map(|it| it.filter(|it| head.height.saturating_sub(*it) <= most))
+        [Some(head.checkpoint), next].map(|it| {
+            it.filter(|it| head.height.saturating_sub(*it) <= limits::NOTES_CHECKPOINT_ROOTS)
+        })
     }
 }
 

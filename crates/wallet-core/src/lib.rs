@@ -8,17 +8,14 @@ pub mod consent;
 pub mod delivery;
 pub mod deposits;
 pub mod error;
-pub mod forecast;
 pub mod heads;
-pub mod lanes;
 pub mod limits;
 #[cfg(test)]
 pub mod model;
+pub mod money;
 pub mod notes;
 pub mod once;
 pub mod purses;
-pub mod salts;
-pub mod slip_pages;
 pub mod stored;
 pub mod words;
 

@@ -14,7 +14,6 @@ use quietmeter_credit::TicketId;
 use quietmeter_protocol::{Element, Money, Salt};
 use serde::{Deserialize, Serialize};
 
-use super::lanes::Settled;
 use super::{Millis, elapsed};
 use crate::limits;
 
@@ -149,13 +148,6 @@ pub enum Input {
     Roll { proxy: ProxyId, roll: Roll, is_running: bool },
     /// Time has passed.
     Tick,
-}
-
-impl Input {
-    /// The news in a refund ticket.
-    pub fn decided(ticket: TicketId, settled: &Settled) -> Self {
-        Self::Decided(ticket, settled.own.as_ref().map(|(it, charge)| (it.claim.salt, *charge)))
-    }
 }
 
 /// What to do with a request.

@@ -11,13 +11,13 @@ use tokio::sync::oneshot;
 
 use crate::disk::files::Files;
 use crate::disk::identity::Identity;
-use crate::disk::leases::Leases;
 use crate::disk::state_file::StateFile;
 use crate::generations::notices::Known;
 use crate::limits;
 use crate::net::gateways::Gateways;
 use crate::net::stored::RouteInFiles;
 use crate::platform::{once_saved, spawn_blocking};
+use crate::signals::Signals;
 
 /// Clones share everything.
 #[derive(Clone)]
@@ -27,7 +27,7 @@ pub(crate) struct Home {
     pub files: Files,
     pub state: Arc<StateFile>,
     pub gateways: Arc<Gateways>,
-    pub lane_leases: Arc<Leases>,
+    pub signals: Arc<Signals>,
     pub known: Arc<Known>,
     /// The notes that are given only once, and have been.
     mentioned: Arc<Mutex<BTreeSet<String>>>,
@@ -43,7 +43,7 @@ impl Home {
         Ok(Self {
             gateways: Arc::new(gateways.following(RouteInFiles::new(&files))),
             state: Arc::new(StateFile::new(&files, &identity, &options)),
-            lane_leases: Arc::new(Leases::new(files.clone())),
+            signals: Arc::default(),
             known: Arc::default(),
             mentioned: Arc::default(),
             identity: Arc::new(identity),

@@ -140,6 +140,6 @@ impl Wallet {
 
     /// Loads and checks the current proving key.
     pub async fn load_prover(&self) -> Result<()> {
-        self.proofs.provers.load_current().await
+        self.provers.load_current().await
     }
 }

@@ -33,6 +33,7 @@ mod generations;
 mod home;
 #[doc(hidden)]
 pub mod hosting;
+mod import;
 mod ledger;
 pub mod limits;
 mod net;
@@ -43,6 +44,7 @@ mod platform;
 mod prices;
 mod session;
 mod setup;
+mod signals;
 mod turns;
 mod wallet;
 mod warnings;
@@ -57,7 +59,7 @@ pub use quietmeter_protocol::{
 };
 pub use quietmeter_wallet_core::consent::Price;
 pub use quietmeter_wallet_core::error::{Error, Shortfall};
-pub use quietmeter_wallet_core::lanes::Purpose;
+pub use quietmeter_wallet_core::money::Purpose;
 pub use quietmeter_wallet_core::options::Options;
 pub use quietmeter_wallet_core::purses::{AllowanceStatus, NotAllowed};
 pub use quietmeter_wallet_core::stored::history::{Entry, Event};

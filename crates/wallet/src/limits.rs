@@ -5,13 +5,8 @@ use std::time::Duration;
 pub use quietmeter_client::limits::*;
 pub use quietmeter_wallet_core::limits::*;
 
-/// The proofs, for slips and for vouchers, after which a withdrawal gives up.
-pub const PROOFS_PER_PAYOUT: usize = 16;
-
 /// How long a call waits for held money at all. The SDKs give up after ten minutes.
 pub const QUEUE_TIME: Duration = Duration::from_secs(540);
-/// How long a waiting call lets cheaper ones that came later go first.
-pub const OVERTAKING_TIME: Duration = Duration::from_secs(5);
 /// How long a call waits for the cancel of its own spend, whatever holds that up.
 pub const CANCEL_TIME: Duration = Duration::from_secs(90);
 /// How often the owner is told that calls are waiting.
@@ -36,10 +31,12 @@ pub const ORPHAN_PERIOD: Duration = Duration::from_secs(2);
 pub const STOP_TIME: Duration = Duration::from_secs(3);
 /// An answer that is not read for this long no longer keeps its lane from other calls.
 pub const UNREAD_TIME: Duration = Duration::from_secs(5);
-/// How often a process that has a lane shows that it is not suspended.
+/// How often a process that imports old credit shows that it is not suspended.
 pub const PULSE: Duration = Duration::from_secs(1);
-/// The mean pause between two look-ups while catching up.
-pub const CATCH_UP_PACE: Duration = Duration::from_millis(5);
+/// One that has not for so long loses the import to another.
+pub const SUSPENDED_TIME: Duration = Duration::from_secs(15);
+/// The longest pause between two imports that leave work, unless a call lacks the money.
+pub const IMPORT_REST: Duration = Duration::from_secs(600);
 
 /// How long one process may hold the wallet's lock before the owner is told, and before others give up.
 pub const LOCK_NEWS: Duration = Duration::from_secs(2);
@@ -68,12 +65,6 @@ pub const CACHED_EPOCHS: usize = 64;
 /// Tiles fetched side by side.
 pub const TILE_FETCHES: usize = 8;
 
-/// Jobs of one plan that run side by side.
-pub const JOBS_AT_ONCE: usize = 6;
-/// Proofs after which the prover stores multiples of its bases.
-pub const PRECOMPUTE_AFTER: usize = 24;
-/// The most threads that make proofs ahead.
-pub const SPARE_THREADS: usize = 8;
 /// Tree proofs that are kept in memory: the newest root's, the checkpoint's, the next one's and an ended generation's.
 pub const TREE_PROOFS: usize = 4;
 /// History entries kept in the state file before they move to the history file.

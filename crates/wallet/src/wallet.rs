@@ -16,7 +16,6 @@ use quietmeter_protocol::{
 use quietmeter_wallet_core::consent::Price;
 use quietmeter_wallet_core::deposits::Rescan;
 use quietmeter_wallet_core::error::{Error, Result};
-use quietmeter_wallet_core::lanes::{Lanes, Plan, Purpose, Scene, Withdrawal};
 use quietmeter_wallet_core::options::Options;
 use quietmeter_wallet_core::purses::Goal;
 use quietmeter_wallet_core::request::conversations::{Conversations, Listener};
@@ -34,7 +33,9 @@ use crate::disk::holding::Allowance;
 use crate::disk::identity::Identity;
 use crate::disk::tickets_due::TicketsDue;
 use crate::generations::crossing::Crossing;
+use crate::generations::provers::Provers;
 use crate::home::{Home, blocking};
+use crate::import::{self, Imported, Importer};
 use crate::ledger::Ledger;
 use crate::limits;
 use crate::net::relays::Status;
@@ -44,9 +45,8 @@ use crate::notes::goals;
 use crate::notes::trees::Trees;
 use crate::pay::answer::Answer;
 use crate::pay::once::{Caller, Guest};
-use crate::pay::proofs::Proofs;
 use crate::pay::tabs::Cap;
-use crate::pay::{background, bookmark, call, caps, free, jobs, money};
+use crate::pay::{background, bookmark, call, caps, free, money};
 use crate::platform::{sleep, timeout};
 use crate::prices::Prices;
 use crate::setup::Origin;
@@ -143,7 +143,8 @@ pub struct Inner {
     pub(crate) home: Home,
     pub(crate) ledger: Ledger,
     pub(crate) prices: Prices,
-    pub(crate) proofs: Proofs,
+    pub(crate) provers: Provers,
+    pub(crate) importer: Importer,
     /// This process's purses, once it has needed any.
     pub(crate) slot: OnceCell<Arc<Slot>>,
     /// Taken by each order about allowances.
@@ -233,7 +234,7 @@ impl Wallet {
             tokio::join!(wallet.prices.get(Duration::ZERO), wallet.home.fetch_notices());
         // The first call would otherwise wait for the key of a later generation.
         if let Ok(newest @ 1..) = notices.map(|it| it.schedule().newest()) {
-            let _ = wallet.proofs.provers.keep(newest, Statement::Spend).await;
+            let _ = wallet.provers.keep(newest, Statement::Spend).await;
         }
         Ok(wallet)
     }
@@ -263,7 +264,8 @@ impl Wallet {
         let inner = Inner {
             ledger,
             prices,
-            proofs: Proofs::new(home.clone()),
+            provers: Provers::new(home.clone()),
+            importer: Importer::default(),
             slot: OnceCell::new(),
             ordering: Default::default(),
             trees: Trees::new(),
@@ -350,8 +352,7 @@ impl Wallet {
             _ if is_head => return Err(Error::Input("HEAD is only for free routes".into())),
             Kind::Paid(Api::JsonRpc) if let Some(calls) = &quote.calls => {
                 let caller = caller(&request.renumbered()?);
-                let has_notes = self.home.state.snapshot().await?.pays_by_notes();
-                let (request, ids) = request.disguised(&self.rpc_calls, calls, has_notes)?;
+                let (request, ids) = request.disguised(&self.rpc_calls, calls)?;
                 let paid = call::pay(self, &request, kind, &caller, None);
                 match calls.only_unblocks() {
                     true => Box::pin(free::unblock(self, &request, paid)).await?.restoring(ids),
@@ -486,7 +487,9 @@ impl Wallet {
     pub async fn deposit_code(&self) -> Result<DepositCode> {
         self.home.identity.check_is_the_owner()?;
         self.ledger.refresh(Duration::ZERO).await?;
-        let listed = goals::totals(&self.home, &*self.home.state.snapshot().await?)?.deposits;
+        let state = self.home.state.snapshot().await?;
+        state.check_pays_by_notes()?;
+        let listed = goals::totals(&self.home, &state)?.deposits;
         if listed >= quietmeter_wallet_core::purses::Totals::MOST_DEPOSITS {
             return Err(Error::TooManyDeposits);
         }
@@ -504,7 +507,6 @@ impl Wallet {
     /// another copy has spent any.
     pub async fn balance(&self) -> Result<Balance> {
         self.tickets_due.none_left().await;
-        let since = now();
         let was_stale = self.home.state.snapshot().await?.slots.books.may_be_stale;
         let collected = self.collect().await;
         let state = self.home.state.snapshot().await?;
@@ -529,11 +531,6 @@ impl Wallet {
             }
             Err(cause) => return Err(cause),
         };
-        for Withdrawal { amount, payee, .. } in state.lanes.unfinished_withdrawals() {
-            self.home.options.say(format_args!(
-                "the payout of {amount} for {payee} has no voucher yet: run `withdraw` again with these"
-            ));
-        }
         let (deployment, epoch) = (&self.home.identity.deployment, state.deposits.epoch());
         let totals = money::totals(&self.home, &state)?;
         if let waiting @ 1.. = state.lanes.kept_back(epoch, deployment.lifetime(), &state.schedule)
@@ -569,7 +566,6 @@ impl Wallet {
             current,
             exhaustive: current
                 && totals.out_of_reach == 0
-                && state.lanes.unconfirmed(since) == 0
                 && (was_stale || purses.lanes <= 1)
                 && state.deposits.has_searched_all(),
         })
@@ -586,9 +582,7 @@ impl Wallet {
 
     async fn collect(&self) -> Result<u64> {
         self.look_for_deposits().await?;
-        let since = now();
-        jobs::work_through(self, move |lanes, scene| lanes.check(since, scene)).await?;
-        self.home.state.note(move |lanes| lanes.checked(since)).await?;
+        import::follow(self).await?;
         let counted = goals::check(self).await?;
         // That may have shown another device, whose deposits were not looked for.
         match self.ledger.read_backlog().await? {
@@ -614,6 +608,7 @@ impl Wallet {
             .state
             .change(|state| {
                 state.fall_behind(Rescan::Everything);
+                state.lanes.search_further();
                 Ok(())
             })
             .await
@@ -622,9 +617,14 @@ impl Wallet {
     /// Takes back the spends that never arrived, for a base fee each, and says how many there were.
     pub async fn cancel(&self) -> Result<usize> {
         self.ledger.refresh(Duration::ZERO).await?;
-        let since = now();
-        let done = jobs::work_through(self, move |lanes, scene| lanes.cancel(since, scene)).await?;
-        let of_lanes = done.into_iter().filter(|purpose| *purpose == Purpose::Cancel).count();
+        let pending =
+            async || Result::<_>::Ok(self.home.state.snapshot().await?.lanes.pending_calls());
+        import::follow(self).await?;
+        let before = pending().await?;
+        if before > 0 {
+            import::import(self).await?;
+        }
+        let of_lanes = before.saturating_sub(pending().await?);
         Ok(of_lanes + goals::pursue(self, Goal::Cancel).await?.cancels)
     }
 
@@ -637,39 +637,29 @@ impl Wallet {
         if self.may_overlook_a_deposit(&*self.home.state.snapshot().await?) {
             self.ledger.read_backlog().await?;
         }
-        let upkeep = |lanes: &Lanes, scene: &Scene| lanes.upkeep(false, scene);
-        let (fees, left) = jobs::work_and_measure(self, upkeep, Lanes::passed_over).await;
-        let fees = fees?.len() + goals::pursue(self, Goal::Upkeep).await?.base_fees;
-        self.none_left(left).await.map(|()| fees)
+        // The purses' credit must not expire for an import that keeps failing.
+        let imported = import::import(self).await;
+        let of_purses = goals::pursue(self, Goal::Upkeep).await;
+        Ok(imported?.base_fees + of_purses?.base_fees)
     }
 
     /// Does the upkeep, and gives all the credit a whole lifetime from now under the current refund key.
     /// It fails unless that is done. Returns the number of base fees paid, which is about one a lane.
     pub async fn renew(&self) -> Result<usize> {
         self.ledger.find_deposits().await?;
-        let began = (now(), self.home.state.snapshot().await?.deposits.epoch());
-        let (fees, left) = jobs::work_and_measure(
-            self,
-            move |lanes, scene| lanes.renew(began, scene),
-            move |lanes, scene| lanes.left_to_renew(began, scene) + lanes.unreclaimed(scene),
-        )
-        .await;
-        let left = self.none_left(left);
-        match fees {
-            Ok(fees) => {
-                let fees = fees.len() + goals::pursue(self, Goal::Renew).await?.base_fees;
-                left.await?;
-                let state = self.home.state.snapshot().await?;
-                let purses = goals::totals(&self.home, &state)?;
-                match purses.reclaim {
-                    Some((from, _)) if from <= began.1 => {
-                        Err(Error::NotRenewed(purses.unreclaimed))
-                    }
-                    _ => Ok(fees),
-                }
+        let state = self.caught_up().await?.0;
+        state.check_pays_by_notes()?;
+        let imported = import::import_all(self).await;
+        let of_purses = goals::pursue(self, Goal::Renew).await;
+        let fees = imported.as_ref().map_or(0, |it| it.base_fees);
+        self.check_none_is_left(imported?).await?;
+        let fees = fees + of_purses?.base_fees;
+        let purses = goals::totals(&self.home, &*self.home.state.snapshot().await?)?;
+        match purses.reclaim {
+            Some((from, _)) if from <= state.deposits.epoch() => {
+                Err(Error::NotRenewed(purses.unreclaimed))
             }
-            Err(Error::InProgress) => left.await.and(Err(Error::InProgress)),
-            Err(cause) => Err(cause),
+            _ => Ok(fees),
         }
     }
 
@@ -689,12 +679,11 @@ impl Wallet {
         Ok(epochs.map(|it| Reclaim::of(it, self.dates(state.deposits.epoch()))))
     }
 
-    /// Fails if there is any `unrenewed` money.
-    async fn none_left(&self, unrenewed: u64) -> Result<()> {
+    async fn check_none_is_left(&self, Imported { is_done, left, .. }: Imported) -> Result<()> {
         let State { lanes, deposits, schedule, .. } = &*self.home.state.snapshot().await?;
         let (epoch, lifetime) = (deposits.epoch(), self.home.identity.deployment.lifetime());
-        match (unrenewed, lanes.kept_back(epoch, lifetime, schedule)) {
-            (0, _) => Ok(()),
+        match (left, lanes.kept_back(epoch, lifetime, schedule)) {
+            (0, _) => is_done.then_some(()).ok_or(Error::InProgress),
             (amount, 0) => Err(Error::NotRenewed(amount)),
             _ => Err(Error::OutOfReach(lanes.totals(epoch, lifetime).out_of_reach)),
         }
@@ -708,9 +697,7 @@ impl Wallet {
         self.ledger.notice_other_devices().await?;
         let (fee, state) =
             (self.prices.get(Duration::MAX).await?.base_fee(), self.home.state.snapshot().await?);
-        let needs_upkeep =
-            state.lanes.upkeep(false, &jobs::scene(self, &state, fee)) != Plan::Nothing;
-        match needs_upkeep || self.may_overlook_a_deposit(&state) {
+        match import::is_due(self, &state, fee) || self.may_overlook_a_deposit(&state) {
             true => self.upkeep().await.map(drop),
             false => goals::pursue(self, Goal::Upkeep).await.map(drop),
         }
@@ -746,6 +733,18 @@ impl Wallet {
         let prices_age = limits::PRICE_AGE * if self.ledger.is_scheduled() { 3 } else { 1 };
         let heads = self.ledger.confirm(self.ledger.max_age());
         Ok(tokio::try_join!(biased; heads, self.prices.get(prices_age))?.1)
+    }
+
+    /// The same with the state, once every search for deposits that it asks for is over.
+    pub(crate) async fn caught_up(&self) -> Result<(Arc<State>, Arc<PriceTable>)> {
+        loop {
+            let (prices, state) = (self.up_to_date().await?, self.home.state.snapshot().await?);
+            state.check_not_halted()?;
+            if !state.deposits.needs_rescan() {
+                return Ok((state, prices));
+            }
+            self.forget();
+        }
     }
 
     /// Has the next spend fetch heads and prices again.

@@ -393,12 +393,7 @@ impl Request {
     }
 
     /// The same under other ids and without the wallet's marks, and what knows the app's ids again.
-    pub fn disguised(
-        &self,
-        recent: &rpc::Recent,
-        calls: &Calls,
-        crosses_in_parts: bool,
-    ) -> Result<(Self, Ids)> {
+    pub fn disguised(&self, recent: &rpc::Recent, calls: &Calls) -> Result<(Self, Ids)> {
         let header = |wanted| {
             self.listed.iter().find(|(name, _)| name == wanted).map(|(_, it)| it.as_bytes())
         };
@@ -416,7 +411,7 @@ impl Request {
         }
         let is_a_call = calls.is_mcp() && !calls.only_listens() && calls.sole_id().is_some();
         request.set_listed(STREAM, ids.stream());
-        request.set_listed(IN_PARTS, (is_a_call && crosses_in_parts).then(|| HeaderValue::from(1)));
+        request.set_listed(IN_PARTS, is_a_call.then(|| HeaderValue::from(1)));
         Ok((request, ids))
     }
 

@@ -492,8 +492,6 @@ impl Gateways {
             let pause = refusal.retryable.then(|| retry_after(reply.headers()));
             match refusal.code {
                 Code::NoPage => Ok(None),
-                // A read has no sector, so its repeat may reach any gateway behind a relay or balancer.
-                Code::UnknownRoute => Err(Miss::not_upgraded(refusal, Some(limits::RETRY_PAUSE))),
                 _ => Err(Miss::Refused(refusal, pause)),
             }
         };

@@ -9,13 +9,17 @@ pub async fn start(shape: Shape) -> Testbed {
     Testbed::start(program, shape).await.expect("the cluster starts")
 }
 
-/// One whose generations 0 and 1 had Groth16, in epochs 1 and 2. Their deposit codes can still be funded.
+/// One whose generations 0 and 1 had Groth16, in epochs 1 and 2. Their deposit codes can still be funded,
+/// since short epochs turn only by [`step_to`].
 #[allow(dead_code, reason = "not every suite needs it")]
 pub async fn start_after_groth16(shape: Shape) -> Result<Testbed> {
     let program = Program::at(env!("CARGO_BIN_EXE_quietmeter"));
     let mut testbed = Testbed::found_before_notes(program, shape).await?;
     let gateways = testbed.processes.iter_mut().filter(|it| it.node.role == NodeRole::Gateway);
     gateways.for_each(|it| it.kill());
+    if testbed.operator.cluster.deployment.epoch_ms < 60_000 {
+        quietmeter_lab::step_to(&testbed.operator, 0).await?;
+    }
     // This is `rotate --now`, without its waits for the gateways.
     let quietmeter::operator::Operator { cluster, ledger, credentials } = testbed.operator.clone();
     let offline = quietmeter_deploy::Offline::open(&cluster.directory)?;

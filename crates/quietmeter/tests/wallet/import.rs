@@ -157,7 +157,7 @@ async fn a_state_that_the_provider_has_altered_is_refused_in_another_copys_spend
         true => Act::Ticket(altered.into()),
         false => Act::Pass,
     });
-    assert_fails_with(backup.call("would lose half").await, "has been altered");
+    assert_fails_with(backup.run(&["balance"]).await, "has been altered");
 
     owner.stand_in.rule(|_| Act::Pass);
     assert_has_crossed(&backup.0, 2 * DOLLAR).await
@@ -212,9 +212,8 @@ async fn processes_import_once_between_them_and_none_waits_for_one_that_is_suspe
 async fn a_backup_past_the_lifetime_reports_what_it_cannot_reach_unless_that_has_crossed()
 -> Result<()> {
     const LIFETIME: Epoch = 10;
-    let credit = Credit { epoch: Duration::from_secs(50), lifetime: LIFETIME, ..Credit::default() };
+    let credit = Credit { epoch: Duration::from_secs(3), lifetime: LIFETIME, ..Credit::default() };
     let owner = Owner::with(&[(2, "1")], Shape { credit, ..Shape::default() }).await?;
-    common::step_to(&owner.testbed, 0).await?;
     let cli = owner.wallet("w").await?;
     let backup = owner.copy_of(&cli, "backup")?;
     // Nobody imports this one's.

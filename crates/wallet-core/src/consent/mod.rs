@@ -11,7 +11,6 @@ use serde_json::value::RawValue;
 
 pub use self::sent_on::SentOn;
 use crate::error::{Error, Result};
-use crate::lanes::{Draft, Purpose, Step};
 use crate::limits;
 use crate::request::Request;
 
@@ -286,14 +285,6 @@ fn check_if_sent_on(sent_on: &SentOn, request: &Request, now: Money) -> Result<(
 /// Whether a built-in call is paid for whatever was accepted.
 pub fn needs_no_consent(fee: Money, keeps_credit_alive: bool) -> bool {
     keeps_credit_alive && fee.nanos() <= limits::RENEWAL_FEE
-}
-
-/// Credit would expire without a renewal, and cannot be renewed under an abandoned spend or in half a merge, or
-/// in a generation that has ended.
-pub fn keeps_credit_alive(step: Step, draft: &Draft) -> bool {
-    matches!(draft.purpose, Purpose::Renew | Purpose::Cancel | Purpose::Cross)
-        || matches!(step, Step::Merge(_))
-        || draft.named < draft.epoch
 }
 
 /// Where the same call of an app may have gone under `earlier`. The proxy adds or drops a `/v1` to

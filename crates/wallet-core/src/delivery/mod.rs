@@ -10,9 +10,8 @@ mod tests;
 use std::time::Duration;
 
 use quietmeter_credit::TicketId;
-use quietmeter_protocol::{Element, Money, Salt};
+use quietmeter_protocol::{Money, Salt};
 
-use super::lanes::{Lanes, Settled};
 use super::once::Spends;
 use super::{Millis, after, elapsed};
 use crate::{limits, purses};
@@ -133,16 +132,6 @@ impl Delivery {
             Reach::Relayed | Reach::Unanswered => purses::Reach::InDoubt,
         }
     }
-
-    /// Tells the lanes what is known of a spend that is offered no more. One that is in doubt
-    /// stays pending.
-    pub fn give_up(&self, lanes: &mut Lanes, now: Millis) {
-        match self.reach {
-            Reach::Saved => lanes.withdraw(self.ticket, self.salt),
-            Reach::Refused => lanes.refused(self.ticket, self.salt, now),
-            Reach::Proved | Reach::Relayed | Reach::Unanswered => {}
-        }
-    }
 }
 
 /// What a paid call does next.
@@ -178,7 +167,6 @@ pub enum Verdict {
 /// One request of the app, which may take several spends.
 #[derive(Clone, Debug)]
 pub struct Call {
-    digest: Element,
     /// The ticket of its spends that are in doubt. It pays with no other until that one is decided.
     bound: Option<TicketId>,
     /// The salts of those spends.
@@ -193,9 +181,9 @@ pub struct Call {
 }
 
 impl Call {
-    pub fn new(digest: Element, may_repeat: bool) -> Self {
+    pub fn new(may_repeat: bool) -> Self {
         let (bound, salts, met_silence, is_closing, has_given_up, cuts) = Default::default();
-        Self { digest, bound, salts, met_silence, may_repeat, is_closing, has_given_up, cuts }
+        Self { bound, salts, met_silence, may_repeat, is_closing, has_given_up, cuts }
     }
 
     pub fn is_closing(&self) -> bool {
@@ -219,7 +207,7 @@ impl Call {
         Spends { ticket, salts: self.salts.clone(), may_repeat: true }
     }
 
-    /// Takes in a spend that ended with a refund ticket, before [`Self::decided`].
+    /// Takes in a spend that ended with a refund ticket, before [`Self::charged`].
     pub fn ended(&mut self, delivery: &Delivery) {
         self.met_silence |= delivery.met_silence && !self.is_closing;
     }
@@ -253,12 +241,7 @@ impl Call {
         Move::Close
     }
 
-    /// The store has decided the last move's ticket.
-    pub fn decided(&mut self, settled: &Settled) -> Move {
-        self.charged(settled.charge_for(self.digest))
-    }
-
-    /// The same, with the `charge` if this call's own spend is what it has accepted.
+    /// The store has decided the last move's ticket, with the `charge` if this call's own spend is what it has accepted.
     pub fn charged(&mut self, charge: Option<Money>) -> Move {
         match charge {
             // A dead gateway's calls are refunded in full, however far their backends had got.

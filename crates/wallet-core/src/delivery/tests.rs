@@ -1,27 +1,23 @@
+use quietmeter_protocol::Element;
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 use rayon::prelude::*;
 
 use super::*;
-use crate::lanes::{Demand, Purpose};
 use crate::model::{FEE, Goal, World, money};
 use crate::once::{Asker, Effect, Input, Loss};
-
-const CENT: u64 = 10_000_000;
 
 /// Calls go through a relay that keeps every spend, has gateways refuse many, and delivers any of
 /// them again at any time. At the end it delivers them all.
 fn behind_a_hostile_relay(seed: u64) -> World {
-    let mut world = World::new(seed, 1000);
+    let mut world = World::new(seed, 4);
     world.has_hostile_relay = true;
-    world.deposit(100 * CENT);
-    world.deposit(100 * CENT);
     for _ in 0..1500 {
         world.now += world.rng.random_range(0..200);
         match world.rng.random_range(0..1000) {
             0..50 if world.tasks() < 6 => {
-                let shares = world.rng.random();
-                world.call(CENT, CENT, shares, Purpose::Call);
+                let digest = world.rng.random::<u64>().into();
+                world.start(Goal::Pay(digest));
             }
             50..55 => world.start(Goal::Upkeep),
             300..320 => repeat_a_refused_call(&mut world),
@@ -33,24 +29,24 @@ fn behind_a_hostile_relay(seed: u64) -> World {
                 }
             }
             100..300 => {
-                if let Some(&(id, ..)) = world.store.running().choose(&mut world.rng) {
+                if let Some(&id) = world.store.running().choose(&mut world.rng) {
                     let charge = if world.rng.random_ratio(1, 8) { 0 } else { FEE };
                     world.store.settle(id, charge);
                 }
             }
             _ if world.tasks() > 0 => {
                 let at = world.rng.random_range(0..world.tasks());
-                world.step(at, false);
+                world.step(at);
             }
             _ => {}
         }
     }
     world.has_hostile_relay = false;
     world.finish();
-    for message in std::mem::take(&mut world.network) {
-        world.store.claim(&message, world.epoch);
+    for message in &world.network {
+        world.store.claim(message, world.epoch);
     }
-    world.start(Goal::Cancel(world.now));
+    world.start(Goal::Cancel);
     world.finish();
     world
 }
@@ -64,13 +60,10 @@ fn repeat_a_refused_call(world: &mut World) {
     match world.once.handle(since, Input::Asks(asker)).unwrap() {
         Effect::Refuse(Loss::Charged(charge)) => world.verdicts[at].1 = Verdict::Ran(charge),
         Effect::Refuse(other) => panic!("a refused call has ended as {other:?}"),
-        Effect::Decide(_) => world.start(Goal::Cancel(since)),
+        Effect::Decide(_) => world.start(Goal::Cancel),
         Effect::Pay => {
             world.verdicts.remove(at);
-            let (price, tier, prepared) = (money(CENT), money(CENT), vec![]);
-            let (shares, queue, crowd) = (false, 0, 1);
-            let demand = Demand { price, tier, digest, since, shares, queue, crowd, prepared };
-            world.start(Goal::Pay(demand, Purpose::Call));
+            world.start(Goal::Pay(digest));
         }
     }
 }
@@ -80,7 +73,7 @@ fn whatever_a_relay_holds_back_a_call_runs_at_most_once_and_as_reported() {
     let seeds = std::env::var("WALLET_SEEDS").map_or(1000, |seeds| seeds.parse().unwrap());
     let run = |seed| {
         let world = behind_a_hostile_relay(seed);
-        let (runs, totals) = (&world.store.runs, world.totals());
+        let runs = &world.store.runs;
         assert!(runs.iter().all(|run| world.store.runs_of(*run) == 1), "seed {seed}: run twice");
         for (digest, verdict) in &world.verdicts {
             let expected = match verdict {
@@ -90,7 +83,6 @@ fn whatever_a_relay_holds_back_a_call_runs_at_most_once_and_as_reported() {
             };
             assert_eq!(world.store.runs_of(*digest), expected, "seed {seed}: {verdict:?}");
         }
-        assert_eq!(totals.balance + world.store.charged, world.store.deposited, "seed {seed}");
         Vec::from_iter(world.verdicts.iter().map(|(_, verdict)| *verdict))
     };
     let verdicts: Vec<_> = (0..seeds).into_par_iter().flat_map(run).collect();
@@ -116,7 +108,7 @@ fn a_refused_spend_is_offered_for_seconds_and_an_unanswered_one_for_longer() {
 #[test]
 fn after_an_unanswered_offer_at_a_home_only_a_models_call_is_paid_again() {
     let after_a_cancel = |is_unanswered, may_repeat| {
-        let mut call = Call::new(Element::default(), may_repeat);
+        let mut call = Call::new(may_repeat);
         let mut delivery = Delivery::new(TicketId::first(1, 1), 0, 0);
         delivery.saved();
         delivery.leaves(true);

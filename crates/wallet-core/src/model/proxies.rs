@@ -9,8 +9,6 @@ use crate::limits;
 use crate::once::{Effect, Loss, Roll, Spends, Visit};
 use crate::{after, elapsed};
 
-const CENT: u64 = 10_000_000;
-
 /// Each breaks one rule, by what the proxies tell the machine or make of its answers.
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Mistake {
@@ -89,11 +87,9 @@ struct Machine {
 
 impl Machine {
     fn new(seed: u64, mistake: Option<Mistake>) -> Self {
-        let mut world = World::new(seed, 1000);
+        // With one lane, calls queue and twins meet on one ticket.
+        let mut world = World::new(seed, if seed.is_multiple_of(3) { 1 } else { 4 });
         world.has_hostile_relay = seed.is_multiple_of(2);
-        // With one small lane, calls queue and twins meet on one ticket.
-        let deposits: &[u64] = if seed.is_multiple_of(3) { &[3] } else { &[200, 200] };
-        deposits.iter().for_each(|halves| world.deposit(halves * CENT / 2));
         let (once, guests, apps, wishes, losses, unsaved, refusals) = Default::default();
         let (booted_at, date_offset, false_refusals) = Default::default();
         let proxies = vec![Proxy::default()];
@@ -232,14 +228,14 @@ impl Machine {
     }
 
     fn ask(&mut self, guest: &Guest) -> Stage {
-        let (saved, digest, since) = (self.once.clone(), guest.app.request, self.world.now);
+        let (saved, digest) = (self.once.clone(), guest.app.request);
         self.call_the_rolls(guest.visit.proxy);
         let visit = Some(guest.visit).filter(|_| !self.makes(Mistake::DropsAnEntryAsItRefuses));
         let effect = self.tell(Input::Asks(Asker { visit, ..Self::asker(guest) })).unwrap();
         if let Effect::Refuse(loss) = effect {
             let records = &self.world.store.records;
             let won = |(ticket, salt): &(TicketId, Salt)| {
-                records.get(ticket).is_some_and(|it| it.message.claim.salt == *salt)
+                records.get(ticket).is_some_and(|(winner, _)| winner.salt == *salt)
             };
             let mut losses = self.losses.iter().filter(|it| it.app.request == digest);
             let has_cause = losses.any(|it| it.is_cut || it.spends.iter().any(won));
@@ -249,15 +245,12 @@ impl Machine {
         }
         self.once = saved;
         if effect != Effect::Pay && !self.makes(Mistake::DoesNotAskTheStore) {
-            if !self.world.tasks.iter().any(|it| matches!(it.goal, Some(Goal::Cancel(_)))) {
-                self.world.start(Goal::Cancel(since));
+            if !self.world.tasks.iter().any(|it| it.goal == Goal::Cancel) {
+                self.world.start(Goal::Cancel);
             }
             return Stage::Asking;
         }
-        let (price, tier, prepared) = (money(CENT), money(CENT), vec![]);
-        let (shares, queue, crowd) = (true, 0, 1);
-        let demand = Demand { price, tier, digest, since, shares, queue, crowd, prepared };
-        self.world.start(Goal::Pay(demand, Purpose::Call));
+        self.world.start(Goal::Pay(digest));
         Stage::Paying(self.world.tasks.last().unwrap().id)
     }
 
@@ -285,20 +278,17 @@ impl Machine {
     /// One step of one task. What it does to the lanes and to the machine is one write.
     fn work(&mut self, at: usize) {
         let world = &mut self.world;
-        let (id, tickets) = (world.tasks[at].id, Vec::from_iter(world.lanes.tickets()));
+        let (id, tickets) = (world.tasks[at].id, world.tickets.clone());
         let (sent, told, paid) = (world.network.len(), world.verdicts.len(), world.paid);
-        world.step(at, false);
+        world.step(at);
         tickets.into_iter().for_each(|ticket| self.note_a_decision(ticket));
         let Some(at) = self.guests.iter().position(|it| it.stage == Stage::Paying(id)) else {
             return;
         };
         let mut guest = self.guests.remove(at);
-        if let Some(Message { draft, claim, .. }) = self.world.network.get(sent)
-            && draft.purpose == Purpose::Call
-        {
-            guest.spends.push((draft.ticket, claim.salt));
-            let spends =
-                Spends { ticket: draft.ticket, salts: vec![claim.salt], may_repeat: false };
+        if let Some(&Message { ticket, salt, digest: Some(_), .. }) = self.world.network.get(sent) {
+            guest.spends.push((ticket, salt));
+            let spends = Spends { ticket, salts: vec![salt], may_repeat: false };
             self.call_the_rolls(guest.visit.proxy);
             self.unsaved.clear();
             self.tell(Input::Spends {
@@ -334,18 +324,13 @@ impl Machine {
     }
 
     fn note_a_decision(&mut self, ticket: TicketId) {
-        let World { lanes, store, network, .. } = &self.world;
-        let Some((_, SchnorrTicket { refund, .. }, _)) =
-            store.ticket(ticket).filter(|_| !lanes.is_next(ticket))
+        let World { tickets, store, network, .. } = &self.world;
+        let Some((winner, charge)) = store.settled(ticket).filter(|_| !tickets.contains(&ticket))
         else {
             return;
         };
-        let winner = &store.records[&ticket].message;
-        let twin =
-            network.iter().rfind(|it| (it.draft.ticket, it.digest) == (ticket, winner.digest));
-        let salt =
-            twin.filter(|_| self.makes(Mistake::GoesByTheDigest)).unwrap_or(winner).claim.salt;
-        let charge = winner.claim.reserve.saturating_sub(refund.amount);
+        let twin = network.iter().rfind(|it| (it.ticket, it.digest) == (ticket, winner.digest));
+        let salt = twin.filter(|_| self.makes(Mistake::GoesByTheDigest)).unwrap_or(&winner).salt;
         let counts = charge != Money::ZERO || !self.makes(Mistake::TakesARefundForUnrun);
         self.tell(Input::Decided(ticket, counts.then_some((salt, charge))));
     }
@@ -373,7 +358,7 @@ impl Machine {
                 recent.choose(rng).map(|message| store.claim(message, *epoch));
             }
             (240..400, _) => {
-                if let Some(&(id, ..)) = store.running().choose(rng) {
+                if let Some(&id) = store.running().choose(rng) {
                     store.settle(id, if rng.random_ratio(1, 8) { 0 } else { FEE });
                 }
             }
@@ -397,7 +382,7 @@ fn run(seed: u64, mistake: Option<Mistake>) -> Result<Vec<Loss>, String> {
     machine.running().into_iter().for_each(|proxy| machine.stop(proxy));
     machine.call_the_rolls(0);
     // A refused spend can run, and so keeps its entry, until its ticket is used for something else.
-    for ticket in Vec::from_iter(machine.world.lanes.tickets()) {
+    for ticket in machine.world.tickets.clone() {
         if machine.refused.contains(&ticket) {
             machine.tell(Input::Decided(ticket, None));
         }
@@ -406,7 +391,7 @@ fn run(seed: u64, mistake: Option<Mistake>) -> Result<Vec<Loss>, String> {
     machine.tell(Input::Tick);
     let Machine { world: World { mut store, network, epoch, .. }, wishes, .. } = machine;
     network.iter().for_each(|message| _ = store.claim(message, epoch));
-    store.running().into_iter().for_each(|(id, ..)| store.settle(id, FEE));
+    store.running().into_iter().for_each(|id| store.settle(id, FEE));
     let wanted = |request: &Element| wishes.iter().filter(|it| *it == request).count();
     let broken = if wishes.iter().any(|request| store.runs_of(*request) > wanted(request)) {
         "a repeat has run"

@@ -7,7 +7,7 @@ use quietmeter_credit::TicketId;
 use quietmeter_protocol::Epoch;
 
 use super::fundings;
-use crate::lanes::{PayoutNews, Purpose as Fee};
+use crate::money::{PayoutNews, Purpose as Fee};
 use crate::once::Input;
 use crate::purses::{Begun, Effect, Lapse, Own, Purpose, Purses, Totals};
 use crate::stored::State;

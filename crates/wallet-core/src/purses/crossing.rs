@@ -16,7 +16,7 @@ use super::pace::Progress;
 use super::pages::{Gate, Listed};
 use super::{Funds, Key, Mark, Notes, Purpose, Purses, Send, limits};
 use crate::after;
-use crate::lanes::Remainder;
+use crate::money::Remainder;
 
 /// The smallest of `gates` that has room for `amount`, or else the largest. Each has whether its deposit may be lost, and
 /// its room, and they are in order. Money stays at a lost deposit's gate, so all others are filled first.

@@ -102,7 +102,7 @@ pub use self::stored::Damaged;
 pub use self::totals::Totals;
 pub use self::withdrawing::Withdrawn;
 use crate::Millis;
-use crate::lanes::PayoutNews;
+use crate::money::PayoutNews;
 
 /// Names a saved record.
 pub type Key = u64;

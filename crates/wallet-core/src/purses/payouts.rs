@@ -14,7 +14,7 @@ use super::pace::{Backoff, Progress};
 use super::pages::{Listed, Listing, Start};
 use super::{Effect, JobId, Key, Note, Purpose, PurseId, Purses, Tick, limits};
 use crate::Millis;
-use crate::lanes::PayoutNews;
+use crate::money::PayoutNews;
 
 /// In place of the page that listed a rest, for the money of a payout that has come back.
 pub(super) const RETURNED: u64 = u64::MAX;

@@ -12,8 +12,8 @@ use super::pace::{Backoff, Progress};
 use super::sparing::REFUND_TIME;
 use super::spend::Spending;
 use super::{Key, Mark, Purpose, PurseId, Purses, Tick, Unpaid, limits};
-use crate::lanes::reserves::round_reserves;
 use crate::limits::{IDLE, LONG_CALL, TIER_PATIENCE};
+use crate::money::round_reserves;
 use crate::{Millis, after, elapsed};
 
 /// What merges would make of some lanes, in nano-dollars.

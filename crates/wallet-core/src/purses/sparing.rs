@@ -9,7 +9,7 @@ use quietmeter_protocol::Money;
 use super::lanes::{Lane, Place};
 use super::note::money;
 use super::{Key, Mark, Purpose, Purses};
-use crate::lanes::reserves::round_reserves;
+use crate::money::round_reserves;
 
 /// Beyond its price, such a call's reserve takes at most this fraction of what is left. So does its lane.
 const SHARE: u64 = 8;

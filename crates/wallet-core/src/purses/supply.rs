@@ -7,7 +7,7 @@ use super::lanes::{Place, Shelf};
 use super::note::{MOST, money};
 use super::pace::Progress;
 use super::{Key, Mark, Purpose, Purses, Unpaid, limits};
-use crate::lanes::reserves::round_reserves;
+use crate::money::round_reserves;
 
 /// Beyond their reserves, calls lock about this fraction of a device's money at most. What is left of it is the slack.
 const LOCKED_SHARE: u64 = 2;

@@ -13,7 +13,7 @@ use super::note::{MOST, money};
 use super::pace::Progress;
 use super::payouts::{Reference, name_of};
 use super::{CallId, Effect, Mark, Purpose, PurseId, Purses, Tick, limits};
-use crate::lanes::{Order, Refusal};
+use crate::money::{Order, Refusal};
 use crate::{Millis, after};
 
 /// How a withdrawal has ended.

@@ -39,7 +39,7 @@ mod tests {
     fn state(epoch: Epoch, saves: u64, lanes: &[(Epoch, u64)]) -> State {
         let mut state = State::new(&Mark { epoch, frontier: Frontier::default() });
         for (born, amount) in lanes {
-            state.lanes.deposit(TicketId::first(*born, 0), Money::from_nanos(*amount).unwrap(), 0);
+            state.lanes.deposit(TicketId::first(*born, 0), Money::from_nanos(*amount).unwrap());
         }
         State { saves, ..state }
     }

@@ -9,7 +9,9 @@ use serde::{Deserialize, Serialize};
 
 use super::reading::Reading;
 use super::tabs::Tabs;
-use crate::lanes::{Lanes, Millis, Purpose};
+use crate::Millis;
+use crate::money::Purpose;
+use quietmeter_wallet_import::Lanes;
 
 const DAY_MS: u64 = 86_400_000;
 

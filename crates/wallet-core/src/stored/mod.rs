@@ -21,8 +21,8 @@ use self::reading::Reading;
 use self::slots::Slots;
 use crate::deposits::{Deposits, Mark, Rescan};
 use crate::error::{Error, Result};
-use crate::lanes::Lanes;
 use crate::once::Once;
+use quietmeter_wallet_import::Lanes;
 
 /// All that changes in a wallet. It is saved as one, so that a copy taken at any moment is consistent.
 ///
@@ -117,7 +117,6 @@ impl State {
         if let Some(calls) = calls {
             self.once = calls.upgrade(&self.lanes, now.steady);
         }
-        self.lanes.retime(|time| now.carry(&then, time), now.steady);
         self.history.retime(|time| now.carry(&then, time), now.steady);
     }
 
@@ -131,6 +130,11 @@ impl State {
         self.is_of_notes(self.deposits.epoch())
     }
 
+    /// Call once it has a head.
+    pub fn check_pays_by_notes(&self) -> Result<()> {
+        self.pays_by_notes().then_some(()).ok_or(Error::NeedsNotes)
+    }
+
     pub fn is_of_notes(&self, epoch: Epoch) -> bool {
         self.notes_since.is_some_and(|since| since <= epoch)
     }
@@ -139,7 +143,7 @@ impl State {
     pub fn deposit(&mut self, ticket: TicketId, amount: Money, now: &Reading) {
         match self.is_of_notes(ticket.opened()) {
             true => self.slots.books.held += amount.nanos() as i64,
-            false => self.lanes.deposit(ticket, amount, now.steady),
+            false => self.lanes.deposit(ticket, amount),
         }
         self.history.record(Event::Deposit, amount.nanos(), now);
     }

@@ -6,8 +6,8 @@ use quietmeter_protocol::{Element, Money, Salt};
 use serde::Deserialize;
 
 use crate::Millis;
-use crate::lanes::Lanes;
 use crate::once::{Asker, Input, Once, Roll, Spends, Visit};
+use quietmeter_wallet_import::Lanes;
 
 /// All that format 3 kept of such calls.
 pub struct OldCalls {

@@ -1,9 +1,10 @@
-//! The lock that lets one process at a time read or change a wallet's files.
+//! The locks by which processes share a wallet. The system releases those of one that is killed.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use quietmeter_wallet_core::error::{Error, Result};
 use quietmeter_wallet_core::options::Options;
+use quietmeter_wallet_core::stored::slots::SlotId;
 
 use crate::clock::now;
 use crate::disk::files::{Files, failed, open_private};
@@ -14,6 +15,7 @@ use crate::platform::{FileExt, Instant, process_id};
 /// A process id and a time, each in 20 digits, which whoever takes the lock writes in its file.
 type Stamp = [u8; 41];
 
+/// Lets one process at a time read or change the wallet's files.
 pub(crate) struct Lock {
     path: PathBuf,
     options: Options,
@@ -70,5 +72,21 @@ impl Lock {
         }
         std::thread::sleep(since.elapsed().clamp(limits::LOCK_POLL, limits::POLL));
         Ok(())
+    }
+}
+
+impl Files {
+    /// `None` if another process has that slot of purses. Call while the state is locked.
+    pub fn try_slot(&self, slot: SlotId) -> Result<Option<File>> {
+        try_lock(&self.lock_path(&format!("slot-{slot}")))
+    }
+}
+
+pub(crate) fn try_lock(path: &Path) -> Result<Option<File>> {
+    let file = open_private(path)?;
+    match file.try_lock() {
+        Ok(()) => Ok(Some(file)),
+        Err(TryLockError::WouldBlock) => Ok(None),
+        Err(TryLockError::Error(cause)) => Err(failed("lock", path)(cause)),
     }
 }

@@ -5,7 +5,6 @@ pub mod files;
 pub mod history;
 pub mod holding;
 pub mod identity;
-pub mod leases;
 pub mod lock;
 pub mod old_calls;
 #[cfg(test)]

@@ -3,13 +3,12 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use quietmeter_credit::TicketId;
 use quietmeter_protocol::{DepositCode, Money};
-use quietmeter_wallet_core::lanes::{Purpose, Step, lane_of};
+use quietmeter_wallet_import::{Purpose, Step, lane_of};
 use tempfile::TempDir;
 
+use crate::import::scene;
 use crate::notes::goals;
-use crate::pay::jobs::scene;
 use crate::pay::money;
 use crate::{Allowance, Entry, Error, Event, Wallet};
 
@@ -39,7 +38,7 @@ async fn a_wallet_in_format_1_opens_with_all_that_it_needs_to_spend() {
     let (scene, deposits) = (scene(&wallet, &state, Money::ZERO), &state.deposits);
     let draft = |lane| {
         let step = Step::Turn { lane, purpose: Purpose::Renew };
-        state.lanes.draft(step, &scene, TicketId::first(1, 0)).unwrap()
+        state.lanes.draft(step, &scene).unwrap()
     };
     let [used, top_up] = [0, 1].map(|at| draft(lane_of(deposits.paths[at].1)));
     let identity = &wallet.home.identity;
@@ -134,7 +133,7 @@ async fn a_state_in_format_1_is_not_taken_for_another_wallets() {
     assert_eq!(*deposits.tracker.frontier(), wallet.home.identity.created.frontier);
 }
 
-/// An attempt's time is on the steady clock, so it is moved when the machine has restarted since.
+/// Nothing reads an attempt's time any more.
 fn timeless(field: Option<&serde_json::Value>) -> Option<serde_json::Value> {
     let mut field = field?.clone();
     for attempt in field.as_array_mut().into_iter().flatten() {

@@ -10,12 +10,12 @@ use quietmeter_credit::WalletSecret;
 use quietmeter_protocol::Epoch;
 use quietmeter_wallet_core::deposits::{Mark, Rescan};
 use quietmeter_wallet_core::error::{Error, Result};
-use quietmeter_wallet_core::lanes::Lanes;
 use quietmeter_wallet_core::options::Options;
 use quietmeter_wallet_core::stored::envelope::{self, Contents, VERSION};
 use quietmeter_wallet_core::stored::reading::Reading;
 use quietmeter_wallet_core::stored::steps::{self, End};
 use quietmeter_wallet_core::stored::{State, copies};
+use quietmeter_wallet_import::Lanes;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
@@ -308,21 +308,7 @@ impl StateFile {
             let _ = append(&spare, &step, false);
             return self.remember(cached, state, file, room - step.len()).map(drop);
         }
-        // A call waits for the write that records its spend, so the spare skips such changes.
-        // Catching up finds them again, for as long as the spends that the spare does know.
-        let only_lanes = state.lanes.progress() == before.lanes.progress()
-            && state.is_complete() == before.is_complete()
-            && state.lanes != before.lanes
-            && State {
-                lanes: before.lanes.clone(),
-                once: before.once.clone(),
-                saves: before.saves,
-                ..state.clone()
-            } == *before;
-        let file = match only_lanes {
-            true => write(&self.files, Name::State, &state)?,
-            false => save(&self.files, &mut state)?,
-        };
+        let file = save(&self.files, &mut state)?;
         self.remember(cached, state, file, limits::STEP_BYTES).map(drop)
     }
 

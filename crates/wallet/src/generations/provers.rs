@@ -41,11 +41,16 @@ impl Provers {
 
     /// Loads the one for paid calls.
     pub async fn load_current(&self) -> Result<()> {
-        self.load(self.home.state.snapshot().await?.generation(), Statement::Spend).await.map(drop)
+        let generation = self.home.state.snapshot().await?.generation();
+        // The heads that are on their way may show that it has ended.
+        if self.home.keys(generation).await?.notes().is_ok() {
+            self.load(generation, Statement::Spend).await?;
+        }
+        Ok(())
     }
 
     /// For a generation before notes.
-    pub async fn get(
+    pub async fn of_groth16(
         &self,
         generation: Generation,
         statement: Statement,

@@ -204,7 +204,7 @@ impl Ledger {
             found += deposits;
             if !more {
                 self.heads.lock().followed = Some(began);
-                self.home.lane_leases.notify();
+                self.home.signals.notify();
                 return Ok(found);
             }
         }
@@ -293,8 +293,7 @@ impl Ledger {
             absorb(&mut tracker, self.update(&earlier, &head, &codes.commitments()).await?)?;
             tracker
         };
-        let are_notes = notes_since.is_some_and(|since| since <= head.epoch);
-        let [checkpoint, next] = Checkpoint::heights(&head, are_notes)
+        let [checkpoint, next] = Checkpoint::heights(&head)
             .map(|height| self.checkpoint(height, before, window, &tracker));
         let checkpoints = tokio::try_join!(checkpoint, next)?.into();
         let reached = reached.unwrap_or_else(|| mark(&head, &tracker));
@@ -432,7 +431,7 @@ impl Ledger {
                 is_level.then(|| take(state, read)).transpose()
             };
             if let Some(found) = self.home.state.change(join).await? {
-                self.home.lane_leases.notify();
+                self.home.signals.notify();
                 return Ok(found);
             }
         }

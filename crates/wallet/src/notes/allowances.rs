@@ -172,7 +172,7 @@ impl Wallet {
     async fn turn_to_grant(&self) -> Result<File> {
         loop {
             let home = self.home.clone();
-            match self.home.state.look(move |_| home.lane_leases.try_slot(GRANTING)).await? {
+            match self.home.state.look(move |_| home.files.try_slot(GRANTING)).await? {
                 Some(lock) => return Ok(lock),
                 None => sleep(limits::POLL).await,
             }
@@ -233,10 +233,8 @@ impl Wallet {
         let _turn = self.ordering.lock().await;
         self.ledger.find_deposits().await?;
         let state = self.home.state.snapshot().await?;
-        if !state.pays_by_notes() {
-            return Err(needs_notes());
-        }
-        if !state.lanes.is_blank() && matches!(order, AllowanceOrder::Allow(..)) {
+        state.check_pays_by_notes()?;
+        if !state.lanes.is_empty() && matches!(order, AllowanceOrder::Allow(..)) {
             self.upkeep().await?;
         }
         let (device, prices) = Device::up_to_date(self).await?;
@@ -292,9 +290,7 @@ impl Wallet {
     async fn holding(&self, key: u64) -> Result<Holding> {
         let (identity, state) = (&self.home.identity, self.home.state.snapshot().await?);
         identity.check_is_the_owner()?;
-        if !state.pays_by_notes() {
-            return Err(needs_notes());
-        }
+        state.check_pays_by_notes()?;
         let (secret, deposits) = (&identity.secret, &state.deposits);
         let is_funded =
             |commitment| deposits.tracker.deposits().any(|it| it.1.commitment == commitment);
@@ -322,12 +318,4 @@ impl Device {
             _ => Error::AllowanceSpent { price, balance },
         })
     }
-}
-
-fn needs_notes() -> Error {
-    Error::Input(
-        "allowances need a provider that uses notes, and this one does not yet. Give the agent a capped token of \
-         `serve --token-file` instead"
-            .into(),
-    )
 }

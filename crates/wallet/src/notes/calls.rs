@@ -45,7 +45,7 @@ impl Device {
         let told = loop {
             match timeout(limits::QUEUE_NEWS, &mut told).await {
                 Ok(told) => break told,
-                Err(_) if home.lane_leases.is_due_news() => home.options.say(self.queue_news()),
+                Err(_) if home.signals.is_due_news() => home.options.say(self.queue_news()),
                 Err(_) => {}
             }
         };

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use quietmeter_meter::PriceTable;
 use quietmeter_protocol::{Epoch, Generation, Money};
 use quietmeter_wallet_core::error::{Error, Result};
-use quietmeter_wallet_core::lanes::Remainder;
+use quietmeter_wallet_core::money::Remainder;
 use quietmeter_wallet_core::notes::books::News;
 use quietmeter_wallet_core::notes::fundings;
 use quietmeter_wallet_core::purses::{
@@ -281,7 +281,7 @@ impl Device {
         let (home, own) = (self.wallet.home.clone(), self.slot.id);
         let free = move |state: &Arc<State>| {
             let others = state.slots.ids().filter(|id| *id != own);
-            let locked = others.map(|id| Ok(home.lane_leases.try_slot(id)?.map(|lock| (id, lock))));
+            let locked = others.map(|id| Ok(home.files.try_slot(id)?.map(|lock| (id, lock))));
             Ok((state.clone(), locked.filter_map(Result::transpose).collect::<Result<Vec<_>>>()?))
         };
         let (state, free) = self.wallet.home.state.look(free).await?;
@@ -305,7 +305,7 @@ impl Slot {
     /// The first that is free, or else a new one. Call while the state is locked.
     fn take(wallet: &Wallet, state: &State, fees: (Money, Money)) -> Result<Self> {
         let home = &wallet.home;
-        let locked = |id| home.lane_leases.try_slot(id).map(|lock| Some((id, lock?))).transpose();
+        let locked = |id| home.files.try_slot(id).map(|lock| Some((id, lock?))).transpose();
         let mut ids = Vec::from_iter(state.slots.ids());
         if ids.len() > 1
             && let Some(first) = Purses::outliving_the_pages(&saved(home, state)?)

@@ -230,9 +230,14 @@ pub(crate) fn is_next(home: &Home, state: &State, ticket: TicketId) -> Result<bo
     Ok(device::saved(home, state)?.iter().any(|purses| purses.is_next(ticket)))
 }
 
+/// The same for this process's slot, once it has heard of every gate that has been sent to.
+pub(crate) async fn has_yet_to_spend(wallet: &Wallet, ticket: TicketId) -> Result<bool> {
+    Ok(Device::up_to_date(wallet).await?.0.peek(|inner| inner.purses.is_next(ticket)))
+}
+
 /// Shows the purses each new head, and has tree proofs ready for as long as calls are expected.
 pub(crate) async fn keep_warm(wallet: &Wallet, mut report: impl FnMut(Result<()>)) -> Infallible {
-    let mut changes = wallet.home.lane_leases.changes();
+    let mut changes = wallet.home.signals.changes();
     loop {
         let work = async {
             let state = wallet.home.state.snapshot().await?;

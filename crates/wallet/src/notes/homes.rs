@@ -69,7 +69,7 @@ impl Home {
             state.homes.absorb(&all);
             Ok(state.homes.clone())
         };
-        self.state.change(keep).await.inspect(|_| self.lane_leases.notify())
+        self.state.change(keep).await.inspect(|_| self.signals.notify())
     }
 }
 

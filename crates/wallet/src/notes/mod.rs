@@ -3,7 +3,6 @@
 //! Only [`crate::pay::money`], the wallet's commands and a crossing come here.
 
 mod allowances;
-pub mod bridge;
 pub mod calls;
 mod chores;
 pub mod device;

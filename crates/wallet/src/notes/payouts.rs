@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use quietmeter_protocol::{Money, Payee, PayoutReply, Voucher};
 use quietmeter_wallet_core::error::{Error, Result};
-use quietmeter_wallet_core::lanes::{Order, Refusal};
+use quietmeter_wallet_core::money::{Order, Refusal};
 use quietmeter_wallet_core::purses::{Draft, PaidOut, Withdrawn};
 
 use super::device::{Device, Told};

@@ -215,7 +215,7 @@ mod tests {
                 }
             });
             runtime.shutdown_background();
-            assert!(other.home.lane_leases.try_slot(slot)?.is_none(), "the slot is free");
+            assert!(other.home.files.try_slot(slot)?.is_none(), "the slot is free");
             Ok(())
         })
     }

@@ -8,7 +8,7 @@ use quietmeter_wallet_core::purses::Draft;
 use quietmeter_wallet_core::request::Request;
 
 use super::job::Job;
-use crate::pay::money::{Book, Sent, Signed};
+use crate::pay::money::{Sent, Signed};
 use crate::platform::compute;
 
 pub(crate) async fn prove<'a>(
@@ -19,7 +19,7 @@ pub(crate) async fn prove<'a>(
     let (wallet, keys) = (&job.device.wallet, job.keys.clone());
     let (home, state) = (&wallet.home, wallet.ledger.with_the_path_of(draft.funds.leaf()).await?);
     let floor = home.identity.floor(&state.schedule, draft.born, draft.epoch);
-    let prover = wallet.proofs.provers.of_notes(draft.generation).await?;
+    let prover = wallet.provers.of_notes(draft.generation).await?;
     let (height, tree) = wallet.trees.proof_for(&job.device, &state, &draft, floor).await?;
     let (ticket, purpose) = (draft.funds.ticket(), draft.purpose.into());
     let generation = (state.generation() > 0).then_some(draft.generation);
@@ -39,16 +39,6 @@ pub(crate) async fn prove<'a>(
         Ok::<Spend, Error>(proved.map_err(|it| Error::Proof(it.to_string()))?.finish(digest))
     };
     let spend = compute(prove).await.inspect_err(|_| job.disbelieve())?;
-    let book = Book::Purses(job.clone());
-    let sent = Sent { ticket, claim: spend.claim, generation, purpose, book };
-    Ok(Signed {
-        wallet: wallet.clone(),
-        request,
-        sent,
-        spend,
-        drafted: None,
-        region,
-        is_first: false,
-        room: None,
-    })
+    let sent = Sent { ticket, claim: spend.claim, generation, purpose, job: job.clone() };
+    Ok(Signed { wallet: wallet.clone(), request, sent, spend, region, is_first: false, room: None })
 }

@@ -52,7 +52,7 @@ impl Trees {
         draft: &Draft,
         floor: Epoch,
     ) -> Result<(Height, Option<Arc<TreeProof>>)> {
-        let (home, provers) = (&wallet.home, &wallet.proofs.provers);
+        let (home, provers) = (&wallet.home, &wallet.provers);
         let prover = provers.of_notes(draft.generation).await?;
         if draft.purpose.is_call() {
             self.called_at.store(now(), Relaxed);
@@ -82,7 +82,7 @@ impl Trees {
 
     /// Proves the root that calls name now, and then the one that they will name next.
     pub async fn work_ahead(&self, wallet: &Wallet, state: &Arc<State>) -> Result<()> {
-        let (generation, provers) = (state.generation(), &wallet.proofs.provers);
+        let (generation, provers) = (state.generation(), &wallet.provers);
         // After a switch that came unannounced, calls wait for two keys, so both are fetched at once.
         let for_the_gates = async {
             let slot = wallet.slot.get().cloned();

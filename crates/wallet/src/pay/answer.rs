@@ -435,7 +435,7 @@ impl Answer {
             (estimated, tokens) = (estimated || stream.is_estimate, tokens.or(stream.tokens));
         }
         let remarks = Some(Remarks { estimated, tokens });
-        let (settled, funds) = sent.absorb(&self.wallet, ticket.clone(), remarks).await?;
+        let (settled, funds) = sent.absorb(ticket.clone(), remarks).await?;
         if settled.own.is_some_and(|own| own.purpose.is_call()) {
             self.wallet.warnings.about_funds(&self.wallet.home, funds, claim.reserve);
         }

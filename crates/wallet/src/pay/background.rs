@@ -6,9 +6,9 @@ use std::time::Duration;
 use quietmeter_wallet_core::Millis;
 use quietmeter_wallet_core::error::Result;
 
-use super::{ahead, jobs};
 use crate::clock::wall;
 use crate::generations::crossing;
+use crate::import;
 use crate::limits;
 use crate::notes::goals;
 use crate::platform::sleep;
@@ -30,7 +30,7 @@ pub(crate) async fn run(wallet: &Wallet) -> Infallible {
         never = follow_schedule(wallet) => never,
         never = keep_up(wallet) => never,
         never = keep_reading(wallet) => never,
-        never = work_ahead(wallet) => never,
+        never = load_the_key(wallet) => never,
         never = goals::keep_warm(wallet, |outcome| complain(wallet, &mut complaint, outcome)) => never,
         never = crossing::look_ahead(wallet) => never,
     }
@@ -56,8 +56,12 @@ async fn keep_up(wallet: &Wallet) -> Infallible {
         sleep(wallet.ledger.period().min(limits::UPKEEP_PERIOD)).await;
         // While the schedule is failing, upkeep would add fetches of their own.
         if wallet.ledger.is_fresh() {
-            let done = jobs::work_through(wallet, |lanes, scene| lanes.upkeep(true, scene)).await;
-            complain(wallet, &mut complaint, done.map(drop));
+            let done = async {
+                wallet.caught_up().await?;
+                import::tend(wallet, Duration::MAX).await.map(drop)
+            };
+            let done = done.await;
+            complain(wallet, &mut complaint, done);
         }
     }
 }
@@ -76,20 +80,9 @@ async fn keep_reading(wallet: &Wallet) -> Infallible {
     }
 }
 
-async fn work_ahead(wallet: &Wallet) -> Infallible {
-    let (mut changes, mut complaint) = (wallet.home.lane_leases.changes(), None);
-    complain(wallet, &mut complaint, wallet.proofs.provers.load_current().await);
-    loop {
-        changes.mark_unchanged();
-        let worked = ahead::work(wallet).await;
-        match worked {
-            Ok(true) => {}
-            Ok(false) => drop(changes.changed().await),
-            // A job that fails also signals a change, which must not bring on the next try.
-            Err(_) => sleep(limits::REST).await,
-        }
-        complain(wallet, &mut complaint, worked.map(drop));
-    }
+async fn load_the_key(wallet: &Wallet) -> Infallible {
+    complain(wallet, &mut None, wallet.provers.load_current().await);
+    std::future::pending().await
 }
 
 /// Reports a failure once, until it changes.

@@ -7,14 +7,14 @@ use quietmeter_meter::{Api, Kind, PriceTable, Quote};
 use quietmeter_protocol::{Element, Money, Spend};
 use quietmeter_wallet_core::delivery::{Call, Move, Verdict};
 use quietmeter_wallet_core::error::{Error, Result, Shortfall};
-use quietmeter_wallet_core::lanes::{Purpose, Totals};
+use quietmeter_wallet_core::money::Purpose;
 use quietmeter_wallet_core::purses::Tenure;
 use quietmeter_wallet_core::request::Request;
 
 use super::answer::Answer;
 use super::caps::tier_for;
 use super::deliver::{IfRunning, Outcome, offer_with};
-use super::money::{self, Decided, Found, Held, Need, Search, Signed};
+use super::money::{self, Decided, Found, Held, Need, Search, Signed, Totals};
 use super::once::{Caller, Guest, close};
 use super::patience::Patience;
 use super::settlement::says_unrun;
@@ -29,7 +29,7 @@ use crate::wallet::Wallet;
 pub(crate) async fn get_ready(wallet: &Wallet) -> Result<Arc<PriceTable>> {
     let began = Instant::now();
     loop {
-        match tokio::try_join!(biased; wallet.proofs.provers.load_current(), wallet.up_to_date()) {
+        match tokio::try_join!(biased; wallet.provers.load_current(), wallet.up_to_date()) {
             Err(Error::Unreachable(_)) if began.elapsed() < limits::RESTART_TIME => {
                 sleep(limits::RETRY_PAUSE).await
             }
@@ -51,7 +51,7 @@ pub(crate) async fn pay(
     let is_a_models = matches!(kind, Kind::Paid(api) if api.is_for_models());
     Box::pin(caller.clear(wallet)).await?;
     let mut held = payer.find_lane().await?;
-    let (mut call, mut cause) = (Call::new(payer.digest, payer.only_answers), Error::NoProgress);
+    let (mut call, mut cause) = (Call::new(payer.only_answers), Error::NoProgress);
     let mut outcome = payer.offer(&mut held).await;
     loop {
         let next = match outcome {
@@ -95,7 +95,7 @@ pub(crate) async fn pay(
                 payer.offer(&mut held).await
             }
             Move::SameTicket => payer.offer_again(&mut held).await,
-            Move::Close => close(wallet, &mut held, &mut payer.patience).await,
+            Move::Close => close(&mut held, &mut payer.patience).await,
             Move::Report(Verdict::NotRun) => return Err(cause),
             Move::Report(Verdict::Ran(charge)) => return Err(Error::AnswerLost(charge)),
             Move::Report(Verdict::Refunded) => return Err(Error::MayHaveRun),
@@ -115,11 +115,11 @@ pub(crate) async fn sign(wallet: &Wallet, request: &Request) -> Result<Spend> {
     let mut payer = Payer::new(wallet, request, None, Purpose::Signed);
     loop {
         let mut held = payer.find_lane().await?;
-        if let Some(signed) = held.prove(wallet, request, Purpose::Signed).await?
+        if let Some(signed) = held.prove(request).await?
             && let signed = (Signed { room: payer.room.clone(), ..signed })
             && signed.save(None).await?
         {
-            signed.sent.leaves(&wallet.home);
+            signed.sent.leaves();
             return Ok(signed.spend);
         }
     }
@@ -160,7 +160,7 @@ impl<'a> Payer<'a> {
     }
 
     async fn offer(&mut self, held: &mut Held) -> Outcome {
-        let signed = held.prove(self.wallet, &self.request, self.purpose).await;
+        let signed = held.prove(&self.request).await;
         self.patience.has_met_a_home |= matches!(&signed, Ok(Some(it)) if it.region.is_some());
         let signed = signed.map(|it| it.map(|it| Signed { room: self.room.clone(), ..it }));
         let repeats = (self.check.clone(), !self.only_answers);
@@ -205,15 +205,12 @@ impl<'a> Payer<'a> {
         Ok((cost, prices))
     }
 
-    /// Calls that are queued behind this one do not wait for its failures to pass.
-    async fn quote_patiently(&mut self, search: &Search) -> Result<(Cost, Arc<PriceTable>)> {
+    async fn quote_patiently(&mut self) -> Result<(Cost, Arc<PriceTable>)> {
         loop {
-            let failure = match self.quote().await {
+            match self.quote().await {
                 Ok(quoted) => return Ok(quoted),
-                Err(failure) => failure,
-            };
-            search.step_aside();
-            self.patience.endure(failure).await?;
+                Err(failure) => drop(self.patience.endure(failure).await?),
+            }
         }
     }
 
@@ -223,7 +220,7 @@ impl<'a> Payer<'a> {
         tokio::select! {
             biased;
             found = self.search() => found,
-            never = wallet.home.lane_leases.count_as_short() => match never {},
+            never = wallet.home.signals.count_as_short() => match never {},
         }
     }
 
@@ -231,8 +228,7 @@ impl<'a> Payer<'a> {
         let (wallet, digest, purpose) = (self.wallet, self.digest, self.purpose);
         let (mut search, mut deposits) = (Search::new(), DepositSearch::NotBegun);
         while search.began.elapsed() < limits::QUEUE_TIME {
-            search.turn().await;
-            let (cost, prices) = self.quote_patiently(&search).await?;
+            let (cost, prices) = self.quote_patiently().await?;
             let (request, price, tier) = (&self.request, cost.price, reserve_for(wallet, cost)?);
             let tier = match &self.room {
                 Some(room) => {
@@ -240,10 +236,7 @@ impl<'a> Payer<'a> {
                 }
                 None => Some(tier),
             };
-            let Some(tier) = tier else {
-                search.step_aside();
-                continue;
-            };
+            let Some(tier) = tier else { continue };
             let need = Need {
                 request,
                 digest,
@@ -253,7 +246,7 @@ impl<'a> Payer<'a> {
                 tenure: cost.tenure,
                 prices: &prices,
             };
-            match (search.step(wallet, need, &mut self.patience).await?, deposits) {
+            match (search.step(wallet, need).await?, deposits) {
                 (Found::Lane(held), _) => return Ok(held),
                 (Found::NotYet, _) => continue,
                 (Found::Short, DepositSearch::NotBegun) => {}

@@ -45,12 +45,12 @@ impl Payment for Paid {
     }
 
     fn is_awaited(&self) -> bool {
-        self.wallet.home.lane_leases.is_short()
+        self.wallet.home.signals.is_short()
     }
 
     fn settled(&self, ticket: RefundTicket) -> BoxFuture<'_, ()> {
         // Whoever next needs the lane looks the ticket up if this fails.
-        Box::pin(async { drop(self.sent.absorb(&self.wallet, ticket, None).await) })
+        Box::pin(async { drop(self.sent.absorb(ticket, None).await) })
     }
 }
 

@@ -9,13 +9,13 @@ use parking_lot::Mutex;
 use quietmeter_client::pursuit::{Overdue, Pursuit};
 use quietmeter_client::reply::{Reply, is_event_stream};
 use quietmeter_protocol::api::{
-    ANSWER_HEADER, Code, DETOUR_HEADER, ErrorDetail, PAGES_PATH, SLIPS_PATH, asks_for_relief,
+    ANSWER_HEADER, Code, DETOUR_HEADER, ErrorDetail, PAGES_PATH, asks_for_relief,
 };
 use quietmeter_protocol::notes::Version;
-use quietmeter_protocol::{Money, RefundTicket, Resume, Spend, quoted};
+use quietmeter_protocol::{Money, RefundTicket, Resume, quoted};
 use quietmeter_wallet_core::delivery::{Delivery, Heard};
 use quietmeter_wallet_core::error::{Error, Result};
-use quietmeter_wallet_core::lanes::Purpose;
+use quietmeter_wallet_core::money::Purpose;
 use quietmeter_wallet_core::request::Request;
 use tokio::sync::Notify;
 
@@ -64,17 +64,10 @@ enum Said {
     Refusal(ErrorDetail, Duration),
 }
 
-/// Whether a gateway has refused a spend for a version that it does not read yet, or for a route that
-/// 0.3.1 lacks.
-fn awaits_an_upgrade(refusal: &ErrorDetail, request: &Request) -> bool {
-    match refusal.code {
-        Code::InvalidSpend => {
-            let is_refused = |it: &u8| refusal.message.contains(&format!("format version {it},"));
-            [Spend::VERSION, Version::Four as u8].iter().any(is_refused)
-        }
-        Code::UnknownRoute => [PAGES_PATH, SLIPS_PATH].contains(&request.path()),
-        _ => false,
-    }
+/// Whether a gateway has refused a spend for the version that the last release does not read.
+fn awaits_an_upgrade(refusal: &ErrorDetail) -> bool {
+    let words = format!("format version {},", Version::Four as u8);
+    refusal.code == Code::InvalidSpend && refusal.message.contains(&words)
 }
 
 /// Saves and offers a spend, if one could be made. The caller holds its lane.
@@ -137,10 +130,7 @@ pub(crate) async fn built_in(
     prove: impl Future<Output = Result<Option<Signed<'_>>>>,
     if_running: IfRunning,
 ) -> Result<Option<Decided>> {
-    // The provider names the fee, so the owner's cap holds for it too.
-    if let Some(cap) = wallet.home.options.max_call.filter(|cap| fee > *cap) {
-        return Err(Error::CallCap { price: fee, cap, is_mostly_output: false });
-    }
+    super::caps::check_fee(wallet, fee)?;
     match offer(prove.await, fee, None, if_running).await {
         Outcome::Answered(reply, sent) => {
             if reply.head.status == StatusCode::OK {
@@ -285,7 +275,8 @@ impl Courier<'_> {
             Ok(Said::Spent(ticket)) => ticket,
             Ok(Said::Refusal(detail, _)) if detail.code == Code::InProgress => {
                 if self.if_running == IfRunning::StepAside && !self.delivery().is_unanswered() {
-                    return self.step_aside().await.map(Ok);
+                    sent.give_up(self.delivery(), None);
+                    return Ok(Ok(Outcome::Overtaken));
                 }
                 self.delivery.lock().heard(Heard::InProgress, now());
                 match settlement::await_decision(gateways, sent, self.delivery().deadline()).await?
@@ -295,8 +286,7 @@ impl Courier<'_> {
                 }
             }
             Ok(Said::Refusal(detail, _)) if detail.code == Code::PaidOut => {
-                let claim = detail.payout.as_deref();
-                let settled = sent.paid_out(wallet, claim).await?;
+                let settled = sent.paid_out(detail.payout.as_deref());
                 let settled = settled.ok_or(Error::Refused(detail))?;
                 self.delivery.lock().heard(Heard::Spent, now());
                 return Ok(Ok(Outcome::Settled(settled, Some(self.delivery()))));
@@ -307,7 +297,7 @@ impl Courier<'_> {
             {
                 return Ok(Err(Miss::Refused(detail, None)));
             }
-            Ok(Said::Refusal(detail, _)) if awaits_an_upgrade(&detail, request) => {
+            Ok(Said::Refusal(detail, _)) if awaits_an_upgrade(&detail) => {
                 return Ok(Err(self.pass_over(hop, detail)));
             }
             Ok(Said::Refusal(detail, _)) if !detail.retryable => {
@@ -322,7 +312,7 @@ impl Courier<'_> {
             }
         };
         self.delivery.lock().heard(Heard::Spent, now());
-        let decided = self.signed.was_spent(ticket, self.if_running).await?;
+        let decided = self.signed.was_spent(ticket).await?;
         Ok(Ok(Outcome::Settled(decided, Some(self.delivery()))))
     }
 
@@ -372,15 +362,9 @@ impl Courier<'_> {
         Ok(self.delivery().is_saved())
     }
 
-    /// An earlier spend of the ticket is running, so the planner should wait for that one.
-    async fn step_aside(&self) -> Result<Outcome> {
-        let Signed { wallet, sent, .. } = &self.signed;
-        sent.give_up(&wallet.home, self.delivery(), None).await.map(|()| Outcome::Overtaken)
-    }
-
     async fn give_up(&self, cause: Error) -> Outcome {
         let (Signed { wallet, sent, .. }, delivery) = (&self.signed, self.delivery());
-        let cause = sent.give_up(&wallet.home, delivery, Some(&cause)).await.err().unwrap_or(cause);
+        sent.give_up(delivery, Some(&cause));
         if let Some(refusal) = cause.code() {
             wallet.heed(refusal).await;
         }
@@ -412,7 +396,7 @@ impl Courier<'_> {
     }
 
     async fn exchange(&self, channel: Channel<'_>, overdue: Arc<Notify>) -> Result<Said, String> {
-        let (Signed { wallet, spend, sent, .. }, line) = (&self.signed, channel.line.clone());
+        let (Signed { spend, sent, .. }, line) = (&self.signed, channel.line.clone());
         let mut request = self.request.lock().to_http(Some(spend));
         if self.is_due_a_detour(&line.hop) {
             request.headers_mut().insert(DETOUR_HEADER, HeaderValue::from_static("1"));
@@ -420,7 +404,7 @@ impl Courier<'_> {
         // A gateway may refuse a payout that the store has recorded all the same.
         let is_payout = self.signed.sent.purpose == Purpose::Payout;
         self.delivery.lock().leaves(line.hop.relay.is_some() || is_payout);
-        sent.leaves(&wallet.home);
+        sent.leaves();
         let reply = self.pursuit.offer(channel, request, &overdue).await?;
         let asked = reply.extensions().get::<Resume>().copied();
         let said = self.understand(&line.hop, reply).await;

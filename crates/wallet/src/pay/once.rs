@@ -17,16 +17,17 @@ use quietmeter_wallet_core::stored::State;
 use sha2::{Digest, Sha256};
 
 use super::deliver::Outcome;
-use super::money::{self, Held};
+use super::money::Held;
 use super::patience::Patience;
 use crate::clock::now;
 use crate::disk::claim_checks::{self, ClaimCheck};
 use crate::disk::old_calls;
 use crate::disk::rolls::{self, RollFile};
 use crate::home::Home;
-use crate::limits;
+use crate::notes::goals;
 use crate::platform::{Instant, sleep, timeout};
 use crate::wallet::Wallet;
+use crate::{import, limits};
 
 /// A proxy, as far as paying once goes.
 pub struct Host {
@@ -274,7 +275,7 @@ impl Caller {
         let (asker, home) = (self.asker(), wallet.home.clone());
         let note = move |state: &mut State| {
             // Another process may have taken the lane over, and the decision with it.
-            let is_open = money::is_next(&home, state, spends.ticket)?;
+            let is_open = goals::is_next(&home, state, spends.ticket)?;
             let is_noted = is_open && state.once.has_room_for_a_refusal();
             is_noted.then(|| state.once.handle(now(), Input::Refused(asker, spends)));
             Ok(is_noted)
@@ -291,8 +292,13 @@ fn still_open() -> Error {
 async fn decide(wallet: &Wallet, ticket: TicketId, patience: &mut Patience) -> Result<()> {
     // Not every ticket leaves the lanes with a refund: it may have expired, or been paid out.
     let home = wallet.home.clone();
+    let is_old = home.state.snapshot().await?.lanes.is_next(ticket);
+    if is_old && !import::decide(wallet, ticket).await? {
+        sleep(limits::LOOK_AGAIN).await;
+        return Ok(());
+    }
     let has_gone = move |state: &mut State| {
-        let has_gone = !money::is_next(&home, state, ticket)?;
+        let has_gone = !goals::is_next(&home, state, ticket)?;
         has_gone.then(|| state.once.handle(now(), Input::Decided(ticket, None)));
         Ok(has_gone)
     };
@@ -300,7 +306,7 @@ async fn decide(wallet: &Wallet, ticket: TicketId, patience: &mut Patience) -> R
         return Ok(());
     }
     let outcome = match Held::of_ticket(wallet, ticket).await? {
-        Some(mut held) => close(wallet, &mut held, patience).await,
+        Some(mut held) => close(&mut held, patience).await,
         None => Outcome::Overtaken,
     };
     match outcome {
@@ -314,10 +320,10 @@ async fn decide(wallet: &Wallet, ticket: TicketId, patience: &mut Patience) -> R
 
 /// Spends the ticket of a lane on a built-in call, unless some other spend of it gets there first.
 /// It has what is left of the call's `patience`.
-pub(crate) async fn close(wallet: &Wallet, held: &mut Held, patience: &mut Patience) -> Outcome {
+pub(crate) async fn close(held: &mut Held, patience: &mut Patience) -> Outcome {
     let mut rationed = Patience::default();
     loop {
-        let cause = match Box::pin(held.close(wallet)).await {
+        let cause = match Box::pin(held.close()).await {
             Ok(settled) => {
                 return settled.map_or(Outcome::Overtaken, |it| Outcome::Settled(it, None));
             }

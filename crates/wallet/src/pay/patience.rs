@@ -1,15 +1,10 @@
-//! How long work is retried, and how often it is reported.
-
-use std::time::Duration;
+//! How long work is retried.
 
 use quietmeter_protocol::api::Code;
 use quietmeter_wallet_core::error::{Error, Result};
-use quietmeter_wallet_core::lanes::{Job, Purpose};
 
-use crate::disk::leases::Lease;
 use crate::limits;
 use crate::platform::{Instant, sleep};
-use crate::wallet::Wallet;
 
 /// Retries what may pass, until it has been failing for [`limits::RETRY_TIME`].
 #[derive(Default)]
@@ -48,10 +43,10 @@ impl Patience {
     }
 
     /// One success proves little: a look-up that works may alternate with a spend that never does.
-    pub fn succeeded(&mut self, paid: &[Purpose]) {
+    pub fn succeeded(&mut self, has_paid: bool) {
         // A spend has come in time since, so the next stale one deserves its try too.
         if self.has_met_stale_root
-            && !paid.is_empty()
+            && has_paid
             && self.stale_roots_overcome < limits::STALE_ROOTS_OVERCOME
         {
             self.has_met_stale_root = false;
@@ -61,35 +56,6 @@ impl Patience {
         if self.successes == limits::RECOVERED_AFTER {
             self.failing_since = None;
         }
-    }
-}
-
-/// Reports once a second on work that takes longer than that.
-pub(crate) struct Tally {
-    looks: usize,
-    moves: usize,
-    reported: Instant,
-}
-
-impl Default for Tally {
-    fn default() -> Self {
-        Self { looks: 0, moves: 0, reported: Instant::now() }
-    }
-}
-
-impl Tally {
-    pub fn count(&mut self, jobs: &[(Job, Vec<Lease>)], wallet: &Wallet) {
-        if self.reported.elapsed() > Duration::from_secs(1) && self.looks + self.moves > 8 {
-            let Self { looks, moves, .. } = self;
-            wallet
-                .home
-                .options
-                .say(format_args!("working: {looks} tickets looked up, {moves} lanes moved"));
-            self.reported = Instant::now();
-        }
-        let looks = jobs.iter().filter(|(job, _)| matches!(job, Job::Look { .. })).count();
-        self.looks += looks;
-        self.moves += jobs.len() - looks;
     }
 }
 
@@ -106,7 +72,7 @@ mod tests {
 
     #[tokio::test]
     async fn a_slow_crossing_outlasts_a_few_stale_proofs_if_spends_are_accepted_between_them() {
-        for (paid, more) in [(&[Purpose::Renew][..], limits::STALE_ROOTS_OVERCOME), (&[], 0)] {
+        for (paid, more) in [(true, limits::STALE_ROOTS_OVERCOME), (false, 0)] {
             let mut patience = Patience::default();
             for stale in 0..=more + 1 {
                 patience.failing_since = Instant::now().checked_sub(2 * limits::RETRY_TIME);

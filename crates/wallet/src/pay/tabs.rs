@@ -9,21 +9,19 @@ use quietmeter_protocol::api::Code;
 use quietmeter_protocol::{Claim, Money};
 use quietmeter_wallet_core::elapsed;
 use quietmeter_wallet_core::error::{Error, Result};
-use quietmeter_wallet_core::lanes::lane_of;
 use quietmeter_wallet_core::purses::{Goal, Tenure, sparing_reserve};
 use quietmeter_wallet_core::stored::State;
 
 use super::caps::at_most;
 use super::deliver::Outcome;
-use super::jobs;
 use super::money::Held;
 use super::once::close;
 use super::patience::Patience;
 use crate::clock::now;
-use crate::limits;
 use crate::notes::{device, goals};
 use crate::platform::{Instant, sleep};
 use crate::wallet::Wallet;
+use crate::{import, limits};
 
 pub(crate) struct Cap {
     name: String,
@@ -122,14 +120,13 @@ impl Drop for Room {
 async fn take_one_back(wallet: &Wallet, name: &str) -> Result<()> {
     let state = wallet.home.state.snapshot().await?;
     let mut tickets = state.history.tabs.open_tickets(name);
-    let scene = jobs::scene(wallet, &state, Money::ZERO);
-    tickets.retain(|it| !state.lanes.is_promised(*it, &scene));
+    tickets.retain(|it| !state.lanes.is_next(*it));
     for purses in device::saved(&wallet.home, &state)? {
         tickets.retain(|it| !purses.is_promised(*it));
     }
     for ticket in tickets {
         if let Some(mut held) = Held::of_ticket(wallet, ticket).await? {
-            return match close(wallet, &mut held, &mut Patience::default()).await {
+            return match close(&mut held, &mut Patience::default()).await {
                 // Its call is running, and will end.
                 Outcome::Failed(Error::Unsettled, _) => Ok(()),
                 Outcome::Failed(cause, _) if cause.code() != Some(Code::InProgress) => Err(cause),
@@ -143,13 +140,13 @@ async fn take_one_back(wallet: &Wallet, name: &str) -> Result<()> {
 /// Collects the spends that nobody attends to, and forgets those that can no longer be charged.
 async fn tidy(wallet: &Wallet) -> Result<()> {
     // One that cannot be collected now stays reserved.
+    let _ = import::tend(wallet, limits::LOOK_AGAIN).await;
     let _ = goals::pursue(wallet, Goal::Collect).await;
     let home = wallet.home.clone();
     let tidy = move |state: &mut State| {
         let (slots, lanes) = (device::saved(&home, state)?, &state.lanes);
         state.history.tabs.keep(|ticket| {
-            lanes.is_next(ticket) && lanes.reserved(|lane| lane == lane_of(ticket)) > 0
-                || slots.iter().any(|purses| purses.has_a_call_open(ticket))
+            lanes.is_open(ticket) || slots.iter().any(|purses| purses.has_a_call_open(ticket))
         });
         Ok(())
     };

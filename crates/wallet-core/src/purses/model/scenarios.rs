@@ -9,7 +9,7 @@ use super::Mistake;
 use super::device::Records;
 use super::storm::demand;
 use super::world::World;
-use crate::lanes::Refusal;
+use crate::money::Refusal;
 use crate::purses::note::{MOST, money};
 use crate::purses::*;
 

@@ -15,7 +15,7 @@ use super::homes::is_a_job;
 use super::store::{Answer, Packet, Store, nullifier};
 use super::{Mistake, number};
 use crate::Millis;
-use crate::lanes::Order;
+use crate::money::Order;
 use crate::notes::books::News;
 use crate::purses::note::money;
 use crate::purses::*;

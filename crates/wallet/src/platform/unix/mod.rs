@@ -57,13 +57,6 @@ pub(crate) fn is_locked_by_a_process(file: &File) -> io::Result<bool> {
     }
 }
 
-/// Lets every ordinary thread go before this one. Outside Linux that could only be done to the
-/// whole process.
-pub(crate) fn lower_priority() {
-    #[cfg(target_os = "linux")]
-    let _ = rustix::process::nice(10);
-}
-
 /// Tells a file from a copy of it: its inode, and its time of birth where that is known.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct FileId(u64, Option<SystemTime>);

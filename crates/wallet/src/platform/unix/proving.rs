@@ -25,7 +25,7 @@ pub(crate) fn by_groth16<F>(work: F) -> F {
 
 /// Has at hand what [`prove_crossing`] needs.
 pub(crate) async fn ready_to_cross(wallet: &Wallet, generation: Generation) -> Result<()> {
-    wallet.proofs.provers.of_crossings(generation).await.map(drop)
+    wallet.provers.of_crossings(generation).await.map(drop)
 }
 
 pub(crate) async fn prove_standing(
@@ -34,7 +34,7 @@ pub(crate) async fn prove_standing(
     standing: Standing,
     is_ahead: bool,
 ) -> Result<impl Future<Output = Result<TreeProof>> + use<>> {
-    let prover = wallet.proofs.provers.of_notes(generation).await?;
+    let prover = wallet.provers.of_notes(generation).await?;
     let prove = move || prover.prove_tree(&standing).map_err(|it| Error::Proof(it.to_string()));
     Ok(blocking(move || if is_ahead { AHEAD.install(prove) } else { prove() }))
 }
@@ -44,7 +44,7 @@ pub(crate) async fn prove_crossing(
     generation: Generation,
     crossing: Crossing,
 ) -> Result<TreeProof> {
-    let prover = wallet.proofs.provers.of_crossings(generation).await?;
+    let prover = wallet.provers.of_crossings(generation).await?;
     blocking(move || prover.prove_tree(&crossing).map_err(|it| Error::Proof(it.to_string()))).await
 }
 

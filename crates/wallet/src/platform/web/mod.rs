@@ -28,8 +28,6 @@ pub(crate) fn process_id() -> Option<u32> {
     None
 }
 
-pub(crate) fn lower_priority() {}
-
 pub(crate) fn lock_for_the_process(file: &File) -> io::Result<()> {
     Ok(file.try_lock()?)
 }

@@ -57,7 +57,7 @@ pub(crate) fn by_groth16<T>(_: impl Future<Output = Result<T>>) -> Ready<Result<
 pub(crate) async fn ready_to_cross(wallet: &Wallet, generation: Generation) -> Result<()> {
     static READY: AtomicU32 = AtomicU32::new(0);
     if READY.load(Relaxed) != generation {
-        wallet.proofs.provers.keep(generation, Statement::Bridge).await?;
+        wallet.provers.keep(generation, Statement::Bridge).await?;
         READY.store(generation, Relaxed);
     }
     Ok(())
@@ -103,7 +103,7 @@ async fn prove(
     let task = Task { deployment, notices, generation, work };
     let mut proof = task.send(step, None).await?.map_err(Error::Proof)?;
     if proof.is_empty() {
-        let key = wallet.proofs.provers.key(generation, statement).await?;
+        let key = wallet.provers.key(generation, statement).await?;
         proof = task.send(step, Some(&key)).await?.map_err(Error::Proof)?;
     }
     Ok(TreeProof::from_bytes(&proof).expect("this module wrote it").with_tables())
