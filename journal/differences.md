@@ -18,7 +18,7 @@ Compressing before encrypting is how CRIME and BREACH work, and R6 promises that
 
 ## The argument
 
-1. **No text is compared.** A form has punctuation, members' names, fifteen listed values such as `id`, and the first digits of `created`. Any other string or number is sent whole, so an unknown member is safe.
+1. **No text is compared.** A form has punctuation, members' names, eighteen listed values such as `id`, and the first digits of `created`. Any other string or number is sent whole, so an unknown member is safe.
    Only forms are compared, and only with the one before in the same reply. An event has none if a token could shape it: log probabilities have tokens as names, and a list of bytes is as long as its token.
    Nor has half an event, where text could pass for punctuation, or an event without `delta` or `choices`, such as a tool's result.
 2. **A piece has one of two sizes,** the one that it had before or a small one that is a function of that. So a relay learns what it did before, and one bit: whether the piece fitted.

@@ -45,7 +45,7 @@ pub use calls::{Calls, State};
 pub use cap::Raise;
 pub use dialect::Api;
 pub use dialect::rpc::UnlistedCalls;
-pub use likeness::Likeness;
+pub use likeness::{Likeness, Variable};
 pub use parts::{Parts, Unanswered};
 pub use places::Places;
 pub use quote::{BodyType, Kind, Quote, QuoteError};

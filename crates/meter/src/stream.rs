@@ -11,7 +11,7 @@ use crate::notice::{NOTICE_BYTES, is_only_a_notice, is_page};
 use crate::pieces::Pieces;
 use crate::tariff::{Terms, is_one_object};
 use crate::usage::{Carrier, Report};
-use crate::{Basis, Charge, HangUp, Likeness, Tariff, limits, scan};
+use crate::{Basis, Charge, HangUp, Likeness, Tariff, Variable, limits, scan};
 
 /// What the gateway does next.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -63,8 +63,9 @@ struct Tally {
     /// The stream has shown signs of work that its text does not show.
     hides_work: bool,
     has_sound: bool,
-    /// The last event had some text of the only choice, and said nothing else.
+    /// The last event had some text of the only choice, and said nothing else but perhaps a running count.
     ends_in_text: bool,
+    ends_in_counts: bool,
     ending: Option<Ending>,
 }
 
@@ -103,23 +104,21 @@ impl StreamMeter {
         }
     }
 
-    /// Whether the last bytes that it was fed ended an event that had only text.
+    /// Whether the last bytes that it was fed ended an event that had only text, and perhaps its count.
     pub fn ends_in_text(&self) -> bool {
         self.tally.ends_in_text && self.held_bytes() == 0
     }
 
     /// What makes an event like that one, and how many such may be [taken](Self::take_alike) before one must be fed.
-    /// It is given each of the event's values: a string's name and bytes, or `None`. All else must stay the same.
-    pub fn likeness<'a>(
-        &self,
-        values: impl Iterator<Item = Option<(&'a [u8], &'a [u8])>>,
-    ) -> Option<(Likeness, u64)> {
+    /// All but its `variables` must stay the same.
+    pub fn likeness(&self, variables: &[Variable]) -> Option<(Likeness, u64)> {
         // So many cannot pass the cap, whatever their text.
         let left = terms(&self.tariff).output_bound.saturating_sub(self.tally.events);
-        Some((Likeness::of(values).filter(|_| self.ends_in_text() && left > 0)?, left))
+        let report = self.tally.ends_in_counts.then_some(self.tally.report);
+        Some((Likeness::of(variables, report).filter(|_| self.ends_in_text() && left > 0)?, left))
     }
 
-    /// In place of [`Self::feed`]: takes the value with this number, of an event that `likeness` allows.
+    /// In place of [`Self::feed`]: takes the variable with this number, of an event that `likeness` allows.
     #[inline]
     pub fn take_alike(&mut self, likeness: Likeness, number: usize, value: &[u8]) {
         if number == usize::from(likeness.text) {
@@ -129,6 +128,11 @@ impl StreamMeter {
             tally.all_events += 1;
             tally.own_events += 1;
             tally.count(terms, (terms.dialect().tokens)(value), value);
+        } else if let Some(counts) = likeness.counts.filter(|it| number == it.output.into()) {
+            let Tally { report, uncounted, .. } = &mut self.tally;
+            if std::mem::replace(report, counts.then(*report, value)).output < report.output {
+                *uncounted = Span::default();
+            }
         }
     }
 
@@ -418,10 +422,11 @@ impl Tally {
             self.ending.get_or_insert(Ending::Complete);
             return ControlFlow::Break(Flow::Ended(event.bytes.to_vec()));
         }
-        let Meaning { output, text, has_counts, is_finish, is_foreign, end, .. } = meaning;
-        self.ends_in_text = (says_something && output.is_some() && !text.is_empty())
-            && !(has_counts || is_finish || is_foreign || end.is_some() || terms.choices > 1);
         let is_of_whole_call = carrier.is_some_and(|carrier| carrier.choice.is_none());
+        let Meaning { output, text, has_counts, is_finish, is_foreign, end, .. } = meaning;
+        self.ends_in_counts = has_counts;
+        self.ends_in_text = (says_something && output.is_some() && !text.is_empty())
+            && !(is_of_whole_call || is_finish || is_foreign || end.is_some() || terms.choices > 1);
         chat::write_as_asked(event, &meaning, is_of_whole_call, terms, relay);
         ControlFlow::Continue(())
     }

@@ -55,19 +55,30 @@ impl Form {
 }
 
 impl<'a> Folded<'a> {
-    /// Shows `each` value of each event, with its number in that event.
+    /// From the `code` of a form that also has the holes whose bits are set in `extra`. If any are, the code without
+    /// those goes into `room`. `each` value of each event is shown, with its number in that event.
     #[inline]
-    pub fn new(form: &'a Arc<Form>, code: &'a [u8], mut each: impl FnMut(usize, &'a [u8])) -> Self {
+    pub fn new(
+        form: &'a Arc<Form>,
+        (code, extra): (&'a [u8], u16),
+        room: &'a mut Vec<u8>,
+        mut each: impl FnMut(usize, &[u8]),
+    ) -> Self {
         let (mut rest, mut length) = (Cursor(code), 0);
+        room.clear();
         while rest.bytes(1).is_ok() {
             length += form.fixed_bytes();
-            for hole in 0..form.values() {
+            room.extend((extra != 0).then_some(VALUES));
+            for hole in 0..form.values() + extra.count_ones() as usize {
                 let value = rest.string().expect("the code is of this form");
-                length += value.len();
                 each(hole, value);
+                if extra >> hole & 1 == 0 {
+                    length += value.len();
+                    (extra != 0).then(|| put_string(room, value));
+                }
             }
         }
-        Self { form, code, length }
+        Self { form, code: if extra == 0 { code } else { room }, length }
     }
 
     /// The events.

@@ -22,7 +22,8 @@ const NUMBER: u8 = 0xfe;
 const SPACES: u8 = 0xfd;
 
 /// The members whose values a server writes, and repeats in each event.
-const ENVELOPE: [&[u8]; 15] = [
+const ENVELOPE: [&[u8]; 18] = [
+    b"cached_tokens",
     b"channel",
     b"content_index",
     b"format",
@@ -32,7 +33,9 @@ const ENVELOPE: [&[u8]; 15] = [
     b"model",
     b"object",
     b"output_index",
+    b"prompt_tokens",
     b"provider",
+    b"reasoning_tokens",
     b"role",
     b"service_tier",
     b"summary_index",
@@ -49,15 +52,6 @@ pub struct Form {
     length: u16,
     holes: u16,
     bytes: [u8; FORM_BYTES],
-}
-
-/// One of a form's holes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Hole<'a> {
-    /// The value of the member with this name.
-    String(&'a [u8]),
-    /// A number, its last digits, or spaces.
-    Other,
 }
 
 impl Form {
@@ -123,16 +117,17 @@ impl Form {
         &self.bytes[..self.length.into()]
     }
 
-    /// In their order.
-    pub fn holes(&self) -> impl Iterator<Item = Hole<'_>> {
-        let mut name = &b""[..];
-        self.bytes().split_inclusive(|byte| *byte >= SPACES).take(self.holes.into()).map(
-            move |part| {
-                let Some(before) = part.strip_suffix(&[b'"', STRING]) else { return Hole::Other };
-                name = before.rsplit(|byte| *byte == b'"').nth(1).unwrap_or(name);
-                Hole::String(name)
-            },
-        )
+    /// For each hole: the name of its member, which spaces do not have, and whether it is a string.
+    pub fn holes(&self) -> impl Iterator<Item = (&[u8], bool)> {
+        let parts = self.bytes().split_inclusive(|byte| *byte >= SPACES).take(self.holes.into());
+        parts.map(|part| {
+            let name = |quotes| part.rsplit(|byte| *byte == b'"').nth(quotes).unwrap_or(b"?");
+            match part[part.len() - 1] {
+                STRING => (name(2), true),
+                NUMBER => (name(1), false),
+                _ => (&b""[..], false),
+            }
+        })
     }
 
     /// Takes one event of this form from the front of `events`, and shows `each` of its values with its number

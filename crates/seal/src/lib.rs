@@ -35,7 +35,7 @@ use portable as library;
 
 pub use binary::Field;
 pub use differences::{Decoder, Encoder, Folded};
-pub use form::{Form, Hole};
+pub use form::Form;
 pub use handover::{RingReceiver, RingRequest, WrappedRing};
 pub use key::{KeySecret, OpeningKey, SealingKey, key_period, last_epoch_of_key, verify_prices};
 pub use reply::{Part, ReplyReader, ReplyWriter};

@@ -192,7 +192,8 @@ fn folded_events_leave_as_the_same_events_would() {
         for (piece, size) in pieces.iter().zip(sizes(kind, &pieces)) {
             let (mut rest, mut code, mut sealed) = (piece.as_bytes(), Vec::new(), Vec::new());
             while form.fold(&mut rest, &mut code, |_, _| ()).is_some() {}
-            let events = Folded::new(&form, &code, |_, _| ());
+            let room = &mut Vec::new();
+            let events = Folded::new(&form, (&code, 0), room, |_, _| ());
             assert!(rest.is_empty() && events.length == piece.len());
             writer.folded_into(events, &mut Vec::new(), &mut sealed);
             assert!(

@@ -8,8 +8,8 @@ use std::cell::RefCell;
 use std::sync::Arc;
 
 use quietmeter_meter::events::event_end;
-use quietmeter_meter::{Likeness, StreamMeter};
-use quietmeter_seal::{Folded, Form, Hole};
+use quietmeter_meter::{Likeness, StreamMeter, Variable};
+use quietmeter_seal::{Folded, Form};
 
 use crate::limits::FOLDED_BYTES;
 
@@ -36,7 +36,9 @@ pub struct Fold {
 pub struct Shown {
     /// With any tags, and without what only the gateway asked for.
     pub form: Arc<Form>,
-    pub likeness: Likeness,
+    likeness: Likeness,
+    /// A bit for each of the backend's holes that this form lacks.
+    cut: u16,
 }
 
 impl Default for Fold {
@@ -63,11 +65,12 @@ impl Fold {
                 form.fit(&mut event, |_, value| values.push(value));
                 values
             });
-        let strings = form.holes().zip(&values).map(|(hole, value)| match hole {
-            Hole::String(name) => Some((name, *value)),
-            Hole::Other => None,
-        });
-        let (likeness, left) = meter.likeness(strings).filter(|_| values == shown_values)?;
+        let variable = |((name, is_string), value)| Variable { name, value, is_string };
+        let variables = Vec::from_iter(form.holes().zip(values.iter().copied()).map(variable));
+        let (likeness, left) = meter.likeness(&variables)?;
+        let cut = if values.len() == shown_values.len() { 0 } else { likeness.counts() };
+        let kept = values.iter().enumerate().filter(|(hole, _)| cut >> hole & 1 == 0);
+        kept.map(|(_, value)| value).eq(&shown_values).then_some(())?;
         let fold = Self {
             left: left.try_into().unwrap_or(u32::MAX),
             used: 0,
@@ -76,7 +79,7 @@ impl Fold {
             code: [0; _],
             form,
         };
-        Some((fold, Shown { form: shown_form.into(), likeness }))
+        Some((fold, Shown { form: shown_form.into(), likeness, cut }))
     }
 
     pub fn with_tap(self, takes_frames: bool) -> Self {
@@ -107,7 +110,8 @@ impl Fold {
     pub fn fold(&mut self, mut events: &[u8], code: &mut Vec<u8>, room: usize) -> bool {
         let (before, mut left, mut is_alike) = (code.len(), self.left, true);
         while is_alike && !events.is_empty() {
-            let each = |hole, value| is_alike &= self.likeness.allows(hole, value);
+            let mut allows = self.likeness.judge();
+            let each = |hole, value| is_alike &= allows(hole, value);
             let fits = left > 0 && self.form.fold(&mut events, code, each).is_some();
             is_alike &= fits && code.len() - before <= room;
             left = left.saturating_sub(1);
@@ -133,8 +137,15 @@ impl Fold {
 
 impl Shown {
     /// Counts the events of `code`, and gives them as their caller gets them.
-    pub fn meter<'a>(&'a self, code: &'a [u8], meter: &mut StreamMeter) -> Folded<'a> {
-        Folded::new(&self.form, code, |hole, value| meter.take_alike(self.likeness, hole, value))
+    pub fn meter<'a>(
+        &'a self,
+        code: &'a [u8],
+        room: &'a mut Vec<u8>,
+        meter: &mut StreamMeter,
+    ) -> Folded<'a> {
+        Folded::new(&self.form, (code, self.cut), room, |hole, value| {
+            meter.take_alike(self.likeness, hole, value)
+        })
     }
 }
 
@@ -156,8 +167,16 @@ mod tests {
 
     use super::*;
 
-    /// A path, and its events. `$` is a token, `%` another string and `#` a number.
-    const SERVERS: [(&str, &str); 7] = [
+    /// A path, and its events. `$` is a token, `%` another string and `#` a number, and `+` nine more as a rule.
+    const SERVERS: [(&str, &str); 9] = [
+        (
+            "chat/completions",
+            r#"data: {"choices":[{"delta":{"content":"$"}}],"usage":{"prompt_tokens":9,"total_tokens":+,"completion_tokens":#}}"#,
+        ),
+        (
+            "chat/completions",
+            r#"data: {"choices":[{"delta":{"content":"$"}}],"usage":{"prompt_tokens":7,"completion_tokens":#,"total_tokens":+}}"#,
+        ),
         (
             "chat/completions",
             r#"data: {"created":17990000#,"choices":[{"delta":{"content":"$"}}],"usage":null,"obfuscation":"%"}"#,
@@ -186,11 +205,10 @@ mod tests {
     /// Feeds each piece to one meter, and folds what it can for another. Returns how many were folded.
     fn compare(path: &str, cap: u32, pieces: &[String]) -> usize {
         let body = format!(r#"{{"model":"sim","stream":true,"max_tokens":{cap}}}"#);
-        let quote = PriceTable::from_toml(SAMPLE_PRICES).unwrap().quote(
-            "POST",
-            &format!("/v1/{path}"),
-            body.as_bytes(),
-        );
+        let usage = if cap.is_multiple_of(2) { "continuous" } else { "at-end" };
+        let prices =
+            PriceTable::from_toml(&format!("{SAMPLE_PRICES}stream_usage = '{usage}'")).unwrap();
+        let quote = prices.quote("POST", &format!("/v1/{path}"), body.as_bytes());
         let [mut fed, mut folding] =
             [quote.unwrap().tariff; 2].map(|it| StreamMeter::new(it).unwrap());
         let (mut like, mut folded) = (None::<(Fold, Shown)>, 0);
@@ -202,7 +220,8 @@ mod tests {
             {
                 fold.unfold(&code, &mut events);
                 assert!(events == piece && flow == Flow::More);
-                (events, folded) = (shown.meter(&code, &mut folding).unfold(), folded + 1);
+                (events, folded) =
+                    (shown.meter(&code, &mut Vec::new(), &mut folding).unfold(), folded + 1);
             } else {
                 assert_eq!(folding.feed(piece, &mut events), flow);
                 let lasts = last_event(piece).zip(last_event(&events));
@@ -223,13 +242,14 @@ mod tests {
     }
 
     fn event(form: &str, token: &str, other: &str, number: u32) -> String {
+        let form = form.replace('+', &(number + 9 + u32::from(number == 77)).to_string());
         form.replace('#', &number.to_string()).replace('%', other).replace('$', token) + "\n\n"
     }
 
     #[test]
-    fn all_but_the_first_event_are_folded_unless_they_have_counts_or_pass_the_cap() {
+    fn all_but_the_first_event_are_folded_unless_they_have_odd_counts_or_pass_the_cap() {
         for (path, form) in SERVERS {
-            let pieces = Vec::from_iter((0..60).map(|number| event(form, " word", "", number)));
+            let pieces = Vec::from_iter((1..60).map(|number| event(form, " word", "", number)));
             assert_eq!(
                 compare(path, 50, &pieces),
                 if path == "completions" { 0 } else { 49 },

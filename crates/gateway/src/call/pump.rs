@@ -180,7 +180,7 @@ impl Pump {
             && (data.is_empty() || fold.lock().fold(data, code, GATHERED_BYTES / 2))
             && (data.clear(), !answer.mask().may_be_in(code)).1
         {
-            let events = shown.meter(code, meter);
+            let events = shown.meter(code, events, meter);
             let is_kept = self.row.as_ref().is_none_or(|row| match self.outlet {
                 Some(_) => row.keep_folded(events),
                 None => row.try_keep_for_another(&events.unfold()),

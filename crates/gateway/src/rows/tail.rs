@@ -376,7 +376,7 @@ mod tests {
             form.fold(&mut &event[..], &mut code, |_, _| ());
             match number % 97 {
                 0..3 => tail.push(&event, true),
-                _ => tail.push_folded(Folded::new(&form, &code, |_, _| ())),
+                _ => tail.push_folded(Folded::new(&form, (&code, 0), &mut Vec::new(), |_, _| ())),
             }
             whole.extend(event);
         }
