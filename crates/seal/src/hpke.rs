@@ -17,14 +17,15 @@ pub const REPLY_NONCE_BYTES: usize = 16;
 
 /// Seals or opens the chunks of one message, in order.
 pub struct Cipher {
-    key: AesGcm,
+    /// It is expanded for each chunk. A stream's next comes when a dozen lines of tables have left the cache.
+    key: Zeroizing<[u8; 16]>,
     nonce: [u8; 12],
     count: u64,
 }
 
 impl Cipher {
     pub fn new(key: [u8; 16], nonce: [u8; 12]) -> Self {
-        Self { key: AesGcm::new(&Zeroizing::new(key)), nonce, count: 0 }
+        Self { key: key.into(), nonce, count: 0 }
     }
 
     fn next_nonce(&mut self) -> [u8; 12] {
@@ -38,14 +39,14 @@ impl Cipher {
     pub fn seal(&mut self, label: &[u8], text: &[u8], out: &mut Vec<u8>) {
         let (nonce, start) = (self.next_nonce(), out.len());
         out.extend_from_slice(text);
-        let tag = self.key.seal(nonce, label, &mut out[start..]);
+        let tag = AesGcm::new(&self.key).seal(nonce, label, &mut out[start..]);
         out.extend_from_slice(&tag);
     }
 
     /// Decrypts `chunk` where it lies, and returns how many of its first bytes are the text.
     pub fn open(&mut self, label: &[u8], chunk: &mut [u8]) -> Result<usize, Error> {
         let nonce = self.next_nonce();
-        self.key.open(nonce, label, chunk).ok_or(Error::Altered)
+        AesGcm::new(&self.key).open(nonce, label, chunk).ok_or(Error::Altered)
     }
 }
 
