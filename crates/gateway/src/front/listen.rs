@@ -16,10 +16,10 @@ use crate::{Gateway, PublicTls, limits};
 /// Linux queues 4,096 connections for each listener, so these take all that one address has ports for.
 const LISTENERS: usize = 8;
 
-/// A gateway spends about a third of its time outside verification and the store client, or two thirds
-/// with a handshake for each call.
+/// With chat, three quarters of a gateway's time are outside verification and the store client. Threads that a load does not
+/// need take no calls. Handshakes need a second thread soonest.
 fn io_threads(cores: usize, has_tls: bool) -> usize {
-    if has_tls { (2 * cores).div_ceil(3) } else { cores.div_ceil(2) }
+    (cores - cores.div_ceil(8)).max(cores.min(1 + usize::from(has_tls)))
 }
 
 /// Takes the address early, so that a clash shows at once. Callers are refused until it listens.
