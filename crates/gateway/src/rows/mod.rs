@@ -29,6 +29,7 @@ mod shortcut;
 mod table;
 mod tail;
 mod waybills;
+mod wiped;
 
 use std::collections::HashMap;
 use std::pin::pin;

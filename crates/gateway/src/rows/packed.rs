@@ -11,6 +11,7 @@ use zstd::bulk::{Compressor, decompress};
 
 use super::row::Head;
 use super::tail::Tail;
+use super::wiped::Wiped;
 use crate::exchange::Trailers;
 
 thread_local! {
@@ -38,10 +39,7 @@ impl Packed {
         postcard::to_io(&sizes, &mut plain).expect("it is plain data");
         let packed = COMPRESSOR.with_borrow_mut(|it| it.compress(&plain)).expect("it makes room");
         let (bytes, length) = (Zeroizing::new(packed[..].into()), plain.len() as u32);
-        for mut copy in [plain, packed] {
-            copy.fill(0);
-            zeroize::optimization_barrier(&copy[..]);
-        }
+        drop([plain, packed].map(Wiped));
         Self { bytes, length, code }
     }
 

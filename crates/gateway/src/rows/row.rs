@@ -7,13 +7,13 @@ use bytes::Bytes;
 use quietmeter_protocol::{RESUME_TIME, RefundTicket, STALL_TIME};
 use quietmeter_seal::Folded;
 use serde::{Deserialize, Serialize};
-use zeroize::Zeroizing;
 
 use super::bequest::Deed;
 use super::growth::Growth;
 use super::packed::Packed;
 use super::tail::Tail;
 use super::waybills::Word;
+use super::wiped::Wiped;
 use crate::exchange::{Ending, ReplyHead, Trailers};
 use crate::http::Header;
 use crate::limits::{
@@ -224,12 +224,12 @@ impl Row {
     }
 
     /// What is parked of it, with this `end` if it has none yet.
-    pub fn copy(&mut self, end: End) -> Option<(Deed, Zeroizing<Vec<u8>>)> {
+    pub fn copy(&mut self, end: End) -> Option<(Deed, Wiped)> {
         self.is_worth_parking().then(|| self.unpack_for_now())?;
         let (bytes, deed) = (self.parked_bytes(), self.describe(end, Duration::ZERO)?);
         let start = self.tail.kept().end - bytes as u64;
         let body = if bytes > 0 { self.tail.read(start, bytes) } else { Vec::new() };
-        Some((Deed { start, ..deed }, body.into()))
+        Some((Deed { start, ..deed }, Wiped(body)))
     }
 
     /// Whether a request with this turn would take it, if only it still had these bytes, which a disk may.

@@ -10,6 +10,7 @@ use quietmeter_meter::events::event_end;
 use quietmeter_mux::Span;
 use quietmeter_seal::{Decoder, Encoder, Folded};
 
+use super::wiped::wipe;
 use crate::limits::{EVENT_BLOCK_BYTES, TAIL_BLOCK_BYTES};
 
 /// The most that a number takes in a block's code.
@@ -305,13 +306,6 @@ impl Drop for Block {
         self.code.resize(self.code.capacity(), 0);
         wipe(&mut self.code);
     }
-}
-
-/// Overwrites and empties it. `zeroize` would write a byte at a time, which took most of a parked answer's cost.
-pub fn wipe(bytes: &mut Vec<u8>) {
-    bytes.fill(0);
-    zeroize::optimization_barrier(&bytes[..]);
-    bytes.clear();
 }
 
 fn take_number(code: &mut &[u8]) -> Option<usize> {

@@ -13,6 +13,7 @@ use zeroize::Zeroizing;
 
 use crate::limits::{LEAST_RECORD_BYTES, PARKED_BYTES, RECORD_STEP_BYTES};
 use crate::rows::bequest::Deed;
+use crate::rows::wiped::Wiped;
 
 /// What a record begins with, which is all that can be read of it without its token.
 pub const LABEL_BYTES: usize = 20;
@@ -59,7 +60,7 @@ fn cipher(token: Token, salt: &[u8]) -> (LessSafeKey, Nonce) {
 pub fn seal(token: Token, deed: &Deed, body: &[u8]) -> Vec<u8> {
     assert!(body.len() <= PARKED_BYTES, "a longer record would end its segment for a reader");
     let deed = Zeroizing::new(postcard::to_stdvec(deed).expect("it is plain data"));
-    let text = Zeroizing::new([&deed, body].concat());
+    let text = Wiped([&deed, body].concat());
     let frame = Zeroizing::new(zstd::bulk::compress(&text, 1).expect("it makes room"));
     let (length, salt) =
         (padded(CLEAR_BYTES + frame.len() + TAG_BYTES), rand::random::<[u8; 16]>());
