@@ -1,6 +1,7 @@
 //! Connects to a name, of whose addresses some may be silent (RFC 8305).
 
 mod flight;
+mod wake;
 
 use std::io;
 use std::net::SocketAddr;
@@ -12,6 +13,7 @@ use tokio::net::{TcpStream, ToSocketAddrs, lookup_host};
 use tokio::time::sleep;
 
 pub use self::flight::{Flight, flight, unacknowledged};
+pub use self::wake::wake_from;
 
 /// How long an address has to itself before the next is tried beside it.
 const HEAD_START: Duration = Duration::from_millis(250);

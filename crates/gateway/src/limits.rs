@@ -241,6 +241,8 @@ pub const PUMPED_IN_A_ROW: usize = 128;
 /// A stream's memory is asked for so many streams ahead, and looked for anew after so many pieces.
 pub const PREFETCHED_AHEAD: usize = 2;
 pub const FOOTPRINT_PIECES: u8 = 6;
+/// A stream that is fetched on the tick waits to be woken again after so long a silence.
+pub const HUSHED_SILENCE: Duration = Duration::from_millis(300);
 /// The code of so many folded events is kept in a stream's booking. That is about ten.
 pub const FOLDED_BYTES: usize = 184;
 /// A stream whose events could not be folded is looked at again after so many pieces.

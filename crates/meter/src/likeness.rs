@@ -78,7 +78,7 @@ impl Likeness {
             (Some(Counts { output, total, ahead }), _)
                 if [output, total].contains(&(number as u8)) =>
             {
-                let ahead = if number == total.into() { ahead[0] } else { 0 };
+                let ahead = if number == usize::from(total) { ahead[0] } else { 0 };
                 let named = count(value).and_then(|it| it.checked_sub(ahead)).filter(|it| *it > 0);
                 named.is_some_and(|named| *earlier.get_or_insert(named) == named)
             }

@@ -128,7 +128,7 @@ impl StreamMeter {
             tally.all_events += 1;
             tally.own_events += 1;
             tally.count(terms, (terms.dialect().tokens)(value), value);
-        } else if let Some(counts) = likeness.counts.filter(|it| number == it.output.into()) {
+        } else if let Some(counts) = likeness.counts.filter(|it| number == usize::from(it.output)) {
             let Tally { report, uncounted, .. } = &mut self.tally;
             if std::mem::replace(report, counts.then(*report, value)).output < report.output {
                 *uncounted = Span::default();

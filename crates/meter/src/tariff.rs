@@ -260,8 +260,12 @@ impl Tariff {
     pub fn is_stream(&self, content_type: &[u8]) -> bool {
         let media = content_type.split(|&byte| byte == b';').next().unwrap_or_default();
         let is = |name: &[u8]| media.trim_ascii().eq_ignore_ascii_case(name);
-        let is_asked_for = self.terms().is_some_and(|terms| terms.streams);
-        is(b"text/event-stream") || (is_asked_for && !is(b"application/json"))
+        is(b"text/event-stream") || (self.asks_for_a_stream() && !is(b"application/json"))
+    }
+
+    /// Whether the request asks a model for a stream.
+    pub fn asks_for_a_stream(&self) -> bool {
+        self.terms().is_some_and(|terms| terms.streams)
     }
 
     /// The charge for a successful call that used this much.

@@ -279,6 +279,8 @@ impl<C: Caller> Forward<'_, C> {
         payment: &mut Payment<'_>,
     ) -> Result<Sent, Unsent> {
         let (mut tried, tariff) = (Tried::default(), payment.tariff);
+        tried.wants_a_close =
+            tariff.asks_for_a_stream() && self.gateway.budget.paying() >= limits::CROWDED_STREAMS;
         loop {
             let link =
                 self.kept.link(pool, request, &mut tried).await.ok_or(Unsent::Unreachable)?;

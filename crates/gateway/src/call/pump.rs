@@ -48,6 +48,7 @@ pub struct Pump {
     shown: Option<Shown>,
     /// So many more pieces pass before folding is tried again.
     unfolded: u8,
+    is_hushed: bool,
     /// When its backend last sent something.
     heard: Instant,
     /// Where the rest of that lay so many pieces ago.
@@ -80,8 +81,24 @@ impl Piece {
 
 impl Pump {
     pub fn new(stream: Box<Metered>, row: Option<FirstLink>, outlet: Option<Outlet>) -> Self {
-        let (shown, unfolded, footprint) = Default::default();
-        Self { stream, row, outlet, shown, unfolded, heard: Instant::now(), footprint }
+        let (shown, unfolded, is_hushed, footprint) = Default::default();
+        Self { stream, row, outlet, shown, unfolded, is_hushed, heard: Instant::now(), footprint }
+    }
+
+    /// A backend in HTTP/1.1 has a socket for each stream, and hearing of an event there costs as much as reading
+    /// it. While a pump is *hushed*, it hears only of the end, and each [`Self::poll`] fetches what has come.
+    pub fn hush(&mut self, is_wanted: bool) {
+        if is_wanted != self.is_hushed {
+            self.is_hushed = self.stream.answer.hush(is_wanted) && is_wanted;
+        }
+    }
+
+    pub fn heard(&self) -> Instant {
+        self.heard
+    }
+
+    pub fn is_hushed(&self) -> bool {
+        self.is_hushed
     }
 
     /// Has the processor fetch what the next piece will touch.
@@ -121,8 +138,14 @@ impl Pump {
             fold.lock().drain(code);
             (!code.is_empty()).then(|| self.heard = now);
             let answer = &mut self.stream.answer;
-            let read =
-                cx.map(|cx| pin!(answer.append_raw(data, self.heard + BACKEND_TIME)).poll(cx));
+            let read = match cx {
+                _ if self.is_hushed => Some(answer.fetch(data))
+                    .filter(|it| it.is_err() || !data.is_empty() || answer.is_done())
+                    .map(Poll::Ready),
+                cx => {
+                    cx.map(|cx| pin!(answer.append_raw(data, self.heard + BACKEND_TIME)).poll(cx))
+                }
+            };
             match read.unwrap_or(Poll::Pending) {
                 Poll::Pending if code.is_empty() => return Poll::Pending,
                 Poll::Ready(Err(fault)) if code.is_empty() => {
@@ -142,11 +165,16 @@ impl Pump {
         passed
     }
 
-    /// Ends the folding, and gives what has been folded as if it had just been read.
-    pub fn unfold(&mut self, fold: &Mutex<Fold>) -> Vec<u8> {
-        let mut code = Vec::new();
+    /// Ends the folding, and gives what has been folded or hushed up as if it had just been read.
+    pub fn unread(&mut self, fold: &Mutex<Fold>) -> Result<Vec<u8>, Fault> {
+        let (mut code, mut data) = (Vec::new(), Vec::new());
         fold.lock().drain(&mut code);
-        self.unfolded(&code, fold)
+        self.stop_folding(&code, fold, &mut data);
+        if self.is_hushed {
+            self.stream.answer.fetch(&mut data)?;
+        }
+        self.stream.answer.dress(&mut data, 0);
+        Ok(data)
     }
 
     fn unfolded(&mut self, code: &[u8], fold: &Mutex<Fold>) -> Vec<u8> {

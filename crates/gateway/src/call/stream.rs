@@ -249,7 +249,8 @@ impl<C: Caller> Forward<'_, C> {
             let on_hang_up = if had_left { meter.on_hang_up() } else { HangUp::Cancel };
             let gather =
                 gather.as_ref().filter(|_| !had_left && !is_deserted && !meter.has_sound());
-            let later = gather.and_then(|it| it.waker(meter.events(), bytes, gather::longest()));
+            let longest = gather::longest_for(answer.comes_in_frames(), gather::longest());
+            let later = gather.and_then(|it| it.waker(meter.events(), bytes, longest));
             if let Some(gather) =
                 gather.filter(|_| later.is_some() && counted(meter.held_bytes(), answer) == 0)
                 && let outlet = self.caller.lend()

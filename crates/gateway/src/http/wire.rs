@@ -8,6 +8,7 @@ use std::task::{Context, Poll, Waker, ready};
 use std::time::Duration;
 
 use quietmeter_protocol::api::UNITS_HEADER;
+use rustix::io::Errno;
 use rustix::net::{RecvFlags, Shutdown};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
@@ -261,20 +262,42 @@ impl Wire {
         }
     }
 
+    /// Whether it has no TLS.
+    pub fn is_plain(&self) -> bool {
+        matches!(self.socket, Either::Left(_))
+    }
+
+    /// While it is `hushed`, only a close or a long piece wakes a read, and the rest must be [fetched](Self::fetch).
+    /// It must be plain. False if the kernel cannot do that.
+    pub fn hush(&self, is_hushed: bool) -> bool {
+        let least = if is_hushed { limits::GATHERED_BYTES as i32 } else { 1 };
+        quietmeter_dial::wake_from(self.tcp(), least).is_ok()
+    }
+
+    /// Takes what the kernel has for a hushed socket. A close or a failure is left for the next read to find.
+    pub fn fetch(&mut self) {
+        LANDING.with_borrow_mut(|landing| {
+            match rustix::net::recv(self.tcp(), &mut landing[..], RecvFlags::empty()) {
+                Ok((bytes, _)) => self.unread.extend_from_slice(&landing[..bytes]),
+                Err(error) => self.is_broken |= !matches!(error, Errno::AGAIN | Errno::INTR),
+            }
+            io_thread::count_read();
+        })
+    }
+
     /// Whether the peer has sent nothing since its last message, not even a close. It asks the kernel,
     /// since a busy thread's runtime hears of a close late, and a request that crosses one is lost.
     pub fn is_quiet(&mut self) -> bool {
         self.look();
         let peeked = rustix::net::recv(self.tcp(), &mut [0], RecvFlags::PEEK);
-        self.unread.is_empty() && !self.is_broken && peeked == Err(rustix::io::Errno::AGAIN)
+        self.unread.is_empty() && !self.is_broken && peeked == Err(Errno::AGAIN)
     }
 
     /// Reads what the kernel has by now, so that [`Self::closed`] can be believed. A runtime that was
     /// held up takes many turns to hear of all its sockets.
     pub async fn catch_up(&mut self) {
         while self.unread.len() < limits::HEAD_BYTES
-            && rustix::net::recv(self.tcp(), &mut [0], RecvFlags::PEEK)
-                != Err(rustix::io::Errno::AGAIN)
+            && rustix::net::recv(self.tcp(), &mut [0], RecvFlags::PEEK) != Err(Errno::AGAIN)
             && poll_fn(|cx| Poll::Ready(self.poll_closed(cx, limits::HEAD_BYTES)))
                 .await
                 .is_pending()

@@ -135,6 +135,8 @@ pub(crate) struct Tried {
     kept_connections: u8,
     /// The try that is under way has sent the whole request.
     pub is_sent: bool,
+    /// It is a stream at a crowded gateway, which hears of its end only by a close.
+    pub wants_a_close: bool,
     pub written: Written,
 }
 
@@ -279,7 +281,8 @@ impl Link {
         let mut heard = Heard::Invitation;
         let line = match way {
             Way::Own(mut wire) => {
-                let is_last = may_pass_for_a_request(&head.method, body);
+                let is_last = may_pass_for_a_request(&head.method, body)
+                    || (tried.wants_a_close && wire.is_plain());
                 let asks = was_kept && is_json;
                 let mut head = backend.head(head, is_json, body.len(), is_last, asks);
                 if asks {

@@ -109,6 +109,27 @@ impl BackendReply {
         self.sent.line.watch_unread(cx)
     }
 
+    /// Whether its end can be told from its other bytes without reading them: by a tap, or when it is hushed.
+    pub fn signals_its_end(&self) -> bool {
+        match &self.sent.line {
+            Line::Own(wire) => !self.head.keep_alive && self.unpacker.is_none() && wire.is_plain(),
+            _ => true,
+        }
+    }
+
+    /// As [`crate::http::Wire::hush`], if its connection closes behind it. True if that was done.
+    pub fn hush(&self, is_hushed: bool) -> bool {
+        matches!(&self.sent.line, Line::Own(wire) if self.signals_its_end() && wire.hush(is_hushed))
+    }
+
+    /// While it is hushed: appends whatever has come, as [`Self::append_raw`] would.
+    pub fn fetch(&mut self, data: &mut Vec<u8>) -> Result<(), Fault> {
+        if let Line::Own(wire) = &mut self.sent.line {
+            wire.fetch();
+        }
+        self.sent.line.take_body(&mut self.head.body, data)
+    }
+
     /// Tells `tap` of its frames, if it comes in HTTP/2.
     pub fn tap(&mut self, tap: Arc<dyn quietmeter_mux::Tap>) {
         if let Line::Shared(shared) = &mut self.sent.line {

@@ -9,10 +9,10 @@ use serde_json::json;
 use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpSocket};
 
-use crate::client::{CHAT, Call, Reply};
+use crate::client::{CHAT, Call, Reply, read_until, send_raw};
 use crate::resumed::{Turns, crowd, usage};
-use crate::rig::{BACKEND_KEY, Rig};
-use crate::script::{STREAM_HEAD, ending, event, read_request};
+use crate::rig::{BACKEND_KEY, Rig, soon};
+use crate::script::{STREAM_HEAD, Stage, ending, event, read_request};
 use crate::sealed::Link;
 
 const PATHS: [&str; 3] = [CHAT, "/v1/messages", "/v1/responses"];
@@ -151,5 +151,24 @@ async fn folded_events_are_tagged_masked_kept_and_charged_as_others_are() {
                 .map(fares_alike),
         )
         .await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_crowded_gateway_has_a_backend_in_http_1_close_behind_each_stream() {
+    let Stage { rig, gateway, listener } = &Stage::start("").await;
+    let mut open = Vec::new();
+    for (calls, is_stream, closes) in
+        [(10, true, false); 99].into_iter().chain([(10, false, false), (1, true, true)])
+    {
+        let call = async |_| {
+            let caller =
+                send_raw(gateway, &rig.pay(Call::model(CHAT, "", is_stream)).bytes()).await;
+            let (mut backend, _) = soon(listener.accept()).await.unwrap();
+            let head = read_until(&mut backend, "\r\n\r\n").await;
+            assert_eq!(head.contains("connection: close"), closes, "{head}");
+            (caller, backend)
+        };
+        open.extend(join_all((0..calls).map(call)).await);
     }
 }
