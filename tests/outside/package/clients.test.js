@@ -64,7 +64,7 @@ test("an abort stops the call, whose cost is still told", patience, async () => 
 });
 
 test("an answer whose line breaks is resumed, and runs once", patience, async () => {
-  const ask = () => openai.chat.completions.create(chat("[sim tokens=1000 mark=cut]", { stream: true })).then(text);
+  const ask = () => openai.chat.completions.create(chat("[sim tokens=4000 mark=cut]", { stream: true })).then(text);
   const whole = await ask();
   line.cuts = 2;
   assert.equal(await ask(), whole);
