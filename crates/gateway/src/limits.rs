@@ -270,18 +270,15 @@ pub const SIGNED_WITHIN: Duration = Duration::from_millis(8);
 
 /// Proofs in one batch.
 pub const BATCH: usize = 128;
-/// A call's one budget: from its arrival until it is claimed, beyond the way to the store and back.
-/// The rest of its 25 ms is for the relay, and for the hops to the backend and back.
-pub const CLAIMED_WITHIN: Duration = Duration::from_millis(16);
-/// The least and the most of that budget that a round of calls takes, from this many calls a second on.
-pub const ROUND: Range<Duration> = Duration::from_millis(3)..Duration::from_millis(12);
+/// From a round's start until its proofs have been verified: as a rule, and if more have come than usual.
+/// The rest of a call's 25 ms is for its claim, the relay, and the hops to the backend and back.
+pub const VERIFIED_WITHIN: Duration = Duration::from_millis(10);
+pub const VERIFIED_AT_THE_LATEST: Duration = Duration::from_millis(12);
+/// No round is shorter, from this many calls a second on.
+pub const LEAST_ROUND: Duration = Duration::from_millis(2);
 pub const CROWDED_RATE: u32 = 400;
-/// Its length while no round at all would keep the budget. Shorter ones would only add to the strain.
-pub const STRAINED_ROUND: Duration = Duration::from_millis(8);
 /// How long a round's proofs wait for those of a thread that is still opening requests.
 pub const OPENING_TIME: Duration = Duration::from_millis(4);
-/// The most processor time that a batch should take, when the budget has room.
-pub const VERIFYING_TIME: Duration = Duration::from_millis(8);
 /// Proofs that wait to be verified, for each verifier thread.
 pub const QUEUED_PROOFS: usize = 8 * BATCH;
 

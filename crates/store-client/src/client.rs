@@ -396,11 +396,6 @@ impl Claimed {
         &self.claim
     }
 
-    /// How much of the claim's time was the network's, going by pings.
-    pub fn round_trip(&self) -> Duration {
-        Duration::from_millis(self.permit.as_ref().map_or(0, |permit| permit.distance))
-    }
-
     /// Returns the decided refund, which is a full one if a recovery came first (S4). Under load it
     /// takes up to 25 ms more than it must, which saves most of its messages' cost.
     ///

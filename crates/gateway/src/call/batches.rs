@@ -1,35 +1,33 @@
 //! The proofs that wait for their round to end, and how many are verified at once. No thread or clock is involved.
 //!
-//! A batch has a fixed cost of about ten proofs, so a larger one is cheaper. But all of it waits for
-//! its last proof, so several threads share a round that would take one of them too long.
-//! What is too long shows only in the doing: a false proof makes its batch several times slower.
+//! A larger batch is cheaper. But all of it waits for its last proof, so several threads share a round
+//! that would take one of them too long.
 
 use std::collections::VecDeque;
 use std::time::Instant;
 
-use super::rounds::{Round, Rounds};
-use crate::limits::BATCH;
+use super::rounds::{Cost, Round, Rounds};
+use crate::limits::{BATCH, VERIFIED_AT_THE_LATEST};
 use crate::load::line::Line;
 
-/// Without this, a machine that is short of time would pick smaller batches and fall further behind.
+/// A backlog is shared among at most so many threads, until each has so many proofs. Smaller batches
+/// would put a machine that is short of time further behind.
+const BACKLOG_SHARES: usize = 4;
 const LEAST_FROM_A_BACKLOG: usize = 32;
 /// The verifier works on so many proofs side by side, or on twice as many, and pays for empty places.
 const SIDE_BY_SIDE: usize = 4;
-/// What the size is multiplied by after a batch that took too long, and after a full one that did
-/// not. They balance when one in 17 takes too long.
-const SHRINK: f32 = 0.85;
-const GROW: f32 = 1.01;
 
 pub struct Batches<T> {
     jobs: VecDeque<(T, Round)>,
     capacity: usize,
-    size: f32,
+    threads: usize,
+    pub cost: Cost,
     line: Line,
 }
 
 impl<T> Batches<T> {
-    pub fn new(capacity: usize, line: Line) -> Self {
-        Self { jobs: VecDeque::new(), capacity, size: LEAST_FROM_A_BACKLOG as f32, line }
+    pub fn new(threads: usize, capacity: usize, line: Line) -> Self {
+        Self { jobs: VecDeque::new(), capacity, threads, cost: Cost::default(), line }
     }
 
     /// Whether a sleeping verifier should look again, or `None` if there is no room.
@@ -57,35 +55,24 @@ impl<T> Batches<T> {
         Some(if self.is_overfull() { oldest.began } else { rounds.due(oldest) })
     }
 
-    /// An even share of all that waits, as near to [`Self::size`] as can be, and its oldest round.
+    /// An even share of all that waits, and its oldest round.
     pub fn take(&mut self) -> Option<(Round, Vec<T>)> {
         let (oldest, waiting) = (self.jobs.front()?.1, self.jobs.len());
-        let size = self.size().max((waiting / 4).min(LEAST_FROM_A_BACKLOG));
-        let batches = ((waiting + size / 2) / size).max(waiting.div_ceil(BATCH)).max(1);
-        let proofs = (waiting / batches).next_multiple_of(SIDE_BY_SIDE).min(waiting);
-        Some((oldest, self.jobs.drain(..proofs).map(|(job, _)| job).collect()))
+        let of_a_backlog = waiting.div_ceil(self.threads.min(BACKLOG_SHARES));
+        let most = self.most(oldest).max(of_a_backlog.min(LEAST_FROM_A_BACKLOG));
+        let proofs = waiting.div_ceil(waiting.div_ceil(most)).next_multiple_of(SIDE_BY_SIDE);
+        Some((oldest, self.jobs.drain(..proofs.min(waiting)).map(|(job, _)| job).collect()))
     }
 
-    /// A batch of so many proofs took longer than it should, or did not.
-    pub fn verified(&mut self, proofs: usize, was_slow: bool) {
-        let fullness = proofs as f32 / self.size;
-        // A backlog's batch is larger than it should be, and a light load's shows nothing either.
-        let change = match was_slow {
-            true if fullness < 2.0 => SHRINK,
-            false if fullness >= 0.75 => GROW,
-            _ => 1.0,
-        };
-        self.size = (self.size * change).clamp(SIDE_BY_SIDE as f32, BATCH as f32);
-    }
-
-    /// The proofs that one thread verifies in time.
-    pub fn size(&self) -> usize {
-        self.size as usize
+    /// The proofs that one thread verifies in the time that the round leaves.
+    fn most(&self, round: Round) -> usize {
+        let proofs = self.cost.proofs_in(VERIFIED_AT_THE_LATEST.saturating_sub(round.length()));
+        (proofs - proofs % SIDE_BY_SIDE).clamp(SIDE_BY_SIDE, BATCH)
     }
 
     /// A burst does not wait for its round.
     fn is_overfull(&self) -> bool {
-        self.jobs.len() >= 2 * self.size()
+        self.jobs.front().is_some_and(|(_, oldest)| self.jobs.len() >= 2 * self.most(*oldest))
     }
 }
 
@@ -94,32 +81,35 @@ mod tests {
     use std::time::Duration;
 
     use super::*;
-    use crate::limits::{CROWD_CALLS, STANDING_TIME, VERIFYING_TIME};
+    use crate::limits::{CROWD_CALLS, STANDING_TIME};
 
     const MICROSECOND: Duration = Duration::from_micros(1);
 
-    /// A queue that has learnt this cost and holds so many jobs of one round.
+    /// A queue that has learnt this cost and holds so many jobs of one round, which leaves them 8 ms.
     fn queue(cost: Duration, jobs: usize) -> (Batches<()>, Round) {
-        let (mut queue, began) = (Batches::new(1000, Line::default()), Instant::now());
-        let round = Round { began, ends: began + Duration::from_millis(8) };
-        (0..5000).for_each(|_| {
-            queue.verified(queue.size(), cost * queue.size() as u32 > VERIFYING_TIME)
-        });
+        let (mut queue, began) = (Batches::new(8, 1000, Line::default()), Instant::now());
+        let round = Round { began, ends: began + VERIFIED_AT_THE_LATEST - 8000 * MICROSECOND };
+        (0..5000).for_each(|_| queue.cost.observe(12, cost * 16));
         (0..jobs).for_each(|_| _ = queue.push((), round, began));
         (queue, round)
     }
 
-    fn batches(cost: Duration, jobs: usize) -> Vec<usize> {
-        let mut queue = queue(cost, jobs).0;
+    fn batches(mut queue: Batches<()>) -> Vec<usize> {
         std::iter::from_fn(|| queue.take()).map(|(_, jobs)| jobs.len()).collect()
     }
 
     #[test]
     fn a_round_is_one_batch_unless_that_would_take_too_long_on_this_processor() {
-        assert_eq!(batches(MICROSECOND * 50, 70), [70]);
-        assert_eq!(batches(MICROSECOND * 50, 130), [68, 62]);
-        assert_eq!(batches(MICROSECOND * 330, 30), [30]);
-        assert_eq!(batches(MICROSECOND * 330, 70), [24, 24, 22]);
+        assert_eq!(batches(queue(MICROSECOND * 50, 70).0), [70]);
+        assert_eq!(batches(queue(MICROSECOND * 50, 130).0), [68, 62]);
+        assert_eq!(batches(queue(MICROSECOND * 330, 20).0), [20]);
+        assert_eq!(batches(queue(MICROSECOND * 330, 21).0), [12, 9]);
+        assert_eq!(batches(queue(MICROSECOND * 330, 70).0), [20, 20, 16, 14]);
+    }
+
+    #[test]
+    fn a_lone_thread_gains_nothing_by_splitting_a_round() {
+        assert_eq!(batches(Batches { threads: 1, ..queue(MICROSECOND * 900, 30).0 }), [30]);
     }
 
     #[test]
@@ -128,23 +118,21 @@ mod tests {
         let rounds = Rounds::new(round.began);
         assert_eq!(queue.due(&rounds), Some(round.ends));
         let woken_at = (2..).find(|_| queue.push((), round, round.began) == Some(true));
-        assert_eq!(woken_at, Some(2 * queue.size()));
+        assert_eq!(woken_at, Some(2 * queue.most(round)));
         assert_eq!(queue.due(&rounds), Some(round.began));
     }
 
     #[test]
     fn batches_shrink_at_once_when_some_turn_slow_and_grow_back_afterwards() {
-        let (cost, mut queue) = (MICROSECOND * 300, queue(MICROSECOND * 300, 0).0);
+        let (cost, (mut queue, round)) = (MICROSECOND * 260, queue(MICROSECOND * 260, 0));
         let mut run = |batches: u32, every_third: u32| {
             for batch in 0..batches {
-                let slowness = if batch % 3 == 0 { every_third } else { 1 };
-                queue
-                    .verified(queue.size(), cost * queue.size() as u32 * slowness > VERIFYING_TIME);
+                let (size, slowness) = (queue.most(round), [every_third, 1, 1][batch as usize % 3]);
+                queue.cost.observe(size, cost * (size as u32 + 4) * slowness);
             }
-            queue.size()
+            queue.most(round)
         };
-        assert!(run(40, 4) <= 7);
-        assert!((22..=27).contains(&run(200, 1)));
+        assert_eq!([run(40, 4), run(200, 1)], [4, 24]);
     }
 
     #[test]

@@ -4,24 +4,48 @@
 //! claimed together at its end, which shares the fixed cost of each step. Their claims then reach the
 //! store in one burst, and meet no further pause there.
 //!
-//! A call has one budget, [`CLAIMED_WITHIN`], for the round and all that follows up to its claim.
-//! Rounds grow while claims come in time and shrink when one is late, so a slow processor, false
-//! proofs and a busy store need no setting of their own. But a claim that no round would have saved
-//! shows a machine that is short of time, and smaller batches would take still more of it.
+//! A round lasts until gathering and verifying its calls together take [`VERIFIED_WITHIN`]. That follows
+//! from the rate and from what proofs cost this processor. How late calls are does not count: a machine
+//! that is short of time would then pick small batches, and fall further behind.
 
 use std::time::{Duration, Instant};
 
 use quietmeter_transport::Load;
 
-use crate::limits::{
-    CLAIMED_WITHIN, CROWDED_RATE, OPENING_TIME, ROUND, STRAINED_ROUND, VERIFYING_TIME,
-};
+use crate::limits::{CROWDED_RATE, LEAST_ROUND, OPENING_TIME, VERIFIED_WITHIN};
 
-/// What a batch that was claimed in time adds to the rounds' length.
-const STEP: Duration = Duration::from_micros(20);
-/// A late one takes away so many steps, so about one batch in so many is late. Only a batch's first
-/// calls have waited for the whole round, so far fewer of the calls are.
-const LATE_STEPS: u32 = 25;
+/// What a batch costs beside its proofs, in proofs. It is nearly the same on every engine.
+const FIXED_COST: f64 = 4.0;
+
+/// The processor time of one more proof in a batch, in seconds.
+#[derive(Clone, Copy)]
+pub struct Cost(f64);
+
+impl Default for Cost {
+    fn default() -> Self {
+        Self(300e-6)
+    }
+}
+
+impl Cost {
+    /// It follows the slower batches, since those make the tail. A false proof makes its batch several
+    /// times slower.
+    pub fn observe(&mut self, proofs: usize, took: Duration) {
+        let excess = took.as_secs_f64() / (proofs as f64 + FIXED_COST) - self.0;
+        self.0 += excess / if excess > 0.0 { 4.0 } else { 32.0 };
+    }
+
+    /// How many proofs one thread verifies in that time.
+    pub fn proofs_in(self, time: Duration) -> usize {
+        (time.as_secs_f64() / self.0 - FIXED_COST) as usize
+    }
+
+    /// The round that leaves just the time to verify what arrives in it.
+    fn round_at(self, rate: f64) -> Duration {
+        let spare = (VERIFIED_WITHIN.as_secs_f64() - FIXED_COST * self.0).max(0.0);
+        Duration::from_secs_f64(spare / (1.0 + rate * self.0)).max(LEAST_ROUND)
+    }
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Round {
@@ -29,10 +53,14 @@ pub struct Round {
     pub ends: Instant,
 }
 
+impl Round {
+    pub fn length(self) -> Duration {
+        self.ends - self.began
+    }
+}
+
 pub struct Rounds {
     newest: Round,
-    /// The longest that the budget allows.
-    length: Duration,
     arrivals: Load,
     /// One for each I/O thread that holds sealed requests for it, whose proofs are still to come.
     held: Vec<Round>,
@@ -41,12 +69,12 @@ pub struct Rounds {
 impl Rounds {
     pub fn new(now: Instant) -> Self {
         let (newest, arrivals) = (Round { began: now, ends: now }, Load::new(CROWDED_RATE));
-        Self { newest, length: ROUND.end / 2, arrivals, held: Vec::new() }
+        Self { newest, arrivals, held: Vec::new() }
     }
 
     /// The round of a sealed request that arrives now. Its thread must [`Self::release`] it.
-    pub fn hold(&mut self, now: Instant, batch: usize) -> Round {
-        let round = self.running(now, batch);
+    pub fn hold(&mut self, now: Instant, cost: Cost) -> Round {
+        let round = self.running(now, cost);
         self.held.push(round);
         round
     }
@@ -57,10 +85,10 @@ impl Rounds {
     }
 
     /// The round of a proof that comes now. While one is being opened, the proof has most likely waited for it.
-    pub fn join(&mut self, now: Instant, batch: usize) -> Round {
+    pub fn join(&mut self, now: Instant, cost: Cost) -> Round {
         self.arrivals.count(now, 1);
         let opening = self.held.iter().filter(|held| held.ends <= now).max_by_key(|held| held.ends);
-        opening.copied().unwrap_or_else(|| self.running(now, batch))
+        opening.copied().unwrap_or_else(|| self.running(now, cost))
     }
 
     /// When a round's proofs should be verified. A thread that stalls holds up the others only briefly.
@@ -68,32 +96,11 @@ impl Rounds {
         round.ends + if self.held.contains(&round) { OPENING_TIME } else { Duration::ZERO }
     }
 
-    /// A batch had its claims this long after its round began, not counting the way to the store and back.
-    pub fn claimed(&mut self, waited: Duration) {
-        let (length, leap) = (self.length, STEP * LATE_STEPS);
-        self.length = match waited.checked_sub(CLAIMED_WITHIN) {
-            None => ROUND.end.min(length + STEP),
-            // A shorter round has a smaller batch too, so it saves up to twice what it gives up.
-            Some(late) if late <= 2 * (length - ROUND.start) => ROUND.start.max(length - leap),
-            Some(_) => STRAINED_ROUND.clamp(length - leap, length + leap),
-        };
-    }
-
-    pub fn length(&self) -> Duration {
-        self.length
-    }
-
-    /// What a batch may take to verify. That comes out of the same budget, so it shrinks with the rounds.
-    pub fn verifying_time(&self) -> Duration {
-        VERIFYING_TIME.min(self.length * 3 / 2)
-    }
-
-    /// A new round is shorter if a `batch` of calls arrives sooner, and takes no time at all if calls are rare.
-    fn running(&mut self, now: Instant, batch: usize) -> Round {
+    /// A new round takes no time at all if calls are rare.
+    fn running(&mut self, now: Instant, cost: Cost) -> Round {
         if now >= self.newest.ends {
             self.arrivals.count(now, 0);
-            let to_fill = Duration::from_secs_f64(batch as f64 / self.arrivals.rate().max(1.0));
-            let length = self.arrivals.scale(self.length).min(to_fill.max(ROUND.start));
+            let length = self.arrivals.scale(cost.round_at(self.arrivals.rate()));
             let is_worth_a_timer = length >= Duration::from_millis(1);
             self.newest = Round { began: now, ends: now + length * u32::from(is_worth_a_timer) };
         }
@@ -106,71 +113,57 @@ mod tests {
     use super::*;
 
     const MILLISECOND: Duration = Duration::from_millis(1);
-    const BATCH: usize = 128;
+    const QUICK: Cost = Cost(110e-6);
 
-    /// Rounds after five seconds at this rate, if what follows a round takes `after`, and the last one.
-    fn steady(rate: u32, after: impl Fn(Duration) -> Duration) -> (Rounds, Round) {
+    /// Rounds after five seconds at this rate, and the last one.
+    fn steady(rate: u32, cost: Cost) -> (Rounds, Round) {
         let mut now = Instant::now();
         let mut rounds = Rounds::new(now);
-        let mut last = rounds.join(now, BATCH);
-        for _ in 0..5 * rate {
+        let arrive = |_| {
             now += Duration::from_secs(1) / rate;
-            let round = rounds.join(now, BATCH);
-            if std::mem::replace(&mut last, round) != round {
-                rounds.claimed(length(round) + after(length(round)));
-            }
-        }
+            rounds.join(now, cost)
+        };
+        let last = Vec::from_iter((0..5 * rate).map(arrive)).pop().unwrap();
         (rounds, last)
-    }
-
-    fn length(round: Round) -> Duration {
-        round.ends - round.began
     }
 
     #[test]
     fn a_lone_caller_never_waits_and_neither_does_the_first_after_a_busy_spell() {
         for rate in [1, 50] {
-            assert_eq!(length(steady(rate, |_| MILLISECOND).1), Duration::ZERO);
+            assert_eq!(steady(rate, QUICK).1.length(), Duration::ZERO);
         }
-        let (mut rounds, last) = steady(5000, |_| MILLISECOND);
-        assert_eq!(length(last), ROUND.end);
-        assert_eq!(length(rounds.join(last.ends + Duration::from_secs(2), BATCH)), Duration::ZERO);
+        let (mut rounds, last) = steady(5000, QUICK);
+        assert!(last.length() > 5 * MILLISECOND);
+        assert_eq!(rounds.join(last.ends + Duration::from_secs(2), QUICK).length(), Duration::ZERO);
     }
 
     #[test]
-    fn a_round_takes_what_a_slow_processor_or_a_slow_store_leaves_of_the_budget() {
-        let slow_processor = |round: Duration| round.mul_f64(1.2) + MILLISECOND;
-        let slow_store = |_| MILLISECOND * 9;
-        for after in [&slow_processor as &dyn Fn(Duration) -> Duration, &slow_store] {
-            let round = length(steady(3000, after).1);
-            assert!(CLAIMED_WITHIN.abs_diff(round + after(round)) < MILLISECOND * 5 / 4);
+    fn a_round_and_its_batch_fill_the_budget_at_any_rate_on_any_processor() {
+        for (rate, micros) in [(500, 110), (5200, 110), (16_000, 110), (500, 500), (5200, 500)] {
+            let cost = Cost(f64::from(micros) / 1e6);
+            let round = steady(rate, cost).1.length();
+            let proofs = round.as_secs_f64() * f64::from(rate) + FIXED_COST;
+            let whole = round + Duration::from_secs_f64(proofs * cost.0);
+            assert!(whole.abs_diff(VERIFIED_WITHIN) < MILLISECOND / 10, "{rate}, {micros}");
         }
     }
 
     #[test]
-    fn rounds_and_batches_do_not_shrink_at_a_gateway_that_is_late_in_any_case() {
-        let (rounds, last) = steady(3000, |_| CLAIMED_WITHIN + MILLISECOND * 4);
-        assert_eq!(length(last), STRAINED_ROUND);
-        assert_eq!(rounds.verifying_time(), VERIFYING_TIME);
-    }
-
-    #[test]
-    fn a_round_ends_once_a_batch_has_had_time_to_arrive() {
-        let round = length(steady(16_000, |_| MILLISECOND).1);
-        assert!(round.abs_diff(MILLISECOND * 8) < MILLISECOND / 10);
+    fn rounds_keep_a_least_length_where_no_batch_would_be_in_time() {
+        assert_eq!(steady(3000, Cost(0.005)).1.length(), LEAST_ROUND);
     }
 
     #[test]
     fn proofs_wait_for_every_thread_that_is_opening_their_round_but_not_for_long() {
-        let (mut rounds, last) = steady(5000, |_| MILLISECOND);
-        let round = rounds.hold(last.ends, BATCH);
-        assert_eq!(rounds.hold(round.began + MILLISECOND, BATCH), round);
-        let next = rounds.hold(round.ends, BATCH);
-        assert_eq!(rounds.join(round.ends + MILLISECOND, BATCH), round);
+        let (mut rounds, last) = steady(5000, QUICK);
+        let round = rounds.hold(last.ends, QUICK);
+        assert_eq!(rounds.hold(round.began + MILLISECOND, QUICK), round);
+        let next = rounds.hold(round.ends, QUICK);
+        assert_eq!(rounds.join(round.ends + MILLISECOND, QUICK), round);
         rounds.release(round);
         assert_eq!(rounds.due(round), round.ends + OPENING_TIME);
         rounds.release(round);
         assert_eq!(rounds.due(round), round.ends);
-        assert_eq!(rounds.join(round.ends + MILLISECOND, BATCH), next);
+        assert_eq!(rounds.join(round.ends + MILLISECOND, QUICK), next);
     }
 }

@@ -1,8 +1,8 @@
 //! Signs the tickets of settled calls, in batches, on threads of their own.
 //!
 //! A note takes up to 200 µs, and the store answers in bursts. On an I/O thread such a burst would hold
-//! up every request and event behind it. Eight signatures can also cost as much as one, and all threads
-//! together fill a row sooner. A busy gateway waits for that, unless a reply's first byte needs the ticket.
+//! up every request and event behind it. A batch also shares its rows and its self-check, and all threads
+//! together fill one sooner. A busy gateway waits for that, unless a reply's first byte needs the ticket.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -61,15 +61,19 @@ impl<T> Queue<T> {
     fn push(&mut self, due: Instant, order: T) -> bool {
         let at = self.orders.partition_point(|(other, _)| *other <= due);
         self.orders.insert(at, (due, order));
-        at == 0 || self.orders.len() == SLOTS
+        at == 0 || self.orders.len() == SIGNED_TOGETHER
     }
 
-    /// Whole rows, and the rest too if any of that is due.
+    /// A whole batch, or else the whole rows if any order is due, and the rest too if any of that is.
     fn take(&mut self, now: Instant) -> Vec<T> {
         let most = self.orders.len().min(SIGNED_TOGETHER);
-        let in_rows = most - most % SLOTS;
-        let is_due = self.orders.get(in_rows).is_some_and(|(due, _)| *due <= now);
-        self.orders.drain(..if is_due { most } else { in_rows }).map(|(_, it)| it).collect()
+        let is_due = |at: usize| self.orders.get(at).is_some_and(|(due, _)| *due <= now);
+        let count = match most - most % SLOTS {
+            in_rows if most == SIGNED_TOGETHER || is_due(in_rows) => most,
+            in_rows if is_due(0) => in_rows,
+            _ => 0,
+        };
+        self.orders.drain(..count).map(|(_, it)| it).collect()
     }
 }
 
@@ -187,14 +191,16 @@ mod tests {
     use super::*;
 
     #[test]
-    fn tickets_wait_for_a_whole_row_unless_one_is_due() {
+    fn tickets_wait_for_a_whole_batch_unless_one_is_due() {
         let (mut queue, now) = (Queue::default(), Instant::now());
         let later = now + SIGNED_WITHIN;
-        assert!((0..11).filter(|it| queue.push(later, *it)).eq([0, 7]));
-        assert!(queue.take(now).into_iter().eq(0..8) && queue.take(now).is_empty());
+        assert!((0..43).filter(|it| queue.push(later, *it)).eq([0, 31]));
+        assert!(queue.take(now).into_iter().eq(0..32) && queue.take(now).is_empty());
         assert!(queue.push(now, 99));
-        assert_eq!(queue.take(now), [99, 8, 9, 10]);
-        queue.push(later, 11);
-        assert_eq!(queue.take(later), [11]);
+        assert!(queue.take(now).into_iter().eq([99].into_iter().chain(32..39)));
+        assert!(queue.take(now).is_empty() && queue.push(now, 98));
+        assert_eq!(queue.take(now), [98, 39, 40, 41, 42]);
+        queue.push(later, 43);
+        assert_eq!(queue.take(later), [43]);
     }
 }

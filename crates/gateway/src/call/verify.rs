@@ -95,14 +95,13 @@ enum Holds {
 struct Claiming {
     outcome: Pending<ClaimOutcome>,
     since: Instant,
-    /// When its round began, for the one claim of each batch that shows whether the budget was kept.
-    began: Option<Instant>,
 }
 
 impl Verifiers {
     pub fn start(threads: usize, eras: &Arc<Eras>, stats: &Arc<Stats>) -> io::Result<Self> {
         let line = Line::default();
-        let batches = [(); 2].map(|()| Batches::new(threads * QUEUED_PROOFS, line.another()));
+        let batches =
+            [(); 2].map(|()| Batches::new(threads, threads * QUEUED_PROOFS, line.another()));
         let rounds = Rounds::new(Instant::now());
         let queue = Queue { rounds, batches, taken: 0, sleepers: Vec::new(), is_closed: false };
         let (queue, allowance) = (Arc::new(Mutex::new(queue)), threads * PROMPT_PROOFS);
@@ -111,11 +110,10 @@ impl Verifiers {
             let (queue, eras, stats) = (verifiers.queue.clone(), eras.clone(), stats.clone());
             thread::Builder::new().name("verify".into()).spawn(move || {
                 while let Some((which, batch)) = next_batch(&queue) {
-                    let (proofs, started) = (batch.1.len(), time_worked());
-                    check_each_kind(&eras, &stats, batch);
-                    let (took, mut queue) = (time_worked() - started, queue.lock());
-                    let was_slow = took > queue.rounds.verifying_time();
-                    queue.batches[which].verified(proofs, was_slow);
+                    let started = time_worked();
+                    let proofs = check_each_kind(&eras, &stats, batch);
+                    let took = time_worked() - started;
+                    queue.lock().batches[which].cost.observe(proofs, took);
                 }
             })?;
         }
@@ -125,8 +123,8 @@ impl Verifiers {
     /// The round that a sealed request which arrives now waits for.
     pub fn hold_round(&self) -> Held<'_> {
         let mut queue = self.queue.lock();
-        let batch = queue.batches[0].size();
-        Held { round: queue.rounds.hold(Instant::now(), batch), queue: &self.queue }
+        let cost = queue.batches[0].cost;
+        Held { round: queue.rounds.hold(Instant::now(), cost), queue: &self.queue }
     }
 
     pub async fn verify(
@@ -149,7 +147,7 @@ impl Verifiers {
         if self.eras.get(generation).is_some_and(|era| era.store.is_behind()) {
             return Err(Refusal::overloaded("time for claims"));
         }
-        let Claiming { outcome, since, began } =
+        let Claiming { outcome, since } =
             match self.submit(offer, caller.hung_up(), Some(work)).await? {
                 Holds::Claiming(claiming) => claiming,
                 Holds::Unclaimed(verified) => {
@@ -159,16 +157,11 @@ impl Verifiers {
                         return Err(Refusal::overloaded("time for claims"));
                     }
                     let outcome = claim_all(&era.store, [&*verified].into_iter()).remove(0);
-                    Claiming { outcome, since: Instant::now(), began: None }
+                    Claiming { outcome, since: Instant::now() }
                 }
             };
         let outcome = outcome.await;
         self.stats.claim.count(1, since.elapsed());
-        if let (Some(began), Ok(ClaimOutcome::Won(claimed))) = (began, &outcome) {
-            let rounds = &mut self.queue.lock().rounds;
-            rounds.claimed(began.elapsed().saturating_sub(claimed.round_trip()));
-            self.stats.round_seconds.set(rounds.length());
-        }
         if matches!(outcome, Ok(ClaimOutcome::Won(_))) && offered.elapsed() > PRESENCE_TIME {
             // The claim must be settled in any case. But a hang-up that shows now calls no backend.
             _ = is_there(caller).await;
@@ -226,8 +219,8 @@ impl Verifiers {
         let (queued, source, mut queue) = (job.queued, job.source.clone(), self.queue.lock());
         let is_second = self.is_second(&source);
         let Queue { rounds, batches, .. } = &mut *queue;
-        let batches = &mut batches[usize::from(is_second)];
-        let is_due = batches.push(job, rounds.join(queued, batches.size()), queued);
+        let round = rounds.join(queued, batches[0].cost);
+        let is_due = batches[usize::from(is_second)].push(job, round, queued);
         let is_due = is_due.ok_or_else(|| Refusal::overloaded("time for proofs"))?;
         source.proofs.fetch_add(usize::from(!is_second), Relaxed);
         if is_due {
@@ -346,25 +339,23 @@ fn claim_all<'a>(
 }
 
 /// Verifies each proof with its own key, and claims it under its own generation's (K3). Except while
-/// wallets cross, a batch is all of one kind.
-fn check_each_kind(eras: &Eras, stats: &Stats, (round, mut jobs): Batch) {
+/// wallets cross, a batch is all of one kind. Returns how many were still wanted.
+fn check_each_kind(eras: &Eras, stats: &Stats, (round, mut jobs): Batch) -> usize {
+    stats.round_seconds.set(round.length());
     for job in jobs.extract_if(.., |job| job.wanted.strong_count() == 0) {
         _ = job.verified.send(Err(Refusal::caller_left()));
     }
+    let proofs = jobs.len();
     let kind = |job: &Job| (job.admitted.generation, job.admitted.statement);
     while let Some((generation, statement)) = jobs.first().map(kind) {
         let others = jobs.extract_if(.., |job| kind(job) != (generation, statement)).collect();
         let era = eras.get(generation).expect("a spend is admitted only if its generation is held");
-        check(
-            &*era.verifier(statement),
-            &era.store,
-            stats,
-            (round, std::mem::replace(&mut jobs, others)),
-        );
+        check(&*era.verifier(statement), &era.store, stats, std::mem::replace(&mut jobs, others));
     }
+    proofs
 }
 
-fn check(verifier: &dyn Verify, store: &StoreClient, stats: &Stats, (round, batch): Batch) {
+fn check(verifier: &dyn Verify, store: &StoreClient, stats: &Stats, batch: Vec<Job>) {
     let started = Instant::now();
     stats.batches.increment(1);
     batch.iter().for_each(|job| stats.queue.count(1, started - job.queued));
@@ -374,11 +365,11 @@ fn check(verifier: &dyn Verify, store: &StoreClient, stats: &Stats, (round, batc
     let is_claimed = |job: &Job| job.work.is_some() && since - job.queued <= PRESENCE_TIME;
     let wanted = batch.iter().zip(&verdicts).filter(|(job, _)| is_claimed(job));
     let claims = claim_all(store, wanted.filter_map(|(_, verified)| verified.as_ref()));
-    let (mut claims, mut began) = (claims.into_iter(), Some(round.began));
+    let mut claims = claims.into_iter();
     for (job, verified) in batch.into_iter().zip(verdicts) {
         let Some(verified) = verified else { continue };
         let holds = match is_claimed(&job).then(|| claims.next()).flatten() {
-            Some(outcome) => Holds::Claiming(Claiming { outcome, since, began: began.take() }),
+            Some(outcome) => Holds::Claiming(Claiming { outcome, since }),
             None => Holds::Unclaimed(verified.into()),
         };
         _ = job.verified.send(Ok(holds));
