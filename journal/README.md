@@ -31,6 +31,7 @@ Each was written at the time, so its figures are of that day's build. The [manua
 - [Homes](homes.md). A call starts after a near round trip, and the money stays far away.
 - [Homes by default](homes-by-default.md). What their last fault checks found, and where they are on unasked.
 - [Staying near](near.md). The nearest region's relays, for those who do not mind showing it.
+- [The key check in WebAssembly](key-check-in-webassembly.md). Clearing each proof in place of checking each point, and keeping such keys from older releases.
 - [The wallet in JavaScript](javascript.md). One driver for Unix and WebAssembly, files over IndexedDB, and its size.
 - [Paying from Python](python.md). The wheel's binary as a proxy that ends with the last forked worker.
 - [Several providers behind one proxy](several-providers.md). Only the owner's names decide where a prompt goes.

@@ -444,7 +444,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [An idle gateway showed its marks too late, and a spend ran twice](idle-gateway-shows-its-mark-late.md)
 - [`init` showed the provider the user's address, and warned afterwards](init-shows-address.md)
 - [Past 2,048 lost answers, a repeat was paid for again](oldest-lost-call-is-paid-again.md)
-- [The npm package pays nothing for minutes after a sudden rotation](package-waits-after-rotation.md)
+- [The npm package paid nothing for minutes after a sudden rotation](package-waits-after-rotation.md)
 - [A pruned spend was called unspent](pruned-spend-is-called-unspent.md)
 - [The proxy's refusal of a bare quotation mark did not show the character](refusal-names-no-character.md)
 - [A restore undid the changes of maintenance since its backup](restore-revives-ended-maintenance.md)

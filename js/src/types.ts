@@ -20,7 +20,7 @@ export interface Options extends Place {
   dropUnknownFields?: boolean;
   /** Gives all calls one prompt cache, in place of one for each conversation. The provider can link them. */
   shareCache?: boolean;
-  /** The SHA-256, in hex, of each proving key that you have checked already. The wallet checks any other. */
+  /** The SHA-256, in hex, of each proving key that `quietmeter wallet` has checked. The wallet checks any other. */
   checkedKeys?: string[];
   onEvent?: (event: WalletEvent) => void;
 }

@@ -7,19 +7,21 @@ import type { Owner, Work } from "./worker.js";
 
 /** The first call after a deposit or a change of key waits for two proofs. */
 const PROVERS = 2;
+/** A change of key brings four parts to check. The further workers end with their part, which frees their memory. */
+const CHECKERS = 4;
 
 /** Closing the link stops them all. */
 export function startWorkers(start: () => Thread, emit: (event: WalletEvent) => void): Link<Work> {
   const [own, provers] = [start(), [] as { thread: Thread; link: Link<Work>; tasks: number }[]];
 
   async function inProver(task: Uint8Array, key?: Uint8Array): Promise<Outcome> {
-    if (provers.length < PROVERS && provers.every(({ tasks }) => tasks > 0)) {
+    if (provers.length < (key ? CHECKERS : PROVERS) && provers.every(({ tasks }) => tasks > 0)) {
       const thread = start();
       provers.push({ thread, link: new Link({ ...thread, hold() {} }), tasks: 0 });
       // A proof that no call waits for must not keep a program from ending.
       thread.hold(false);
     }
-    const prover = provers.reduce((best, other) => (other.tasks < best.tasks ? other : best));
+    const prover = provers.slice(0, key ? CHECKERS : PROVERS).reduce((best, other) => (other.tasks < best.tasks ? other : best));
     prover.tasks++;
     try {
       return await prover.link.call("prove", task, key);
@@ -29,7 +31,8 @@ export function startWorkers(start: () => Thread, emit: (event: WalletEvent) => 
       await prover.link.close(cause as WalletError);
       throw cause;
     } finally {
-      prover.tasks--;
+      const place = provers.indexOf(prover);
+      if (--prover.tasks === 0 && place >= PROVERS) void provers.splice(place, 1)[0].thread.stop();
     }
   }
 

@@ -28,14 +28,19 @@ pub(crate) trait Plain: Copy + PartialEq + 'static {
 impl Plain for blst_fp {
     #[inline(always)]
     fn is_zero(&self) -> bool {
-        self.l.iter().all(|&word| word == 0)
+        // In WebAssembly an iterator's method would be a call, shared with code that is built to be small.
+        let mut any = 0;
+        for word in self.l {
+            any |= word;
+        }
+        any == 0
     }
 }
 
 impl Plain for blst_fp2 {
     #[inline(always)]
     fn is_zero(&self) -> bool {
-        self.fp.iter().all(Plain::is_zero)
+        self.fp[0].is_zero() && self.fp[1].is_zero()
     }
 }
 

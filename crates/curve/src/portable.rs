@@ -6,6 +6,8 @@ use std::sync::LazyLock;
 
 use blst::*;
 
+#[cfg(target_family = "wasm")]
+use self::in_wasm::{blst_fp_mul, blst_fp_sqr, blst_fp2_mul, blst_fp2_sqr};
 use crate::field::{
     Dodecic, Field, Mask, Plain, Quadratic, Tower, has_slot, invert_by_norms, invert_by_product,
 };
@@ -30,6 +32,33 @@ macro_rules! update {
         // SAFETY: the pointer comes from a reference, and blst lets a result overwrite an operand.
         unsafe { $function(target, target, $argument) }
     }};
+}
+
+/// These take the place of blst's own, and like those let a result overwrite an operand.
+#[cfg(target_family = "wasm")]
+mod in_wasm {
+    use super::{Field, Fp, blst_fp, blst_fp2};
+    use crate::narrow::product;
+
+    pub unsafe fn blst_fp_mul(result: *mut blst_fp, a: *const blst_fp, b: *const blst_fp) {
+        unsafe { *result = product(&*a, &*b) }
+    }
+
+    pub unsafe fn blst_fp_sqr(result: *mut blst_fp, a: *const blst_fp) {
+        unsafe { blst_fp_mul(result, a, a) }
+    }
+
+    pub unsafe fn blst_fp2_mul(result: *mut blst_fp2, a: *const blst_fp2, b: *const blst_fp2) {
+        let [[a, b], [c, d]] = unsafe { [(*a).fp.map(Fp), (*b).fp.map(Fp)] };
+        let (reals, imaginaries) = (a * c, b * d);
+        let fp = [(reals - imaginaries).0, ((a + b) * (c + d) - reals - imaginaries).0];
+        unsafe { *result = blst_fp2 { fp } }
+    }
+
+    pub unsafe fn blst_fp2_sqr(result: *mut blst_fp2, a: *const blst_fp2) {
+        let [a, b] = unsafe { (*a).fp.map(Fp) };
+        unsafe { *result = blst_fp2 { fp: [((a + b) * (a - b)).0, (a.double() * b).0] } }
+    }
 }
 
 pub(crate) struct Portable;

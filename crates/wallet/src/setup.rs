@@ -3,6 +3,7 @@
 use std::path::Path;
 
 use quietmeter_credit::WalletSecret;
+use quietmeter_protocol::Statement;
 use quietmeter_scheme::PublicKeys;
 use quietmeter_wallet_core::deposits::Mark;
 use quietmeter_wallet_core::error::{Error, Result};
@@ -61,7 +62,7 @@ pub(crate) async fn create(
         let _held = lock.take()?;
         check_vacant(&files)?;
         let files = files.of(identity.owner());
-        files.write(Name::ProvingKey, |_| key)?;
+        files.write(Name::of_new_key(0, Statement::Spend), |_| key)?;
         state_file::save(&files, &mut State { head, ..state })?;
         identity.save(&files)
     })
@@ -74,7 +75,7 @@ pub(crate) fn check_vacant(files: &Files) -> Result<()> {
         return Err(Error::AlreadyExists(files.dir().to_owned()));
     }
     let is_left_over = |name| match (name, files.load(name)) {
-        (Name::ProvingKey | Name::Prices | Name::Notices, Ok(_)) => true,
+        (Name::ProvingKey | Name::WebKey(..) | Name::Prices | Name::Notices, Ok(_)) => true,
         (Name::State | Name::Spare, Ok(contents)) => {
             Saved::parse(files, name, &contents).is_ok_and(|saved| saved.state.is_blank())
         }

@@ -3,15 +3,16 @@
 import assert from "node:assert/strict";
 import { execFile, spawn } from "node:child_process";
 import { once } from "node:events";
+import { copyFileSync, readdirSync, rmSync } from "node:fs";
 import { execPath } from "node:process";
 import { before, test } from "node:test";
 import { promisify } from "node:util";
 
-import { cluster, patience, until } from "../cluster.js";
+import { cluster, patience, until, wallet as native } from "../cluster.js";
 import { booksAreExact, chat, fund, hashOf, operate, place, runs, startStack, Wallet } from "./stack.js";
 
 const storage = place("w");
-let setup, words;
+let setup, line, words;
 
 async function call(wallet, prompt) {
   const response = await wallet.fetch("/v1/chat/completions", { method: "POST", body: JSON.stringify(chat(prompt)) });
@@ -19,7 +20,7 @@ async function call(wallet, prompt) {
 }
 
 before(async () => {
-  ({ setup } = await startStack());
+  ({ setup, line } = await startStack());
   const wallet = await Wallet.create({ ...setup, storage });
   await fund(wallet);
   words = await wallet.words();
@@ -74,6 +75,18 @@ test("a call whose wallet has ended is not paid for again when its program reope
   assert.ok((await (await ask(wallet)).json()).choices);
   await booksAreExact(wallet);
   await wallet.close();
+});
+
+test("a key is stored where no earlier release reads it, and one that such a release stored still serves", patience, async () => {
+  const keys = () => readdirSync(`${storage}/files`).filter((name) => name.includes("-key"));
+  assert.deepEqual(keys(), ["proving-key-web-0"]);
+  rmSync(`${storage}/files/proving-key-web-0`);
+  copyFileSync(`${native[2]}/proving-key`, `${storage}/files/proving-key`);
+  line.requests.length = 0;
+  const wallet = await Wallet.open({ storage });
+  await call(wallet, "Hello");
+  await wallet.close();
+  assert.deepEqual([keys(), line.requests.filter(({ url }) => url.endsWith("/proving-key"))], [["proving-key"], []]);
 });
 
 test("the words recover a wallet whose storage is gone", patience, async () => {

@@ -6,6 +6,7 @@
 //! folded by fresh random weights, so that it takes a few pairings in all.
 
 use blstrs::{G1Affine, G1Projective, G2Affine, G2Projective, Scalar, pairing};
+use ff::Field;
 use group::{CurveAffine, Group};
 use quietmeter_credit::{RefundPublicKey, random_scalar};
 use quietmeter_curve::{Base, Engine, FixedBases};
@@ -90,12 +91,26 @@ impl Points {
         if sound { Ok(()) } else { Err(KeyError::Point) }
     }
 
+    /// The same but for the lists, which is enough for a prover that takes [`in_g1`] and [`in_g2`] of each proof.
+    pub fn check_single_points<'a>(
+        &'a self,
+        verifying_key: &'a VerifyingKey,
+        more: impl IntoIterator<Item = &'a G1Affine>,
+    ) -> Result<(), KeyError> {
+        let in_g1 = verifying_key.rows.iter().chain([&self.alpha_g1]).chain(more);
+        let in_g2 = self.singles_in_g2(verifying_key);
+        let sound = all_in_group(in_g1, Engine::in_g1) && all_in_group(in_g2.iter(), Engine::in_g2);
+        if sound { Ok(()) } else { Err(KeyError::Point) }
+    }
+
+    fn singles_in_g2(&self, verifying_key: &VerifyingKey) -> [G2Affine; 5] {
+        [self.beta_g2, verifying_key.gamma, self.delta_g2, self.tau_g2, self.vanishing_g2]
+    }
+
     /// With `delta` zero, a proof's random factors would hide nothing.
     fn check_trapdoor(&self, verifying_key: &VerifyingKey) -> Result<(), KeyError> {
-        let in_g2 =
-            [self.beta_g2, verifying_key.gamma, self.delta_g2, self.tau_g2, self.vanishing_g2];
         let any_zero = bool::from(self.alpha_g1.is_identity())
-            || in_g2.iter().any(|point| point.is_identity().into());
+            || self.singles_in_g2(verifying_key).iter().any(|point| point.is_identity().into());
         require(!any_zero, "trapdoor points")
     }
 
@@ -125,23 +140,64 @@ impl Points {
         shape: Shape,
     ) -> Result<(), KeyError> {
         let weights = random_weights(shape.variables);
-        let [u, v, w]: [G1Projective; 3] = std::array::from_fn(|side| {
-            let rows =
-                recorded.constraints.par_iter().map(|(_, sums)| sums[side].evaluate(&weights));
-            sum(&self.powers, &shape.domain.interpolate(&rows.collect::<Vec<_>>()))
-        });
-
-        require(sum(&self.a, &weights) == u, "A points")?;
-        let b = sum(&self.b, &weights);
-        require(same_in_both_groups(v, b), "B points")?;
-
+        let at_tau = |factors: [Scalar; 3]| {
+            let rows = recorded.constraints.par_iter().map(|(_, sums)| {
+                sums.iter().zip(factors).map(|(side, it)| side.evaluate(&weights) * it).sum()
+            });
+            sum(&self.powers, &shape.domain.interpolate(&rows.collect::<Vec<Scalar>>()))
+        };
+        // A pairing ignores a part of small order only in G1. Refusing one here would be by lot, since
+        // the weights cancel a part of order 13 once in 13 checks.
+        let (a, b) = (sum(&self.a, &weights), G2Affine::from(in_g2(sum(&self.b, &weights))));
         let (public, private) = weights.split_at(shape.rows);
         let offered = pair(sum(&verifying_key.rows[..shape.rows], public), verifying_key.gamma)
             + pair(sum(&self.c, private), self.delta_g2);
-        let expected =
-            pair(u, self.beta_g2) + pair(self.alpha_g1, b) + pair(w, G2Affine::generator());
-        require(offered == expected, "C points and input rows")
+
+        // The three sides as one sum, under two more weights.
+        let (of_a, of_b, one) = (random_scalar(), random_scalar(), G2Affine::generator());
+        let expected = pair(a, self.beta_g2 - one * of_a)
+            + pair(self.alpha_g1 - G1Affine::generator() * of_b, b)
+            + pair(at_tau([of_a, of_b, Scalar::ONE]), one);
+        if offered == expected {
+            return Ok(());
+        }
+        require(a == at_tau([Scalar::ONE, Scalar::ZERO, Scalar::ZERO]), "A points")?;
+        require(
+            same_in_both_groups(at_tau([Scalar::ZERO, Scalar::ONE, Scalar::ZERO]), b),
+            "B points",
+        )?;
+        Err(KeyError::Malformed("C points and input rows"))
     }
+}
+
+/// The part of a point of the curve that is in G1. `1 - z` times any point is in G1.
+pub fn in_g1(point: G1Projective) -> G1Projective {
+    without_small_order(point, &[0xd201_0000_0001_0001])
+}
+
+/// The same on the twist, by its whole cofactor.
+pub fn in_g2(point: G2Projective) -> G2Projective {
+    const COFACTOR: [u64; 8] = [
+        0x05d5_43a9_5414_e7f1,
+        0x091d_5079_2876_a202,
+        0xcd91_de45_4708_5aba,
+        0xa68a_205b_2e5a_7ddf,
+        0xa628_f1cb_4d9e_82ef,
+        0x2153_7e29_3a66_91ae,
+        0x1616_ec6e_786f_0c70,
+        0xcf1c_38e3_1c72_38e5,
+    ];
+    without_small_order(point, &COFACTOR)
+}
+
+/// blst's own multiplication takes a short cut that is wrong outside the subgroup.
+fn without_small_order<C: Group<Scalar = Scalar>>(point: C, cofactor: &[u64]) -> C {
+    let bits = cofactor.iter().flat_map(|word| (0..64).rev().map(move |bit| word >> bit & 1 == 1));
+    let (cleared, factor) = bits.fold((C::identity(), Scalar::ZERO), |(sum, factor), bit| {
+        let (sum, factor) = (sum.double(), factor.double());
+        if bit { (sum + point, factor + Scalar::ONE) } else { (sum, factor) }
+    });
+    cleared * factor.invert().expect("the group's order does not divide its cofactor")
 }
 
 fn sum<G: Base>(points: &[G], weights: &[Scalar]) -> G::Curve {
@@ -161,8 +217,15 @@ pub fn require(holds: bool, part: &'static str) -> Result<(), KeyError> {
     if holds { Ok(()) } else { Err(KeyError::Malformed(part)) }
 }
 
+/// Of 127 bits, which is below `z²`. So each is one term of a sum, where a whole scalar is two.
 fn random_weights(count: usize) -> Vec<Scalar> {
-    (0..count).into_par_iter().map(|_| random_scalar()).collect()
+    let mut bytes = vec![[0; 16]; count];
+    getrandom::fill(bytes.as_flattened_mut()).expect("the operating system has randomness");
+    let short = |bytes| {
+        let number = u128::from_le_bytes(bytes) >> 1;
+        Scalar::from_u64s_le(&[number as u64, (number >> 64) as u64, 0, 0]).expect("it is short")
+    };
+    bytes.into_iter().map(short).collect()
 }
 
 pub fn pair(g1: impl Into<G1Affine>, g2: impl Into<G2Affine>) -> blstrs::Gt {

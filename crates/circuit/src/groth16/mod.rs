@@ -10,7 +10,7 @@ mod points;
 mod prover;
 pub mod setup;
 #[cfg(test)]
-mod subverted;
+pub mod subverted;
 mod sums;
 #[cfg(test)]
 mod tests;

@@ -33,7 +33,7 @@ fn transfer_flag() -> usize {
 }
 
 /// A point on the curve, times the group's order: all that is left of it is outside the group.
-fn outside<P: CurveAffine<Scalar = Scalar>>() -> P::Curve {
+pub fn outside<P: CurveAffine<Scalar = Scalar>>() -> P::Curve {
     let on_curve = (1..).find_map(|x| {
         let mut compressed = P::Repr::default();
         let bytes = compressed.as_mut();

@@ -94,12 +94,22 @@ impl TreeKey {
     }
 
     /// Fails if proofs under it could leak a wallet's secrets. Once is enough for the same bytes.
+    ///
+    /// In WebAssembly that holds only for this release's prover, so no earlier one may take the verdict.
     pub fn check(&self) -> Result<(), KeyError> {
-        let check = || self.check_points();
+        let check = || {
+            self.check_lightly()?;
+            match cfg!(target_family = "wasm") {
+                true => Ok(()),
+                false => self.points.check_groups(&self.verifying, []),
+            }
+        };
         Shelf::of_test_run().map_or_else(check, |shelf| shelf.verdict(self.statement, self, check))
     }
 
-    fn check_points(&self) -> Result<(), KeyError> {
+    /// Leaves out the subgroup checks of the lists, which take most of the time. Their parts of small order
+    /// reach no proof that [`TreeProver`](super::TreeProver) makes.
+    pub(super) fn check_lightly(&self) -> Result<(), KeyError> {
         let (verifying, shape) = (&self.verifying, self.statement.shape());
         self.points.check(verifying, &self.statement.record(), shape)?;
         // With no blind, a commitment would be the same in all of an owner's spends.
@@ -107,6 +117,6 @@ impl TreeKey {
         let is_blinded = !bool::from(self.unblinder.is_identity())
             && blinder == check::pair(self.unblinder, verifying.delta);
         check::require(is_blinded, "blinding points")?;
-        self.points.check_groups(verifying, [&self.unblinder])
+        self.points.check_single_points(verifying, [&self.unblinder])
     }
 }

@@ -9,6 +9,7 @@ use zeroize::Zeroizing;
 use super::statement::{ROWS, Values};
 use super::{Crossing, Inputs, Standing, TreeKey, TreeStatement};
 use crate::ProveError;
+use crate::groth16::check::{in_g1, in_g2};
 use crate::system::Evaluator;
 
 /// Proves on the current rayon pool. Its running time depends on secrets, as that of every fast
@@ -99,7 +100,9 @@ impl TreeProver {
         let a = || self.a.vartime_sum(variables) + self.verifying.alpha;
         let b = || self.b.vartime_sum(variables) + self.verifying.beta;
         let (c, (b, a)) = rayon::join(|| self.c.vartime_sum(&private), || rayon::join(b, a));
-        Ok(Proof { a: a.into(), b: b.into(), c: c.into() })
+        // The key's lists may have had no subgroup check, and a part of small order would carry a
+        // variable's low bits into every showing.
+        Ok(Proof { a: in_g1(a).into(), b: in_g2(b).into(), c: in_g1(c).into() })
     }
 
     fn holds(&self, &Proof { a, b, c }: &Proof, inputs: &Inputs) -> bool {

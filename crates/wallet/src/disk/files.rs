@@ -24,6 +24,9 @@ pub(crate) enum Name {
     ProvingKey,
     /// The proving key of a generation after 0.
     Key(Generation, Statement),
+    /// One of any generation that WebAssembly has passed. That check is lighter, and such a key could tag the
+    /// proofs of an earlier release (N12). So it has a name and a kind that none of those reads.
+    WebKey(Generation, Statement),
     /// The chain that announces those generations.
     Notices,
     History,
@@ -37,18 +40,31 @@ pub(crate) enum Name {
 
 impl Name {
     /// All but the later generations' keys.
-    pub const ALL: [Self; 10] = [
+    pub const ALL: [Self; 11] = [
         Self::Wallet,
         Self::Public,
         Self::State,
         Self::Spare,
         Self::ProvingKey,
+        Self::WebKey(0, Statement::Spend),
         Self::Notices,
         Self::History,
         Self::Prices,
         Self::CodeCache,
         Self::TreeProof,
     ];
+
+    /// Where a key belongs that this build has checked.
+    pub fn of_new_key(generation: Generation, statement: Statement) -> Self {
+        match cfg!(target_family = "wasm") {
+            true => Self::WebKey(generation, statement),
+            false => Self::of_fully_checked_key(generation, statement),
+        }
+    }
+
+    pub fn of_fully_checked_key(generation: Generation, statement: Statement) -> Self {
+        if generation == 0 { Self::ProvingKey } else { Self::Key(generation, statement) }
+    }
 
     /// What the file holds. For all but the spare and later keys, that is its name.
     pub fn kind(self) -> &'static str {
@@ -58,6 +74,8 @@ impl Name {
             Self::State | Self::Spare => "state",
             Self::ProvingKey | Self::Key(_, Statement::Spend) => "proving-key",
             Self::Key(_, Statement::Bridge) => "bridge-key",
+            Self::WebKey(_, Statement::Spend) => "proving-key-web",
+            Self::WebKey(_, Statement::Bridge) => "bridge-key-web",
             Self::Notices => "notices",
             Self::History => "history",
             Self::Prices => "prices",
@@ -105,9 +123,18 @@ impl Files {
     pub fn path(&self, name: Name) -> PathBuf {
         match name {
             Name::Spare => self.beside(Name::State, "spare"),
-            Name::Key(generation, _) => self.dir.join(format!("{}-{generation}", name.kind())),
+            Name::Key(generation, _) | Name::WebKey(generation, _) => {
+                self.dir.join(format!("{}-{generation}", name.kind()))
+            }
             _ => self.dir.join(name.kind()),
         }
+    }
+
+    /// Where to read a key from. An earlier release may have left it, with a full check.
+    pub fn of_key(&self, generation: Generation, statement: Statement) -> Name {
+        Some(Name::of_new_key(generation, statement))
+            .filter(|name| self.has(*name))
+            .unwrap_or(Name::of_fully_checked_key(generation, statement))
     }
 
     /// A copy of a file that is a link, say into an encrypted drive, belongs on that drive.
@@ -198,7 +225,9 @@ impl Files {
     pub fn if_own(&self, name: Name, contents: Contents) -> Result<Contents> {
         match (&self.owner, &contents.owner) {
             // A proving key is the deployment's, which names it by its hash.
-            (Some(own), Some(named)) if own != named && name != Name::ProvingKey => {
+            (Some(own), Some(named))
+                if own != named && !matches!(name, Name::ProvingKey | Name::WebKey(0, _)) =>
+            {
                 Err(Error::Foreign(self.path(name)))
             }
             _ => Ok(contents),
@@ -244,5 +273,30 @@ impl Files {
         }
         .map_err(failed("keep a copy of", &path))?;
         Ok(Some(kept))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Releases before the lighter check read only the names of fully checked keys, as this one still does.
+    #[test]
+    fn a_downgrade_finds_no_key_that_only_webassembly_has_checked_even_if_it_is_renamed() {
+        let dir = tempfile::tempdir().unwrap();
+        let files = Files::at(dir.path()).of(Owner::of(&quietmeter_credit::WalletSecret::random()));
+        for (generation, statement, earlier) in [
+            (0, Statement::Spend, "proving-key"),
+            (1, Statement::Spend, "proving-key-1"),
+            (1, Statement::Bridge, "bridge-key-1"),
+        ] {
+            let light = Name::WebKey(generation, statement);
+            let full = Name::of_fully_checked_key(generation, statement);
+            files.write(light, |_| b"a key").unwrap();
+            assert!(files.load(light).is_ok() && files.path(full).ends_with(earlier));
+            assert!(files.of_key(generation, statement) == full && !files.has(full));
+            fs::rename(files.path(light), files.path(full)).unwrap();
+            assert!(matches!(files.load(full), Err(Error::Damaged { .. })));
+        }
     }
 }

@@ -1,7 +1,9 @@
 //! A wallet's secret, the one deployment that it is for, and the way there.
 
 use quietmeter_credit::{State, TicketId, WalletSecret};
-use quietmeter_protocol::{Commitment, Deployment, DeploymentId, Epoch, RefundTicket, Schedule};
+use quietmeter_protocol::{
+    Commitment, Deployment, DeploymentId, Epoch, RefundTicket, Schedule, Statement,
+};
 use quietmeter_scheme::{Checker, PublicKeys};
 use quietmeter_wallet_core::deposits::{Code, Mark, form_of};
 use quietmeter_wallet_core::error::{Error, Result};
@@ -219,11 +221,12 @@ impl Identity {
 
     /// The proving key, if it is the one that the deployment names. It was checked when fetched (P3).
     pub fn proving_key(&self, files: &Files) -> Result<Zeroizing<Vec<u8>>> {
-        let Contents { owner, body: key, .. } = files.load(Name::ProvingKey)?;
+        let name = files.of_key(0, Statement::Spend);
+        let Contents { owner, body: key, .. } = files.load(name)?;
         let is_named = || Sha256::digest(&*key)[..] == self.deployment.proving_key_sha256;
         match owner == Some(self.owner()) || is_named() {
             true => Ok(key),
-            false => Err(files.damaged(Name::ProvingKey, "it is another deployment's")),
+            false => Err(files.damaged(name, "it is another deployment's")),
         }
     }
 

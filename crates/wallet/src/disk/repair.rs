@@ -26,8 +26,8 @@ pub(crate) async fn fetch_the_first_key_again(home: &Home) -> Result<Vec<u8>> {
     let Home { gateways, identity, options, state, files, .. } = home.clone();
     let which = (&Notices::default(), 0, Statement::Spend);
     let key = checked_proving_key(&gateways, &identity.deployment, which, &options).await?;
-    saving(move || state.locked(|| files.write(Name::ProvingKey, |_| &key)).map(|_| key.into()))
-        .await
+    let name = Name::of_new_key(0, Statement::Spend);
+    saving(move || state.locked(|| files.write(name, |_| &key)).map(|_| key.into())).await
 }
 
 /// Returns what it did, a phrase for each thing.

@@ -32,11 +32,13 @@ enum Prover {
 pub(crate) struct Provers {
     home: Home,
     loaded: Mutex<HashMap<(Generation, Statement), Slot>>,
+    /// One for each statement, held while a key is fetched, so that it is not fetched and checked twice.
+    fetching: [tokio::sync::Mutex<()>; 2],
 }
 
 impl Provers {
     pub fn new(home: Home) -> Self {
-        Self { home, loaded: Mutex::default() }
+        Self { home, loaded: Mutex::default(), fetching: <_>::default() }
     }
 
     /// Loads the one for paid calls.
@@ -80,8 +82,6 @@ impl Provers {
         let slot = self.loaded.lock().entry((generation, statement)).or_default().clone();
         let load = async || {
             let (files, bytes) = (self.home.files.clone(), self.key(generation, statement).await?);
-            let name =
-                if generation == 0 { Name::ProvingKey } else { Name::Key(generation, statement) };
             let keys = self.home.keys(generation).await?;
             let prover = match (keys.notes().is_ok(), statement) {
                 (false, _) => {
@@ -96,7 +96,7 @@ impl Provers {
                     .await
                     .map(|it| Prover::Crossings(it.into())),
             };
-            prover.map_err(|cause| files.damaged(name, cause))
+            prover.map_err(|cause| files.damaged(files.of_key(generation, statement), cause))
         };
         slot.get_or_try_init(load).await.cloned()
     }
@@ -119,13 +119,14 @@ impl Provers {
     /// Has a key of a generation after 0 on disk, and returns it. Only a key that has passed its check
     /// is written, so a file with the right hash needs no other.
     pub async fn keep(&self, generation: Generation, statement: Statement) -> Result<Vec<u8>> {
+        let _turn = self.fetching[usize::from(statement == Statement::Bridge)].lock().await;
         let Home { identity, gateways, options, .. } = &self.home;
         let (notices, name) =
-            (self.home.notices(generation).await?, Name::Key(generation, statement));
+            (self.home.notices(generation).await?, Name::of_new_key(generation, statement));
         let setup = notices.setup(&identity.deployment, generation, statement);
         let (setup, files) = (setup.expect("a switch follows its notice"), self.home.files.clone());
-        let stored =
-            blocking(move || files.load(name).ok().filter(|it| setup.made(&it.body))).await;
+        let load = move || files.load(files.of_key(generation, statement)).ok();
+        let stored = blocking(move || load().filter(|it| setup.made(&it.body))).await;
         if let Some(stored) = stored {
             return Ok(stored.body.to_vec());
         }
@@ -150,7 +151,9 @@ impl Provers {
         self.loaded.lock().retain(|key, _| is_needed(key));
         let keys = (1..=current).flat_map(|it| [(it, Statement::Spend), (it, Statement::Bridge)]);
         for (generation, statement) in keys.filter(|key| !is_needed(key)) {
-            let _ = fs::remove_file(self.home.files.path(Name::Key(generation, statement)));
+            for name in [Name::Key(generation, statement), Name::WebKey(generation, statement)] {
+                let _ = fs::remove_file(self.home.files.path(name));
+            }
         }
     }
 }
