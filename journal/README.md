@@ -45,6 +45,7 @@ Each was written at the time, so its figures are of that day's build. The [manua
 - [Taking the order of arrival off the disk](arrival-order.md). Records are filed in large batches, in key order.
 - [Consent to relays, and the first contact](relay-consent.md). With an `init` that contacts no gateway.
 - [A prompt cache for each conversation](cache-salts.md). So that a cache confirms no guess at another's prompt.
+- [Fair turns at a scarce model](fair-turns.md). Addresses are paced by a random clock, since every rule that follows replies links calls.
 - [Keeping a conversation on its server](affinity.md). By its salt and by tags in its ids, with no shared state.
 - [Paying for a WebSocket by instalments](sockets.md). Each is an ordinary call, which its gateway lends to the session.
 - [MCP as a kind of route](mcp.md). A price for each tool, and streams that hold no money.

@@ -44,12 +44,16 @@ impl Scarcity {
 
     /// Adds a field to a price table's `json`, unless nothing is scarce. Earlier wallets skip it.
     pub fn add_to(&self, mut json: Vec<u8>) -> Vec<u8> {
-        if !self.turns.is_empty() {
+        if !self.is_empty() {
             assert_eq!(json.pop(), Some(b'}'), "a table is an object");
             json.push(b',');
             json.extend(&serde_json::to_vec(self).expect("it is plain data")[1..]);
         }
         json
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.turns.is_empty()
     }
 
     pub fn line(&self, model: Option<&str>, path: &str) -> Option<u16> {

@@ -195,7 +195,8 @@ pub enum Error {
     #[error("{} calls are already waiting for money. Send fewer at once", limits::QUEUE)]
     QueueFull,
     #[error(
-        "other calls have held the money for too long. Deposit more, or send fewer calls at once"
+        "the call has waited too long for money that others hold, or for its turn at a busy model. Deposit \
+         more, or send fewer calls at once"
     )]
     Busy,
     #[error(

@@ -5,11 +5,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use quietmeter_meter::PriceTable;
+use quietmeter_meter::{PriceTable, Scarcity, socket};
 use quietmeter_protocol::api::{PRICES_PATH, SIGNED_PRICES_PATH};
 use quietmeter_seal::verify_prices;
 use quietmeter_wallet_core::consent::{Accepted, Price, compared};
-use quietmeter_wallet_core::error::Result;
+use quietmeter_wallet_core::error::{Error, Result};
+use quietmeter_wallet_core::request::Request;
 use quietmeter_wallet_core::{Millis, elapsed};
 
 use crate::clock::now;
@@ -17,7 +18,9 @@ use crate::consent::Consent;
 use crate::home::Home;
 use crate::limits;
 use crate::net::round::Miss;
+use crate::net::turns::{Lines, Turn};
 use crate::net::way::Hop;
+use crate::platform::timeout;
 use crate::turns::Turns;
 
 /// The table that was fetched last.
@@ -28,12 +31,28 @@ pub(crate) struct Prices {
     /// The last table, forgotten or not, to tell what has risen.
     last: Mutex<Option<Arc<PriceTable>>>,
     pub consent: Consent,
+    /// What came with the last table that a relay showed.
+    scarcity: Mutex<Arc<Scarcity>>,
+    lines: Lines,
 }
 
 impl Prices {
     pub fn new(home: Home) -> Self {
-        let (known, fetching, last) = Default::default();
-        Self { consent: Consent::new(home.clone()), home, known, fetching, last }
+        let (known, fetching, last, scarcity, lines) = Default::default();
+        Self { consent: Consent::new(home.clone()), home, known, fetching, last, scarcity, lines }
+    }
+
+    /// Waits for a turn at a relay, if the prices say that a paid `request` needs one. A session's instalments never do.
+    pub async fn turn_for(&self, request: &Request) -> Result<Option<Turn>> {
+        let scarcity = self.scarcity.lock().clone();
+        if scarcity.is_empty() || socket::split(&request.target).is_some() {
+            return Ok(None);
+        }
+        let Some(line) = scarcity.line(request.model().as_deref(), request.path()) else {
+            return Ok(None);
+        };
+        let turn = Box::pin(self.lines.turn(line, &self.home.gateways));
+        timeout(limits::QUEUE_TIME, turn).await.map_err(|_| Error::Busy)
     }
 
     /// Has the next use fetch them again.
@@ -114,7 +133,10 @@ impl Prices {
         let (period, json) = verify_prices(&signed, id, head_key)
             .map_err(|cause| format!("its prices are refused: {cause}"))?;
         match gateways.is_recent(&period) {
-            true => Ok(read(json)?),
+            true => {
+                *self.scarcity.lock() = Scarcity::in_prices(json).into();
+                Ok(read(json)?)
+            }
             false => Err("its prices were signed in another period than its sealing key".into()),
         }
     }

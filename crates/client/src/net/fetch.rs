@@ -1,6 +1,6 @@
 //! Connections by JavaScript's `fetch`, which keeps them itself and has no pings.
 //!
-//! A request has no header, so that a browser sends no preflight. The two that a relay heeds go in the query.
+//! A request has no header, so that a browser sends no preflight. Those that a relay heeds go in the query.
 
 use std::pin::Pin;
 use std::sync::Arc;
@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use quietmeter_client_core::address::Address;
 use quietmeter_client_core::error::Result;
 use quietmeter_client_core::options::Options;
-use quietmeter_protocol::api::{DETOUR_HEADER, SEALING_KEYS_PATH, URGENT_HEADER};
+use quietmeter_protocol::api::{DETOUR_HEADER, SEALING_KEYS_PATH, TURN_HEADER, URGENT_HEADER};
 use quietmeter_protocol::news;
 use wasm_bindgen::{JsCast, JsValue};
 
@@ -27,8 +27,12 @@ use crate::limits;
 use crate::platform::run::awaited;
 use crate::platform::{Instant, host, sleep};
 
-const IN_THE_QUERY: [(&str, &str); 3] =
-    [(DETOUR_HEADER, "detour"), (URGENT_HEADER, "urgent"), (news::HEADER, "have")];
+const IN_THE_QUERY: [(&str, &str); 4] = [
+    (DETOUR_HEADER, "detour"),
+    (URGENT_HEADER, "urgent"),
+    (TURN_HEADER, "turn"),
+    (news::HEADER, "have"),
+];
 
 /// A reply shows that its relay takes new requests only if it began so soon. One that is stopping finishes old ones.
 const PROMPT_TIME: Duration = Duration::from_secs(2);

@@ -15,6 +15,7 @@ pub mod sealed;
 pub mod silence;
 #[cfg(unix)]
 mod sockets;
+pub mod turns;
 pub mod way;
 
 pub use self::body::{Body, Piece};

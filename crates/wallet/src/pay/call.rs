@@ -21,6 +21,7 @@ use super::settlement::says_unrun;
 use super::tabs::Room;
 use crate::disk::claim_checks::ClaimCheck;
 use crate::limits;
+use crate::net::turns::Turn;
 use crate::notes::device::Device;
 use crate::platform::{Instant, sleep};
 use crate::wallet::Wallet;
@@ -50,6 +51,7 @@ pub(crate) async fn pay(
     payer.check = check;
     let is_a_models = matches!(kind, Kind::Paid(api) if api.is_for_models());
     Box::pin(caller.clear(wallet)).await?;
+    payer.await_turn(kind).await?;
     let mut held = payer.find_lane().await?;
     let (mut call, mut cause) = (Call::new(payer.only_answers), Error::NoProgress);
     let mut outcome = payer.offer(&mut held).await;
@@ -91,6 +93,7 @@ pub(crate) async fn pay(
         outcome = match next {
             Move::AnyTicket => {
                 drop(held);
+                payer.await_turn(kind).await?;
                 held = payer.find_lane().await?;
                 payer.offer(&mut held).await
             }
@@ -137,6 +140,8 @@ struct Payer<'a> {
     purpose: Purpose,
     patience: Patience,
     room: Option<Arc<Room>>,
+    /// At a scarce model.
+    turn: Option<Turn>,
     /// The table that it was last priced by. The owner has consented to that cost.
     quoted: Option<(Arc<PriceTable>, Cost)>,
 }
@@ -155,16 +160,25 @@ impl<'a> Payer<'a> {
             purpose,
             patience: Patience::default(),
             room: Room::of(wallet),
+            turn: None,
             quoted: None,
         }
+    }
+
+    async fn await_turn(&mut self, kind: Kind) -> Result<()> {
+        if matches!(kind, Kind::Paid(_)) && self.turn.as_ref().is_none_or(Turn::is_used) {
+            self.turn = self.wallet.prices.turn_for(&self.request).await?;
+        }
+        Ok(())
     }
 
     async fn offer(&mut self, held: &mut Held) -> Outcome {
         let signed = held.prove(&self.request).await;
         self.patience.has_met_a_home |= matches!(&signed, Ok(Some(it)) if it.region.is_some());
         let signed = signed.map(|it| it.map(|it| Signed { room: self.room.clone(), ..it }));
+        let turn = self.turn.as_ref().filter(|it| !it.is_used());
         let repeats = (self.check.clone(), !self.only_answers);
-        offer_with(signed, held.fee, self.guest.as_ref(), IfRunning::Wait, repeats).await
+        offer_with(signed, held.fee, self.guest.as_ref(), IfRunning::Wait, repeats, turn).await
     }
 
     /// Whether the ticket says that the caller had left before any backend was called: the charge is

@@ -34,6 +34,7 @@ use crate::net::gateways::{
 use crate::net::round::{Miss, persist};
 use crate::net::sealed::{Authentic, was_shed};
 use crate::net::silence::Passage;
+use crate::net::turns::Turn;
 use crate::net::way::Hop;
 use crate::wallet::Wallet;
 
@@ -77,7 +78,7 @@ pub(crate) async fn offer(
     guest: Option<&Guest>,
     if_running: IfRunning,
 ) -> Outcome {
-    offer_with(signed, fee, guest, if_running, (None, false)).await
+    offer_with(signed, fee, guest, if_running, (None, false), None).await
 }
 
 /// The same. With a `check`, a long outage leaves the answer to the call's repeat. One that `may_act`
@@ -88,6 +89,7 @@ pub(crate) async fn offer_with(
     guest: Option<&Guest>,
     if_running: IfRunning,
     (check, may_act): (Option<ClaimCheck>, bool),
+    turn: Option<&Turn>,
 ) -> Outcome {
     let signed = match signed {
         Ok(Some(signed)) => signed,
@@ -106,6 +108,7 @@ pub(crate) async fn offer_with(
         guest,
         if_running,
         may_act,
+        turn,
         delivery,
         offered_to,
         request,
@@ -150,6 +153,8 @@ struct Courier<'a> {
     guest: Option<&'a Guest>,
     if_running: IfRunning,
     may_act: bool,
+    /// At a scarce model. Its relay is tried first, wherever the ticket's home is.
+    turn: Option<&'a Turn>,
     delivery: Mutex<Delivery>,
     /// The URL of each offer so far.
     offered_to: Mutex<Vec<String>>,
@@ -190,7 +195,8 @@ impl Courier<'_> {
         let (gateways, nullifier) = (&wallet.home.gateways, spend.claim.nullifier);
         // Once its spend has left, a call would have to wait until a lost home is closed (F17).
         let detour = || (sent.missed(), Outcome::Overtaken).1;
-        let mut lead = None;
+        let is_first = &(*is_first && self.turn.is_none());
+        let mut lead = self.turn.map(|it| it.relay.clone());
         if let Some(region) = region.as_deref().filter(|_| *is_first) {
             match tokio::join!(
                 self.save(),
@@ -401,6 +407,7 @@ impl Courier<'_> {
         if self.is_due_a_detour(&line.hop) {
             request.headers_mut().insert(DETOUR_HEADER, HeaderValue::from_static("1"));
         }
+        self.turn.inspect(|it| it.claim(&line.hop, request.headers_mut()));
         // A gateway may refuse a payout that the store has recorded all the same.
         let is_payout = self.signed.sent.purpose == Purpose::Payout;
         self.delivery.lock().leaves(line.hop.relay.is_some() || is_payout);
