@@ -40,6 +40,19 @@ The recorder now excuses a gap only of whole merge fees, and no more of them tha
 
 ## `balance --catch-up` was $0.0001 too high beside an idle device of 0.4.0
 
-**No bug was found.** No record was kept, and 40 later tries were exact. The same storm now stops all four processes wherever they are, and has a new device count. In 600 seeds no count that called itself exact was too high.
+**Half open, and now shown in the model.** No record of that run was kept. The same storm stops all four processes wherever they are, and has a new device count.
+In 4 of 600 seeds, a count that called itself exact was too high: by $0.0001 in seed 45, by $0.00001 and $0.00002 in seeds 52 and 512, and by $0.64 in seed 470.
+Expected failure: `a_count_beside_devices_that_stopped_in_mid_closing_is_no_more_than_is_left`.
 
-The likely cause is a figure from two moments, [as in chaos](fee-after-the-last-balance.md). A proxy files a page that is due at a random time up to 10 s after its last call, so it is idle only in its owner's eyes. Pages of 4 and 8 KiB cost $0.00007 and $0.00013.
+Each had a closed purse's rest. In seed 45 the excess is exactly the rests' figure, and in seed 470 it is within three fees of that.
+
+**One cause is fixed,** which ends seeds 52 and 512. A count took any transfer of a hold's source, though another closer may have merged that source into a lane which has since left the purse.
+Such a target is never seen to be spent, so its money counted twice. Only a transfer to the held ticket counts now.
+
+Seeds 45 and 470 still fail, and are not traced. Three leads, by reading `count.rs`:
+
+- A lane of a rest may itself have sent to such a target. Seed 470's excess is about one transfer.
+- A count follows a rest's lanes through a move to the common purse, and adds the new lane although a page may list that already.
+- It only lowers a purse's listed bound, and only if it found a lane. `counted` then calls that bound exact, also where the count's own sum was higher.
+
+**A wrong guess.** Twenty seeds passed, and the first explanation was a figure from two moments, [as in chaos](fee-after-the-last-balance.md): an idle proxy files a due page up to 10 s after its last call. That may still be what the one run saw.

@@ -22,6 +22,15 @@ The single run that lost $1.94 was not kept, so it is matched to this cause only
 **Fix.** The oldest lanes go first. The rescue covers a device's own purses too, begins before other upkeep, and counts only the renewals of lanes that are as old. It costs no fee and no call anything.
 
 In the model, at about 130 spends a period, credit expired in 4 of 4 seeds without the fix, and in none of 20 with it.
+On real processes, the script's proxy was held to 3 or 4% of a core after its outages, in one try each:
+
+| Build | Lanes | Renewals in a period | Expired of $100 |
+|---|--:|--:|--:|
+| Before | 106 | 53 to 82 | $87.51, the whole common purse |
+| Before | 80 | 27 to 77 | $62.30 |
+| After, a debug build | 134 | 35 to 62 | Nothing |
+| After, a debug build | 95 | 13 to 48 | Nothing |
+
 Test: `a_busy_proxy_on_a_slow_machine_lets_no_credit_expire`.
 
 **What no order helps.** A first model was slow during the bursts too, with 200 jobs sharing 18 spends a second. Most proofs were then two epochs old when they arrived, and were refused, so nearly all expired with the fix too.

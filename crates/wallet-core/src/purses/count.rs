@@ -50,8 +50,9 @@ enum About {
     Lane,
     /// The purse's draw, of which only the new lanes count.
     Draw,
-    /// The source of a hold, of which only the transfer counts.
-    Source,
+    /// The source that this ticket is held for. Only a transfer to it counts, since another closer may have merged
+    /// the source into a lane that has left the purse.
+    Source(TicketId),
 }
 
 impl Count {
@@ -97,7 +98,7 @@ impl Purses {
             count.transfers.extend(tip.incoming.as_ref().map(|it| (it.to, it.amount.nanos())));
         }
         for tip in tips {
-            tip.hold.inspect(|source| count.ask(About::Source, *source, tip.born()));
+            tip.hold.inspect(|source| count.ask(About::Source(tip.ticket()), *source, tip.born()));
         }
         self.counts.insert(purse, count);
     }
@@ -154,8 +155,10 @@ impl Purses {
         match answer {
             Ok(notes) => {
                 count.pause = Backoff::default();
-                count.transfers.extend(notes.merged().map(|it| (it.to, it.amount.nanos())));
-                if about != About::Source {
+                let target = if let About::Source(it) = about { Some(it) } else { None };
+                let transfer = notes.merged().filter(|it| target.is_none_or(|to| it.to == to));
+                count.transfers.extend(transfer.map(|it| (it.to, it.amount.nanos())));
+                if target.is_none() {
                     notes.lanes.iter().for_each(|note| count.add(note));
                 }
                 if about == About::Lane {
@@ -163,9 +166,8 @@ impl Purses {
                     count.spent.insert(ticket);
                     count.calls += u32::from(notes.lead.is_none());
                     count.add(&notes.next);
-                    notes
-                        .hold()
-                        .inspect(|source| count.ask(About::Source, *source, notes.next.born));
+                    let Note { ticket: held, born, .. } = notes.next;
+                    notes.hold().inspect(|source| count.ask(About::Source(held), *source, born));
                 }
             }
             Err(Ending::NotFound) if !is_wide && self.scene.epoch > born + 1 => {

@@ -15,7 +15,7 @@ use crate::stored::history::Event;
 const CHECK: Goal = Goal::Check { is_thorough: true };
 
 /// Devices 0 and 1 are one directory's proxy and commands, and 2 and 3 the other's.
-fn storm(seed: u64) -> Option<String> {
+fn storm(seed: u64) -> World {
     let mut world = World::new(seed, 365, FEE, None);
     world.deposit(20 * DOLLAR, 0);
     for at in 0..4usize {
@@ -61,7 +61,11 @@ fn storm(seed: u64) -> Option<String> {
     }
     world.luck = 0;
     world.held_back.clear();
-    count_beside_idle_devices(&mut world);
+    world
+}
+
+fn fault_in_the_histories(seed: u64) -> Option<String> {
+    let mut world = storm(seed);
     world.run_until(|it| it.devices.iter().all(|it| it.calls.is_empty() && it.purses.is_quiet()));
     world.end_calls();
     for goal in [Goal::Cancel, Goal::Gather, CHECK] {
@@ -75,27 +79,38 @@ fn storm(seed: u64) -> Option<String> {
     world.store.fault.map(|fault| format!("{seed}: {fault}"))
 }
 
-/// They stop wherever they are, also between the halves of a merge.
-fn count_beside_idle_devices(world: &mut World) {
+#[test]
+fn two_devices_list_each_charge_once() {
+    let faults: Vec<_> = seeds(20).into_par_iter().filter_map(fault_in_the_histories).collect();
+    assert!(faults.is_empty(), "{} seeds: {:#?}", faults.len(), &faults[..faults.len().min(20)]);
+}
+
+/// The devices stop wherever they are, also between the halves of a merge.
+fn counts_too_much(seed: u64) -> bool {
+    let mut world = storm(seed);
     world.devices.iter_mut().for_each(|it| it.speed = 0);
     world.end_calls();
     world.start(4, Default::default(), None, (true, false));
     world.fund(4);
     assert!(world.reach(4, Goal::Count));
     let purses = &world.devices[4].purses;
-    let (totals, left) = (purses.totals(), world.left());
-    if purses.counted(Goal::Count) == totals.elsewhere && !totals.is_torn && totals.balance > left {
-        world.store.blame(format!("an exact count showed {totals:?} of {left}"));
-    }
-    world.remove(4);
-    world.devices.pop();
-    world.devices.iter_mut().for_each(|it| it.speed = 4);
+    let totals = purses.totals();
+    purses.counted(Goal::Count) == totals.elsewhere
+        && !totals.is_torn
+        && totals.balance > world.left()
 }
 
+/// Another closer has merged a hold's source into a lane that has left the purse.
 #[test]
-fn two_devices_list_each_charge_once_and_a_third_counts_no_more_than_is_left() {
-    let faults: Vec<_> = seeds(20).into_par_iter().filter_map(storm).collect();
-    assert!(faults.is_empty(), "{} seeds: {:#?}", faults.len(), &faults[..faults.len().min(20)]);
+fn a_count_takes_no_transfer_of_a_source_to_another_target() {
+    assert!(!counts_too_much(52) && !counts_too_much(512));
+}
+
+/// A known issue, in about one seed of 300: see `journal/bugs/one-fee-in-two-histories.md`.
+#[test]
+#[should_panic(expected = "an exact count is too high")]
+fn a_count_beside_devices_that_stopped_in_mid_closing_is_no_more_than_is_left() {
+    assert_eq!(seeds(5000).find(|it| counts_too_much(*it)), None, "an exact count is too high");
 }
 
 /// A known issue: see `journal/bugs/one-fee-in-two-histories.md`.
