@@ -22,3 +22,9 @@ A closer moved a purse's last money out, could not afford the page that lists it
 ## What has run since
 
 Both seeds passed once fixed. Later rules changed what each seed does, and only the first 10,000 have run on those. They pass.
+
+## A later run: seeds 38662 and 95074 never finished
+
+A run of 100,000 seeds on later rules lost no money and showed no wrong figure. But in two, a device looked one expired ticket up for ever, with no pause.
+It was the head of a purse that was being closed, and was held for a merge. Held lanes are attended to first in each step, so its closing never found it at rest, and never went on.
+Only living lanes go first now. Test: `a_closing_goes_on_past_an_expired_head_that_is_held_for_a_merge`. The 100,000 were not run again after this.

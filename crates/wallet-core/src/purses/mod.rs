@@ -291,8 +291,10 @@ impl Purses {
     fn step(&mut self) {
         self.ring();
         self.take_in_returns();
-        // A merge's source must not go to a call between its halves.
-        self.attend(|lane| lane.tip.hold.is_some() && !lane.is_unchecked);
+        // A merge's source must not go to a call between its halves. An expired target gets no second half, and looking
+        // it up first would keep its closing from ever finding it at rest.
+        let oldest = self.scene.epoch.saturating_sub(self.scene.lifetime);
+        self.attend(|it| it.tip.hold.is_some() && !it.is_unchecked && it.tip.born() >= oldest);
         self.try_failed_homes();
         self.serve();
         // A command that only calls looks nothing up beside its spend, unless it must.

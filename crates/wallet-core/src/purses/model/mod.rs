@@ -88,6 +88,11 @@ fn no_storm_loses_money_pays_twice_or_links_calls() {
     weather(storm::run);
 }
 
+#[test]
+fn a_closing_goes_on_past_an_expired_head_that_is_held_for_a_merge() {
+    assert_eq!([38662, 95074].map(|seed| storm::run(seed, None).err()), [None, None]);
+}
+
 /// How often each thing has happened.
 type Seen = BTreeMap<String, u64>;
 
