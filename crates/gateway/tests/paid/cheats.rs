@@ -104,7 +104,11 @@ async fn the_reserve_must_cover_the_price_and_bounds_the_charge() {
             &rig.prove(&call, Claim { reserve: nanos.try_into().unwrap(), ..rig.claim() }),
         )
     };
-    assert_eq!(reserving(price - 1).to(&gateway).await.json(), unpaid.json());
+    // Only a caller with no spend is told how to get a wallet.
+    let mut refusal = unpaid.json();
+    let (plain, _) = refusal["error"]["message"].as_str().unwrap().split_once(". To pay").unwrap();
+    refusal["error"]["message"] = plain.into();
+    assert_eq!(reserving(price - 1).to(&gateway).await.json(), refusal);
     assert_eq!(rig.backend_count("calls").await, 0);
 
     let reply = reserving(price).to(&gateway).await;
