@@ -42,6 +42,8 @@ pub const BUSY_STREAMS: usize = 512;
 pub const KEPT_DATA_BYTES: usize = 1 << 10;
 /// With so many, a connection's streams have left the cache between their frames.
 pub const PREFETCHED_STREAMS: usize = 32;
+/// So many frames' streams are looked up before any is touched.
+pub const FOUND_TOGETHER: usize = 16;
 /// So much of a tap is fetched ahead of its frame, so it should begin with what that touches.
 pub const TAP_BYTES: usize = 512;
 /// Only a peer that asks for answers and reads none can get this far. It is cut off.
