@@ -49,7 +49,7 @@ use load::heavy::Heavy;
 use load::quota::Rate;
 pub use upstream::{Backend, BackendPool};
 
-/// The memory that a gateway keeps within, unless its settings say otherwise.
+/// The memory that a gateway of a few threads keeps within, unless its settings or its machine have less.
 pub const DEFAULT_MEMORY: usize = 2 << 30;
 
 pub struct Config {

@@ -146,7 +146,7 @@ pub struct Args {
     /// Threads of each gateway [default: half of the cores, shared among the gateways]
     #[arg(long, value_name = "N")]
     threads: Option<NonZeroUsize>,
-    /// The memory of each gateway and relay [default: 2GiB]
+    /// The memory of each gateway and relay [default: their own]
     #[arg(long, value_name = "SIZE", value_parser = |it: &str| Memory::try_from(it.to_owned()), conflicts_with = "cluster")]
     memory: Option<Memory>,
 }

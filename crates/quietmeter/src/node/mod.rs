@@ -2,6 +2,7 @@
 
 mod admin;
 mod billing;
+mod memory;
 pub mod relay;
 mod reload;
 pub mod restore;

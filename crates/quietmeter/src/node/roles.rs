@@ -62,17 +62,18 @@ fn gateway(bundle: Bundle, data_dir: Option<PathBuf>) -> Result<quietmeter_gatew
     let pools = bundle.pools()?;
     let ledger = standing::ledger(&bundle, &credentials);
     tokio::spawn(ledger.clone().bear_witness(watch::Sender::default()));
+    let threads = threads(&bundle, process::cores());
     let config = quietmeter_gateway::Config {
         listen: listen(&bundle),
         tls: node.tls.as_ref().map(|tls| public_tls(&bundle, tls)).transpose()?,
-        threads: threads(&bundle, process::cores()),
+        threads,
         deployment,
         generations: generations(&bundle)?,
         prices,
         relays,
         peers,
         backends: pools.iter().cloned().map(|it| pool(&bundle, it)).collect::<Result<_>>()?,
-        memory: node.memory.map_or(quietmeter_gateway::DEFAULT_MEMORY, Memory::bytes),
+        memory: node.memory.map_or_else(|| super::memory::of_a_gateway(threads), Memory::bytes),
         data_dir,
         ledger,
         credentials,
