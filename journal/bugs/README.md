@@ -340,6 +340,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [A cut of 3.5 s cost a gateway its running calls' charges](short-cut-makes-calls-free.md)
 - [A short outage let a busy proxy's credit expire](short-outage-expires-busy-proxys-credit.md)
 - [`wallet run` with a short command never renewed](short-run-never-renews.md)
+- [A busy gateway never gave up a stream whose backend fell silent](silent-backend-holds-a-busy-gateways-stream.md)
 - [When open links fell silent, a deposit took 9 to 21 s](silent-links-hide-deposits.md)
 - [A capped wallet hung after sleeping past midnight](sleep-hangs-capped-package.md)
 - [Four commands of the operator's each overlooked a case](slips-in-operators-commands.md)

@@ -74,7 +74,7 @@ impl Connection {
     /// Reads one request and answers it.
     pub async fn serve(&mut self, context: &Context) {
         match self.read_head().await {
-            Ok(head) => super::serve(context, head, self).await,
+            Ok(head) => super::serve(context, head.into(), self).await,
             Err(fault) => Refusal::from(fault).send(&context.calls.gateway, self).await,
         }
         // A close without the last chunk, or a reset, tells the caller that a reply is not whole.

@@ -62,7 +62,7 @@ pub async fn serve(
     let text = |name| fields.text(name).unwrap_or_default();
     let (method, headers) = (text(":method"), as_headers(&fields));
     let length = declared_length(&headers);
-    let head = length.and_then(|_| RequestHead::new(method, text(":path"), &headers));
+    let head = length.and_then(|_| RequestHead::new(method, text(":path"), &headers)).map(Box::new);
     let mut caller = Exchange {
         declared_length: length.unwrap_or_default(),
         patience: limits::WRITE_TIME,

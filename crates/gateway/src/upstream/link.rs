@@ -424,7 +424,7 @@ impl Sent {
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
     use tokio::net::{TcpListener, TcpStream};
 
@@ -452,6 +452,14 @@ mod tests {
         let server = pools.servers().next().unwrap();
         let link = Link::new(server.run(), server.backend.connect().await.unwrap());
         (link, listener.accept().await.unwrap().0)
+    }
+
+    /// A reply that has begun, and its backend's end of the connection.
+    pub(crate) async fn begun() -> (BackendReply, TcpStream) {
+        let (link, mut socket) = connected().await;
+        let sent = send(link, b"").await.unwrap().expect("it was taken");
+        socket.write_all(b"HTTP/1.1 200 \r\n\r\n").await.unwrap();
+        (sent.answer(true, &[]).await.unwrap(), socket)
     }
 
     async fn read_all(mut socket: TcpStream) {

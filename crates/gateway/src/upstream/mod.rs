@@ -21,6 +21,8 @@ mod websocket;
 
 pub(crate) use affinity::Wanted;
 pub use backend::Backend;
+#[cfg(test)]
+pub(crate) use link::tests::begun;
 pub(crate) use link::{Descriptor, Kept, Outgoing, Sent, Tried};
 pub use pool::BackendPool;
 pub(crate) use pool::{Pool, Pools};
