@@ -38,6 +38,15 @@ vLLM and SGLang put counts behind each token, which the first version could not 
 Not folded are log probabilities, several choices, llama.cpp's timings, a text that stands twice in its event, and callers in HTTP/1.1.
 A property test holds a folding meter against one that reads everything, after each piece. So did a replay of 40 streams that vendors had really sent.
 
+One stream of 312 events in 104 pieces, through the tagger, the meter, the tail and the seal, with no sockets and a warm cache. The best of 400, on a shared Zen 5:
+
+| µs | The long way, as plain events | Folded, as differences |
+|---|--:|--:|
+| Chat | 190 | 80 |
+| Chat with vLLM's counts | 704 | 107 |
+| Anthropic | 194 | 85 |
+| The responses API | 690 | 88 |
+
 ## Backends in HTTP/1.1
 
 Each stream has a socket there, and the kernel reported each event although it was read only at the tick. Nor could the last one be told from the others.
