@@ -191,6 +191,14 @@ groups:
         annotations:
           summary: "The relay {{ $labels.instance }} cannot use all its gateways"
           runbook: docs/recover.md#relaylacksgateways
+      - alert: RelayIsBehind
+        expr: >-
+          avg_over_time(quietmeter_relay_event_wait_seconds[5m]) > 0.03
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The relay {{ $labels.instance }} is short of time for its streams"
+          runbook: docs/recover.md#relayisbehind
       - alert: ReloadFailed
         expr: >-
           quietmeter_reload_failed == 1

@@ -186,7 +186,11 @@ impl AsyncWrite for Records {
         cx: &mut Context,
         pieces: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.socket).poll_write_vectored(cx, pieces)
+        match pieces {
+            // `writev` goes through the kernel's layer for files, whose state is cold. `send` does not.
+            [one] => self.poll_write(cx, one),
+            _ => Pin::new(&mut self.socket).poll_write_vectored(cx, pieces),
+        }
     }
 
     fn is_write_vectored(&self) -> bool {

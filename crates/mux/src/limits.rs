@@ -67,3 +67,14 @@ pub const ROOM_POLL: Duration = Duration::from_millis(20);
 pub const LINGER: Duration = Duration::from_secs(2);
 /// A sender with a backlog fills its frames to at least this.
 pub const BULK_FRAME_BYTES: u32 = 8 << 10;
+/// So many of a stream's first spliced pieces are written by the task that read them.
+pub const PROMPT_PIECES: u8 = 1;
+/// So is whatever makes a queue longer than this. No driver counts what waits for the sweep, so a
+/// server must allow twice as much for each connection.
+pub const SWEPT_BYTES: usize = 4 << 10;
+/// A connection whose data is spliced reads so many times before other tasks get a turn.
+pub const SPLICED_READS: usize = 16;
+/// The sweep fetches the state of so many connections at a time.
+pub const SWEPT_AT_ONCE: usize = 16;
+/// A line that is longer than this wakes another writer.
+pub const SWEPT_BY_ONE: usize = 256;

@@ -1,6 +1,7 @@
 //! Both ends against the `h2` crate, against each other, and against peers that break the rules.
 
 use std::future::pending;
+use std::sync::Arc;
 use std::task::Context;
 use std::time::Duration;
 
@@ -11,7 +12,9 @@ use http::HeaderMap;
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
-use quietmeter_mux::{Client, Error, Fields, Room, Settings, Stream, connect, serve, serve_within};
+use quietmeter_mux::{
+    Client, Error, Fields, Room, SWEPT_BYTES, Settings, Stream, Sweep, connect, serve, serve_within,
+};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufWriter, DuplexStream, duplex};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinHandle;
@@ -458,6 +461,7 @@ proptest! {
         pieces in vec((1..30_000usize, 0..3u64), 1..60),
         pipe in 100..40_000usize,
         reader_pause in 0..200u64,
+        sweep_pause in 0..900u64,
     ) {
         paused(async {
             let ((link, mut gateway), (wallet, mut requests)) = (pair(), pair_within(pipe, ()));
@@ -476,7 +480,14 @@ proptest! {
             };
             let passing = async {
                 outer.send_fields(OK, false).unwrap();
-                inner.splice_to(&outer);
+                let sweep = Arc::new(Sweep::default());
+                inner.splice_to(&outer, &sweep);
+                tokio::spawn(async move {
+                    loop {
+                        sweep.write_for(Duration::ZERO).await;
+                        sleep(Duration::from_millis(sweep_pause)).await;
+                    }
+                });
                 let (mut piece, mut single_bytes) = (Vec::new(), 0);
                 while inner.read(&mut piece).await.unwrap() {
                     single_bytes += usize::from(piece.len() == 1);
@@ -538,6 +549,38 @@ fn a_tap_gets_frames_in_order_with_its_window_and_hears_of_the_end() {
         };
         let ((), read) = tokio::join!(sending, reading);
         assert!(*tap.0.lock().unwrap() == (whole, true) && read < 20_000, "{read}");
+    });
+}
+
+#[test]
+fn steady_pieces_wait_for_the_sweep_in_one_place_and_first_long_and_last_ones_do_not() {
+    paused(async {
+        let ((link, mut gateway), (wallet, mut requests)) = (pair(), pair_within(1 << 16, ()));
+        let (mut reply, mut inner) =
+            (wallet.request(POST, true).unwrap(), link.request(POST, true).unwrap());
+        let (mut outer, mut source) = (requests.recv().await.unwrap(), gateway.next().await);
+        let sweep = Arc::new(Sweep::default());
+        source.send_fields(OK, false).and(outer.send_fields(OK, false)).unwrap();
+        inner.splice_to(&outer, &sweep);
+        tokio::spawn(async move { outer.send(&read_all(&mut inner).await?, true).await });
+        // Sends pieces, and says how many bytes have come out since it last looked.
+        let mut pass = async |pieces: &[usize], ends| {
+            for bytes in pieces {
+                sleep(SETTINGS.gather).await;
+                source.send(&body(*bytes), ends).await.unwrap();
+            }
+            sleep(SETTINGS.gather).await;
+            let mut came = Vec::new();
+            _ = timeout(SETTINGS.gather, reply.read(&mut came)).await;
+            came.len()
+        };
+        assert_eq!(pass(&[7], false).await, 7);
+        assert_eq!((pass(&[10, 20, 30], false).await, sweep.backlog().0), (0, 1));
+        sweep.write_for(Duration::ZERO).await;
+        assert_eq!((pass(&[], false).await, sweep.backlog().0), (60, 0));
+        assert_eq!(pass(&[1, SWEPT_BYTES], false).await, 1 + SWEPT_BYTES);
+        assert_eq!(pass(&[2], false).await, 0);
+        assert_eq!(pass(&[3], true).await, 5);
     });
 }
 

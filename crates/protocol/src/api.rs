@@ -148,6 +148,9 @@ pub const CURRENT_HEADER: &str = "quietmeter-current";
 pub const DETOUR_HEADER: &str = "quietmeter-detour";
 /// With the value 1, tells a relay that a request is for a call that runs already, and has failed before.
 pub const URGENT_HEADER: &str = "quietmeter-urgent";
+/// With the value `1`, outside the seal: this request has been refused for overload before. A relay takes
+/// it only with time to spare, so that what a rush has left behind keeps no new call waiting.
+pub const AGAIN_HEADER: &str = "quietmeter-again";
 /// Outside a seal: the number of the line in which the call has had its turn.
 pub const TURN_HEADER: &str = "quietmeter-turn";
 /// Comes with the heads, and tells a relay how many turns a second an address gets in each line.

@@ -11,6 +11,7 @@ mod backlog;
 mod cache;
 mod call;
 mod front;
+mod gate;
 mod gateways;
 mod generations;
 mod guard;
@@ -177,6 +178,7 @@ impl Relay {
             ] {
                 gauge!(name).set(value as f64);
             }
+            gauge!("quietmeter_relay_event_wait_seconds").set(self.strain.sweep.backlog().1);
             tokio::time::sleep(Duration::from_millis(if was_whole { 250 } else { 25 })).await;
         }
     }

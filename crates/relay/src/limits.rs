@@ -33,6 +33,7 @@ pub const GATEWAYS: Settings = Settings {
 /// What a connection is counted as, with the first [`UNCOUNTED_BYTES`] of its buffers.
 pub const CONNECTION_BYTES: usize = 16 << 10;
 pub const UNCOUNTED_BYTES: usize = 8 << 10;
+const _: () = assert!(2 * quietmeter_mux::SWEPT_BYTES <= UNCOUNTED_BYTES);
 /// What TLS adds, and what it adds until its handshake is over.
 pub const TLS_BYTES: usize = 16 << 10;
 pub const HANDSHAKE_BYTES: usize = 64 << 10;
@@ -59,6 +60,21 @@ pub const FLOODING_WORK: u32 = 128;
 pub const FLOOD_PAUSE: Duration = Duration::from_secs(1);
 /// If the spell lasts this long all the same, new calls are refused until a thread has paused.
 pub const SWAMPED_AFTER: Duration = Duration::from_millis(250);
+/// As connections wait from the first of these times to the second for the sweep, the share of new calls
+/// that is refused rises from none to all. A plain threshold would swing.
+pub const SWEEP_WAIT: std::ops::Range<Duration> =
+    Duration::from_millis(100)..Duration::from_millis(200);
+/// A call that was refused before is refused again at one part in so many of those times.
+pub const AGAIN_SHARE: u32 = 4;
+/// The sweep lets other tasks on at least this often.
+pub const LONGEST_SWEEP: Duration = Duration::from_millis(5);
+/// After so many reads and pieces without a pause, idle connections are read only so many at a time.
+pub const CROWDING_WORK: u32 = 128;
+pub const PASSING_AT_ONCE: usize = 32;
+/// Once one has waited for this long, the newest go first, and their calls are taken.
+pub const DROWNED_AFTER: Duration = Duration::from_secs(1);
+/// A shorter line is not why they wait. The machine has stalled.
+pub const LONG_LINE: usize = 512;
 
 /// Callers' connections, if the limit on open files allows it.
 pub const CONNECTIONS: usize = 500_000;

@@ -10,7 +10,7 @@ use http::Uri;
 use quietmeter_mux::{Client, Error, Fields, Stream};
 use quietmeter_protocol::{Sector, api, waybill};
 use rustls::pki_types::ServerName;
-use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::io::{AsyncRead, AsyncWrite, BufReader};
 use tokio::sync::{Mutex, Notify};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsConnector;
@@ -62,6 +62,8 @@ impl Origin {
         if !self.is_tls {
             return Ok(Box::new(socket));
         }
+        // The library would read 4 KiB at a time.
+        let socket = BufReader::with_capacity(limits::READ_BYTES, socket);
         Ok(Box::new(tls.connect(ServerName::try_from(self.host.clone())?, socket).await?))
     }
 }

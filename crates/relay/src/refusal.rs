@@ -1,8 +1,13 @@
 //! The relay's own answers. None of its refusals says anything about a spend (R7).
 
+use std::cell::RefCell;
+
 use bytes::Bytes;
+use futures_util::FutureExt;
+use metrics::Counter;
 use quietmeter_protocol::api::{Code, ErrorBody, ErrorDetail};
 use quietmeter_protocol::news;
+use tokio::task::unconstrained;
 
 use crate::front::{Exchange, browsers};
 use crate::limits;
@@ -43,11 +48,34 @@ pub struct Page {
     caching: &'static str,
 }
 
+thread_local! {
+    /// An overloaded relay refuses far more calls than it serves, so it writes each text only once.
+    static WRITTEN: RefCell<Vec<(Refusal, Bytes, Counter)>> = const { RefCell::new(Vec::new()) };
+}
+
 impl From<Refusal> for Page {
-    fn from(Refusal(code, message): Refusal) -> Self {
-        let label = serde_json::to_value(code).expect("a code is a word");
+    fn from(refusal: Refusal) -> Self {
+        WRITTEN.with_borrow_mut(|written| {
+            let at = written.iter().position(|it| it.0 == refusal).unwrap_or_else(|| {
+                written.push((refusal, refusal.body(), refusal.counter()));
+                written.len() - 1
+            });
+            let (_, body, counter) = &written[at];
+            counter.increment(1);
+            Self { refused: Some(refusal.0), ..Self::new(body.clone(), JSON, NO_STORE) }
+        })
+    }
+}
+
+impl Refusal {
+    fn counter(self) -> Counter {
+        let label = serde_json::to_value(self.0).expect("a code is a word");
         let label = label.as_str().unwrap_or_default().to_owned();
-        metrics::counter!("quietmeter_relay_refusals_total", "code" => label).increment(1);
+        metrics::counter!("quietmeter_relay_refusals_total", "code" => label)
+    }
+
+    fn body(self) -> Bytes {
+        let Self(code, message) = self;
         let retryable = code.retryable();
         let error = ErrorDetail {
             code,
@@ -57,8 +85,7 @@ impl From<Refusal> for Page {
             rates: None,
             payout: None,
         };
-        let body = serde_json::to_vec(&ErrorBody { error }).expect("an error is plain data");
-        Self { refused: Some(code), ..Self::new(body.into(), JSON, NO_STORE) }
+        serde_json::to_vec(&ErrorBody { error }).expect("an error is plain data").into()
     }
 }
 
@@ -80,6 +107,15 @@ impl Page {
     pub async fn send(self, holder: &Holder, exchange: &mut impl Exchange) {
         let mut memory = holder.memory();
         memory.set(self.body.len().min(limits::PAGE_BYTES));
+        self.write(exchange).await
+    }
+
+    /// For a short one that is to cost no task. A caller with no room for it sees it cut.
+    pub fn send_at_once(self, mut exchange: impl Exchange) {
+        unconstrained(self.write(&mut exchange)).now_or_never();
+    }
+
+    async fn write(self, exchange: &mut impl Exchange) {
         let length = self.body.len().to_string();
         let date = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs().to_string();
         let mut headers = vec![

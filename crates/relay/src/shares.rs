@@ -194,13 +194,13 @@ impl Caller {
 
     /// Whether a new call is to be refused for want of time. While most open requests are those of
     /// addresses with many, the others are not the cause, and refusing them would gain next to nothing.
-    pub fn must_shed(&self, strain: &Strain) -> bool {
+    pub fn must_shed(&self, strain: &Strain, is_again: bool) -> bool {
         let Address { shares, held, .. } = &*self.connection.address;
         let is_bystander = || {
             held[Resource::Requests as usize].load(Relaxed) < shares.new_calls
                 && shares.hoarded.load(Relaxed) > shares.used(Resource::Requests) / 2
         };
-        strain.is_swamped() && !is_bystander()
+        strain.is_swamped(is_again) && !is_bystander()
     }
 
     /// Whether a new call would only make the events of running ones later. Anyone can say that a request
@@ -336,13 +336,13 @@ mod tests {
         let admit = |last| shares.admit([192, 0, 2, last].into()).unwrap();
         let open = |caller: &Caller| caller.take(Resource::Requests, 1).unwrap();
         let (flood, honest) = (admit(1), admit(2));
-        while !strain.is_swamped() {
+        while !strain.is_swamped(false) {
             strain::count_work();
         }
         let waiting = Vec::from_iter((0..100).map(|_| open(&flood)));
-        assert_eq!([&flood, &honest].map(|it| it.must_shed(&strain)), [true, false]);
+        assert_eq!([&flood, &honest].map(|it| it.must_shed(&strain, false)), [true, false]);
         let crowd = Vec::from_iter((3..200).map(|last| open(&admit(last))));
-        assert!(honest.must_shed(&strain));
+        assert!(honest.must_shed(&strain, false));
         drop((crowd, waiting));
         assert_eq!(shares.hoarded.load(Relaxed), 0);
     }

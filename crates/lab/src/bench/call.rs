@@ -7,7 +7,8 @@ use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use http::{HeaderValue, Request, Uri, header};
 use quietmeter_protocol::api::{
-    BUILT_IN_PATH, Code, HOME_HEADER, LAST, REFUNDS_PATH, RESUME_HEADER, TICKET_HEADER,
+    AGAIN_HEADER, BUILT_IN_PATH, Code, HOME_HEADER, LAST, REFUNDS_PATH, RESUME_HEADER,
+    TICKET_HEADER,
 };
 use quietmeter_protocol::{GatewayName, Home, Money, RefundTicket, Resume, Token};
 use quietmeter_transport::Backoff;
@@ -45,6 +46,8 @@ pub struct Call<'a> {
     pub token: Token,
     /// That of the last request with the token.
     pub turn: Cell<u32>,
+    /// A server has asked it for relief.
+    pub was_shed: Cell<bool>,
     /// The relay or gateway that its last request went to.
     pub last_hop: Cell<Option<usize>>,
 }
@@ -339,6 +342,7 @@ impl Call<'_> {
             Conduct::HangUp => request,
             _ => request.header(RESUME_HEADER, resume.to_header()),
         };
+        let request = if self.was_shed.get() { request.header(AGAIN_HEADER, 1) } else { request };
         let transcript = self.order.stream.then(SharedTranscript::default);
         let outcome =
             self.exchange(aim, request.body(self.order.body.clone())?, transcript).await?;

@@ -37,7 +37,10 @@ impl Call<'_> {
         let mut delivery = Delivery::new(TicketId::random_lane(0), rand::random(), 0);
         for tries in 1.. {
             let now = began.elapsed().as_millis() as Millis;
-            outcome.asks_for_relief().then(|| delivery.shed());
+            if outcome.asks_for_relief() {
+                delivery.shed();
+                self.was_shed.set(self.worker.shared.relays.is_some());
+            }
             match outcome {
                 Outcome::Cut(answered) => return self.resume(answered, aim).await,
                 _ if !outcome.is_passing() => break,

@@ -209,6 +209,7 @@ impl Worker {
             second,
             token: Token(rand::random()),
             turn: Cell::new(0),
+            was_shed: Cell::new(false),
             last_hop: Cell::new(None),
         };
         match call.run().await {

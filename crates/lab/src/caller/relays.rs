@@ -8,13 +8,14 @@ use bytes::Bytes;
 use http::Request;
 use quietmeter_deploy::{Bundle, Cluster, Node, NodeRole};
 use quietmeter_protocol::Sector;
-use quietmeter_protocol::api::{SEALED_PATH, SEALING_KEYS_PATH, URGENT_HEADER};
+use quietmeter_protocol::api::{AGAIN_HEADER, SEALED_PATH, SEALING_KEYS_PATH, URGENT_HEADER};
 use quietmeter_seal::{ReplyReader, SealingKey};
 use rand::seq::IteratorRandom;
 use tokio::sync::watch;
 
 use super::{Health, Route};
 
+const HINTS: [&str; 2] = [URGENT_HEADER, AGAIN_HEADER];
 const KEY_POLL: Duration = Duration::from_secs(1);
 
 /// Relays are named by their position in `all`.
@@ -49,7 +50,8 @@ pub struct Sealed {
     pub path: String,
     /// Asks for any gateway but the sector's own.
     pub is_detour: bool,
-    pub(super) is_urgent: bool,
+    /// What else it tells the relay.
+    pub(super) hints: Vec<&'static str>,
     pub bytes: Vec<u8>,
     pub reader: ReplyReader,
 }
@@ -122,10 +124,11 @@ impl Relays {
     ) -> Sealed {
         let (key, target) = (self.key.borrow().clone(), request.uri().to_string());
         let headers = request.headers().iter().map(|(name, it)| (name.as_str(), it.as_bytes()));
+        let headers = headers.filter(|(name, _)| !HINTS.contains(name));
         let (bytes, reader) = key.seal(request.method().as_str(), &target, headers, request.body());
-        let is_urgent = request.headers().contains_key(URGENT_HEADER);
+        let hints = HINTS.into_iter().filter(|it| request.headers().contains_key(*it)).collect();
         let path = format!("{SEALED_PATH}/{:02}", sector.number());
-        Sealed { relay, key: key.number(), path, is_detour, is_urgent, bytes, reader }
+        Sealed { relay, key: key.number(), path, is_detour, hints, bytes, reader }
     }
 }
 

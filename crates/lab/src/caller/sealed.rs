@@ -3,7 +3,7 @@
 use anyhow::{Context, Result};
 use http::StatusCode;
 use quietmeter_mux::Client;
-use quietmeter_protocol::api::{DETOUR_HEADER, SEALED_REQUEST_TYPE, URGENT_HEADER};
+use quietmeter_protocol::api::{DETOUR_HEADER, SEALED_REQUEST_TYPE};
 use quietmeter_seal::{Field, Part};
 
 use super::{Listener, Reading, Reply, Route, Sealed};
@@ -17,12 +17,11 @@ pub async fn exchange(
     listener: Listener<'_>,
     reply: &mut Option<Reply>,
 ) -> Result<()> {
-    let Sealed { path, is_detour, is_urgent, bytes, mut reader, .. } = sealed;
+    let Sealed { path, is_detour, hints, bytes, mut reader, .. } = sealed;
     let kind = ("content-type", SEALED_REQUEST_TYPE.as_bytes());
-    let detour = is_detour.then_some((DETOUR_HEADER, &b"1"[..]));
-    let urgent = is_urgent.then_some((URGENT_HEADER, &b"1"[..]));
-    let mut stream = client
-        .request(route.head("POST", &path).chain([kind]).chain(detour).chain(urgent), false)?;
+    let hints = hints.into_iter().chain(is_detour.then_some(DETOUR_HEADER));
+    let hints = hints.map(|name| (name, &b"1"[..]));
+    let mut stream = client.request(route.head("POST", &path).chain([kind]).chain(hints), false)?;
     // A refusal may come before all of the request has left.
     _ = stream.send(&{ bytes }, true).await;
     let status = stream.head().await?.status().context("a head has a status")?;

@@ -2,15 +2,17 @@
 
 use std::future::poll_fn;
 use std::sync::Arc;
-use std::task::Context;
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
-use quietmeter_mux::{Fields, Room, Stream, serve_within};
+use futures_util::future::BoxFuture;
+use quietmeter_mux::{Fields, Room, Span, Stream, Sweep, serve_within};
 use quietmeter_protocol::STALL_TIME;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
 use super::{Exchange, Header, Session};
+use crate::gate::Pass;
 use crate::limits;
 use crate::link::Socket;
 use crate::shares::Memory;
@@ -25,10 +27,14 @@ pub async fn serve(
     let accept = |fields: Fields, stream| {
         let text = |name| fields.text(name).unwrap_or_default();
         let errand = session.route(text(":method"), text(":path"), text);
-        let exchange = Multiplexed { stream, takes_body: text(":method") != "HEAD" };
+        let exchange = Multiplexed {
+            stream,
+            sweep: session.relay.strain.sweep.clone(),
+            takes_body: text(":method") != "HEAD",
+        };
         session.begin(errand, exchange);
     };
-    let room = Backlog { session: &session, memory: None };
+    let room = Backlog { session: &session, memory: None, turn: None, socket: Span::of(&*socket) };
     serve_within(socket, unread, limits::CALLERS, stop.cancelled(), accept, room).await
 }
 
@@ -37,6 +43,8 @@ pub async fn serve(
 struct Backlog<'a> {
     session: &'a Session,
     memory: Option<(Memory, usize)>,
+    turn: Option<BoxFuture<'static, Pass>>,
+    socket: Span,
 }
 
 impl Room for Backlog<'_> {
@@ -54,11 +62,24 @@ impl Room for Backlog<'_> {
         self.memory.insert((memory, bytes)).0.holder().poll_evicted(cx).is_pending()
     }
 
+    fn poll_turn(&mut self, cx: &mut Context) -> Poll<()> {
+        self.turn = self.turn.take().or_else(|| self.session.relay.strain.turn());
+        if let Some(turn) = &mut self.turn {
+            ready!(turn.as_mut().poll(cx));
+            self.turn = None;
+        }
+        Poll::Ready(())
+    }
+
     fn may_read_on(&mut self) -> bool {
         let fits =
             |(memory, bytes): &(Memory, usize)| memory.has_room_for(bytes + limits::READ_BYTES);
         self.session.caller.pause(&self.session.relay.strain).is_none()
             && self.memory.iter().all(fits)
+    }
+
+    fn socket(&self) -> Span {
+        self.socket
     }
 
     fn patience(&self) -> Duration {
@@ -68,6 +89,7 @@ impl Room for Backlog<'_> {
 
 struct Multiplexed {
     stream: Stream,
+    sweep: Arc<Sweep>,
     takes_body: bool,
 }
 
@@ -92,7 +114,7 @@ impl Exchange for Multiplexed {
     }
 
     fn splice(&self, reply: &mut Stream) {
-        reply.splice_to(&self.stream);
+        reply.splice_to(&self.stream, &self.sweep);
     }
 
     async fn send(

@@ -16,7 +16,7 @@ use quietmeter_protocol::api::{self, Code};
 use quietmeter_protocol::{Sector, news};
 use quietmeter_transport::Backoff;
 use quietmeter_turns::Line;
-use tokio::io::AsyncReadExt;
+use tokio::io::{AsyncReadExt, Interest};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{sleep_until, timeout};
 use tokio_rustls::TlsAcceptor;
@@ -155,7 +155,14 @@ impl Session {
         tls: Option<Certificate>,
     ) -> io::Result<(Box<dyn Socket>, Vec<u8>)> {
         self.unless_flooding().await;
+        if let Some(turn) = self.relay.strain.turn() {
+            turn.await;
+        }
         socket.set_nodelay(true)?;
+        // A handshake is costly, and its caller may have given up meanwhile.
+        if tls.is_some() && socket.ready(Interest::READABLE).await?.is_read_closed() {
+            return Err(ErrorKind::UnexpectedEof.into());
+        }
         let mut socket: Box<dyn Socket> = match tls {
             Some(certificate) => {
                 let mut memory = self.holder.memory();
@@ -217,7 +224,7 @@ impl Session {
                 {
                     return Err(Refusal::TOO_LARGE);
                 }
-                if self.caller.must_shed(&self.relay.strain) {
+                if self.caller.must_shed(&self.relay.strain, option(api::AGAIN_HEADER) == "1") {
                     return Err(Refusal::NO_TIME);
                 } else if self.caller.is_line_full(option(api::URGENT_HEADER) == "1") {
                     return Err(Refusal::NO_BANDWIDTH);
@@ -236,6 +243,9 @@ impl Session {
 
     /// Answers a request in a task of its own. One that there is no memory for is cut.
     fn begin(self: &Arc<Self>, errand: Result<Errand, Refusal>, exchange: impl Exchange + 'static) {
+        if let Err(refusal @ (Refusal::NO_TIME | Refusal::NO_BANDWIDTH)) = errand {
+            return Page::from(refusal).send_at_once(exchange);
+        }
         let Some(holder) = self.holder.stream(limits::OPEN_BYTES) else { return };
         holder.may_pay(true);
         tokio::spawn(holder.clone().unless_evicted(self.clone().answer(holder, errand, exchange)));

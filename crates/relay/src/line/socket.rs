@@ -87,7 +87,10 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Watched<S> {
         if now >= this.looked + LOOK_GAP {
             this.look(now);
         }
-        let outcome = Pin::new(&mut this.socket).poll_write_vectored(cx, pieces);
+        let outcome = match pieces {
+            [one] => Pin::new(&mut this.socket).poll_write(cx, one),
+            _ => Pin::new(&mut this.socket).poll_write_vectored(cx, pieces),
+        };
         let taken = if let Poll::Ready(Ok(taken)) = outcome { taken } else { 0 };
         this.written += taken;
         this.is_bulk |= bytes >= BULK_BYTES && !this.was_full;
