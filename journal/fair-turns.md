@@ -28,6 +28,7 @@ So **the wallet waits for a turn first, and proves afterwards.** The relay holds
 - A call with no turn is not refused, which would shut out earlier wallets. Its gateway paces it by its sender's address, after the claim. That one rule covers direct callers, earlier wallets and relays, nginx, and relays that nobody has listed.
 - Each scarce pool has its own line. With one bit and one pace, a pool of 4 slots would throttle one of 256. The relay learns the line.
 - Which calls need turns is signed with the prices, or a relay could ask wallets to name each model. It is no part of the price table, since wallets compare tables, and regions may have other pools.
+- The first version let turns pile up for 5 s. But the pace falls only as calls arrive, so an address could collect 160 at an idle model and send them at once. Unused turns are now capped.
 - The pace rides on the heads, which relays fetch every 100 ms anyway.
 
 ## The pace
@@ -65,9 +66,13 @@ So **the wallet waits for a turn first, and proves afterwards.** The relay holds
 
 A wallet without turns is paced by each gateway apart, and so counts as two addresses here.
 
+Once, by hand: llama.cpp with SmolLM2-135M-Instruct, `--parallel 4` on one shared core, and OpenAI's SDK. A call took 3 to 4 s in its slot. The light caller's median wait fell from 34.2 s to 2.0 s, and the server showed 97% of its slots busy.
+
+Also by hand, with a gateway of 1e89b94a beside one with `max_calls`: wallets of both releases made 36 calls each through relays of both, and each call ran once.
+
 ## What is left
 
 - Addresses are cheap with IPv6 or Tor, and each gets a share.
-- Turns count calls, and not their length.
+- Turns count calls, and not their length. After many very short ones the pace is high, and a burst of long ones gets in before it falls.
 - A relay that calls from another address than its URL's is taken for one caller, unless that address is private.
 - A wallet with money for few calls may let its turns lapse. Its calls then wait at the gateway.

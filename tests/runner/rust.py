@@ -10,7 +10,7 @@ from job import Job, Kind, Verdict, by_status
 
 # No test of these has a deadline.
 PURE = re.compile(
-    r"(circuit|client-core|credit|curve|forge|ledger-core|notes|protocol|scheme|seal|shardmap|sim|store-core|verifier|wallet-core|wallet-import)::"
+    r"(circuit|client-core|credit|curve|forge|ledger-core|notes|protocol|scheme|seal|shardmap|sim|store-core|turns|verifier|wallet-core|wallet-import)::"
 )
 # The cores that a test may need at once, where its average says too little.
 LEAST_CORES = {

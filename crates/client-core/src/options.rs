@@ -27,6 +27,8 @@ pub struct Options {
     pub share_cache: bool,
     /// Hears about slow work and about anything odd, a sentence at a time.
     pub progress: Option<Progress>,
+    /// The name that `wallet add` gave this wallet, if it is one of several.
+    pub provider: Option<String>,
 }
 
 #[doc(hidden)]
@@ -37,7 +39,14 @@ impl Options {
 
     pub fn say(&self, news: impl fmt::Display) {
         if let Some(progress) = &self.progress {
-            progress(&news.to_string());
+            progress(&self.about_its_provider(news.to_string()));
         }
+    }
+
+    /// A command that is advised would otherwise act on the main wallet, and perhaps pay the wrong provider.
+    pub fn about_its_provider(&self, text: String) -> String {
+        let Some(name) = &self.provider else { return text };
+        let command = format!("`quietmeter wallet --provider {name} ");
+        format!("{name}: {}", text.replace("`quietmeter wallet ", &command))
     }
 }

@@ -22,6 +22,10 @@ impl Clock {
         *self = Self { pace, since: now, due_then: self.due(now) };
     }
 
+    pub fn pace(&self) -> f64 {
+        self.pace
+    }
+
     fn due(&self, now: Duration) -> f64 {
         self.due_then + self.pace * now.saturating_sub(self.since).as_secs_f64()
     }

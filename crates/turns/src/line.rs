@@ -14,6 +14,9 @@ use crate::{Bucket, Clock, PERIOD};
 const SILENCE: Duration = Duration::from_secs(10);
 /// A turn that was granted must be used within this time, or an address could save them up.
 const PASS_TIME: Duration = Duration::from_secs(5);
+/// An address has at most so many unused turns, and those of so many seconds. The pace falls only as calls arrive,
+/// so all that it has could come at once.
+const PASSES: (usize, f64) = (4, 0.25);
 const TIDYING_PERIOD: Duration = Duration::from_secs(2);
 
 pub struct Line {
@@ -74,30 +77,35 @@ impl Line {
 
     /// Waits for a turn of `address`. Dropping the future takes none.
     pub async fn turn(&self, address: impl Hash) {
-        let name = self.key.hash_one(address);
+        self.wait(self.key.hash_one(address), false).await
+    }
+
+    /// The same, and keeps the turn for a call that is to follow.
+    pub async fn grant(&self, address: impl Hash) {
+        self.wait(self.key.hash_one(address), true).await
+    }
+
+    async fn wait(&self, name: u64, is_kept: bool) {
         let queue = self.state.lock().places.entry(name).or_default().queue.clone();
         let _first = queue.lock().await;
-        while let Err(seconds) = self.take(name) {
+        while let Err(seconds) = self.take(name, is_kept) {
             // The pace may rise meanwhile.
             sleep(Duration::from_secs_f64(seconds.min(PERIOD.as_secs_f64()))).await;
         }
     }
 
-    fn take(&self, name: u64) -> Result<(), f64> {
+    fn take(&self, name: u64, is_kept: bool) -> Result<(), f64> {
         let (state, now) = (&mut *self.state.lock(), self.made.elapsed());
         let place = state.places.get_mut(&name).expect("a place with a queue is kept");
-        match now < state.paced_until {
-            true => place.bucket.take(&state.clock, now, &mut rand::rng()),
-            false => Ok(()),
+        if now < state.paced_until {
+            let pace = state.clock.pace();
+            if place.passes(now).len() >= PASSES.0 + (PASSES.1 * pace) as usize {
+                return Err(1.0 / pace);
+            }
+            place.bucket.take(&state.clock, now, &mut rand::rng())?;
         }
-    }
-
-    /// Waits for a turn, and keeps it for a call that is to follow.
-    pub async fn grant(&self, address: impl Hash) {
-        self.turn(&address).await;
-        let (mut state, now) = (self.state.lock(), self.made.elapsed());
-        let place = state.places.entry(self.key.hash_one(address)).or_default();
-        place.passes(now).push_back(now + PASS_TIME);
+        place.passes(now).extend(is_kept.then_some(now + PASS_TIME));
+        Ok(())
     }
 
     /// Uses up a turn that was granted, if there is one.
@@ -112,6 +120,7 @@ impl Line {
 mod tests {
     use futures_util::FutureExt;
     use futures_util::future::join_all;
+    use tokio::time::timeout;
 
     use super::*;
 
@@ -149,6 +158,14 @@ mod tests {
         assert!(!line.redeem("a"));
         line.grant("a").await;
         assert!(line.redeem("a") && !line.redeem("a"));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_address_that_sends_no_calls_gets_few_turns_however_idle_the_model() {
+        let line = Line::default();
+        let asking = join_all((0..999).map(|_| line.grant("a")));
+        assert!(at_pace(&line, Some(32.0), timeout(PASS_TIME - PERIOD, asking)).await.is_err());
+        assert_eq!((0..999).filter(|_| line.redeem("a")).count(), 12);
     }
 
     #[tokio::test(start_paused = true)]

@@ -27,6 +27,10 @@ const PINS_VERSION: u32 = 1;
 pub struct Name(String);
 
 impl Name {
+    pub fn if_added(&self) -> Option<String> {
+        (!self.is_default()).then(|| self.0.clone())
+    }
+
     pub fn is_default(&self) -> bool {
         self.0 == DEFAULT
     }

@@ -135,6 +135,7 @@ impl Options {
             drop_unknown_fields,
             share_cache,
             progress: Some(Arc::new(say)),
+            provider: None,
         }
     }
 }

@@ -195,9 +195,9 @@ class Wheel(unittest.TestCase):
                     with openai.OpenAI(**quietmeter.connect()) as client:
                         client.chat.completions.create(model="late/sim", messages={HELLO})
                 except openai.APIStatusError as error:
-                    print(error.status_code)
+                    print(error.status_code, error.message)
             """
-            self.assertEqual(app(source), "402\n")
+            self.assertRegex(app(source), "^402 .*late: .*quietmeter wallet --provider late deposit-code")
 
     def test_spending_is_what_the_histories_say(self):
         with self.paying(acme=1), openai.OpenAI(**quietmeter.connect()) as client:

@@ -313,7 +313,8 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         (_, name) => providers.expect(name.unwrap_or_default())?,
     };
     let dir = &providers.dir_of(&name);
-    let options = Options { progress: Some(Arc::new(say)), ..Options::default() };
+    let options =
+        Options { progress: Some(Arc::new(say)), provider: name.if_added(), ..Options::default() };
     let open = |options| Wallet::open_with(dir, options);
     match args.command {
         Command::Init(init) | Command::Add { init, .. } => {

@@ -3,7 +3,6 @@
 use std::ffi::OsString;
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 
 use futures_util::future::join_all;
 use quietmeter_wallet::{Options, Wallet};
@@ -50,10 +49,7 @@ pub(super) async fn open(
     allow_huge_pages(false);
     let names = providers.among(chosen.clone())?;
     let open = async |name: &Name| {
-        let mut options = Options { parallel: true, ..options.clone() };
-        if let Some(name) = Some(name.clone()).filter(|it| !it.is_default()) {
-            options.progress = Some(Arc::new(move |news: &str| say(&format!("{name}: {news}"))));
-        }
+        let options = Options { parallel: true, provider: name.if_added(), ..options.clone() };
         let wallet = Wallet::open_with(&providers.dir_of(name), options)?;
         // A key that must first be fetched is fetched when the network is back. A bad one stops the start.
         match wallet.load_prover().await {

@@ -152,10 +152,10 @@ impl Home {
 
     /// The error's message, and where to pay if it is for lack of funds.
     pub fn explain(&self, error: &Error) -> String {
-        match (error, self.where_to_pay()) {
+        self.options.about_its_provider(match (error, self.where_to_pay()) {
             (Error::InsufficientFunds(_), Some(advice)) => format!("{error}. {advice}"),
             _ => error.to_string(),
-        }
+        })
     }
 
     async fn adopt_provider(&self, list: Option<RelayList>) -> Result<()> {
