@@ -68,7 +68,9 @@ A wallet without turns is paced by each gateway apart, and so counts as two addr
 
 Once, by hand: llama.cpp with SmolLM2-135M-Instruct, `--parallel 4` on one shared core, and OpenAI's SDK. A call took 3 to 4 s in its slot. The light caller's median wait fell from 34.2 s to 2.0 s, and the server showed 97% of its slots busy.
 
-Also by hand, with a gateway of 1e89b94a beside one with `max_calls`: wallets of both releases made 36 calls each through relays of both, and each call ran once.
+Also by hand: 250 callers of one wallet, 100 ms from its relay, made 1,000 calls of 4 s to a pool of 256 slots in 21.2 s, against 20.1 s with no `max_calls`. The npm package took its turns. With homes 142 of 144 calls kept theirs, and a relay that was killed amid 24 waiting calls failed none.
+
+And with a gateway of 1e89b94a beside one with `max_calls`: wallets of both releases made 36 calls each through relays of both, and each call ran once.
 
 ## What is left
 

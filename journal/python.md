@@ -16,4 +16,4 @@
 - `connect()` adds `127.0.0.1` to `NO_PROXY`. Both SDKs would otherwise send prompts to whatever `HTTP_PROXY` names.
 - One base URL serves both SDKs, since the proxy adds or drops `/v1`.
 
-**Tests.** `tests/outside/wheel`, with the wheel installed in an environment that is not on the `PATH`.
+**Tests.** `tests/outside/wheel`, with the wheel installed in an environment that is not on the `PATH`. By hand, gunicorn's three workers shared one proxy with `--preload`, and had one each without. `connect()` took 130 to 220 ms on a busy machine.

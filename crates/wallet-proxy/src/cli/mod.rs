@@ -324,7 +324,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
                 if name.is_default() { String::new() } else { format!(" --provider {name}") };
             say(&format!(
                 "made a wallet in {}. Write down the 24 words from `quietmeter wallet{which} words`, which are its \
-                 backup. Then fund a code from `deposit-code`",
+                 backup. Then run `topup 5`, or fund a code from `deposit-code`",
                 dir.display()
             ));
             print(format_args!("deployment {}", wallet.deployment_id()))
@@ -409,9 +409,10 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         }
         Command::Serve { proxy, limits } => {
             let wallets = &proxy::open(providers, chosen, limits.apply(options)).await?;
+            // A proxy that lives as long as one app would date that app's calls by a payment.
             let served = tokio::select! {
                 biased;
-                never = topup::keep_topping_up(wallets.iter()) => match never {},
+                never = topup::keep_topping_up(wallets.iter()), if !proxy.attached => match never {},
                 served = proxy.serve(wallets, dir) => served,
             };
             proxy::finish_stops(wallets).await;

@@ -37,7 +37,7 @@ pub(super) struct ServeArgs {
     token_file: Option<PathBuf>,
     /// For a program that starts its own proxy: take a free port, print `ready URL KEY`, and stop when stdin closes
     #[arg(long, conflicts_with_all = ["listen", "allow_remote", "token_file", "allow_origin"])]
-    attached: bool,
+    pub attached: bool,
 }
 
 /// The wallet of the `chosen` provider alone, or else all. One that cannot be used stops no other.
