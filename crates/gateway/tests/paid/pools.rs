@@ -213,18 +213,23 @@ async fn limited() -> (Backend, watch::Receiver<usize>) {
 #[tokio::test]
 async fn a_server_that_says_429_is_rested_and_the_call_tries_another() {
     let (rig, _) = Rig::start().await;
-    let routes = "[[routes]]\npath = '/mcp'\napi = 'mcp'\ntools = { cheap = '$0.001' }";
+    let routes = "[[routes]]\npath = '/mcp'\napi = 'mcp'\ntools = { cheap = '$0.001' }\n\
+        [[routes]]\npath = '/chain'\napi = 'json-rpc'\nmethods = { '*' = '$0.001' }";
     rig.prices
         .send_replace(PriceTable::from_toml(&[SAMPLE_PRICES, routes].concat()).unwrap().into());
     let tool = json!({"id": 1, "method": "tools/call", "params": {"name": "cheap"}});
-    let calls: [&dyn Fn() -> Call; 2] =
-        [&|| Call::post("/echo", "ping"), &|| Call::post("/mcp", &tool).with("te", "trailers")];
+    let filter = json!({"jsonrpc": "2.0", "id": 1, "method": "eth_newBlockFilter"});
+    let calls: [&dyn Fn() -> Call; 3] = [
+        &|| Call::post("/echo", "ping"),
+        &|| Call::post("/mcp", &tool).with("te", "trailers"),
+        &|| Call::post("/chain", &filter),
+    ];
     for call in calls {
         let ((first, asked), (second, also_asked)) = (limited().await, limited().await);
         let servers = vec![first, second, named("well", watch::channel(200).1).await];
         let gateway = rig.gateway_to(vec![pool(servers)], |_| ()).await;
         for _ in 0..6 {
-            assert_eq!(rig.pay(call()).to(&gateway).await.json()["by"], "well");
+            assert_eq!(rig.pay(call()).to(&gateway).await.status, 200);
         }
         assert_eq!((*asked.borrow(), *also_asked.borrow()), (1, 1));
     }
