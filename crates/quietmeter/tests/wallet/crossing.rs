@@ -33,6 +33,13 @@ pub fn state(dir: &Path) -> Result<Value> {
     Ok(serde_json::from_str(text.lines().find(|it| it.starts_with('{')).context("it is empty")?)?)
 }
 
+/// Puts `saved` in place of a wallet's state, in the format of 0.2.0.
+pub fn put_state(dir: &Path, saved: &Value) -> Result<()> {
+    let sum = blake3::hash(format!("state 1\n{saved}").as_bytes());
+    std::fs::write(dir.join("state"), format!("quietmeter-wallet 1 {sum}\n{saved}"))?;
+    Ok(std::fs::remove_file(dir.join("state.spare"))?)
+}
+
 /// Waits until the wallet in `dir` has seen a head of `generation`, and returns its balance.
 async fn balance_in(generation: Generation, dir: &Path) -> Result<u64> {
     let wallet = Wallet::open(dir)?;

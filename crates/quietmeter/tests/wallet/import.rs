@@ -125,10 +125,7 @@ async fn paths_that_an_earlier_release_dropped_are_found_by_a_scan() -> Result<(
     let lanes = saved["state"]["lanes"]["lanes"].as_object_mut().unwrap();
     *lanes =
         lanes.values().map(|lane| (lane["ticket"]["lane"].to_string(), lane.clone())).collect();
-    let body = saved.to_string();
-    let sum = blake3::hash(format!("state 1\n{body}").as_bytes());
-    fs::write(dir.join("state"), format!("quietmeter-wallet 1 {sum}\n{body}"))?;
-    fs::remove_file(dir.join("state.spare"))?;
+    crossing::put_state(&dir, &saved)?;
     assert_has_crossed(&dir, 6 * DOLLAR).await
 }
 

@@ -247,7 +247,20 @@ async fn assert_all_credit_reaches_notes(
 
 #[tokio::test(flavor = "multi_thread")]
 async fn all_credit_of_the_old_scheme_reaches_notes() -> Result<()> {
-    assert_all_credit_reaches_notes("groth16", async |_| Ok(())).await
+    // As when the store has forgotten the lane that led to a payout.
+    let only_its_slip_knows_a_reference = async |site: &Revived| {
+        let (cli, forgetful) = (site.cli("stale-backup"), site.cli("forgetful"));
+        cli.run(&["renew"]).await?;
+        damage::copy_all(&cli.0, &forgetful.0)?;
+        let mut saved = crossing::state(&cli.0)?;
+        let lanes = saved["state"]["lanes"].as_object_mut().context("it has no lanes")?;
+        lanes.remove("redeemed_elsewhere").context("it has not found the payout")?;
+        crossing::put_state(&forgetful.0, &saved)?;
+        let said = forgetful.run(&["withdraw", "all", "--payee", "paid"]).await;
+        assert_fails_with(said, "was redeemed already");
+        Ok(())
+    };
+    assert_all_credit_reaches_notes("groth16", only_its_slip_knows_a_reference).await
 }
 
 #[tokio::test(flavor = "multi_thread")]

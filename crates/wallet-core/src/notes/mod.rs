@@ -4,10 +4,10 @@ pub mod books;
 pub mod roots;
 
 use quietmeter_credit::TicketId;
+use quietmeter_wallet_import::Bridge;
 
 use crate::purses::{Bridged, Draft, Funding, Funds, Mark, Opening, Purpose, Send};
 use crate::stored::State;
-use quietmeter_wallet_import::Bridge;
 
 /// Whether credit could expire without this built-in call. A page renews the record that finds it (F7), merges
 /// close purses and pay for pages, and a grant gives back what a change of key has recalled (L7).

@@ -5,13 +5,13 @@
 
 use quietmeter_meter::Tokens;
 use quietmeter_protocol::Payee;
+use quietmeter_wallet_import::Lanes;
 use serde::{Deserialize, Serialize};
 
 use super::reading::Reading;
 use super::tabs::Tabs;
 use crate::Millis;
 use crate::money::Purpose;
-use quietmeter_wallet_import::Lanes;
 
 const DAY_MS: u64 = 86_400_000;
 

@@ -13,6 +13,7 @@ use std::collections::BTreeMap;
 
 use quietmeter_credit::TicketId;
 use quietmeter_protocol::{Counterfoil, Epoch, Generation, HomeList, Money, Payee, Schedule};
+use quietmeter_wallet_import::Lanes;
 use serde::{Deserialize, Serialize};
 
 use self::history::{Event, History};
@@ -22,7 +23,6 @@ use self::slots::Slots;
 use crate::deposits::{Deposits, Mark, Rescan};
 use crate::error::{Error, Result};
 use crate::once::Once;
-use quietmeter_wallet_import::Lanes;
 
 /// All that changes in a wallet. It is saved as one, so that a copy taken at any moment is consistent.
 ///
@@ -184,5 +184,31 @@ impl State {
     /// Whether it accounted for all of the wallet's money when it was saved.
     pub fn is_complete(&self) -> bool {
         !self.is_behind() && !self.lanes.has_lost_track()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use quietmeter_protocol::{Head, Root};
+    use serde_json::{Value, json};
+
+    use super::*;
+    use crate::model::money;
+
+    #[test]
+    fn a_deposit_of_notes_that_0_3_1_set_aside_as_a_lost_lane_goes_to_the_purses_once_it_is_back() {
+        let mut state = State::new(&Mark::default());
+        state.lanes.deposit(TicketId::first(5, 7), money(100));
+        let mut stored = serde_json::to_value(&state.lanes).unwrap();
+        let lanes = std::mem::replace(&mut stored["lanes"], json!({}));
+        stored["unfunded"] = Value::from_iter(lanes.as_object().unwrap().values().cloned());
+        state.lanes = serde_json::from_value(stored).unwrap();
+        assert_eq!(state.lanes.unfunded(), 100);
+
+        let head =
+            Head { height: 1, root: Root(1.into()), size: 1, epoch: 5, checkpoint: 0, ahead: 0 };
+        (state.notes_since, state.deposits.head) = (Some(5), Some(head));
+        state.reconcile(&Reading { boot: None, steady: 0, wall: 0, relay: None });
+        assert_eq!((state.lanes.held(), state.slots.books.held), (0, 100));
     }
 }

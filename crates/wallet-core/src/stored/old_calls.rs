@@ -3,11 +3,11 @@
 
 use quietmeter_credit::TicketId;
 use quietmeter_protocol::{Element, Money, Salt};
+use quietmeter_wallet_import::Lanes;
 use serde::Deserialize;
 
 use crate::Millis;
 use crate::once::{Asker, Input, Once, Roll, Spends, Visit};
-use quietmeter_wallet_import::Lanes;
 
 /// All that format 3 kept of such calls.
 pub struct OldCalls {

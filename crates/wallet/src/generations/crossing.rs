@@ -30,7 +30,8 @@ pub(crate) fn report_on_purses(device: &Device) {
             "the provider has changed its refund key. Moving to the new one: {}",
             describe(remainder)
         )),
-        (None, true) => conclude(wallet, generation),
+        // An import may still need the old keys, and concludes by itself.
+        (None, true) if !wallet.importer.is_under_way() => conclude(wallet, generation),
         _ => {}
     }
 }

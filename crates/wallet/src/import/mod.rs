@@ -6,6 +6,7 @@ pub mod references;
 mod spends;
 mod turn;
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -18,7 +19,6 @@ use quietmeter_wallet_core::money::Remainder;
 use quietmeter_wallet_core::purses::Goal;
 use quietmeter_wallet_core::stored::State;
 use quietmeter_wallet_import::{Job, Lanes, Plan, Run, Scene};
-use std::sync::Arc;
 
 use self::turn::Turn;
 use crate::generations::crossing::{conclude, describe};
@@ -40,6 +40,12 @@ pub(crate) struct Importer {
     reported: Mutex<Option<Instant>>,
     /// It is held while a call or the background work imports.
     setback: tokio::sync::Mutex<Option<Setback>>,
+}
+
+impl Importer {
+    pub fn is_under_way(&self) -> bool {
+        self.reported.lock().is_some()
+    }
 }
 
 /// An import that has left work.
