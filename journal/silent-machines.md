@@ -50,3 +50,13 @@ The wallet also had a plain bug here. It counted all of a region's relays but tr
 
 **What is left.** A chat for a far home leaves unasked, and so can be stuck until a pong from there is late: one round trip for a busy wallet, and one chat for a quiet one.
 A region whose relays answer while the rest is lost is not noticed at all. A job that was under way can still end as "may have run".
+
+## False alarms
+
+Most hedges on a busy machine are false alarms, so they must change nothing. At first a hedged offer counted as unanswered for good. A call that both gateways then refused was offered for 30 s, and
+ended as unsettled where it used to get a retryable error. A hedged offer now counts only while it is open. The wallet's model has such offers, which are taken, refused late or lost.
+
+## A stream that its gateway takes with it
+
+The app heard after 11 to 12 s: 10 s of silence, up to a second of spread, and 1.5 s for another gateway to miss the owner. The store has refunded the call long before.
+The relay could cut such streams sooner, but a pause of one gateway would then have all its streams resume at once. So the wallet asks after 6 s, and only about an answer that was flowing.

@@ -32,7 +32,9 @@ pub enum Error {
     Tree(String),
     #[error("the answer broke off: {0}")]
     Interrupted(String),
-    /// An error of whoever stores the route, to be handed back to it.
+    #[error("the spend is not settled yet")]
+    Unsettled,
+    /// One of the wallet's own, to be handed back to it.
     #[error(transparent)]
-    Route(Box<dyn std::error::Error + Send + Sync>),
+    Wallet(Box<dyn std::error::Error + Send + Sync>),
 }

@@ -4,6 +4,7 @@
 
 pub mod address;
 pub mod answer;
+pub mod delivery;
 pub mod error;
 pub mod keyring;
 pub mod limits;

@@ -17,6 +17,8 @@ pub const LONGEST_RELIEF: Duration = Duration::from_secs(4);
 pub const SETTLE_TIME: Duration = Duration::from_secs(30);
 /// A call is silent for this long before its answer is asked for on another connection.
 pub const SILENCE: Duration = Duration::from_secs(10);
+/// The same for a paid answer that was flowing. The store has refunded a dead gateway's calls by then.
+pub const STOPPED_FLOW: Duration = Duration::from_secs(6);
 /// An answer that stalls for this long is over, unless the store shows it running.
 pub const LONGEST_SILENCE: Duration = BACKEND_TIME.saturating_add(Duration::from_secs(60));
 /// A paid call that has heard no gateway for so long leaves its answer to its repeat, if no more than so much has
@@ -47,7 +49,7 @@ pub const KEY_LAG: Duration = Duration::from_secs(15);
 pub const KEY_BREAKS: usize = 3;
 /// A deposit reaches every gateway within this time of its root.
 pub const DEPOSIT_DELAY: Duration = Duration::from_secs(3);
-/// Connections that the proxy serves at once. Further ones wait in the listen queue.
+/// The calls at once for which the proxy's tables are sized.
 pub const CONNECTIONS: usize = 2048;
 /// A request's body.
 pub const REQUEST_BYTES: usize = BODY_BYTES;

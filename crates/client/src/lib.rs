@@ -1,6 +1,6 @@
 //! Carries a wallet's requests to gateways, direct or through relays, and their answers back.
 //!
-//! It knows no more of money than a [`pursuit::Payment`] tells it. `quietmeter-wallet` is the crate that
+//! It knows no more of money than a [`courier::Spender`] and a [`pursuit::Payment`] tell it. `quietmeter-wallet` is the crate that
 //! programs use, and this one may change in any release.
 
 // WebAssembly has no use for what serves sockets. The build for Unix finds code that nothing uses.
@@ -9,6 +9,7 @@
 // A panic under any of these locks must end the process.
 extern crate quietmeter_confine as parking_lot;
 
+pub mod courier;
 pub mod limits;
 pub mod net;
 pub mod platform;

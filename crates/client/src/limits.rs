@@ -44,6 +44,9 @@ pub const QUESTIONS_PER_REPLY: u32 = 3;
 /// How far an answer is read ahead while another call has waited so long for money.
 pub const FREEING_BYTES: u64 = 128 << 20;
 pub const FREEING_PIECES: usize = 1 << 17;
+/// A wallet is idle once it has made no call for so long, or none at all in the second time.
+pub const CALLING_TIME: Duration = Duration::from_secs(600);
+pub const FIRST_CALL_TIME: Duration = Duration::from_secs(60);
 /// Connections to one relay over which calls are spread. More are opened only when those have no stream left.
 pub const RELAY_CONNECTIONS: usize = 4;
 /// The requests on one of them, unless the relay allows fewer.
@@ -61,6 +64,8 @@ pub const SECTOR_OFFSETS: [usize; 4] = [0, 32, 16, 48];
 pub const SHUNNED: Duration = Duration::from_secs(30);
 /// A deposit usually reaches every gateway in much less than this.
 pub const DEPOSIT_MOMENT: Duration = Duration::from_millis(200);
+/// The deployment, the price table, the heads, or a free route's reply.
+pub const DOCUMENT_BYTES: usize = 16 << 20;
 pub const REFUSAL_BYTES: usize = 64 << 10;
 /// Requests by which `--near` times each relay. The quickest counts.
 pub const TIMINGS: usize = 4;

@@ -111,6 +111,7 @@ impl Pursuit {
         is_a_call: bool,
         check: Option<Box<dyn Cloakroom>>,
     ) -> Self {
+        is_a_call.then(|| client.gateways.note_a_call());
         let kind = if is_a_call { Kind::Paid } else { Kind::BuiltIn };
         Self::new(
             client,

@@ -254,7 +254,8 @@ impl From<ClientError> for Error {
             ClientError::Refused(detail) => Self::Refused(detail),
             ClientError::Tree(cause) => Self::Tree(cause),
             ClientError::Interrupted(cause) => Self::Interrupted(cause),
-            ClientError::Route(own) => {
+            ClientError::Unsettled => Self::Unsettled,
+            ClientError::Wallet(own) => {
                 own.downcast().map_or_else(|other| Self::Input(other.to_string()), |own| *own)
             }
         }

@@ -202,6 +202,15 @@ impl World {
         let ticket = message.ticket;
         let [is_refused, is_lost, is_for_good] =
             [2, 4, 3].map(|odds| self.has_hostile_relay && self.rng.random_ratio(1, odds));
+        // A hedged offer is taken, refused late, or lost with its relay.
+        if self.has_hostile_relay && self.rng.random_ratio(1, 6) {
+            delivery.hedged();
+            match self.rng.random_range(0..3) {
+                0 if self.store.claim(&message, self.epoch) => self.store.unheard.push(ticket),
+                1 => delivery.refused_late(),
+                _ => {}
+            }
+        }
         if !is_refused && self.store.claim(&message, self.epoch) && is_lost {
             self.store.unheard.push(ticket);
         }

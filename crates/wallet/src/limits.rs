@@ -72,8 +72,8 @@ pub const RECENT_HISTORY: usize = 32;
 /// The steps that are appended to the state before it is written anew. Each process begins by reading them.
 pub const STEP_BYTES: usize = 1 << 20;
 
-/// The deployment, the price table, the heads, or a free route's reply.
-pub const DOCUMENT_BYTES: usize = 16 << 20;
+/// Connections that the proxy serves at once. Further ones wait in the listen queue.
+pub const APP_CONNECTIONS: usize = 12_000;
 /// Receipts that the proxy keeps for apps to fetch.
 pub const RECEIPTS: usize = 1024;
 /// How long the history and the balance wait for the refund tickets of answers that apps have had.

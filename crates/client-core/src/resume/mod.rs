@@ -363,6 +363,11 @@ impl Resumption {
     pub fn claimed(&mut self, fate: Fate, now: Millis) {
         self.clock.read(now);
         (self.fate, self.unanswered_at) = (fate, None);
+        // A hedged offer has arrived, then. A built-in call's reply can come only by it, so that keeps its time.
+        if self.kind == Kind::Paid {
+            let arrived = self.links.values_mut().filter(|it| **it == Health::Uploading);
+            arrived.for_each(|health| *health = Health::Open);
+        }
         if self.stage == Stage::Wanted {
             self.search_in(Duration::ZERO).is_missed = true;
             self.reached_a_gateway();
@@ -799,8 +804,10 @@ impl Resumption {
     }
 
     fn is_silent(&self) -> bool {
+        let has_flowed = self.kind == Kind::Paid && self.vain_links == 0 && self.offset > 0;
+        let patience = if has_flowed { limits::STOPPED_FLOW } else { limits::SILENCE };
         (self.has(Health::Open) || self.has(Health::Mute))
-            && elapsed(self.heard_at, self.clock.own) >= limits::SILENCE
+            && elapsed(self.heard_at, self.clock.own) >= patience
     }
 
     /// Whether the answer may be behind others on its connection, so that a search must leave it there.

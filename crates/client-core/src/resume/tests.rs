@@ -363,6 +363,22 @@ fn a_silent_link_is_given_up_only_on_evidence() {
 }
 
 #[test]
+fn a_stream_that_its_gateway_took_with_it_leaves_time_to_tell_the_app_within_ten_seconds() {
+    let mut flowing = begun(Kind::Paid, 1);
+    flowing.received(1, 0);
+    // Another gateway takes 1.5 s to find the owner missing.
+    assert!(given_up(flowing, Some(Word::Missing), Fate::Unpaid).is_some_and(|it| it <= 7));
+}
+
+#[test]
+fn a_hedged_offer_whose_gateway_froze_after_its_claim_is_given_up_with_its_refund() {
+    let (mut machine, offer) = machine(Kind::Paid, 1);
+    machine.claimed(Fate::Unpaid, 200);
+    assert!(matches!(machine.poll(200), Some(Action::GiveUp(REFUNDED))));
+    assert!(!machine.is_open(offer.turn) && !machine.is_hopeful());
+}
+
+#[test]
 fn an_outage_is_reported_soon_and_its_last_offer_gets_the_whole_wait() {
     for word in [Some(Word::Nothing), None] {
         let (last_offer, end) = outage(word, Millis::MAX);

@@ -15,7 +15,9 @@ use parking_lot::Mutex;
 use quietmeter_client_core::address::Address;
 use quietmeter_client_core::error::Result;
 use quietmeter_client_core::options::Options;
-use quietmeter_protocol::api::{DETOUR_HEADER, SEALING_KEYS_PATH, TURN_HEADER, URGENT_HEADER};
+use quietmeter_protocol::api::{
+    AGAIN_HEADER, DETOUR_HEADER, SEALING_KEYS_PATH, TURN_HEADER, URGENT_HEADER,
+};
 use quietmeter_protocol::news;
 use wasm_bindgen::{JsCast, JsValue};
 
@@ -27,7 +29,8 @@ use crate::limits;
 use crate::platform::run::awaited;
 use crate::platform::{Instant, host, sleep};
 
-const IN_THE_QUERY: [(&str, &str); 4] = [
+const IN_THE_QUERY: [(&str, &str); 5] = [
+    (AGAIN_HEADER, "again"),
     (DETOUR_HEADER, "detour"),
     (URGENT_HEADER, "urgent"),
     (TURN_HEADER, "turn"),
@@ -102,6 +105,9 @@ impl Pool {
     pub fn new(connector: Arc<Connector>, address: Arc<Address>) -> Arc<Self> {
         Arc::new(Self { connector, address, heard_at: HeardAt::default(), greeting: ().into() })
     }
+
+    /// `fetch` closes idle connections itself.
+    pub fn keep(&self, _: usize) {}
 
     /// Whether a browser would make another request wait.
     fn is_full(&self) -> bool {

@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use quietmeter_client_core::error::{Error, Result};
 use quietmeter_client_core::keyring::{KeyBreaks, Keyring};
 use quietmeter_client_core::options::Options;
+use quietmeter_client_core::{Millis, elapsed};
 use quietmeter_protocol::api::{
     Code, ErrorBody, ErrorDetail, HOME_HEADER, REFUND_HEADER, REFUNDS_PATH, SEALING_KEYS_PATH,
     SECTOR_HEADER,
@@ -44,7 +45,10 @@ pub struct Gateways {
     /// When the list of relays was last asked for. It is held meanwhile.
     pub list_fetched: tokio::sync::Mutex<Option<Instant>>,
     pub pacers: super::pacer::Pacers,
-    options: Options,
+    opened_at: Millis,
+    /// When the last paid call began.
+    called_at: Mutex<Option<Millis>>,
+    pub(crate) options: Options,
 }
 
 struct Sealing {
@@ -205,7 +209,16 @@ impl Gateways {
         });
         let way = Mutex::new(Arc::new(Way::new(route, None, options)?));
         let (list_fetched, options) = (Default::default(), options.clone());
-        Ok(Self { stored: None, way, sealing, list_fetched, pacers: Default::default(), options })
+        Ok(Self {
+            stored: None,
+            opened_at: now(),
+            called_at: Mutex::default(),
+            way,
+            sealing,
+            list_fetched,
+            pacers: Default::default(),
+            options,
+        })
     }
 
     /// Keeps its route only until a different one is `stored`.
@@ -235,6 +248,24 @@ impl Gateways {
     /// The hops to try for a request that is no spend.
     pub fn shuffled(&self) -> Result<Round> {
         Ok(Round::new(self.way()?.in_order(None)))
+    }
+
+    /// The same for a public document. While the wallet makes calls, these keep its connections to all relays
+    /// open. Otherwise they take two relays, so that more of those can share more idle wallets.
+    pub fn for_documents(&self) -> Result<Round> {
+        if self.called_at.lock().is_some_and(|at| elapsed(at, now()) < limits::CALLING_TIME) {
+            return self.shuffled();
+        }
+        let hops = self.way()?.for_polling();
+        if elapsed(self.opened_at, now()) > limits::FIRST_CALL_TIME {
+            let pools = hops.iter().filter(|it| it.is_hurried).filter_map(|it| it.relay.as_ref());
+            pools.enumerate().for_each(|(place, pool)| pool.keep(usize::from(place < 2)));
+        }
+        Ok(Round::new(hops))
+    }
+
+    pub(crate) fn note_a_call(&self) {
+        *self.called_at.lock() = Some(now());
     }
 
     /// The same for a spend, which first tries the names of its sector, and the relays in its home's `region`.
@@ -410,7 +441,7 @@ impl Gateways {
     where
         F: Future<Output = Result<T, Miss>>,
     {
-        let (way, mut round) = (self.way()?, self.shuffled()?);
+        let (way, mut round) = (self.way()?, self.for_documents()?);
         // A relay's second try is no second opinion.
         let wanted = if way.route.is_relayed() { wanted.min(way.urls.len()) } else { wanted };
         let hedge = way.urls[0][0].hedge;
@@ -463,6 +494,25 @@ impl Gateways {
         epochs: (Epoch, Epoch),
     ) -> Result<Found> {
         self.find(suspect, &sought.target(epochs)).await
+    }
+
+    /// Waits while a spend of that `epoch` is in progress, until `deadline`.
+    pub async fn await_decision(
+        &self,
+        sought: Sought,
+        epoch: Epoch,
+        deadline: Millis,
+    ) -> Result<Found> {
+        let mut pause = limits::POLL;
+        loop {
+            // Another proof of the ticket may be the one running, filed in the epoch before.
+            match self.look_up(sought, (epoch.saturating_sub(1), epoch)).await {
+                Ok(Found::InProgress) | Err(_) if now() > deadline => return Err(Error::Unsettled),
+                Ok(Found::InProgress) | Err(_) => sleep(pause).await,
+                found => return found,
+            }
+            pause = (2 * pause).min(limits::LOOK_AGAIN);
+        }
     }
 
     /// Asks about a payout that the store may have forgotten (W8). `None` if gateways do not take its

@@ -8,8 +8,8 @@ use http::{HeaderMap, HeaderName, HeaderValue, Request, Response, StatusCode};
 use hyper::body::Frame;
 use quietmeter_protocol::Sector;
 use quietmeter_protocol::api::{
-    Code, DETOUR_HEADER, GATEWAY_LOST, SEALED_PATH, SEALED_REPLY_TYPE, SEALED_REQUEST_TYPE,
-    TURN_HEADER, URGENT_HEADER, asks_for_relief,
+    AGAIN_HEADER, Code, DETOUR_HEADER, GATEWAY_LOST, SEALED_PATH, SEALED_REPLY_TYPE,
+    SEALED_REQUEST_TYPE, TURN_HEADER, URGENT_HEADER, asks_for_relief,
 };
 use quietmeter_seal::{Field, Part, ReplyReader, SealingKey};
 use rand::seq::IteratorRandom;
@@ -62,7 +62,7 @@ pub fn seal(
 ) -> (Request<Bytes>, ReplyReader) {
     let (mut head, body) = inner.into_parts();
     head.headers.remove(CONNECTION);
-    let hints = [DETOUR_HEADER, URGENT_HEADER, TURN_HEADER]
+    let hints = [AGAIN_HEADER, DETOUR_HEADER, URGENT_HEADER, TURN_HEADER]
         .map(|name| Some((name, head.headers.remove(name)?)));
     let mut headers: Vec<_> =
         head.headers.iter().map(|(name, value)| (name.as_str(), value.as_bytes())).collect();

@@ -37,6 +37,8 @@ pub struct Hop {
     /// the wallet fetched last.
     pub known: Option<Arc<Known>>,
     pub peer: Arc<Peer>,
+    /// Drawn once. The lowest two are those that an idle wallet polls.
+    lot: u32,
     /// Shared by all the names of one URL.
     failed_at: Arc<Mutex<Option<Instant>>>,
 }
@@ -121,6 +123,7 @@ impl Way {
                 let pool = || Pool::new(connector.clone(), Arc::clone(&address));
                 let (relay, failed_at) = (route.is_relayed().then(pool), Arc::clone(&failed_at));
                 Hop {
+                    lot: rand::random(),
                     peer: connector.peers.at(&address),
                     address,
                     connector,
@@ -148,6 +151,17 @@ impl Way {
 
     pub fn hops_in(&self, region: &str) -> impl Iterator<Item = &Hop> {
         self.urls.iter().map(|names| &names[0]).filter(move |hop| hop.is_in(region))
+    }
+
+    /// The same order each time, while its relays work. A call must never take it, or it would mark the wallet.
+    pub fn for_polling(&self) -> Vec<Hop> {
+        let mut hops = self.in_order(None);
+        if self.route.is_relayed() {
+            hops.sort_by_key(|it| {
+                (!it.is_hurried, if it.is_shunned() { Err(()) } else { Ok((it.rank, it.lot)) })
+            });
+        }
+        hops
     }
 
     /// Each relay once, in the order in which a request tries them. With a `region`, only those in it.
@@ -286,6 +300,19 @@ mod tests {
             }
             assert_eq!(tried, expected);
         }
+    }
+
+    #[test]
+    fn polls_keep_to_two_relays_while_those_work_and_calls_do_not() {
+        let urls = Vec::from_iter((0..9).map(|number| format!("http://r{number}")));
+        let way = way(&["http://gateway"], Via::Chosen(urls));
+        let pair =
+            |_| Vec::from_iter(way.for_polling()[..2].iter().map(|it| it.address.url.clone()));
+        assert_eq!(BTreeSet::from_iter((0..100).map(pair)).len(), 1);
+        assert_eq!(BTreeSet::from_iter((0..1000).map(|_| tried(&way, Some(1)).remove(0))).len(), 9);
+        let before = pair(0);
+        way.for_polling()[0].failed();
+        assert!(pair(0)[0] == before[1] && pair(0)[1] != before[0]);
     }
 
     #[test]

@@ -7,129 +7,19 @@
 #[cfg(test)]
 mod tests;
 
-use std::time::Duration;
-
+pub use quietmeter_client_core::delivery::{Delivery, Heard};
 use quietmeter_credit::TicketId;
 use quietmeter_protocol::{Money, Salt};
 
 use super::once::Spends;
-use super::{Millis, after, elapsed};
 use crate::{limits, purses};
 
-/// How far a spend has got. It only moves forward.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum Reach {
-    Proved,
-    Saved,
-    /// Only gateways have had it, and each has refused it.
-    Refused,
-    /// Every answer was a refusal, but a relay has had it and can deliver it again.
-    Relayed,
-    /// Some gateway may have accepted it without saying so.
-    Unanswered,
-}
-
-/// What an offer brought, if not the call's answer.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Heard {
-    Silence,
-    /// A refund ticket, which has yet to be checked.
-    Spent,
-    /// Some spend of this ticket is running.
-    InProgress,
-}
-
-/// One spend on its way to a gateway.
-#[derive(Clone, Copy, Debug)]
-pub struct Delivery {
-    ticket: TicketId,
-    salt: Salt,
-    reach: Reach,
-    /// Some offer got no word from a gateway, so a backend may have had the request.
-    met_silence: bool,
-    /// A server has asked for relief.
-    was_shed: bool,
-    /// When it was first offered, and later when it first went unanswered.
-    since: Millis,
-}
-
-impl Delivery {
-    pub fn new(ticket: TicketId, salt: Salt, now: Millis) -> Self {
-        Self { ticket, salt, reach: Reach::Proved, met_silence: false, was_shed: false, since: now }
-    }
-
-    pub fn is_saved(&self) -> bool {
-        self.reach >= Reach::Saved
-    }
-
-    pub fn has_left(&self) -> bool {
-        self.reach > Reach::Saved
-    }
-
-    pub fn saved(&mut self) {
-        self.reach = self.reach.max(Reach::Saved);
-    }
-
-    /// Call before each offer. It `outlives_a_refusal` if it goes through a relay, or is a payout.
-    pub fn leaves(&mut self, outlives_a_refusal: bool) {
-        assert!(self.is_saved(), "a spend is saved before it leaves (C11)");
-        self.reach =
-            self.reach.max(if outlives_a_refusal { Reach::Relayed } else { Reach::Refused });
-    }
-
-    pub fn heard(&mut self, heard: Heard, now: Millis) {
-        if heard == Heard::Silence && !self.is_unanswered() {
-            self.since = now;
-        }
-        self.met_silence |= heard == Heard::Silence;
-        self.reach = Reach::Unanswered;
-    }
-
-    /// For a refusal that [asks for relief](quietmeter_protocol::api::asks_for_relief), sealed or not.
-    pub fn shed(&mut self) {
-        self.was_shed = true;
-    }
-
-    /// Whether an offer so far may have been accepted.
-    pub fn is_unanswered(&self) -> bool {
-        self.reach == Reach::Unanswered
-    }
-
-    /// Whether it may have been accepted, or may yet be.
-    pub(crate) fn is_in_doubt(&self) -> bool {
-        self.reach >= Reach::Relayed
-    }
-
-    /// Until when to wait for the store to decide.
-    pub fn deadline(&self) -> Millis {
-        after(self.since, limits::SETTLE_TIME)
-    }
-
-    /// The pause before all hops are tried again, or `None` to give up. A refusal may have `asked`
-    /// for one.
-    pub fn pause(&self, asked: Option<Duration>, now: Millis) -> Option<Duration> {
-        let pause = asked.unwrap_or(limits::LOOK_AGAIN).max(self.relief(now));
-        let goes_on = match self.is_unanswered() {
-            true => now <= self.deadline(),
-            false => elapsed(self.since, now) + pause <= limits::SPEND_RETRY_TIME,
-        };
-        goes_on.then_some(pause)
-    }
-
-    /// At a steady pace, the calls that wait would soon be most of an overloaded server's load. The salt
-    /// keeps those that were shed together from coming back together.
-    fn relief(&self, now: Millis) -> Duration {
-        let usual = (elapsed(self.since, now) / 2).min(limits::LONGEST_RELIEF);
-        let percent = 50 + (self.salt.wrapping_add(now) % 100) as u32;
-        usual * u32::from(self.was_shed && self.is_unanswered()) * percent / 100
-    }
-
-    /// How far it has got, as purses hear it.
-    pub fn reach(&self) -> purses::Reach {
-        match self.reach {
-            Reach::Proved | Reach::Saved => purses::Reach::NeverLeft,
-            Reach::Refused => purses::Reach::Refused,
-            Reach::Relayed | Reach::Unanswered => purses::Reach::InDoubt,
+impl From<Delivery> for purses::Reach {
+    fn from(delivery: Delivery) -> Self {
+        match (delivery.has_left(), delivery.is_in_doubt()) {
+            (false, _) => Self::NeverLeft,
+            (true, false) => Self::Refused,
+            (true, true) => Self::InDoubt,
         }
     }
 }
@@ -209,7 +99,7 @@ impl Call {
 
     /// Takes in a spend that ended with a refund ticket, before [`Self::charged`].
     pub fn ended(&mut self, delivery: &Delivery) {
-        self.met_silence |= delivery.met_silence && !self.is_closing;
+        self.met_silence |= delivery.met_silence() && !self.is_closing;
     }
 
     /// The last move failed, for a cause that `may_pass`.

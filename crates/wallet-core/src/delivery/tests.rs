@@ -94,18 +94,6 @@ fn whatever_a_relay_holds_back_a_call_runs_at_most_once_and_as_reported() {
 }
 
 #[test]
-fn a_refused_spend_is_offered_for_seconds_and_an_unanswered_one_for_longer() {
-    let mut delivery = Delivery::new(TicketId::first(1, 1), 0, 0);
-    delivery.saved();
-    delivery.leaves(false);
-    let goes_on = |delivery: &Delivery, now| delivery.pause(None, now).is_some();
-    assert!(goes_on(&delivery, 2_000) && !goes_on(&delivery, 3_000) && !delivery.is_in_doubt());
-    delivery.heard(Heard::Silence, 10_000);
-    delivery.heard(Heard::Silence, 20_000);
-    assert!(goes_on(&delivery, 40_000) && !goes_on(&delivery, 40_001) && delivery.is_in_doubt());
-}
-
-#[test]
 fn after_an_unanswered_offer_at_a_home_only_a_models_call_is_paid_again() {
     let after_a_cancel = |is_unanswered, may_repeat| {
         let mut call = Call::new(may_repeat);
@@ -121,15 +109,4 @@ fn after_an_unanswered_offer_at_a_home_only_a_models_call_is_paid_again() {
     };
     assert_eq!(after_a_cancel(true, false), Move::Report(Verdict::Refunded));
     assert_eq!([after_a_cancel(true, true), after_a_cancel(false, false)], [Move::AnyTicket; 2]);
-}
-
-#[test]
-fn a_spend_that_is_shed_is_offered_less_and_less_often() {
-    let rounds = |is_shed: bool| {
-        let mut delivery = Delivery::new(TicketId::first(1, 1), 0, 0);
-        delivery.heard(Heard::Silence, 0);
-        is_shed.then(|| delivery.shed());
-        std::iter::successors(Some(0), |now| Some(after(*now, delivery.pause(None, *now)?))).count()
-    };
-    assert!(rounds(false) > 60 && rounds(true) < 20, "{}", rounds(true));
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 /// The lanes of one purse. Its largest page holds no more.
 pub const PURSE_LANES: usize = 256;
 /// The lanes of one device.
-pub const DEVICE_LANES: usize = 2048;
+pub const DEVICE_LANES: usize = 16_384;
 /// The purses that a common page lists.
 pub const PURSES: usize = 192;
 /// The deposits that it lists, unless more than these are still alive, or needed for their gates.

@@ -175,7 +175,7 @@ impl Handler {
         stopping: &CancellationToken,
         connections: &mut JoinSet<()>,
     ) -> Infallible {
-        let places = Arc::new(Semaphore::new(limits::CONNECTIONS));
+        let places = Arc::new(Semaphore::new(limits::APP_CONNECTIONS));
         loop {
             while connections.try_join_next().is_some() {}
             let place = places.clone().acquire_owned().await.expect("it is never closed");

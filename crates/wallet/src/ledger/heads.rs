@@ -71,7 +71,7 @@ pub(crate) async fn read_tree<'a, T, F: Future<Output = Result<T, Miss>>>(
             outcome => outcome,
         }
     };
-    Ok(gateways.shuffled()?.first(attempt).await?)
+    Ok(gateways.for_documents()?.first(attempt).await?)
 }
 
 /// The edge of the tree that `head` names.

@@ -26,7 +26,7 @@ impl StoredRoute for RouteInFiles {
         let versions = [Name::Wallet, Name::Public].map(|name| Version::at(&self.files.path(name)));
         let mut read = self.read.lock();
         if *read != Some(versions) {
-            adopt(Identity::load(&self.files).map_err(|cause| Error::Route(cause.into()))?.route)?;
+            adopt(Identity::load(&self.files).map_err(|cause| Error::Wallet(cause.into()))?.route)?;
             *read = Some(versions);
         }
         Ok(())

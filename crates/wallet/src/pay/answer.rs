@@ -28,7 +28,6 @@ use crate::net::Body;
 use crate::net::gateways::{Found, ticket_in};
 use crate::pay::bookmark::Bookmark;
 use crate::pay::money::{Decided, Held, Sent};
-use crate::pay::settlement;
 use crate::platform::{Instant, sleep, timeout};
 use crate::wallet::Wallet;
 
@@ -402,8 +401,12 @@ impl Answer {
                 && let Some(ticket) = Box::pin(pursuit.stop()).await
             {
                 self.absorb(ticket).await?;
-            } else if let Found::Settled(ticket, _) =
-                settlement::await_decision(&self.wallet.home.gateways, &sent, deadline).await?
+            } else if let Found::Settled(ticket, _) = self
+                .wallet
+                .home
+                .gateways
+                .await_decision(sent.sought(), sent.claim.epoch, deadline)
+                .await?
             {
                 self.absorb(ticket).await?;
             }

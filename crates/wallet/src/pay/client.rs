@@ -1,11 +1,18 @@
 //! All that the client is told about money.
 
+use std::time::Duration;
+
 use futures_util::future::BoxFuture;
+use quietmeter_client::courier::Spender;
 use quietmeter_client::net::gateways::Sought;
 use quietmeter_client::pursuit::{Client, Cloakroom, Payment};
+use quietmeter_client::{Error, Result};
+use quietmeter_protocol::quoted::Rates;
 use quietmeter_protocol::{Epoch, Money, RefundTicket, Resume};
+use quietmeter_wallet_core::request::Request;
 
-use super::money::Sent;
+use super::money::{Sent, Signed};
+use super::once::Guest;
 use super::settlement::says_unrun;
 use crate::disk::claim_checks::{self, ClaimCheck};
 use crate::home::Home;
@@ -18,6 +25,35 @@ impl Wallet {
 
     pub(crate) fn cloakroom(&self, check: ClaimCheck) -> Box<dyn Cloakroom> {
         Box::new(Checked(self.home.clone(), check))
+    }
+}
+
+/// With the app that waits for the answer at a proxy.
+pub(crate) struct Spending<'a>(pub &'a Signed<'a>, pub Option<&'a Guest>);
+
+fn handed_over(cause: crate::Error) -> Error {
+    Error::Wallet(cause.into())
+}
+
+impl Spender for Spending<'_> {
+    async fn save(&self) -> Result<bool> {
+        self.0.save(self.1).await.map_err(handed_over)
+    }
+
+    fn leaves(&self) {
+        self.0.sent.leaves()
+    }
+
+    fn missed(&self) {
+        self.0.sent.missed()
+    }
+
+    async fn agrees_to(&self, request: &Request, rates: &Rates<'_>) -> Result<bool> {
+        let prices = &self.0.wallet.prices;
+        let table = prices.get(Duration::MAX).await.map_err(handed_over)?;
+        let agrees = prices.consent.allows(&table, request, rates).await.map_err(handed_over)?;
+        agrees.then(|| prices.doubt());
+        Ok(agrees)
     }
 }
 

@@ -213,7 +213,7 @@ impl Sent {
     /// For a spend that is offered no more, because of `failure` or else since another of its ticket is running.
     pub fn give_up(&self, delivery: Delivery, failure: Option<&Error>) {
         let Some(failure) = failure else { return self.job.end(Ending::Running) };
-        self.job.reached(delivery.reach());
+        self.job.reached(delivery.into());
         self.job.failed(failure);
     }
 

@@ -76,6 +76,11 @@ impl Pool {
         }
     }
 
+    /// Closes all but so many connections, each after its last stream.
+    pub fn keep(&self, most: usize) {
+        self.links.lock().truncate(most);
+    }
+
     async fn stream(self: &Arc<Self>, bytes: usize) -> Option<Connection> {
         loop {
             let (stream, count) = {
