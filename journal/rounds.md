@@ -1,5 +1,7 @@
 # One budget for each call
 
+The feedback from late claims has since given way to [a formula](cheaper-proofs.md#batches-sized-by-the-rate).
+
 ## The problem
 
 A sealed short call cost 0.71 to 0.81 of what 0.2.0's did on new TLS, where the aim was 0.55. Verifying was no longer the largest part. At 5,000 calls

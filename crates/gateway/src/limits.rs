@@ -272,8 +272,8 @@ pub const SIGNED_WITHIN: Duration = Duration::from_millis(8);
 pub const BATCH: usize = 128;
 /// From a round's start until its proofs have been verified: as a rule, and if more have come than usual.
 /// The rest of a call's 25 ms is for its claim, the relay, and the hops to the backend and back.
-pub const VERIFIED_WITHIN: Duration = Duration::from_millis(10);
-pub const VERIFIED_AT_THE_LATEST: Duration = Duration::from_millis(12);
+pub const VERIFIED_WITHIN: Duration = Duration::from_millis(11);
+pub const VERIFIED_AT_THE_LATEST: Duration = Duration::from_millis(13);
 /// No round is shorter, from this many calls a second on.
 pub const LEAST_ROUND: Duration = Duration::from_millis(2);
 pub const CROWDED_RATE: u32 = 400;

@@ -17,7 +17,7 @@ mod tests;
 mod wallet;
 
 pub use files::{check_crossing_file, check_crossing_setup, set_up, set_up_crossing};
-pub use gateway::{Issuer, Offer, Rejection, Verifier};
+pub use gateway::{Beside, Issuer, Offer, Rejection, Verifier};
 pub use keys::{
     Design, KeyError, KeyName, MOST_LIFETIME, PublicKeys, SecretKeys, check_lookbacks, public_key,
 };

@@ -128,7 +128,7 @@ impl Check for RefundPublicKey {
 }
 
 impl Verify for Verifier {
-    fn verify_batch(&self, batch: &[(&Proof, Subject)]) -> Vec<bool> {
+    fn verify_sharing(&self, batch: &[(&Proof, Subject)], _: Option<crate::Beside>) -> Vec<bool> {
         let own = batch.iter().filter_map(|(proof, Subject { claim, root, digest })| match proof {
             Proof::Groth16(proof) => Some((proof, public_inputs(claim, *root, *digest))),
             Proof::Notes(_) => None,

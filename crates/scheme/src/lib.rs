@@ -28,11 +28,18 @@ pub struct Subject {
     pub digest: Element,
 }
 
+pub use quietmeter_notes::Beside;
+
 /// Judges the proofs of one statement of one generation.
 pub trait Verify: Send + Sync {
     /// Whether each proof holds. One of another scheme does not. It runs on the calling thread, and a
     /// false proof changes no other's verdict.
-    fn verify_batch(&self, batch: &[(&Proof, Subject)]) -> Vec<bool>;
+    fn verify_batch(&self, batch: &[(&Proof, Subject)]) -> Vec<bool> {
+        self.verify_sharing(batch, None)
+    }
+
+    /// The same, and perhaps sooner with a second thread.
+    fn verify_sharing(&self, batch: &[(&Proof, Subject)], beside: Option<Beside>) -> Vec<bool>;
 }
 
 /// Makes one generation's refund tickets. Whoever has it can mint credit.

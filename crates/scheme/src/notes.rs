@@ -175,11 +175,15 @@ impl Check for notes::PublicKeys {
 }
 
 impl Verify for notes::Verifier {
-    fn verify_batch(&self, batch: &[(&Proof, Subject)]) -> Vec<bool> {
+    fn verify_sharing(
+        &self,
+        batch: &[(&Proof, Subject)],
+        beside: Option<notes::Beside>,
+    ) -> Vec<bool> {
         let own = batch.iter().filter_map(|&(proof, Subject { claim, root, digest })| {
             Some(Offer { proof: proof.of_notes()?, claim, root, digest })
         });
-        let mut verdicts = Self::verify_batch(self, &Vec::from_iter(own)).into_iter();
+        let mut verdicts = Self::verify_sharing(self, &Vec::from_iter(own), beside).into_iter();
         let mut holds = || verdicts.next().is_some_and(|verdict| verdict.is_ok());
         batch.iter().map(|(proof, _)| proof.of_notes().is_some() && holds()).collect()
     }

@@ -12,7 +12,8 @@ use quietmeter_transport::Load;
 use tokio::time::Instant;
 
 use crate::limits::{
-    CROWD, CYCLE, FULL_RATE, GROUP, HUNG, QUICK_SYNC, SHARED_TIME, SHORTEST_CYCLE, SYNC_LAG,
+    CROWD, CYCLE, FULL_RATE, GROUP, HUNG, LONE_CYCLE, QUICK_SYNC, SHARED_TIME, SHORTEST_CYCLE,
+    SYNC_LAG,
 };
 
 pub struct Commits {
@@ -95,9 +96,12 @@ impl Commits {
     /// At a low rate a sync for settlements alone starts no rest, which the next claim would sit out.
     /// A lone gateway's claims come a round at a time, so a longer cycle would delay them and share no more.
     fn cycle(&self, now: Instant) -> Duration {
-        let to_fill = if now < self.shared_until { self.time_to_fill() } else { Duration::ZERO };
-        let by_rate = self.load.scale(CYCLE).min(to_fill.max(SHORTEST_CYCLE));
-        if self.is_crowded { by_rate.max(SHORTEST_CYCLE) } else { by_rate }
+        let (least, most) = match now < self.shared_until {
+            true => (SHORTEST_CYCLE, self.time_to_fill().max(SHORTEST_CYCLE)),
+            false => (LONE_CYCLE, LONE_CYCLE),
+        };
+        let by_rate = self.load.scale(CYCLE).min(most);
+        if self.is_crowded { by_rate.max(least) } else { by_rate }
     }
 
     fn time_to_fill(&self) -> Duration {
@@ -146,7 +150,7 @@ mod tests {
     #[test]
     fn the_cycle_is_longest_where_every_sync_would_serve_only_a_few() {
         assert_eq!([100, 7000, 100_000].map(|rate| cycle_ms(rate, 2)), [3, 6, 3]);
-        assert_eq!(cycle_ms(7000, 1), 3, "one gateway gathers its own claims");
+        assert_eq!(cycle_ms(7000, 1), 1, "one gateway gathers its own claims");
     }
 
     #[test]

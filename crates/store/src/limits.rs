@@ -15,6 +15,8 @@ pub const CROWD: usize = 32;
 /// Once this many requests share a sync, more gain little, so the cycle shortens again, down to a limit.
 pub const GROUP: f64 = 80.0;
 pub const SHORTEST_CYCLE: Duration = Duration::from_millis(3);
+/// That for a lone gateway, whose claims come a round at a time.
+pub const LONE_CYCLE: Duration = Duration::from_micros(1500);
 /// After a sync that took longer, the serving thread leaves the next one to the disk's own thread.
 pub const QUICK_SYNC: Duration = Duration::from_millis(4);
 

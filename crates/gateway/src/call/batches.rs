@@ -89,7 +89,7 @@ mod tests {
     fn queue(cost: Duration, jobs: usize) -> (Batches<()>, Round) {
         let (mut queue, began) = (Batches::new(8, 1000, Line::default()), Instant::now());
         let round = Round { began, ends: began + VERIFIED_AT_THE_LATEST - 8000 * MICROSECOND };
-        (0..5000).for_each(|_| queue.cost.observe(12, cost * 16));
+        (0..5000).for_each(|_| queue.cost.observe(11, cost * 16));
         (0..jobs).for_each(|_| _ = queue.push((), round, began));
         (queue, round)
     }
@@ -102,9 +102,9 @@ mod tests {
     fn a_round_is_one_batch_unless_that_would_take_too_long_on_this_processor() {
         assert_eq!(batches(queue(MICROSECOND * 50, 70).0), [70]);
         assert_eq!(batches(queue(MICROSECOND * 50, 130).0), [68, 62]);
-        assert_eq!(batches(queue(MICROSECOND * 330, 20).0), [20]);
-        assert_eq!(batches(queue(MICROSECOND * 330, 21).0), [12, 9]);
-        assert_eq!(batches(queue(MICROSECOND * 330, 70).0), [20, 20, 16, 14]);
+        assert_eq!(batches(queue(MICROSECOND * 310, 20).0), [20]);
+        assert_eq!(batches(queue(MICROSECOND * 310, 21).0), [12, 9]);
+        assert_eq!(batches(queue(MICROSECOND * 310, 70).0), [20, 20, 16, 14]);
     }
 
     #[test]
@@ -128,7 +128,7 @@ mod tests {
         let mut run = |batches: u32, every_third: u32| {
             for batch in 0..batches {
                 let (size, slowness) = (queue.most(round), [every_third, 1, 1][batch as usize % 3]);
-                queue.cost.observe(size, cost * (size as u32 + 4) * slowness);
+                queue.cost.observe(size, cost * (size as u32 + 5) * slowness);
             }
             queue.most(round)
         };

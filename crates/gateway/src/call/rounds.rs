@@ -15,9 +15,9 @@ use quietmeter_transport::Load;
 use crate::limits::{CROWDED_RATE, LEAST_ROUND, OPENING_TIME, VERIFIED_WITHIN};
 
 /// What a batch costs beside its proofs, in proofs. It is nearly the same on every engine.
-const FIXED_COST: f64 = 4.0;
+const FIXED_COST: f64 = 5.0;
 
-/// The processor time of one more proof in a batch, in seconds.
+/// The time of one more proof in a batch, in seconds on the thread that has most of the work.
 #[derive(Clone, Copy)]
 pub struct Cost(f64);
 

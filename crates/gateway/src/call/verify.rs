@@ -4,6 +4,7 @@
 //! goes in the second, as does everything from a source whose spends mostly pay nothing. So neither
 //! false proofs nor one busy relay can fill the queue that everybody else is in.
 
+use std::cell::OnceCell;
 use std::io;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
@@ -13,8 +14,9 @@ use std::time::Instant;
 use parking_lot::{Mutex, MutexGuard};
 use quietmeter_protocol::api::Code;
 use quietmeter_protocol::{Claim, Element, Spend};
-use quietmeter_scheme::{Subject, Verify};
+use quietmeter_scheme::{Beside, Subject, Verify};
 use quietmeter_store_client::{ClaimOutcome, Pending, Spent, StoreClient, Unavailable, Work};
+use rayon::{ThreadPool, ThreadPoolBuilder};
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 
@@ -31,6 +33,9 @@ use crate::load::line::Line;
 use crate::load::source::Source;
 use crate::load::unjudged::InLine;
 use crate::stats::Stats;
+
+/// A batch of so many proofs gets a second thread while a verifier sleeps. Being sooner, it can be larger.
+const SHARED_BATCH: usize = 4;
 
 pub struct Verifiers {
     queue: Arc<Mutex<Queue>>,
@@ -109,9 +114,13 @@ impl Verifiers {
         for _ in 0..threads {
             let (queue, eras, stats) = (verifiers.queue.clone(), eras.clone(), stats.clone());
             thread::Builder::new().name("verify".into()).spawn(move || {
+                let helper = Helper::default();
+                let beside: Beside = &|first, second| helper.beside(first, second);
                 while let Some((which, batch)) = next_batch(&queue) {
                     let started = time_worked();
-                    let proofs = check_each_kind(&eras, &stats, batch);
+                    let has_a_spare = !queue.lock().sleepers.is_empty();
+                    let proofs =
+                        check_each_kind(&eras, &stats, batch, has_a_spare.then_some(beside));
                     let took = time_worked() - started;
                     queue.lock().batches[which].cost.observe(proofs, took);
                 }
@@ -305,11 +314,27 @@ fn next_batch(queue: &Mutex<Queue>) -> Option<(usize, Batch)> {
     None
 }
 
+/// A verifier's second thread, which starts when it is first needed. One for each batch cost a tenth of the batch.
+#[derive(Default)]
+struct Helper(OnceCell<Option<ThreadPool>>);
+
+impl Helper {
+    /// If there is no thread for `first`, or it panics, it is left undone.
+    fn beside(&self, first: &mut (dyn FnMut() + Send), second: &mut dyn FnMut()) {
+        let start = || ThreadPoolBuilder::new().num_threads(1).thread_name(|_| "verify".into());
+        let Some(pool) = self.0.get_or_init(|| start().build().ok()) else { return second() };
+        pool.in_place_scope(|scope| {
+            scope.spawn(|_| _ = quietmeter_confine::confined(first));
+            second();
+        });
+    }
+}
+
 /// A claim whose proof holds. Only [`Verified::among`] makes one, and [`claim_all`] takes nothing else.
 struct Verified(Spent);
 
 impl Verified {
-    fn among(verifier: &dyn Verify, batch: &[Job]) -> Vec<Option<Self>> {
+    fn among(verifier: &dyn Verify, batch: &[Job], beside: Option<Beside>) -> Vec<Option<Self>> {
         let subject = |Job { spend, admitted, digest, .. }: &Job| Subject {
             claim: Claim { epoch: admitted.epoch, ..spend.claim },
             root: admitted.root,
@@ -317,7 +342,8 @@ impl Verified {
         };
         let proofs: Vec<_> = batch.iter().map(|job| (&job.spend.proof, subject(job))).collect();
         // A proof that makes the verifier panic is false, and the others of its batch may hold.
-        let verify = |proofs| quietmeter_confine::confined(|| verifier.verify_batch(proofs));
+        let verify =
+            |proofs| quietmeter_confine::confined(|| verifier.verify_sharing(proofs, beside));
         let each_alone = || proofs.chunks(1).map(|it| verify(it) == Some(vec![true])).collect();
         let verdicts = verify(&proofs).unwrap_or_else(each_alone).into_iter().zip(batch);
         let spent = |Job { spend, work, .. }: &Job| Spent {
@@ -340,7 +366,12 @@ fn claim_all<'a>(
 
 /// Verifies each proof with its own key, and claims it under its own generation's (K3). Except while
 /// wallets cross, a batch is all of one kind. Returns how many were still wanted.
-fn check_each_kind(eras: &Eras, stats: &Stats, (round, mut jobs): Batch) -> usize {
+fn check_each_kind(
+    eras: &Eras,
+    stats: &Stats,
+    (round, mut jobs): Batch,
+    beside: Option<Beside>,
+) -> usize {
     stats.round_seconds.set(round.length());
     for job in jobs.extract_if(.., |job| job.wanted.strong_count() == 0) {
         _ = job.verified.send(Err(Refusal::caller_left()));
@@ -350,16 +381,29 @@ fn check_each_kind(eras: &Eras, stats: &Stats, (round, mut jobs): Batch) -> usiz
     while let Some((generation, statement)) = jobs.first().map(kind) {
         let others = jobs.extract_if(.., |job| kind(job) != (generation, statement)).collect();
         let era = eras.get(generation).expect("a spend is admitted only if its generation is held");
-        check(&*era.verifier(statement), &era.store, stats, std::mem::replace(&mut jobs, others));
+        check(
+            &*era.verifier(statement),
+            &era.store,
+            stats,
+            std::mem::replace(&mut jobs, others),
+            beside,
+        );
     }
     proofs
 }
 
-fn check(verifier: &dyn Verify, store: &StoreClient, stats: &Stats, batch: Vec<Job>) {
+fn check(
+    verifier: &dyn Verify,
+    store: &StoreClient,
+    stats: &Stats,
+    batch: Vec<Job>,
+    beside: Option<Beside>,
+) {
     let started = Instant::now();
     stats.batches.increment(1);
     batch.iter().for_each(|job| stats.queue.count(1, started - job.queued));
-    let verdicts = Verified::among(verifier, &batch);
+    let verdicts =
+        Verified::among(verifier, &batch, beside.filter(|_| batch.len() >= SHARED_BATCH));
     let since = Instant::now();
     stats.verify.count(batch.len(), since - started);
     let is_claimed = |job: &Job| job.work.is_some() && since - job.queued <= PRESENCE_TIME;

@@ -5,4 +5,4 @@ mod issuer;
 mod verifier;
 
 pub use self::issuer::Issuer;
-pub use self::verifier::{Offer, Rejection, Verifier};
+pub use self::verifier::{Beside, Offer, Rejection, Verifier};

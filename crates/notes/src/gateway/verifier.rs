@@ -12,6 +12,12 @@ use crate::keys::verifying_key;
 use crate::statement::{Of, challenge, equations, is_in_both_groups};
 use crate::{Design, KeyError, KeyName, SecretKeys};
 
+/// A try at the tree proofs is wasted if one is false. So it is made only while so many batches would all hold.
+const WARINESS: usize = 8;
+
+/// Runs two pieces of work at the same time, the second on the calling thread. It may leave the first undone.
+pub type Beside<'a> = &'a dyn Fn(&mut (dyn FnMut() + Send), &mut dyn FnMut());
+
 /// A spend, and what a gateway holds it to.
 #[derive(Clone, Copy)]
 pub struct Offer<'a> {
@@ -95,12 +101,34 @@ impl Verifier {
 
     /// Runs on the calling thread. A false spend changes no other's verdict, and passes with a chance
     /// of about `2^-127`.
-    pub fn verify_batch<'a>(&self, batch: &[Offer<'a>]) -> Vec<Result<(), Rejection>> {
+    pub fn verify_batch(&self, batch: &[Offer]) -> Vec<Result<(), Rejection>> {
+        self.verify_sharing(batch, None)
+    }
+
+    /// The same, a third sooner if `beside` has another thread for the equations.
+    pub fn verify_sharing<'a>(
+        &self,
+        batch: &[Offer<'a>],
+        beside: Option<Beside>,
+    ) -> Vec<Result<(), Rejection>> {
         let mut weights = fresh();
         let mut all: Vec<_> = batch.iter().map(|offer| self.read(offer, &mut weights)).collect();
 
-        // The cheaper check comes first, so only the holder of a note or a deposit can cause pairings.
-        let verdicts = self.judge(&Vec::from_iter(all.iter().flatten().map(|it| &it.sum)));
+        // The cheaper check comes first, so only the holder of a note or a deposit can cause a search
+        // among pairings. While hardly any spend is false, one try at all of them goes on beside it.
+        let sums = Vec::from_iter(all.iter().flatten().map(|it| &it.sum));
+        let (mut verdicts, mut trees_hold) = (None, false);
+        if let Some(beside) =
+            beside.filter(|_| !self.suspicion.expects_failure(WARINESS * sums.len()))
+        {
+            beside(&mut || verdicts = Some(self.judge(&sums)), &mut || {
+                trees_hold = self.trees_hold(&all)
+            });
+        }
+        let verdicts = verdicts.unwrap_or_else(|| self.judge(&sums));
+        if trees_hold {
+            all.iter_mut().flatten().for_each(|candidate| candidate.shown = None);
+        }
         for (candidate, verdict) in all.iter_mut().filter(|it| it.is_ok()).zip(verdicts) {
             verdict.unwrap_or_else(|rejection| *candidate = Err(rejection));
         }
@@ -117,6 +145,16 @@ impl Verifier {
         }
         let verdict = |it: Candidate| assert!(it.shown.is_none(), "every tree proof was judged");
         all.into_iter().map(|it| it.map(verdict)).collect()
+    }
+
+    /// Whether all the tree proofs are known to hold after one try for each source.
+    fn trees_hold(&self, all: &[Result<Candidate, Rejection>]) -> bool {
+        let shown = || all.iter().flatten().filter_map(|it| Some((it.source, it.shown.as_ref()?)));
+        let holding = |(source, tree): &(Source, Option<quietmeter_verifier::Verifier>)| {
+            let own = Vec::from_iter(shown().filter(|it| it.0 == *source).map(|it| it.1.clone()));
+            own.len() * usize::from(tree.as_ref().is_some_and(|it| it.all_showings_hold(&own)))
+        };
+        self.sources.iter().map(holding).sum::<usize>() == shown().count()
     }
 
     /// Judging each alone costs half as much again as judging all together. So however many are

@@ -139,3 +139,36 @@ fn the_challenge_fixes_each_public_input_of_the_tree_proof() {
         assert!([epoch, floor, name].iter().all(|it| it.to_bytes() != terms.to_bytes()));
     }
 }
+
+#[test]
+fn work_beside_the_equations_changes_no_verdict_and_ends_amid_false_spends() {
+    let (mut world, user, note) = World::start(&FULL);
+    let other = world.deposit(DOLLAR, 12);
+    let (plan, own, others) = (world.plan(&note, FEE), world.member(&user), world.member(&other));
+    let spend = |(user, tree)| {
+        let bytes = world.draft(user, &plan, Some(tree)).prove(digest(), &mut fresh());
+        NoteProof::from_bytes(&bytes).unwrap()
+    };
+    let spends = [(&user, &own), (&user, &others), (&other, &others)].map(spend);
+    let [good, rootless, unsigned] = spends.each_ref().map(|it| world.offer(it));
+    let shared = std::cell::Cell::new(0);
+    let in_turn: crate::Beside = &|first, second| {
+        shared.set(shared.get() + 1);
+        first();
+        second();
+    };
+    let only_the_second: crate::Beside = &|_, second| second();
+    let new = || {
+        let engine = quietmeter_curve::Engine::detect();
+        crate::Verifier::of_spends(&FULL.keys, engine, quietmeter_verifier::Verifier::new).unwrap()
+    };
+    for (odd, refusal) in [(good, None), (rootless, FALSE), (unsigned, Some(Rejection::False))] {
+        for beside in [in_turn, only_the_second] {
+            let verdicts = new().verify_sharing(&[good, odd, good], Some(beside));
+            assert!(verdicts.iter().map(|it| it.err()).eq([None, refusal, None]));
+        }
+    }
+    let flooded = new();
+    (0..9).for_each(|_| _ = flooded.verify_sharing(&[unsigned; 8], Some(in_turn)));
+    assert_eq!(shared.get(), 3 + 1);
+}

@@ -162,7 +162,10 @@ impl Generation {
 
     pub fn verify_all(&self, offers: &[Offer], is_crossing: bool) -> Vec<Result<(), Rejection>> {
         let verifiers = if is_crossing { &self.crossing().1 } else { &self.verifiers };
-        agreed(verifiers.iter().map(|verifier| verifier.verify_batch(offers)))
+        let in_turn: crate::Beside = &|first, second| (second(), first()).1;
+        let each_way =
+            |it: &Verifier| [it.verify_sharing(offers, Some(in_turn)), it.verify_batch(offers)];
+        agreed(verifiers.iter().flat_map(each_way))
     }
 }
 
