@@ -16,6 +16,10 @@ pub const FIRST_WINDOW: i64 = 65_535;
 pub const WIDEST_WINDOW: i64 = i32::MAX as i64;
 /// How often a peer may change the window of all its streams.
 pub const WINDOW_CHANGES: u32 = 64;
+/// What a stream may send at first after a refusal. With its head, it fits one packet.
+pub const NARROW_WINDOW: u32 = 1 << 10;
+/// Each takes two of the client's [`WINDOW_CHANGES`].
+pub const NARROWINGS: u32 = WINDOW_CHANGES / 4;
 /// What a client assumes until the server has said how many streams it takes.
 pub const FIRST_STREAMS: u32 = 100;
 

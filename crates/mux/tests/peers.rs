@@ -585,6 +585,73 @@ fn steady_pieces_wait_for_the_sweep_in_one_place_and_first_long_and_last_ones_do
 }
 
 #[test]
+fn after_a_refusal_a_body_waits_until_the_server_wants_it() {
+    paused(async {
+        let (client, mut server) = pair();
+        let mut arrive = async || {
+            let mut upload = client.request(POST, false).unwrap();
+            tokio::spawn(
+                async move { (upload.send(&body(50_000), true).await, upload.closed().await) },
+            );
+            let mut request = server.next().await;
+            sleep(SETTINGS.gather).await;
+            let mut came = Vec::new();
+            request.read(&mut came).await.unwrap();
+            (request, came)
+        };
+        let mut narrow_ones = 0;
+        // More rounds than the client would bear changes of its window.
+        for _ in 0..50 {
+            arrive().await.0.narrow_uploads();
+            sleep(SETTINGS.gather).await;
+            let (mut request, mut came) = arrive().await;
+            narrow_ones += usize::from(came.len() == 1024);
+            request.restore_uploads();
+            came.extend(read_all(&mut request).await.unwrap());
+            assert_eq!(came, body(50_000));
+        }
+        assert_eq!(narrow_ones, 16);
+    });
+}
+
+#[test]
+fn the_h2_crate_bears_a_narrow_window_and_no_upload_under_way_gets_one() {
+    paused(async {
+        let (socket, mut server) = server(4096);
+        let (mut client, connection) = h2::client::handshake(socket).await.unwrap();
+        tokio::spawn(connection);
+        let mut begin = async || {
+            let request = http::Request::post("http://a/").body(()).unwrap();
+            (client.send_request(request, false).unwrap(), server.next().await)
+        };
+        let ((_reply, mut upload), mut running) = begin().await;
+        begin().await.1.narrow_uploads();
+        sleep(SETTINGS.gather).await;
+        upload.send_data(body(50_000).into(), true).unwrap();
+        assert_eq!(read_all(&mut running).await, Ok(body(50_000)));
+
+        begin().await.1.narrow_uploads();
+        sleep(SETTINGS.gather).await;
+        let ((reply, mut upload), mut refused) = begin().await;
+        upload.send_data(body(50_000).into(), true).unwrap();
+        refused.send_fields([(":status", &b"503"[..])], false).unwrap();
+        refused.send(b"why", true).await.unwrap();
+        drop(refused);
+        sleep(SETTINGS.gather).await;
+        let mut why = reply.await.unwrap().into_body();
+        assert_eq!(why.data().await.unwrap().unwrap(), "why");
+        assert!(why.data().await.is_none());
+
+        let (((_reply, mut upload), mut request), mut came) = (begin().await, Vec::new());
+        upload.send_data(body(50_000).into(), true).unwrap();
+        sleep(SETTINGS.gather).await;
+        assert!(request.read(&mut came).await.unwrap() && came.len() == 1024);
+        request.restore_uploads();
+        assert_eq!(read_all(&mut request).await.unwrap().len(), 50_000 - 1024);
+    });
+}
+
+#[test]
 fn a_server_that_drains_waits_for_a_slow_peer_to_take_its_last_bytes() {
     paused(async {
         let ((near, slow), (far, mut server)) = (duplex(4096), server(4096));

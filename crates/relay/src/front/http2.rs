@@ -11,7 +11,7 @@ use quietmeter_protocol::STALL_TIME;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
-use super::{Exchange, Header, Session};
+use super::{Errand, Exchange, Header, Session};
 use crate::gate::Pass;
 use crate::limits;
 use crate::link::Socket;
@@ -24,9 +24,14 @@ pub async fn serve(
     unread: Vec<u8>,
     stop: &CancellationToken,
 ) {
-    let accept = |fields: Fields, stream| {
+    let accept = |fields: Fields, stream: Stream| {
         let text = |name| fields.text(name).unwrap_or_default();
         let errand = session.route(text(":method"), text(":path"), text);
+        match errand {
+            Ok(Errand::Carry(_)) => stream.restore_uploads(),
+            Err(refusal) if refusal.sheds_load() => stream.narrow_uploads(),
+            _ => {}
+        }
         let exchange = Multiplexed {
             stream,
             sweep: session.relay.strain.sweep.clone(),
