@@ -303,6 +303,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [After a restore with payouts off, the audit said that credit was minted](restore-with-payouts-off-fails-audit.md)
 - [Four restores in an hour stopped running wallets](restores-stop-wallets.md)
 - [A repeated `allow` granted twice](retried-allow-grants-twice.md)
+- [Retries starved a relay's running calls](retries-keep-relay-overloaded.md). Not wholly fixed
 - [A payout that had come back locked a backup's money](returned-payout-locks-backup.md)
 - [One `revoke` with a wrong date spoiled the name's next certificates](revoke-with-fast-clock.md)
 - [`revoke` succeeded while the revoked gateway went on selling](revoked-gateway-goes-on.md)
