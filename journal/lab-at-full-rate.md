@@ -11,9 +11,9 @@ A gateway's share of the target is 5,200 chats a second, or 54,000 open streams.
 | **Half of the relays stood idle.** Nodes were dealt to three regions in turn, and a call goes to a relay of its gateway's region. So `--gateways 1 --relays 4` used two | Reading. On 32 cores those relays then used 4.2 cores of their 16 threads, and refused 42,548 calls | A relay in a region without a gateway moves to one that has |
 | A process may open 20,000 files, so one load held 18,800 calls. Earlier runs put 32 calls on a connection, which flatters a relay | The limit | The bench starts as many processes as its open calls need. Each gets the run on its input, and answers with its counts |
 | Whole answers were kept until they ended: 5.5 GB at this rate | An earlier trial | Each event is parsed as it comes. Its text and time are kept, and the same checks follow |
-| On loopback a sender pays for waking its reader | A profile: 8% of the relay | A thread with 200 open calls polls once a millisecond |
+| On loopback a sender pays for waking its reader | An earlier trial | A thread with 200 open calls polls once a millisecond |
 | The backend had a task and a timer for each event | An earlier trial | Steady streams are rows of a wheel. It still makes each event with the code of every other reply, for all three APIs. The trial patched a template, which knew one |
-| 96 threads shared 32 cores | | A large run pins its roles |
+| Over 80 threads shared 32 cores | The defaults | A large run pins its roles |
 | Every token was four plain bytes, and only a time changed beside it | | `prose = true`: 1 to 17 bytes, with escapes, and an `obfuscation` member as OpenAI's. `created` is then constant, so the time is scrambled into that member |
 
 ## Why runs were void
