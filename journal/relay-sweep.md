@@ -44,6 +44,8 @@ A relay on half a core was offered 150 chats a second, then 1,200 for 20 s, then
 **Wrong guesses.** We thought that the cost of refusals was the cause, and then that handshakes were. It was fairness. Each ready task gets one turn, and a link's turn was 64 KiB, so among thousands of retrying callers the answers went unread.
 The sweep's line was then short, and said that all was well. With the common queue first, the tasks in a thread's own queue got no turn at all.
 
+The narrow window follows only a refusal for want of time. After one for a full line too, `relay-with-full-line-takes-all-chat` took 23 chats a second with events 6.3 s late, against 39 and 2.2 s without. That is one run each, but the word to go on does wait in the full line.
+
 Once a crowd has waited at the gate for a second, refusing has not helped. A refusal brings up to 21 more offers and a served call none, so the newest are then read first and taken, as far as the sweep allows.
 
 ## What is left

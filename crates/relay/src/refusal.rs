@@ -68,11 +68,6 @@ impl From<Refusal> for Page {
 }
 
 impl Refusal {
-    /// Whether it must cost the relay as little as can be.
-    pub fn sheds_load(self) -> bool {
-        [Self::NO_TIME, Self::NO_BANDWIDTH].contains(&self)
-    }
-
     fn counter(self) -> Counter {
         let label = serde_json::to_value(self.0).expect("a code is a word");
         let label = label.as_str().unwrap_or_default().to_owned();

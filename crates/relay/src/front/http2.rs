@@ -15,6 +15,7 @@ use super::{Errand, Exchange, Header, Session};
 use crate::gate::Pass;
 use crate::limits;
 use crate::link::Socket;
+use crate::refusal::Refusal;
 use crate::shares::Memory;
 use crate::waybills::Consignment;
 
@@ -29,7 +30,8 @@ pub async fn serve(
         let errand = session.route(text(":method"), text(":path"), text);
         match errand {
             Ok(Errand::Carry(_)) => stream.restore_uploads(),
-            Err(refusal) if refusal.sheds_load() => stream.narrow_uploads(),
+            // A full line is full towards callers, and the word to go on would wait in it.
+            Err(Refusal::NO_TIME) => stream.narrow_uploads(),
             _ => {}
         }
         let exchange = Multiplexed {

@@ -243,9 +243,7 @@ impl Session {
 
     /// Answers a request in a task of its own. One that there is no memory for is cut.
     fn begin(self: &Arc<Self>, errand: Result<Errand, Refusal>, exchange: impl Exchange + 'static) {
-        if let Err(refusal) = errand
-            && refusal.sheds_load()
-        {
+        if let Err(refusal @ (Refusal::NO_TIME | Refusal::NO_BANDWIDTH)) = errand {
             return Page::from(refusal).send_at_once(exchange);
         }
         let Some(holder) = self.holder.stream(limits::OPEN_BYTES) else { return };
