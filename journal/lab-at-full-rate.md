@@ -33,7 +33,7 @@ Every void run with the new lab was one of lateness on a full machine. Lanes ran
 | 5,200 | Not pinned | 1,994 | 32 ms | 3.6, 2.8 and 4.5 |
 | 3,000 | Pinned | 2,934 | 36 ms | 3.1, 2.3 and 2.7 |
 
-With the store and the backend that is 8.8 ms a chat, so 5,200 would take 46 such cores. Pinning serves a fifth more, and leaves the load less to fall back on.
+With the store and the backend that is 8.8 ms a chat, so 5,200 would take 46 such cores. Pinning serves a fifth more, and leaves the load less to fall back on. These runs gave the provider 14 cores, of which it used under 10, so it now gets 12.
 
 ## What is left
 

@@ -33,7 +33,7 @@ impl FromStr for Choice {
         });
         match counts.filter(|it| it.provider > 0) {
             None if text != "off" => {
-                Err("write the provider's and the relays' cores, as in 14,8, or off")
+                Err("write the provider's and the relays' cores, as in 12,8, or off")
             }
             counts => Ok(Self(counts)),
         }
@@ -45,7 +45,7 @@ impl Pinning {
     pub fn usual(cores: usize, has_relays: bool) -> Option<Self> {
         let relays = if has_relays { cores / 4 } else { 0 };
         let is_possible = cfg!(target_os = "linux") && cores >= LEAST_CORES;
-        is_possible.then_some(Self { provider: cores * 7 / 16, relays })
+        is_possible.then_some(Self { provider: cores * 3 / 8, relays })
     }
 
     /// How many of all `cores` are left for the load and the backend.

@@ -117,8 +117,8 @@ pub struct Args {
     /// Processes that share those threads [default: as many as --rate needs for its sockets]
     #[arg(long, value_name = "N", conflicts_with_all = ["cluster", "region", "start_at"])]
     loads: Option<NonZeroUsize>,
-    /// Cores of their own for the provider and for the relays, as in 14,8, or `off`. The load and the
-    /// backend get the rest [default: 7/16 and 1/4, with several --loads on 24 cores or more]
+    /// Cores of their own for the provider and for the relays, as in 12,8, or `off`. The load and the
+    /// backend get the rest [default: 3/8 and 1/4, with several --loads on 24 cores or more]
     #[arg(long, value_name = "N,N", conflicts_with = "cluster")]
     pin: Option<cores::Choice>,
     /// Run the servers and relays of this `quietmeter`, such as another release's. The backend is the lab's
