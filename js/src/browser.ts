@@ -15,7 +15,7 @@ function startWorker(): Thread {
   return {
     post: (message) => worker.postMessage(message),
     listen: (hear) => (worker.onmessage = ({ data }) => hear(data)),
-    onFailure: (hear) => (worker.onerror = ({ message }) => hear(message || "the wallet's worker could not be loaded")),
+    onFailure: (hear) => (worker.onerror = ({ message }) => (message ? hear(message) : hear("the wallet's worker could not be loaded", "load_failed"))),
     hold() {},
     stop: () => worker.terminate(),
   };

@@ -10,7 +10,7 @@ export interface Port {
 
 /** The end that has started the worker. */
 export interface Thread extends Port {
-  onFailure(hear: (cause: string) => void): void;
+  onFailure(hear: (cause: string, code?: string) => void): void;
   /** Whether it keeps a Node.js process from ending. */
   hold(isHeld: boolean): void;
   stop(): unknown;
@@ -34,7 +34,7 @@ export class Link<Theirs extends Functions<Theirs>> {
 
   constructor(private readonly port: Port | Thread, private readonly own: object = {}) {
     port.listen((message) => void this.#hear(message as Message));
-    if ("onFailure" in port) port.onFailure((cause) => void this.close(new WalletError("wallet_failed", cause)));
+    if ("onFailure" in port) port.onFailure((cause, code = "wallet_failed") => void this.close(new WalletError(code, cause)));
   }
 
   call<Name extends keyof Theirs>(name: Name, ...words: Parameters<Theirs[Name]>): Promise<Awaited<ReturnType<Theirs[Name]>>> {

@@ -146,9 +146,11 @@ export interface DepositCode {
   code: string;
   /** The provider's link for paying in, with the code in it. */
   checkout: string | null;
+  /** How long credit lasts unused. An open wallet renews what is past half of that. */
+  lifetimeMs: number;
 }
 
-/** Its code is one of the proxy's, or "no_wallet", "wallet_exists", "bad_words", "in_use" or "closed". */
+/** Its code is one of the proxy's, or "no_wallet", "wallet_exists", "bad_words", "in_use", "closed", or "load_failed" if the package's own files did not come. */
 export class WalletError extends Error {
   override name = "WalletError";
 

@@ -158,6 +158,11 @@ export class Wallet {
     return this.#command("depositCode", { reuse });
   }
 
+  /** Where a gift is claimed, or a deposit code is paid by x402, if the provider has such a place. It sees your address. */
+  billingURL(): Promise<string | null> {
+    return this.#command("billingUrl");
+  }
+
   /** Collects waiting deposits and refunds, and adds up. */
   balance(): Promise<Balance> {
     return this.#command("balance");

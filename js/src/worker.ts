@@ -4,7 +4,7 @@ import { type Clock, type Outcome, surround } from "./host.js";
 import { Link, type Port } from "./link.js";
 import * as core from "./quietmeter.js";
 import type { Change, Store } from "./store.js";
-import type { Options, Receipt, Setup, WalletEvent } from "./types.js";
+import { type Options, type Receipt, type Setup, WalletError, type WalletEvent } from "./types.js";
 
 /** What differs between a browser's worker and Node.js's. */
 export interface Ground {
@@ -95,7 +95,9 @@ function transactions(store: Store, owner: Owner): () => void {
 function work(ground: Ground, owner: Owner) {
   let wallet: core.Wallet;
   const calls = new Map<number, core.Call>();
-  const isLoaded = core.default({ module_or_path: ground.compile() });
+  const isLoaded = core.default({ module_or_path: ground.compile() }).catch((cause: unknown) => {
+    throw new WalletError("load_failed", `the wallet's module could not be loaded: ${String(cause)}`);
+  });
 
   return {
     async prove(task: Uint8Array, key?: Uint8Array): Promise<Outcome> {

@@ -1,28 +1,16 @@
 // One streamed answer, from OpenAI's chat API.
 
 import type { Model, Wallet } from "./quietmeter/browser.js";
+import { Refused } from "./trouble.js";
 
 export interface Message {
   role: "user" | "assistant";
   content: string;
 }
 
-interface Failure {
-  error?: { message?: string; code?: string };
-}
-
-interface Event extends Failure {
+interface Event {
+  error?: unknown;
   choices?: { delta?: { content?: string | null; refusal?: string | null }; finish_reason?: string | null }[];
-}
-
-/** An error that the wallet, the gateway or the model has sent. */
-export class Refused extends Error {
-  readonly code: string | undefined;
-
-  constructor({ error }: Failure, status: number) {
-    super(error?.message ?? `the provider answered with status ${status}`);
-    this.code = error?.code;
-  }
 }
 
 export function ask(wallet: Wallet, model: Model, messages: Message[], tokens: number, signal: AbortSignal): Promise<Response> {
@@ -39,9 +27,18 @@ function problemOf(reason: string | undefined): string | undefined {
   return `The answer ended early, for the reason "${reason}".`;
 }
 
+async function bodyOf(reply: Response): Promise<unknown> {
+  const text = await reply.text().catch(() => "");
+  try {
+    return JSON.parse(text);
+  } catch {
+    return text;
+  }
+}
+
 /** Gives `take` the answer's text as it comes, and says why that is not the whole answer, if it is not. */
 export async function readAnswer(reply: Response, take: (text: string) => void): Promise<string | undefined> {
-  if (!reply.ok || !reply.body) throw new Refused((await reply.json().catch(() => ({}))) as Failure, reply.status);
+  if (!reply.ok || !reply.body) throw new Refused(await bodyOf(reply), reply.status);
   let rest = "";
   let reason: string | undefined;
   const write = (piece: string): void => {

@@ -1,15 +1,21 @@
 // The conversation. Each tab has its own, which outlasts a reload and goes when the tab is closed.
 
-import { ask, type Message, readAnswer, Refused } from "./ask.js";
+import { ask, type Message, readAnswer } from "./ask.js";
 import { askAboutPrices } from "./consent.js";
-import { byId, make, messageOf, onPress, report } from "./dom.js";
+import { button, byId, make, onPress, pause, report, tell, withdrawReport } from "./dom.js";
 import { dollars, type Model, type Wallet } from "./quietmeter/browser.js";
 import type { Site } from "./site.js";
+import { explain, Refused, type Trouble } from "./trouble.js";
 
 /** Presses that follow each other so closely are one. Taps and keys have no count, as clicks do. */
 const DOUBLE_PRESS_MS = 500;
 /** A page that was reloaded has let go of its answer by then. */
 const HANDOVER_MS = 3000;
+/** After so long with no text, the user hears that the page is still waiting. The wallet waits for up to ten minutes. */
+const SILENCE_MS = 8000;
+const SILENCE = "Nothing is arriving. The model may be slow, or the connection down. This page keeps trying, and the answer goes on if it can.";
+const TRY_AGAIN_MS = 3000;
+const REFUND_TRIES = 40;
 
 interface Turn extends Message {
   isRunning?: boolean;
@@ -21,8 +27,11 @@ interface Turn extends Message {
   /** It was stopped or lost before its reply began, so no receipt will come. */
   mayHaveCost?: boolean;
   /** Nano-dollars. */
-  cost?: number;
+  cost?: number | undefined;
   problem?: string | undefined;
+  trouble?: Trouble;
+  /** By `Date.now()`. */
+  askedAt?: number;
   code?: string | undefined;
 }
 
@@ -45,6 +54,8 @@ export class Chat {
   readonly #length = byId<HTMLSelectElement>("length");
   readonly #questions = new WeakMap<Turn, HTMLElement>();
   #turns: Turn[];
+  /** What "New chat" has put away, until the next message is sent. */
+  #lastChat: Turn[] = [];
   #models: Model[] = [];
   #running: AbortController | undefined;
 
@@ -52,6 +63,8 @@ export class Chat {
     this.#wallet = wallet;
     this.#key = `${site.storage}/chat`;
     this.#turns = JSON.parse(sessionStorage.getItem(this.#key) ?? "[]") as Turn[];
+    this.#prompt.value ||= sessionStorage.getItem(`${this.#key}/draft`) ?? "";
+    sessionStorage.removeItem(`${this.#key}/draft`);
     this.#draw();
     const cut = this.#turns.find((turn) => turn.isRunning);
     if (cut) this.#resume(cut).catch(report);
@@ -79,7 +92,13 @@ export class Chat {
     };
     onPress(byId("new-chat"), () => {
       this.#running?.abort();
+      if (this.#turns.length) this.#lastChat = this.#turns;
       this.#turns = [];
+      this.#draw();
+      this.#prompt.focus();
+    });
+    onPress(byId("last-chat"), () => {
+      [this.#turns, this.#lastChat] = [this.#lastChat, []];
       this.#draw();
       this.#prompt.focus();
     });
@@ -87,10 +106,20 @@ export class Chat {
     addEventListener("pagehide", () => this.#key in sessionStorage && this.#save());
   }
 
-  async show(): Promise<void> {
+  /** Goes on until it has the models, or the user has left. */
+  async show(left: AbortSignal): Promise<void> {
     this.#list.scrollTop = this.#list.scrollHeight;
     this.#prompt.focus();
-    await this.loadModels();
+    for (let tries = 0; !left.aborted; tries++) {
+      try {
+        await this.loadModels();
+        return tries ? withdrawReport() : undefined;
+      } catch (error) {
+        if (!explain(error).passes) throw error;
+        if (!tries && !left.aborted) report(error);
+        await pause(TRY_AGAIN_MS);
+      }
+    }
   }
 
   async loadModels(): Promise<void> {
@@ -135,9 +164,10 @@ export class Chat {
     if (!content) return;
     // A question that got no answer is left out, since some models need the roles to alternate.
     const answered = this.#turns.filter((turn, at) => (turn.role === "user" ? this.#turns[at + 1] : turn)?.content);
-    const [question, answer]: [Turn, Turn] = [{ role: "user", content }, { role: "assistant", content: "", isRunning: true }];
+    const [question, answer]: [Turn, Turn] = [{ role: "user", content }, { role: "assistant", content: "", isRunning: true, askedAt: Date.now() }];
     const messages = [...answered, question].map((turn) => ({ role: turn.role, content: turn.content }));
     this.#turns.push(question, answer);
+    this.#lastChat = [];
     this.#prompt.value = "";
     await this.#follow(answer, async (signal) => {
       if (!this.#models.length) await this.loadModels();
@@ -166,30 +196,55 @@ export class Chat {
     this.#list.scrollTop = this.#list.scrollHeight;
     let reply: Response | undefined;
     let free: (() => void) | undefined;
+    let timer: ReturnType<typeof setTimeout> | undefined;
+    const awaitMore = (): void => {
+      clearTimeout(timer);
+      byId("silence").textContent = "";
+      if (answer.isRunning) timer = setTimeout(() => this.#keepingTheEndInView(() => (byId("silence").textContent = SILENCE)), SILENCE_MS);
+    };
+    awaitMore();
     try {
       free = await claim(answer);
       reply = await begin(signal);
       answer.bookmark = this.#wallet.bookmark(reply);
       this.#draw();
       answer.problem = await readAnswer(reply, (piece) => {
+        awaitMore();
+        withdrawReport();
         const text = answer.content ? piece : piece.trimStart();
         answer.content += piece;
         this.#keepingTheEndInView(() => this.#list.querySelector("[aria-busy] .text")?.append(text));
       });
     } catch (error) {
       answer.code = error instanceof Refused ? error.code : undefined;
-      answer.problem = signal.aborted ? "Stopped." : messageOf(error);
-      answer.mayHaveCost = reply ? answer.code === "answer_lost" : signal.aborted;
+      if (signal.aborted) answer.problem = "Stopped.";
+      else answer.trouble = explain(error);
+      answer.mayHaveCost = (Object(error) as Refused).code === "answer_lost" || (!reply && signal.aborted);
     }
     free?.();
     [answer.isRunning, this.#running] = [false, undefined];
+    awaitMore();
     this.#draw();
     if (answer.code === "price_rise") this.#questions.set(answer, await askAboutPrices(this.#wallet, () => this.#afterConsent(answer)));
     // A call that was refused unpaid has no receipt.
     const receipt = reply && (await this.#wallet.receipt(reply).catch(() => undefined));
-    if (receipt) answer.cost = receipt.charge;
+    answer.cost = receipt?.charge ?? (reply && answer.wasResumed ? await this.#costInHistory(answer).catch(() => undefined) : undefined);
     this.#draw();
-    if (reply) await this.loadModels();
+    // With no provider, the answer has said so.
+    if (reply) await this.loadModels().catch(() => {});
+  }
+
+  /** A resumed answer has no receipt. Its cost is known if it is the only call since it was asked for. */
+  async #costInHistory({ askedAt = 0 }: Turn): Promise<number | undefined> {
+    await this.#wallet.balance();
+    for (let tries = 0; tries < REFUND_TRIES; tries++) {
+      if ((await this.#wallet.knownBalance()).pending === 0) {
+        const calls = (await this.#wallet.history()).filter(({ kind, at }) => kind === "call" && at >= askedAt);
+        return calls.length === 1 ? calls[0]?.amount : undefined;
+      }
+      await pause(TRY_AGAIN_MS);
+    }
+    return undefined;
   }
 
   /** It must not throw, or a call would be left half begun or half read. */
@@ -204,6 +259,7 @@ export class Chat {
   #draw(): void {
     this.#keepingTheEndInView(() => this.#list.replaceChildren(...this.#turns.map((turn) => this.#item(turn))));
     byId("send").textContent = this.#running ? "Stop" : "Send";
+    byId("last-chat").hidden = !this.#lastChat.length;
     this.#save();
   }
 
@@ -217,17 +273,23 @@ export class Chat {
   #item(turn: Turn): HTMLElement {
     const item = make("li", turn.role, make("div", "text", turn.content.trimStart()));
     if (turn.isRunning) item.ariaBusy = "true";
-    if (turn.code === "insufficient_funds") {
-      const link = Object.assign(make("a", "button", "Pay in"), { href: "#pay-in" });
-      item.append(make("div", "problem", "Your balance does not cover an answer of this length."), link);
-    } else if (turn.problem) {
-      item.append(make("div", "problem", turn.problem));
-    }
+    const trouble = turn.trouble ?? (turn.problem && { text: turn.problem });
+    if (trouble) item.append(make("div", "problem", ...tell(trouble)));
+    if (turn.code === "insufficient_funds") item.append(Object.assign(make("a", "button", "Pay in"), { href: "#pay-in" }));
+    if (turn.trouble?.asksForTrust && turn === this.#turns.at(-1)) item.append(button("Trust the provider and go on now", () => this.#trust()));
     item.append(this.#questions.get(turn) ?? "");
     if (turn.cost !== undefined) item.append(make("small", "cost", `Cost ${dollars(turn.cost)}`));
     else if (turn.wasResumed && !turn.isRunning) item.append(make("small", "cost", "History has its cost"));
     else if (turn.mayHaveCost) item.append(make("small", "cost", "History has its cost, if it ran"));
     return item;
+  }
+
+  /** A wallet that is opened anew has seen no change of key. The question goes back into the field. */
+  #trust(): void {
+    const [question] = this.#turns.splice(-2);
+    sessionStorage.setItem(`${this.#key}/draft`, question?.content ?? "");
+    this.#save();
+    location.reload();
   }
 
   async #afterConsent(turn: Turn): Promise<void> {

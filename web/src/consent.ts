@@ -1,7 +1,8 @@
 // Asking the user about prices that have risen.
 
-import { button, make, messageOf } from "./dom.js";
+import { button, make, tell } from "./dom.js";
 import { dollars, type Price, type Wallet } from "./quietmeter/browser.js";
+import { explain, sentence } from "./trouble.js";
 
 /** Lists what has risen, with a button that accepts those very prices and no later ones. */
 export async function askAboutPrices(wallet: Wallet, accepted: () => Promise<void>): Promise<HTMLElement> {
@@ -20,10 +21,10 @@ export async function askAboutPrices(wallet: Wallet, accepted: () => Promise<voi
     const risen = prices.filter((it) => it.amount > (it.accepted ?? 0));
     box.replaceChildren(...risen.map(line), make("div", "row", button("Accept the new prices", accept)));
   };
-  await list().catch((error) => box.append(make("small", "", messageOf(error))));
+  await list().catch((error) => box.append(make("small", "", ...tell(explain(error)))));
   return box;
 }
 
 function line({ name, amount, accepted }: Price): HTMLElement {
-  return make("small", "", messageOf(`${name}: ${dollars(amount)}, ${accepted === null ? "which is new" : `up from ${dollars(accepted)}`}`));
+  return make("small", "", sentence(`${name}: ${dollars(amount)}, ${accepted === null ? "which is new" : `up from ${dollars(accepted)}`}`));
 }

@@ -1,5 +1,7 @@
 // The page's elements. Text is only ever set as text.
 
+import { explain, type Trouble } from "./trouble.js";
+
 export function byId<T extends HTMLElement = HTMLElement>(id: string): T {
   return document.getElementById(id) as T;
 }
@@ -25,15 +27,24 @@ export function showPage(name: string): void {
   byId("trouble").hidden = true;
 }
 
-export function messageOf(error: unknown): string {
-  const text = error instanceof Error ? error.message : String(error);
-  return text.charAt(0).toUpperCase() + text.slice(1);
+export function tell({ text, detail }: Trouble): (Node | string)[] {
+  return detail ? [text, make("small", "", detail)] : [text];
 }
 
+let reported: Trouble | undefined;
+
 export function report(error: unknown): void {
-  byId("trouble-text").textContent = messageOf(error);
+  reported = explain(error);
+  byId("trouble-text").replaceChildren(...tell(reported));
   byId("trouble").hidden = false;
 }
+
+/** The provider has answered, so a report that it does not is out of date. */
+export function withdrawReport(): void {
+  if (reported?.passes) byId("trouble").hidden = true;
+}
+
+export const pause = (ms: number): Promise<void> => new Promise((resolve) => setTimeout(resolve, ms));
 
 /** The first click of a double click can put another button, or another meaning, under the second. So can a held key. */
 export function ignoreSecondClicks(): void {

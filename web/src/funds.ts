@@ -1,7 +1,8 @@
 // The balance in the header, and its parts on the wallet's own page. Both are drawn from the same figures.
 
-import { byId, make } from "./dom.js";
+import { byId, make, pause, withdrawReport } from "./dom.js";
 import { type Balance, dollars, type KnownBalance, type Wallet } from "./quietmeter/browser.js";
+import { explain } from "./trouble.js";
 
 /** How long after a failed count the next begins. */
 const COUNT_AGAIN_MS = 3000;
@@ -25,17 +26,18 @@ export class Funds {
   /** Collects deposits and refunds first. */
   async refresh(): Promise<void> {
     this.#collected = await this.#wallet.balance();
+    if (this.#collected.collected) withdrawReport();
     await this.show();
   }
 
-  /** The same, but it goes on trying for as long as a recovery has yet to find the money. */
+  /** The same, but it goes on trying until the provider has answered. */
   async count(): Promise<void> {
     for (;;) {
       try {
         return await this.refresh();
       } catch (error) {
-        if ((await this.#wallet.knownBalance()).counted) throw error;
-        await new Promise((resolve) => setTimeout(resolve, COUNT_AGAIN_MS));
+        if ((await this.#wallet.knownBalance()).counted && !explain(error).passes) throw error;
+        await pause(COUNT_AGAIN_MS);
       }
     }
   }

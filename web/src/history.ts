@@ -7,7 +7,7 @@ const ROWS = 100;
 const NAMES: Record<Entry["kind"], string> = {
   deposit: "Paid in",
   call: "Call",
-  fee: "Fee for upkeep",
+  fee: "Fees for upkeep",
   expired: "Expired",
   unresolved: "Reserve that expired",
   recovered: "Found again",
@@ -32,10 +32,20 @@ export async function readHistory(wallet: Wallet): Promise<Line[]> {
   });
 }
 
+/** One step of upkeep pays many small fees. */
+function withFeesJoined(lines: Line[]): Line[] {
+  const joined: Line[] = [];
+  for (const line of lines) {
+    const earlier = line.kind === "fee" && joined.at(-1)?.kind === "fee" ? joined.pop() : undefined;
+    joined.push({ ...line, amount: line.amount + (earlier?.amount ?? 0) });
+  }
+  return joined;
+}
+
 export async function showHistory(wallet: Wallet, rows = ROWS): Promise<void> {
   // Until a recovery has ended, the deposits are there without what was spent of them.
   const { counted } = await wallet.knownBalance();
-  const entries = counted ? await readHistory(wallet) : [];
+  const entries = counted ? withFeesJoined(await readHistory(wallet)) : [];
   byId("entries").replaceChildren(...entries.slice(-rows).reverse().map(row));
   byId("no-entries").textContent = counted ? "Nothing yet." : "Your money is still being looked for.";
   byId("no-entries").hidden = entries.length > 0;

@@ -1,14 +1,15 @@
 // Opens or makes the wallet, and shows the page that the address names.
 
 import { Chat } from "./chat.js";
-import { byId, ignoreSecondClicks, messageOf, onPress, report, showPage } from "./dom.js";
+import { byId, ignoreSecondClicks, onPress, pause, report, showPage, tell } from "./dom.js";
 import { Funds } from "./funds.js";
 import { showHistory } from "./history.js";
 import { payIn } from "./pay-in.js";
 import { during, showProgress } from "./progress.js";
-import { Wallet, type WalletEvent } from "./quietmeter/browser.js";
+import { Wallet, WalletError, type WalletEvent } from "./quietmeter/browser.js";
 import { erase, showSettings } from "./settings.js";
 import { readSite, type Site } from "./site.js";
+import { explain, sentence } from "./trouble.js";
 import { welcome } from "./welcome.js";
 import { confirmWords } from "./words.js";
 
@@ -19,12 +20,12 @@ async function main(): Promise<void> {
   // A site that framed it could lay its own buttons over these.
   if (top !== self) throw new Error("open this wallet in a tab of its own");
 
-  const [site, changes] = [await readSite(), new EventTarget()];
+  const [site, changes] = [await downloading(readSite), new EventTarget()];
   const onEvent = (event: WalletEvent): void => {
     if (event.type === "progress") showProgress(event);
     if (event.type === "change") changes.dispatchEvent(new Event("change"));
     if (event.type === "note" && event.message.startsWith("prices have risen")) {
-      Object.assign(byId("rises"), { textContent: messageOf(event.message), hidden: false });
+      Object.assign(byId("rises"), { textContent: sentence(event.message), hidden: false });
       changes.dispatchEvent(new Event("prices"));
     }
   };
@@ -32,13 +33,28 @@ async function main(): Promise<void> {
   const exists = await Wallet.exists(options);
   let wallet: Wallet | undefined;
   try {
-    wallet = await (exists ? during("Opening your wallet", Wallet.open(options)) : welcome(site, options));
+    wallet = await (exists ? downloading(() => during("Opening your wallet", Wallet.open(options))) : welcome(site, options));
     await showWallet(wallet, site, changes);
   } catch (error) {
-    byId("unopened-cause").textContent = messageOf(error);
+    byId("unopened-cause").replaceChildren(...tell(explain(error)));
     onPress(byId("open-again"), () => location.reload());
     onPress(byId("start-anew"), () => erase(wallet, site));
     showPage("unopened");
+  }
+}
+
+/** Tries again until the page's own files have come. A reload could replace it with the browser's error. */
+async function downloading<T>(work: () => Promise<T>): Promise<T> {
+  for (let wait = 1000; ; wait = Math.min(2 * wait, 15_000)) {
+    try {
+      const done = await work();
+      document.querySelector<HTMLElement>('[data-page="unloaded"]')?.toggleAttribute("hidden", true);
+      return done;
+    } catch (error) {
+      if (!(error instanceof WalletError && error.code === "load_failed")) throw error;
+      showPage("unloaded");
+      await pause(wait);
+    }
   }
 }
 
@@ -48,7 +64,7 @@ async function showWallet(wallet: Wallet, site: Site, changes: EventTarget): Pro
 
   const [funds, chat] = [new Funds(wallet), new Chat(wallet, site)];
   const pages = new Map<string, (left: AbortSignal) => Promise<void>>([
-    ["chat", (): Promise<void> => chat.show()],
+    ["chat", (left): Promise<void> => chat.show(left)],
     ["pay-in", (left): Promise<void> => payIn(wallet, site, funds, left)],
     ["history", (): Promise<void> => showHistory(wallet)],
     ["settings", (): Promise<void> => showSettings(wallet, site, funds)],

@@ -1,5 +1,7 @@
 // What the page's host says about the provider, in provider.json.
 
+import { WalletError } from "./quietmeter/browser.js";
+
 export interface Site {
   /** With none, the user is asked for them, and for the deployment. */
   relays: string[];
@@ -13,7 +15,8 @@ export interface Site {
 }
 
 export async function readSite(): Promise<Site> {
-  const reply = await fetch("provider.json", { cache: "no-cache" });
+  const reply = await fetch("provider.json", { cache: "no-cache" }).catch(() => undefined);
+  if (!reply || reply.status >= 500) throw new WalletError("load_failed", "provider.json could not be fetched");
   const site = (await reply.json().catch((cause: unknown) => {
     throw new Error(`this site's provider.json cannot be read: ${String(cause)}`);
   })) as Partial<Site>;

@@ -1,7 +1,7 @@
 // The 24 words. A browser may clear its storage at any time, so no money goes in until they are on paper.
 
 import { byId, make, onPress, showPage } from "./dom.js";
-import type { Wallet } from "./quietmeter/browser.js";
+import { Wallet } from "./quietmeter/browser.js";
 import type { Site } from "./site.js";
 
 const flag = (site: Site): string => `${site.storage}/words-confirmed`;
@@ -40,6 +40,13 @@ export async function confirmWords(wallet: Wallet, site: Site): Promise<void> {
   byId("questions").replaceChildren(...questions.map(({ place, input }) => make("label", "", `Word ${place + 1}`, input)));
   onPress(byId("written"), () => showPage("check"));
   onPress(byId("words-again"), () => showPage("words"));
+  // A wallet that has had money is removed only from its own page, which asks first.
+  byId("not-new").hidden = (await wallet.history()).length > 0;
+  onPress(byId("not-new"), async () => {
+    await wallet.close();
+    await Wallet.erase(site).catch((error) => alert(`Close this wallet's other tabs first: ${(error as Error).message}`));
+    location.reload();
+  });
   showPage("words");
   await new Promise<void>((resolve) => {
     onPress(byId("check-words").querySelector("button") as HTMLElement, () => {

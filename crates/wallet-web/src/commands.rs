@@ -1,6 +1,6 @@
 //! All that a program asks of its wallet, apart from calls.
 
-use quietmeter_wallet::hosting::blocking;
+use quietmeter_wallet::hosting::{Address, blocking};
 use quietmeter_wallet::{Error, Request};
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -14,6 +14,7 @@ use crate::{Failure, as_a_task, parse};
 enum Command {
     Words,
     DepositCode { reuse: bool },
+    BillingUrl,
     Balance,
     KnownBalance,
     BaseFee,
@@ -50,7 +51,14 @@ async fn obey(
             // Nobody must pay in where this wallet could not pay for a call.
             wallet.load_prover().await?;
             let checkout = wallet.provider()?.checkout.map(|link| link.with_code(&code));
-            json!({"code": code.to_string(), "checkout": checkout})
+            let lifetime =
+                wallet.deployment().epoch_ms.saturating_mul(wallet.deployment().lifetime().into());
+            json!({"code": code.to_string(), "checkout": checkout, "lifetime_ms": lifetime})
+        }
+        Command::BillingUrl => {
+            let billing = wallet.listing().await?.and_then(|it| it.billing);
+            let address = billing.and_then(|it| Address::parse(&it.url).ok());
+            json!(address.filter(|it| it.tls || it.is_on_this_machine()).map(|it| it.url))
         }
         Command::Balance => json!(wallet.balance().await?),
         Command::KnownBalance => json!(wallet.known_balance().await?),

@@ -1,7 +1,8 @@
 // One user's life with the web wallet. Each test goes on from the one before.
 
 import assert from "node:assert/strict";
-import { env } from "node:process";
+import { spawn } from "node:child_process";
+import { env, kill } from "node:process";
 import { readFileSync } from "node:fs";
 import { after, test } from "node:test";
 import { chromium } from "playwright-core";
@@ -10,7 +11,7 @@ import { cluster, DEPOSIT, patience, run, serve, until } from "../cluster.js";
 const PHONE = { width: 360, height: 740 };
 const SLOW = "[sim tokens=1000 pace=300ms]";
 
-await serve("dev", "--dir", cluster[1], "--threads", "1", "--provider", "Example AI", "--web-wallet", env.WEB_WALLET);
+await serve("dev", "--dir", cluster[1], "--threads", "1", "--provider", "Example AI", "--billing", "--web-wallet", env.WEB_WALLET);
 const link = `http://127.0.0.1:${readFileSync(`${cluster[1]}/web-wallet.port`, "utf8")}/`;
 const browser = await chromium.launch({ executablePath: env.CHROMIUM });
 after(() => browser.close());
@@ -78,6 +79,7 @@ async function payIn(tab) {
   await press(tab, "Pay in");
   await tab.locator("#unpaid").waitFor();
   const code = await tab.locator("#code").textContent();
+  await tab.getByText("unused for 365 days expires").waitFor();
   await look("pay-in");
   await tab.reload();
   await tab.locator("#unpaid").waitFor();
@@ -90,6 +92,9 @@ async function payIn(tab) {
 test("no deposit code is shown until the words are confirmed", patience, async () => {
   await page.getByRole("heading", { name: "with no account" }).waitFor();
   await look("welcome");
+  await press(page, "Create a wallet");
+  await press(page, "Back, I already have a wallet");
+  await page.getByRole("heading", { name: "with no account" }).waitFor();
   await press(page, "Create a wallet");
   await page.getByRole("heading", { name: "Write down these words" }).waitFor();
   words = await page.locator("#new-words li").allTextContents();
@@ -129,6 +134,7 @@ test("an answer needs money, and then shows its cost", patience, async () => {
   const answers = page.locator("#entries tr", { hasText: "Answer from sim" });
   await answers.nth(3).waitFor();
   assert.deepEqual((await answers.locator("td:nth-child(2)").allTextContents()).slice(2).map(nanos), [long, short]);
+  assert.doesNotMatch((await page.locator("#entries tr").allTextContents()).join("\n"), /^Fees.*\nFees/m);
   await look("history");
   await press(page, "Wallet");
   await press(page, "Show my words");
@@ -221,5 +227,134 @@ test("only the page's host and the relay were called, and nothing was thrown", p
     assert.ok(request.url().startsWith(`${relays[0]}/`), request.url());
     for (const header of ["referer", "cookie", "content-type"]) assert.ok(!request.headers()[header], header);
   }
+  assert.deepEqual(errors, []);
+});
+
+const nodes = JSON.parse(readFileSync(`${cluster[1]}/cluster.json`)).nodes;
+const ofRole = (...roles) => nodes.filter((node) => roles.includes(node.role));
+const revived = [];
+after(() => revived.forEach((child) => child.kill("SIGKILL")));
+
+async function frozen(role, work) {
+  for (const { pid } of ofRole(role)) kill(pid, "SIGSTOP");
+  try {
+    await work();
+  } finally {
+    for (const { pid } of ofRole(role)) kill(pid, "SIGCONT");
+  }
+}
+
+/** Kills those nodes, and starts them again after `work`. */
+async function without(roles, work) {
+  const isUp = (node) => globalThis.fetch(`${node.admin_url}/healthz`).then(() => true, () => false);
+  for (const { pid } of ofRole(...roles)) kill(pid, "SIGKILL");
+  for (const node of ofRole(...roles)) await until(async () => !(await isUp(node)));
+  await work();
+  for (const node of ofRole(...roles)) {
+    let child;
+    // A new process stops at once if the old one still holds its locks.
+    await until(() => {
+      if (child?.exitCode !== null) revived.push((child = spawn(node.argv[0], node.argv.slice(1), { stdio: "ignore" })));
+      return isUp(node);
+    });
+    node.pid = child.pid;
+  }
+  for (const node of nodes) await until(async () => (await globalThis.fetch(`${node.admin_url}/readyz`)).ok);
+}
+
+/** What a new chat's first message ends in. */
+async function outcome(text = "Hello") {
+  await press(page, "New chat");
+  const answer = await send(page, text);
+  await answer.locator(".cost, .problem").first().waitFor();
+  return answer.innerText();
+}
+
+test("a gift is claimed on the page", patience, async () => {
+  await press(page, "Pay in");
+  for (const [gift, result] of [["gift-1", "copy all of it"], [run("gift", "20", ...cluster), "$20.00 has arrived"]]) {
+    await page.getByLabel("Or a gift").fill(gift);
+    await press(page, "Claim the gift");
+    await page.getByText(result).waitFor();
+  }
+  await assertExactBooks(page, 3);
+});
+
+test("a model's own error is shown, and a chat that was put away comes back", patience, async () => {
+  assert.match(await outcome("[sim fail=400]"), /asked for this failure/);
+  const bodies = [{ object: "error", message: "No" }, { error: "No" }, { detail: "No" }, [{ error: { message: "No" } }], "No"];
+  const read = (all) => import("./trouble.js").then(({ Refused }) => all.map((body) => new Refused(body, 400).message));
+  assert.deepEqual(await page.evaluate(read, bodies), bodies.map(() => "No"));
+  await press(page, "New chat");
+  await press(page, "Bring back the last chat");
+  await page.locator("#turns").getByText("[sim fail=400]").waitFor();
+});
+
+test("a resumed answer shows its cost", patience, async () => {
+  await assertExactBooks(page, 3);
+  await press(page, "New chat");
+  const answer = await send(page, "[sim tokens=120 pace=100ms]");
+  await answer.getByText(/\w/).first().waitFor();
+  await page.reload();
+  await answer.locator(".cost").getByText("Cost $").waitFor();
+});
+
+test("a phone's keyboard leaves the conversation half of the screen", patience, async () => {
+  const usual = page.viewportSize();
+  await page.setViewportSize({ ...PHONE, height: 340 });
+  await page.getByLabel("Message").focus();
+  if (env.SCREENSHOTS) await page.screenshot({ path: `${env.SCREENSHOTS}/keyboard.png` });
+  assert.ok((await page.locator("#turns").boundingBox()).height >= 170);
+  await page.setViewportSize(usual);
+});
+
+test("a hanging relay is told of, in an answer and at Pay in, and both go on", patience, async () => {
+  await press(page, "New chat");
+  const answer = await send(page, "[sim tokens=150 pace=100ms]");
+  await answer.getByText(/\w/).first().waitFor();
+  await frozen("relay", async () => {
+    await page.getByText("Nothing is arriving").waitFor();
+    await look("silence");
+    await press(page, "Pay in");
+    await page.getByText("This page keeps trying").filter({ visible: true }).waitFor();
+  });
+  await page.locator("#unpaid").waitFor();
+  await press(page, "Chat");
+  assert.ok((await costOf(answer)) > 0);
+  assert.equal((await answer.locator(".text").textContent()).split(" ").length, 150);
+  assert.equal(await page.locator("#silence").textContent(), "");
+});
+
+test("an outage is told in plain words, and its banner goes with it", patience, async () => {
+  await without(["relay"], async () => {
+    await page.reload();
+    await page.locator("#trouble").getByText("cannot be reached just now").waitFor();
+    assert.doesNotMatch(await page.locator("body").innerText(), /gateway|`/);
+  });
+  await page.locator("#trouble").waitFor({ state: "hidden" });
+  await until(async () => (await outcome()).includes("Cost $"));
+});
+
+test("a failed download is no damage, and is tried again", patience, async () => {
+  await context.route("**/*.wasm", (route) => route.abort());
+  await page.reload();
+  await page.getByRole("heading", { name: "has not loaded fully" }).waitFor();
+  assert.equal(await page.getByRole("button", { name: "Remove" }).count(), 0);
+  await context.unrouteAll();
+  await page.getByLabel("Message").waitFor();
+  await until(async () => (await outcome()).includes("Cost $"));
+});
+
+test("after many restarts the page says why it holds back, and offers to go on", patience, async () => {
+  for (let said = "", restarts = 0; !said.includes("unusually often"); restarts++) {
+    assert.ok(restarts < 8, "the wallet never minded");
+    await without(["ledger", "gateway", "relay"], () => {});
+    await until(async () => /Cost \$|unusually often/.test((said = await outcome())));
+  }
+  await look("distrust");
+  await Promise.all([page.waitForEvent("load"), press(page, "Trust the provider and go on now")]);
+  await page.locator("#rates").getByText("tokens").waitFor();
+  assert.equal(await page.getByLabel("Message").inputValue(), "Hello");
+  await until(async () => (await outcome()).includes("Cost $"));
   assert.deepEqual(errors, []);
 });
