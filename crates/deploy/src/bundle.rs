@@ -66,6 +66,11 @@ fn contents() -> impl Iterator<Item = &'static str> {
     keys.into_iter().chain(CredentialFiles::NAMES).chain(public)
 }
 
+/// On Kubernetes a proving key comes in pieces.
+pub(crate) fn piece_file(key: &str, number: usize) -> String {
+    format!("{key}.{number}")
+}
+
 /// The names of a pool's key and of its authority.
 fn pool_files(pool: &str) -> [String; 2] {
     ["key", "pem"].map(|ending| format!("pool-{pool}.{ending}"))
@@ -359,7 +364,7 @@ impl Bundle {
         Ok(Generations { notices, seeds, proving_keys })
     }
 
-    /// From the bundle or its `public/`. Fails unless it is the one that `notices` name.
+    /// From the bundle, whole or in pieces, or its `public/`. Fails unless it is the one that `notices` name.
     pub fn proving_key(
         &self,
         notices: &Notices,
@@ -367,7 +372,12 @@ impl Bundle {
     ) -> Result<Vec<u8>> {
         let name = generations::key_file(generation, statement);
         let apart = self.directory.join(PUBLIC).join(&name);
-        let key = files::read(&if apart.exists() { apart } else { self.directory.join(&name) })?;
+        let pieces = (0..).map(|number| self.directory.join(piece_file(&name, number)));
+        let mut paths = Vec::from_iter(pieces.take_while(|path| path.exists()));
+        if paths.is_empty() {
+            paths.push(if apart.exists() { apart } else { self.directory.join(&name) });
+        }
+        let key = paths.iter().map(|path| files::read(path)).collect::<Result<Vec<_>>>()?.concat();
         let setup = notices.setup(&self.deployment()?, generation, statement);
         self.own(&name, setup.filter(|it| it.made(&key)).map(|_| key))
     }

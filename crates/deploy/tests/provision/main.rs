@@ -2,6 +2,7 @@
 
 mod generations;
 mod homes;
+mod kubernetes;
 mod mishaps;
 mod offline;
 mod released;

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Subcommand};
-use quietmeter_deploy::{Cluster, NodeRole};
+use quietmeter_deploy::{Cluster, Kubernetes, NodeRole};
 use quietmeter_ledger_client::{
     CodeState, Deposit, LedgerClient, Pause, Routine, Status, Vouch, Vouching,
 };
@@ -95,6 +95,12 @@ pub enum Command {
         /// Replace every certificate, and not only those that are revoked or have under a year left
         #[arg(long)]
         renew: bool,
+        /// Also write manifests for Kubernetes, whose pods run this image
+        #[arg(long, value_name = "IMAGE")]
+        kubernetes: Option<String>,
+        /// The size of each node's volume there
+        #[arg(long, value_name = "GIB", default_value_t = 20, requires = "kubernetes", value_parser = clap::value_parser!(u32).range(1..))]
+        volume: u32,
     },
     /// Start a new cluster's history, once its ledger nodes run
     Found(At),
@@ -228,7 +234,17 @@ impl Command {
                 record(operator, Routine::Audit { passed: audit.check().is_ok() }).await;
                 audit.check()
             }
-            Self::Provision { at, renew } => {
+            Self::Provision { at, renew, kubernetes, volume } => {
+                let finish = |cluster: &Cluster| {
+                    if let Some(image) = &kubernetes {
+                        let file = Kubernetes { image, volume }.write(cluster)?;
+                        note(format_args!(
+                            "run `kubectl apply --server-side -f {}`, which holds the nodes' secrets",
+                            file.display()
+                        ));
+                    }
+                    print(format!("deployment {}", cluster.deployment.id()))
+                };
                 let questions = Cluster::check_declarations(&at.cluster)?;
                 questions.iter().for_each(|it| note(format_args!("{it}")));
                 let cluster = if renew {
@@ -241,10 +257,7 @@ impl Command {
                     note(format_args!(
                         "{done}. Nothing else was provisioned, since secrets/ is not here"
                     ));
-                    return print(format!(
-                        "deployment {}",
-                        Cluster::open(&at.cluster)?.deployment.id()
-                    ));
+                    return finish(&Cluster::open(&at.cluster)?);
                 } else {
                     Cluster::provision(&at.cluster, None)?
                 };
@@ -259,7 +272,7 @@ impl Command {
                 for Concern { problem, advice, .. } in strays.iter().map(certificates::stray) {
                     note(format_args!("{problem}. {advice}"));
                 }
-                print(format!("deployment {}", cluster.deployment.id()))
+                finish(&cluster)
             }
             Self::Found(at) => print(match at.operator()?.found().await? {
                 true => "founded",
