@@ -220,6 +220,7 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [Recovering a wallet in the page cost fees](page-charges-for-recovery.md)
 - [A page cost over a cent unasked](page-costs-over-a-cent.md)
 - [The page did not say that an answer was cut, or that a stopped one had a cost](page-hides-how-an-answer-ended.md)
+- [The web wallet was mute or misleading in trouble](page-is-mute-in-trouble.md)
 - [One failed load of a prover stopped a page until a reload](page-keeps-failed-prover.md)
 - [The Money card kept a reserve that had been settled](page-keeps-settled-reserve.md)
 - [The page showed an expired code for good](page-offers-expired-code.md)

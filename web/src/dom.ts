@@ -28,7 +28,7 @@ export function showPage(name: string): void {
 }
 
 export function tell({ text, detail }: Trouble): (Node | string)[] {
-  return detail ? [text, make("small", "", detail)] : [text];
+  return detail ? [text, make("small", "", `Details: ${detail}`)] : [text];
 }
 
 let reported: Trouble | undefined;

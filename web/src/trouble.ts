@@ -41,7 +41,6 @@ const LASTING = new Map([
   ["answer_lost", "The connection broke, and the rest of this answer was lost. Sending it again pays again."],
   ["backend_failed", "The provider's model failed to answer. Try again."],
   ["insufficient_funds", "Your balance does not cover an answer of this length."],
-  ["price_rise", "A price has more than doubled. Nothing is sent until you accept it."],
   ["too_large", "This conversation is too long to send. Start a new chat."],
   ["closed", "The wallet has stopped. Reload this page."],
 ]);
@@ -53,13 +52,14 @@ export function sentence(error: unknown): string {
 
 export function explain(error: unknown): Trouble {
   const { code = "" } = Object(error) as { code?: string };
-  const detail = sentence(sentence(error).replace(/^Quietmeter wallet: /, ""));
+  const detail = sentence(error).replace(/^Quietmeter wallet: /, "");
   const [passing, lasting] = [PASSING.get(code), LASTING.get(code)];
   if (passing) return { text: passing, passes: true };
   if (lasting) return { text: lasting };
+  if (code === "price_rise") return { text: sentence(withoutCommands(detail)) };
   if (code === "provider_inconsistent") return distrust(error, detail);
   if (code === "wallet_failed") return failure(detail);
-  return { text: detail };
+  return { text: sentence(detail) };
 }
 
 function distrust(error: unknown, detail: string): Trouble {
@@ -86,5 +86,5 @@ function failure(detail: string): Trouble {
 }
 
 function withoutCommands(text: string): string {
-  return text.split(/(?<=\.) /).filter((part) => !part.includes("`")).join(" ");
+  return text.split(/(?<=\.) /).filter((part) => !/`(quietmeter|--)/.test(part)).join(" ");
 }
