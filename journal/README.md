@@ -160,6 +160,7 @@ Each was written at the time, so its figures are of that day's build. The [manua
 - [The keepers hold the deposits](keepers-hold-deposits.md), so that a restore loses none.
 - [Five keepers in five regions](five-keepers.md), whatever `replicas` is.
 - [Why a clean stop needs every keeper](keepers-after-a-clean-stop.md).
+- [Running on Kubernetes](kubernetes.md). Proving keys in ConfigMaps, and why applying restarts nothing.
 
 ## Testing and measuring
 
