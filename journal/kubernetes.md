@@ -26,3 +26,10 @@ The gateway checks the joined key against its signed hash, as it always did. A p
 
 Kubernetes 1.34, with containerd, kube-proxy, CoreDNS and local persistent volumes, under QEMU's software emulation on an overloaded machine. The namespace warned of anything outside the `restricted` policy, and gave no warning.
 The ten pods of `ops/kubernetes.toml` started, were founded and became ready. With the default 1,024 shards the emulated machine was then too slow to take a deposit.
+With four shards, one gateway and one thread a node:
+
+- A wallet paid for two calls through the relay. `status` said healthy, and the audit passed.
+- One store pod was evicted, and came back with its data. A second eviction at that moment was refused.
+- A changed price file was loaded 73 s after it was applied, with no restart. A ConfigMap that was made later appeared in the running gateway's bundle.
+
+Not tried: a whole rotation, several machines, a load balancer, a billing node, and the Containerfile, since no Docker engine runs here. The image was the binary with BusyBox. CI only lays each bundle out from the manifests.
