@@ -63,4 +63,5 @@ Deciding at midnight and paying at a random moment of that day left 587.
 ## Cost
 
 A paid call gains no step: the gateway's new text is made once, and only for callers with no spend. On loopback, with roots every 500 ms, the stock client's top-up took about a second on an overloaded machine.
+A thousand gifts took 2.7 s to make. A wallet of 0.4.0 read the new list, and showed the same fingerprint after its upgrade, when it claimed a gift over TLS.
 USDC itself, a public chain and a hosted facilitator were not tried.
