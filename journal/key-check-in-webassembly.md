@@ -14,6 +14,7 @@ Most of it was the subgroup checks of 60,000 points. They are there because a pa
 | Up to four workers check, and the further two then end | The parts run side by side where there are cores |
 
 With the first two, `create` took 6.2 s on two threads of one shared Zen 5 core, where 1e89b94a's package took 22.8. The first call after `rotate --now` took 9.5 s there.
+With all three, and that machine far busier, they took 4.8 to 6.2 s and 12 to 15 s. So **a rotation misses the aim on two threads.** Its four checks and two proofs are 15 s of CPU. More cores were not timed.
 
 Forcing blst's own loops inline gave 311 ns, and unrolling them too 272. Its carry after each product is what costs.
 
