@@ -22,6 +22,6 @@ What is left is in the manual: a request that names no model, and a mistyped nam
 
 **Cost.** A request that the proxy refuses by itself took 241 to 309 µs of its CPU with one provider, and 336 to 377 µs with two and a pin. At 1 MB that was 3.4 to 3.8 ms against 4.2 to 4.4 ms. The machine was shared and busy, and has IFMA.
 
-**A mistake.** An added provider's 402 advised `quietmeter wallet deposit-code`, which would have funded the main one. Advice now names the provider.
+**A mistake.** An added provider's 402 advised `quietmeter wallet deposit-code`, which would have funded the main one. Advice now names the provider. And at first only the proxy chose, so `wallet call` sent a pinned model's prompt to `default`. A model that toured the product found that.
 
 **Tests.** `tests/outside/wheel` has the vendors' SDKs pay two clusters by each kind of name, and holds `spending` against the histories.

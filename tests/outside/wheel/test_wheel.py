@@ -170,10 +170,14 @@ class Wheel(unittest.TestCase):
             request = urllib.request.Request(wallet["base_url"] + "/v1/chat/completions", body, headers)
             with urllib.request.urlopen(request) as reply:
                 self.assertIn("choices", json.load(reply))
+        typed = ["wallet", "call", "/v1/chat/completions", "--data"]
         for name in ["acme", "default"]:
             run("wallet", "pin", "sim", name)
-            with self.paying(**{name: 1}):
+            with self.paying(**{name: 2}):
                 client.chat.completions.create(model="sim", messages=HELLO)
+                run(*typed, json.dumps({"model": "sim", "messages": HELLO}))
+        with self.paying(acme=1):
+            run(*typed, json.dumps({"model": "acme/sim", "messages": HELLO}))
 
     def test_no_call_goes_to_another_provider_than_its_own(self):
         wallet = ["wallet", "--dir", "unfunded"]

@@ -6,12 +6,14 @@ use anyhow::{Context, bail, ensure};
 use http::header::CONTENT_TYPE;
 use http::{HeaderMap, HeaderName, HeaderValue, Method};
 use quietmeter_meter::form::Part;
-use quietmeter_wallet::{Request, Wallet, limits};
+use quietmeter_wallet::{Bytes, Options, Request, Wallet, limits};
 use quietmeter_wallet_core::request::{JSON, form};
 use tokio::io::AsyncWriteExt;
 
 use super::show::basis;
 use super::{explained, print, say, upkeep};
+use crate::providers::{Name, Providers};
+use crate::serve::choice::choose;
 use crate::unix::Interrupts;
 
 #[derive(Debug, clap::Args)]
@@ -79,7 +81,12 @@ fn multipart(fields: &[String]) -> anyhow::Result<(HeaderValue, Vec<u8>)> {
 }
 
 impl RequestArgs {
-    pub fn read(self, form: &[String]) -> anyhow::Result<Request> {
+    /// With `providers`, it also says which of them the request names.
+    pub fn read(
+        self,
+        form: &[String],
+        providers: Option<&Providers>,
+    ) -> anyhow::Result<(Name, Request)> {
         let mut headers = HeaderMap::from_iter(self.header);
         let body = if form.is_empty() {
             self.data.as_deref().map(contents).transpose()?
@@ -96,13 +103,32 @@ impl RequestArgs {
             );
         }
         let method = self.method.unwrap_or(if body.is_some() { Method::POST } else { Method::GET });
-        Ok(Request::new(method, &self.path, &headers, body.unwrap_or_default().into())?)
+        let body = Bytes::from(body.unwrap_or_default());
+        let as_typed = Request::new(method.clone(), &self.path, &headers, body.clone())?;
+        let Some(providers) = providers.filter(|it| it.may_be_several()) else {
+            return Ok((Name::default(), as_typed));
+        };
+        let mut request = http::Request::builder().uri(self.path.replace(' ', "%20")).body(body)?;
+        *request.headers_mut() = headers;
+        let name = choose(providers, &mut request)?;
+        let (head, body) = request.into_parts();
+        Ok((name, Request::new(method, &head.uri.to_string(), &head.headers, body)?))
     }
 }
 
 impl CallArgs {
-    pub async fn run(self, wallet: &Wallet) -> anyhow::Result<()> {
-        let request = self.request.read(&self.form)?;
+    /// Unless a provider is `chosen`, the request goes where a proxy would send it.
+    pub async fn run(
+        self,
+        providers: &Providers,
+        chosen: Option<Name>,
+        options: Options,
+    ) -> anyhow::Result<()> {
+        let (named, request) =
+            self.request.read(&self.form, chosen.is_none().then_some(providers))?;
+        let name = providers.expect(chosen.unwrap_or(named))?;
+        let options = Options { provider: name.if_added(), ..options };
+        let wallet = &Wallet::open_with(&providers.dir_of(&name), options)?;
         let mut interrupts = Interrupts::catch()?;
         let outcome = tokio::select! {
             outcome = Self::make(wallet, &request, self.show_headers) => Ok(outcome),

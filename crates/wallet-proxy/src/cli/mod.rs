@@ -305,6 +305,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         }
         (
             Command::Pin { .. }
+            | Command::Call { .. }
             | Command::Spending(_)
             | Command::Serve { .. }
             | Command::Run { .. },
@@ -364,10 +365,10 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
             }
             show_balance(&wallet, wallet.balance().await?, json)
         }
-        Command::Call { call, limits } => call.run(&open(limits.apply(options))?).await,
+        Command::Call { call, limits } => call.run(providers, chosen, limits.apply(options)).await,
         Command::Sign { request } => {
             let wallet = open(options)?;
-            let spend = wallet.sign(&request.read(&[])?).await;
+            let spend = wallet.sign(&request.read(&[], None)?.1).await;
             print(spend.map_err(|cause| explained(&wallet, cause))?.to_authorization())?;
             upkeep(&wallet).await;
             Ok(())

@@ -18,7 +18,7 @@ use serde_json::value::RawValue;
 use crate::providers::{Name, Providers};
 
 /// Takes the provider's name out of `request`, so that it shows nothing of this choice. It may read files, and unpack a body.
-pub(super) fn choose(providers: &Providers, request: &mut Request<Bytes>) -> Result<Name> {
+pub(crate) fn choose(providers: &Providers, request: &mut Request<Bytes>) -> Result<Name> {
     let named = |text: &str| {
         let (name, rest) = text.split_at(text.find(['/', '?']).unwrap_or(text.len()));
         let name = name.parse().ok().filter(|it| providers.has(it))?;

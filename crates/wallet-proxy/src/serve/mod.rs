@@ -1,6 +1,6 @@
 //! A local proxy that pays for whatever an unmodified SDK sends it.
 
-mod choice;
+pub(crate) mod choice;
 mod connection;
 mod counter;
 mod guard;
