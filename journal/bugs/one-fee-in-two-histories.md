@@ -36,7 +36,8 @@ The record fits. At 195 and 196 s, other wallets had 16 merges refunded at once,
 The first guess was a discarded copy, which would hide dust in the same way. The owner loses no more than if the merges had been charged, and no figure of the wallet's is wrong.
 `a_merge_that_is_refunded_in_a_visit_leaves_dust_that_nobody_lists_and_costs_no_more` shows it in the model.
 
-The recorder now excuses a gap only of whole merge fees, and no more of them than the kept histories show as refunded. With no refunded fee it is as exact as before.
+The recorder first excused as many merge fees as the other histories showed as refunded. That bounds nothing, and hid a planted fee, so it is exact again.
+A second run had the same gap, and there a holder's history listed it as dust, which its owner's balance does not count. The recorder now takes that off. Dust that only a visit saw still fails the check.
 
 ## `balance --catch-up` was $0.0001 too high beside an idle device of 0.4.0
 

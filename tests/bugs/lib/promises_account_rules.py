@@ -35,6 +35,12 @@ def visits(check):
     return fees
 
 
+def holders_dust(check):
+    """The dust that holders list. Nobody was charged for it, and their owner's balance does not count it as expired."""
+    entries = [entry for it in check.r["allowances"] for entry in check.r["histories"].get(it["holder"], [])]
+    return 0 if check.is_aging else sum(it["amount"] for it in entries if it["kind"] == "expired")
+
+
 def books(check):
     """Returns what the provider must have charged these accounts."""
     r, gone = check.r, 0
@@ -53,7 +59,7 @@ def books(check):
         charges = {name: spent(r["histories"][name]) for name in names}
         charges["visits"] = visits(check) if account == "owner" else 0
         off = missing - sum(charges.values())
-        gone += missing
+        gone += missing - (holders_dust(check) if account == "owner" else 0)
         check.require(
             ADDS_UP, not off, f"{account} is off by {off}: {deposited} less {charges} is not {figures}"
         )

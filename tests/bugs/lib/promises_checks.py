@@ -716,7 +716,7 @@ class Check:
             open_claims=0,
         )
         audit = {key: (r["audit"] or {}).get(key) for key in books}
-        books["charged"] -= self.unlisted_dust(gone - (audit["charged"] or 0))
+        # Nothing excuses a gap. For one of a few merge fees, see journal/bugs/one-fee-in-two-histories.md.
         self.require("the audit is exact", audit == books, f"the audit says {audit}, and the wallets {books}")
         for before, after in zip(r["audits"], r["audits"][1:], strict=False):
             self.require(
@@ -724,14 +724,6 @@ class Check:
                 after["passed"] and after["charged"] >= before["charged"],
                 lambda: f"{before} then {after} {self.named(after['sent'], after['ended'])}",
             )
-
-    def unlisted_dust(self, gap):
-        """A merge that a fault makes free leaves its fee behind as dust. No history lists that if an owner's visit or a
-        discarded copy made the merge. So each fee that the kept histories show as free excuses one that they cannot."""
-        entries = itertools.chain(*self.r["histories"].values())
-        free = sum(entry["kind"] == "fee" and not entry["amount"] for entry in entries)
-        fees, rest = divmod(gap, BASE_FEE + LANE_FEE)
-        return gap if not rest and 0 <= fees <= free else 0
 
     def require_little_expired(self, name, balance):
         self.require("no credit is left behind", balance["expired"] <= 100 * BASE_FEE, f"{name}: {balance}")

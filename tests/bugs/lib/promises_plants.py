@@ -1,6 +1,6 @@
 """Breaches to plant in copies of a record, which show that the checks of promises_checks.py can fail."""
 
-from lib.promises_checks import CAP, price
+from lib.promises_checks import CAP, LANE_FEE, price
 from lib.promises_world import BASE_FEE, DOLLAR, UNRUN, grouped, spend_of, ticket_of, with_refund
 
 
@@ -141,7 +141,11 @@ def plants(r, base):
         ),
         ("a whole answer keeps its charge", edit("runs", run, tokens=run["tokens"] + 1)),
         ("charges stay within deposits", history("signer", dict(kind="call", amount=10**15))),
-        ("the audit is exact", {"audit": (r["audit"] or {}) | dict(charged=1)}),
+        *(
+            ("the audit is exact", {"audit": audit | dict(charged=audit["charged"] + off)})
+            for audit in [r["audit"] or dict(charged=0)]
+            for off in (1, -1, -BASE_FEE - LANE_FEE)
+        ),
         ("an audit passes, and never falls", more("audits", r["audits"][-1] | dict(charged=-1))),
         ("a ticket charges what was metered", edit("runs", run, number=run["number"] - 1)),
         ("a charge is one run's usage", history("sleeper", dict(kind="call", amount=price(run)))),
