@@ -49,14 +49,18 @@ async fn is_passed_unsearched(
     for round in 1..=8 {
         let (wallet, before) = (warm(testbed).await?, searches(testbed).await?);
         fault(testbed, true);
-        let outcome = crowd(&wallet, "").await;
+        // Each call draws a home for its lane's next ticket, so some of these are sure to meet the fault.
+        let mut outcome = Ok(());
+        for _ in 0..6 {
+            outcome = outcome.and(crowd(&wallet, "").await);
+        }
         // The first offers arrive after all.
         fault(testbed, false);
         outcome?;
         assert_books_balance(testbed, &wallet).await?;
         let history = wallet.history().await?;
         let charges = history.iter().filter(|it| matches!(it.event, Event::Call { .. })).count();
-        assert_eq!([testbed.runs("all").await?, charges as u64], [3 * CALLS * round; 2]);
+        assert_eq!([testbed.runs("all").await?, charges as u64], [8 * CALLS * round; 2]);
         if searches(testbed).await? == before {
             return Ok(());
         }
