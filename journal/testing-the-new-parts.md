@@ -28,11 +28,23 @@ In each, the wallets' histories, their balances and the audit agreed to the nano
 Four wallets made 35 top-ups and claimed 62 gifts. Their commands, billing and ledger nodes were killed, the key was rotated four times, and a tenth of the chain's answers were lost.
 The chain, the ledger, the histories and what the commands printed all agreed. So did `spending` with three providers' audits, one of them of 1e89b94a, after 263 calls from Python.
 
+## The recorder
+
+Its chats travel as differences, and its frozen machines cause hedges, so it needed no new check.
+
+| Run | Chats | Outcome |
+|---|--:|---|
+| `storm --homes` | 1,044 | All held |
+| The same, from 1e89b94a | 1,417 | All held but for two answers, whose proxies the recorder had killed |
+| `storm --scheme groth16,notes --more copies`, from 1e89b94a | 794 | All held |
+| `single --homes`, with seven faults of relays, gateways and a region | 2,170 | One of 499 orders was refused |
+
 ## What was found
 
 - **A proxy stops short of its money.** With $900, 977 of 1,300 streams started, 30 ms apart and reserving $0.10 each. The rest waited with $802 free, and 94d91e5d does the same. It is open.
   A guess from reading: four purses of 256 lanes are full and hold all the money, so nothing can be split or drawn. With $300 it came at 970 in one run and not at all in another, so it has no script.
-- **`wallet call` knows no pins,** nor models such as `acme/sim`. Only the proxy routes.
+- **`wallet call` knew no pins,** nor models such as `acme/sim`. Only the proxy routed. That is mended.
+- **A tool's call on MCP's older transport got a free 502,** 3.5 s after a gateway's isolation of 24 s had ended. Its session was at a healthy gateway. It was seen once, and is not traced.
 - **The recorder** did not note that it kills the earlier release's proxies, and so called their last answers lost. It also changed the scheme too late to leave old credit for the importer.
 
 ## The changed tests
