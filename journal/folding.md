@@ -63,4 +63,31 @@ What is left is one `recv` for each piece, about 5 µs with the acknowledgement 
 | A parked answer is wiped by the block | `zeroize` took 270 µs of each chat that is parked, as all are behind nginx |
 | A stream's task no longer has room for its request and its head | 6.1 kB, of which a quarter was values that had been moved |
 
+## Where it stands
+
+`paced.toml` through four relays, with one gateway, on 32 idle virtual cores without IFMA. Both sides had today's lab, and ran in turn. "Now" also has that day's work on proofs and on the relay. No answer was wrong.
+**The changes above were not timed one by one in whole runs,** since the only machine for that was full of other work. Their shares come from profiles there.
+
+| 1,200 chats a second, a socket for each: three valid runs | 1e89b94a | Now | Ratio of the medians | Goal |
+|---|---|---|--:|--:|
+| The provider's µs | 4,423, 5,075, 4,465 | 3,493, 3,124, 2,401 | 0.70 | 0.5 |
+| The relay's µs | 3,726, 4,431, 3,793 | 2,321, 2,389, 1,945 | 0.61 | 0.45 |
+| p99 of first bytes; of events; of the ticket after the last event, ms | 32; 54; 74 | 29; 103; 32 | | |
+
+| Single runs | Served a second | The gateway's µs | p99 of first bytes; of events, ms | Its most memory, MiB |
+|---|--:|--:|---|--:|
+| 3,000, with 32 on a connection: 1e89b94a, **void** | 2,818 | 3,760 | 639; 276 | 1,717 |
+| The same now | 2,991 | 2,427 | 35; 103 | 1,808 |
+| 5,200 likewise, **void:** the machine was full | 4,437 | 2,566 | 3,244; 1,376 | 2,387 |
+| 800, with a backend in HTTP/2 | 811 | 3,046 | 29; 103 | 659 |
+| The same in HTTP/1.1 | 791 | 4,376 | 88; 99 | 694 |
+
+So three goals are missed.
+
+- **Half the cost.** With IFMA, on a crowded machine, events are now about 45% of the I/O threads, and nearly all of that waits for memory. The rest is each call's own: its 35 kB are copied, hashed and parsed, and its seal opened.
+  No function there is over 4%. Next would be a hash in place of the form, so that an event touches two lines and not nine, and one lock of a link for all of a tick's pieces.
+- **HTTP/1.1 at 1.25.** It is 1.44, where it was 1.8 by the I/O threads' time alone. The `recv` of each piece is the floor. Its first bytes are as late as they were with kept connections, which is not traced.
+- **52,000 streams in 1 GiB.** An open stream took 17 kB before its task shrank, of which 5 were its tail, and 52,000 of those are 0.85 GiB. But three finished rows are kept for each, and OpenAI's random padding does not pack.
+  Rows also stay while the budget has room, and the default budget is now larger. Dropping a row that is known to have arrived would meet the goal, and would change A2.
+
 My first profiles misled me twice. A build without LTO does not inline `memchr`, and showed it at three times its cost. And a load that passes the relay by returns no waybills, so every answer was parked.
