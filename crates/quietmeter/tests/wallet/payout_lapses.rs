@@ -59,6 +59,11 @@ fn is_a_look_up(request: &http::Request<Bytes>) -> bool {
     request.uri().path().starts_with(REFUNDS_PATH)
 }
 
+/// Whether it asks about a payout. Every command may look up the common lanes.
+fn names_the_customer(request: &http::Request<Bytes>) -> bool {
+    is_a_look_up(request) && request.uri().to_string().contains("counterfoil")
+}
+
 /// A wallet behind a stand-in that has withdrawn $1, which is all but its fees, and the voucher.
 async fn emptied() -> Result<(Testbed, StandIn, Cli, String)> {
     let testbed = paying().await?;
@@ -82,7 +87,7 @@ async fn a_renewal_fetches_a_void_whose_answer_was_lost() -> Result<()> {
         operator(&testbed, &["payouts", "void", &voucher]).await?;
         let (asked, has_asked) = tokio::sync::watch::channel(false);
         stand_in.rule(move |request| {
-            if !is_a_look_up(request) {
+            if !names_the_customer(request) {
                 return Act::Pass;
             }
             asked.send_replace(true);
@@ -117,10 +122,6 @@ async fn a_renewal_asks_about_a_young_payout_only_until_the_ledger_has_answered(
     fails(cli.run(&["renew"]).await, "$1.00 is not renewed yet");
     start_the_ledger(&mut testbed).await?;
     until_renewed(&cli).await?;
-    // Every renewal looks up the common lanes.
-    let names_the_customer = |it: &http::Request<Bytes>| {
-        is_a_look_up(it) && it.uri().to_string().contains("counterfoil")
-    };
     // A look-up that is slow to arrive could be taken for the next command's.
     let quiet = async || {
         stand_in.take();
