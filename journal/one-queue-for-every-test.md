@@ -74,6 +74,9 @@ Its first form ran the manual's tests, which needed the whole product built for 
 | 1 | Beside seven other checkouts that compiled and tested, at a load of 250 to 470. Only scripts had known costs | 28.6 min | 2,761 passed and 5 failed |
 | 2 | Nearly quiet, from a fresh clone, with every file on disk | 24.2 min | 2,781 passed and 4 failed |
 | 3 | From a fresh clone, with clusters' files in memory. Trials and a build ran beside its second half | 22.0 min | 2,784 passed and 1 failed, for [a bug in the wallet](bugs/failed-look-up-hides-refund.md) |
+| 4 | Another machine, from a fresh clone | 19.0 min | 2,784 passed and 1 failed. `first-address-silent` took a port that the kernel had chosen for one address, and bound it on another, where it was in use |
+| 5 | From a fresh clone, with about a third of the machine | 37.5 min | 2,731 passed and 3 failed: a stale lock file, a script that judged by the clock, and a test that was ported wrongly |
+| 6 | From a fresh clone, beside the end of run 5. Its builds took 10.6 min | 22.7 min | 2,747 passed, and that ported test failed again, since its mend came later |
 
 The first one's builds ended after 7.8 minutes. It took 28,900 s of CPU, which is 15 minutes of 32 cores with none idle. So no order of jobs can do better there, and further gains must come from less work:
 
