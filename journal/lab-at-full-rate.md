@@ -35,6 +35,22 @@ Every void run with the new lab was one of lateness on a full machine. Lanes ran
 
 With the store and the backend that is 8.8 ms a chat, so 5,200 would take 46 such cores. Pinning serves a fifth more, and leaves the load less to fall back on. These runs gave the provider 14 cores, of which it used under 10, so it now gets 12.
 
+## Against 1e89b94a
+
+The same kind of machine, idle this time, with this lab on both sides. The newer build is 0ca338de. Three runs each in turn, all valid, with no call failed or wrong. Chat ran for 10 s through two relays, pinned, and short calls for 8 s.
+
+| Median and range | 1e89b94a | Newer | Ratio; goal |
+|---|--:|--:|--:|
+| Chat at 1,200 a second: the provider's µs | 3,767 (3,581 to 3,855) | 2,311 (2,261 to 2,751) | 0.61; 0.5 |
+| Its relay's | 3,163 (3,162 to 3,240) | 1,725 (1,655 to 1,801) | 0.55; 0.45 |
+| Its p99 of first bytes; of events, ms | 30; 53 | 30; 103 | |
+| Short calls at 5,200: the provider's µs | 1,979 (1,827 to 2,004) | 1,172 (1,103 to 1,254) | 0.59; 0.5 |
+| Their relay's | 187 (176 to 190) | 176 (172 to 185) | 0.94; 0.6 |
+| Their p99, ms | 24.7 (24.3 to 24.8) | 25.5 (25.1 to 25.5) | |
+
+Through four relays with default settings, in one valid run of 20 s each, 2,400 chats a second held, with a p99 of 33 ms and 104 for events. **5,200 did not:** 3,992 were served, at 371 and 270 ms, and the gateway refused nearly all of the rest.
+No idle machine with IFMA was to be had.
+
 ## What is left
 
 The load's readers cost 0.7 of what the relay does, for the same reason: one system call and a dozen cold allocations for each piece. No function is over 5% of them.

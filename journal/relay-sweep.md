@@ -48,9 +48,14 @@ The narrow window follows only a refusal for want of time. After one for a full 
 
 Once a crowd has waited at the gate for a second, refusing has not helped. A refusal brings up to 21 more offers and a served call none, so the newest are then read first and taken, as far as the sweep allows.
 
+On 32 idle cores, a relay of one thread was offered 1,200 calls a second, then 7,200 for 30 s. Three in four were short. In that one valid run every call was served in the end, after 449,000 further offers, and none was cut.
+Events were up to 2 s late. New calls' p99 was still 0.8 s at 8 s after the rush, and 89 ms at 11 s. On six busy cores, which it shared with its load, the same mix still had a p99 of 30 s then.
+
 ## What is left
 
-The goal was 90% of capacity at four times that, nothing cut, and normal service 3 s after the rush. The first two held in those last runs. **The third did not:** 12 s later, new calls still waited behind the rush's repeats.
+A chat costs the relay [0.55 of what it did](lab-at-full-rate.md#against-1e89b94a), against a goal of 0.45. A short call costs 0.94, against 0.6. Nothing new was tried for those, whose cost is [in waking threads](relay-threads.md).
+
+The goal was 90% of capacity at four times that, nothing cut, and normal service 3 s after the rush. The first two held in the last two rows, which are void and so only suggest it. **The third did not:** 12 s later, new calls still waited behind the rush's repeats.
 
 A wallet cannot trust a relay's refusal, so it offers the spend for 30 s. A rush of four times capacity so leaves about 60 times capacity in offers, and no refusal is cheap enough for that. Wallets would have to give up sooner, which changes when a call counts as not run.
 Slower retries alone would also slow the way round a lost home, which uses the same pauses. Neither was tried.
