@@ -77,6 +77,7 @@ Its first form ran the manual's tests, which needed the whole product built for 
 | 4 | Another machine, from a fresh clone | 19.0 min | 2,784 passed and 1 failed. `first-address-silent` took a port that the kernel had chosen for one address, and bound it on another, where it was in use |
 | 5 | From a fresh clone, with about a third of the machine | 37.5 min | 2,731 passed and 3 failed: a stale lock file, a script that judged by the clock, and a test that was ported wrongly |
 | 6 | From a fresh clone, beside the end of run 5. Its builds took 10.6 min | 22.7 min | 2,747 passed, and that ported test failed again, since its mend came later |
+| 7 | In the clone of run 6, so with its builds warm | 14.6 min | All 2,748 passed |
 
 The first one's builds ended after 7.8 minutes. It took 28,900 s of CPU, which is 15 minutes of 32 cores with none idle. So no order of jobs can do better there, and further gains must come from less work:
 
