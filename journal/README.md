@@ -176,6 +176,7 @@ Each was written at the time, so its figures are of that day's build. The [manua
 - [Tests that fail by chance](tests-that-fail-by-chance.md). How they were found, and the faults behind them.
 - [A newcomer's trial of the manual](newcomer.md). What a first deployment and the runbook stumbled on, and the words that were changed.
 - [A specification with a reason for each rule](specification.md). What shortened it, and why it is three times its aim.
+- [A specification for someone who has just arrived](rewriting-the-specification.md). Under half the words, with examples, and what went where.
 - [Four guides in place of 24 pages](guides.md). What shortened them, why they missed their aim, and the figures that left them.
 - [Making the checks strict](stricter-checks.md). What chaos, the reconciliation and the outside checker no longer excuse.
 - [Tests without their fixes](tests-without-fixes.md). Which tests were seen to fail once their fix was taken out.

@@ -48,3 +48,14 @@ It catches nine planted mistakes. It did not catch a tenth in 3,000 seeds: bindi
 
 A cap in the proxy's memory is forgotten at a restart. A file of its own costs each call a second sync, and a kill between the two writes either loses a charge or counts a whole reserve.
 So a token's reserve is entered in the write that saves its spend, and its charge in the one that saves its refund ticket. Calls with no cap pay nothing for this.
+
+## Why each rule is there
+
+These are the reasons that [the specification](../docs/spec/README.md) does not give.
+
+- **L1 Account.** All rules of purses then hold for a fleet.
+- **L4 End.** Busy holders would otherwise draw again whatever was closed.
+- **L5 Take.** A holder could otherwise return a lane with the number of one of the owner's, and the wallet would take the two for one.
+- **L6 Distrust.** A holder must not hold up the owner, and an outage must not cost an honest allowance.
+- **L7 Recall.** A gate is used up by whatever passes.
+- **L8 Levy.** Only the owner's pages have the allowances' keys.

@@ -72,3 +72,10 @@ It keeps the order of its last calls until it starts again (`nor_does_the_disk_o
 | Write each record at a place that its key gives | It would work. But every sync then rewrites sectors that hold confirmed records, so a torn write could lose those. That is a new engine |
 
 The test of a stolen disk now runs with notes too. It had expected a disk to hold exactly the spends that wallets sent, and with notes it holds their pages as well. It leaves pages out.
+
+## Why each rule is there
+
+These are the reasons that [the specification](../docs/spec/README.md) does not give.
+
+- **O3 Exact order is only in memory.** Peers need the order to fetch only what is new, and no disk may show it.
+- **O4 A stored cursor is the end of a peer's batch.** A cursor holds the sum of the keys before it, so one inside a batch would show which of its calls came first.

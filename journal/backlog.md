@@ -73,3 +73,11 @@ Under load a replica reads only its next peer often, and the others every two mi
 
 After a lossy `reopen` the wallet's rules for a store that forgets still apply, and are not extended. While `promises reopen` still forgot calls, it also showed an allowance missing from `allowances` for some seconds,
 a payout listed twice in `history`, and a copied wallet's books a few cents off. Those were never traced, and a lossy `reopen` can presumably still cause them.
+
+## Why each rule is there
+
+These are the reasons that [the specification](../docs/spec/README.md) does not give.
+
+- **S16 Reopen.** No earlier disk or vote of the lost nodes then counts, and nothing that survives is lost.
+- **S28 Gateways hold marks.** The ledger hears of marks late, and not at all while it is down. Some copies still go unnoticed.
+- **S29 Backlog.** A call would otherwise be on only two disks until the third had copied them, and losing those would let it run again.

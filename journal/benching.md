@@ -52,3 +52,11 @@ enough, and has its 34 smallest searches in the ordinary tests. The other rules 
 
 After wide searches joined the simulator, every seed took a new course, and `planted` missed two of 64 bugs. No seed found "one report covers a seat" any more, so it has a scene. The model had never been able to see "a recovery keeps a payout's flag",
 since it did not ask whose settlement was signed. It does now.
+
+## Why each rule is there
+
+These are the reasons that [the specification](../docs/spec/README.md) does not give.
+
+- **S13 Cover.** The cover is true only for as long as the seat casts no new vote.
+- **S14 Clean stop.** No other process can have voted in between.
+- **S21 Waiver.** With the ledger down, one crash would otherwise shut the shard. The notes stop any later rejoin from skipping a seat that has voted.

@@ -48,3 +48,17 @@ them showed that two range checks are implied by others: the epoch of the carrie
 stay, at 144 constraints on bits, so that one gadget reads both tickets. A further test changes each of the 10,789 variables in turn.
 
 One cheat failed for a reason that had nothing to do with the circuit: blst's shift by 0 bits shifts 2^32 times. The code now takes powers of two from a table.
+
+## Why each rule is there
+
+These are the reasons that [the specification](../docs/spec/README.md) does not give.
+
+- **C1 Funded.** Only depositors can spend, and each deposit counts for one ticket.
+- **C2 Carried.** Money moves along a lane only once the last call is settled.
+- **C3 Transferred.** A transfer that is addressed to one ticket counts once.
+- **C4 Solvent.** A sum that wrapped would mint.
+- **C6 Bound.** The gateway signs that state without reading it.
+- **C8 Recent.** A proof takes time to make and to arrive, but an old epoch would get round C5.
+- **C9 One signature.** Two different refund tickets for one nullifier would mint credit, since one could be read for its `left` and the other for its `sent`. And a wrong signature beside the right one reveals the key.
+- **C10 One deposit.** A commitment names one ticket, which could spend only one of two deposits, and which ages from `opened`.
+- **C11 Saved first.** After a crash it must know what it has sent. It may have proved a ticket several times, and the signed salt says which counted.

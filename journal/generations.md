@@ -80,3 +80,12 @@ A fourth planted mistake, an ended generation that still sells, made the thief's
 
 Sealed calls at 3,000 a second on Zen 3, six runs each in turn, cost 849 to 974 µs before generations reached the gateway, and 804 to 981 with them and with payouts.
 The medians are 933 and 925. The host drifts by more than the 3% that was allowed, so this shows no cost and could not have shown a small one.
+
+## Why each rule is there
+
+These are the reasons that [the specification](../docs/spec/README.md) does not give.
+
+- **K2 Revocation.** A thief could otherwise plant records that never expire.
+- **K3 Kept apart.** Each ticket then counts in one generation only, no record of a thief's is signed with a newer key, and old credit ends one lifetime after the switch.
+- **K6 Bridge.** Forged credit then passes only up to its owner's deposits. Between generations of notes, a gate can leave room for the rest of that (N20).
+- **K7 Crossing.** A gate is used up by whatever passes, so money sent otherwise is lost.

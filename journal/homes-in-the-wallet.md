@@ -48,3 +48,10 @@ Milliseconds beyond a direct call, as the range of three runs of `tests/far-wait
 | The same by default | 105 | 100 to 102 | 163 to 233 | 174 to 181 | 189 to 215 |
 
 None of the 1,440 calls around a loss failed. Drafting spends ahead could save about 2 ms of these 12, and was not built.
+
+## Why each rule is there
+
+These are the reasons that [the specification](../docs/spec/README.md) does not give.
+
+- **F17 Detours.** A spend that has left must wait until its home answers or is closed.
+- **F18 Hidden runs.** The call may have won the home, run, and lost the spread shard.

@@ -88,7 +88,7 @@ and once a destroyed region's home was still open after 30 s.
 
 ## The decision
 
-Homes meet the goal for the wait, from the remotest region too: see [the figures](../docs/spec/homes.md#what-they-gain-and-cost). The worst of the six runs had a p99 of 18 ms.
+Homes meet the goal for the wait, from the remotest region too: see [the figures](../docs/spec/homes.md). The worst of the six runs had a p99 of 18 ms.
 The design expected a call that was offered to a lost region to wait 15 s. It waits 25 to 28 s, and the difference has not been traced.
 
 The design also expected the store's CPU to double. At light load it rose by a quarter: 400 to 468 µs a call, against 318 to 357. Bursts gain less than lone calls, and cost more
@@ -96,3 +96,14 @@ built-in calls: 7 to 22 for a fresh burst of 100, against 5. A second such burst
 First calls, the default wallet and a gateway near its capacity have not been measured with homes.
 
 They stayed off by default until [chaos had passed](homes-by-default.md) with five replicas and with rotations.
+
+## Why each rule is there
+
+These are the reasons that [the specification](../docs/spec/README.md) does not give.
+
+- **H1 Names.** A name that came twice would give spent tickets an empty shard.
+- **H2 Blank records.** A renewal could otherwise remove a running call's grant, and the ticket would run twice.
+- **H3 Home first.** A cancel that skipped the home would make a running call free.
+- **H4 Early start.** A dead shard, or a closing that the gateway has missed, would give work away.
+- **H6 Barred tickets.** The ticket may have run already. A wallet can bar its own ticket, so that must earn it no free record. And it reads any charge for a paid call as a run, so a barred one pays no fee.
+- **H9 Answer first.** It would otherwise wait for the far regions after all.

@@ -59,3 +59,14 @@ With 300 store nodes, that is one in a hundred of the cuts that kill one node. W
 
 With every list lost, and a backup from before a rotation, a refunded voucher can still be replayed. Gateways that kept running used to prevent that, if they were near enough. It takes most disks of both the ledger and shard 0.
 [Spares and a hold](bugs/refunded-voucher-is-paid-too.md) came later.
+
+## Why each rule is there
+
+These are the reasons that [the specification](../docs/spec/README.md) does not give.
+
+- **D3 Moves.** A ledger that has gone back asks the keepers that it knows.
+- **D4 Standing.** A disk cannot tell that it is an earlier copy.
+- **D6 Restoring.** The longest list may come from a restore that was given up, and a node's file may hold what was never kept.
+- **D7 Vouching.** Only the operator knows which disks are true, and any store node may be the last that knows of a move.
+- **D8 Roll.** The silent keeper could otherwise keep a fact together with a second process of another.
+- **D9 Spares.** It lacks moments, where a backup lacks hours.

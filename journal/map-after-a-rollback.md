@@ -84,3 +84,13 @@ One planted mistake was missed because a second condition hid it: the skipped ve
 - Old files stay while any holder is down. The trail takes a row of 28 bytes for each change, for ever.
 - A vouching with `--accept-loss`, while every node that knows of a move is down, can still start a fork. The true holders then keep their files, but a restore may seat the old ones.
   In a scene that is expected to fail, the old holders grant a spend again. Refusing until every store node is heard would not be sound, since the ledger may have lost the adding of the new holders. The command's help and the ledger's advice name the risk.
+
+## Why each rule is there
+
+These are the reasons that [the specification](../docs/spec/README.md) does not give.
+
+- **M2 Descent.** No node may go from one fork's map to another's.
+- **M3 Resuming.** Nodes that slept while their seats moved could otherwise form the old majority. The skip is longer than the 24,576 changes that a rollback can lose unnoticed, so no view number is used twice.
+- **M4 Announcing.** Each of these lets another disk vote, so no rollback may forget one.
+- **M5 Starts.** A ledger that forgot the start could let an old copy of that disk, or its old process, vote again.
+- **M6 Deleting last.** The map that took the seat away may be a fork's.

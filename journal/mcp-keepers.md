@@ -32,3 +32,10 @@ Testers, models, also found that [a session's id was lost](bugs/rotation-drops-m
 
 `sockets/awaited/model.rs` in the gateway runs both gateways' production rules through all 161,051 orders of five events out of eleven. A call must be settled by the first thing that became of its result, be free only after a kill or an outage,
 and be settled as soon as its deadline has passed, which a switch is. It has one call, and leaves out the forms of a reply.
+
+## Why each rule is there
+
+These are the reasons that [the specification](../docs/spec/README.md) does not give.
+
+- **T7 Await.** One request is charged, and another carries the result.
+- **T8 Switch.** Its tool may be waiting for a call that an earlier wallet, or one that leaves Groth16, can pay for only after it has crossed.

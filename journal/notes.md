@@ -131,3 +131,23 @@ The Python in `tests/outside/vectors` follows `docs/notes.md`, and shares no cod
 | Bulletproofs, or ACT's proof for each bit | 2.2 or 3.5 ms on the server |
 | The name `Z / (s + t)` | A quantum computer would link all of a wallet's calls |
 | The newest root by lot, as cover for slow wallets | A browser's lag would show |
+
+## Why each rule is there
+
+These are the reasons that [the specification](../docs/spec/README.md) does not give.
+
+- **N1 One reading.** The identity would pass `shown` and `listed` for anything, `(0, 0)` would wipe out a batch's sum, and with `S` worked out, an input that could be chosen later could be false. Pairings do not see a part of small order in G1.
+- **N3 One birth.** The store could otherwise never forget a spend.
+- **N4 Addressed.** It has no nullifier of its own, so it could otherwise count twice.
+- **N5 Solvent.** Sums must not wrap, and a gate must be able to pass its deposit.
+- **N6 Split.** A burst would otherwise wait for one spend after another.
+- **N7 Owned.** One deposit could otherwise vouch for anyone's notes.
+- **N8 Numbered.** Each spend then proves that it uses a numbered ticket of a funded secret, as with Groth16.
+- **N9 One record.** A second state, annex or epoch for one nullifier would double its money.
+- **N11 Readable.** A provider could otherwise show a copy other contents, or know it again by an epoch.
+- **N12 Checked.** A key of one wallet's own, a false proof or a part of small order would name it in every spend.
+- **N14 One shape.** Shapes would sort callers.
+- **N17 Two forms.** An allowance would otherwise need the secret. With `t` in place of the stub, its holder could search for the owner's other deposits.
+- **N18 Granted.** The holder of one lane could spend all others that share its state (N6).
+- **N19 Pages.** A page that was signed as a state would mint.
+- **N20 Room.** A wallet could otherwise pay for nothing until its last call under the old key had ended. The mark is in the state, so a gateway of any release signs room as room.

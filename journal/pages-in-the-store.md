@@ -75,3 +75,11 @@ Its record has the same bytes in every file. The disk engine's user CPU for 2 mi
 | Streams without `flat_map` | 1.66 s | 1.74 s |
 
 That leaves 0.04 µs for each replica, of the 50 µs that the store spends on a call. The likely cause is a record that is 8 bytes longer and has a destructor.
+
+## Why each rule is there
+
+These are the reasons that [the specification](../docs/spec/README.md) does not give.
+
+- **S22 Page.** A key for each generation would free every name at a switch. Without the page in the claim, a gateway's crash would fill the name with a blank.
+- **S23 A name can recur.** No proof binds a page's floor, so one name can have pages in two epochs, and messages about one must not decide the other.
+- **S24 Pages go first.** Pages must not crowd out calls, and a refused page must cost nothing.

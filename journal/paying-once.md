@@ -62,3 +62,14 @@ The script of the kill at a reply's end waited for the deletion of a note, which
 
 A spend that gateways refused, that a relay delivers later, and whose gateway then dies, can still run beside its repeat, at no charge. Its ticket looks like that of a claim which an outage
 left half made, and refusing those would turn each outage's 503 into a final error.
+
+## Why each rule is there
+
+These are the reasons that [the specification](../docs/spec/README.md) does not give.
+
+- **U1 Saved with the spend.** No crash can come between them, and identical calls cannot be confused.
+- **U2 Kept to the end.** Until then it may repeat.
+- **U3 Owned.** Until then, the same request is a new call.
+- **U6 No date.** A jump of the date would otherwise drop an entry before its repeat came.
+- **U7 Never run.** There is nothing to pay twice for.
+- **U8 Collected.** An app should not hang for ten minutes, and the answer is parked.

@@ -104,3 +104,13 @@ no way to mint under the rules, and these ways to break them in code.
 | Money returns to an ended generation after its gates are used | Only a late deposit brings a gate of its own, so a crossing waits for payouts. That wait lasts as long as a restore's pause |
 | A wallet that crosses late is alone, and shows roughly how many deposits it has | Nothing helps. It belongs in the threat model |
 | A thief's planted records are copied by rejoins | They are never signed with a newer key, but their charges stay in the audit |
+
+## Why each rule is there
+
+These are the reasons that [the specification](../docs/spec/README.md) does not give.
+
+- **W1 Flagged.** A replica can hold a losing payout's claim beside a served call's settlement, and that call must not be cashed. A ticket has only one refund, which depends on the payout's fate.
+- **W2 Proved.** A proof and its refund ticket could not serve as a voucher, since one claim can be proved for two requests.
+- **W5 Counted.** Money that has returned would otherwise count again when it is spent.
+- **W7 Kept.** Neither a rollback nor a restore can then change it.
+- **W9 Told.** Only an untold payout is sure to have no earlier refund ticket.

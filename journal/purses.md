@@ -108,3 +108,25 @@ which reads as a stolen secret. Booking every small gap as dust would have hidde
 
 With homes and jobs that hang, 12,000 seeds found one fault. `gather` passed over a rest that was too small to move, and the balance kept its upper bound. It now closes every purse that may hold anything.
 A run of 100,000 was stopped before it had reported. The model of crossings into notes held on 30,000 seeds.
+
+## Why each rule is there
+
+These are the reasons that [the specification](../docs/spec/README.md) does not give.
+
+- **F3 Draw.** Devices then meet only in the common purse, at the cost of a retry.
+- **F4 Purse pages.** A closing links the calls that the last page lacks, and a copy with an old head cannot file an older list.
+- **F5 Close.** A lost device must not keep its money. Spending the head first stops a living holder, which cannot file its next page.
+- **F6 Surprise.** The purse is being closed or has been copied. Two holders would keep spending each other's tickets, and following them links their calls.
+- **F7 Upkeep.** No note is then over seven periods old, if some device runs in each half lifetime.
+- **F8 Restore.** Old pages are pruned, so a search needs a recent place to begin.
+- **F12 Dropping money.** A provider could name a high fee for a moment, and an old copy's lanes look expired after their money has moved on.
+- **F14 Deadlines.** One job that hung would otherwise hold up every call behind it.
+- **F15 Count.** The sum is exact while the holder is idle and never too low, while a closing would cost fees and stop the holder. It leaves out the purses of its wallet's running processes (F13). Every `balance` counts the rests that no process of its wallet is following.
+- **F19 Witnesses.** Whatever went on from these records has spent one of those tickets or a common one, so a restored snapshot finds out that it is old.
+- **F20 Books.** Each process has its own view of the common purse, so two would report one loss, with different amounts.
+- **F21 Thrift.** Credit must not expire over a price rise, nor be spent on pages that nothing needs yet.
+- **F22 Forgotten pages.** A reopened shard may lack its last pages and spends.
+- **F23 Forgotten merges.** Only a device that had the target can spend it, and anything more in a stray was doubled by the store. A lane that proves to be a common one after all is followed through that move.
+- **F24 Parts.** A call can run for an hour, and may itself wait for another.
+- **F25 Long calls.** A tool may be waiting for a pong, an answer or a completion that the same wallet pays for.
+- **F26 Overflow.** Each device hands out 2,400 codes at most, but none can count the others'. A page must not outlive what it names.

@@ -120,3 +120,13 @@ The kernel was another, with up to 4 MB unsent for each socket.
 
 How late a timer fires does not show it, since the backlog waits in sockets. Threads that never pause do. That alone would let one flood of cheap requests get everybody refused,
 so an address that causes much of such a spell is paused first. The first version measured the spell by the wall clock, and one stall of the host refused 446 calls. It now counts the thread's CPU time.
+
+## Why each rule is there
+
+These are the reasons that [the specification](../docs/spec/README.md) does not give.
+
+- **R1 Sealed.** A relay can then neither read, alter nor shorten it.
+- **R2 A relay knows nothing.** A header or a favourite connection would link one caller's calls.
+- **R4 Short-lived keys.** A key of its own would mark a wallet, and a later theft must not open recorded calls.
+- **R6 Padded.** Exact sizes would let a relay guess at the text.
+- **R8 Current heads.** A region's gateways can be cut off from the ledger, and the heads of one that missed a restore would look like the newest.

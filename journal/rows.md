@@ -87,3 +87,19 @@ Rejected on paper: acknowledgements on later calls link them. Treating a relay's
 
 [The table of streams](table-of-streams.md) has the runs. A row adds 8% to a chat, which the table more than takes back, and nothing that shows to a short call.
 A killed wallet pays for up to 30 s more. A gateway's memory holds half a minute of answers.
+
+## Why each rule is there
+
+These are the reasons that [the specification](../docs/spec/README.md) does not give.
+
+- **A1 Token.** Nobody else can then take the answer, and the token links the call to no other.
+- **A2 Tail.** Its last bytes may not have arrived.
+- **A3 Turn.** A request that a relay sends again then takes nothing.
+- **A4 Find.** A caller cannot choose its gateway, and one that is out of reach may still have the answer.
+- **A6 Lost link.** A wait that cost nothing would be free work.
+- **A7 Room.** A refused call costs nothing, and a lost answer has been paid for.
+- **A8 Settle last.** A gateway's death then leaves no answer both lost and charged, and silence buys nothing.
+- **A9 Arrival.** A relay or a kernel takes a whole chat at once, also when the line behind it is dead. A proxy drops that header, so its own close counts for nothing.
+- **A10 Cut off.** It may still reach the store, and would charge for answers that nobody can fetch.
+- **A11 Bequest.** A report can be lost, so a stop must not wait for one, and its caller may still come back.
+- **A12 Parking.** The answer then outlives its gateway, and a confirmed call writes nothing.

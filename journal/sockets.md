@@ -58,3 +58,12 @@ The opening is the worst gap. It takes two proofs in a row, since the first inst
 ## Not tried
 
 No real Realtime server was reachable. The stand-in follows the types of OpenAI's SDK.
+
+## Why each rule is there
+
+These are the reasons that [the specification](../docs/spec/README.md) does not give.
+
+- **T1 Open.** It is then sealed and resumed like any other call.
+- **T3 Lend.** A spend may reach any gateway, and only its claim's winner can charge it.
+- **T5 Finish.** The cost of work is known only from its report, and what is charged must arrive.
+- **T6 Crash.** Only the session's gateway knows what was used, and only the instalment's can charge it.

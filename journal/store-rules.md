@@ -73,3 +73,18 @@ more or fewer, and the shard still stops. Check:
 ## Left as it is
 
 A shard that loses two of three disks never comes back, and there is no command to accept the loss.
+
+## Why each rule is there
+
+These are the reasons that [the specification](../docs/spec/README.md) does not give.
+
+- **S3 Settle.** Two different refund tickets would mint credit. Finding equal accepts on a majority is not enough, since a rejoin copies accepts.
+- **S4 Recover.** A dead gateway's callers must get their tickets. Going by the promises alone would let a well-timed look-up make a finished call free.
+- **S5 Leases.** A look-up could otherwise have a running call refunded in full.
+- **S6 Look-ups.** Look-ups are free, so they must not fill disks. And a wallet that wrongly hears "not found" stops following its money there.
+- **S9 Sources.** Every earlier majority then has a member among the sources.
+- **S19 Peers.** One stolen certificate must not reach every shard, delete live records or file records that never expire.
+- **S20 Tenancy.** Every start ousts the node's last process, which also exits with 78, so two could otherwise oust each other for ever.
+
+A key has 112 bits. For a year at 250,000 calls a second on 1,200 shards, the odds that some ordinary spend meets another ticket's record are 5 in 10^14, or 1 in 10^11 if every spend searched the whole year.
+Those that one of 10^12 deliberate look-ups finds another ticket's record are 1 in 10^12.

@@ -1,4 +1,4 @@
-"""The refund signature, written from docs/protocol.md."""
+"""The refund signature, written from docs/groth16.md."""
 
 import functools
 import itertools

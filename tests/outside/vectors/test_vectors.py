@@ -1,4 +1,4 @@
-"""Recomputes the vectors from their inputs, and the examples that the protocol page itself gives."""
+"""Recomputes the vectors from their inputs, and the examples that the manual itself gives."""
 
 import hashlib
 import json
@@ -17,7 +17,7 @@ from credit import Ticket
 
 REPOSITORY = Path(__file__).resolve().parents[3]
 VECTORS = json.loads((REPOSITORY / "crates/circuit/tests/vectors.json").read_text())
-PAGE = (REPOSITORY / "docs/protocol.md").read_text(encoding="utf-8")
+PAGES = "".join((REPOSITORY / f"docs/{it}.md").read_text(encoding="utf-8") for it in ("protocol", "groth16"))
 DEPLOYMENT, SPEND, TREE, WALLET = (VECTORS[name] for name in ("deployment", "spend", "tree", "wallet"))
 DEPLOYMENT_ID = bytes.fromhex(VECTORS["deployment_id"])
 
@@ -33,11 +33,11 @@ def deposits(count):
 class Page(unittest.TestCase):
     def test_the_permutations_give_the_published_words(self):
         for width in (3, 5):
-            self.assertIn(f"`{poseidon.permute(range(width))[0]:#066x}`", PAGE)
+            self.assertIn(f"`{poseidon.permute(range(width))[0]:#066x}`", PAGES)
 
     def test_the_constants_here_are_those_on_the_page(self):
         for constant in (poseidon.P, edwards.JUBJUB.order, *edwards.JUBJUB.generator):
-            self.assertIn(f"{constant:#066x}", PAGE)
+            self.assertIn(f"{constant:#066x}", PAGES)
 
 
 class Wallet(unittest.TestCase):
@@ -168,7 +168,7 @@ class Bridge(unittest.TestCase):
 
     def test_the_page_gives_the_size_of_the_statement(self):
         for count in ("constraints", "variables"):
-            self.assertIn(f"{self.vectors['statement'][count]:,}", PAGE)
+            self.assertIn(f"{self.vectors['statement'][count]:,}", PAGES)
 
 
 class Notices(unittest.TestCase):
