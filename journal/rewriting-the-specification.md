@@ -47,7 +47,7 @@ The glossary has only words that several pages need. The code still uses some th
 | In the code | In the manual |
 |---|---|
 | row, tail | kept answer |
-| token, turn (of a resume) | resume token, the number after it |
+| token, turn (of a resume) | resume token, attempt's number |
 | heir, bequest (of a gateway) | a second gateway |
 | sealed file | archive file |
 | spread shard | usual shard |
