@@ -3,6 +3,7 @@
 //! They are here so that they need no build of the product. Its commands are checked in `crates/quietmeter`.
 
 mod page;
+mod specification;
 
 use std::fs;
 use std::path::PathBuf;
