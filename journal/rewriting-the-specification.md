@@ -58,6 +58,6 @@ The glossary has only words that several pages need. The code still uses some th
 ## What was checked
 
 A model read the new rules against the module comments and limits of the crates that keep them, and against the code that votes, admits a spend and makes a charge final. It read no other code line by line.
-Two tests keep the pages current: every label that a comment cites is stated once, and every route, header and refusal of `protocol/api.rs` is named. The second at once found a header that the old pages had lacked too, `Quietmeter-Units`.
+Two tests keep the pages current: every label that a comment cites is stated once, and every route, header and refusal of `protocol/api.rs` is named. The second at once found a header that the old pages had left to the guides, `Quietmeter-Units`.
 The tables of limits are not generated. Most of their rows join several constants, and each page links to its `limits.rs`.
 One old sentence was loose: S9's "a majority is whole" counts only the peers, and never the starting node's own disk.
