@@ -150,9 +150,11 @@ impl Public {
                 source.unjudged.catch_up().await;
                 (FRESH_BYTES, Bytes::new())
             }
-            api::RELAYS_PATH => (FRESH_BYTES, gateway.relays.borrow().clone().ok_or_else(unknown)?),
+            api::RELAYS_PATH => {
+                (FRESH_BYTES, gateway.relays.borrow().clone().ok_or_else(Refusal::no_list)?)
+            }
             api::HOMES_PATH => {
-                (FRESH_BYTES, gateway.homes.borrow().document.clone().ok_or_else(unknown)?)
+                (FRESH_BYTES, gateway.homes.borrow().document.clone().ok_or_else(Refusal::no_list)?)
             }
             api::SIGNED_PRICES_PATH => {
                 (FRESH_BYTES, self.signed(gateway.keys.current()?, prices()))

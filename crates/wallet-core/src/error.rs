@@ -192,7 +192,7 @@ pub enum Error {
         limits::CODE_GAP
     )]
     TooManyCodes,
-    #[error("{} calls are already waiting for money. Send fewer at once", limits::QUEUE)]
+    #[error("{} calls are already waiting in this wallet. Send fewer at once", limits::QUEUE)]
     QueueFull,
     #[error(
         "the call has waited too long for money that others hold, or for its turn at a busy model. Deposit \
@@ -336,13 +336,16 @@ impl std::fmt::Display for Shortfall {
         } else if balance >= price.nanos() && out_of_reach == 0 {
             write!(f, ", less the base fees for bringing it into one lane")?;
         }
-        write!(
-            f,
-            ". Deposit to a new code from `quietmeter wallet deposit-code`{}",
-            cheaper(is_mostly_output)
-        )
+        write!(f, ". {HOW_TO_PAY_IN}{}", cheaper(is_mostly_output))
     }
 }
+
+/// The command cannot open the storage of a wallet in WebAssembly, so that one names none.
+pub const HOW_TO_PAY_IN: &str = if cfg!(target_family = "wasm") {
+    "Pay in with a new deposit code"
+} else {
+    "Run `quietmeter wallet topup 5`, or fund a new code from `quietmeter wallet deposit-code`"
+};
 
 pub fn explain_expiry(expired: u64, lifetime: Epoch) -> String {
     format!(

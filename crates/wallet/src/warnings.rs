@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::Mutex;
 use quietmeter_protocol::{Dollars, Money};
-use quietmeter_wallet_core::error::Result;
+use quietmeter_wallet_core::error::{HOW_TO_PAY_IN, Result};
 use quietmeter_wallet_core::stored::history::History;
 
 use crate::home::Home;
@@ -63,8 +63,7 @@ impl Warnings {
         } else if is_news {
             let link = home.where_to_pay().map_or(String::new(), |link| format!(". {link}"));
             home.options.say(format_args!(
-                "credit is running low: {} is left. Deposit to a new code from \
-                 `quietmeter wallet deposit-code`{link}",
+                "credit is running low: {} is left. {HOW_TO_PAY_IN}{link}",
                 Dollars(funds.left.into())
             ));
         }

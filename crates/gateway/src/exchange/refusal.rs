@@ -33,6 +33,7 @@ pub struct Refusal {
     is_the_answer: bool,
     /// Nobody is there to be told, so it is neither sent nor counted.
     is_unheard: bool,
+    is_counted: bool,
 }
 
 impl Refusal {
@@ -53,6 +54,7 @@ impl Refusal {
             is_worth_a_new_call: false,
             is_the_answer: false,
             is_unheard: false,
+            is_counted: true,
         }
     }
 
@@ -84,6 +86,11 @@ impl Refusal {
     /// Ends a request whose caller has left before its claim.
     pub fn caller_left() -> Self {
         Self { is_unheard: true, ..Self::overloaded("time") }
+    }
+
+    /// Relays ask twice a second for lists that a deployment need not have, which is no fault to count.
+    pub fn no_list() -> Self {
+        Self { is_counted: false, ..Self::new(Code::UnknownRoute, "this gateway has no such list") }
     }
 
     pub fn no_ledger() -> Self {
@@ -170,7 +177,9 @@ impl Refusal {
         if self.is_unheard {
             return;
         }
-        gateway.stats.refused(self.code);
+        if self.is_counted {
+            gateway.stats.refused(self.code);
+        }
         let advice = match self.code.retryable() {
             true => header("retry-after", "1"),
             false if self.is_worth_a_new_call => header("x-should-retry", "true"),

@@ -27,13 +27,13 @@ const DEARER_VARIANTS: [&str; 2] = [":online", ":nitro"];
 /// Why a price file or a published table cannot be used.
 #[derive(Debug, thiserror::Error)]
 pub enum TableError {
-    #[error("{0}")]
+    #[error(transparent)]
     Toml(#[from] toml::de::Error),
-    #[error("{0}")]
+    #[error(transparent)]
     Json(#[from] serde_json::Error),
     #[error("the price table has version {0}, which this release does not read")]
     Version(i64),
-    #[error("there is no setting `{0}`. docs/sell/pricing.md lists them all")]
+    #[error("there is no setting `{0}`. examples/prices.toml lists them all")]
     Unknown(String),
     #[error("a model's name with a dot in it needs quotes: write [models.\"{0}\"]")]
     Dotted(String),

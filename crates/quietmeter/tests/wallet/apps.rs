@@ -244,6 +244,10 @@ async fn the_owner_is_warned_of_a_small_crowd_and_before_credit_runs_out() -> Re
     .await?;
     let (_, second) = outputs(&cli, &["call", "/echo", "-d", "{}"]).await?;
     assert!(second.contains("credit is running low: $0.008485 is left"), "{second}");
+    assert!(second.contains("wallet topup 5`") && second.contains("deposit-code`"), "{second}");
     assert!(second.contains("Buy credit at https://pay.example/\n"), "{second}");
+    // The relay has been asking for a list of homes, which this cluster lacks.
+    let unknown = r#"quietmeter_gateway_refusals_total{code="unknown_route"}"#;
+    assert_eq!(testbed.metric("gateway-0", unknown).await?, 0.0);
     Ok(())
 }
