@@ -45,6 +45,25 @@ fn cause<T>(outcome: anyhow::Result<T>) -> String {
     format!("{:#}", outcome.map(drop).unwrap_err())
 }
 
+/// The manual leaves each setting's meaning to these two files.
+#[test]
+fn the_files_that_show_every_setting_are_accepted() {
+    let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
+    Topology::read(&root.join("ops/settings.toml")).unwrap();
+    let prices = fs::read_to_string(root.join("examples/prices.toml")).unwrap();
+    let table = quietmeter_meter::PriceTable::from_toml(&prices).unwrap();
+    table.check_declarations().unwrap();
+    assert_eq!(table.open_questions(), [""; 0]);
+}
+
+#[test]
+fn a_slip_in_the_price_file_is_named_once() {
+    let directory = directory(&sample());
+    fs::write(directory.path().join("prices.toml"), "base_fee = \"cheap\"").unwrap();
+    let cause = cause(Cluster::provision(directory.path(), None));
+    assert_eq!(cause.matches("an amount is dollars").count(), 1, "{cause}");
+}
+
 #[test]
 fn bundles_hold_only_their_roles_secrets_and_keys_are_made_once() {
     let directory = directory(&sample());

@@ -7,7 +7,13 @@ use std::path::{Path, PathBuf};
 use pulldown_cmark::{Event, Options, Parser, Tag, TagEnd};
 
 /// Where the manual's pages are.
-pub const MANUAL: &[&str] = &["README.md", "docs", "crates/lab/README.md", "tests/README.md"];
+pub const MANUAL: &[&str] = &[
+    "README.md",
+    "docs",
+    "crates/lab/README.md",
+    "tests/README.md",
+    "examples/checkout/README.md",
+];
 
 /// What one Markdown file offers and refers to.
 #[derive(Default)]
