@@ -178,6 +178,7 @@ Each was written at the time, so its figures are of that day's build. The [manua
 - [A specification with a reason for each rule](specification.md). What shortened it, and why it is three times its aim.
 - [A specification for someone who has just arrived](rewriting-the-specification.md). Under half the words, with examples, and what went where.
 - [Four guides in place of 24 pages](guides.md). What shortened them, why they missed their aim, and the figures that left them.
+- [Rewriting the guides](rewriting-the-guides.md) as tasks, and what went where.
 - [Making the checks strict](stricter-checks.md). What chaos, the reconciliation and the outside checker no longer excuse.
 - [Tests without their fixes](tests-without-fixes.md). Which tests were seen to fail once their fix was taken out.
 - [Does anything keep growing?](soak.md). Real processes through many lifetimes of credit.
@@ -186,6 +187,7 @@ Each was written at the time, so its figures are of that day's build. The [manua
 - [The baseline, and how load is measured](baseline.md). Waits count from when a call was due.
 - [Speed against `baseline`](speed-against-baseline.md). What was tried on the way to 0.1.0.
 - [The figures of 0.2.0](figures-of-0.2.0.md). What that release published.
+- [The figures of 0.4.0](figures-of-0.4.0.md), and of the work that followed it.
 - [The figures of the first scheme](figures-of-groth16.md). Calls, proofs and wallets, while every spend was a Groth16 proof.
 - [Earlier figures for capacity](earlier-capacity.md). Measurements of the store that the manual no longer shows.
 - [0.4.0 at full size](full-size-of-0.4.0.md). Sealed calls and chat on many machines, and what gave way.

@@ -93,7 +93,7 @@ Being wary only near the last limit failed after a line had narrowed, and being 
 
 ## When a node fails
 
-[The manual](../docs/performance.md#when-a-node-fails) has the runs. No answer was lost but those of a lost gateway. The first set of runs had a p99 of 10 s before any fault: the lab's backend had one thread for six gateways.
+[The manual](figures-of-0.4.0.md#when-a-node-fails) has the runs. No answer was lost but those of a lost gateway. The first set of runs had a p99 of 10 s before any fault: the lab's backend had one thread for six gateways.
 
 | Still missed | Likely cause | Next |
 |---|---|---|

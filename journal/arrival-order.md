@@ -79,3 +79,32 @@ These are the reasons that [the specification](../docs/spec/README.md) does not 
 
 - **O3 Exact order is only in memory.** Peers need the order to fetch only what is new, and no disk may show it.
 - **O4 A stored cursor is the end of a peer's batch.** A cursor holds the sum of the keys before it, so one inside a batch would show which of its calls came first.
+
+## What a store still keeps
+
+This is the analysis that [the threat model](../docs/threat-model.md) sums up.
+
+A call's record shows no amount: its refund is masked, and its charge is only part of a sum for a shard and epoch.
+A sum of one call is that call's charge. One from before notes shows its refund. One that 0.4.0 or earlier filed shows its charge, and so does one whose spread
+shard failed just as the call started at its home. An amount gives away the rough size of the call, and calls with one that few others have can be paired by it.
+
+A page shows its size and epoch. A gateway sees a page's name at each filing and read, and can link those.
+
+The order of calls would link them too, since a conversation's next turn comes soon and costs a little more. So a node keeps it only in its log, and then files
+calls in batches. Among 48 simulated wallets and 3,000 calls, a call's next turn was guessed right 38% of the time from a
+log, 3.1% from the batches, and 2.7% from records in a random order.
+
+| What remains | Shows |
+|---|---|
+| The log | The order and charges of the last minute's calls, and which in a shard shared a gateway. A node that has crashed, or whose disk is full, keeps it until it starts again |
+| Amounts, where a record has them | They alone can pair the turns of a conversation at two to three times chance, at any age |
+| Batches | Which calls came within the same stretch: about 40 s at 2,500 records a second, and a day at one a second. The newest batch may hold only a few. Replicas cut theirs at other places, so several disks together narrow that |
+| Two copies taken at different times | Which calls came in between. Snapshots and backups of a store's volume are such copies, so take none |
+| Files set aside, and the device's free blocks | Old logs and tables, until the repair ends or the blocks are reused |
+| A running node's memory | The order of its last two batches |
+
+Three things outside the records carry times. A file has its time of last change. A counter that is scraped often
+shows when it rose, so those of money and tokens rise only once for every 20 calls. Someone who makes the other 19 can still work out the last. A gateway whose
+backend is down or refuses its key logs that up to once a second, at the
+moment of a failed call. Logs of libraries, if `QUIETMETER_LOG` turns them on, and those of a balancer or backend, may hold anything.
+Nodes write no core files, but their memory can reach swap.

@@ -90,3 +90,26 @@ A call waits while any spend of the old generation is running, unless a newer de
 runs for longer than a call will queue (nine minutes) fails the calls behind it.
 
 With notes, money has since come to [cross in parts](rooms.md).
+
+## What a thief keeps
+
+This is the analysis that [the threat model](../docs/threat-model.md) sums up.
+
+The remedy for a stolen gateway is to revoke it and rotate the refund key. The next key is announced ahead, but its seed is on no node until then.
+
+| When | He can |
+|---|---|
+| Until every other gateway has confirmed the switch | Spend any amount. Nothing bounds that, and only the audit can notice it, once more has been charged than all users deposited |
+| Afterwards | Spend the face value of the deposits whose secrets he holds, even those that he has already spent or withdrawn. No record that he wrote is signed with a newer key |
+| If he publishes the old key | Let every depositor do the same, and so refill to all that they ever deposited |
+| If he was inside the running gateway | Also destroy the lanes whose spends he saw, and read those calls |
+
+A wallet can keep the unused room of its gates for a lifetime after the switch. So an old key that leaks later does the same harm, even if every wallet has crossed by then.
+
+He also keeps the page key (S22), which comes from the first refund key. With it he can neither read, replace nor sign a page. He can put his own pages, at
+their price, on one shard or close together in its files, which slows that shard's wide searches.
+
+A thief of the head key cannot announce keys of his own, except to a wallet that has yet to see the first notice.
+
+A wallet that crosses to a new key late does so alone. Its spends show that it woke, and at least how many lanes and deposits it has, and its first paid call
+follows at once. One that goes to a meeting (K7) looks up the gate of each deposit.

@@ -27,11 +27,11 @@ The designs that are not built are on paper, unless a measurement is given.
 
 A wallet that is given only the provider's name has nobody else to ask. So the harm goes only if `init` refuses that form, or if the program brings relays or Tor of its own.
 Built-in relays [were rejected](relay-consent.md#the-first-contact). A refusal would be a small change, and would end the shortest way to start.
-[The manual](../docs/threat-model.md#the-first-contact) leads with the safe form.
+[The manual](../docs/threat-model.md) leads with the safe form.
 
 ## Purses
 
-A backup knows only its lanes' old tickets, so it follows them through the store one spend at a time, and [the provider sees the chain](../docs/threat-model.md#what-a-wallets-requests-show).
+A backup knows only its lanes' old tickets, so it follows them through the store one spend at a time, and [the provider sees the chain](../docs/threat-model.md).
 After a cut call a wallet may be a snapshot, so `balance` asks about every lane, whose next calls are then tied together.
 
 Both come from copies that share lanes. In the design, each device pays from a *purse* of lanes of its own, and now and then files an encrypted page of where they stand. A restored wallet is one more device.
@@ -50,7 +50,7 @@ The price is that a crashed gateway's last sum is lost, so the audit becomes a l
 
 ## Roots and prices announced ahead
 
-Wallets use what they fetched last, and they fetch at slightly different times. So a provider that changes things quickly [sorts them](../docs/threat-model.md#a-provider-that-tries-to-single-a-wallet-out).
+Wallets use what they fetched last, and they fetch at slightly different times. So a provider that changes things quickly [sorts them](../docs/threat-model.md).
 
 In the design, a head announces the next checkpoint 20 s before it takes effect, every 30 s, and running wallets name only checkpoints. All then change together, provided that they refuse one that was not announced.
 A new depositor and `wallet call` would still name the newest root.

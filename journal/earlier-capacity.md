@@ -129,3 +129,41 @@ Amounts are stored in as many bits as they need, so each doubling of prices adds
 can pass 64 B a record. Keeping [no order of arrival](../docs/spec/disk.md#no-order-of-arrival) rewrites the newest records at each flush, which is up to 0.5 MB/s of writes however few the calls.
 
 With five replicas the store's part of a call took 63 to 70 µs, against 46 to 51 with three, in three runs each of `call_cost --stores 5 --replicas 5 --rate 20000 --seconds 5`.
+
+## The store's formulas in full
+
+Disk decides the number of store nodes, since every spend is remembered for the lifetime of credit. A record is *live* for two epochs, with an index in memory. It is then *sealed* into a smaller file.
+
+| Symbol | Meaning | Target | A million |
+|---|---|---|---|
+| R | Paid calls a second, averaged over an epoch | 250,000 | 1,000,000 |
+| K | Replicas | 3 | 3 |
+| N | Store nodes | 300 | 1,000 |
+| E | Seconds in an epoch | 86,400 | 86,400 |
+| L | Lifetime of credit, in epochs | 365 | 365 |
+| n = R × K × E / N | Records that a node gains in an epoch | 216 million | 259 million |
+
+| For each node | Formula | Target | A million |
+|---|---|---|---|
+| Sealed files | 62 B × n × (L + 1) | 4.9 TB | 5.9 TB |
+| Live tables | 77 B × 2n, and 5 GB of room to merge | 38 GB | 45 GB |
+| Memory | 3.6 B × 2n, and 0.5 GB for the last two batches and a merge | 2.1 GB | 2.4 GB |
+| Disk writes | 1 kB × n / E, 4 kB for each sync, and up to 10 MB every 20 s for the open batch | 3 MB/s and the syncs | 3.5 MB/s |
+| Network, in and out together | At most 2 × 1 kB × R / N | 1.7 MB/s | 2 MB/s |
+| Sealing an epoch | 124 B × n at 64 MiB/s | 7 minutes | 8 minutes |
+| One pass of scrubbing | All files at 16 MiB/s | 3.4 days | 4.1 days |
+| Refilling an empty disk | All files at 7.5 MiB a round trip from each of two sources | 6 hours at 70 ms | 7 hours |
+
+| For the cluster | Formula | Target | A million |
+|---|---|---|---|
+| Disk | 62 B × R × K × E × (L + 1) | 1.5 PB | 5.9 PB |
+| Nodes, by disk | That, over four fifths of a node's disk | 230 of 8 TB | 920 of 8 TB |
+| Nodes, by speed | Peak R × K / 50,000, as a floor | 15 | 60 |
+| Traffic to, from and inside the store | 1 kB × R | 250 MB/s | 1 GB/s |
+
+A shorter lifetime shrinks the disk in proportion: 30 epochs need 125 TB. Leave room for the shards of a dead node. Homes keep a second record for a few epochs, so with them double the live tables, memory, writes and traffic.
+The journal has the measurements behind these constants.
+
+Each replica keeps a page in 62 B and its length. Its price is a base fee for each 62 B, so a dollar of fees fills as much disk by pages as by calls.
+
+`store.replicas = 5` outlasts two lost disks of a shard, and must be chosen before `found`. It takes 5/3 of the disk, and a third more of the store's CPU.

@@ -78,3 +78,19 @@ And with a gateway of 1e89b94a beside one with `max_calls`: wallets of both rele
 - Turns count calls, and not their length. After many very short ones the pace is high, and a burst of long ones gets in before it falls.
 - A relay that calls from another address than its URL's is taken for one caller, unless that address is private.
 - A wallet with money for few calls may let its turns lapse. Its calls then wait at the gateway.
+
+## What turns show
+
+This is the analysis that [the threat model](../docs/threat-model.md) sums up.
+
+These hold only for a model with fair turns.
+
+| To | Shows |
+|---|---|
+| The relay | Which of an address's calls go to such a model, and to which of its provider's scarce pools. How many are waiting |
+| The provider | Whether a call has had a turn, which sets earlier wallets and repeated offers apart. It can give one relay's users other lines for a while, as it can prices |
+| A provider that slows the pace | How many addresses have calls waiting, and that a call which still comes is from one that has been idle |
+| Anyone | How busy that pool is, ten times a second |
+
+Turns come at random moments, so the time of a call that had to wait does not say whose it is. Among four busy wallets, the next call had the owner of the last reply 24% of the time, and 95% without turns.
+A call that finds a turn in hand is not delayed, and its time shows as much as ever.

@@ -10,7 +10,7 @@ Runs on 32 cores have left two questions that one machine cannot answer.
 2. **Do a call's cost and wait hold at 250,000 sealed short calls a second?** 0.2.0's cost rose by half between an eighth of that and the whole. The servers alone need about 200 cores.
    At that rate, what do callers see when a store node, a relay, a gateway and a region are lost? The small cluster will prove the commands and give the size for this one.
 
-[The manual](../docs/performance.md#on-many-machines) has the answers in short. The small cluster took 76 core-hours, and the large one 408.
+[The manual](figures-of-0.4.0.md#on-many-machines) has the answers in short. The small cluster took 76 core-hours, and the large one 408.
 
 ## On one machine
 

@@ -1,6 +1,6 @@
 # Going to full size
 
-The current figures are in [the manual](../docs/performance.md#on-many-machines), and 0.2.0's [here](full-size-of-0.2.0.md). This is the way up to version 0.1.0, which served 249,990 calls
+The current figures are in [the manual](figures-of-0.4.0.md#on-many-machines), and 0.2.0's [here](full-size-of-0.2.0.md). This is the way up to version 0.1.0, which served 249,990 calls
 a second at 413 µs each, with p99 at 107 ms beyond the round trip. [Sectors](sectors.md) goes on from there, and corrects the account of
 fan-out below.
 

@@ -67,7 +67,7 @@ That is a judgement: no starved run without homes was made for comparison.
 
 ## The waits
 
-[Performance](../docs/performance.md#across-regions) has the table. A lone call with `--near` adds 14 ms, and 19 at p99, against 103 and 166 without homes. The three runs had a p99 of 18, 24 and 19.
+[Performance](figures-of-0.4.0.md#across-regions) has the table. A lone call with `--near` adds 14 ms, and 19 at p99, against 103 and 166 without homes. The three runs had a p99 of 18, 24 and 19.
 
 - **The goal at 80% of a gateway's capacity is missed.** The runs had a p99 of 78, 90 and 113 ms, and the goal is 50. Load adds about as much without homes. Our guess is that a gateway reaches its capacity
   only with full batches of proofs, so at 80% its two cores are never idle. It was not traced.

@@ -107,3 +107,18 @@ These are the reasons that [the specification](../docs/spec/README.md) does not 
 - **H4 Early start.** A dead shard, or a closing that the gateway has missed, would give work away.
 - **H6 Barred tickets.** The ticket may have run already. A wallet can bar its own ticket, so that must earn it no free record. And it reads any charge for a paid call as a run, so a barred one pays no fee.
 - **H9 Answer first.** It would otherwise wait for the far regions after all.
+
+## What a home shows
+
+This is the analysis that [the threat model](../docs/threat-model.md) sums up.
+
+A spend names its ticket's home. A random one says nothing of the caller, and with `--near` it shows the region, as the relay does.
+
+| Shown | So |
+|---|---|
+| That the lanes of one split have the same home | Their first spends hint that they belong together |
+| That a ticket is younger than its home | Just after a home opens, few tickets have it |
+| That a lane was at a home when it closed | Its renewal names that home. A late one shows that its wallet has just woken |
+
+A provider that lists many homes, or closes them often, could sort users by which they name. So a wallet takes one for each region, and a relay shows all its users the same list.
+A home's disk holds no amounts, and its keys match no other record. Spread shards store no home. Only the last minute's logs can pair the two, by their order, and so give a record's region.

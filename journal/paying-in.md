@@ -65,3 +65,17 @@ Deciding at midnight and paying at a random moment of that day left 587.
 A paid call gains no step: the gateway's new text is made once, and only for callers with no spend. On loopback, with roots every 500 ms, the stock client's top-up took about a second on an overloaded machine.
 A thousand gifts took 2.7 s to make. A wallet of 0.4.0 read the new list, and showed the same fingerprint after its upgrade, when it claimed a gift over TLS.
 USDC itself, a public chain and a hosted facilitator were not tried.
+
+## What paying in shows
+
+This is the analysis that [the threat model](../docs/threat-model.md) sums up.
+
+| Who | Learns |
+|---|---|
+| The billing node | The payer's account or the gift, the amount, the code, and beside them the wallet's IP address, or its proxy's, since no relay carries this request |
+| Its disk | The same but the address, while an order is under way. For a week more, a hash of payer and nonce, with no code. A debt keeps its payer |
+| The facilitator, and all who read the chain | Which account paid the provider how much, and when. The nonce names no code, but amount and time can point at a deposit, whose calls stay hidden |
+
+A top-up by hand dates the calls that ran dry just before it, and those that begin just after. An automatic one shows only that the balance was low at midnight, and that `serve` ran at one random moment.
+Its deposit's first spend waits up to six hours, unless another command of the wallet takes the money in.
+The wallet signs only for the amount that you typed, to the payee of the signed list, in USDC or a token that you named. A provider can still take a payment and fund nothing.

@@ -114,3 +114,22 @@ These are the reasons that [the specification](../docs/spec/README.md) does not 
 - **W5 Counted.** Money that has returned would otherwise count again when it is spent.
 - **W7 Kept.** Neither a rollback nor a restore can then change it.
 - **W9 Told.** Only an untold payout is sure to have no earlier refund ticket.
+
+## What a payout shows
+
+This is the analysis that [the threat model](../docs/threat-model.md) sums up.
+
+A payout is the one spend whose owner the provider learns, since billing pays a customer that it knows.
+
+| Fact | So |
+|---|---|
+| Deposits less payouts is what a customer has spent in all, or still holds | After `withdraw all`, that can single out a wallet's only call to within a cent. The wallet says so first |
+| A gateway can work out a voucher's id from a nullifier | A voucher can be matched to its own record in the store and to its request, and to no other spend |
+| Its merges, split and page come just before the payout | Timing ties those to the customer, and any call or look-up close by. The wallet pays out only a ticket that no gateway has seen with a call |
+| A question about a young payout names the customer | The wallet asks only if it catches up or `withdraw` is repeated. If that goes unanswered, each `renew` asks again |
+| When a payout is half a lifetime old, the wallet looks it up, in case it was never redeemed | That names the customer. `serve` picks an idle moment in an epoch of chance. Other commands do it when they next run, so a call or a renewal may be close by |
+| Where there was Groth16, the wallet reads that reference's slips | The provider sees that a reference is used again, and its earlier payouts. No disk ties a slip to a payout or a reference |
+| After a rotation, the wallet looks up each of its payouts before it moves its credit | The provider sees when that customer's wallet woke, and its crossing and first call follow |
+| The ledger keeps a voucher's id, its amount and a hash of its payee, in order. So do its keepers and their spares | Whoever has such a disk, or a store node's certificate, can test a guess at a payee. Nothing there names a deposit or a call |
+| A stolen gateway can sign any voucher, and take an honest payout's id for its own payee. It can void old payouts, whose wallets get the money back | It cannot redeem. Billing's hold, its check of what the customer paid in, and the daily limit bound the loss. `audit` fails once more is redeemed than was paid out, unless the thief has written records to match |
+| The provider can refuse to redeem a voucher | As it can keep any reserve. The voucher is signed, so its holder can show what is owed |

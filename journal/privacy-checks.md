@@ -71,3 +71,28 @@ no format could prevent that while the audit needs each charge.
 Lowering a spend's reserve was meant to reach `payment_required`, and reached `invalid_spend`, because the proof covers the
 reserve. It showed only because each marked request asserts which refusal it got. A chunked body with no line end made the
 gateway wait out its two minutes, which was most of the scan's running time.
+
+## What a wallet's requests still show
+
+This is the analysis that [the threat model](../docs/threat-model.md) sums up.
+
+Through a relay, the provider gets only the sealed ones, and can join them to a wallet's others only by their closeness in time.
+
+| Sealed request | Shows the provider |
+|---|---|
+| A paid call | Its tier, and that the balance covers it. The root is up to ten seconds old under `serve` and fresh under `call`, which on a busy ledger tells the two apart |
+| A reserve that is no tier | That the balance or a cap is nearly used up |
+| A built-in call | That some wallet splits, merges, renews or cancels, though not the amount. It comes just before the calls that need it, or just after calls like them. A run announces a burst |
+| A built-in call with a low floor | That its lane has lain unused: by default for 2 to 31 epochs, or for longer |
+| A look-up | One nullifier and the epochs to search, which date its lane as a floor does. It follows a lost reply, ten seconds of silence, or ten seconds in which another process of the wallet has waited for that call |
+| `balance` | Each open spend, and tickets that pay for no call |
+| A deposit's first spend | It never pays for a call, so only timing ties the first call to it |
+| Importing credit from before notes | The next nullifier of each old lane, and from a backup every one spent since. **Assume that this links all those calls** |
+| A spend that is offered again | That it is the same call, and how soon the wallet tried again |
+| A resume or a stop | Its own call's random token, how many such requests that call has had, and how much of its answer has arrived. One that comes by another relay shows that the wallet uses both |
+
+| Request to the relay's cache | Shows the relay |
+|---|---|
+| Heads, keys and prices | That a wallet is running, or that a command has begun. A wrong clock shifts a wallet's place in the schedule |
+| Tiles, after an absence | The size of the tree when the wallet last looked, to within 256 deposits. That dates its previous use, and for `call` a spend follows at once |
+| Tiles of leaves, in a run | That the wallet awaits a deposit, and since when. Billing may know who took a code then. A restored copy reads each new leaf too, as does a wallet that has never missed more than 1,024 deposits or 32 epochs |

@@ -130,3 +130,19 @@ These are the reasons that [the specification](../docs/spec/README.md) does not 
 - **R4 Short-lived keys.** A key of its own would mark a wallet, and a later theft must not open recorded calls.
 - **R6 Padded.** Exact sizes would let a relay guess at the text.
 - **R8 Current heads.** A region's gateways can be cut off from the ledger, and the heads of one that missed a restore would look like the newest.
+
+## What timing still shows
+
+This is the analysis that [the threat model](../docs/threat-model.md) sums up.
+
+A wallet keeps its connection to a relay, so all its calls there are visibly one user's. The seal hides their content and not their rhythm.
+
+| To | Shows |
+|---|---|
+| The relay, and anyone who watches that connection | When the wallet runs, when each call starts and ends, and how many run at once. A prompt's size to within a factor of two, and so how a conversation grows |
+| The same, of answers | A whole answer's size to within 128 bytes. The number and pace of a stream's events, which can be enough to guess at a model or a topic. A token of over about 80 bytes. Where events change their form by much, as at a tool call |
+| The relay | Each call's sector, which is the same when a spend is sent again or its answer is resumed. A run of tiles, which says that this address awaits a deposit |
+| Anyone with those times and the provider's | Which calls were that user's. Nothing is delayed or mixed, so a few calls are enough |
+| The provider alone | Calls that begin together, follow at a steady pace, or are all cut off at once when a wallet's connection breaks or stalls. Their resumes are spread over a second, which hides them only among others that resume then |
+| The same, of large calls | The pace of an upload over 256 KiB, and of reading an answer over 16 MiB |
+| A provider that probes | The round trip between a wallet and its relay, from how soon a refused or unanswered call comes again. Which running calls share a connection, by flooding one of them. Both can sort calls into rough groups, unnoticed |

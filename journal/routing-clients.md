@@ -53,3 +53,20 @@ Sixteen callers through one `wallet serve`, nginx 1.22 and four gateways, on loo
 | SIGSTOP for 40 s | 634 | 15.1 s |
 
 The backend ran each call once, and the balance and the audit added up to the deposit. nginx's own cost for each call was not measured here.
+
+## What a sector shows
+
+This is the analysis that [the threat model](../docs/threat-model.md) sums up.
+
+A sector is six bits of the nullifier. It is random for each ticket, and the provider sees the whole nullifier anyway. A look-up
+or a free call names a random one. A store node's disk shows each record's sector, which names one likely gateway in every region, and not the region.
+
+With no relay and `{sector}` in the URL, the host name shows the sector too:
+
+| To | Shows |
+|---|---|
+| The provider | That the wallet uses that URL. A spend at another sector's name shows that its own had just failed |
+| The provider's DNS | Which resolver asked for the name just before a spend. Through SOCKS5 that is the proxy's |
+| An observer, a resolver or the SOCKS5 proxy | That two connections may be about one ticket. With the provider's records, it narrows the spends that a connection could have carried 64-fold |
+
+The wallet never uses the sector to choose among its URLs, and takes no names from a gateway. Either would let its list of gateways show in where its spends arrive.

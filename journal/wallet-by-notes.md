@@ -77,3 +77,26 @@ References of payouts do not cross. One that has a slip or a record from before 
 - Each slot hears of each payout, and each entered it in the history. The books now keep what they count as paid out.
 
 Two payout tests also failed with notes: see [their causes](bugs/ticketless-split-hangs-calls.md#two-more-from-the-same-night).
+
+## What notes and purses show
+
+This is the analysis that [the threat model](../docs/threat-model.md) sums up.
+
+In a generation of notes, every paid call and payout has one shape. Built-in calls do not.
+
+| Shown | To | So |
+|---|---|---|
+| That a spend is a deposit's or a gate's first | The provider | Its time ties it to that deposit, and to a call that follows at once. Let a wallet run for a while after a deposit |
+| Whether a built-in call takes a transfer, sends one or splits, and into how many lanes | The provider. A store's disk shows what it sent, by its length | A split announces a burst of that size. A quiet store can pair a transfer with the spend that prepared it |
+| That a spend has room, or by its version that it sends to a gate which is to leave some | The provider | That wallet had a call or payout open at a switch. The parts of its crossing can be counted, and tied by their times to the ends of those calls |
+| That a request or reply is a split's, by its size | The relay | It sees that a burst is coming |
+| The newest root in place of the checkpoint | The provider | For a minute, a new depositor hides only among others who name it |
+| A ticket's key, from its logged name | A quantum computer | It links a split of over eight lanes to their first spends |
+
+Purses show the provider these things too:
+
+- A restore, and the times of the pages that it reads. With few users those point to calls.
+- When a purse is closed or counted, that the calls which its last page lacks belong together.
+- That the devices which follow one common purse share an account. `balance` looks up the common lanes and the heads.
+- Each lane's first call after a `balance` command or a proxy's start, by its time. It comes with the renewal of a ticket that was looked up then (F19).
+- The customer, in a look-up of a payout. One is made when its money may come back, or when a call is short and a payout is not known to have been made.
