@@ -4,6 +4,7 @@ import argparse
 import contextlib
 import os
 import pathlib
+import re
 import shlex
 import signal
 import sys
@@ -21,6 +22,19 @@ from schedule import Schedule
 
 POLL_SECONDS = 0.05
 LINES_OF_A_FAILURE = 30
+FAILURE = re.compile(r"^\s*not ok |panicked at |^(FAIL|ERROR): ")
+
+
+def telling_lines(output: str) -> list[str]:
+    """The first failure in a log, which later ones may only follow from, and the log's end."""
+    lines = [it[:400] for it in output.splitlines() if it.strip() and not it.startswith('{"reason"')]
+    end = max(len(lines) - LINES_OF_A_FAILURE, 0)
+    first = next((at for at, line in enumerate(lines[:end]) if FAILURE.search(line)), None)
+    if first is None:
+        return lines[end:]
+    if first + LINES_OF_A_FAILURE >= end:
+        return lines[first:]
+    return [*lines[first : first + LINES_OF_A_FAILURE], "[...]", *lines[end:]]
 
 
 def arguments() -> argparse.Namespace:
@@ -96,8 +110,7 @@ class Run:
         if verdict.has_passed:
             self.passed += job.kind != Kind.BUILD
         else:
-            lines = [it[:400] for it in output.splitlines() if it.strip() and not it.startswith('{"reason"')]
-            details = "\n    ".join([f"    {job.log}", *lines[-LINES_OF_A_FAILURE:]])
+            details = "\n    ".join([f"    {job.log}", *telling_lines(output)])
             self.failures.append(f"{job.name}{remark}\n{details}")
             print(details)
         sys.stdout.flush()

@@ -1,11 +1,11 @@
 //! What sends each run of sectors to one gateway of a region: a balancer's settings, or DNS records.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 use std::path::Path;
 
 use anyhow::Result;
-use quietmeter_protocol::Sector;
+use quietmeter_protocol::{Relay, Sector};
 
 use crate::{Node, NodeRole, Topology, files};
 
@@ -30,7 +30,8 @@ pub(crate) fn write(directory: &Path, topology: &Topology) -> Result<()> {
         if gateways.iter().any(|gateway| gateway.tls.is_some()) {
             files::remove(&directory, [NGINX_HTTP, NGINX_SERVER])?;
         } else {
-            files::write(&directory.join(NGINX_HTTP), nginx_http(region, gateways))?;
+            let text = nginx_http(region, gateways) + &nginx_turns(topology);
+            files::write(&directory.join(NGINX_HTTP), text)?;
             files::write(&directory.join(NGINX_SERVER), include_str!("nginx-server.conf"))?;
         }
     }
@@ -97,6 +98,25 @@ fn nginx_http(region: &str, gateways: &[&Node]) -> String {
          # The spends that nginx would otherwise send a second time.\n\
          map \"$request_method:$http_authorization\" $quietmeter_once {{\n    \
          \"~^(POST|PATCH):\" 0;\n    \"~*^[^:]+:quietmeter \" 1;\n    default 0;\n}}\n{upstreams}"
+    )
+}
+
+/// Gateways believe whatever their balancer says of a turn, so it must sort the senders as they would.
+fn nginx_turns(topology: &Topology) -> String {
+    let address_of = |relay: &Relay| {
+        let url: http::Uri = relay.url.parse().ok()?;
+        url.host()?.trim_matches(['[', ']']).parse::<IpAddr>().ok()
+    };
+    let listed = topology.listed_relays();
+    let listed = listed.iter().filter_map(address_of).map(|it| it.to_string());
+    let private = ["10.0.0.0/8", "172.16.0.0/12", "192.168.0.0/16", "127.0.0.1", "fc00::/7", "::1"];
+    let senders: BTreeSet<_> = listed.chain(private.map(String::from)).collect();
+    let senders: String = senders.iter().map(|it| format!("    {it} 1;\n")).collect();
+    format!(
+        "\n# Only a relay may say that a call has had its turn. Others wait for theirs at the gateway, and so\n\
+         # do those of a relay that is listed by name and has a public address, unless you add that here.\n\
+         geo $quietmeter_is_relay {{\n{senders}    default 0;\n}}\n\
+         map $quietmeter_is_relay $quietmeter_turn {{\n    1 $http_quietmeter_turn;\n    default \"\";\n}}\n"
     )
 }
 

@@ -3,7 +3,8 @@
 use std::fs;
 
 use quietmeter::local::Shape;
-use tokio::net::TcpStream;
+use tokio::io::AsyncWriteExt;
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
 use super::*;
 
@@ -137,5 +138,37 @@ async fn a_relay_reaches_each_sectors_gateway_through_the_provisioned_nginx() ->
     pay(&wallet, "[sim delay=5s mark=slow]").await?;
     assert_eq!(testbed.runs("slow").await?, 1);
     nginx.assert_no_logs();
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs nginx: tests/outside/nginx/run"]
+async fn the_provisioned_nginx_lets_only_a_relay_claim_a_turn() -> Result<()> {
+    let shape = Shape { relays: 0, regions: 1, gateways: 1, ..Shape::default() };
+    let testbed = common::start(shape).await;
+    let (routing, gateway) = (testbed.operator.cluster.routing_path("r0"), testbed.gateways());
+    let stand_in = TcpListener::bind("127.0.0.1:0").await?;
+    let http = fs::read_to_string(routing.join("nginx-http.conf"))?
+        .replace(gateway[0].trim_start_matches("http://"), &stand_in.local_addr()?.to_string());
+    let nginx = Nginx::start(&testbed, |port| {
+        let routing = routing.display();
+        format!("{http} server {{ listen 127.0.0.1:{port}; include {routing}/nginx-server.conf; }}")
+    });
+    let nginx = nginx.await?;
+
+    for (sender, is_believed) in [([127, 0, 0, 1], true), ([127, 0, 0, 2], false)] {
+        let socket = TcpSocket::new_v4()?;
+        socket.bind((sender, 0).into())?;
+        let mut caller = socket.connect(nginx.url.trim_start_matches("http://").parse()?).await?;
+        let request =
+            "POST /quietmeter/v1/sealed HTTP/1.1\r\nHost: a\r\nQuietmeter-Turn: 0\r\n\r\n";
+        caller.write_all(request.as_bytes()).await?;
+        let (mut lines, mut head) = (BufReader::new(stand_in.accept().await?.0).lines(), vec![]);
+        while let Some(line) = lines.next_line().await?.filter(|it| !it.is_empty()) {
+            head.push(line);
+        }
+        assert_eq!(head[0], "POST /quietmeter/v1/sealed HTTP/1.1");
+        assert_eq!(head.contains(&"Quietmeter-Turn: 0".into()), is_believed, "{head:?}");
+    }
     Ok(())
 }
