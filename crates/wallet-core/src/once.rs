@@ -56,6 +56,11 @@ impl Roll {
         }
     }
 
+    /// Call before every app that still waits hears that its answer is lost.
+    pub fn cut_all(&mut self, now: Millis) {
+        self.cut.extend(std::mem::take(&mut self.waiting).into_iter().map(|number| (number, now)));
+    }
+
     /// Call once the app has hung up, or the end of its reply has left.
     pub fn leave(&mut self, number: u64, now: Millis) {
         self.waiting.remove(&number);

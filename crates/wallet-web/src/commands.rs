@@ -77,8 +77,8 @@ async fn obey(
         Command::Status => json!(wallet.status()?),
         Command::AcceptRelays { urls } => json!(wallet.accept_relays(&urls).await?),
         Command::Close => {
-            desk.host.close();
-            heir.host.close();
+            desk.host.dismiss();
+            heir.host.dismiss();
             // Other openings must know of that before the app hears of a loss.
             blocking(|| ()).await;
             closing.cancel();

@@ -63,19 +63,23 @@ test("a process that cannot write sends no spend", patience, async () => {
   await wallet.close();
 });
 
-test("a call whose wallet has ended is not paid for again when its program reopens that", patience, async () => {
-  const ask = (wallet) => wallet.fetch("/v1/chat/completions", { method: "POST", body: JSON.stringify(chat("[sim tokens=60 pace=50ms mark=reopened]")) });
-  const first = await Wallet.open({ storage });
-  const isLost = assert.rejects(ask(first), { code: "closed" });
-  await until(() => runs("reopened"));
-  await Promise.all([first.close(), isLost]);
-  const wallet = await Wallet.open({ storage });
-  assert.equal((await (await ask(wallet)).json()).error?.code, "answer_lost");
-  assert.equal(await runs("reopened"), 1);
-  assert.ok((await (await ask(wallet)).json()).choices);
-  await booksAreExact(wallet);
-  await wallet.close();
-});
+for (const refund of ["prompt", "late"]) {
+  test(`a call whose wallet has ended is refused once when its program reopens that, with its refund ${refund}`, patience, async () => {
+    const ask = (wallet) => wallet.fetch("/v1/chat/completions", { method: "POST", body: JSON.stringify(chat(`[sim tokens=60 pace=50ms mark=${refund}]`)) });
+    const first = await Wallet.open({ storage });
+    const isLost = assert.rejects(ask(first), { code: "closed" });
+    await until(() => runs(refund));
+    line.isDown = refund === "late";
+    await Promise.all([first.close(), isLost]);
+    line.isDown = false;
+    const wallet = await Wallet.open({ storage });
+    assert.equal((await (await ask(wallet)).json()).error?.code, "answer_lost");
+    assert.equal(await runs(refund), 1);
+    assert.ok((await (await ask(wallet)).json()).choices);
+    await booksAreExact(wallet);
+    await wallet.close();
+  });
+}
 
 test("a key is stored where no earlier release reads it, and one that such a release stored still serves", patience, async () => {
   const keys = () => readdirSync(`${storage}/files`).filter((name) => name.includes("-key"));

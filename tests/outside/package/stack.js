@@ -20,13 +20,14 @@ export const hashOf = (path) => createHash("sha256").update(readFileSync(path)).
 /** Unlike `run`, it lets the line go on meanwhile. */
 export const operate = async (...words) => (await promisify(execFile)(env.QUIETMETER, [...words, ...cluster])).stdout;
 
-/** The next `line.cuts` sealed replies that reach 30 kB break off there. */
+/** The next `line.cuts` sealed replies that reach 30 kB break off there. While `line.isDown`, nothing gets through. */
 export async function startStack(...options) {
   const gateways = await serve("dev", "--dir", cluster[1], ...options);
   run(...native, "init", ...gateways);
   const { deployment, relays } = JSON.parse(run(...native, "status", "--json"));
-  const line = { requests: [], cuts: 0 };
+  const line = { requests: [], cuts: 0, isDown: false };
   const server = createServer((asked, reply) => {
+    if (line.isDown) return reply.destroy();
     const { method, url, headers } = asked;
     line.requests.push({ method, url, headers });
     let left = method === "POST" ? 30_000 : Infinity;
@@ -34,6 +35,7 @@ export async function startStack(...options) {
       reply.writeHead(answer.statusCode, answer.headers);
       answer.on("error", () => reply.destroy()).on("end", () => reply.end());
       answer.on("data", (piece) => {
+        if (line.isDown) return reply.destroy();
         if ((left -= piece.length) >= 0 || !line.cuts) return reply.write(piece);
         line.cuts--;
         answer.removeAllListeners("data").removeAllListeners("end");

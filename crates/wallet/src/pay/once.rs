@@ -90,6 +90,12 @@ impl Host {
         self.roll.close();
     }
 
+    /// The same, where the apps are then told of their loss, so that it is no news to their repeats.
+    pub fn dismiss(&self) {
+        self.roll.change(|roll| roll.cut_all(now()));
+        self.close();
+    }
+
     /// Takes in what earlier proxies have left, and deletes their files.
     pub async fn take_over(&self) -> Result<()> {
         self.save().await?;
