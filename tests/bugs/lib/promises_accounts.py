@@ -10,7 +10,6 @@ import json
 import random
 import subprocess
 
-from lib import promises_goods as goods
 from lib import promises_package as package
 from lib.promises_orders import KINDS, SOCKETS, Order
 from lib.promises_world import CHAT, DOLLAR, Wallet, chat, now, summary, together, until
@@ -23,7 +22,6 @@ class Accounts:
         self.run, self.w, self.r = run, run.w, run.r
         self.wallets, self.guests, self.cents = {}, {}, itertools.count(15)
         self.r["accounts"], self.r["account_balances"] = {}, {}
-        goods.stock(self.w, self.r)
 
     def add(self, account, wallet):
         self.wallets[wallet.name] = wallet
@@ -67,11 +65,14 @@ class Accounts:
         return [self.wallets["owner"], self.wallets["device"]]
 
     def order(self, wallet, kinds):
-        order = Order(next(kinds), wallet.name)
-        self.run.open_calls[order] = now()
-        self.r["orders"].append(order.place())
-        del self.run.open_calls[order]
+        self.place(Order(next(kinds), wallet.name))
         self.run.done.wait(random.uniform(0.1, self.run.options.pause * 2))
+
+    def place(self, order):
+        self.run.open_calls[order] = now()
+        self.r["orders"].append(note := order.place())
+        del self.run.open_calls[order]
+        return note
 
     def interrupted(self, wallet, *words):
         """What a command has printed when it ends, or is killed on its way."""

@@ -8,9 +8,12 @@ import re
 import socket
 
 from lib import promises_account_rules as account_rules
+from lib import promises_part_rules as part_rules
+from lib.promises_goods import SCARCE
 from lib.promises_home_rules import COPIED, HomeRules
-from lib.promises_losses import may_make_free, require_delivery
+from lib.promises_losses import require_delivery
 from lib.promises_order_rules import OrderRules
+from lib.promises_reach import SETTLED, Reach
 from lib.promises_signature import is_signed
 from lib.promises_world import (
     AGENT,
@@ -75,7 +78,7 @@ class Check:
             {run["number"]: run for run in record["runs"]},
         )
         self.has_notes = record.get("has_notes", False)
-        self.homes, self.orders = HomeRules(self), OrderRules(self)
+        self.homes, self.orders, self.reach = HomeRules(self), OrderRules(self), Reach(self)
         self.sessions = grouped(record["sessions"], lambda session: session[0])
         self.is_aging = record["options"]["epoch"] != "1d"
         self.times, self.epochs = (
@@ -94,6 +97,8 @@ class Check:
             self.availability,
             self.orders.orders,
             lambda: account_rules.allowances(self),
+            lambda: part_rules.streams(self),
+            lambda: part_rules.turns(self),
             self.deposits,
             self.vouchers,
             self.books,
@@ -113,29 +118,39 @@ class Check:
     def named(self, began, ended):
         return f"{began:.1f}-{ended:.1f} s, amid {sorted({fault['kind'] for fault in self.during(began, ended)})[:5]}"
 
-    def is_costly(self, began, ended, runs=None):
-        """Whether the faults that were about may cost those runs their charge. With none, any gateway may hold it."""
-        everyone = (name for name in self.r["regions"] if name.startswith("gateway"))
-        gateways = {run["gateway"] for run in runs} if runs else set(everyone)
-        return may_make_free(self, filter(self.may_cost, self.during(began, ended)), gateways)
+    def is_costly(self, began, ended, runs=()):
+        """Whether a fault may have cost those runs their charge. With none, any gateway may hold it."""
+        began = max(began, min((run["at"] for run in runs), default=began))
+        faults = filter(self.may_cost, self.during(began, ended + SETTLED))
+        return self.reach.may_make_free(faults, began, ended, runs)
 
     @staticmethod
     def may_cost(fault):
         return fault["grace"] != ALWAYS and not fault["kind"].startswith(("relay", "wallet", "rotation"))
 
-    def may_be_refused(self, it):
+    def is_touched(self, call, after=0):
+        """By any fault, even one that must not fail it."""
+        call = call | dict(ended=call["ended"] + after)
+        return self.reach.what_touched(self.during(call["sent"], call["ended"]), call)
+
+    def may_be_refused(self, it, is_served, runs=()):
         """A holder's wait for its owner after a rotation is a known issue."""
-        return (
-            it["wallet"].startswith(("poor", "capped", "guest"))
-            or it.get("is_killed")
-            or any(
-                f["grace"] is None
-                or it["sent"] < (f["held"] or f["start"]) + f["grace"]
-                or (it["wallet"] == "holder" and "rotation" in f["kind"])
-                or (it["wallet"] in f["down"] and f["how"] != "freeze")
-                for f in self.during(it["sent"], it["ended"])
-            )
-        )
+        faults = self.during(it["sent"], it["ended"])
+        if it["wallet"].startswith(("poor", "capped", "guest")) or it.get("is_killed"):
+            return True
+        fresh = [
+            f
+            for f in faults
+            if f["grace"] is None
+            or it["sent"] < (f["held"] or f["start"]) + f["grace"]
+            or (it["wallet"] in f["down"] and f["how"] != "freeze")
+        ]
+        cause = self.reach.what_touched(fresh, it, runs)
+        if it["wallet"] == "holder" and any("rotation" in f["kind"] for f in faults):
+            cause = "its owner's crossing"
+        self.count[f"(refused, for a fault of {cause})"] += bool(cause) and not is_served
+        self.count["(calls amid faults that did not excuse them)"] += bool(faults) and not cause
+        return cause
 
     def is_kept(self, spend, at):
         """Whether the spend's record is still within the lifetime."""
@@ -178,7 +193,7 @@ class Check:
             home and self.count_race(racers, runs)
             if (
                 len(racers) > 2
-                and not self.during(racers[0]["sent"] - 1, racers[0]["ended"])
+                and not self.may_spoil(racers, home)
                 and not any(it["code"] in UNSPENT for it in racers)
             ):
                 self.race(name, racers, runs, tickets)
@@ -307,8 +322,13 @@ class Check:
                 f"{spend[:3]} was stale at {it['gateway']}, at height {height} of epoch {epoch}",
             )
 
+    def may_spoil(self, racers, home):
+        """A home may close, and be listed as closed, at any time until the cluster has healed."""
+        race = racers[0] | dict(sent=racers[0]["sent"] - 1, ended=max(it["ended"] for it in racers))
+        return self.during(race["sent"], race["ended"]) if home else self.is_touched(race)
+
     def race(self, name, racers, runs, tickets):
-        """With no fault about."""
+        """One that no fault has touched."""
         home, sent = spend_of(racers[0]["spend"]).home, min(it["sent"] for it in racers)
         detail = f"{name} at {sent:.1f} s: {[(it['status'], it['code']) for it in racers]}"
         if not self.homes.is_closed(home, sent):
@@ -413,7 +433,7 @@ class Check:
         if not unrun:
             return
         sent = [it for it in self.r["calls"] + self.r["spends"] if it["wallet"] == name and it["tag"]]
-        left = {it["tag"] for it in sent if not it["whole"] or self.during(it["sent"], it["ended"])}
+        left = {it["tag"] for it in sent if not it["whole"] or self.is_touched(it)}
         self.require(
             "only a caller that left is charged as unrun",
             unrun <= SPENDS_PER_CALL * len(left),
@@ -494,7 +514,7 @@ class Check:
                     it["whole"] and len(paid) == 1,
                     lambda: f"{where()} {it['problem'] or it['note']!r}",
                 )
-            if it["hung_up"] and paid and not self.during(it["sent"], it["ended"] + 2):
+            if it["hung_up"] and paid and not self.is_touched(it, after=SETTLED):
                 self.require(
                     "a stopped call pays for its work",
                     paid[0][1] >= 0.8 * TOKEN * (paid[0][0]["sent"] - 3),
@@ -540,21 +560,22 @@ class Check:
                     it["code"] != "insufficient_funds",
                     lambda: f"{it['wallet']} {self.named(it['sent'], it['ended'])} {it['note']}",
                 )
-            if self.may_be_refused(it):
-                continue
             is_served = (
                 it["status"] == 500
                 if fail == "500"
                 else it["status"] == 200 and (it["whole"] or it["hung_up"] or fail == "break")
             )
-            kind = faults[-1]["kind"] if faults else "no fault"
-            self.slowest[kind] = max(self.slowest[kind], it["ended"] - it["sent"] - int(tokens) * float(pace))
+            if self.may_be_refused(it, is_served, self.runs[it["tag"]]):
+                continue
+            kind, wait = faults[-1]["kind"] if faults else "no fault", it["ended"] - it["sent"]
+            if it["request"]["model"] != SCARCE:
+                self.slowest[kind] = max(self.slowest[kind], wait - int(tokens) * float(pace))
             self.require(
                 "a new deposit pays at once" if it.get("is_fresh") else "no call is refused",
                 is_served,
                 lambda: (
                     f"[{kind}] {it['wallet']} {it['status']} {it['code']} retry={it['headers'].get('x-should-retry')} ran={len(self.runs[it['tag']])} "
-                    f"{it['sent']:.1f}-{it['ended']:.1f} s (fault {faults and round(faults[-1]['start'], 1)}-{faults and round(faults[-1]['end'], 1)}) {it['problem'] or it['note'][-200:]!r}"
+                    f"{it['sent']:.1f}-{it['ended']:.1f} s (fault {faults and round(faults[-1]['start'], 1)}-{faults and round(faults[-1]['end'], 1)}) {it['problem'] or (it['note'] or '')[-200:]!r}"
                 ),
             )
         for probe in r["probes"]:
@@ -578,6 +599,7 @@ class Check:
             for i in range(0, len(r["tiles"]), 40)
         ]
         self.deposited, self.lags, self.waits = collections.Counter(), [], collections.defaultdict(float)
+        part_rules.purchases(self, leaves)
         for it in r["deposits"]:
             leaf, said = (
                 (commitment(it["code"]), it["amount"]),

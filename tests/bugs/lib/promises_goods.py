@@ -8,13 +8,28 @@ import copy
 import itertools
 import json
 import queue
+import random
+import select
+import threading
 import time
 
 from lib.connectors_shop import CHUNKED, Scripted
-from lib.promises_world import Backend, now, spawn, tag_in
+from lib.promises_world import Backend, events_in, now, spawn, tag_in, until
 from lib.socket_ends import Talking
 
 RESULT, PIECE = 10**7, 10**5
+# A model that runs so many calls at once, and queues the rest.
+SCARCE, SLOTS = "scarce", 2
+# What an event may have besides its word: each is a case for the form of an event (docs/spec/calls.md, Differences).
+ODDITIES = [
+    *[{}] * 12,
+    {"obfuscation": "x" * 97},
+    {"obfuscation": "long " * 300},
+    {"obfuscation": 'é 語 \U0001f989 \\ " \n \x00 \xfd'},
+    {"system_fingerprint": None, "service_tier": "default"},
+    {"timings": {f"t{number}": number / 7 for number in range(14)}},
+    {"list": [1, 2.5e-9, [], {}]},
+]
 PRICES = """
 [[routes]]
 path = "/job/*"
@@ -49,6 +64,10 @@ path = "/older/*"
 api = "mcp"
 query = ["session_id"]
 tools = { work = "$0.01" }
+[models.scarce]
+input = "$0.001"
+output = "$1000"
+context_tokens = 1000000
 [models.voice]
 input = "$0.001"
 output = "$1000"
@@ -82,6 +101,32 @@ class Seller(Backend):
             return Talking.do_GET(self)
         return self.older_session() if self.path.startswith("/older/") else self.send_error(405)
 
+    def spell(self, run, event):
+        """As servers differ in their fields, spaces and escapes."""
+        head = {"id": f"chat-{run['number']}", "object": "chat.completion.chunk", "created": int(time.time())}
+        separators = (",", ":") if run["number"] % 2 else None
+        text = json.dumps(
+            head | random.choice(ODDITIES) | event, separators=separators, ensure_ascii=run["sent"] % 2
+        )
+        data = f"data: {text}\n\n".encode()
+        run.setdefault("events", []).extend(events_in(data))
+        return data
+
+    def wait_for_release(self, tag):
+        until(lambda: tag not in self.server.held, 590)
+
+    def answer(self, request, run, pace):
+        self.wait_for_release(run["tag"])
+        if run["model"] != SCARCE:
+            return super().answer(request, run, pace)
+        run["found"] = len(self.server.queued)
+        self.server.queued.add(run["number"])
+        try:
+            with self.server.slots:
+                return super().answer(request, run, pace)
+        finally:
+            self.server.queued.discard(run["number"])
+
     def work(self, wish, say=lambda text, number: None):
         """Says the pieces of one job at its pace, and returns its result."""
         tag, address = tag_in(self.path), self.client_address[0]
@@ -89,6 +134,7 @@ class Seller(Backend):
         work["gateway"] = self.server.names.get(address, address)
         self.server.works.append(work)
         try:
+            self.wait_for_release(tag)
             time.sleep(wish.get("wait", 0))
             for _ in range(wish.get("pieces", 0)):
                 number = wish["number"] * wish["pieces"] + work["sent"]
@@ -180,19 +226,29 @@ class Seller(Backend):
         return self.chunk(b"")
 
     def older(self, call):
-        messages = self.server.older[self.path.split("session_id=")[1]]
+        link, messages = self.server.older[self.path.split("session_id=")[1]]
+        # As with the official servers, a session ends with its stream. Nothing but its end can be read there.
+        if link.fileno() < 0 or has_input(link):
+            return self.begin("text/plain", ("Content-Length", 0), status=404)
         self.accept()
         if call["method"] == "tools/call":
             spawn(copy.copy(self).tool, call, messages.put)  # This handler goes on to other paths.
+        return None
 
     def older_session(self):
         name, self.close_connection = str(next(self.server.session_ids)), True
-        messages = self.server.older[name] = queue.Queue()
+        _, messages = self.server.older[name] = self.connection, queue.Queue()
         self.note_session()
         self.begin("text/event-stream", CHUNKED)
         self.chunk(f"event: endpoint\ndata: {self.path}?session_id={name}\n\n".encode())
         while True:
             self.event(messages.get(timeout=700))
+
+
+def has_input(link):
+    poll = select.poll()
+    poll.register(link, select.POLLIN)
+    return poll.poll(0)
 
 
 def answer(call, result):
@@ -204,3 +260,4 @@ def stock(world, record):
     world.backend.__dict__.update(
         works=record["works"], sessions=record["sessions"], older={}, session_ids=itertools.count(1)
     )
+    world.backend.__dict__.update(held=set(), queued=set(), slots=threading.Semaphore(SLOTS))

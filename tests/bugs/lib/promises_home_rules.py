@@ -1,5 +1,6 @@
 """What a ticket with a home may do that no other may, and doctored records that go just beyond it."""
 
+from lib.promises_reach import links_of, nodes_of
 from lib.promises_world import b64, spend_of, ticket_of, unb64, with_refund
 
 # Seconds: how old a second claim may be (H4), when a gateway heeds a closing (H7), and how late the recorder
@@ -45,12 +46,11 @@ class HomeRules:
         def matters(node):
             return node == gateway if gateway and node.startswith("gateway") else True
 
-        nodes = {*fault["down"], *fault.get("stuttering", ())}
-        links = {*fault["edges"], *fault.get("slowed", ())}
+        nodes, links = set() if fault["kind"] == "clock" else nodes_of(fault), links_of(fault)
         return self.check.may_cost(fault) and (
             any(node.startswith(("store", "gateway")) and matters(node) for node in nodes)
             or any(all(map(matters, link)) and any(it.startswith("store") for it in link) for link in links)
-            or (not nodes and not links and fault["kind"] != "clock")
+            or fault["kind"] == "steps: closed home"
         )
 
     def may_be_hidden(self, run):

@@ -2,38 +2,18 @@
 resume" in docs/pay/apps.md. The cases that need nginx, a tunnel, or a gateway that is full or loses its disk do not
 arise here."""
 
+from lib.promises_reach import links_of, nodes_of
+
 # Seconds: how long a stopping proxy gives its calls, a gateway keeps a running call, and an answer that has
 # left may be neither confirmed nor parked (A12).
 STOPPING, KEPT, UNPARKED = 55, 600, 5 + 2
+# After so long with no gateway, a call fails and leaves its answer to a repeat (U8). Only the apps of jobs make one.
+PATIENT = 90
 
 
 def overlapping(check, began, ended):
     """The faults that were themselves in force, whatever effects others had left."""
     return [fault for fault in check.faults if fault["start"] < ended and began < fault["end"]]
-
-
-def nodes_of(fault):
-    return {*fault["down"], *fault.get("stuttering", ())}
-
-
-def links_of(fault):
-    return {*fault["edges"], *fault.get("slowed", ())}
-
-
-def may_make_free(check, faults, gateways):
-    """By "What costs revenue" in docs/spec/faults.md: one of those gateways failed, or lost a majority of a shard.
-    A fault that names no node or link, such as a loss of packets everywhere, may have touched any."""
-    stores, lost = set(check.r["stores"]), set()
-    for fault in faults:
-        if gateways & nodes_of(fault) or not (nodes_of(fault) or links_of(fault)):
-            return True
-        lost |= stores & nodes_of(fault)
-        for link in map(set, links_of(fault)):
-            if link & gateways and all(name.startswith("gateway") for name in link):
-                return True  # A10
-            if link & gateways or link <= stores:
-                lost |= link & stores
-    return len(lost) > check.r["options"]["replicas"] // 2
 
 
 def kills(fault, names):
@@ -60,6 +40,10 @@ def cause_of_loss(check, call, runs):
         return "its wallet was killed"
     if call["ended"] - call["sent"] > KEPT:
         return "nothing reached it for ten minutes"
+    lines = [fault for fault in faults if can_break_a_link(fault, wallet)]
+    outage = max((min(it["end"], call["ended"]) - max(it["start"], call["sent"]) for it in lines), default=0)
+    if outage > PATIENT - 5 and call.get("kind") != "job":
+        return "its app did not collect it"
     drained = {name: fault for fault in faults if fault.get("how") == "drain" for name in fault["down"]}
     if wallet in drained and call["ended"] - drained[wallet]["start"] >= STOPPING:
         return "it outlasted a stopping proxy"

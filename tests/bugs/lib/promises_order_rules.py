@@ -122,9 +122,7 @@ class OrderRules:
             require_delivery(self.check, DELIVERED[kind], is_within(paid, got), order, works, story)
         if any(got):
             # A session's instalments may be at any gateway.
-            is_costly = self.check.is_costly(
-                order["sent"], order["ended"] + 1, works * (kind not in SESSIONS)
-            )
+            is_costly = self.check.is_costly(order["sent"], order["ended"], works * (kind not in SESSIONS))
             self.check.count["(orders that were partly free)"] += not is_within(got, paid)
             self.require(KEPT, is_within(got, paid) or is_costly, story)
 
@@ -138,10 +136,9 @@ class OrderRules:
             for fault in faults
             for _, gateway in self.check.sessions[order["tag"]]
         )
-        if not is_finished and not self.check.may_be_refused(order):
-            self.require(
-                SERVED, is_whole(order) and all(it["status"] < 300 for it in order["replies"]), story
-            )
+        is_served = is_whole(order) and all(it["status"] < 300 for it in order["replies"])
+        if not is_finished and not self.check.may_be_refused(order, is_served):
+            self.require(SERVED, is_served, story)
 
 
 def plants(r, base):
@@ -181,6 +178,14 @@ def plants(r, base):
         yield IN_ORDER, spoilt(order, results=[0, 0])
         yield NOT_WHOLE, spoilt(order, results=[])
         yield SERVED, spoilt(order, results=[])
+        stranger = next(name for name in r["users"] if name != order["wallet"])
+        elsewhere = amid(
+            ("kill", stranger), ("kill", r["stores"][0]), *[("kill", "ledger-0")] * (not base.is_aging)
+        )
+        yield SERVED, spoilt(order, results=[]) | elsewhere
+        yield SERVED, spoilt(order, results=[], wallet="device") | amid(("kill", "relay-0"))
+        # Its lull is still to come, but the gateway has long been back.
+        yield SERVED, spoilt(order, results=[], sent=-90, ended=-89) | amid(("kill", "gateway-0"))
         yield FUNDED, spoilt(order, problem="insufficient_funds")
     if order := paid_for("job"):
         reply = order["replies"][-1]
@@ -189,10 +194,13 @@ def plants(r, base):
         yield METERED, charged(order, order["wallet"], BASE_FEE + 9 * RESULT)
         yield HAS_ORDER, charged(order, "sleeper", BASE_FEE)
         rest = [it for it in r["histories"][order["wallet"]] if order["tag"] not in it.get("path", "")]
-        free = spoilt(order) | {"histories": r["histories"] | {order["wallet"]: rest}}
+        early = [it | dict(at=-100, ended=-99) if it["tag"] == order["tag"] else it for it in r["works"]]
+        free = spoilt(order) | {"works": early, "histories": r["histories"] | {order["wallet"]: rest}}
         own = {it["gateway"] for it in rules.works[order["tag"]]}
         other = next(name for name in r["regions"] if name.startswith("gateway") and name not in own)
         yield KEPT, free
+        yield KEPT, free | spoilt(order, sent=-90, ended=-89) | amid(*(("kill", it) for it in own))
         yield KEPT, free | amid(("kill", other), ("kill", r["stores"][0]), ("kill", "ledger-0"))
+        yield KEPT, free | {"faults": r["faults"] + [amid(("kill", other))["faults"][-1] | dict(down=set())]}
         yield REPEAT, spoilt(order, replies=[reply] * 2) | charged(order, order["wallet"], BASE_FEE + RESULT)
         yield RETRY, spoilt(order, ended=2e9, replies=[reply | dict(headers={"x-should-retry": "true"})])

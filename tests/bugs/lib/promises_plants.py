@@ -180,6 +180,9 @@ def plants(r, base):
             "a built-in call costs its fee",
             history("signer", dict(kind="fee", amount=2250 - 250 * (not base.has_notes))),
         ),
+        ("a request is charged once", history("signer", dict(kind="call", amount=price(run)))),
+        ("calls end", {"hanging": [-1]}),
+        ("a day's cap holds", history("capped", dict(kind="call", amount=CAP + BASE_FEE))),
         ("no process exits by itself", more("deaths", "planted")),
         ("no process panics", {"files": {"logs/ann.log": b"panicked"}}),
         ("withdrawn is what was redeemed", wallet(withdrawn=1)),
@@ -203,7 +206,6 @@ def plants(r, base):
             return {"options": r["options"] | dict(more="prices" * change)}
 
         yield from [
-            ("a request is charged once", history("ann", dict(kind="call", amount=price(ran)))),
             (
                 "a request runs again only after a full refund",
                 more("runs", ran | dict(number=999999)) | edit("calls", call, **before_any_fault),
@@ -235,7 +237,6 @@ def plants(r, base):
                 "a new deposit pays at once",
                 edit("calls", call, status=402, note="", is_fresh=True, **before_any_fault),
             ),
-            ("calls end", {"hanging": [-1]}),
             (
                 "a paid answer outlives its relay and its connections",
                 edit("calls", call, whole=False, hung_up=False, **before_any_fault)
@@ -248,7 +249,6 @@ def plants(r, base):
             ("no call is refused", edit("calls", call, status=503, note="", **before_any_fault)),
             ("the cluster heals by itself", more("lulls", lull | dict(healthy=None, after="planted"))),
             ("a receipt gives the cost", edit("calls", call, receipt=dict(cost=1))),
-            ("a day's cap holds", history("capped", dict(kind="call", amount=CAP + BASE_FEE))),
             (
                 "a call that is said to have run did run",
                 more(

@@ -24,7 +24,7 @@ def forget(run):
         return "is lossless" in w.cli("reopen")[1] and w.cli("reopen", "--accept-loss")[0]
 
     time.sleep(ASSURED)
-    with run.fault(KIND, late=w.nodes, no_deposits=True):
+    with run.fault(KIND, late=w.nodes, ailing=w.stores, no_deposits=True):
         with run.stop(KIND, "freeze", survivors):
             before = counts()
             until(lambda: all(new > old for new, old in zip(counts(), before, strict=True)), 60, 0.01)

@@ -6,6 +6,7 @@ import re
 from lib import promises_account_rules as account_rules
 from lib import promises_home_rules as home_rules
 from lib import promises_order_rules as order_rules
+from lib import promises_part_rules as part_rules
 from lib import promises_plants
 from lib.promises_checks import Check
 from lib.promises_manual import RULES
@@ -16,7 +17,7 @@ def planted(record, check):
     """For each promise, whether each breach of it was caught in a copy of the record."""
     known = collections.Counter((promise, str(detail)) for promise, detail in check.breaches)
     caught = collections.defaultdict(list)
-    for source in promises_plants, home_rules, order_rules, account_rules:
+    for source in promises_plants, home_rules, order_rules, account_rules, part_rules:
         for promise, changes in source.plants(record, check):
             breaches = Check(collections.defaultdict(list, record | changes)).breaches
             found = collections.Counter((name, str(detail)) for name, detail in breaches if name == promise)

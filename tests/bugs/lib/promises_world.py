@@ -28,6 +28,7 @@ import subprocess
 import sys
 import threading
 import time
+import zlib
 
 from lib import promises_notes as notes
 
@@ -336,6 +337,12 @@ def text_in(reply):
     return "".join(re.findall(r'"content": ?"([^"]*)"', reply))
 
 
+def events_in(reply):
+    """A checksum of each whole event of a chat's text, up to the counts that the gateway has asked for and removes."""
+    lines = re.findall(rb'^data: .*"delta".*\n', reply, re.M)
+    return [zlib.crc32(line.split(b'"usage"')[0].rstrip(b", }\n")) for line in lines]
+
+
 def words(run, count):
     return [f"{run['tag']}.{run['number']}.{i} " for i in range(count)]
 
@@ -350,6 +357,9 @@ class Backend(http.server.BaseHTTPRequestHandler):
 
     def piece(self, data):
         self.wfile.write(b"%x\r\n%s\r\n" % (len(data), data))
+
+    def spell(self, run, event):
+        return b"data: %s\n\n" % json.dumps(event).encode()
 
     def do_POST(self):
         request = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
@@ -405,7 +415,7 @@ class Backend(http.server.BaseHTTPRequestHandler):
                 {"usage": usage(run["sent"] + 1)} if run["model"] == "live" else {}
             )
             run["sent"] += 1
-            self.piece(b"data: %s\n\n" % json.dumps(event).encode())
+            self.piece(self.spell(run, event))
             time.sleep(pace)
         self.piece(
             b"data: %s\n\ndata: [DONE]\n\n" % json.dumps({"choices": [], "usage": usage(len(said))}).encode()
@@ -478,6 +488,7 @@ def summary(got, body):
         tag=body and tag_in(body),
         code=code and code[1],
         text=text_in(text),
+        events=events_in(text.encode("latin1")),
         whole=is_whole,
         erred='"error"' in text,
         retryable='"retryable":true' in text,
