@@ -28,7 +28,7 @@ before(async () => {
 }, patience);
 
 test("a wallet without funds says so, and pays once it has some", patience, async () => {
-  await assert.rejects(openai.chat.completions.create(chat("Hello")), { status: 402, code: "insufficient_funds" });
+  await assert.rejects(openai.chat.completions.create(chat("Hello")), { status: 402, code: "insufficient_funds", message: /Pay in with a new deposit code/ });
   await fund(wallet);
   const { data, response } = await openai.chat.completions.create(chat("Hello", { stream: true })).withResponse();
   assert.equal(await text(data), (await openai.chat.completions.create(chat("Hello"))).choices[0].message.content);
