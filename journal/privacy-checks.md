@@ -96,3 +96,16 @@ Through a relay, the provider gets only the sealed ones, and can join them to a 
 | Heads, keys and prices | That a wallet is running, or that a command has begun. A wrong clock shifts a wallet's place in the schedule |
 | Tiles, after an absence | The size of the tree when the wallet last looked, to within 256 deposits. That dates its previous use, and for `call` a spend follows at once |
 | Tiles of leaves, in a run | That the wallet awaits a deposit, and since when. Billing may know who took a code then. A restored copy reads each new leaf too, as does a wallet that has never missed more than 1,024 deposits or 32 epochs |
+
+## Each test, and what it must also find
+
+| Test | Does | Must also find |
+|---|---|---|
+| `sealed` | Records both sides of a relay while two wallets pay that differ in age, balance, history, app, address and HTTP/2. At the gateway, fixed fields must be equal, random ones show no pattern, and no tile is asked for | 17 doctored fields |
+| The same, at the relay | No prompt, route or spend may be found, and all short requests have one size | Everything in the opened requests |
+| `choice` | A coin picks one of two callers for each of 1,000 calls. Four guessers try to name it from the connection and the stream, and none may get 600 right | A favourite connection, connections in turn, and two ways of numbering streams |
+| `sizes` | Streams tokens of 1 to 80 bytes, each in its own piece. The relay must see the same sizes | Tokens of 300 bytes |
+| `erasure` | Waits until a sealing key has been replaced twice, and searches all the memory of a gateway and each ledger node for pieces of it | The newest key, in every one of them |
+| `scan` | Sends marked values, direct and sealed, through success, refusal and failure, at the fullest logging. Searches all files, logs and metrics for them and the private sealing keys: as bytes, hex, base64 and numbers, reversed, shortened and hashed | 137 planted copies |
+| `likeness` | As `sealed`, for the calls and tiles of two wallets with no relay, from the SOCKS5 greeting to the body | 16 doctored fields, a wallet run with `--allow-field user`, and one that returns after an absence |
+| `pairing` | Reads six wallets' records from each store's disk, before and after sealing, and one engine's after 3,000 and 140,000 simulated calls. No order by field, place or number may beat a shuffle at placing calls, neighbours or turns | Four doctored fields, logs that were kept, and tables that number each record |
