@@ -12,7 +12,7 @@
 | Put each alert's remedy into `ops/alerts.yml` | Rejected. It would only move the words, and `status` names sections of the runbook |
 | Leave `quietmeter` and `--cluster DIR` out of the runbook's commands | Tried, and undone. It saved 80 words, and they could be neither pasted nor checked by `--test manual` |
 
-The pages now have about 14,200 words. The commands were run against a trial cluster, and the runbook's lost disk, stolen gateway, restore and reopening against the rehearsal.
+The pages now have about 14,500 words. The commands were run against a trial cluster, and the runbook's lost disk, stolen gateway, restore and reopening against the rehearsal.
 
 ## What went where
 
@@ -29,6 +29,7 @@ The old pages are at b57ee147.
 | Moving to notes, and a restore onto disks of 0.2.0 | [The changelog](../CHANGELOG.md) |
 | A chargeback | The new page on [abuse](../docs/sell/abuse.md) |
 | The figures of 0.3.1 and 0.4.0, with their plot | [The figures of 0.4.0](figures-of-0.4.0.md) |
+| What each seed of the simulator deals, the models' sizes, and the leaks that the tests of privacy must find, from the tests' README | [The simulator](simulator.md), [checking that nothing links calls](privacy-checks.md) |
 | The store's formulas | [Earlier figures for capacity](earlier-capacity.md#the-stores-formulas-in-full) |
 | The finer analysis of what each design shows, 3,000 words. The threat model keeps each kind of leak | The ends of the pages on [the relay](relay.md), [turns](fair-turns.md), [the store](arrival-order.md), [requests](privacy-checks.md), [notes](wallet-by-notes.md), [homes](homes.md), [sectors](routing-clients.md), [payouts](payouts.md), [paying in](paying-in.md) and [rotation](bridge.md) |
 
