@@ -8,6 +8,7 @@
 //! |---|---|
 //! | `budget` | The totals, and the search for room |
 //! | `holder` | One connection's or one request's share |
+//! | `rush` | Whether repeats of refused calls are of any use |
 //! | `tls` | What the buffers of a TLS connection take |
 //! | `victims` | Who gives way first |
 //! | `waiters` | Who gets the room that is made |
@@ -18,12 +19,14 @@ extern crate quietmeter_confine as parking_lot;
 mod budget;
 mod holder;
 mod limits;
+mod rush;
 mod tls;
 mod victims;
 mod waiters;
 
 pub use budget::Budget;
 pub use holder::{Holder, Memory, Paying, Stall};
+pub use rush::Rush;
 pub use tls::{Records, Tls};
 
 /// What a server remembers of one address. The holders of a source give way as one.

@@ -42,3 +42,8 @@ pub const TLS_READ_BYTES: usize = 4 << 10;
 pub const TLS_UNREAD_BYTES: usize = (64 + 16) << 10;
 /// The most that it holds of what the socket has not taken.
 pub const TLS_UNSENT_BYTES: usize = 64 << 10;
+
+/// A rush begins after so many periods, in each of which a third of the calls were refused, and at least so many.
+pub const RUSH_PERIODS: u32 = 8;
+pub const RUSH_PERIOD: Duration = Duration::from_millis(250);
+pub const RUSH_REFUSALS: u32 = 24;

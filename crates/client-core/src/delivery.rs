@@ -24,6 +24,8 @@ enum Reach {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Heard {
     Silence,
+    /// A refusal for overload, outside the seal. An honest relay has then passed nothing on, but nothing proves that.
+    Hearsay,
     /// A refund ticket, which has yet to be checked.
     Spent,
     /// Some spend of this ticket is running.
@@ -38,6 +40,8 @@ pub struct Delivery {
     reach: Reach,
     /// Some offer got no word from a gateway, so a backend may have had the request.
     met_silence: bool,
+    /// Some offer got only [`Heard::Hearsay`].
+    met_hearsay: bool,
     /// The offers that were joined by another while they were open, and have not been refused since.
     hedged: u32,
     /// A server has asked for relief.
@@ -53,6 +57,7 @@ impl Delivery {
             salt,
             reach: Reach::Proved,
             met_silence: false,
+            met_hearsay: false,
             hedged: 0,
             was_shed: false,
             since: now,
@@ -79,7 +84,11 @@ impl Delivery {
     }
 
     pub fn heard(&mut self, heard: Heard, now: Millis) {
-        if heard == Heard::Silence && !self.is_unanswered() {
+        if heard == Heard::Hearsay {
+            (self.met_hearsay, self.was_shed) = (true, true);
+            self.reach = self.reach.max(Reach::Relayed);
+            return;
+        } else if heard == Heard::Silence && !self.is_unanswered() {
             self.since = now;
         }
         self.met_silence |= heard == Heard::Silence;
@@ -110,6 +119,11 @@ impl Delivery {
     /// Whether some offer has had no word from a gateway.
     pub fn met_silence(&self) -> bool {
         self.met_silence || self.hedged > 0
+    }
+
+    /// Whether only a relay's word says that some offer was not taken.
+    pub fn met_hearsay(&self) -> bool {
+        self.met_hearsay
     }
 
     pub fn was_shed(&self) -> bool {

@@ -9,6 +9,7 @@ pub mod error;
 pub mod keyring;
 pub mod limits;
 pub mod options;
+pub mod relief;
 pub mod request;
 pub mod resume;
 pub mod trips;

@@ -11,8 +11,14 @@ pub const LOOK_AGAIN: Duration = Duration::from_millis(500);
 pub const POLL: Duration = Duration::from_millis(50);
 /// How long one spend is offered before the call moves to another lane, and so another shard.
 pub const SPEND_RETRY_TIME: Duration = Duration::from_secs(3);
+/// How long a call goes on trying while gateways refuse it as unavailable.
+pub const RETRY_TIME: Duration = Duration::from_secs(12);
+pub const RETRY_PAUSE: Duration = Duration::from_millis(200);
 /// About the longest pause between two rounds of offers that servers shed.
 pub const LONGEST_RELIEF: Duration = Duration::from_secs(4);
+/// A round of tries ends once so many have been refused for overload, or so many in a rush.
+pub const SHED_TRIES: u32 = 4;
+pub const RUSHED_TRIES: u32 = 2;
 /// How long to wait for a spend to be settled once its answer is over or lost.
 pub const SETTLE_TIME: Duration = Duration::from_secs(30);
 /// A call is silent for this long before its answer is asked for on another connection.

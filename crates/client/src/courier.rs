@@ -313,7 +313,8 @@ impl<'p, S: Spender> Courier<'p, S> {
         // A relay can deliver one offer twice.
         let is_own =
             ticket.as_ref().is_some_and(|it| it.refund.salt == self.parcel.spend.claim.salt);
-        if self.delivery().is_unanswered() || is_own && by.relay.is_some() {
+        let delivery = self.delivery();
+        if delivery.is_unanswered() || delivery.met_hearsay() || is_own && by.relay.is_some() {
             self.pursuit.claimed(ticket);
         }
         self.pursuit.lost().await
@@ -357,6 +358,10 @@ impl<'p, S: Spender> Courier<'p, S> {
         let said = overdue.attend(exchange, answer).await;
         let miss = match said {
             Some(Ok(said)) => return Ok(said),
+            Some(Err(cause)) if was_shed(&cause) && !self.delivery().is_unanswered() => {
+                self.delivery.lock().heard(Heard::Hearsay, now());
+                return Err(cause.into());
+            }
             Some(Err(cause)) => {
                 was_shed(&cause).then(|| self.delivery.lock().shed());
                 self.pursuit.unanswered().await;

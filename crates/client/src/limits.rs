@@ -4,9 +4,6 @@ use std::time::Duration;
 
 pub use quietmeter_client_core::limits::*;
 
-/// How long a call goes on trying while gateways refuse it as unavailable.
-pub const RETRY_TIME: Duration = Duration::from_secs(12);
-pub const RETRY_PAUSE: Duration = Duration::from_millis(200);
 /// A connection that has shown no sign of life for this long is dead.
 pub const DEAD_TIME: Duration = Duration::from_secs(30);
 /// A read of this size is part of a download, which may be filling the line.

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use metrics::{Counter, Gauge, counter, gauge};
+use quietmeter_budget::Rush;
 use quietmeter_ledger_client::Window;
 use quietmeter_meter::{Basis, Charge, PriceTable};
 use quietmeter_protocol::Money;
@@ -69,6 +70,7 @@ pub struct Stats {
     /// From there until the head of the backend's reply.
     pub backend: Waits,
     pub takings: Takings,
+    pub rush: Rush,
     calls: [Counter; Basis::ALL.len()],
     capped: Counter,
     refusals: [Counter; Code::ALL.len()],
@@ -101,6 +103,7 @@ impl Stats {
             claim: Waits::of_stage("claim"),
             backend: Waits::of_stage("backend"),
             takings: Takings::default(),
+            rush: Rush::default(),
             calls: Basis::ALL.map(calls),
             capped: counter!("quietmeter_gateway_capped_charges_total"),
             refusals: Code::ALL.map(refusals),

@@ -103,6 +103,8 @@ pub const GATEWAY_LOST: &str = "the relay lost its gateway, which may or may not
 pub const GATEWAY_SILENT: u16 = 102;
 /// That of its refusal while it reaches no gateway at all.
 pub const NO_GATEWAY: &str = "the relay has no gateway for this call";
+/// Ends that of an `overloaded` refusal which should end its call, since repeats would only prolong the overload.
+pub const IN_A_RUSH: &str = "far more calls are arriving than can be served, so try again later";
 /// That of a gateway's refusal of a spend that must wait until its home answers or has closed.
 pub const HOME_SILENT: &str = "the ticket's home does not answer, or has only just closed";
 
@@ -260,6 +262,11 @@ pub struct ErrorDetail {
     /// With [`Code::PaidOut`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub payout: Option<Box<PayoutClaim>>,
+}
+
+/// Whether a refusal says that it has come [in a rush](IN_A_RUSH).
+pub fn tells_of_a_rush(code: Code, message: &str) -> bool {
+    code == Code::Overloaded && message.ends_with(IN_A_RUSH)
 }
 
 /// Whether a refusal is one that many callers get at once, and that their repeats would prolong.

@@ -37,7 +37,7 @@ enum Gone {
 
 /// An error means that no reply has been begun.
 pub async fn carry(
-    Relay { gateways, waybills, .. }: &Relay,
+    Relay { gateways, waybills, rush, .. }: &Relay,
     caller: &Caller,
     holder: &Holder,
     wish: Wish,
@@ -45,6 +45,8 @@ pub async fn carry(
 ) -> Result<(), Refusal> {
     // Boxed, so that an open stream does not carry the state of this phase.
     let (head, mut stream) = Box::pin(deliver(gateways, caller, holder, wish, exchange)).await?;
+    // A gateway's own refusal says whether that has a rush.
+    (head.status() == Some(200)).then(|| rush.took());
     let waybill = head.text(waybill::HEADER).and_then(|it| Waybill::parse(it.as_bytes()));
     let (mut consignment, mut first) = (waybill.map(|it| waybills.consign(it)), None);
     // A waybill may come long before its reply, and the caller hears of neither until then.

@@ -33,7 +33,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use metrics::{Counter, counter, gauge};
-use quietmeter_budget::Budget;
+use quietmeter_budget::{Budget, Rush};
 use quietmeter_protocol::DeploymentId;
 use tokio::net::TcpListener;
 use tokio::sync::watch;
@@ -85,6 +85,7 @@ struct Relay {
     shares: Arc<Shares>,
     budget: Arc<Budget<Address>>,
     strain: Arc<Strain>,
+    rush: Rush,
     ready: watch::Receiver<bool>,
     calls: Counter,
 }
@@ -140,6 +141,7 @@ async fn serve(
         shares,
         budget,
         strain,
+        rush: Rush::default(),
         calls: counter!("quietmeter_relay_calls_total"),
     });
     let kept = relay.clone();

@@ -1,11 +1,13 @@
 //! The relay's own answers. None of its refusals says anything about a spend (R7).
 
 use std::cell::RefCell;
+use std::time::Instant;
 
 use bytes::Bytes;
 use futures_util::FutureExt;
 use metrics::Counter;
-use quietmeter_protocol::api::{Code, ErrorBody, ErrorDetail};
+use quietmeter_budget::Rush;
+use quietmeter_protocol::api::{Code, ErrorBody, ErrorDetail, IN_A_RUSH, asks_for_relief};
 use quietmeter_protocol::news;
 use tokio::task::unconstrained;
 
@@ -37,6 +39,12 @@ impl Refusal {
     );
     pub const TOO_LARGE: Self = Self(Code::TooLarge, "the request is larger than gateways take");
     pub const CUT_SHORT: Self = Self(Code::InvalidRequest, "the request did not arrive whole");
+
+    /// Counts it if it is for want of room. In a `rush`, the caller is told of that instead.
+    pub fn amid(self, rush: &Rush) -> Self {
+        let is_rushed = asks_for_relief(self.0, self.1) && rush.refused(Instant::now());
+        if is_rushed { Self(Code::Overloaded, IN_A_RUSH) } else { self }
+    }
 }
 
 /// A whole reply of the relay's own.

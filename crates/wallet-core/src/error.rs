@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use quietmeter_client_core::error::Error as ClientError;
 use quietmeter_client_core::keyring::KeyBreaks;
 use quietmeter_meter::QuoteError;
-use quietmeter_protocol::api::{Code, ErrorDetail};
+use quietmeter_protocol::api::{Code, ErrorDetail, tells_of_a_rush};
 use quietmeter_protocol::{DeploymentId, Dollars, Epoch, Generation, Head, Money};
 
 use crate::heads::{Fork, Lag, to_hex};
@@ -416,6 +416,12 @@ impl Error {
         let takes_long = matches!(self, Self::HeadAhead { .. } | Self::KeyBreaks);
         self.is_transient() && !takes_long
             || matches!(self.code(), Some(Code::PaymentRequired | Code::TicketBarred))
+    }
+
+    /// Whether a server has said that to try again now would only prolong its overload.
+    #[doc(hidden)]
+    pub fn is_in_a_rush(&self) -> bool {
+        matches!(self, Self::Refused(it) if tells_of_a_rush(it.code, &it.message))
     }
 
     #[doc(hidden)]

@@ -19,7 +19,7 @@ pub mod purses;
 pub mod stored;
 pub mod words;
 
-pub use quietmeter_client_core::{Millis, after, answer, elapsed, options, request};
+pub use quietmeter_client_core::{Millis, after, answer, elapsed, options, relief, request};
 
 #[cfg(test)]
 fn seeded() -> proptest::test_runner::Config {

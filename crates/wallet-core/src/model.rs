@@ -13,7 +13,7 @@ use rand::{RngExt, SeedableRng};
 
 use crate::Millis;
 use crate::delivery::{Call, Delivery, Heard, Move, Verdict};
-use crate::once::{Asker, Input, Once};
+use crate::once::{Asker, Input, Once, Spends};
 
 pub const FEE: u64 = 1_000;
 
@@ -115,6 +115,8 @@ pub struct World {
     /// What the app was told of each call that got no answer.
     pub verdicts: Vec<(Element, Verdict)>,
     pub once: Once,
+    /// Those of the last call that ended as [`Verdict::Refused`].
+    refused: Option<Spends>,
 }
 
 impl World {
@@ -135,6 +137,7 @@ impl World {
             has_hostile_relay,
             verdicts,
             once,
+            refused: None,
         }
     }
 
@@ -211,6 +214,22 @@ impl World {
                 _ => {}
             }
         }
+        // A relay says that it is overloaded, and may pass the spend on all the same.
+        if self.has_hostile_relay && self.rng.random_ratio(1, 6) {
+            if self.rng.random() && self.store.claim(&message, self.epoch) {
+                self.store.unheard.push(ticket);
+            }
+            delivery.heard(Heard::Hearsay, self.now);
+            // Unless that ends its delivery, it is offered again.
+            let is_rushed = match self.rng.random_range(0..3) {
+                0 => return Some(Phase::Sent(message, delivery)),
+                draw => draw == 1,
+            };
+            return self.go_on(task, ticket, |call| {
+                call.left_open(&delivery);
+                if is_rushed { call.rushed() } else { call.failed(!is_for_good) }
+            });
+        }
         if !is_refused && self.store.claim(&message, self.epoch) && is_lost {
             self.store.unheard.push(ticket);
         }
@@ -227,7 +246,8 @@ impl World {
         let Some((winner, charge)) = self.collect(ticket) else {
             return Some(Phase::Sent(message, delivery));
         };
-        if winner.salt == message.salt && !delivery.is_unanswered() && message.digest.is_some() {
+        let is_heard = !delivery.is_unanswered() && !delivery.met_hearsay();
+        if winner.salt == message.salt && is_heard && message.digest.is_some() {
             self.paid += 1;
             return None;
         }
@@ -262,6 +282,7 @@ impl World {
                         inherits: false,
                     };
                     self.once.handle(self.now, Input::Refused(asker, call.refused()));
+                    self.refused = Some(call.refused());
                 }
                 self.verdicts.push((digest, verdict));
                 None

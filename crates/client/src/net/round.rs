@@ -4,9 +4,11 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use quietmeter_client_core::error::{Error, Result};
+use quietmeter_client_core::relief::Relief;
 use quietmeter_credit::tree::TreeError;
 use quietmeter_protocol::api::{Code, ErrorDetail};
 
+use crate::net::sealed::shedding_in;
 use crate::net::way::Hop;
 use crate::platform::sleep;
 
@@ -65,7 +67,7 @@ where
     loop {
         let mut round = round()?;
         let outcome = round.first(&attempt).await;
-        match outcome.is_err().then(|| again(round.pause)).flatten() {
+        match outcome.is_err().then(|| again(round.pause.max(round.relief.pause()))).flatten() {
             Some(pause) => sleep(pause).await,
             None => return outcome,
         }
@@ -81,6 +83,7 @@ pub struct Round {
     /// What a gateway that did answer said or got wrong. It tells more than the silence of others.
     verdict: Option<Error>,
     pause: Option<Duration>,
+    relief: Relief,
     /// The region of the spend's home.
     home: Option<String>,
 }
@@ -106,6 +109,7 @@ impl Round {
             may_be_the_network: false,
             verdict: None,
             pause: None,
+            relief: Relief::default(),
             home: None,
         }
     }
@@ -160,19 +164,26 @@ impl Round {
         self.may_be_the_network |= matches!(miss, Miss::Unreachable(_));
         match miss {
             Miss::Refused(detail, pause) => {
-                self.verdict = Some(Error::Refused(detail));
                 self.pause = pause.or(self.pause);
-                return;
+                return self.refused(gateway, detail);
             }
             Miss::Hedged(next) => return self.try_next(*next),
             Miss::Tree(cause) => self.verdict = Some(Error::Tree(format!("{url}: {cause}"))),
             Miss::Unreachable(cause) | Miss::Distrusted(cause) => {
+                shedding_in(&cause).into_iter().for_each(|it| self.refused(gateway, it));
                 let cause = format!("{url}: {cause}");
                 self.causes.retain(|earlier| *earlier != cause);
                 self.causes.push(cause);
             }
         }
         gateway.failed();
+    }
+
+    fn refused(&mut self, by: &Hop, detail: ErrorDetail) {
+        let is_spared = self.relief.spares(detail.code, &detail.message);
+        let is_over = self.relief.ends_the_round();
+        self.untried.retain(|it| !(is_over || is_spared && it.address == by.address));
+        self.verdict = Some(Error::Refused(detail));
     }
 
     /// Each gateway that could not be used, with the cause.

@@ -8,8 +8,9 @@ use http::{HeaderMap, HeaderName, HeaderValue, Request, Response, StatusCode};
 use hyper::body::Frame;
 use quietmeter_protocol::Sector;
 use quietmeter_protocol::api::{
-    AGAIN_HEADER, Code, DETOUR_HEADER, GATEWAY_LOST, SEALED_PATH, SEALED_REPLY_TYPE,
-    SEALED_REQUEST_TYPE, TURN_HEADER, URGENT_HEADER, asks_for_relief,
+    AGAIN_HEADER, Code, DETOUR_HEADER, ErrorDetail, GATEWAY_LOST, IN_A_RUSH, SEALED_PATH,
+    SEALED_REPLY_TYPE, SEALED_REQUEST_TYPE, TURN_HEADER, URGENT_HEADER, asks_for_relief,
+    tells_of_a_rush,
 };
 use quietmeter_seal::{Field, Part, ReplyReader, SealingKey};
 use rand::seq::IteratorRandom;
@@ -42,6 +43,16 @@ const OVERLOADED: &str = "it is overloaded";
 /// Whether the relay's word for a request that failed for this `cause` asks for relief.
 pub fn was_shed(cause: &str) -> bool {
     cause.starts_with(OVERLOADED)
+}
+
+/// The refusal behind such a `cause`, in words that no relay has chosen.
+pub fn shedding_in(cause: &str) -> Option<ErrorDetail> {
+    let message = match cause.contains(IN_A_RUSH) {
+        true => format!("a relay or its gateway is overloaded; {IN_A_RUSH}"),
+        false => "a relay or its gateway is overloaded".into(),
+    };
+    let (code, (price, rates, payout)) = (Code::Overloaded, Default::default());
+    was_shed(cause).then_some(ErrorDetail { code, message, retryable: true, price, rates, payout })
 }
 
 /// Whether a request that failed for this `cause` is said to have been turned away unopened.
@@ -91,10 +102,14 @@ pub async fn open(
         let refusal = refusal_in(&body).filter(|it| it.message != GATEWAY_LOST);
         let wants_a_new_key = refusal.as_ref().is_some_and(|it| it.code == Code::UnknownKey);
         let may_have_passed = refusal.is_none() && head.status.is_server_error();
+        let is_rushed = refusal.as_ref().is_some_and(|it| tells_of_a_rush(it.code, &it.message));
         let cause = match (wants_a_new_key, head.status) {
             (true, _) => NO_KEY.into(),
             (false, status) if may_have_passed => {
                 format!("it answered {status} {UNSEALED}, and may have passed the request on")
+            }
+            (false, status) if is_rushed => {
+                format!("{OVERLOADED} ({IN_A_RUSH}): it answered {status} {UNSEALED}")
             }
             (false, status) if refusal.is_some_and(|it| asks_for_relief(it.code, &it.message)) => {
                 format!("{OVERLOADED}: it answered {status} {UNSEALED}")

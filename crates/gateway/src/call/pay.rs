@@ -89,6 +89,7 @@ pub async fn pay(
             let (quote, claimed) =
                 paid.await.inspect_err(|it| _ = (!is_ours(it)).then(|| source.wasted()))?;
             gateway.stats.admission.count(1, arrived.elapsed());
+            gateway.stats.rush.took();
             Ok((quote, Some(claimed)))
         }
     }

@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use quietmeter_meter::{Kind, Quote, QuoteError};
 use quietmeter_protocol::api::{
-    ANSWER_HEADER, Code, ErrorBody, ErrorDetail, GATEWAY_HEADER, WHOLE,
+    ANSWER_HEADER, Code, ErrorBody, ErrorDetail, GATEWAY_HEADER, IN_A_RUSH, WHOLE,
 };
 use quietmeter_protocol::{DecodeError, GatewayName, Money, PayoutClaim, RefundTicket, quoted};
 use quietmeter_store_client::Unavailable;
@@ -173,12 +173,17 @@ impl Refusal {
         format!("event: error\ndata: {data}\n\n").into_bytes()
     }
 
-    pub async fn send(self, gateway: &Gateway, caller: &mut impl Caller) {
+    pub async fn send(mut self, gateway: &Gateway, caller: &mut impl Caller) {
         if self.is_unheard {
             return;
         }
         if self.is_counted {
             gateway.stats.refused(self.code);
+        }
+        let is_shed = self.code == Code::Overloaded && !self.is_the_answer;
+        if is_shed && gateway.stats.rush.refused(std::time::Instant::now()) {
+            let cause = self.message.split(';').next().unwrap_or_default();
+            self.message = format!("{cause}; {IN_A_RUSH}").into();
         }
         let advice = match self.code.retryable() {
             true => header("retry-after", "1"),

@@ -25,16 +25,16 @@ pub enum Outcome {
 }
 
 impl Outcome {
-    pub fn asks_for_relief(&self) -> bool {
-        match self {
-            Self::Refused(code, _, message) => asks_for_relief(*code, message),
+    /// The code and message of a refusal that asks for relief, sealed or not.
+    pub fn plea(&self) -> Option<(Code, &str)> {
+        let (code, message) = match self {
+            Self::Refused(code, _, message) => (*code, &**message),
             Self::Outer(cause, _) => {
-                let message =
-                    cause.strip_prefix("Overloaded (").and_then(|it| it.strip_suffix(')'));
-                message.is_some_and(|it| asks_for_relief(Code::Overloaded, it))
+                (Code::Overloaded, cause.strip_prefix("Overloaded (")?.strip_suffix(')')?)
             }
-            _ => false,
-        }
+            _ => return None,
+        };
+        asks_for_relief(code, message).then_some((code, message))
     }
 
     /// Whether the request may still be in some queue.

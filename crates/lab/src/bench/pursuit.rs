@@ -11,19 +11,42 @@ use http::{HeaderValue, Request};
 use quietmeter_credit::TicketId;
 use quietmeter_protocol::api::{Code, RESUME_HEADER, RESUME_PATH, URGENT_HEADER};
 use quietmeter_protocol::{RESUME_TIME, Resume};
-use quietmeter_wallet_core::Millis;
 use quietmeter_wallet_core::delivery::{Delivery, Heard};
-use quietmeter_wallet_core::limits::{RESUME_PACE, RESUME_SPREAD};
+use quietmeter_wallet_core::limits::{RESUME_PACE, RESUME_SPREAD, RETRY_PAUSE, RETRY_TIME};
+use quietmeter_wallet_core::relief::Relief;
+use quietmeter_wallet_core::{Millis, after, elapsed};
 use tokio::time::sleep;
 
 use super::balancer::Aim;
 use super::call::{Call, look_up};
 use super::client::Answered;
 use super::outcome::Outcome;
+use super::worker::Shared;
 use crate::caller::Reply;
 
 /// The pause that a refusal asks for.
 const RETRY_AFTER: Duration = Duration::from_secs(1);
+
+/// The tries that are made in a row.
+#[derive(Default)]
+struct Round {
+    tries: usize,
+    asked: Option<Duration>,
+    relief: Relief,
+}
+
+impl Round {
+    /// Counts a try. A wallet gives each of its `hops` two, and the load's callers go round an outage with two in all.
+    fn goes_on(&mut self, outcome: &Outcome, hops: usize) -> bool {
+        self.tries += 1;
+        let most = match outcome.plea() {
+            Some((code, message)) if self.relief.spares(code, message) => hops,
+            Some((Code::Overloaded, _)) => 2 * hops,
+            _ => 2,
+        };
+        self.tries < most && !self.relief.ends_the_round()
+    }
+}
 
 impl Call<'_> {
     /// Follows a call whose first offer had this `outcome` to its end.
@@ -33,24 +56,40 @@ impl Call<'_> {
         aim: &mut Aim,
         spend: &HeaderValue,
     ) -> Result<Outcome> {
-        let (began, mut asked) = (Instant::now(), None);
-        let mut delivery = Delivery::new(TicketId::random_lane(0), rand::random(), 0);
-        for tries in 1.. {
+        let (began, mut round) = (Instant::now(), Round::default());
+        let (spend_at, mut failing_since) =
+            (|now| Delivery::new(TicketId::random_lane(0), rand::random(), now), None);
+        let mut delivery = spend_at(0);
+        loop {
             let now = began.elapsed().as_millis() as Millis;
-            if outcome.asks_for_relief() {
+            if outcome.plea().is_some() {
                 delivery.shed();
                 self.was_shed.set(self.worker.shared.relays.is_some());
             }
             match outcome {
                 Outcome::Cut(answered) => return self.resume(answered, aim).await,
                 _ if !outcome.is_passing() => break,
-                Outcome::Refused(code, ..) if code != Code::InProgress => asked = Some(RETRY_AFTER),
+                Outcome::Refused(code, ..) if code != Code::InProgress => {
+                    round.asked = Some(RETRY_AFTER)
+                }
+                _ if outcome.plea().is_some() => delivery.heard(Heard::Hearsay, now),
                 _ => delivery.heard(Heard::Silence, now),
             }
-            // Two ways are tried in a row.
-            if tries % 2 == 0 {
-                let Some(pause) = delivery.pause(asked.take(), now) else { break };
-                sleep(pause).await;
+            if !round.goes_on(&outcome, self.hops()) {
+                let Round { asked, relief, .. } = std::mem::take(&mut round);
+                let is_shed = matches!(outcome.plea(), Some((Code::Overloaded, _)));
+                match delivery.pause(asked.max(relief.pause()), now) {
+                    Some(pause) => sleep(pause).await,
+                    None if !is_shed || relief.pause().is_some() || delivery.is_unanswered() => {
+                        break;
+                    }
+                    None if elapsed(*failing_since.get_or_insert(now), now) > RETRY_TIME => break,
+                    // A wallet proves its ticket again. The servers cannot tell that from this.
+                    None => {
+                        sleep(RETRY_PAUSE).await;
+                        (delivery, _) = (spend_at(after(now, RETRY_PAUSE)), self.was_shed.take());
+                    }
+                }
             }
             self.worker.note("offered again");
             *aim = self.another_way();
@@ -93,6 +132,12 @@ impl Call<'_> {
             }
         }
         Ok(Outcome::Cut(answered))
+    }
+
+    /// How many relays a wallet would list, or else gateways.
+    fn hops(&self) -> usize {
+        let Shared { relays, balancer, .. } = &*self.worker.shared;
+        relays.as_ref().map_or(balancer.gateways.len(), |it| it.all.len())
     }
 
     fn another_way(&self) -> Aim {

@@ -15,7 +15,7 @@ use super::stand_in::{Act, StandIn};
 use super::*;
 
 /// A funded wallet whose only relay is a stand-in before the real one. It speaks only HTTP/1.1.
-async fn behind_a_stand_in(testbed: &Testbed) -> Result<(Wallet, StandIn)> {
+pub async fn behind_a_stand_in(testbed: &Testbed) -> Result<(Wallet, StandIn)> {
     let relay = StandIn::to(&testbed.urls(NodeRole::Relay)[0]).await?;
     let wallet = testbed.wallet("w", "1").await?;
     pay(&wallet, "renews the deposit").await?;

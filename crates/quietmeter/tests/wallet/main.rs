@@ -47,6 +47,7 @@ mod restored;
 mod resumed;
 mod roots;
 mod run;
+mod rushed;
 mod sectors;
 mod silence;
 mod slow_lines;

@@ -244,7 +244,7 @@ impl Session {
     /// Answers a request in a task of its own. One that there is no memory for is cut.
     fn begin(self: &Arc<Self>, errand: Result<Errand, Refusal>, exchange: impl Exchange + 'static) {
         if let Err(refusal @ (Refusal::NO_TIME | Refusal::NO_BANDWIDTH)) = errand {
-            return Page::from(refusal).send_at_once(exchange);
+            return Page::from(refusal.amid(&self.relay.rush)).send_at_once(exchange);
         }
         let Some(holder) = self.holder.stream(limits::OPEN_BYTES) else { return };
         holder.may_pay(true);
@@ -283,7 +283,7 @@ impl Session {
                 self.relay.calls.increment(1);
                 match call::carry(&self.relay, &self.caller, &holder, wish, &mut exchange).await {
                     Ok(()) => return,
-                    Err(refusal) => refusal.into(),
+                    Err(refusal) => refusal.amid(&self.relay.rush).into(),
                 }
             }
             Err(refusal) => refusal.into(),

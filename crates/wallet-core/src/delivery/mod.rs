@@ -45,7 +45,7 @@ pub enum Verdict {
     Ran(Money),
     /// It was refunded in full, as when its gateway has died, and may have run before that.
     Refunded,
-    /// Gateways refused every offer, but a relay could still deliver its spends. It may be
+    /// Every offer was refused, but a relay could still deliver its spends. It may be
     /// repeated once [`super::once::Once`] has [those](Call::refused).
     Refused,
     /// It may have run, or may yet, but only once.
@@ -63,6 +63,8 @@ pub struct Call {
     salts: Vec<Salt>,
     /// An offer of the ticket that is being decided went unanswered.
     met_silence: bool,
+    /// Only a relay's word says that one was not taken. That ends the wait, but a full refund may still hide a run.
+    met_hearsay: bool,
     /// A second run does no harm, as with a model, which only answers.
     may_repeat: bool,
     is_closing: bool,
@@ -72,8 +74,9 @@ pub struct Call {
 
 impl Call {
     pub fn new(may_repeat: bool) -> Self {
-        let (bound, salts, met_silence, is_closing, has_given_up, cuts) = Default::default();
-        Self { bound, salts, met_silence, may_repeat, is_closing, has_given_up, cuts }
+        let (bound, salts, met_silence, met_hearsay, is_closing, has_given_up, cuts) =
+            Default::default();
+        Self { bound, salts, met_silence, met_hearsay, may_repeat, is_closing, has_given_up, cuts }
     }
 
     pub fn is_closing(&self) -> bool {
@@ -83,6 +86,7 @@ impl Call {
     /// Takes in a spend that ended with neither an answer nor a refund ticket.
     pub fn left_open(&mut self, delivery: &Delivery) {
         self.met_silence |= delivery.is_unanswered() && !self.is_closing;
+        self.met_hearsay |= delivery.met_hearsay() && !self.is_closing;
         if delivery.is_in_doubt() {
             let bound = *self.bound.get_or_insert(delivery.ticket);
             assert_eq!(bound, delivery.ticket, "a call is in doubt on one ticket at most");
@@ -91,15 +95,20 @@ impl Call {
     }
 
     /// The spends behind [`Verdict::Refused`]. A claim that a shard's outage left half made is refunded
-    /// in full, so that does not count as a run.
+    /// in full, so that does not count as a run if gateways themselves have refused them.
     pub fn refused(&self) -> Spends {
         let ticket = self.bound.expect("only a call that is in doubt ends so");
-        Spends { ticket, salts: self.salts.clone(), may_repeat: true }
+        Spends {
+            ticket,
+            salts: self.salts.clone(),
+            may_repeat: self.may_repeat || !self.met_hearsay,
+        }
     }
 
     /// Takes in a spend that ended with a refund ticket, before [`Self::charged`].
     pub fn ended(&mut self, delivery: &Delivery) {
         self.met_silence |= delivery.met_silence() && !self.is_closing;
+        self.met_hearsay |= delivery.met_hearsay() && !self.is_closing;
     }
 
     /// The last move failed, for a cause that `may_pass`.
@@ -114,6 +123,15 @@ impl Call {
             (None, false) => Move::Report(Verdict::NotRun),
             (Some(_), true) => Move::SameTicket,
             (Some(_), false) => self.close(),
+        }
+    }
+
+    /// The last move was refused in a rush. To close its ticket would take a place from a call that pays, so
+    /// that is left until its repeat comes.
+    pub fn rushed(&mut self) -> Move {
+        match self.bound {
+            Some(_) if !self.met_silence => Move::Report(Verdict::Refused),
+            _ => self.failed(false),
         }
     }
 
@@ -135,7 +153,7 @@ impl Call {
     pub fn charged(&mut self, charge: Option<Money>) -> Move {
         match charge {
             // A dead gateway's calls are refunded in full, however far their backends had got.
-            Some(Money::ZERO) if self.met_silence && !self.may_repeat => {
+            Some(Money::ZERO) if self.is_unheard() && !self.may_repeat => {
                 Move::Report(Verdict::Refunded)
             }
             Some(Money::ZERO) => self.turned_back(),
@@ -146,7 +164,12 @@ impl Call {
 
     /// Another spend has the ticket, but the call may have won it at its home first, and run for nothing (H10).
     pub fn shut_out(&mut self) -> Move {
-        self.charged(self.met_silence.then_some(Money::ZERO))
+        self.charged(self.is_unheard().then_some(Money::ZERO))
+    }
+
+    /// Whether a gateway may have taken an offer without a word to the wallet.
+    fn is_unheard(&self) -> bool {
+        self.met_silence || self.met_hearsay
     }
 
     /// The store has settled the call's own spend, and the call may be paid for again.
@@ -156,7 +179,8 @@ impl Call {
     }
 
     fn start_over(&mut self) -> Move {
-        (self.bound, self.met_silence, self.is_closing) = (None, false, false);
+        (self.bound, self.is_closing) = (None, false);
+        (self.met_silence, self.met_hearsay) = (false, false);
         self.salts.clear();
         if self.has_given_up {
             Move::Report(Verdict::NotRun)

@@ -59,6 +59,7 @@ fn repeat_a_refused_call(world: &mut World) {
     let asker = Asker { likeness: digest, step: None, digest, visit: None, inherits: false };
     match world.once.handle(since, Input::Asks(asker)).unwrap() {
         Effect::Refuse(Loss::Charged(charge)) => world.verdicts[at].1 = Verdict::Ran(charge),
+        Effect::Refuse(Loss::MayHaveRun) => world.verdicts[at].1 = Verdict::Refunded,
         Effect::Refuse(other) => panic!("a refused call has ended as {other:?}"),
         Effect::Decide(_) => world.start(Goal::Cancel),
         Effect::Pay => {

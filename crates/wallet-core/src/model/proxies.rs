@@ -310,9 +310,7 @@ impl Machine {
             }
             Some(Verdict::Ran(_) | Verdict::Refunded | Verdict::InDoubt) => return self.cut(guest),
             Some(Verdict::Refused) if !self.makes(Mistake::ForgetsRefusals) => {
-                let ticket = guest.spends.last().unwrap().0;
-                let salts = guest.spends.iter().map(|(_, salt)| *salt).collect();
-                let spends = Spends { ticket, salts, may_repeat: true };
+                let spends @ Spends { ticket, .. } = self.world.refused.take().unwrap();
                 self.tell(Input::Refused(Self::asker(&guest), spends));
                 self.refused.push(ticket);
                 self.losses.push(guest.clone());

@@ -40,6 +40,8 @@ pub enum Reach {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Cause {
     Passing,
+    /// It will pass too, but servers have far more calls than they can serve.
+    Rushed,
     /// The ticket's shard did not answer, and other lanes' may.
     Unreachable,
     /// The ticket's home will run no call for it (H6).
@@ -312,7 +314,13 @@ impl Purses {
                 Reach::InDoubt => {}
             }
             lane.is_shown |= cause == Cause::Barred;
-            if ending != Ending::Running && (cause == Cause::Unreachable || !purpose.is_call()) {
+            if cause == Cause::Rushed && reach == Reach::InDoubt && purpose == Purpose::Call {
+                // Its look-up and its cancel would be a second rush. Whoever waits for the lane cuts this short.
+                let percent = salt.unwrap_or(0) % 90 + 11;
+                lane.live.pause.begin(super::limits::AFTER_A_RUSH * percent as u32 / 100, now);
+            } else if ending != Ending::Running
+                && (cause == Cause::Unreachable || !purpose.is_call())
+            {
                 lane.live.pause.fail(now);
             }
         });

@@ -65,6 +65,8 @@ pub const CLAIM_PAUSE: Duration = Duration::from_millis(25);
 pub const TENDING: Duration = Duration::from_secs(30);
 /// The longest pause before a job that nobody waits for is tried again.
 pub const LONGEST_PAUSE: Duration = Duration::from_secs(320);
+/// The lane of a call that was refused in a rush is left alone for up to this long, at random.
+pub const AFTER_A_RUSH: Duration = Duration::from_secs(300);
 /// How long holders have after a switch to close their own purses.
 pub const SWITCH_GRACE: Duration = Duration::from_secs(15);
 /// How long it is believed that no other slot of this wallet is free.

@@ -77,6 +77,7 @@ impl Job {
                 Error::Unsettled => Cause::Unreachable,
                 _ if error.code() == Some(Code::ShardUnavailable) => Cause::Unreachable,
                 _ if error.code() == Some(Code::TicketBarred) => Cause::Barred,
+                _ if error.is_in_a_rush() => Cause::Rushed,
                 _ if error.is_worth_retrying() => Cause::Passing,
                 _ => Cause::Lasting,
             };

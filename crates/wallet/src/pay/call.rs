@@ -84,8 +84,9 @@ pub(crate) async fn pay(
             Outcome::Failed(Error::Unsettled, _) => return Err(Error::Unsettled),
             Outcome::Failed(failure, delivery) => {
                 delivery.inspect(|delivery| call.left_open(delivery));
+                let is_rushed = failure.is_in_a_rush();
                 let endured = payer.patience.endure(failure).await;
-                let next = call.failed(endured.is_ok());
+                let next = if is_rushed { call.rushed() } else { call.failed(endured.is_ok()) };
                 cause = endured.unwrap_or_else(|last| last);
                 next
             }

@@ -32,7 +32,8 @@ impl Patience {
         let has_new_root = cause.code() == Some(Code::StaleRoot)
             && !std::mem::replace(&mut self.has_met_stale_root, true);
         let time = if self.has_met_a_home { limits::HOME_RETRY_TIME } else { limits::RETRY_TIME };
-        if !cause.is_worth_retrying() || (since.elapsed() > time && !has_new_root) {
+        let is_over = cause.is_in_a_rush() || since.elapsed() > time && !has_new_root;
+        if !cause.is_worth_retrying() || is_over {
             return Err(cause);
         }
         self.successes = 0;
