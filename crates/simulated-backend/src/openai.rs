@@ -117,13 +117,23 @@ pub(crate) fn embeddings(script: &Script) -> String {
 
 /// Appends a reply or a chunk up to its first choice.
 fn open(script: &Script, json: &mut String) {
+    if script.behaviour.stamps && !script.behaviour.is_prose {
+        return open_at(script, now(), json);
+    }
+    *json += script.chunk_start.get_or_init(|| {
+        let mut start = String::new();
+        open_at(script, CREATED, &mut start);
+        start
+    });
+}
+
+fn open_at(script: &Script, created: u64, json: &mut String) {
     let (prefix, object) = match (script.dialect, script.streams) {
         (Dialect::Chat, false) => (r#"{"id":"chatcmpl-"#, "chat.completion"),
         (Dialect::Chat, true) => (r#"{"id":"chatcmpl-"#, "chat.completion.chunk"),
         _ => (r#"{"id":"cmpl-"#, "text_completion"),
     };
-    let Script { seed, model, behaviour, .. } = script;
-    let created = if behaviour.stamps && !behaviour.is_prose { now() } else { CREATED };
+    let Script { seed, model, .. } = script;
     _ = write!(
         json,
         r#"{prefix}{seed:016x}","object":"{object}","created":{created},"model":{model},"choices":["#
@@ -150,7 +160,10 @@ fn now() -> u64 {
 
 /// `answer` appends its member, and returns the reason for finishing.
 fn choice(index: u64, json: &mut String, answer: impl FnOnce(&mut String) -> &'static str) {
-    _ = write!(json, r#"{{"index":{index},"#);
+    match index {
+        0 => *json += r#"{"index":0,"#,
+        _ => _ = write!(json, r#"{{"index":{index},"#),
+    }
     let finish = answer(json);
     json.extend([r#","logprobs":null,"finish_reason":"#, finish, "}"]);
 }

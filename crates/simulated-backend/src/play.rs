@@ -21,7 +21,7 @@ use crate::script::{Part, Script};
 const BEFORE_BREAKING: Duration = Duration::from_millis(20);
 const TICK: Duration = Duration::from_millis(1);
 const SLOTS: usize = 256;
-/// So many rows ahead are fetched into the cache.
+/// So many rows ahead, what a row points to is fetched into the cache. The row itself is twice as far ahead.
 const AHEAD: usize = 4;
 
 thread_local! {
@@ -91,7 +91,8 @@ impl Play {
 
     /// Sends all of it. Giving up resets the stream.
     pub async fn on(self, stream: &mut Stream) -> Option<()> {
-        let mut row = Box::new(Row { play: self, spout: stream.spout(), back: None });
+        let spout = stream.spout();
+        let mut row = Box::new(Row { play: self, stream: spout.span(), spout, back: None });
         loop {
             let piece;
             (row, piece) = crate::listen::unless_closed(stream, row.next_piece()).await??;
@@ -108,11 +109,18 @@ impl Play {
 struct Row {
     play: Play,
     spout: Spout,
+    /// Where the state of `spout` was at the start.
+    stream: Span,
     /// Takes the row when it leaves the wheel, with what its stream had no room for.
     back: Option<oneshot::Sender<(Box<Row>, Vec<u8>)>>,
 }
 
 impl Row {
+    fn prefetch(&self) {
+        self.stream.prefetch();
+        self.play.script.chunk_start.get().inspect(|it| Span::of(it.as_str()).prefetch());
+    }
+
     fn is_steady(&self) -> bool {
         let Play { next, script, .. } = &self.play;
         matches!(next, Some(Part::Token(_))) && script.behaviour.pace >= TICK && !self.play.breaks()
@@ -171,8 +179,12 @@ impl Wheel {
             self.turned = ((self.turned.0 + 1) % SLOTS, self.turned.1 + TICK);
             let mut due = std::mem::take(&mut self.slots[self.turned.0]);
             self.rows -= due.len();
+            due.iter().rev().take(2 * AHEAD).for_each(|row| Span::of(&**row).prefetch());
+            due.iter().rev().take(AHEAD).for_each(|row| row.prefetch());
             while let Some(row) = due.pop() {
-                due.len().checked_sub(AHEAD).inspect(|at| Span::of(&*due[*at]).prefetch());
+                let ahead = |rows| due.len().checked_sub(rows).map(|at: usize| &*due[at]);
+                ahead(2 * AHEAD).into_iter().for_each(|row| Span::of(row).prefetch());
+                ahead(AHEAD).into_iter().for_each(Row::prefetch);
                 self.play(row);
             }
             self.slots[self.turned.0] = due;
@@ -181,7 +193,7 @@ impl Wheel {
     }
 
     fn play(&mut self, mut row: Box<Row>) {
-        let Row { play, spout, back } = &mut *row;
+        let Row { play, spout, back, .. } = &mut *row;
         if play.due > self.turned.1 {
             // A long wait takes several turns of the wheel, and its caller may leave meanwhile.
             if back.as_ref().is_some_and(|it| !it.is_closed()) {

@@ -1,5 +1,7 @@
 //! Decides the answer to a model request, apart from how any API spells it.
 
+use std::sync::OnceLock;
+
 use quietmeter_meter::Usage;
 use serde_json::Value;
 
@@ -56,6 +58,8 @@ pub(crate) struct Script {
     pub tool: Option<String>,
     pub wants_base64: bool,
     pub input_tokens: u64,
+    /// What each of OpenAI's chunks begins with, unless that has the time in it.
+    pub chunk_start: OnceLock<String>,
 }
 
 impl Script {
@@ -99,6 +103,7 @@ impl Script {
             tool: tool_to_call(&request).filter(|_| tokens.min(cap) > 0),
             wants_base64: request["encoding_format"] == "base64",
             input_tokens: prompt.len().div_ceil(BYTES_PER_TOKEN).max(1) as u64,
+            chunk_start: OnceLock::new(),
             behaviour,
         })
     }

@@ -43,6 +43,8 @@ pub struct Call<'a> {
     pub conduct: Conduct,
     pub due: Instant,
     pub second: Option<usize>,
+    /// How many streams its events' times stand for. With 0 it is not read promptly before its end.
+    pub weight: u32,
     pub token: Token,
     /// That of the last request with the token.
     pub turn: Cell<u32>,
@@ -271,7 +273,7 @@ impl Call<'_> {
         let (status, expected) = (reply.status, self.order.status());
         ensure!(status == expected, "an honest call got {status}, and not {expected}");
         let hung_up = self.conduct == Conduct::HangUp && status.is_success();
-        let is_usual = self.order.reading == Reading::Promptly && self.order.failure.is_none();
+        let is_usual = self.order.is_usual();
         let overhead = (reply.first_byte - self.due).saturating_sub(reply.backend_time);
         // A ticket with a home needs no far round trip, so none is excused.
         let distances = worker.shared.distances.as_ref().filter(|_| self.lane.home() == Home::NONE);
@@ -294,7 +296,7 @@ impl Call<'_> {
         let (ticket, timeline) =
             if hung_up { Default::default() } else { self.order.check(answered)? };
         if is_usual {
-            worker.count_stream(&timeline);
+            worker.count_stream(&timeline, self.weight);
         }
         let ticket = match ticket {
             Some(ticket) => ticket,
@@ -370,6 +372,7 @@ impl Call<'_> {
             },
             message: self.worker.address(request, aim, self.lane.nullifier().sector()),
             transcript,
+            dozes_until: (self.weight == 0).then(|| self.due + self.order.length),
         };
         let is_first = self.last_hop.replace(Some(outgoing.message.hop())).is_none();
         let sent = self.worker.wire.send(outgoing).await;
@@ -453,7 +456,14 @@ async fn ask(worker: &Worker, lane: &Lane, request: Request<Bytes>) -> Result<Ou
     outcome(
         worker
             .wire
-            .send(Outgoing { due, limit: SILENCE, reading, message, transcript: None })
+            .send(Outgoing {
+                due,
+                limit: SILENCE,
+                reading,
+                message,
+                transcript: None,
+                dozes_until: None,
+            })
             .await
             .reply,
     )

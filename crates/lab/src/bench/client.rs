@@ -13,7 +13,9 @@ use rustix::process::{Resource, getrlimit};
 
 use super::transcript::SharedTranscript;
 use super::workload::{Connections, Workload};
-use crate::caller::{self, ClosesFirst, Listener, Reading, Reply, Route, Sealed, direct, sealed};
+use crate::caller::{
+    self, ClosesFirst, Doze, Listener, Reading, Reply, Route, Sealed, direct, sealed,
+};
 
 /// A gateway closes a connection that has been idle for 75 s, perhaps just as a request goes out.
 const LONGEST_IDLE: Duration = Duration::from_secs(60);
@@ -70,6 +72,8 @@ pub struct Outgoing {
     pub message: Box<Message>,
     /// Reads the answer, if that is a stream.
     pub transcript: Option<SharedTranscript>,
+    /// From its first bytes until then, the answer is read only now and then. Its connection has no other call.
+    pub dozes_until: Option<Instant>,
 }
 
 pub enum Message {
@@ -97,7 +101,12 @@ pub struct Answered {
 enum Connection {
     ToGateway(caller::Connection),
     /// A place for one call on it.
-    ToRelay(Rc<quietmeter_mux::Client>),
+    ToRelay(Rc<Link>),
+}
+
+struct Link {
+    client: quietmeter_mux::Client,
+    doze: Doze,
 }
 
 pub enum Failure {
@@ -130,7 +139,7 @@ impl Client {
     }
 
     pub async fn send(&self, outgoing: Outgoing) -> Result<Answered, Failure> {
-        let Outgoing { limit, reading, message, transcript, .. } = outgoing;
+        let Outgoing { limit, reading, message, transcript, dozes_until, .. } = outgoing;
         let to = message.hop();
         let kept = self.take_idle(to).await;
         if kept.is_none() && !self.make_room(to) {
@@ -143,7 +152,8 @@ impl Client {
             let listener: Listener = feed.as_ref().map(|feed| feed as _);
             match *message {
                 Message::Sealed(sealed) => {
-                    self.through_relay(kept, sealed, reading, listener, &mut reply).await
+                    self.through_relay(kept, sealed, (reading, dozes_until), listener, &mut reply)
+                        .await
                 }
                 Message::Direct(_, request) => {
                     self.straight(kept, to, request, reading, listener, &mut reply).await
@@ -167,34 +177,41 @@ impl Client {
         &self,
         kept: Option<Connection>,
         sealed: Sealed,
-        reading: Reading,
+        (reading, dozes_until): (Reading, Option<Instant>),
         listener: Listener<'_>,
         reply: &mut Option<Reply>,
     ) -> Result<Option<Connection>> {
         let route = &self.routes[sealed.relay];
-        let client = match kept {
-            Some(Connection::ToRelay(client)) => client,
+        let link = match kept {
+            Some(Connection::ToRelay(link)) => link,
             _ => Box::pin(self.connect(sealed.relay)).await?,
         };
-        sealed::exchange(&client, route, sealed, reading, listener, reply).await?;
-        Ok(Some(Connection::ToRelay(client)))
+        let Link { client, doze } = &*link;
+        let drowsy = listener.zip(dozes_until).map(|(listener, end)| {
+            move |piece: &[u8], came| (listener(piece, came), doze.until(end)).0
+        });
+        let listener = drowsy.as_ref().map(|it| it as _).or(listener);
+        sealed::exchange(client, route, sealed, reading, listener, reply).await?;
+        Ok(Some(Connection::ToRelay(link)))
     }
 
     /// Returns one place on a new connection, and leaves the others for later calls.
-    async fn connect(&self, relay: usize) -> Result<Rc<quietmeter_mux::Client>> {
+    async fn connect(&self, relay: usize) -> Result<Rc<Link>> {
         let is_link = self.sockets.calls_on_each >= CALLS_ON_A_LINK;
         let _turn = if is_link { Some(self.opening[relay].lock().await) } else { None };
-        if is_link && let Some(Connection::ToRelay(client)) = self.take_idle(relay).await {
-            return Ok(client);
+        if is_link && let Some(Connection::ToRelay(link)) = self.take_idle(relay).await {
+            return Ok(link);
         }
-        let client = Rc::new(self.routes[relay].multiplex(self.open[relay].clone()).await?);
+        let (doze, held) = (Doze::default(), self.open[relay].clone());
+        let client = self.routes[relay].multiplex_with(doze.clone(), held).await?;
+        let link = Rc::new(Link { client, doze });
         if self.sockets.calls_on_each > 1 {
-            client.greeted().await?;
+            link.client.greeted().await?;
             let now = Instant::now();
-            let place = |_| (Connection::ToRelay(client.clone()), now);
+            let place = |_| (Connection::ToRelay(link.clone()), now);
             self.idle.borrow_mut()[relay].extend((1..self.sockets.calls_on_each).map(place));
         }
-        Ok(client)
+        Ok(link)
     }
 
     /// Returns the connection if another call can use it.
@@ -231,7 +248,7 @@ impl Client {
             let (mut connection, since) = self.idle.borrow_mut()[gateway].pop_back()?;
             let is_open = match &mut connection {
                 Connection::ToGateway(connection) => connection.ready().await.is_ok(),
-                Connection::ToRelay(client) => client.has_room(),
+                Connection::ToRelay(link) => link.client.has_room(),
             };
             if !is_old(since) && is_open {
                 return Some(connection);
@@ -276,7 +293,14 @@ mod tests {
             let (due, limit, reading) =
                 (Instant::now(), Duration::from_secs(120), Reading::Promptly);
             let message = Message::Direct(0, Request::default()).into();
-            client.send(Outgoing { due, limit, reading, message, transcript: None })
+            client.send(Outgoing {
+                due,
+                limit,
+                reading,
+                message,
+                transcript: None,
+                dozes_until: None,
+            })
         };
         let calls = async { [get().await, get().await].map(|it| it.ok().unwrap().connected) };
         let gateway = async {

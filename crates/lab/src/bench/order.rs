@@ -95,6 +95,11 @@ impl Order {
         })
     }
 
+    /// Whether its waits are the servers' alone.
+    pub fn is_usual(&self) -> bool {
+        self.reading == Reading::Promptly && self.failure.is_none()
+    }
+
     pub fn status(&self) -> StatusCode {
         match self.failure {
             Some(Failure::Error) => StatusCode::INTERNAL_SERVER_ERROR,

@@ -36,7 +36,11 @@ impl From<Waits> for Vec<(u64, u32)> {
 
 impl Waits {
     pub fn record(&mut self, wait: Duration) {
-        self.0.record(wait.as_micros() as u64).expect("the histogram grows as needed");
+        self.record_n(wait, 1);
+    }
+
+    pub fn record_n(&mut self, wait: Duration, times: u32) {
+        self.0.record_n(wait.as_micros() as u64, times).expect("the histogram grows as needed");
     }
 
     pub fn count(&self) -> u64 {

@@ -45,6 +45,9 @@ const MOST_DRAWS: usize = 256;
 const LOOK_UPS_AT_ONCE: usize = 64;
 /// A worker with nothing to do sleeps for this long, and is not woken for each reply.
 const NAP: Duration = Duration::from_millis(4);
+/// A worker with so many open calls, each on a socket of its own, times the events of one stream in so many.
+const MANY_CALLS: usize = 256;
+const TIMED_ONE_IN: u32 = 8;
 /// How old a head is when the first call that names it is sent.
 const HEAD_AGE: Duration = Duration::from_millis(400);
 
@@ -180,7 +183,8 @@ impl Worker {
             self.count(second, |slice| slice.offered += 1);
             match self.take_lane(order.reserve) {
                 Some(lane) => {
-                    drop(calls.spawn_local(self.clone().arrive(lane, order, due, second)))
+                    let weight = self.weigh(&order, calls.len());
+                    drop(calls.spawn_local(self.clone().arrive(lane, order, due, second, weight)))
                 }
                 None => self.tally.borrow_mut().skipped += 1,
             }
@@ -192,12 +196,23 @@ impl Worker {
         Ok(self.tally.take())
     }
 
+    /// Draws a [`Call::weight`].
+    fn weigh(&self, order: &Order, open_calls: usize) -> u32 {
+        let Shared { relays, workload, .. } = &*self.shared;
+        let is_costly = relays.is_some() && workload.calls_per_connection.get() == 1;
+        match is_costly && order.stream && order.is_usual() && open_calls >= MANY_CALLS {
+            true => TIMED_ONE_IN * u32::from(rand::random_ratio(1, TIMED_ONE_IN)),
+            false => 1,
+        }
+    }
+
     async fn arrive(
         self: Rc<Self>,
         (wallet, mut lane): (usize, Lane),
         order: Order,
         due: Instant,
         second: Option<usize>,
+        weight: u32,
     ) {
         let call = Call {
             worker: &self,
@@ -207,6 +222,7 @@ impl Worker {
             conduct: self.shared.workload.shares.draw(),
             due,
             second,
+            weight,
             token: Token(rand::random()),
             turn: Cell::new(0),
             was_shed: Cell::new(false),
@@ -305,15 +321,18 @@ impl Worker {
     }
 
     /// Each delay counts in the second that it ended in, since a stream may outlast the load.
-    pub fn count_stream(&self, timeline: &Timeline) {
+    pub fn count_stream(&self, timeline: &Timeline, weight: u32) {
+        if weight == 0 {
+            return;
+        }
         let (delay, mut tally) = (timeline.delays(self.shared.clock), self.tally.borrow_mut());
         let delay = |it| delay(it).saturating_sub(self.shared.client_distance / 2);
         let second = |it: &Stamped| self.plan.get()?.second_of(it.came);
         for event in &timeline.events {
-            tally.slice(second(event)).event.record(delay(event));
+            tally.slice(second(event)).event.record_n(delay(event), weight);
         }
         if let Some(ticket) = &timeline.ticket {
-            tally.slice(second(ticket)).stream_ticket.record(delay(ticket));
+            tally.slice(second(ticket)).stream_ticket.record_n(delay(ticket), weight);
         }
     }
 

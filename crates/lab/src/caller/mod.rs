@@ -1,6 +1,7 @@
 //! A wallet's side of the network, for `bench` and `chaos`: connections, and one exchange on each.
 
 pub mod direct;
+mod doze;
 pub mod far;
 mod health;
 mod relays;
@@ -9,6 +10,7 @@ mod route;
 pub mod sealed;
 mod tls;
 
+pub use doze::Doze;
 pub use health::Health;
 pub use relays::{Relays, Sealed};
 pub use reply::{Listener, Reading, Reply};

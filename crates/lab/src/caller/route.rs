@@ -18,6 +18,9 @@ use tokio::net::{TcpSocket, TcpStream};
 use tokio_rustls::TlsConnector;
 use tokio_util::either::Either;
 
+use super::doze::{Doze, Dozer};
+
+const LONGEST_DOZE: Duration = Duration::from_secs(2);
 /// How long a gateway gets to close first.
 const CLOSE_WITHIN: Duration = Duration::from_secs(1);
 
@@ -108,7 +111,20 @@ impl Route {
 
     /// An HTTP/2 connection. `held` is dropped with the socket.
     pub async fn multiplex(&self, held: impl Send + 'static) -> Result<quietmeter_mux::Client> {
-        let socket = tokio::time::timeout(self.silence, self.dial()).await??;
+        self.multiplex_with(Doze::default(), held).await
+    }
+
+    /// One that can be made to `doze`. It still looks often enough not to take its peer for silent.
+    pub async fn multiplex_with(
+        &self,
+        doze: Doze,
+        held: impl Send + 'static,
+    ) -> Result<quietmeter_mux::Client> {
+        let gap = LONGEST_DOZE.min(self.silence / 6);
+        let socket = match tokio::time::timeout(self.silence, self.dial()).await?? {
+            Either::Left(socket) => Either::Left(Dozer::new(socket, doze, gap)),
+            Either::Right(far) => Either::Right(far),
+        };
         let socket = match (&self.tls, socket) {
             (Some((tls, name)), socket) => Either::Left(tls.connect(name.clone(), socket).await?),
             (None, socket) => Either::Right(socket),
