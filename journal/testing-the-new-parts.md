@@ -41,7 +41,7 @@ Its chats travel as differences, and its frozen machines cause hedges, so it nee
 
 ## What was found
 
-- **A proxy stops short of its money.** With $900, 977 of 1,300 streams started, 30 ms apart and reserving $0.10 each. The rest waited with $802 free, and 94d91e5d does the same. It is open.
+- **A proxy stops short of its money.** With $900, 977 of 1,300 streams started, 30 ms apart and reserving $0.10 each. The rest waited with $802 free, and 94d91e5d does the same. It is [mended](thousands-of-open-calls.md).
   A guess from reading: four purses of 256 lanes are full and hold all the money, so nothing can be split or drawn. With $300 it came at 970 in one run and not at all in another, so it has no script.
 - **`wallet call` knew no pins,** nor models such as `acme/sim`. Only the proxy routed. That is mended.
 - **A tool's call on MCP's older transport got a free 502,** 3.5 s after a gateway's isolation of 24 s had ended. Its session was at a healthy gateway. It was seen once, and is not traced.

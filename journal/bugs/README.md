@@ -492,3 +492,4 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [After `reopen`, the words found no page](words-miss-a-forgotten-first-page.md)
 - [`reopen` called shards shut that it had reopened](reopen-sent-twice-is-refused.md)
 - [A call of a closed wallet was refused twice](closed-call-was-refused-twice.md)
+- [A proxy stopped at 977 open calls, with $802 unused](proxy-stalls-with-money-free.md)

@@ -126,7 +126,7 @@ impl Purses {
     }
 
     /// The most that the next page takes before it is amended, but for drawn purses.
-    fn sheet_bytes(&self) -> usize {
+    pub(super) fn sheet_bytes(&self) -> usize {
         self.lanes.sum(Place::Common).lanes * limits::TIP_BYTES + self.common.listing.bytes()
     }
 

@@ -63,6 +63,8 @@ pub const OWN_CLOSINGS: usize = 8;
 pub const CLAIM_PAUSE: Duration = Duration::from_millis(25);
 /// How often a device that stays looks for upkeep to do.
 pub const TENDING: Duration = Duration::from_secs(30);
+/// The pause between readings of all lanes, for each full purse's worth of them.
+pub const SCAN_PAUSE: Duration = Duration::from_millis(10);
 /// The longest pause before a job that nobody waits for is tried again.
 pub const LONGEST_PAUSE: Duration = Duration::from_secs(320);
 /// The lane of a call that was refused in a rush is left alone for up to this long, at random.

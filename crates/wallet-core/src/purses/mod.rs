@@ -101,8 +101,8 @@ pub use self::spend::{Draft, Label, Own, Purpose, Send, Spent};
 pub use self::stored::Damaged;
 pub use self::totals::Totals;
 pub use self::withdrawing::Withdrawn;
-use crate::Millis;
 use crate::money::PayoutNews;
+use crate::{Millis, after};
 
 /// Names a saved record.
 pub type Key = u64;
@@ -212,6 +212,8 @@ pub struct Purses {
     next_due: Option<Millis>,
     /// Something has happened that upkeep may depend on. No paid call sets it, so none pays for a scan.
     is_stirred: bool,
+    /// When all lanes were last read.
+    scanned_at: Millis,
     random: StdRng,
     #[cfg(test)]
     mistake: Option<model::Mistake>,
@@ -248,6 +250,7 @@ impl Purses {
             alarm: None,
             next_due: None,
             is_stirred: true,
+            scanned_at: 0,
             random: StdRng::from_seed(setup.seed),
             #[cfg(test)]
             mistake: None,
@@ -345,6 +348,16 @@ impl Purses {
             self.wake(at);
         }
         self.now >= at
+    }
+
+    /// Whether planning may read every lane now. With thousands, that would otherwise leave no time for calls.
+    fn may_scan(&mut self) -> bool {
+        let pause = limits::SCAN_PAUSE * (self.lanes.len() / limits::PURSE_LANES) as u32;
+        let may = pause.is_zero()
+            || self.now <= self.scanned_at
+            || self.has_come(after(self.scanned_at, pause));
+        self.scanned_at = if may { self.now } else { self.scanned_at };
+        may
     }
 
     /// Whether a pause is over. It is short while somebody is waiting.

@@ -57,7 +57,7 @@ impl Purses {
     }
 
     /// For the calls of `need` that are left once ready lanes have been given out and others split.
-    pub(super) fn find_money(&mut self, need: u64) -> Progress {
+    pub(super) fn find_money(&mut self, need: u64, may_scan: bool) -> Progress {
         let Some((_, call)) = self.calls.oldest(need) else { return Progress::Done };
         let (tick, since, reserve, wanted) =
             (call.tick, call.since, call.reserve, self.wanted(need));
@@ -68,7 +68,7 @@ impl Purses {
         if lacking == 0 || self.will_multiply(need, lacking) {
             return Progress::Done;
         }
-        if self.draw(need, lacking) {
+        if self.draw(need, lacking) || !may_scan {
             return Progress::Working;
         }
         self.hurry();
@@ -266,6 +266,15 @@ impl Purses {
         self.scene.cost(1) + self.scene.merge_cost()
     }
 
+    /// Whether a page could list the lanes that its calls have. Otherwise closing it would free nothing before they end.
+    fn has_room_for_its_rest(&self, purse: PurseId) -> bool {
+        let busy =
+            self.lanes.at(Place::Held(purse)).filter(|it| it.1.live.paying.is_some()).count();
+        let unlisted = self.closings.iter().filter(|it| it.1.basis.is_none());
+        let before: usize = unlisted.map(|it| self.lanes.sum(Place::Closing(*it.0)).lanes).sum();
+        busy == 0 || self.sheet_bytes() + (before + busy) * limits::TIP_BYTES < limits::SHEET_BYTES
+    }
+
     fn means(&self) -> Means {
         let common = self.stock(Place::Common);
         let mut means = Means { common: common.soon, later: common.later, ..Means::default() };
@@ -276,7 +285,10 @@ impl Purses {
         }
         for purse in self.held.keys() {
             let Stock { soon, later } = self.stock(Place::Held(*purse));
-            means.own.push((soon.saturating_sub(self.toll()), *purse));
+            match self.has_room_for_its_rest(*purse) {
+                true => means.own.push((soon.saturating_sub(self.toll()), *purse)),
+                false => means.later += soon,
+            }
             means.later += later;
             let most = means.in_one_purse;
             means.in_one_purse =

@@ -13,6 +13,8 @@ use crate::money::round_reserves;
 const LOCKED_SHARE: u64 = 2;
 /// One call takes at most this fraction of the slack, so that lanes shrink by degrees.
 const SLACK_SHARE: u64 = 4;
+/// Beyond so many open calls, lanes and purses are sized for the thousands more that may follow (F3).
+const THRONG: usize = 64;
 /// The reserves that a draw takes after a purse that was soon used up.
 const WORN_RESERVES: u64 = 256;
 
@@ -60,9 +62,11 @@ impl Purses {
             }
             needs.retain(|need| self.calls.waiting_for(*need) > 0);
             needs.sort_by_key(|need| tick(self, *need));
-            self.calls.favoured = None;
+            let may_scan = !needs.is_empty() && self.may_scan();
+            self.calls.favoured.take_if(|_| may_scan || needs.is_empty());
             for need in needs {
-                if self.find_money(need) == Progress::Working || self.calls.favoured.is_some() {
+                let progress = self.find_money(need, may_scan);
+                if progress == Progress::Working || self.calls.favoured.is_some() {
                     break;
                 }
             }
@@ -121,11 +125,21 @@ impl Purses {
         (self.at_hand() / LOCKED_SHARE).saturating_sub(self.lanes.locked_in_vain())
     }
 
+    /// The calls that are open beyond [`THRONG`].
+    fn throng(&self) -> usize {
+        self.lanes.paying().saturating_sub(THRONG)
+    }
+
+    /// The most of the `slack` that one more call may lock. A fixed share would leave none after a hundred calls.
+    fn share_of(&self, slack: u64) -> u64 {
+        slack / (SLACK_SHARE + self.throng() as u64)
+    }
+
     /// The ready lanes that calls of `need` can take in turn: those within the slack, and those too small to split.
     pub(super) fn snug(&self, need: u64) -> impl Iterator<Item = (u64, Key)> {
         let (mut slack, divisible) = (self.slack(), 2 * least(need) + self.scene.cost(2));
         self.lanes.fitting(need).filter(move |(value, _)| {
-            let is_snug = *value < divisible || value - need <= slack / SLACK_SHARE;
+            let is_snug = *value < divisible || value - need <= self.share_of(slack);
             slack = slack.saturating_sub(if is_snug { value - need } else { 0 });
             is_snug
         })
@@ -133,7 +147,8 @@ impl Purses {
 
     /// Keeps some lanes ready, so that the next calls wait for no split.
     fn work_ahead(&mut self, need: u64) {
-        let (paying, spare) = (self.lanes.paying(), 1 + self.lanes.paying() / 4);
+        let paying = self.lanes.paying();
+        let spare = 1 + (paying / 4).min(limits::PURSE_LANES);
         let is_rich =
             || self.at_hand() / (4 * (paying + spare) as u64) >= least(need).saturating_mul(2);
         if self.calls.waiting() > 0 {
@@ -148,8 +163,8 @@ impl Purses {
             if lacking > 0 && is_rich() && !self.open_at_homes(need, lacking) && paying > 1 {
                 self.draw(need, spare);
             }
-        } else if self.lacking(need, spare) > 0 && is_rich() {
-            self.multiply(need, spare, false);
+        } else if is_rich() {
+            self.multiply(need, spare, self.throng() > 0);
             if paying > 1 && self.lacking(need, spare) > 0 {
                 self.draw(need, spare);
             }
@@ -163,14 +178,15 @@ impl Purses {
             let fitting = self.lanes.shelf(shelf, least(need) + self.scene.cost(0));
             fitting.take(2 * limits::DRAW_LANES).find(|it| it.0 <= room(it.1)).map(|it| it.1)
         };
-        let wanted = lacking.max(if self.scene.homes.stays_near { limits::NEAR_LANES } else { 2 });
+        let fewest = if self.scene.homes.stays_near { limits::NEAR_LANES } else { 2 };
+        let wanted = fewest.max(lacking + self.throng() / 8);
         let plan = |key: Key| {
             let most = power_of_two_within((room(key) / self.smallest(need).max(1)) as usize);
             let (count, each) =
                 self.plan_split(key, need, wanted.min(most)).filter(|_| most > 0)?;
             Some(((count, each.min(room(key) / count as u64)), key))
         };
-        let large = |shelf| self.lanes.shelf(shelf, 2 * least(need)).rev().take(limits::DRAW_LANES);
+        let large = |shelf| self.divisible(shelf, need).take(limits::DRAW_LANES);
         // The last lane that is ready stays, for the next call.
         let has_others = self.lanes.shelf(Shelf::Ready, need).nth(1).is_some();
         let lanes = large(Shelf::Spare).chain(large(Shelf::Ready).filter(|_| has_others));
@@ -183,6 +199,12 @@ impl Purses {
             _ => return self.coming(need) > 0,
         }
         true
+    }
+
+    /// The lanes on a shelf that are large enough to split, and whose purses are not full. The largest comes first.
+    fn divisible(&self, shelf: Shelf, need: u64) -> impl Iterator<Item = (u64, Key)> {
+        let has_room = |key: Key| self.lanes.sum(self.lanes[key].place).lanes < limits::PURSE_LANES;
+        self.lanes.shelf(shelf, 2 * least(need)).rev().filter(move |it| has_room(it.1))
     }
 
     fn free_heads(&self) -> impl Iterator<Item = Key> {
@@ -232,13 +254,10 @@ impl Purses {
     }
 
     fn split_ready(&mut self, need: u64, lacking: usize) -> Option<usize> {
-        let (split, key) = {
-            // The largest may be in a purse that is full.
-            let large =
-                |shelf| self.lanes.shelf(shelf, 2 * least(need)).rev().take(2 * limits::DRAW_LANES);
-            let large = large(Shelf::Spare).chain(large(Shelf::Ready));
-            large.filter_map(|(_, key)| Some((self.plan_split(key, need, lacking)?, key))).next()?
-        };
+        let wanted = lacking + self.throng() / 8;
+        let large = |shelf| self.divisible(shelf, need).take(2 * limits::DRAW_LANES);
+        let (split, key) = (large(Shelf::Spare).chain(large(Shelf::Ready)))
+            .find_map(|(_, key)| Some((self.plan_split(key, need, wanted)?, key)))?;
         self.split(key, Purpose::Split, split, Mark::SamePurse).yields = (need, split.0 + 1);
         Some(split.0)
     }
@@ -299,7 +318,7 @@ impl Purses {
         let fair = self.at_hand() / crate::limits::WORKING_SHARE / crowd;
         let ample = need.saturating_mul(crate::limits::WORKING_RESERVES);
         // Half of what is snug, or the split's own fee would make the new lane too large.
-        let snug = need.saturating_add(self.slack() / SLACK_SHARE / 2);
+        let snug = need.saturating_add(self.share_of(self.slack()) / 2);
         fair.min(ample).min(snug).max(least(need)).min(self.sparing_size(need).unwrap_or(u64::MAX))
     }
 
@@ -325,6 +344,16 @@ impl Purses {
             && self.held.values().any(|it| it.need >= need && it.has_paid_for_few_calls())
             && self.others().next().is_none();
         if is_worn { need.saturating_mul(WORN_RESERVES) } else { 0 }
+    }
+
+    /// A purse has only so many lanes, so what it holds beyond their reserves can serve no further call. Each one that a
+    /// throng draws is smaller than the last, down to what fills its lanes.
+    fn most_to_draw(&self, need: u64) -> u64 {
+        if self.lanes.paying() + self.calls.waiting() <= THRONG / 2 {
+            return u64::MAX;
+        }
+        let share = self.lanes.sum(Place::Common).value / (4 * self.held.len().max(1) as u64);
+        share.max(least(need).saturating_mul(limits::PURSE_LANES as u64))
     }
 
     /// Draws a purse for `lacking` calls of `need`, and for all others that wait. False if no lane of the
@@ -366,8 +395,9 @@ impl Purses {
         };
         let bare = classes.iter().map(for_class).fold(0, u64::saturating_add).min(MOST);
         let ample = if self.others().next().is_some() { ample.min(bare + bare / 7) } else { ample };
-        let amount =
-            share.max(ample + for_head).max(self.after_wear(need)).max(2 * each).min(spare);
+        let most = self.most_to_draw(need).max(3 * bare);
+        let amount = share.max(ample + for_head).min(most);
+        let amount = amount.max(self.after_wear(need)).max(2 * each).min(spare);
         let split = match [8, 4, 2].into_iter().find(|count| amount / count >= each) {
             Some(count) => (count as usize, amount / count),
             None if need == 0 => return false,

@@ -20,7 +20,8 @@ impl Purses {
             self.merge_worn();
             self.leave_closed_homes();
         }
-        if std::mem::take(&mut self.is_stirred) {
+        if self.is_stirred && self.may_scan() {
+            self.is_stirred = false;
             self.upkeep(self.scene.period_start());
             self.wake(after(self.now, limits::TENDING));
             if self.is_fee_refused {

@@ -2,12 +2,14 @@
 //!
 //! The cryptography is left out: the model store knows what every ticket holds, and panics at a spend that
 //! no proof could be made for. `QUIETMETER_SEEDS=100000` runs more seeds, and `QUIETMETER_SEED=N` one, with a trace.
-//! `QUIETMETER_FIRST_SEED` leaves out those before it.
+//! `QUIETMETER_FIRST_SEED` leaves out those before it. `QUIETMETER_DIGESTS=1` prints a hash of each trace, which a change
+//! that only rearranges the rules must leave as it was.
 
 mod allowances;
 mod books;
 mod closers;
 mod counts;
+mod crowds;
 mod device;
 mod directory;
 mod figures;

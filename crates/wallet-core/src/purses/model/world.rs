@@ -1,6 +1,8 @@
 //! Devices, the network between them and the store, and the checks that hold at every step.
 
-use std::collections::BTreeMap;
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::hash::{DefaultHasher, Hash, Hasher};
 use std::mem::replace;
 
 use quietmeter_credit::TicketId;
@@ -37,13 +39,13 @@ enum Leg {
 }
 
 #[derive(Clone, Debug)]
-struct Flight {
+pub struct Flight {
     device: usize,
     run: u64,
     job: JobId,
     call: Option<CallId>,
     /// The ticket of its spend.
-    ticket: Option<TicketId>,
+    pub ticket: Option<TicketId>,
     payee: Option<Payee>,
     leg: Leg,
 }
@@ -76,6 +78,19 @@ pub struct World {
     pub mistake: Option<Mistake>,
     pub numbers: u64,
     is_traced: bool,
+    digest: Option<Digest>,
+}
+
+/// A hash of a world's trace and of all that its devices have saved.
+struct Digest {
+    seed: u64,
+    hash: RefCell<DefaultHasher>,
+}
+
+impl Drop for Digest {
+    fn drop(&mut self) {
+        println!("digest {} {:016x}", self.seed, self.hash.get_mut().finish());
+    }
 }
 
 impl World {
@@ -103,6 +118,7 @@ impl World {
             mistake,
             numbers: 0,
             is_traced: number("QUIETMETER_SEED").is_some(),
+            digest: number("QUIETMETER_DIGESTS").map(|_| Digest { seed, hash: <_>::default() }),
         }
     }
 
@@ -130,6 +146,8 @@ impl World {
     pub fn trace(&self, what: impl FnOnce() -> String) {
         if self.is_traced {
             println!("{} e{} {}", self.now, self.store.scene.epoch, what());
+        } else if let Some(Digest { hash, .. }) = &self.digest {
+            what().hash(&mut *hash.borrow_mut());
         }
     }
 
@@ -338,6 +356,9 @@ impl World {
         self.keep_the_books(at, known);
         let device = &mut self.devices[at];
         device.write();
+        if let Some(Digest { hash, .. }) = &self.digest {
+            (device.unsynced.last(), device.purses.wake_at()).hash(&mut *hash.borrow_mut());
+        }
         let scene = &device.purses.scene;
         let is_forgotten = |(ticket, epoch): (&TicketId, &Epoch)| {
             scene.is_alive(*epoch - 1) && !device.purses.is_next(*ticket)
@@ -389,7 +410,7 @@ impl World {
         let mut moving =
             Vec::from_iter(self.flights.extract_if(.., |it| devices[it.device].speed > 0));
         let (jobs, mut has_moved) =
-            (Vec::from_iter(moving.iter().map(|it| (it.run, it.job))), false);
+            (BTreeSet::from_iter(moving.iter().map(|it| (it.run, it.job))), false);
         for _ in 0..4 {
             for flight in moving {
                 has_moved |= !matches!(flight.leg, Leg::Open(ticket) if self.store.running.contains(&ticket));
@@ -400,6 +421,15 @@ impl World {
         self.flights.extend(moving);
         self.pass(10);
         has_moved
+    }
+
+    /// Rounds pass over the calls that are running, until this is given to [`Self::resume`].
+    pub fn park(&mut self) -> Vec<Flight> {
+        self.flights.extract_if(.., |it| matches!(it.leg, Leg::Open(_))).collect()
+    }
+
+    pub fn resume(&mut self, parked: impl IntoIterator<Item = Flight>) {
+        self.flights.extend(parked);
     }
 
     /// Ends a running call, with the charge that its app expects. A dead gateway's is refunded in full.
