@@ -1,6 +1,8 @@
 """Judges a record: which rules of the manual it checked, which were broken, and whether each check can fail."""
 
 import collections
+import multiprocessing
+import os
 import re
 
 from lib import promises_account_rules as account_rules
@@ -12,17 +14,26 @@ from lib.promises_checks import Check
 from lib.promises_manual import RULES
 from lib.promises_world import grouped
 
+# Each copy of the record with the promise that it breaks. The processes that judge them inherit it.
+DOCTORED = []
+
 
 def planted(record, check):
     """For each promise, whether each breach of it was caught in a copy of the record."""
     known = collections.Counter((promise, str(detail)) for promise, detail in check.breaches)
     caught = collections.defaultdict(list)
     for source in promises_plants, home_rules, order_rules, account_rules, part_rules:
-        for promise, changes in source.plants(record, check):
-            breaches = Check(collections.defaultdict(list, record | changes)).breaches
-            found = collections.Counter((name, str(detail)) for name, detail in breaches if name == promise)
+        DOCTORED.extend((promise, record | changes) for promise, changes in source.plants(record, check))
+    with multiprocessing.get_context("fork").Pool(min(4, len(os.sched_getaffinity(0)))) as pool:
+        for (promise, _), found in zip(DOCTORED, pool.map(breaches_in, range(len(DOCTORED))), strict=True):
             caught[promise].append(bool(found - known))
     return caught
+
+
+def breaches_in(number):
+    promise, record = DOCTORED[number]
+    breaches = Check(collections.defaultdict(list, record)).breaches
+    return collections.Counter((name, str(detail)) for name, detail in breaches if name == promise)
 
 
 def list_checks(check, caught):

@@ -2,8 +2,8 @@
 
 use anyhow::Result;
 use quietmeter_lab::CHAT;
-use quietmeter_protocol::api::{HEADS_PATH, PRICES_PATH, TILES_PATH};
-use quietmeter_protocol::{Money, Spend};
+use quietmeter_protocol::api::{BUILT_IN_PATH, HEADS_PATH, PRICES_PATH, REFUNDS_PATH, TILES_PATH};
+use quietmeter_protocol::{Epoch, Money, Spend};
 
 use crate::fields::{Fields, SAMPLES, assert_alike};
 use crate::tap::{Connection, Tap};
@@ -36,19 +36,23 @@ async fn no_field_of_a_call_tells_two_wallets_apart() -> Result<()> {
     assert_alike(&returned, &present);
 
     stop_time(&mut testbed);
-    let take = || {
-        [&ours, &theirs].map(|line| {
+    let mut upkeep = [Vec::new(), Vec::new()];
+    _ = [&ours, &theirs].map(|line| line.take());
+    let mut take = || {
+        [(&ours, 0), (&theirs, 1)].map(|(line, whose)| {
             let public = [HEADS_PATH, PRICES_PATH].map(|path| format!("GET {path}"));
             let starts = ["POST /v1/", "GET /v1/", &public[0], &public[1]].map(str::as_bytes);
             let is_compared = |it: &Connection| starts.iter().any(|at| it.request.starts_with(at));
-            Vec::from_iter(line.take().into_iter().filter(is_compared))
+            let (calls, rest): (Vec<_>, Vec<_>) = line.take().into_iter().partition(is_compared);
+            upkeep[whose].extend(rest);
+            calls
         })
     };
-    take();
     tokio::try_join!(old.use_commands(), young.use_commands())?;
     let commands: (_, _) = take().into();
     tokio::try_join!(old.use_proxy(), young.use_proxy())?;
     let proxied: (_, _) = take().into();
+    assert_upkeep_is_alike(upkeep, &testbed.operator.cluster.deployment.lookbacks);
     let fields = |sent: &[Connection]| Fields::of(sent).only(|name| !name.ends_with("root"));
     let chat_only = |sent: &[Connection]| fields(sent).only(|name| name.contains(CHAT));
     assert_alike(&chat_only(&commands.0), &chat_only(&proxied.1));
@@ -79,6 +83,32 @@ async fn no_field_of_a_call_tells_two_wallets_apart() -> Result<()> {
     let found = chat_only(&ours.take()).telling_apart(&chat_only(&sent[1]));
     assert!(found[&format!("POST {CHAT}: body")].contains("ann"));
     Ok(())
+}
+
+/// Look-ups and built-in calls show their shapes and floors, and nothing else.
+fn assert_upkeep_is_alike(mut sent: [Vec<Connection>; 2], lookbacks: &[Epoch]) {
+    let kinds = [format!("GET {REFUNDS_PATH}"), format!("POST {BUILT_IN_PATH}")];
+    let fields = |sent: &[Connection]| {
+        Fields::of(sent).only(|name| {
+            kinds.iter().any(|kind| name.starts_with(kind))
+                && !["root", "floor", "reserve", "spend"].iter().any(|it| name.ends_with(it))
+        })
+    };
+    let epoch = sent[0].iter().find_map(Connection::spend).expect("it has cancelled").claim.epoch;
+    for floor in lookbacks.iter().chain(&[0]).map(|back| epoch.saturating_sub(*back)) {
+        let floor = format!("&from={floor} ");
+        sent.iter_mut().flatten().for_each(|it| replace(it, &floor, "&from=0 "));
+    }
+    let [ours, theirs] = sent.each_ref().map(|sent| fields(sent));
+    assert_alike(&ours, &theirs);
+    assert!(kinds.iter().all(|kind| ours.has(kind)));
+    let applies = |it: &(&str, Plant)| ["user-agent", "headers", "refunds/: query"].contains(&it.0);
+    for (field, plant) in PLANTS.into_iter().filter(applies) {
+        let mut leaky = sent[0].clone();
+        leaky.iter_mut().for_each(plant);
+        let found = fields(&leaky).telling_apart(&theirs);
+        assert!(found.keys().any(|name| name.ends_with(field)), "a leak in `{field}` was missed");
+    }
 }
 
 pub type Plant = fn(&mut Connection);
@@ -131,7 +161,8 @@ fn second_offer_with_a_fixed_salt(mut offer: Connection) -> Option<Connection> {
 }
 
 fn replace(connection: &mut Connection, from: &str, to: &str) {
-    connection.request = String::from_utf8_lossy(&connection.request).replacen(from, to, 1).into();
+    let at = connection.request.windows(from.len()).position(|it| it == from.as_bytes());
+    at.into_iter().for_each(|at| _ = connection.request.splice(at..at + from.len(), to.bytes()))
 }
 
 fn alter(connection: &mut Connection, change: fn(&mut Spend)) {

@@ -10,8 +10,7 @@ use quietmeter::local::Shape;
 use quietmeter_lab::{CHAT, chat, eventually};
 use quietmeter_protocol::Resume;
 use quietmeter_protocol::api::{
-    BUILT_IN_PATH, HEADS_PATH, REFUNDS_PATH, RESUME_PATH, SEALING_KEYS_PATH, SIGNED_PRICES_PATH,
-    STOP_PATH, TILES_PATH,
+    HEADS_PATH, RESUME_PATH, SEALING_KEYS_PATH, SIGNED_PRICES_PATH, STOP_PATH, TILES_PATH,
 };
 use quietmeter_seal::{OpeningKey, Request};
 use quietmeter_wallet::{Setup, Wallet};
@@ -206,9 +205,8 @@ fn the_gateway_finds_them_alike(arrivals: [&[Arrival]; 2]) {
     let fields = |all: &[Arrival]| Fields::of_sealed(all).only(|name| !name.ends_with("root"));
     let (ours, theirs) = (fields(&arrivals), fields(&others));
     assert_alike(&ours, &theirs);
-    let is_covered = |method, path| !is_hidden(path) || ours.has(&format!("{method} {path}"));
-    assert!([REFUNDS_PATH, "/v1/models"].iter().all(|path| is_covered("GET", path)));
-    assert!([CHAT, MESSAGES, BUILT_IN_PATH].iter().all(|path| is_covered("POST", path)));
+    assert!(ours.has("GET /v1/models"));
+    assert!([CHAT, MESSAGES].iter().all(|path| ours.has(&format!("POST {path}"))));
     let spends = [&ours, &theirs].map(|fields| fields.samples("proof"));
     assert!(spends.iter().all(|&spends| spends >= SAMPLES));
 
