@@ -332,7 +332,10 @@ class Check:
         home, sent = spend_of(racers[0]["spend"]).home, min(it["sent"] for it in racers)
         detail = f"{name} at {sent:.1f} s: {[(it['status'], it['code']) for it in racers]}"
         if not self.homes.is_closed(home, sent):
-            return self.require("one racer wins", len(runs) == 1 or self.is_aging and bool(tickets), detail)
+            # A copy's own split may have taken the ticket before the race. Every racer is then shown that.
+            was_split = racers[0]["wallet"] in COPIED and all(it.get("was_split") for it in racers)
+            has_winner = len(runs) == 1 or self.is_aging and bool(tickets) or was_split and not runs
+            return self.require("one racer wins", has_winner, detail)
         # Its wallet may have taken it back, which gives it a refund ticket.
         codes = {"ticket_barred"} | ({"already_spent", "in_progress"} if tickets else set())
         codes |= {"shard_unavailable"} if self.homes.may_be_unheeded(home, sent) else set()

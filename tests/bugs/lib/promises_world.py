@@ -491,6 +491,7 @@ def summary(got, body):
         events=events_in(text.encode("latin1")),
         whole=is_whole,
         erred='"error"' in text,
+        was_split='"refund_ticket"' in text,
         retryable='"retryable":true' in text,
         note=None if is_whole else text[-330:],
         ticket=got["headers"].get("quietmeter-refund") or ticket and ticket[1],
