@@ -19,6 +19,7 @@ mod load;
 mod public;
 mod ready;
 mod rows;
+mod scratch;
 mod sockets;
 mod stats;
 mod takings;
@@ -96,7 +97,7 @@ struct Gateway {
     payouts: call::Payouts,
     pages: call::Pages,
     rows: rows::Rows,
-    spills: Option<call::Spills>,
+    spills: Option<scratch::Space>,
     public: public::Public,
     budget: Arc<Budget>,
     heavy: Heavy,
@@ -131,7 +132,9 @@ pub async fn run(
     let page_key = page_key(&given.seeds[0]);
     let pools = upstream::Pools::new(config.backends, &given.seeds[0])?;
     let parking = rows::Parking::start(config.data_dir.as_deref(), memory);
-    let rows = rows::Rows::new(credentials.clone(), config.peers, &given.seeds[0], parking);
+    let space = || config.data_dir.as_deref().and_then(|dir| scratch::Space::new(dir, memory));
+    let rows =
+        rows::Rows::new(credentials.clone(), config.peers, &given.seeds[0], parking, space());
     drop(given);
     let socket = front::bind(&config.listen).await?;
 
@@ -204,7 +207,7 @@ pub async fn run(
         turns: turns::Turns::default(),
         backend_descriptors: Semaphore::new(connections).into(),
         rows,
-        spills: config.data_dir.and_then(|dir| call::Spills::new(&dir, memory)),
+        spills: space(),
         public,
         budget: Budget::new(memory, connections, threads),
         heavy: Heavy::new(threads.div_ceil(2)),

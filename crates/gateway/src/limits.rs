@@ -144,6 +144,8 @@ pub const ROWS_SIXTEENTHS: usize = 4;
 /// A delivered row with a tail up to this size may be packed, and is then counted as so much beside its bytes.
 pub const PACKED_TAIL_BYTES: usize = 48 << 10;
 pub const PACKED_ROW_BYTES: usize = 552;
+/// How often rows are stowed, each time in a file of their own.
+pub const STOWING_PERIOD: Duration = Duration::from_millis(500);
 /// A resumed answer is read in such pieces,
 pub const RESUMED_PIECE_BYTES: usize = 32 << 10;
 /// at most this far ahead of its caller, and its call writes at most as far ahead of that.

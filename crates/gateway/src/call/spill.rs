@@ -1,45 +1,33 @@
 //! The part of a reply that its caller is not ready for. A backend may not wait, so that is read on to the disk (A13).
 //!
-//! The file has no name, and its key never leaves memory. A caller that keeps reading causes no write.
+//! A caller that keeps reading causes no write.
 
-use std::fs::File;
 use std::io;
-use std::os::unix::fs::FileExt;
-use std::path::Path;
 use std::sync::Arc;
 
-use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::OwnedSemaphorePermit;
 use tokio::task::{JoinHandle, spawn_blocking};
-use zeroize::Zeroizing;
 
 use crate::http::Fault;
 use crate::limits::{BACKLOG_BYTES, READ_BYTES, SPILL_BYTES};
+use crate::scratch::{Scratch, Space, TAG_BYTES};
 use crate::upstream::BackendReply;
 
 /// The file is a ring of blocks, each with its tag.
 const BLOCK_BYTES: usize = READ_BYTES;
-const SLOT_BYTES: usize = BLOCK_BYTES + 16;
+const SLOT_BYTES: usize = BLOCK_BYTES + TAG_BYTES;
 const SLOTS: u64 = (SPILL_BYTES / BLOCK_BYTES) as u64;
 
-/// Where a gateway's calls spill, and the blocks that they may take in all.
-#[derive(Clone)]
-pub struct Spills(Arc<Path>, Arc<Semaphore>);
-
-impl Spills {
-    /// They take as much of the disk as the gateway has `memory`, or a quarter of what is free.
-    pub fn new(dir: &Path, memory: usize) -> Option<Self> {
-        let disk = rustix::fs::statvfs(dir).ok()?;
-        let bytes = (disk.f_bavail.saturating_mul(disk.f_frsize) / 4).min(memory as u64);
-        Some(Self(dir.into(), Semaphore::new(bytes as usize / SLOT_BYTES).into()))
-    }
+/// Where the block with this number lies.
+fn slot_of(number: u64) -> u64 {
+    number % SLOTS * SLOT_BYTES as u64
 }
 
 /// What has been read of one reply ahead of its caller. Dropping any of its futures loses nothing.
 #[derive(Default)]
 pub struct Spill {
     /// `None` if it may not spill, or no longer can.
-    spills: Option<Spills>,
+    spills: Option<Space>,
     ring: Option<Ring>,
     /// What follows the blocks in the ring.
     newest: Vec<u8>,
@@ -50,7 +38,7 @@ pub struct Spill {
 }
 
 struct Ring {
-    file: Arc<Blocks>,
+    file: Arc<Scratch>,
     /// The numbers of the blocks that it has.
     kept: std::ops::Range<u64>,
     /// The write of the next, which is still in [`Spill::newest`].
@@ -58,38 +46,8 @@ struct Ring {
     slots: OwnedSemaphorePermit,
 }
 
-struct Blocks(File, LessSafeKey);
-
-impl Blocks {
-    fn new(dir: &Path) -> io::Result<Self> {
-        let key = UnboundKey::new(&AES_256_GCM, &*Zeroizing::new(rand::random::<[u8; 32]>()));
-        Ok(Self(tempfile::tempfile_in(dir)?, LessSafeKey::new(key.expect("it has 32 bytes"))))
-    }
-
-    /// No number is written twice.
-    fn place(number: u64) -> (Nonce, u64) {
-        let mut nonce = [0; NONCE_LEN];
-        nonce[..8].copy_from_slice(&number.to_le_bytes());
-        (Nonce::assume_unique_for_key(nonce), number % SLOTS * SLOT_BYTES as u64)
-    }
-
-    fn write(&self, number: u64, mut block: Vec<u8>) -> io::Result<()> {
-        let (nonce, at) = Self::place(number);
-        self.1.seal_in_place_append_tag(nonce, Aad::empty(), &mut block).expect("it is short");
-        self.0.write_all_at(&block, at)
-    }
-
-    fn read(&self, number: u64) -> Option<Vec<u8>> {
-        let ((nonce, at), mut block) = (Self::place(number), vec![0; SLOT_BYTES]);
-        self.0.read_exact_at(&mut block, at).ok()?;
-        self.1.open_in_place(nonce, Aad::empty(), &mut block).ok()?;
-        block.truncate(BLOCK_BYTES);
-        Some(block)
-    }
-}
-
 impl Spill {
-    pub fn new(spills: Option<Spills>) -> Self {
+    pub fn new(spills: Option<Space>) -> Self {
         Self { spills, ..Self::default() }
     }
 
@@ -141,7 +99,10 @@ impl Spill {
         self.finish_writing().await;
         if let Some(Ring { file, kept, .. }) = self.ring.as_mut().filter(|it| !it.kept.is_empty()) {
             let (file, number) = (file.clone(), kept.start);
-            let block = spawn_blocking(move || file.read(number)).await.ok().flatten();
+            let block = spawn_blocking(move || file.read(number, slot_of(number), BLOCK_BYTES))
+                .await
+                .ok()
+                .flatten();
             kept.start += 1;
             // The gateway's own failure is not its caller's to pay for.
             return block.ok_or_else(|| {
@@ -164,25 +125,21 @@ impl Spill {
 
     /// `None` if there is no room for another block.
     async fn begin_writing(&mut self) -> Option<()> {
-        let Spills(dir, room) = self.spills.clone()?;
+        let space = self.spills.clone()?;
         if self.ring.is_none() {
-            let file = spawn_blocking(move || Blocks::new(&dir)).await.ok()?;
+            let (slots, space) = (space.take(0)?, space.clone());
+            let file = spawn_blocking(move || space.create()).await.ok()?;
             let file = file.inspect_err(|_| self.spills = None).ok()?.into();
-            self.ring = Some(Ring {
-                file,
-                kept: 0..0,
-                writing: None,
-                slots: room.clone().try_acquire_many_owned(0).ok()?,
-            });
+            self.ring = Some(Ring { file, kept: 0..0, writing: None, slots });
         }
         let Ring { file, kept, writing, slots } = self.ring.as_mut()?;
         (kept.end - kept.start < SLOTS).then_some(())?;
         if kept.end < SLOTS {
-            slots.merge(room.try_acquire_owned().ok()?);
+            slots.merge(space.take(SLOT_BYTES)?);
         }
         let (file, number, mut block) = (file.clone(), kept.end, Vec::with_capacity(SLOT_BYTES));
         block.extend_from_slice(&self.newest[..BLOCK_BYTES]);
-        *writing = Some(spawn_blocking(move || file.write(number, block)));
+        *writing = Some(spawn_blocking(move || file.write(number, slot_of(number), block)));
         Some(())
     }
 

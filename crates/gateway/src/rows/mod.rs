@@ -8,6 +8,7 @@
 //! |---|---|
 //! | `row`, `tail`, `growth`, `packed` | One answer's rules and bytes, with no clock, lock or socket |
 //! | `table` | All rows, their memory and their time |
+//! | `stowing` | How the bytes of rows that have arrived leave memory |
 //! | `resumable` | The call that writes a row |
 //! | `peers` | The links over which a row is read, here or from another gateway |
 //! | `shortcut` | How a resumed stream's pieces pass the tasks at both ends of such a link |
@@ -26,6 +27,7 @@ mod peers;
 mod resumable;
 mod row;
 mod shortcut;
+mod stowing;
 mod table;
 mod tail;
 mod waybills;
@@ -61,12 +63,15 @@ use crate::limits;
 use crate::load::budget::Budget;
 use crate::load::holder::Holder;
 use crate::load::quota::Rate;
+use crate::scratch::Space;
 use crate::sockets::{Address, Letter, Sessions};
 
 /// A gateway's rows, and its way to those of the others.
 pub struct Rows {
     table: Arc<Table>,
     parking: Arc<Parking>,
+    /// For stowed rows.
+    space: Option<Space>,
     pub peers: Peers,
     pub waybills: Waybills,
     /// What each answer with a row says of this gateway.
@@ -97,6 +102,7 @@ impl Rows {
         peers: watch::Receiver<Vec<Peer>>,
         first_seed: &[u8; 32],
         parking: Parking,
+        space: Option<Space>,
     ) -> Self {
         let (table, parking) = (Arc::new(Table::new()), Arc::new(parking));
         let peers = Peers::new(&table, &parking, credentials, peers);
@@ -108,6 +114,7 @@ impl Rows {
             linking_since: OnceLock::new(),
             table,
             parking,
+            space,
             peers,
         }
     }
@@ -142,7 +149,11 @@ impl Rows {
                 sleep(limits::TIDYING_PERIOD).await;
             }
         };
-        tokio::join!(tidy, self.peers.keep_linked());
+        tokio::join!(
+            tidy,
+            self.peers.keep_linked(),
+            stowing::keep(&self.table, self.space.clone())
+        );
     }
 
     /// Parks the rows that have had no word in their time, or will have had none by `then` (A12).

@@ -14,6 +14,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::ensure;
 use bytes::Bytes;
+use futures_util::TryFutureExt;
 use futures_util::future::join_all;
 use parking_lot::Mutex;
 use quietmeter_ledger_client::Peer;
@@ -32,6 +33,7 @@ use super::isolation::Isolation;
 use super::parking::{Name, Parcel, Parcels, Parking, Unread};
 use super::row::{Handover, Part, Row};
 use super::shortcut::{Lent, Tap};
+use super::stowing;
 use super::table::{Entry, Table, now};
 use super::waybills::{Leg, Word};
 use crate::exchange::Caller;
@@ -631,7 +633,7 @@ impl Session {
         }
     }
 
-    /// Acts on a question at once, unless its row is parked. Returns its answer, unless a task is to give that.
+    /// Acts on a question at once, unless its row is on the disk. Returns its answer, unless a task is to give that.
     fn serve(self: &Arc<Self>, number: u64, wish: Wish, resume: Resume) -> Option<Part> {
         let Resume { token, turn, offset, gateway } = resume;
         let window = Arc::new(Semaphore::new(limits::RESUMED_WINDOW_BYTES));
@@ -646,18 +648,16 @@ impl Session {
             }),
         };
         let missing = gateway.map_or(Part::Unknown, |_| self.missing());
-        let lacking = |why| if let Unread::NotHere = why { missing } else { Part::Broken };
+        let lacking = move |why| if let Unread::NotHere = why { missing } else { Part::Broken };
         let task = match (parked, found) {
             (Ok(_), _) if self.table.is_cramped() => return Some(Part::Broken),
-            (Ok(parked), _) => tokio::spawn(async move {
-                let session = tap.session.clone();
-                match parked.await.map_err(lacking).and_then(|it| Self::act(it, wish, offset, tap))
-                {
-                    Ok(work) => work.await,
-                    Err(part) => session.answer(number, part).await,
-                }
-            }),
+            (Ok(parked), _) => {
+                tokio::spawn(Self::act_on(parked.map_err(lacking), wish, offset, tap))
+            }
             (Err(why), None) => return Some(lacking(why)),
+            (Err(_), Some(entry)) if entry.look(Row::place).is_some() => {
+                tokio::spawn(Self::act_on(async { Ok(entry) }, wish, offset, tap))
+            }
             (Err(_), Some(entry)) => match Self::act(entry, wish, offset, tap) {
                 Ok(work) => tokio::spawn(work),
                 Err(part) => return Some(part),
@@ -666,6 +666,21 @@ impl Session {
         let served = Served { window, token: Some(token), _task: AbortOnDropHandle::new(task) };
         self.served.lock().insert(number, served);
         None
+    }
+
+    /// As [`Self::act`], for a row that may have to be read from the disk.
+    async fn act_on(
+        read: impl Future<Output = Result<Arc<Entry>, Part>>,
+        wish: Wish,
+        offset: u64,
+        tap: Tap,
+    ) {
+        let (session, number) = (tap.session.clone(), tap.number);
+        let fetch = async |it| stowing::fetch(it).await.ok_or(Part::Broken);
+        match read.and_then(fetch).await.and_then(|it| Self::act(it, wish, offset, tap)) {
+            Ok(work) => work.await,
+            Err(part) => session.answer(number, part).await,
+        }
     }
 
     /// Stops a row or takes it, and returns the work of answering. An error is the whole answer.

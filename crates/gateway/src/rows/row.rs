@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::bequest::Deed;
 use super::growth::Growth;
-use super::packed::Packed;
+use super::packed::{Lying, Packed, Place};
 use super::tail::Tail;
 use super::waybills::Word;
 use super::wiped::Wiped;
@@ -315,10 +315,40 @@ impl Row {
         }
     }
 
-    /// Comes before any request about it.
+    /// Comes before any request about it. One that is [stowed](Self::place) stays packed until it is fetched.
     pub fn unpack(&mut self) {
         self.is_sought = true;
-        self.unpack_for_now();
+        self.place().is_none().then(|| self.unpack_for_now());
+    }
+
+    /// Packs it, and says how many bytes it would stow. Only one that has arrived may, since parking and a
+    /// bequest need the bytes at once.
+    pub fn pack_for_stowing(&mut self) -> Option<usize> {
+        self.has_arrived().then(|| self.pack())?;
+        self.packed.as_ref().map(Packed::memory).filter(|bytes| *bytes > 0)
+    }
+
+    /// Those bytes, unless a request has come since.
+    pub fn block(&self) -> Option<Vec<u8>> {
+        self.packed.as_ref()?.block()
+    }
+
+    /// Lets go of them now that `place` has them, on the same condition. A row that was sought is never packed again.
+    pub fn stow(&mut self, place: &Place) -> bool {
+        assert!(self.packed.is_none() || self.has_arrived(), "only a request undoes an arrival");
+        self.packed.as_mut().map(|it| it.bytes = Lying::Stowed(place.clone())).is_some()
+    }
+
+    /// Where its bytes are, while it is stowed.
+    pub fn place(&self) -> Option<Place> {
+        let Lying::Stowed(place) = &self.packed.as_ref()?.bytes else { return None };
+        Some(place.clone())
+    }
+
+    /// Takes them back, unless another request has fetched them first.
+    pub fn unstow(&mut self, bytes: Wiped) {
+        self.packed.iter_mut().zip([bytes]).for_each(|(it, bytes)| it.bytes = Lying::Here(bytes));
+        self.unpack();
     }
 
     fn unpack_for_now(&mut self) {
@@ -478,10 +508,15 @@ impl Row {
         let Link::Lost { latest, .. } = self.link else { return None };
         let is_worth_it = match self.is_in_doubt() {
             true => used < room || doubted < room / DOUBTED_ROOM_SHARE,
-            false => used + SPARE_ROW_WEIGHT * self.memory() < room / SPARE_ROOM_SHARE,
+            false => self.fits_spare([used, doubted, room]) && self.place().is_none(),
         };
         (self.is_paid && !self.is_closed && is_worth_it && now < latest)
             .then(|| latest.min(now + RESUME_TIME))
+    }
+
+    /// Whether memory has room to spare for it, by the same figures.
+    pub fn fits_spare(&self, [used, _, room]: [usize; 3]) -> bool {
+        used + SPARE_ROW_WEIGHT * self.memory() < room / SPARE_ROOM_SHARE
     }
 
     /// Whether much waits in it for a caller who has resumed. Nothing waits for a first link: the

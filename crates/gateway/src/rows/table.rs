@@ -37,6 +37,8 @@ struct Shard {
     reviews: BinaryHeap<Reverse<(Instant, Name)>>,
     /// The rows that are to be parked unless they are confirmed first, and when. The soonest comes first.
     unconfirmed: VecDeque<(Instant, Weak<Entry>)>,
+    /// Those that have just arrived, and found no room to spare.
+    arrived: Vec<Weak<Entry>>,
 }
 
 /// The memory of all rows of one kind.
@@ -212,7 +214,17 @@ impl Table {
     pub fn hear(&self, Leg { name, turn, .. }: Leg, word: Word) {
         // A gateway of link version 2 names a row by its token.
         let entry = self.named(name).or_else(|| self.named(Name::of(Token(name.0))));
-        entry.inspect(|it| it.change(|row| row.hear(turn, word)));
+        let Some(entry) = entry else { return };
+        let fits = entry.change(|row| (row.hear(turn, word), row.fits_spare(entry.room.usage())).1);
+        if word == Word::Arrived && !fits {
+            self.shard(name).lock().arrived.push(Arc::downgrade(&entry));
+        }
+    }
+
+    /// The rows that may be worth [stowing](super::stowing). Each is given once for each word of it.
+    pub fn arrived(&self) -> Vec<Arc<Entry>> {
+        let listed = self.shards.iter().flat_map(|it| std::mem::take(&mut it.lock().arrived));
+        listed.filter_map(|it| it.upgrade()).collect()
     }
 
     /// As [`Row::leave`], and sees to it that the row goes in time.

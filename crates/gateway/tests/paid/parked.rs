@@ -13,7 +13,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::client::{CHAT, Call, read_until, send_raw};
 use crate::resumed::{Turns, beside, name_of};
-use crate::rig::{BASE_FEE, Node, Rig, soon};
+use crate::rig::{BACKEND_KEY, BASE_FEE, Node, Rig, soon};
 use crate::script::{Stage, ok};
 use crate::sealed::Link;
 
@@ -238,5 +238,42 @@ async fn a_sealed_body_with_no_length_shows_its_end_before_it_is_settled() {
             let sealed = soon(body.data()).await.expect("only the last chunk has its end");
             reader.feed(&sealed.unwrap()).unwrap();
         }
+    }
+}
+
+/// The close of a proxy passes for its caller's.
+#[cfg(target_os = "linux")]
+#[tokio::test(flavor = "multi_thread")]
+async fn an_answer_that_was_confirmed_by_mistake_comes_back_from_the_disk_of_a_busy_gateway() {
+    let (rig, _) = Rig::start().await;
+    let backend =
+        Backend::new(&format!("http://{}", rig.backend.address), Some(BACKEND_KEY.into()));
+    let (dir, pool) =
+        (rig.files.path().join("busy"), BackendPool::new("a", vec![backend.unwrap()]));
+    std::fs::create_dir(&dir).unwrap();
+    let gateway = &rig
+        .gateway_to(vec![pool], |it| (it.memory, it.data_dir) = (32 << 20, Some(dir.clone())))
+        .await;
+    let is_nameless = |it: std::fs::DirEntry| {
+        let file = std::fs::read_link(it.path()).unwrap_or_default();
+        file.parent() == Some(&dir) && !file.exists()
+    };
+    let open_files = || std::fs::read_dir("/proc/self/fd").unwrap().flatten();
+    let began = Instant::now();
+    // Long answers take the spare room, and the short one that follows each is confirmed.
+    loop {
+        let long = Turns::of(&rig, gateway, Call::post("/echo", &"x".repeat(1 << 20))).0;
+        assert_eq!(long.to(gateway).await.status, 200);
+        let (call, mut turns) = Turns::of(&rig, gateway, job().with("connection", "te"));
+        let mut socket = send_raw(gateway, &call.bytes()).await;
+        read_until(&mut socket, "\r\n0\r\n").await;
+        socket.write_all(Call::get("/v1/models").bytes().as_bytes()).await.unwrap();
+        sleep(Duration::from_secs(1)).await;
+        if open_files().any(is_nameless) {
+            let reply = turns.next(RESUME_PATH, 1).to(gateway).await;
+            assert_eq!(reply.body, "ob");
+            return assert_eq!(reply.ticket(), rig.refund(gateway, &call).await.ticket());
+        }
+        assert!(began.elapsed() < Duration::from_secs(120), "nothing was stowed");
     }
 }
