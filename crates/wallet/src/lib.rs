@@ -19,6 +19,8 @@
 //! Any future here may be dropped, and the process killed, at any moment without losing money.
 //! `docs/pay/apps.md` is the manual.
 
+// Whether a session's task is `Send` takes nearly 128 steps to work out, and more in some orders.
+#![recursion_limit = "256"]
 // WebAssembly has no use for what serves sockets and threads. The build for Unix finds code that nothing uses.
 #![cfg_attr(target_family = "wasm", allow(dead_code))]
 

@@ -280,7 +280,7 @@ async fn carry(
                 .filter(|it| *it <= piece.len())
                 .ok_or_else(|| Error::Interrupted("the session takes no more messages".into()))
         };
-        let before = offset;
+        let (before, is_full) = (offset, piece.len() == SEND_BYTES);
         match taken.await {
             Ok(taken) => {
                 unsent.drain(..taken);
@@ -292,8 +292,8 @@ async fn carry(
             }
             Err(_) => {}
         }
-        // The next piece of a long message leaves at once.
-        if offset == before || unsent.len() < SEND_BYTES {
+        // Only short pieces are worth waiting for more.
+        if offset == before || !is_full {
             sleep_until(began + SEND_PERIOD).await;
         }
     }
