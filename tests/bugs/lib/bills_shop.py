@@ -49,8 +49,8 @@ class Handler(http.server.BaseHTTPRequestHandler):
 class Shop(Cluster):
     """Without `prices`, it has the file that `dev --backend` writes. `options` go to `wallet serve`."""
 
-    def __init__(self, prices=None, options=(), handler=Handler):
-        super().__init__("--threads", "2")
+    def __init__(self, prices=None, options=(), handler=Handler, program=None):
+        super().__init__("--threads", "2", program=program)
         self.prices, self.options, self.handler = prices, options, handler
 
     def start(self):
