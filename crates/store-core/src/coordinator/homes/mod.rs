@@ -261,11 +261,8 @@ impl Coordinator {
                 return self.look(now, it, undecided);
             }
 
-            (Stage::Waiting(since), mut outcome) => {
+            (Stage::Waiting(since), outcome) => {
                 self.homes.health.ended(now, since, &it, &outcome);
-                if let (Outcome::Won(permit), Some(home)) = (&mut outcome, &it.home) {
-                    permit.distance += home.distance;
-                }
                 outcome
             }
             (Stage::Started(since, end), outcome) => {
@@ -312,8 +309,7 @@ impl Coordinator {
         }
         if starts {
             let (slot, terms, early) = (it.slot, it.terms.clone(), Some(it.id));
-            let permit =
-                Permit { slot, terms, involved: [false; _], distance: home.distance, early };
+            let permit = Permit { slot, terms, involved: [false; _], early };
             self.wire.done(it.id, Outcome::Won(permit));
         }
         it.home = Some(home);
