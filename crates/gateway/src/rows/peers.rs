@@ -298,8 +298,9 @@ impl Peers {
         let mut backoff = Backoff::new(pauses.start, pauses.end);
         let is_new = |process| self.to(name).iter().all(|it| it.process != process);
         loop {
+            let mut since = now();
             match self.to(name).pop().filter(|_| !is_own).and_then(|it| it.wire.clone()) {
-                Some((sender, _)) => (sender.closed().await, backoff.reset()).0,
+                Some((sender, _)) => (sender.closed().await, backoff.reset(), since = now()).0,
                 None => match self.dial(peer).await {
                     Ok((link, process)) if !is_own || is_new(process) => {
                         self.introduce(&link);
@@ -309,7 +310,7 @@ impl Peers {
                     Err(error) => tracing::debug!(peer.name, "no link to a gateway: {error:#}"),
                 },
             }
-            backoff.wait().await;
+            tokio::time::sleep_until((since + backoff.next_pause()).into()).await;
         }
     }
 

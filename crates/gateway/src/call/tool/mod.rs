@@ -49,6 +49,17 @@ impl Stream<'_> {
         timeout(limits::SOCKET_ASKING_TIME, self.ask(note)).await.ok()?
     }
 
+    /// The same, but a link that is about to come back is waited for. The note must not be sent twice.
+    async fn ask_once_linked(self, note: Note) -> Option<Option<u64>> {
+        let asking = async {
+            while self.gateway.rows.peers.to(self.address.0).is_empty() {
+                sleep(limits::REDIAL.start).await;
+            }
+            self.ask(note).await
+        };
+        timeout(limits::SOCKET_ASKING_TIME, asking).await.ok()?
+    }
+
     /// What is due for a call that its server has `accepted`, once its result has left or is lost.
     async fn charge(
         self,
@@ -109,7 +120,7 @@ impl<C: Caller> Forward<'_, C> {
         if let Some((stream, id)) = awaited {
             let target = &request.head.target;
             let ending = &target[target.find('?').unwrap_or(0)..];
-            let Some(word) = stream.ask_briefly(Note::Expect(id, ending.into())).await else {
+            let Some(word) = stream.ask_once_linked(Note::Expect(id, ending.into())).await else {
                 let cause = "the gateway with this MCP session's stream is out of reach";
                 let refusal = Refusal::new(Code::BackendFailed, cause).worth_a_new_call();
                 return self.refuse(refusal, Event::Failed(Failure::Undelivered), payment).await;
