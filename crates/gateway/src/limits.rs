@@ -143,7 +143,7 @@ pub const CRAMPED_TAIL_BYTES: usize = 64 << 10;
 pub const ROWS_SIXTEENTHS: usize = 4;
 /// A delivered row with a tail up to this size may be packed, and is then counted as so much beside its bytes.
 pub const PACKED_TAIL_BYTES: usize = 48 << 10;
-pub const PACKED_ROW_BYTES: usize = 552;
+pub const PACKED_ROW_BYTES: usize = 568;
 /// How often rows are stowed, each time in a file of their own.
 pub const STOWING_PERIOD: Duration = Duration::from_millis(500);
 /// A resumed answer is read in such pieces,
@@ -188,9 +188,10 @@ pub const STOPPING_TIME: Duration = Duration::from_secs(2);
 pub const ASKING_PERIOD: Duration = Duration::from_secs(5);
 /// Questions to all other gateways, each second, for one source. All together get twice that.
 pub const SEARCHES: u32 = 500;
-/// For another gateway to take a connection as a link, and the pauses between tries.
+/// For another gateway to take a connection as a link, and the times from one try to the next. The store is
+/// back a second after a cut, and calls need these links as soon as they are taken.
 pub const KNOCK_TIME: Duration = Duration::from_secs(3);
-pub const REDIAL: Range<Duration> = Duration::from_millis(250)..Duration::from_secs(4);
+pub const REDIAL: Range<Duration> = Duration::from_millis(250)..Duration::from_secs(1);
 /// The pauses between a gateway's looks for another process at its own address.
 pub const NAMESAKE_LOOKS: Range<Duration> = Duration::from_millis(250)..Duration::from_secs(60);
 /// A link to a gateway is closed after four of these in silence.
@@ -411,5 +412,5 @@ pub const PAYOUT_BODY_BYTES: usize = 1024;
 pub const PAYOUT_PATIENCE: Duration = Duration::from_secs(2);
 /// For all the questions of one look-up, at any distance. Its wallet waits 10 s, for the store too.
 pub const FATE_TIME: Duration = Duration::from_secs(6);
-/// A model's money and tokens are shown for so many calls together.
+/// A model's money and tokens, and the waits that the gateway adds, are shown for so many calls together.
 pub const CALLS_PER_TAKING: u32 = 20;

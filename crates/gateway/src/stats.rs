@@ -3,7 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use metrics::{Counter, Gauge, counter, gauge};
+use metrics::{Counter, Gauge, Histogram, counter, gauge, histogram};
+use parking_lot::Mutex;
 use quietmeter_budget::Rush;
 use quietmeter_ledger_client::Window;
 use quietmeter_meter::{Basis, Charge, PriceTable};
@@ -12,6 +13,7 @@ use quietmeter_protocol::api::Code;
 use sha2::{Digest, Sha256};
 use tokio::sync::watch;
 
+use crate::limits::CALLS_PER_TAKING;
 use crate::takings::Takings;
 
 /// The upper bounds, in milliseconds, by which admissions are counted.
@@ -48,7 +50,24 @@ impl Waits {
     }
 }
 
+/// A histogram that takes its calls in groups, in order of their waits. If it rose with each call, its sum would
+/// show that call's exact wait, by which a relay could pick the call out.
+pub struct Grouped(Histogram, Mutex<Vec<Duration>>);
+
+impl Grouped {
+    pub fn count(&self, wait: Duration) {
+        let mut held = self.1.lock();
+        held.push(wait);
+        if held.len() == CALLS_PER_TAKING as usize {
+            held.sort_unstable();
+            held.drain(..).for_each(|wait| self.0.record(wait));
+        }
+    }
+}
+
 pub struct Stats {
+    /// From a paid request's last byte until it may go to its backend.
+    pub added_wait: Grouped,
     pub connections: Gauge,
     pub dropped_connections: Counter,
     /// Those that take new requests.
@@ -86,6 +105,10 @@ impl Stats {
             counter!("quietmeter_gateway_refusals_total", "code" => name)
         };
         Self {
+            added_wait: Grouped(
+                histogram!("quietmeter_gateway_added_wait_seconds"),
+                Mutex::default(),
+            ),
             connections: gauge!("quietmeter_gateway_connections"),
             dropped_connections: counter!("quietmeter_gateway_dropped_connections_total"),
             io_threads: gauge!("quietmeter_gateway_io_threads"),
@@ -155,6 +178,24 @@ mod tests {
     use std::sync::atomic::Ordering::Relaxed;
 
     use super::*;
+
+    #[test]
+    fn a_histogram_shows_calls_only_in_groups_and_not_in_their_order() {
+        #[derive(Default)]
+        struct Shown(Mutex<Vec<f64>>);
+        impl metrics::HistogramFn for Shown {
+            fn record(&self, value: f64) {
+                self.0.lock().push(value);
+            }
+        }
+        let shown = Arc::new(Shown::default());
+        let waits = Grouped(Histogram::from_arc(shown.clone()), Mutex::default());
+        for call in 1..=50 {
+            waits.count(Duration::from_secs(call * 7 % 20));
+            assert_eq!(shown.0.lock().len() as u64, call / 20 * 20);
+        }
+        assert!(shown.0.lock().iter().copied().eq((0..40).map(|it| f64::from(it % 20))));
+    }
 
     #[test]
     fn a_wait_counts_under_each_bound_that_it_passed() {

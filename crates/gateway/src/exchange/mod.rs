@@ -30,6 +30,8 @@ pub struct Request {
     pub in_line: Option<InLine>,
     /// The line in which its relay says that it has had its turn.
     pub stamp: Option<u16>,
+    /// When its last byte came, which is before any seal is opened.
+    pub whole_at: tokio::time::Instant,
 }
 
 /// What a reply says before its body.

@@ -262,7 +262,7 @@ async fn an_answer_that_was_confirmed_by_mistake_comes_back_from_the_disk_of_a_b
     let began = Instant::now();
     // Long answers take the spare room, and the short one that follows each is confirmed.
     loop {
-        let long = Turns::of(&rig, gateway, Call::post("/echo", &"x".repeat(1 << 20))).0;
+        let long = Turns::of(&rig, gateway, Call::post("/echo", "x".repeat(1 << 20))).0;
         assert_eq!(long.to(gateway).await.status, 200);
         let (call, mut turns) = Turns::of(&rig, gateway, job().with("connection", "te"));
         let mut socket = send_raw(gateway, &call.bytes()).await;
