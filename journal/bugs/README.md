@@ -493,3 +493,5 @@ One file for each bug, or for several with one cause: who found it, how it showe
 - [`reopen` called shards shut that it had reopened](reopen-sent-twice-is-refused.md)
 - [A call of a closed wallet was refused twice](closed-call-was-refused-twice.md)
 - [A proxy stopped at 977 open calls, with $802 unused](proxy-stalls-with-money-free.md)
+- [A gateway took calls before it had its links back](healed-gateway-lacks-links.md)
+- [Each long message on a socket waited 50 ms](long-messages-pause-on-sockets.md)
